@@ -1,0 +1,1 @@
+"""Fair video rates on a community wireless mesh, from prices and with no controller."""

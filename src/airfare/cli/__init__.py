@@ -1,0 +1,14 @@
+"""The `airfare` command. Each command imports what it needs when it runs, so a relay never loads the lab."""
+
+import typer
+
+app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
+
+
+@app.callback()
+def airfare() -> None:
+    """Fair video rates on a community wireless mesh."""
+
+
+def main() -> None:
+    app()

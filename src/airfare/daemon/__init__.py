@@ -1,0 +1,1 @@
+"""One relay as a process: event loop, store, HTTP API, metrics and configuration."""

@@ -1,0 +1,1 @@
+"""Scenarios, the worlds that run them, and the audit that judges them."""

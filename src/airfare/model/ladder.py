@@ -1,0 +1,39 @@
+"""A stream's quality curve."""
+
+import math
+from itertools import pairwise
+from typing import TypeAlias
+
+Kbps: TypeAlias = int | float
+Ladder: TypeAlias = tuple[tuple[Kbps, float], ...]
+"""`(total kbps, quality)` for each layer, base first."""
+
+MAX_LAYERS = 32
+MAX_KBPS = 10_000_000
+
+
+def check_ladder(ladder: Ladder) -> None:
+    """Raises ValueError, saying what is wrong."""
+    if not 1 <= len(ladder) <= MAX_LAYERS:
+        raise ValueError(f"a ladder has 1 to {MAX_LAYERS} layers")
+    if not all(0 < kbps <= MAX_KBPS and 0 < quality < math.inf for kbps, quality in ladder):
+        raise ValueError(f"a ladder's qualities are above 0, and its rates above 0 and at most {MAX_KBPS} kbps")
+    if not all(low[0] < high[0] and low[1] < high[1] for low, high in pairwise(ladder)):
+        raise ValueError("a ladder's rates and qualities must both rise")
+
+
+def layers_under(ladder: Ladder, cap: Kbps | None) -> int:
+    """How many layers a cap allows."""
+    return sum(cap is None or kbps <= cap for kbps, _ in ladder)
+
+
+def slopes(ladder: Ladder, weight: float) -> list[float]:
+    """Utility per kbps of each layer above the base, along the concave hull, so that it never rises."""
+    runs: list[tuple[float, float, int]] = []  # utility, kbps and layers of each straight piece
+    for (low_kbps, low), (high_kbps, high) in pairwise(ladder):
+        gain, kbps, layers = weight * math.log(high / low), high_kbps - low_kbps, 1
+        while runs and runs[-1][0] / runs[-1][1] < gain / kbps:
+            last_gain, last_kbps, last_layers = runs.pop()
+            gain, kbps, layers = gain + last_gain, kbps + last_kbps, layers + last_layers
+        runs.append((gain, kbps, layers))
+    return [gain / kbps for gain, kbps, layers in runs for _ in range(layers)]

@@ -1,0 +1,35 @@
+"""What a relay shows to an operator."""
+
+from msgspec import Struct
+
+from airfare.model.ladder import Kbps
+from airfare.model.stream import Grant, Group, Stream
+
+
+class Session(Struct, frozen=True):
+    """An admitted stream, as saved at its home."""
+
+    stream: Stream
+    cap: Kbps | None
+    grant: Grant
+
+
+class LinkStatus(Struct, frozen=True):
+    """A link that the relay guards: one that it transmits streams on."""
+
+    to: str
+    channel: int
+    capacity_kbps: float
+    held_kbps: float
+    streams: int
+    groups: tuple[Group, ...]
+
+
+class RelayStatus(Struct, frozen=True):
+    name: str
+    ready: bool  # it has caught up with its witnesses
+    neighbours: dict[str, bool]  # whom the radio hears; False for those that have gone silent
+    witnesses: tuple[str, ...]
+    links: tuple[LinkStatus, ...]
+    price_total: float
+    dropped: dict[str, int]  # datagrams, by reason

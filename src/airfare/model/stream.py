@@ -1,0 +1,143 @@
+"""What a sender asks of its home, and what it is told."""
+
+from enum import StrEnum
+from typing import Annotated, TypeAlias
+
+from msgspec import Meta, Struct
+
+from airfare.model.ladder import Kbps, Ladder, check_ladder
+
+MAX_HOPS = 8
+MAX_NAME_BYTES = 64
+
+Name: TypeAlias = Annotated[str, Meta(pattern=rf"\A[!-~]([ -~]{{0,{MAX_NAME_BYTES - 2}}}[!-~])?\Z")]
+"""Of a relay, a destination or a stream: printable ASCII."""
+
+Version: TypeAlias = tuple[int, int]
+"""The home's incarnation, and a counter within it."""
+
+KEEPALIVE_S = 0.5
+"""A home shows its senders a sign of life this often."""
+QUIET_S = 2.0
+"""A sender stalls itself after this long without one. The mesh keeps its air for longer."""
+
+
+class Stream(Struct, frozen=True):
+    """What never changes about a stream. Its name is unique at its home."""
+
+    name: Name
+    to: Name
+    ladder: Ladder
+    asked_at: Annotated[float, Meta(ge=-1e12, le=1e12)]  # wall time of the first ask; it ranks, and does nothing else
+    priority: Annotated[int, Meta(ge=-(2**31), lt=2**31)] = 0
+    weight: Annotated[float, Meta(ge=1e-6, le=1e6)] = 1.0
+    port: Annotated[int, Meta(ge=1, le=65535)] | None = None  # at the destination; lets relays pick out its packets
+
+    def __post_init__(self) -> None:
+        check_ladder(self.ladder)
+
+
+class State(StrEnum):
+    ACTIVE = "active"
+    STALLED = "stalled"
+    PREEMPTED = "preempted"
+    STOPPED = "stopped"
+
+    @property
+    def final(self) -> bool:
+        return self in (State.PREEMPTED, State.STOPPED)
+
+
+class Group(Struct, frozen=True):
+    """Links that share the air, as one guard sees them. In a `Cause` only the heaviest links are listed."""
+
+    channel: int
+    links: tuple[tuple[str, str], ...]
+    load: float
+    price: float  # utility per unit of airtime
+
+
+class Why(StrEnum):
+    FULL = "full"  # base layers do not fit in a group
+    LIMITED = "limited"  # a group holds the stream to its layer
+    UNREACHABLE = "unreachable"  # no route, or a break in it
+    RESTARTED = "restarted"  # the home is finding its paths again
+    CANCELLED = "cancelled"  # stopped before it was admitted
+    ABANDONED = "abandoned"  # no sender followed it
+    BUSY = "busy"  # a relay's tables are full, or the mesh did not decide in time
+
+
+class Cause(Struct, frozen=True):
+    why: Why
+    relay: str | None = None  # where
+    next_hop: str | None = None
+    group: Group | None = None
+
+
+class Grant(Struct, frozen=True):
+    """What a sender may send. `kbps` is 0 unless the stream is active."""
+
+    stream: str
+    version: Version
+    state: State
+    kbps: Kbps = 0
+    path: tuple[str, ...] = ()
+    cause: Cause | None = None
+
+
+class Start(Struct, frozen=True, tag=True):
+    """Repeating it is harmless, even with another `asked_at`: the first one counts."""
+
+    stream: Stream
+
+
+class Cap(Struct, frozen=True, tag=True):
+    stream: str
+    kbps: Kbps | None
+
+
+class Stop(Struct, frozen=True, tag=True):
+    stream: str
+    why: Why | None = None
+
+
+class Refresh(Struct, frozen=True, tag=True):
+    """Asks for the present grant under a new version, as a sender must after it has stalled itself."""
+
+    stream: str
+
+
+class Explain(Struct, frozen=True, tag=True):
+    """Asks the path what limits a stream. It takes a round trip."""
+
+    stream: str
+
+
+Request: TypeAlias = Start | Cap | Stop | Refresh | Explain
+
+
+class Result(StrEnum):
+    OK = "ok"  # and saved
+    REFUSED = "refused"  # a start
+    GONE = "gone"  # the stream was preempted; or, for a cap, stopped
+    UNKNOWN = "unknown"  # no such stream
+    INVALID = "invalid"  # a cap below the base layer
+    CONFLICT = "conflict"  # the name belongs to a different stream
+    UNAVAILABLE = "unavailable"  # not saved, though it may yet be: ask again
+
+
+class Explanation(Struct, frozen=True):
+    """Why a stream has its layer. Prices are in utility per Mbps."""
+
+    cap: Kbps | None
+    path_price: float
+    next_kbps: Kbps | None  # None at the top of the ladder
+    next_value: float | None  # what the next layer would add, in the unit of `path_price`
+    limit: Cause | None  # the hop that offers least or else costs most; None if the path did not answer
+
+
+class Reply(Struct, frozen=True):
+    result: Result
+    grant: Grant | None = None
+    cause: Cause | None = None
+    explanation: Explanation | None = None

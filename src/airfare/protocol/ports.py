@@ -1,0 +1,62 @@
+"""What passes between a relay and the world that runs it."""
+
+from collections.abc import Callable
+from typing import TypeAlias
+
+from msgspec import Struct
+
+from airfare.model.ladder import Kbps
+from airfare.model.stream import Grant, Reply
+
+NextHop: TypeAlias = Callable[[str], str | None]
+"""The neighbour toward a destination, as of the last survey; the relay's own name if it is there; or None."""
+
+
+class Link(Struct, frozen=True):
+    channel: int
+    kbps: float  # 0 while it is down
+
+
+class Survey(Struct, frozen=True):
+    """What the radio measures. Given at the start, then whenever it has changed, at most every 100 ms."""
+
+    links: dict[str, Link]  # by neighbour
+    hears: frozenset[tuple[str, int]]  # neighbour and channel; includes every link that is up
+    routing: int = 0  # differs whenever a next hop may have changed
+    healed: frozenset[str] = frozenset()  # neighbours that have come back in reach since the last survey
+
+
+class Send(Struct, frozen=True):
+    """One transmission. It does no harm if others overhear it."""
+
+    datagram: bytes
+    to: tuple[str, ...]
+
+
+class Write(Struct, frozen=True):
+    """One atomic, synced transaction; None deletes. No other follows until `Relay.written` is called."""
+
+    changes: dict[str, bytes | None]
+
+
+class Answer(Struct, frozen=True):
+    """Every request gets exactly one."""
+
+    ticket: int
+    reply: Reply
+
+
+class Thin(Struct, frozen=True):
+    """Forward at most `layers` of a stream, which is `kbps`. None lifts it."""
+
+    home: str
+    stream: str
+    to: str
+    port: int | None
+    next_hop: str
+    layers: int | None
+    kbps: Kbps | None
+
+
+Output: TypeAlias = Send | Write | Answer | Thin | Grant
+"""A `Grant` is for the stream's sender, and must reach it at once."""

@@ -1,0 +1,1 @@
+"""What a relay measures and sends through."""

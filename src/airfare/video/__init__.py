@@ -1,0 +1,1 @@
+"""Real video: the origin that steers players, and the measurement of ladders."""
