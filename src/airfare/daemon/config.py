@@ -1,0 +1,93 @@
+"""A relay's configuration file, and the secrets that it points to."""
+
+import ipaddress
+import tomllib
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta, Struct
+
+from airfare.model.stream import Name
+from airfare.radio.settings import Port, RadioSettings
+
+API_PORT = 7400
+MIN_KEY_BYTES, MAX_KEY_BYTES = 16, 64
+MIN_TOKEN_LENGTH = 16
+
+
+class ConfigError(Exception):
+    """Names the key and the reason."""
+
+
+class ApiSettings(Struct, frozen=True, forbid_unknown_fields=True):
+    host: str = "127.0.0.1"
+    port: Port = API_PORT
+    token_file: Path | None = None
+
+
+class Config(Struct, frozen=True, forbid_unknown_fields=True):
+    name: Name
+    key_file: Path
+    radio: RadioSettings
+    data_dir: Path = Path("/var/lib/airfare")
+    api: ApiSettings = ApiSettings()
+    abandon_after_s: Annotated[float, Meta(ge=1, le=1e9)] = 300
+    log_level: Literal["debug", "info", "warning", "error"] = "info"
+
+
+def load_config(path: Path) -> Config:
+    """Relative paths in the file start from its folder."""
+
+    def decode_path(_: type, value: object) -> Path:
+        if not isinstance(value, str):
+            raise TypeError("Expected a path")
+        return path.parent / value
+
+    try:
+        config = msgspec.convert(tomllib.loads(path.read_text()), Config, dec_hook=decode_path)
+    except OSError as error:
+        raise ConfigError(f"cannot read it: {error.strerror}") from error
+    except (ValueError, msgspec.ValidationError) as error:
+        raise ConfigError(str(error).replace("`$.", "`")) from error
+    if config.api.token_file is None and not is_loopback(config.api.host):
+        raise ConfigError(f"api.token_file: required, since api.host is {config.api.host}, which is not loopback")
+    return config
+
+
+def is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+def read_keys(path: Path) -> list[bytes]:
+    """One key a line, in hex. The first signs, and any of them verifies."""
+    lines = (line.partition("#")[0].strip() for line in _read_secret("key_file", path).splitlines())
+    try:
+        keys = [bytes.fromhex(line) for line in lines if line]
+    except ValueError:
+        keys = []
+    if not keys or not all(MIN_KEY_BYTES <= len(key) <= MAX_KEY_BYTES for key in keys):
+        raise ConfigError(
+            f"key_file: {path} must hold keys of {MIN_KEY_BYTES} to {MAX_KEY_BYTES} bytes, in hex, one a line"
+            " (`openssl rand -hex 32` makes one)"
+        )
+    return keys
+
+
+def read_token(api: ApiSettings) -> str | None:
+    if api.token_file is None:
+        return None
+    token = _read_secret("api.token_file", api.token_file).strip()
+    if len(token) < MIN_TOKEN_LENGTH or not (token.isascii() and token.isprintable()):
+        raise ConfigError(f"api.token_file: {api.token_file} must hold {MIN_TOKEN_LENGTH} or more ASCII characters")
+    return token
+
+
+def _read_secret(key: str, path: Path) -> str:
+    try:
+        return path.read_text(errors="replace")
+    except OSError as error:
+        raise ConfigError(f"{key}: cannot read {path}: {error.strerror}") from error

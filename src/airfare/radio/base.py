@@ -1,0 +1,51 @@
+"""What a daemon needs of the machine that it runs on. Every method is called on the event loop, and must not block."""
+
+from collections.abc import Sequence
+from typing import Protocol
+
+from airfare.model.status import Session
+from airfare.model.stream import Grant, Stream
+from airfare.protocol.ports import Send, Survey, Thin
+
+
+class RadioError(Exception):
+    """A radio or an enforcer cannot open. The message is for the operator."""
+
+
+class Listener(Protocol):
+    def surveyed(self, survey: Survey) -> None: ...
+
+    def received(self, datagrams: Sequence[bytes]) -> None:
+        """Everything that has arrived, so that the relay thinks once for all of it."""
+
+
+class Radio(Protocol):
+    async def open(self, listener: Listener) -> None:
+        """Gives a first survey before it returns, and then one for each change, at most every 100 ms."""
+
+    def send(self, send: Send) -> None:
+        """Best effort: it never raises."""
+
+    def next_hop(self, destination: str) -> str | None:
+        """As of the last survey. The relay's own name if the destination is here; None if there is no route."""
+
+    async def close(self) -> None: ...
+
+
+class Enforcer:
+    """Holds traffic to what the relay has decided. This one leaves that to the senders' good will."""
+
+    async def open(self) -> None:
+        """Called after the radio has opened, and before anything below."""
+
+    def resume(self, sessions: Sequence[Session]) -> None:
+        """Called once, when the relay has caught up. Rules left by an earlier run for any other stream may go."""
+
+    def grant(self, stream: Stream, grant: Grant) -> None:
+        """Each new grant of a stream whose home this is, down to the final one."""
+
+    def thin(self, thin: Thin) -> None:
+        """Each change in what this relay may forward of a stream that crosses it."""
+
+    async def close(self) -> None:
+        """Called before the radio closes."""
