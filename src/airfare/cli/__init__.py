@@ -2,6 +2,8 @@
 
 import typer
 
+from airfare.lab.files import BadFile
+
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
 
 
@@ -11,4 +13,8 @@ def airfare() -> None:
 
 
 def main() -> None:
-    app()
+    try:
+        app()
+    except BadFile as error:
+        typer.echo(f"airfare: {error}", err=True)
+        raise SystemExit(2) from None
