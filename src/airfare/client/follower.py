@@ -1,0 +1,71 @@
+"""The rules that a sender keeps, with no I/O. The simulator and the real client both run them.
+
+- A grant is applied only if its version is higher than the last one's, and never after a final state.
+- When its home goes quiet or the connection drops, the sender stalls itself, under the version that it has.
+- From then on, an active grant may have waited in a buffer while the mesh gave its air away. So none is applied
+  until the home has answered a `Refresh`.
+
+Each method that returns a grant returns the change to report, or None if there is none.
+"""
+
+import math
+
+from airfare.model.stream import QUIET_S, Cause, Grant, Refresh, Reply, Result, State, Why
+
+
+class Follower:
+    def __init__(self, stream: str) -> None:
+        self.stream = stream
+        self.grant: Grant | None = None
+        """What is being applied."""
+        self.deadline = math.inf
+        """When to call `lose`, unless the home is `heard` first."""
+        self._newest: Grant | None = None
+        self._lost = False
+        self._asking = False
+
+    @property
+    def ended(self) -> bool:
+        return self.grant is not None and self.grant.state.final
+
+    def heard(self, now: float) -> None:
+        """The home showed a sign of life on the connection that carries the grants."""
+        self.deadline = now + QUIET_S
+
+    def apply(self, grant: Grant) -> Grant | None:
+        """Takes a grant, whether it was pushed or came with a reply."""
+        if self._newest is None or grant.version > self._newest.version:
+            self._newest = grant
+        newest = self._newest
+        if self.ended or (self.grant and newest.version <= self.grant.version):
+            return None
+        if self._lost and newest.state is State.ACTIVE:
+            return None
+        self.grant = newest
+        return newest
+
+    def lose(self) -> Grant | None:
+        """The home has gone quiet, or the connection has dropped. Give up any `Refresh` that is under way."""
+        self.deadline = math.inf
+        if self.grant is None or self.ended:
+            return None
+        self._lost, self._asking = True, False
+        if self.grant.state is State.STALLED:
+            return None
+        self.grant = Grant(self.stream, self.grant.version, State.STALLED, cause=Cause(Why.UNREACHABLE))
+        return self.grant
+
+    def refresh(self) -> Refresh | None:
+        """The request to send once the home is heard again, unless none is needed or one is under way."""
+        if not self._lost or self._asking or self.ended:
+            return None
+        self._asking = True
+        return Refresh(self.stream)
+
+    def refreshed(self, reply: Reply) -> Grant | None:
+        """Takes the answer to a `Refresh`. After `unavailable`, `refresh` asks again."""
+        asked, self._asking = self._asking, False
+        if reply.grant is None or reply.result is Result.UNAVAILABLE:
+            return None
+        self._lost = self._lost and not asked
+        return self.apply(reply.grant)

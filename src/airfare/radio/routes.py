@@ -1,0 +1,64 @@
+"""The routing daemon of a mesh that exists only on paper."""
+
+from bisect import bisect_right
+from collections.abc import Iterable, Sequence
+from heapq import heappop, heappush
+
+from msgspec import Struct
+
+from airfare.model.stream import MAX_HOPS
+
+Path = tuple[str, ...]
+
+_COST_UNITS = 1_000_000  # costs are summed as integers, so that every relay sees the same ties
+
+
+class Edge(Struct, frozen=True):
+    a: str
+    b: str
+    cost: float
+
+
+class Routing(Struct, frozen=True):
+    """From `since` on, routes avoid the edges at these indices."""
+
+    since: float
+    avoided: frozenset[int]
+
+
+class Routes:
+    """Least-cost routes over time, with the smallest id on a tie. The first routing holds from the very start."""
+
+    def __init__(self, edges: Iterable[Edge], routings: Sequence[Routing]) -> None:
+        self.changes = [routing.since for routing in routings[1:]]
+        self._routings = routings
+        self._around: dict[str, list[tuple[str, int, int]]] = {}
+        for index, edge in enumerate(edges):
+            cost = max(1, round(edge.cost * _COST_UNITS))
+            self._around.setdefault(edge.a, []).append((edge.b, cost, index))
+            self._around.setdefault(edge.b, []).append((edge.a, cost, index))
+
+    def routing_at(self, t: float) -> int:
+        return bisect_right(self.changes, t)
+
+    def paths_from(self, source: str, routing: int) -> dict[str, Path]:
+        """The route to each relay that has one.
+
+        Taking the smallest id at each tie gives the least-cost path that sorts first, so one search finds them all.
+        It stops when only paths of too many hops are left, so its cost does not grow with the mesh.
+        """
+        avoided = self._routings[routing].avoided
+        paths: dict[str, Path] = {}
+        frontier: list[tuple[int, Path]] = [(0, (source,))]
+        short = 1
+        while short:
+            cost, path = heappop(frontier)
+            short -= len(path) <= MAX_HOPS + 1
+            if path[-1] in paths:
+                continue
+            paths[path[-1]] = path
+            for neighbour, step, index in self._around.get(path[-1], ()):
+                if neighbour not in paths and index not in avoided:
+                    heappush(frontier, (cost + step, (*path, neighbour)))
+                    short += len(path) <= MAX_HOPS
+        return {to: path for to, path in paths.items() if len(path) <= MAX_HOPS + 1}
