@@ -1,0 +1,111 @@
+"""The promises about what relays save: `durability`, `answer` and `prices`."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+from math import inf
+
+from airfare.lab.audit.run import Breach, Run
+from airfare.lab.audit.streams import History
+from airfare.lab.record import Listing, Prices
+from airfare.lab.scenario import Crash, Restart
+from airfare.model.stream import State
+
+ANSWER_S = 10.0
+PRICED_S = 10.0
+
+
+def durability(run: Run) -> Iterator[Breach]:
+    at_home = defaultdict(list)
+    for stream in run.streams.values():
+        at_home[stream.start.home].append(stream)
+        yield from _outlives_its_end(stream)
+        yield from _passes_its_cap(stream)
+    for listing in run.each(Listing):
+        for name in sorted(listing.streams.keys() - {stream.name for stream in at_home[listing.relay]}):
+            yield Breach(listing.t, f"{listing.relay} lists {name}, which is not its stream")
+        for stream in at_home[listing.relay]:
+            if wrong := _disagreement(listing, stream):
+                yield Breach(listing.t, f"{listing.relay} {wrong}")
+
+
+def _outlives_its_end(stream: History) -> Iterator[Breach]:
+    if (t := stream.stop.acknowledged) < inf and stream.active.ever(t):
+        yield Breach(t, f"{stream.name} runs after its stop was acknowledged")
+    if stream.refused and stream.active.ever(stream.opening.answered):
+        yield Breach(stream.opening.answered, f"{stream.name} runs although it was refused")
+
+
+def _passes_its_cap(stream: History) -> Iterator[Breach]:
+    """A cap binds from its `ok`. A higher one may be applied as soon as it has been asked for."""
+    for i, (exchange, cap) in enumerate(stream.caps):
+        lifted = next((later.sent for later, kbps in stream.caps[i + 1 :] if kbps > cap), inf)
+        for begin, end in (stream.kbps > cap).spans():
+            if (t := max(begin, exchange.acknowledged)) < min(end, lifted):
+                yield Breach(t, f"{stream.name} runs at {stream.kbps.at(t):g} kbps under a cap of {cap:g}")
+
+
+def _disagreement(listing: Listing, stream: History) -> str | None:
+    """A request that is on its way may or may not have been saved."""
+    t = listing.t
+    if stream.name not in listing.streams:
+        live = stream.opening.acknowledged < t < min(stream.stop.sent, stream.ended)
+        being_told = stream.first(State.PREEMPTED) < inf and all(
+            r.state is not State.ACTIVE for r in stream.rates if r.t > t
+        )
+        return f"does not list {stream.name}" if live and not being_told else None
+    if not stream.opening.sent <= t <= min(stream.stop.acknowledged, stream.ended):
+        return f"lists {stream.name}, which is not running"
+    saved = [inf, *(kbps for exchange, kbps in stream.caps if exchange.acknowledged < t)][-1]
+    pending = [kbps for exchange, kbps in stream.caps if exchange.sent <= t <= exchange.answered]
+    if (listing.streams[stream.name] or inf) not in (saved, *pending):
+        return f"lists {stream.name} with the cap {listing.streams[stream.name]}"
+    return None
+
+
+def answer(run: Run) -> Iterator[Breach]:
+    for stream in run.streams.values():
+        for exchange in stream.exchanges:
+            due, end = exchange.sent + ANSWER_S, min(exchange.answered, run.duration_s)
+            if due < end and run.air.sound_around(stream.start.home).lowest(ANSWER_S).ever(due, end):
+                kind = type(exchange.event).__name__.lower()
+                yield Breach(due, f"the {kind} of {stream.name} had no answer for {end - exchange.sent:.1f} s")
+
+
+@dataclass(frozen=True)
+class Comeback:
+    """A restart, with the relay's price totals."""
+
+    restart: Restart
+    t: float
+    before: list[float]  # in the 10 s before its crash; empty unless it ran for all of them
+    loaded: float | None
+
+    @property
+    def priced(self) -> bool:
+        return self.restart.disk == "kept" and self.loaded is not None and min(self.before, default=0) > 0
+
+
+def comebacks(run: Run) -> Iterator[Comeback]:
+    totals = defaultdict(list)
+    for line in run.each(Prices):
+        totals[line.relay].append(line)
+    crashed: dict[str, float] = {}
+    for t, fault in run.air.faults:
+        if isinstance(fault, Crash):
+            crashed.setdefault(fault.relay, t)
+        elif isinstance(fault, Restart):
+            crash = crashed.pop(fault.relay, t)
+            ran = crash >= PRICED_S and run.air.running[fault.relay].always(crash - PRICED_S, crash - 1e-3)
+            before = [line.total for line in totals[fault.relay] if ran and crash - PRICED_S <= line.t <= crash]
+            loaded = next(
+                (line.total for line in totals[fault.relay] if line.t >= min(t, fault.t) and line.t > crash), None
+            )
+            yield Comeback(fault, t, before, loaded)
+
+
+def prices(run: Run) -> Iterator[Breach]:
+    for back in comebacks(run):
+        if back.priced and not min(back.before) / 2 <= (back.loaded or 0) <= max(back.before) * 2:
+            held = f"{min(back.before):.3g} to {max(back.before):.3g}"
+            yield Breach(back.t, f"{back.restart.relay} loaded prices of {back.loaded:.3g} after holding {held}")

@@ -1,0 +1,83 @@
+"""All the promises and figures, together."""
+
+import os
+from collections.abc import Iterable, Sequence
+from functools import cached_property
+
+from msgspec import Struct
+
+from airfare.lab.audit import grants, saving
+from airfare.lab.audit.admission import Admissions
+from airfare.lab.audit.driver import driver
+from airfare.lab.audit.figures import Figures, measure
+from airfare.lab.audit.load import Loads, Queues
+from airfare.lab.audit.run import Breach, Run
+from airfare.lab.audit.utility import Utility
+from airfare.lab.record import Line
+from airfare.lab.scenario import Control, Scenario
+
+MAX_LOSS = 0.05
+MAX_HOP_MS = 180
+TIMELESS = {"base", "version", "durability", "prices", "driver"}
+"""Judged however bad the air is for control datagrams."""
+
+
+class Verdict(Struct, frozen=True):
+    scenario: str
+    breaches: dict[str, list[Breach]]  # for each promise that was judged, earliest first
+    figures: Figures
+
+    @property
+    def broken(self) -> dict[str, list[Breach]]:
+        return {promise: cases for promise, cases in self.breaches.items() if cases}
+
+
+class Audit:
+    """For those who want the signals behind a verdict too."""
+
+    def __init__(
+        self, scenario: Scenario, lines: Sequence[Line], *, optimum: bool = True, cores: int | None = None
+    ) -> None:
+        self.run = Run(scenario, lines)
+        self.loads = Loads(self.run)
+        self.queues = Queues(self.run)
+        self.utility = Utility(self.run, cores or len(os.sched_getaffinity(0))) if optimum else None
+
+    @cached_property
+    def verdict(self) -> Verdict:
+        breaches = self.judge(all_promises=_is_timely(self.run.scenario.control))
+        return Verdict(self.run.scenario.name, breaches, measure(self.run, self.loads, self.queues, self.utility))
+
+    def judge(self, *, all_promises: bool) -> dict[str, list[Breach]]:
+        run, admissions = self.run, Admissions(self.run)
+        judges: dict[str, Iterable[Breach]] = {
+            "overload": self.loads.overload(),
+            "queue": self.queues.queue(),
+            "base": grants.base(run),
+            "squeezed": self.loads.squeezed(),
+            "refusal": admissions.refusal(),
+            "preemption": admissions.preemption(),
+            "stale": grants.stale(run),
+            "stall": grants.stall(run),
+            "version": grants.version(run),
+            "durability": saving.durability(run),
+            "prices": saving.prices(run),
+            "answer": saving.answer(run),
+            **({"optimum": self.utility.promise()} if self.utility else {}),
+            "driver": driver(run),
+        }
+        return {name: sorted(set(cases)) for name, cases in judges.items() if all_promises or name in TIMELESS}
+
+
+def _is_timely(control: Control) -> bool:
+    return control.loss <= MAX_LOSS and control.hop_delay_ms + control.jitter_ms <= MAX_HOP_MS
+
+
+def audit(scenario: Scenario, lines: Sequence[Line], *, optimum: bool = True, cores: int | None = None) -> Verdict:
+    return Audit(scenario, lines, optimum=optimum, cores=cores).verdict
+
+
+def check(scenario: Scenario, lines: Sequence[Line], *, all_promises: bool = False) -> dict[str, list[Breach]]:
+    """The broken promises, quickly: no optimum and no figures. `all_promises` judges even under heavy loss or delay."""
+    breaches = Audit(scenario, lines, optimum=False).judge(all_promises=all_promises or _is_timely(scenario.control))
+    return {promise: cases for promise, cases in breaches.items() if cases}

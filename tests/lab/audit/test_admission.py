@@ -1,0 +1,64 @@
+import pytest
+
+from airfare.model.stream import State
+
+
+@pytest.mark.parametrize(("mbps", "broken"), [(1.1, set()), (1.12, {"refusal"})])
+def test_a_refusal_needs_a_base_load_over_ninety_percent(story, mbps, broken):
+    story.link("ab", mbps=mbps)
+    story.start(1, "s", "ab")
+    story.start(10, "t", "ab", result="refused")
+    assert story.broken() == broken
+
+
+@pytest.mark.parametrize(("mended", "broken"), [(4.5, set()), (3.5, {"refusal"})])
+def test_a_recent_fade_excuses_a_refusal(story, mended, broken):
+    story.link("ab", (2, 0.5), (mended, 10))
+    story.start(10, "s", "ab", result="refused")
+    assert story.broken() == broken
+
+
+def test_refused_starts_do_not_excuse_each_other(story):
+    story.link("ab", mbps=0.8)
+    story.start(10, "s", "ab", result="refused")
+    story.start(10, "t", "ab", result="refused")
+    assert story.broken() == {"refusal"}
+
+
+def test_a_start_on_a_broken_route_may_be_refused(story):
+    story.link("bc", (5, 0), channel=1)
+    story.start(10, "s", "abc", result="refused")
+    assert story.broken() == set()
+
+
+@pytest.mark.parametrize(
+    ("victim", "late_start", "late_priority", "broken"),
+    [
+        ("late", 2, 0, set()),
+        ("early", 2, 0, {"preemption"}),
+        ("early", 1.2, 0, set()),
+        ("early", 2, 1, set()),
+        ("late", 2, 1, {"preemption"}),
+    ],
+)
+def test_preemption_goes_by_rank(story, victim, late_start, late_priority, broken):
+    story.link("ab", (10, 0.9))
+    story.start(1, "early", "ab")
+    story.start(late_start, "late", "ab", priority=late_priority)
+    story.tell(11, victim, State.PREEMPTED)
+    assert story.broken() == broken
+
+
+def test_no_start_may_evict(story):
+    story.link("ab", mbps=0.9)
+    story.start(1, "humble", "ab")
+    story.tell(20.2, "humble", State.PREEMPTED)
+    story.start(20, "grand", "ab", priority=5)
+    assert story.broken() == {"preemption"}
+
+
+def test_a_link_that_is_down_preempts_nobody(story):
+    story.link("ab", (10, 0))
+    story.start(1, "s", "ab")
+    story.tell(11, "s", State.PREEMPTED)
+    assert story.broken() == {"preemption"}

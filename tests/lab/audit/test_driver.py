@@ -1,0 +1,20 @@
+import pytest
+
+from airfare.lab import record
+from airfare.lab.audit import check
+from airfare.lab.scenario import Pause
+
+
+@pytest.mark.parametrize("kind", [record.Request, record.Fault, record.Prices, record.Listing, record.Cost, record.End])
+def test_missing_lines_are_the_drivers_fault(story, kind):
+    story.start(1, "s", "ab")
+    story.bounce("f", 15, 17)
+    scenario, lines = story.files()
+    assert check(scenario, lines) == {}
+    assert "driver" in check(scenario, [line for line in lines if not isinstance(line, kind)])
+
+
+@pytest.mark.parametrize(("late", "broken"), [(0.4, set()), (0.6, {"driver"})])
+def test_a_fault_may_be_half_a_second_late(story, late, broken):
+    story.fault(Pause(5, "f"), late=late)
+    assert story.broken() == broken

@@ -1,0 +1,94 @@
+import pytest
+
+from airfare.lab.scenario import Heal, Partition, Pause, Resume
+from airfare.model.stream import State
+
+
+def test_a_rate_must_be_on_the_ladder(story):
+    story.start(1, "s", "ab", 750)
+    assert story.broken() == {"base"}
+
+
+def test_a_path_must_be_the_route_and_the_smallest_id_wins_a_tie(story):
+    story.link("az", channel=7)
+    story.link("zc", channel=8)
+    story.start(1, "s", "abc")
+    assert story.broken() == set()
+    story.start(1, "t", "azc")
+    assert story.broken() == {"base"}
+
+
+@pytest.mark.parametrize(("moved", "broken"), [(16.5, set()), (17.5, {"base"})])
+def test_a_stream_has_ten_seconds_to_follow_its_route(story, moved, broken):
+    story.reroute_s = 2
+    story.link("ac", (5, 10), channel=7, mbps=0)
+    story.start(1, "s", "abc")
+    story.rate(moved, "s", 500, path="ac")
+    assert story.broken() == broken
+
+
+@pytest.mark.parametrize(("kbps", "broken"), [(1000, set()), (1500, {"base"}), (0, {"base"})])
+def test_a_relay_thins_to_whole_layers(story, kbps, broken):
+    story.start(1, "s", "abc", 2000)
+    story.thin(5, "s", "b", kbps)
+    assert story.broken() == broken
+
+
+def test_a_relay_may_silence_a_stream_that_it_stalls(story):
+    story.link("bc", (5, 0), channel=1)
+    story.start(1, "s", "abc")
+    story.thin(5.1, "s", "b", 0)
+    story.tell(5.5, "s", State.STALLED)
+    assert story.broken() == set()
+
+
+@pytest.mark.parametrize("fault", [Pause(10, "c"), Partition(10, ("a", "b"))])
+@pytest.mark.parametrize(("told", "broken"), [(12.9, set()), (13.2, {"stale"})])
+def test_a_stream_that_is_cut_off_must_stall(story, fault, told, broken):
+    story.start(1, "s", "abcd")
+    story.fault(fault)
+    story.tell(told, "s", State.STALLED)
+    assert story.broken() == broken
+
+
+@pytest.mark.parametrize(("resumed", "broken"), [(15.5, set()), (16.5, {"stall"})])
+def test_a_stalled_stream_must_resume(story, resumed, broken):
+    story.start(1, "s", "abcd")
+    story.fault(Partition(3, ("a",)))
+    story.tell(4, "s", State.STALLED)
+    story.fault(Heal(6))
+    story.rate(resumed, "s", 500)
+    assert story.broken() == broken
+
+
+def test_a_restarted_home_may_wait_for_its_neighbours(story):
+    story.start(1, "s", "cd")
+    story.bounce("c", 3, 5)
+    story.tell(4, "s", State.STALLED)
+    story.fault(Pause(2, "a"))
+    story.fault(Resume(20, "a"))
+    story.rate(22, "s", 500)
+    assert story.broken() == set()
+
+
+def test_an_older_version_is_caught(story):
+    story.start(1, "s", "ab")
+    story.rate(2, "s", 1000, version=(2, 1))
+    story.rate(3, "s", 2000, version=(1, 9))
+    assert story.broken() == {"version"}
+
+
+def test_only_a_sender_that_stalls_itself_repeats_a_version(story):
+    story.start(1, "s", "ab")
+    story.fault(Pause(2, "a"))
+    story.tell(4, "s", State.STALLED, version=(1, 1))
+    story.fault(Resume(5, "a"))
+    story.rate(6, "s", 500, version=(1, 1))
+    assert [case.t for case in story.verdict().broken["version"]] == [6]
+
+
+def test_a_final_state_is_never_left(story):
+    story.start(1, "s", "ab")
+    story.stop(2, "s")
+    story.rate(4, "s", 500)
+    assert story.broken() == {"version", "durability"}

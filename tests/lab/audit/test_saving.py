@@ -1,0 +1,60 @@
+import pytest
+
+from airfare.lab.scenario import Pause, Resume
+
+
+def test_a_stopped_stream_must_not_run(story):
+    story.start(1, "s", "ab")
+    story.stop(5, "s", told=False)
+    assert story.broken() == {"durability"}
+
+
+@pytest.mark.parametrize(("cut", "broken"), [(5.5, set()), (5.6, {"durability"})])
+def test_a_cap_binds_from_its_acknowledgement(story, cut, broken):
+    story.start(1, "s", "ab", 4000)
+    story.cap(5, "s", 1500)
+    story.rate(cut, "s", 1000)
+    assert story.broken() == broken
+
+
+@pytest.mark.parametrize(("raised", "broken"), [(10.1, set()), (9.9, {"durability"})])
+def test_a_cap_holds_until_it_is_lifted(story, raised, broken):
+    story.start(1, "s", "ab")
+    story.cap(5, "s", 1000)
+    story.cap(10, "s", None)
+    story.rate(raised, "s", 4000)
+    assert story.broken() == broken
+
+
+@pytest.mark.parametrize("listed", [{}, {"capped": None}, {"capped": 1000, "stopped": None}])
+def test_a_listing_must_agree(story, listed):
+    story.start(1, "capped", "ab")
+    story.start(1, "stopped", "ab")
+    story.cap(5, "capped", 1000)
+    story.stop(5, "stopped")
+    assert story.broken() == set()
+    story.listed["a"] = listed
+    assert story.broken() == {"durability"}
+
+
+@pytest.mark.parametrize(
+    ("loaded", "disk", "broken"),
+    [(0.6, "kept", set()), (0.4, "kept", {"prices"}), (2.1, "kept", {"prices"}), (0, "empty", set())],
+)
+def test_a_relay_resumes_from_its_prices(story, loaded, disk, broken):
+    story.start(1, "s", "ab")
+    story.bounce("f", 15, 17, loaded=loaded, disk=disk)
+    assert story.broken() == broken
+
+
+def test_a_request_must_be_answered(story):
+    story.start(1, "s", "ab", result=None)
+    assert story.broken() == {"answer"}
+
+
+@pytest.mark.parametrize(("paused", "broken"), [("c", set()), ("e", {"answer"})])
+def test_only_a_fault_within_two_hops_excuses_a_slow_answer(story, paused, broken):
+    story.fault(Pause(0.5, paused))
+    story.fault(Resume(8, paused))
+    story.start(1, "s", "ab", wait=15)
+    assert story.broken() == broken
