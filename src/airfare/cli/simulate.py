@@ -1,0 +1,46 @@
+"""The commands that run in virtual time."""
+
+import os
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+if TYPE_CHECKING:
+    from rich.progress import Progress
+
+Jobs = Annotated[int | None, typer.Option("--jobs", "-j", min=1, help="Cores to use.", show_default="all")]
+
+
+def simulate(
+    scenario_file: Annotated[Path, typer.Argument(metavar="SCENARIO", help="A .json or .json.gz file.")],
+    record_file: Annotated[Path, typer.Option("--record", help="Where to write the record; .gz is compressed.")],
+    jobs: Jobs = None,
+) -> None:
+    """Run a scenario in virtual time. The same scenario always gives the same record."""
+    from airfare.lab import files, record, scenario, simulator
+
+    plan = scenario.load(scenario_file)
+    files.check_writable(record_file)
+    with _progress_bar() as bar:
+        task = bar.add_task(plan.name, total=scenario.WARM_UP_S + plan.duration_s)
+        lines = simulator.simulate(
+            plan, jobs or _cores(), lambda t: bar.update(task, completed=scenario.WARM_UP_S + t, refresh=True)
+        )
+    record.write(lines, record_file)
+    typer.echo(f"Simulated {len(plan.relays)} relays for {plan.duration_s:g} s. To judge the record:")
+    typer.echo(f"  airfare audit {scenario_file} {record_file}")
+
+
+def _cores() -> int:
+    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+
+
+def _progress_bar() -> "Progress":
+    """It has no thread of its own, because workers are forked while it shows."""
+    from rich.console import Console
+    from rich.progress import BarColumn, Progress, TaskProgressColumn, TextColumn, TimeRemainingColumn
+
+    console = Console(stderr=True)
+    columns = TextColumn("{task.description}", markup=False), BarColumn(), TaskProgressColumn(), TimeRemainingColumn()
+    return Progress(*columns, console=console, auto_refresh=False, transient=True, disable=not console.is_terminal)

@@ -1,0 +1,47 @@
+"""Trouble that a scenario has no words for."""
+
+from enum import Enum, auto
+
+from msgspec import Struct
+
+
+class OneWayLoss(Struct, frozen=True):
+    """For a while, this share of what `relay` sends does not reach `to`."""
+
+    relay: str
+    to: str
+    begin: float
+    end: float
+    loss: float
+
+
+class DiskState(Enum):
+    FULL = auto()  # a write fails and changes nothing
+    FAILING = auto()  # a write fails, and may have been saved all the same
+    SLOW = auto()  # a write takes seconds
+
+
+class DiskTrouble(Struct, frozen=True):
+    relay: str
+    begin: float
+    end: float
+    state: DiskState
+
+
+class ClockJump(Struct, frozen=True):
+    """The wall clock of the senders at `relay` jumps."""
+
+    relay: str
+    t: float
+    by_s: float
+
+
+class Hazards(Struct, frozen=True):
+    losses: tuple[OneWayLoss, ...] = ()
+    disks: tuple[DiskTrouble, ...] = ()
+    jumps: tuple[ClockJump, ...] = ()
+    power_cuts: bool = False  # a crash closes no connection, so senders learn of it only from the silence
+    overhearing: bool = False  # a datagram reaches all who hear its sender, not just those it is for
+
+
+NO_HAZARDS = Hazards()

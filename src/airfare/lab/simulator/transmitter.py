@@ -1,0 +1,58 @@
+"""What the air does to one relay's datagrams."""
+
+from collections.abc import Callable, Iterator, Mapping
+from random import Random
+
+from msgspec import Struct
+
+from airfare.lab.scenario import Scenario
+from airfare.lab.simulator.agenda import Entry
+from airfare.lab.simulator.hazards import Hazards
+from airfare.protocol.ports import Send
+from airfare.radio.script import Script
+
+MAX_DATAGRAM_BYTES = 1400
+
+
+class Address(Struct, frozen=True):
+    """A host's index, and how to get an entry onto its agenda, which may be on another core."""
+
+    index: int
+    post: Callable[[Entry], None]
+
+
+class Transmitter:
+    def __init__(
+        self,
+        scenario: Scenario,
+        hazards: Hazards,
+        script: Script,
+        addresses: Mapping[str, Address],
+        tiebreaks: Iterator[int],
+    ) -> None:
+        self.script = script
+        self.sent_bytes = 0
+        self._control = scenario.control
+        self._losses = [loss for loss in hazards.losses if loss.relay == script.relay]
+        self._overheard = hazards.overhearing
+        self._addresses = addresses
+        self._tiebreaks = tiebreaks
+        self._random = Random(f"{scenario.seed}/{script.relay}/air").random
+
+    def send(self, now: float, send: Send) -> None:
+        datagram, control, random, script = send.datagram, self._control, self._random, self.script
+        assert len(datagram) <= MAX_DATAGRAM_BYTES, f"{script.relay} sent a datagram of {len(datagram)} bytes"
+        self.sent_bytes += len(datagram)
+        earliest, jitter_s = now + control.hop_delay_ms / 1000, control.jitter_ms / 1000
+        for to in script.reach if self._overheard else sorted(send.to):
+            if random() < control.loss or not script.reaches(to, now) or (self._losses and self._lost(now, to)):
+                continue
+            address = self._addresses[to]
+            address.post((earliest + jitter_s * random(), next(self._tiebreaks), address.index, datagram))
+            if random() < control.duplicate:
+                address.post((earliest + jitter_s * random(), next(self._tiebreaks), address.index, datagram))
+
+    def _lost(self, now: float, to: str) -> bool:
+        return any(
+            each.to == to and each.begin <= now < each.end and self._random() < each.loss for each in self._losses
+        )
