@@ -2,10 +2,11 @@
 
 import typer
 
-from airfare.cli import judge
+from airfare.cli import judge, simulate
 from airfare.lab.files import BadFile
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
+app.add_typer(simulate.app)
 app.add_typer(judge.app)
 
 

@@ -9,9 +9,12 @@ import typer
 if TYPE_CHECKING:
     from rich.progress import Progress
 
+app = typer.Typer()
+
 Jobs = Annotated[int | None, typer.Option("--jobs", "-j", min=1, help="Cores to use.", show_default="all")]
 
 
+@app.command()
 def simulate(
     scenario_file: Annotated[Path, typer.Argument(metavar="SCENARIO", help="A .json or .json.gz file.")],
     record_file: Annotated[Path, typer.Option("--record", help="Where to write the record; .gz is compressed.")],

@@ -1,5 +1,7 @@
 """A stand-in for a relay. It notes all that the simulator does to it, and grants whatever it has saved."""
 
+from itertools import pairwise
+
 from airfare.lab.scenario import Control, Link, Scenario, Site
 from airfare.model.status import Session
 from airfare.model.stream import Grant, Refresh, Reply, Result, Start, State
@@ -67,7 +69,7 @@ def chain(*events, relays="abc", duration_s=30, control=None, **more):
         duration_s=duration_s,
         control=control or Control(150, 20),
         relays=tuple(Site(name) for name in relays),
-        links=tuple(Link(a, b, 1, 10, ((0, 40),)) for a, b in zip(relays, relays[1:], strict=False)),
+        links=tuple(Link(a, b, 1, 10, ((0, 40),)) for a, b in pairwise(relays)),
         ladders={"news": ((500, 55), (1000, 70))},
         events=events,
         **more,

@@ -69,7 +69,7 @@ class Shard:
         except Exception as error:
             error.add_note(f"at relay {hosts[index].name}, {agenda.now:.6f} s into the scenario")
             raise
-        agenda.now = end
+        agenda.now = float(end)
 
     def finish(self) -> dict[str, list[record.Line]]:
         return {name: host.finish() for name, host in self.hosts.items()}
@@ -85,4 +85,4 @@ def merge(events: Iterable[Event], logs: Mapping[str, Sequence[record.Line]], en
     for name in sorted(logs):
         lines += logs[name]
     lines.sort(key=attrgetter("t"))
-    return [*lines, record.End(max(end, lines[-1].t))]
+    return [*lines, record.End(max(lines[-1].t, end))]
