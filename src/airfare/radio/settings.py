@@ -1,5 +1,6 @@
 """The `[radio]` table of a relay's configuration. Its `kind` chooses among these."""
 
+from pathlib import Path
 from typing import Annotated, TypeAlias
 
 from msgspec import Meta, Struct
@@ -9,6 +10,9 @@ from airfare.model.stream import Name
 Port: TypeAlias = Annotated[int, Meta(ge=1, le=65535)]
 Share: TypeAlias = Annotated[float, Meta(ge=0, le=1)]
 Milliseconds: TypeAlias = Annotated[float, Meta(ge=0, le=10_000)]
+Mbps: TypeAlias = Annotated[float, Meta(gt=0, le=1e5)]
+
+MAX_CHANNEL = 999
 
 
 class Peer(Struct, frozen=True, forbid_unknown_fields=True):
@@ -31,4 +35,35 @@ class EmulatedSettings(Struct, frozen=True, forbid_unknown_fields=True, tag="emu
     duplicate: Share = 0
 
 
-RadioSettings: TypeAlias = EmulatedSettings
+class InterfaceSettings(Struct, frozen=True, forbid_unknown_fields=True):
+    """Capacity comes from `mbps` or `capacity_file`, and from nl80211 if neither is given."""
+
+    name: Annotated[str, Meta(pattern=r"\A[A-Za-z0-9_.@+-]{1,15}\Z")]
+    channel: Annotated[int, Meta(ge=0, le=MAX_CHANNEL)] | None = None  # None: ask nl80211, or else it is a wire
+    mbps: Mbps | None = None
+    capacity_file: Path | None = None
+    unknown_mbps: Mbps = 5  # assumed of a link until its first estimate
+    pace: bool = True  # send no faster than `mbps` or the file says, so that the queue forms where we can order it
+
+    def __post_init__(self) -> None:
+        if self.mbps and self.capacity_file:
+            raise ValueError("give `mbps` or `capacity_file`, not both")
+
+    @property
+    def measured(self) -> bool:
+        return self.mbps is None and self.capacity_file is None
+
+
+class LinuxSettings(Struct, frozen=True, forbid_unknown_fields=True, tag="linux", tag_field="kind"):
+    """The machine's own interfaces, routes and queues."""
+
+    interfaces: Annotated[tuple[InterfaceSettings, ...], Meta(min_length=1)]
+    port: Port = 7401
+    observe_only: bool = False
+
+    def __post_init__(self) -> None:
+        if len({interface.name for interface in self.interfaces}) < len(self.interfaces):
+            raise ValueError("an interface is listed twice")
+
+
+RadioSettings: TypeAlias = EmulatedSettings | LinuxSettings

@@ -1,0 +1,66 @@
+"""What each link of an interface can carry. A missing or zero estimate means unknown, never down."""
+
+from collections.abc import Mapping
+from pathlib import Path
+
+from airfare.radio.linux import nl80211
+from airfare.radio.settings import InterfaceSettings
+
+AIRTIME_WINDOW_MS = 1000  # drivers count whole milliseconds, and one burst of a neighbour's Wi-Fi is no fade
+LEAST_FREE_SHARE = 0.05  # a jammed channel is slow, not down
+MAX_MBPS = 1e5
+EVERYONE = ""
+
+
+def read_capacity_file(path: Path) -> dict[str, float]:
+    """Kbps by neighbour, from lines of `NEIGHBOUR MBPS`. A bare figure is for `EVERYONE` else."""
+    try:
+        lines = path.read_text(errors="replace").splitlines()
+    except OSError:
+        return {}
+    figures = {}
+    for line in lines:
+        name, _, figure = line.expandtabs().strip().rpartition(" ")
+        try:
+            mbps = float(figure)
+        except ValueError:
+            continue
+        if 0 < mbps <= MAX_MBPS and not name.startswith("#"):
+            figures[name.strip()] = mbps * 1000
+    return figures
+
+
+class Gauge:
+    """Measures one interface."""
+
+    def __init__(self, settings: InterfaceSettings) -> None:
+        self.channel = settings.channel
+        self._settings = settings
+        self._window_start: nl80211.Airtime | None = None
+        self._free_share = 1.0
+
+    def measure(self, index: int, macs: Mapping[str, bytes]) -> dict[str, float]:
+        """Kbps for those of these neighbours that have an estimate. It can block."""
+        settings = self._settings
+        reading = nl80211.read(index) if settings.measured or settings.channel is None else None
+        if reading and settings.channel is None:
+            self.channel = reading.channel or self.channel
+        if settings.mbps:
+            return dict.fromkeys(macs, settings.mbps * 1000)
+        if settings.capacity_file:
+            figures = read_capacity_file(settings.capacity_file)
+            return {name: kbps for name in macs if (kbps := figures.get(name) or figures.get(EVERYONE))}
+        if reading is None:
+            return {}
+        self._follow(reading.airtime)
+        expected = reading.expected_kbps
+        return {name: expected[mac] * self._free_share for name, mac in macs.items() if mac in expected}
+
+    def _follow(self, airtime: nl80211.Airtime | None) -> None:
+        start = self._window_start
+        if airtime is None or start is None or airtime.total_ms < start.total_ms:  # a driver may reset its totals
+            self._window_start = airtime
+        elif (elapsed_ms := airtime.total_ms - start.total_ms) >= AIRTIME_WINDOW_MS:
+            used = (airtime.others_ms - start.others_ms) / elapsed_ms
+            self._free_share = min(max(1 - used, LEAST_FREE_SHARE), 1.0)
+            self._window_start = airtime

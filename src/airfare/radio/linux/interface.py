@@ -1,0 +1,65 @@
+"""One configured interface: its device, its neighbours, and what the link to each can carry."""
+
+import asyncio
+import zlib
+from collections.abc import Sequence
+
+from airfare.protocol.ports import Link
+from airfare.radio.linux.capacity import Gauge
+from airfare.radio.linux.discovery import MAX_ADDRESSES, Discovery, Neighbour, Self
+from airfare.radio.linux.kernel import Address, Device
+from airfare.radio.settings import MAX_CHANNEL, InterfaceSettings
+
+WIRE_CHANNELS = 60_000
+
+
+class Interface:
+    def __init__(self, relay: str, settings: InterfaceSettings, keys: Sequence[bytes]) -> None:
+        self.settings = settings
+        self.device: Device | None = None
+        self.discovery = Discovery(relay, keys)
+        self.neighbours: dict[str, Neighbour] = {}  # as of the last survey
+        self._relay = relay
+        self._gauge = Gauge(settings)
+        self._kbps: dict[str, float] = {}  # the last estimate stands while there is no new one
+
+    @property
+    def index(self) -> int | None:
+        return self.device.index if self.device else None
+
+    def beacon(self, now: float, device: Device) -> bytes:
+        addresses = sorted(device.addresses, key=lambda address: (not address.is_link_local, address.version))
+        packed = tuple(address.packed for address in addresses[:MAX_ADDRESSES])
+        return self.discovery.beacon(now, Self(self._relay, self._gauge.channel, device.mac, packed))
+
+    async def measure(self) -> None:
+        if self.device:
+            macs = {name: neighbour.says.mac for name, neighbour in self.neighbours.items()}
+            estimates = await asyncio.to_thread(self._gauge.measure, self.device.index, macs)
+            self._kbps = {name: kbps for name, kbps in self._kbps.items() if name in macs} | estimates
+
+    def links(self) -> dict[str, Link]:
+        assumed = 1000 * (self.settings.mbps or self.settings.unknown_mbps)
+        return {
+            name: Link(self._channel(neighbour.says), self._kbps.get(name, assumed))
+            for name, neighbour in self.neighbours.items()
+        }
+
+    def unmeasured(self) -> int:
+        return len(self.neighbours.keys() - self._kbps.keys())
+
+    def pace_kbps(self) -> float | None:
+        """Its fastest link. A guess is no reason to slow anyone, and a Wi-Fi driver orders its own queue."""
+        if not self.settings.pace or self.settings.measured or self.unmeasured():
+            return None
+        return max(self._kbps.values(), default=None)
+
+    def neighbour_at(self, address: Address) -> str | None:
+        packed = address.packed
+        return next((name for name, each in self.neighbours.items() if packed in each.says.addresses), None)
+
+    def _channel(self, other: Self) -> int:
+        """Both ends arrive at the same number. A wire gets one to itself, since it disturbs no other link."""
+        stated = [channel for channel in (self._gauge.channel, other.channel) if channel is not None]
+        pair = "\n".join(sorted((self._relay, other.name)))
+        return min(stated, default=MAX_CHANNEL + 1 + zlib.crc32(pair.encode()) % WIRE_CHANNELS)

@@ -1,0 +1,99 @@
+"""The kernel's interfaces and routes. See rtnetlink(7)."""
+
+import socket
+import struct
+from ipaddress import IPv4Address, IPv6Address, ip_address
+from typing import TypeAlias
+
+from msgspec import Struct
+
+from airfare.radio.linux.netlink import ROUTE, Netlink, attribute, attributes, number
+
+Address: TypeAlias = IPv4Address | IPv6Address
+
+_GET_LINK, _GET_ADDRESS, _GET_ROUTE = 18, 22, 26
+_LINK = struct.Struct("=4xiI4x")  # index, flags
+_LINK_MAC, _LINK_NAME, _LINK_MTU = 1, 3, 4
+_RUNNING, _MULTICAST = 0x40, 0x1000
+_ADDRESS = struct.Struct("=4xI")  # index
+_ADDRESS_ANY, _ADDRESS_LOCAL = 1, 2
+_ROUTE = struct.Struct("=BB5xBI")  # family, prefix length, type, flags
+_ROUTE_TO, _ROUTE_INTERFACE, _ROUTE_GATEWAY, _ROUTE_VIA = 1, 4, 5, 18
+_UNICAST, _LOCAL = 1, 2
+_WHOLE_ENTRY = 0x2000  # RTM_F_FIB_MATCH
+_ROUTING_NEWS = 0x1 | 0x10 | 0x40 | 0x80 | 0x100 | 0x400  # links, addresses, routes and rules
+
+
+class Device(Struct, frozen=True):
+    index: int
+    running: bool
+    multicast: bool
+    mtu: int
+    mac: bytes
+    addresses: tuple[Address, ...]
+
+
+class Route(Struct, frozen=True):
+    interface: int  # its index; 0 if the destination is this machine
+    gateway: Address | None  # None if the destination is on that link
+
+
+class Kernel:
+    def __init__(self) -> None:
+        self._netlink = Netlink(ROUTE)
+
+    def device(self, name: str) -> Device | None:
+        try:
+            reply = self._netlink.get(_GET_LINK, _LINK.pack(0, 0) + attribute(_LINK_NAME, name.encode() + b"\0"))
+            index, flags = _LINK.unpack_from(reply)
+            addresses = self._addresses(index)
+        except OSError:
+            return None
+        link = attributes(reply[_LINK.size :])
+        mac = link.get(_LINK_MAC, b"")
+        return Device(index, bool(flags & _RUNNING), bool(flags & _MULTICAST), number(link, _LINK_MTU), mac, addresses)
+
+    def route(self, to: Address) -> Route | None:
+        """Where a packet would go now, after policy rules and the longest match."""
+        reply = self._look_up(to)
+        return _parse_route(reply) if reply else None
+
+    def takes_default_route(self, to: Address) -> bool:
+        reply = self._look_up(to, _WHOLE_ENTRY)
+        return reply is not None and _ROUTE.unpack_from(reply)[1] == 0
+
+    def routes(self) -> list[Route]:
+        return [route for reply in self._netlink.dump(_GET_ROUTE, bytes(_ROUTE.size)) if (route := _parse_route(reply))]
+
+    def close(self) -> None:
+        self._netlink.close()
+
+    def _look_up(self, to: Address, flags: int = 0) -> bytes | None:
+        family = socket.AF_INET if to.version == 4 else socket.AF_INET6
+        question = _ROUTE.pack(family, to.max_prefixlen, 0, flags) + attribute(_ROUTE_TO, to.packed)
+        try:
+            return self._netlink.get(_GET_ROUTE, question)
+        except OSError:
+            return None
+
+    def _addresses(self, index: int) -> tuple[Address, ...]:
+        replies = self._netlink.dump(_GET_ADDRESS, _ADDRESS.pack(0))
+        ours = [attributes(reply[_ADDRESS.size :]) for reply in replies if _ADDRESS.unpack_from(reply)[0] == index]
+        packed = [found.get(_ADDRESS_LOCAL) or found.get(_ADDRESS_ANY, b"") for found in ours]
+        return tuple(ip_address(address) for address in packed if len(address) in (4, 16))
+
+
+def routing_news() -> socket.socket:
+    """A socket that becomes readable whenever a route may have changed."""
+    news = socket.socket(socket.AF_NETLINK, socket.SOCK_RAW | socket.SOCK_NONBLOCK, ROUTE)
+    news.bind((0, _ROUTING_NEWS))
+    return news
+
+
+def _parse_route(reply: bytes) -> Route | None:
+    _, _, kind, _ = _ROUTE.unpack_from(reply)
+    if kind != _UNICAST:
+        return Route(0, None) if kind == _LOCAL else None
+    found = attributes(reply[_ROUTE.size :])
+    gateway = found.get(_ROUTE_GATEWAY) or found.get(_ROUTE_VIA, b"")[2:]  # a "via" is of the other family
+    return Route(number(found, _ROUTE_INTERFACE), ip_address(gateway) if gateway else None)

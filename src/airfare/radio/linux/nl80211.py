@@ -1,0 +1,85 @@
+"""What a Wi-Fi driver knows of its stations and its channel. The numbers are those of <linux/nl80211.h>."""
+
+import struct
+from collections.abc import Iterable
+
+from msgspec import Struct
+
+from airfare.radio.linux.netlink import GENERIC, Netlink, attribute, attributes, number
+
+_HEADER = struct.Struct("=BB2x")  # command, version
+_CONTROLLER, _GET_FAMILY, _FAMILY_ID, _FAMILY_NAME = 16, 3, 1, 2
+_GET_INTERFACE, _GET_STATION, _GET_SURVEY = 5, 17, 50
+_INDEX, _MAC, _STATION, _FREQUENCY, _SURVEY = 3, 6, 21, 38, 84
+_EXPECTED_KBPS = 27
+_IN_USE, _TIME, _TIME_BUSY, _TIME_RX, _TIME_TX, _TIME_OUR_RX = 3, 4, 5, 7, 8, 11
+
+
+class Airtime(Struct, frozen=True):
+    """Running totals for the channel in use."""
+
+    total_ms: int
+    others_ms: int
+
+
+class Reading(Struct, frozen=True):
+    channel: int | None
+    expected_kbps: dict[bytes, int]  # by MAC address, for the stations that have an estimate
+    airtime: Airtime | None
+
+
+def read(index: int) -> Reading | None:
+    """None if that is no Wi-Fi interface. Some drivers ask their firmware, so this can block."""
+    netlink = Netlink(GENERIC)
+    try:
+        return _read(netlink, index)
+    except OSError:
+        return None
+    finally:
+        netlink.close()
+
+
+def _read(netlink: Netlink, index: int) -> Reading:
+    reply = netlink.get(_CONTROLLER, _HEADER.pack(_GET_FAMILY, 1) + attribute(_FAMILY_NAME, b"nl80211\0"))
+    family = number(attributes(reply[_HEADER.size :]), _FAMILY_ID)
+    about = attribute(_INDEX, struct.pack("=I", index))
+    interface = netlink.get(family, _HEADER.pack(_GET_INTERFACE, 0) + about)
+    stations = netlink.dump(family, _HEADER.pack(_GET_STATION, 0) + about)
+    try:
+        surveys = netlink.dump(family, _HEADER.pack(_GET_SURVEY, 0) + about)
+    except OSError:
+        surveys = []  # not every driver keeps one
+    return Reading(_channel(interface), _expected_kbps(stations), _airtime(surveys))
+
+
+def _channel(interface: bytes) -> int | None:
+    """IEEE 802.11's channel number."""
+    mhz = number(attributes(interface[_HEADER.size :]), _FREQUENCY)
+    if mhz < 2412:
+        return None
+    if mhz <= 2484:
+        return min((mhz - 2407) // 5, 14)
+    if mhz >= 58320:
+        return (mhz - 56160) // 2160
+    if mhz == 5935:
+        return 2
+    return (mhz - (4000 if mhz < 5000 else 5000 if mhz < 5950 else 5950)) // 5
+
+
+def _expected_kbps(stations: Iterable[bytes]) -> dict[bytes, int]:
+    found = (attributes(station[_HEADER.size :]) for station in stations)
+    estimates = {each.get(_MAC, b""): number(attributes(each.get(_STATION, b"")), _EXPECTED_KBPS) for each in found}
+    return {mac: kbps for mac, kbps in estimates.items() if kbps}
+
+
+def _airtime(surveys: Iterable[bytes]) -> Airtime | None:
+    """The mesh's own traffic is left out of `others_ms`, because groups already count it.
+
+    A driver that does not say which frames were for our network gets the benefit of the doubt for all it decoded.
+    """
+    for reply in surveys:
+        survey = attributes(attributes(reply[_HEADER.size :]).get(_SURVEY, b""))
+        if {_IN_USE, _TIME, _TIME_BUSY, _TIME_TX, _TIME_RX} <= survey.keys():
+            ours = number(survey, _TIME_TX) + number(survey, _TIME_OUR_RX if _TIME_OUR_RX in survey else _TIME_RX)
+            return Airtime(number(survey, _TIME), number(survey, _TIME_BUSY) - ours)
+    return None

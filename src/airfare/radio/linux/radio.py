@@ -1,0 +1,171 @@
+"""The Linux radio: it joins discovery, capacities and routes into surveys, and carries the relay's datagrams."""
+
+import asyncio
+import contextlib
+import logging
+import math
+import time
+from collections.abc import Callable, Sequence
+
+from airfare.protocol.ports import Link, Send, Survey
+from airfare.radio.base import Listener
+from airfare.radio.linux import metrics
+from airfare.radio.linux.discovery import BadBeacon
+from airfare.radio.linux.interface import Interface
+from airfare.radio.linux.kernel import Kernel, routing_news
+from airfare.radio.linux.routing import Hop, Routing
+from airfare.radio.linux.wire import EVERYONE, Arrival, Kind, Wire
+from airfare.radio.settings import LinuxSettings
+
+log = logging.getLogger(__name__)
+
+SURVEY_S = 0.1
+SETTLE_S = 2.5  # a relay that has lost its disk asks the neighbours of its first survey, so that must be whole
+REMEMBER_S = 600.0  # ... and it goes on waiting for one that has only just fallen silent
+COMPLAIN_S = 60.0
+
+
+class LinuxRadio:
+    def __init__(
+        self, name: str, settings: LinuxSettings, keys: Sequence[bytes], pace: Callable[[str, float | None], None]
+    ) -> None:
+        """`pace` is told how fast each interface should send, in kbps."""
+        self._name = name
+        self._port = settings.port
+        self._pace = pace
+        self._interfaces = [Interface(name, each, keys) for each in settings.interfaces]
+        self._listener: Listener | None = None
+        self._survey = Survey({}, frozenset())
+        self._linked_at: dict[str, float] = {}
+        self._routes_moved = True
+        self._complained_at = -math.inf
+        self._opened = contextlib.ExitStack()
+
+    async def open(self, listener: Listener) -> None:
+        loop = asyncio.get_running_loop()
+        self._wire = Wire(self._port)
+        self._news = routing_news()
+        self._kernel = self._opened.enter_context(contextlib.closing(Kernel()))
+        self._routing = Routing(self._name, self._kernel, self._interfaces)
+        for each, reader in (self._wire.socket, self._receive), (self._news, self._hear_routing_news):
+            loop.add_reader(self._opened.enter_context(each).fileno(), reader)
+            self._opened.callback(loop.remove_reader, each.fileno())
+        for interface in self._interfaces:
+            if self._kernel.device(interface.settings.name) is None:
+                log.warning("there is no interface %s yet", interface.settings.name)
+        self._running = asyncio.create_task(self._run())
+        self._running.add_done_callback(lambda task: task.cancelled() or task.result())  # a bug ends the daemon
+        await asyncio.sleep(SETTLE_S)
+        self._listener = listener
+        listener.surveyed(self._survey)
+
+    def send(self, send: Send) -> None:
+        """Wi-Fi retries a unicast and sends it faster, so multicast is kept for datagrams with several readers."""
+        for interface in self._interfaces:
+            readers = [interface.neighbours[name] for name in send.to if name in interface.neighbours]
+            if readers and interface.index:
+                to = readers[0].source if len(readers) == 1 else EVERYONE
+                self._wire.send(interface.index, to, Kind.CONTROL, send.datagram)
+
+    def next_hop(self, destination: str) -> str | None:
+        return self._routing.next_hop(destination)
+
+    def rekey(self, keys: Sequence[bytes]) -> None:
+        for interface in self._interfaces:
+            interface.discovery.keys = keys
+
+    async def close(self) -> None:
+        self._running.cancel()
+        await asyncio.wait([self._running])
+        self._opened.close()
+
+    async def _run(self) -> None:
+        """A measurement that blocks holds up neither beacons nor the other interfaces."""
+        measuring: dict[Interface, asyncio.Task[None]] = {}
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                for interface in self._interfaces:
+                    if interface not in measuring or measuring[interface].done():
+                        measuring[interface] = tasks.create_task(interface.measure())
+                await asyncio.wait(measuring.values(), timeout=SURVEY_S)
+                now = time.monotonic()
+                for interface in self._interfaces:
+                    self._look_around(now, interface)
+                self._take_survey(now)
+                await asyncio.sleep(SURVEY_S)
+
+    def _look_around(self, now: float, interface: Interface) -> None:
+        name, discovery = interface.settings.name, interface.discovery
+        if self._listener is None:
+            discovery.hurry()
+        if now >= discovery.deadline:
+            before, interface.device = interface.index, self._kernel.device(name)
+            if interface.index != before:
+                self._wire.move(before, interface.index)
+            if device := interface.device:
+                self._wire.send(device.index, EVERYONE, Kind.BEACON, interface.beacon(now, device))
+        old, new = interface.neighbours, discovery.neighbours(now)
+        for neighbour in new.keys() ^ old.keys():
+            log.info("%s is %s on %s", neighbour, "in reach" if neighbour in new else "out of reach", name)
+        self._routes_moved |= [each.says for each in old.values()] != [each.says for each in new.values()]
+        interface.neighbours = new
+        self._pace(name, interface.pace_kbps())
+        metrics.UNMEASURED_LINKS.labels(name).set(interface.unmeasured())
+
+    def _take_survey(self, now: float) -> None:
+        if self._routes_moved or self._routing.overgrown:
+            self._routes_moved = False
+            self._routing.refresh()
+        last = self._survey
+        ways: dict[str, dict[Interface, Link]] = {}
+        for interface in self._interfaces:
+            for name, link in interface.links().items():
+                ways.setdefault(name, {})[interface] = link
+        self._linked_at = {name: at for name, at in self._linked_at.items() if now - at < REMEMBER_S}
+        self._linked_at |= dict.fromkeys(ways, now)
+        links = {
+            name: self._one_link(name, ways[name]) if name in ways else Link(last.links[name].channel, 0)
+            for name in self._linked_at
+        }
+        hears = frozenset((name, link.channel) for name, each in ways.items() for link in each.values())
+        if (links, hears, self._routing.version) != (last.links, last.hears, last.routing):
+            healed = frozenset(ways) - {name for name, _ in last.hears}
+            self._survey = Survey(links, hears, self._routing.version, healed)
+            if self._listener:
+                self._listener.surveyed(self._survey)
+
+    def _one_link(self, name: str, ways: dict[Interface, Link]) -> Link:
+        """The allocator knows one link a pair. Of several, it gets the lowest channel and the slowest one in use."""
+        hops = self._routing.in_use() if len(ways) > 1 else set()
+        used = [link for interface, link in ways.items() if Hop(name, interface) in hops] or ways.values()
+        return Link(min(link.channel for link in ways.values()), min(link.kbps for link in used))
+
+    def _receive(self) -> None:
+        interfaces = {interface.index: interface for interface in self._interfaces}
+        datagrams = []
+        for arrival in self._wire.arrivals():
+            if arrival.interface not in interfaces:
+                metrics.STRAY_DATAGRAMS.inc()
+            elif arrival.kind == Kind.CONTROL:
+                datagrams.append(arrival.datagram)
+            else:
+                self._hear_beacon(interfaces[arrival.interface], arrival)
+        if datagrams and self._listener:
+            self._listener.received(datagrams)
+
+    def _hear_beacon(self, interface: Interface, arrival: Arrival) -> None:
+        now = time.monotonic()
+        try:
+            interface.discovery.hear(now, arrival.source, arrival.datagram)
+        except BadBeacon as reason:
+            metrics.BAD_BEACONS.labels(interface.settings.name).inc()
+            if now - self._complained_at > COMPLAIN_S:
+                self._complained_at = now
+                log.warning("dropped a beacon on %s: %s", interface.settings.name, reason)
+
+    def _hear_routing_news(self) -> None:
+        """What changed is not read: even an overflow just means "look again"."""
+        self._routes_moved = True
+        with contextlib.suppress(OSError):
+            while self._news.recv(1):
+                pass

@@ -1,0 +1,67 @@
+"""Next hops, from the kernel's table, whichever daemon fills it."""
+
+from collections.abc import Sequence
+from ipaddress import ip_address
+
+from msgspec import Struct
+
+from airfare.radio.linux.interface import Interface
+from airfare.radio.linux.kernel import Address, Kernel
+
+MAX_DESTINATIONS = 4096
+
+
+class Hop(Struct, frozen=True):
+    relay: str
+    interface: Interface | None = None  # None where the stream leaves the mesh
+
+
+def parse_address(destination: str) -> Address | None:
+    try:
+        return None if "%" in destination else ip_address(destination)
+    except ValueError:
+        return None
+
+
+class Routing:
+    """Asks only about the destinations of streams that come by, so its cost does not grow with the mesh."""
+
+    def __init__(self, relay: str, kernel: Kernel, interfaces: Sequence[Interface]) -> None:
+        self.version = 0
+        self._relay = relay
+        self._kernel = kernel
+        self._interfaces = interfaces
+        self._hops: dict[str, Hop | None] = {}
+
+    @property
+    def overgrown(self) -> bool:
+        return len(self._hops) > MAX_DESTINATIONS
+
+    def next_hop(self, destination: str) -> str | None:
+        if destination not in self._hops:
+            self._hops[destination] = self._find(destination)
+        hop = self._hops[destination]
+        return hop.relay if hop else None
+
+    def in_use(self) -> set[Hop]:
+        return {hop for hop in self._hops.values() if hop}
+
+    def refresh(self) -> None:
+        """Forgetting counts as a change, so the relay asks again about the destinations that it still needs."""
+        hops = {} if self.overgrown else {destination: self._find(destination) for destination in self._hops}
+        if hops != self._hops:
+            self._hops = hops
+            self.version += 1
+
+    def _find(self, destination: str) -> Hop | None:
+        to = parse_address(destination)
+        route = self._kernel.route(to) if to else None
+        if to is None or route is None:
+            return None
+        for interface in self._interfaces:
+            if interface.index == route.interface:
+                neighbour = interface.neighbour_at(route.gateway or to)
+                return Hop(neighbour, interface) if neighbour else None
+        if route.gateway and not to.is_global and self._kernel.takes_default_route(to):
+            return None  # a gateway that has lost its route to a household would send it to the internet
+        return Hop(self._relay)

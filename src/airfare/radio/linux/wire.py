@@ -1,0 +1,75 @@
+"""One UDP socket for every interface. It speaks link-local IPv6 only, so nothing can come from beyond one hop."""
+
+import logging
+import socket
+import struct
+from collections.abc import Iterator
+from enum import IntEnum
+
+from msgspec import Struct
+
+from airfare.radio.base import RadioError
+
+log = logging.getLogger(__name__)
+
+EVERYONE = socket.inet_pton(socket.AF_INET6, "ff02::a1f")
+NETWORK_CONTROL = 48  # the DSCP of routing daemons, which Wi-Fi and bridged radios send first
+LEAST_MTU = 1400 + 1 + 48  # a control datagram, its kind, and the headers
+BATCH = 256  # a flood must not keep the relay from its timers
+
+
+class Kind(IntEnum):
+    BEACON = 0
+    CONTROL = 1
+
+
+class Arrival(Struct, frozen=True):
+    interface: int
+    source: bytes
+    kind: int
+    datagram: bytes
+
+
+class Wire:
+    def __init__(self, port: int) -> None:
+        self._port = port
+        try:
+            self.socket = socket.socket(socket.AF_INET6, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+        except OSError as error:
+            raise RadioError(f"relays talk over link-local IPv6, which is off: {error.strerror}") from error
+        self.socket.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 1)
+        self.socket.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_MULTICAST_LOOP, 0)
+        self.socket.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_TCLASS, NETWORK_CONTROL << 2)
+        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 20)
+        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 20)  # datagrams for a dead neighbour linger
+        try:
+            self.socket.bind(("::", port))
+        except OSError as error:
+            self.socket.close()
+            raise RadioError(f"radio.port: cannot listen on {port}: {error.strerror}") from error
+
+    def move(self, old: int | None, new: int | None) -> None:
+        """Follows an interface that was made anew, under another index."""
+        for option, index in (socket.IPV6_LEAVE_GROUP, old), (socket.IPV6_JOIN_GROUP, new):
+            try:
+                if index:
+                    self.socket.setsockopt(socket.IPPROTO_IPV6, option, EVERYONE + struct.pack("=I", index))
+            except OSError as error:
+                log.warning("cannot change multicast membership on interface %d: %s", index, error.strerror)
+
+    def send(self, interface: int, to: bytes, kind: Kind, datagram: bytes) -> None:
+        address = socket.inet_ntop(socket.AF_INET6, to), self._port, 0, interface
+        try:
+            self.socket.sendto(bytes([kind]) + datagram, address)
+        except OSError as error:
+            log.debug("cannot send to %s: %s", address[0], error.strerror)
+
+    def arrivals(self) -> Iterator[Arrival]:
+        """`interface` is 0 for a datagram that was not link-local."""
+        for _ in range(BATCH):
+            try:
+                data, (host, _, _, interface) = self.socket.recvfrom(2048)
+            except OSError:
+                return
+            if data:
+                yield Arrival(interface, socket.inet_pton(socket.AF_INET6, host), data[0], data[1:])

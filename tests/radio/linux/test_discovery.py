@@ -1,0 +1,117 @@
+import contextlib
+import random
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from airfare.radio.linux.discovery import HEARING_S, MAX_ADDRESSES, MAX_NEIGHBOURS, BadBeacon, Discovery, Self
+
+KEY, NEW_KEY = b"k" * 16, b"n" * 16
+
+
+class Peer:
+    def __init__(self, name, keys=(KEY,)):
+        self.address = name.encode()[-16:].ljust(16)
+        self.says = Self(name, 36, b"\2" * 6, (self.address,) * MAX_ADDRESSES)
+        self.discovery = Discovery(name, keys)
+
+    def tell(self, now, *others):
+        beacon = self.discovery.beacon(now, self.says)
+        for other in others:
+            other.discovery.hear(now, self.address, beacon)
+        return beacon
+
+    def knows(self, now):
+        return set(self.discovery.neighbours(now))
+
+
+def meet(now, a, b):
+    return [a.tell(now, b), b.tell(now, a), a.tell(now, b)]
+
+
+def test_three_beacons_make_two_relays_neighbours():
+    a, b = Peer("a"), Peer("b")
+    meet(0, a, b)
+    assert (a.knows(0), b.knows(0)) == ({"b"}, {"a"})
+
+
+def test_a_relay_that_cannot_hear_us_is_no_neighbour():
+    a, b = Peer("a"), Peer("b")
+    for now in range(5):
+        a.tell(now, b)
+        b.tell(now)
+    assert not b.knows(5)
+
+
+def test_hearing_rides_out_the_loss_of_a_fifth_of_all_beacons():
+    a, b, rng = Peer("a"), Peer("b"), random.Random(1)
+    meet(0, a, b)
+    for now in range(1, 3600):
+        a.tell(now, *[b] * (rng.random() > 0.2))
+        b.tell(now + 0.5, *[a] * (rng.random() > 0.2))
+        assert a.knows(now + 0.9) and b.knows(now + 0.9)
+
+
+def test_replays_neither_keep_a_neighbour_alive_nor_fool_a_restarted_relay():
+    a, b = Peer("a"), Peer("b")
+    recording = meet(0, a, b)[-1]
+    restarted = Peer("b")
+    for now in range(1, 20):
+        for victim in b, restarted:
+            victim.tell(now)
+            victim.discovery.hear(now, a.address, recording)
+        assert b.knows(now) == ({"a"} if now < HEARING_S else set())
+        assert not restarted.knows(now)
+
+
+def test_replays_do_not_part_two_neighbours():
+    a, b = Peer("a"), Peer("b")
+    recordings = meet(0, a, b)[::2]
+    for now in range(1, 40):
+        recordings.append(a.tell(now, b))
+        for recording in recordings[:-1]:
+            b.discovery.hear(now, a.address, recording)
+        b.tell(now, a)
+        assert a.knows(now) and b.knows(now)
+
+
+def test_a_restarted_relay_is_answered_at_once():
+    a, b = Peer("a"), Peer("b")
+    meet(0, a, b)
+    b = Peer("b")
+    b.tell(0.3, a)
+    assert a.discovery.deadline <= 0.3
+    meet(0.3, a, b)
+    assert b.knows(0.3) == {"a"}
+
+
+def test_a_key_can_be_rotated_one_relay_at_a_time():
+    a, b = Peer("a", [NEW_KEY, KEY]), Peer("b", [KEY, NEW_KEY])
+    meet(0, a, b)
+    assert a.knows(0) and b.knows(0)
+    with pytest.raises(BadBeacon, match="mesh key"):
+        a.tell(1, Peer("c", [KEY]))
+
+
+def test_a_beacon_is_refused_from_another_address():
+    with pytest.raises(BadBeacon, match="address"):
+        Peer("b").discovery.hear(0, b"m" * 16, Peer("a").tell(0))
+
+
+def test_the_fullest_beacon_fits_a_datagram_and_recordings_crowd_nobody_out():
+    hub = Peer("h" * 64)
+    for each in range(MAX_NEIGHBOURS + 50):
+        Peer(f"absent {each}").tell(0, hub)
+    for each in range(160):
+        meet(1, Peer(f"spoke {each}"), hub)
+    assert len(hub.knows(1)) == 160
+    assert len(hub.tell(1)) <= 1400
+
+
+@given(st.binary(max_size=200))
+def test_garbage_makes_no_neighbour(garbage):
+    a = Peer("a")
+    with contextlib.suppress(BadBeacon):
+        a.discovery.hear(0, b"", garbage)
+    assert not a.knows(0)

@@ -1,0 +1,88 @@
+"""Layered UDP traffic, and what a receiver makes of it."""
+
+import asyncio
+import contextlib
+import socket
+import struct
+import time
+from collections import Counter
+
+from airfare.model.marks import traffic_class
+
+PAYLOAD_BYTES = 1200
+_HEADER = struct.Struct("!BI")  # layer, and the packet's number within it
+_SO_TIMESTAMP, _SO_RCVBUFFORCE = 29, 33
+_TIMEVAL = struct.Struct("ll")
+
+
+async def until(condition, what, patience_s=30):
+    deadline = time.monotonic() + patience_s
+    while not condition():
+        assert time.monotonic() < deadline, f"waited {patience_s} s for {what}"
+        await asyncio.sleep(0.02)
+
+
+class Traffic:
+    """One stream's packets, from one namespace to an address in another."""
+
+    def __init__(self, source, sink, address, port):
+        family = socket.AF_INET6 if ":" in address else socket.AF_INET
+        self._mark = (socket.IPPROTO_IPV6, socket.IPV6_TCLASS) if ":" in address else (socket.IPPROTO_IP, socket.IP_TOS)
+        self._to = address, port
+        with source.entered():
+            self._out = socket.socket(family, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+        with sink.entered():
+            self._in = socket.socket(family, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+        self._out.setsockopt(socket.SOL_SOCKET, 32, 1 << 25)  # SO_SNDBUFFORCE: let the queue drop, not the socket
+        self._in.setsockopt(socket.SOL_SOCKET, _SO_RCVBUFFORCE, 1 << 25)
+        self._in.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMP, 1)
+        self._in.bind(("", port))
+        self.sent = Counter()  # by layer
+        self._arrivals = []  # wall time by the kernel's stamp, layer, number
+
+    def send(self, layer, *, marked_as=None):
+        self._out.setsockopt(*self._mark, traffic_class(layer if marked_as is None else marked_as))
+        with contextlib.suppress(OSError):  # no route
+            self._out.sendto(_HEADER.pack(layer, self.sent[layer]).ljust(PAYLOAD_BYTES), self._to)
+        self.sent[layer] += 1
+
+    async def play(self, ladder, kbps, *, marked_as=None):
+        """Sends the layers that fit in `kbps()`, until cancelled."""
+        owed, last = Counter(), time.monotonic()
+        while True:
+            await asyncio.sleep(0.005)
+            now, below = time.monotonic(), 0
+            for layer, (total, _) in enumerate(ladder):
+                owed[layer] += (total - below) * 125 * (now - last) * (total <= kbps())
+                below = total
+                while owed[layer] >= PAYLOAD_BYTES:
+                    owed[layer] -= PAYLOAD_BYTES
+                    self.send(layer, marked_as=marked_as)
+            last = now
+            self.arrivals()
+
+    def arrivals(self):
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                data, [(_, _, stamp)], _, _ = self._in.recvmsg(2048, 64)
+                seconds, microseconds = _TIMEVAL.unpack(stamp)
+                self._arrivals.append((seconds + microseconds / 1e6, *_HEADER.unpack_from(data)))
+        return self._arrivals
+
+    def kbps(self, since, till):
+        return sum(since <= at < till for at, _, _ in self.arrivals()) * PAYLOAD_BYTES / 125 / (till - since)
+
+    def lost(self, layer, numbers):
+        return set(numbers) - {number for _, of, number in self.arrivals() if of == layer}
+
+    async def layers_that_pass(self, layers):
+        """Sends one packet of each."""
+        before = len(self.arrivals())
+        for layer in range(layers):
+            self.send(layer)
+        await asyncio.sleep(0.1)
+        return sorted(layer for _, layer, _ in self.arrivals()[before:])
+
+    def close(self):
+        self._out.close()
+        self._in.close()
