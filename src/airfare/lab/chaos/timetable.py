@@ -1,0 +1,41 @@
+"""When a run may meet faults."""
+
+from random import Random
+
+from msgspec import Struct
+
+Span = tuple[float, float]
+
+RECOVERY_S = 16.0
+"""Between acts. The contract lets another disk be lost after 15 s in which everything has worked."""
+LAST_WORD_S = 13.0
+"""After the last act: long enough for the promises of an answer, and of an end to a stall, to fall due."""
+CALM_S = 36.0
+"""Or long enough for the promise about the optimum."""
+
+
+class Timetable(Struct, frozen=True):
+    acts: tuple[Span, ...]  # faults begin and end within these
+    calm_from: float  # nothing at all changes after this
+    duration_s: float
+
+    def moment(self, rng: Random) -> float:
+        return rng.uniform(*rng.choice(self.acts))
+
+    def span(self, rng: Random, longest_s: float) -> Span:
+        """Within one act."""
+        first, last = rng.choice(self.acts)
+        begin = rng.uniform(first, last)
+        return round(begin, 3), round(min(last, begin + longest_s * rng.random() ** 2 + 0.05), 3)
+
+
+def draw_timetable(rng: Random) -> Timetable:
+    acts: list[Span] = []
+    begin = rng.choice([0.0, 4.0, 12.0])
+    for _ in range(rng.choice([1, 1, 2])):
+        acts.append((begin, begin + rng.randint(8, 20)))
+        begin = acts[-1][1] + RECOVERY_S
+    end = acts[-1][1]
+    if rng.random() < 0.25:
+        return Timetable(tuple(acts), end, end + CALM_S)
+    return Timetable(tuple(acts), end + LAST_WORD_S, end + LAST_WORD_S)

@@ -1,0 +1,116 @@
+"""What a seed stands for: a scenario, the hazards beyond it, and the promises that those hazards excuse."""
+
+import math
+from enum import StrEnum
+from random import Random
+
+from msgspec import Struct
+
+from airfare.lab.chaos import meshes, workload
+from airfare.lab.chaos.timetable import Timetable, draw_timetable
+from airfare.lab.scenario import Control, Scenario
+from airfare.lab.simulator.hazards import ClockJump, DiskState, DiskTrouble, Hazards, OneWayLoss
+
+
+class Climate(StrEnum):
+    FAIR = "fair"  # within the contract
+    BAD_DISKS = "bad disks"  # full, failing and slow
+    WILD_CLOCKS = "wild clocks"  # wall clocks jump
+    ONE_WAY = "one-way loss"
+    HARSH = "harsh"  # loss and delay beyond the contract's bounds
+    HARSH_STEADY = "harsh but steady"  # the same with no faults and no fades, so only a bad hold can overload a group
+
+
+_ODDS = {
+    Climate.FAIR: 10,
+    Climate.BAD_DISKS: 2,
+    Climate.WILD_CLOCKS: 1,
+    Climate.ONE_WAY: 2,
+    Climate.HARSH: 2,
+    Climate.HARSH_STEADY: 3,
+}
+
+_ABOUT_HOLDS = frozenset({"overload", "queue", "squeezed"})
+_ABOUT_TIME = frozenset({"refusal", "preemption", "stale", "stall", "answer", "optimum"})
+_NEED_A_DISK = frozenset({"refusal", "stall", "answer", "prices"})
+AFTERMATH_S = 12.0
+"""The promises about time look back 10 s, and a relay may take a little longer to find that its trouble is over."""
+
+
+class Excuse(Struct, frozen=True):
+    promises: frozenset[str]
+    begin: float = -math.inf
+    end: float = math.inf
+
+
+class Trial(Struct, frozen=True):
+    climate: Climate
+    timetable: Timetable
+    scenario: Scenario  # with no faults yet: those are aimed as it runs
+    hazards: Hazards
+
+    def excuses(self, promise: str, t: float) -> bool:
+        return any(promise in excuse.promises and excuse.begin <= t <= excuse.end for excuse in self._excuses())
+
+    def _excuses(self) -> list[Excuse]:
+        """Nothing excuses `base`, `version` or `durability`."""
+        if self.climate is Climate.HARSH:
+            return [Excuse(_ABOUT_TIME | _ABOUT_HOLDS)]
+        if self.climate is Climate.HARSH_STEADY:
+            return [Excuse(_ABOUT_TIME)]
+        hazards = self.hazards
+        return [
+            *(Excuse(_ABOUT_TIME | _ABOUT_HOLDS, loss.begin, loss.end + AFTERMATH_S) for loss in hazards.losses),
+            *(Excuse(_NEED_A_DISK, trouble.begin, trouble.end + AFTERMATH_S) for trouble in hazards.disks),
+            *(Excuse(frozenset({"preemption"}), jump.t) for jump in hazards.jumps if abs(jump.by_s) > 0.1),
+        ]
+
+
+def draw_trial(seed: int) -> Trial:
+    rng = Random(f"{seed}/trial")
+    (climate,) = rng.choices(list(_ODDS), list(_ODDS.values()))
+    timetable = draw_timetable(rng)
+    shape, graph = meshes.draw_mesh(rng)
+    links, hears = meshes.draw_air(rng, graph, timetable, steady=climate is Climate.HARSH_STEADY)
+    ladders = workload.draw_ladders(rng)
+    scenario = Scenario(
+        name=f"chaos {seed}: {shape} of {len(graph)}, {climate}",
+        seed=seed,
+        duration_s=timetable.duration_s,
+        reroute_s=rng.choice([None, None, None, 0.0, 1.0, 4.0]),
+        control=_harsh_control(rng) if climate in (Climate.HARSH, Climate.HARSH_STEADY) else _fair_control(rng),
+        relays=meshes.sites(graph),
+        links=links,
+        hears=hears,
+        ladders=ladders,
+        events=tuple(workload.draw_requests(rng, list(graph), ladders, timetable)),
+    )
+    return Trial(climate, timetable, scenario, _draw_hazards(rng, climate, scenario, timetable))
+
+
+def _fair_control(rng: Random) -> Control:
+    delay_ms, jitter_ms = rng.choice([(150, 20), (150, 20), (150, 30), (180, 0), (20, 160), (40, 10), (0, 2)])
+    return Control(delay_ms, jitter_ms, rng.choice([0, 0.01, 0.01, 0.05]), rng.choice([0, 0.001, 0.2]))
+
+
+def _harsh_control(rng: Random) -> Control:
+    delay_ms, jitter_ms, loss = rng.choice([(150, 20, 0.15), (150, 20, 0.3), (400, 100, 0.02), (50, 600, 0.1)])
+    return Control(delay_ms, jitter_ms, loss, rng.choice([0, 0.2]))
+
+
+def _draw_hazards(rng: Random, climate: Climate, scenario: Scenario, timetable: Timetable) -> Hazards:
+    relays = [site.id for site in scenario.relays]
+    losses: list[OneWayLoss] = []
+    disks: list[DiskTrouble] = []
+    jumps = [ClockJump(relay, 0, rng.uniform(-0.05, 0.05)) for relay in relays]
+    for _ in range(rng.randint(1, 4)):
+        if climate is Climate.ONE_WAY:
+            link = rng.choice(scenario.links)
+            relay, to = rng.sample([link.a, link.b], 2)
+            losses.append(OneWayLoss(relay, to, *timetable.span(rng, 20), rng.choice([0.5, 1.0, 1.0])))
+        elif climate is Climate.BAD_DISKS:
+            disks.append(DiskTrouble(rng.choice(relays), *timetable.span(rng, 20), rng.choice(list(DiskState))))
+        elif climate is Climate.WILD_CLOCKS:
+            by_s = rng.choice([-1, 1]) * rng.choice([5, 3600, 1.7e9])
+            jumps.append(ClockJump(rng.choice(relays), timetable.moment(rng), by_s))
+    return Hazards(tuple(losses), tuple(disks), tuple(jumps), rng.random() < 0.3, rng.random() < 0.3)
