@@ -33,3 +33,10 @@ class RelayStatus(Struct, frozen=True):
     links: tuple[LinkStatus, ...]
     price_total: float
     dropped: dict[str, int]  # datagrams, by reason
+
+
+class Problem(Struct, frozen=True):
+    """What is wrong with a request, which has changed nothing."""
+
+    error: str
+    field: str

@@ -1,0 +1,119 @@
+"""One relay's process, from its start to SIGTERM."""
+
+import asyncio
+import logging
+import resource
+import signal
+from collections.abc import AsyncIterator
+from contextlib import AsyncExitStack, asynccontextmanager
+
+import uvloop
+from aiohttp import web
+
+from airfare.daemon.api import api_app
+from airfare.daemon.config import Config, ConfigError, read_keys, read_token
+from airfare.daemon.shell import MAX_FOLLOWERS, Shell, Tally
+from airfare.daemon.store import Store
+from airfare.radio.base import Enforcer, Radio
+from airfare.radio.emulated import EmulatedRadio, FixedAir
+from airfare.radio.settings import EmulatedSettings
+
+MAX_FILES = 65_536
+IDLE_CONNECTION_S = 30
+
+log = logging.getLogger(__name__)
+
+
+def run_relay(config: Config, *, trust_disk: bool = False) -> None:
+    """Raises ConfigError, RadioError or StoreError if it cannot start."""
+
+    async def run() -> None:
+        async with running(config, *build_radio(config), Tally(), trust_disk=trust_disk) as shell:
+            await shell.ended
+
+    start_logging(config)
+    raise_file_limit()
+    uvloop.run(run())
+
+
+def start_logging(config: Config) -> None:
+    logging.basicConfig(level=config.log_level.upper(), format="%(asctime)s %(levelname)s %(message)s")
+
+
+def build_radio(config: Config) -> tuple[Radio, Enforcer]:
+    settings = config.radio
+    if not isinstance(settings, EmulatedSettings):
+        raise ConfigError("radio.kind: only `emulated` can run so far")
+    return EmulatedRadio(settings, FixedAir(config.name, settings.peers)), Enforcer()
+
+
+def raise_file_limit() -> int:
+    """Each sender takes a file descriptor. Returns the new limit."""
+    soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    limit = max(soft, MAX_FILES if hard == resource.RLIM_INFINITY else min(hard, MAX_FILES))
+    resource.setrlimit(resource.RLIMIT_NOFILE, (limit, hard))
+    return limit
+
+
+@asynccontextmanager
+async def running(
+    config: Config, radio: Radio, enforcer: Enforcer, tally: Tally, *, trust_disk: bool
+) -> AsyncIterator[Shell]:
+    """A relay, on the air and answering. It takes over the process's signals."""
+    keys, token = read_keys(config.key_file), read_token(config.api)
+    async with AsyncExitStack() as stack:
+        store = Store(config.data_dir)
+        stack.callback(store.close)
+        shell = Shell(config.name, keys, store, radio, enforcer, tally, trust_disk=trust_disk)
+        _handle_signals(shell, config)
+        await radio.open(shell)
+        stack.push_async_callback(radio.close)
+        await enforcer.open()
+        stack.push_async_callback(enforcer.close)
+        await stack.enter_async_context(serving(api_app(shell, token), config.api.host, config.api.port))
+        stack.callback(shell.end)
+        log.info("%s is up, with its API on %s port %d", config.name, config.api.host, config.api.port)
+        shell.start()
+        stack.callback(asyncio.create_task(shell.end_abandoned(config.abandon_after_s)).cancel)
+        yield shell
+    log.info("%s has stopped", config.name)
+
+
+@asynccontextmanager
+async def serving(app: web.Application, host: str, port: int) -> AsyncIterator[web.AppRunner]:
+    runner = web.AppRunner(
+        app, access_log=None, handler_cancellation=True, shutdown_timeout=0.05, keepalive_timeout=IDLE_CONNECTION_S
+    )
+    await runner.setup()
+    try:
+        try:
+            await web.TCPSite(runner, host, port, backlog=MAX_FOLLOWERS).start()
+        except OSError as error:
+            raise ConfigError(f"api: cannot listen on {host} port {port}: {error.strerror}") from error
+        yield runner
+    finally:
+        await runner.cleanup()
+
+
+def _handle_signals(shell: Shell, config: Config) -> None:
+    def rekey() -> None:
+        try:
+            keys = read_keys(config.key_file)
+        except ConfigError as error:
+            log.error("%s; the old keys stay in use", error)
+        else:
+            shell.relay.rekey(keys)
+            log.info("read %d keys", len(keys))
+
+    def failed(loop: asyncio.AbstractEventLoop, context: dict[str, object]) -> None:
+        error = context.get("exception")
+        if isinstance(error, Exception) and not isinstance(error, OSError):
+            shell.end(error)
+        else:
+            loop.default_exception_handler(context)
+
+    loop = asyncio.get_running_loop()
+    loop.set_exception_handler(failed)
+    loop.add_signal_handler(signal.SIGTERM, shell.end)
+    loop.add_signal_handler(signal.SIGINT, shell.end)
+    loop.add_signal_handler(signal.SIGHUP, rekey)

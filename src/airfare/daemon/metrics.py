@@ -1,0 +1,76 @@
+"""Prometheus metrics, worked out when they are asked for, so that they cost nothing in between."""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
+
+from prometheus_client import REGISTRY, Metric, generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
+from prometheus_client.registry import Collector
+
+from airfare.daemon.shell import Shell
+from airfare.model.status import LinkStatus
+from airfare.model.stream import State
+
+TALLIES = {
+    "sent_bytes": "Control payload sent; a send to all neighbours counts once",
+    "received_bytes": "Control payload received",
+    "syncs": "Transactions synced to the disk",
+    "failed_syncs": "Transactions that the disk refused",
+    "grants": "Grants given to senders",
+    "thins": "Changes in the thinning of streams that cross this relay",
+}
+
+
+def render_metrics(shell: Shell) -> bytes:
+    return generate_latest(_Metrics(shell))
+
+
+@dataclass
+class _Metrics(Collector):
+    shell: Shell
+
+    def collect(self) -> Iterator[Metric]:
+        shell = self.shell
+        status, grants = shell.relay.status(), [session.grant for session in shell.relay.sessions() or ()]
+        states, alive = Counter(grant.state for grant in grants), sum(status.neighbours.values())
+        neighbours = {"alive": alive, "silent": len(status.neighbours) - alive}
+        yield GaugeMetricFamily("airfare_ready", "1 once the relay has caught up with its witnesses", status.ready)
+        yield GaugeMetricFamily("airfare_witnesses", "Relays that keep a copy of its sessions", len(status.witnesses))
+        yield GaugeMetricFamily("airfare_followers", "Senders following their grants", shell.followers.count)
+        yield GaugeMetricFamily("airfare_price", "Sum of the prices that it holds", status.price_total)
+        yield GaugeMetricFamily("airfare_granted_kbps", "Sum of its streams' rates", sum(g.kbps for g in grants))
+        yield _gauge("streams", "Streams whose home this is", "state", {state: states[state] for state in State})
+        yield _gauge("neighbours", "Relays that the radio hears", "state", neighbours)
+        yield from _link_metrics(status.links)
+        for name, meaning in TALLIES.items():
+            yield CounterMetricFamily(f"airfare_{name}", meaning, getattr(shell.tally, name))
+        yield _counter("dropped_datagrams", "Control datagrams dropped", "reason", status.dropped)
+        yield _counter("replies", "Requests answered", "result", {str(k): n for k, n in shell.replies.items()})
+        yield from REGISTRY.collect()
+
+
+def _link_metrics(links: Sequence[LinkStatus]) -> Iterable[Metric]:
+    loads = {link.to: max((group.load for group in link.groups), default=0) for link in links}
+    prices = {link.to: sum(group.price for group in link.groups) for link in links}
+    return (
+        _gauge("link_capacity_kbps", "A busy link's capacity", "to", {link.to: link.capacity_kbps for link in links}),
+        _gauge("link_held_kbps", "Air held for streams", "to", {link.to: link.held_kbps for link in links}),
+        _gauge("link_streams", "Streams crossing a link", "to", {link.to: link.streams for link in links}),
+        _gauge("link_load", "Load of the link's fullest group", "to", loads),
+        _gauge("link_price", "Sum of the prices of the link's groups", "to", prices),
+    )
+
+
+def _gauge(name: str, meaning: str, label: str, values: Mapping[str, float]) -> Metric:
+    return _fill(GaugeMetricFamily(f"airfare_{name}", meaning, labels=[label]), values)
+
+
+def _counter(name: str, meaning: str, label: str, values: Mapping[str, float]) -> Metric:
+    return _fill(CounterMetricFamily(f"airfare_{name}", meaning, labels=[label]), values)
+
+
+def _fill(family: GaugeMetricFamily | CounterMetricFamily, values: Mapping[str, float]) -> Metric:
+    for label, value in values.items():
+        family.add_metric([str(label)], value)
+    return family

@@ -1,0 +1,67 @@
+"""The API's OpenAPI document, made from the types that it really decodes and encodes."""
+
+from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import dataclass
+from importlib.metadata import version
+from typing import Any
+
+import msgspec
+from aiohttp import web
+
+from airfare.model.status import Problem
+from airfare.model.stream import Name, Reply
+
+MEANINGS = {
+    400: "Bad input, which changed nothing",
+    404: "No such stream",
+    409: "Refused, with the cause; or the name belongs to a different stream",
+    410: "The stream has ended",
+    422: "The cap is below the base layer",
+    503: "Not saved, though it may yet be, or the relay is catching up: ask again",
+}
+
+
+@dataclass(frozen=True)
+class Route:
+    method: str
+    path: str
+    handler: Callable[[web.Request], Awaitable[web.StreamResponse]]
+    answer: object
+    failures: tuple[int, ...] = ()
+    body: type | None = None
+    media_type: str = "application/json"
+
+
+def document(routes: Sequence[Route]) -> dict[str, Any]:
+    types = [Name, Problem, Reply, *(shape for route in routes for shape in (route.answer, route.body) if shape)]
+    schemas, components = msgspec.json.schema_components(types, ref_template="#/components/schemas/{name}")
+    schema_of = dict(zip(types, schemas, strict=True))
+    paths: dict[str, dict[str, Any]] = {}
+    for route in routes:
+        paths.setdefault(route.path, {})[route.method.lower()] = _operation(route, schema_of)
+    return {
+        "openapi": "3.1.0",
+        "info": {"title": "airfare relay", "version": version("airfare")},
+        "paths": paths,
+        "components": {"schemas": components, "securitySchemes": {"token": {"type": "http", "scheme": "bearer"}}},
+        "security": [{}, {"token": []}],
+    }
+
+
+def _operation(route: Route, schema_of: dict[object, Any]) -> dict[str, Any]:
+    def content(shape: object, media_type: str = "application/json") -> dict[str, Any]:
+        return {"content": {media_type: {"schema": schema_of[shape]}}}
+
+    responses = {"200": {"description": "Done"} | content(route.answer, route.media_type)}
+    for status in route.failures:
+        responses[str(status)] = {"description": MEANINGS[status]} | content(Problem if status == 400 else Reply)
+    operation: dict[str, Any] = {
+        "operationId": route.handler.__name__,
+        "summary": route.handler.__doc__,
+        "responses": responses,
+    }
+    if "{name}" in route.path:
+        operation["parameters"] = [{"name": "name", "in": "path", "required": True, "schema": schema_of[Name]}]
+    if route.body:
+        operation["requestBody"] = {"required": True} | content(route.body)
+    return operation

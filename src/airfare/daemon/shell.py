@@ -1,0 +1,221 @@
+"""The event loop's shell around a `Relay`: it feeds it the world, and carries out what it decides."""
+
+import asyncio
+import ctypes
+import itertools
+import logging
+import math
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from random import Random
+
+from airfare.daemon.followers import Followers, Mailbox
+from airfare.daemon.store import Store
+from airfare.model.stream import KEEPALIVE_S, Cause, Grant, Reply, Request, Result, State, Stop, Stream, Why
+from airfare.protocol.ports import Answer, Output, Send, Survey, Thin, Write
+from airfare.protocol.relay import Relay
+from airfare.radio.base import Enforcer, Radio
+
+MAX_REQUESTS = 4096  # unanswered at once
+MAX_FOLLOWERS = 4096
+TIMER_GRAIN_S = 0.001  # the loop's timers may fire this early
+BUSY = Reply(Result.UNAVAILABLE, cause=Cause(Why.BUSY))
+
+log = logging.getLogger(__name__)
+clock = time.monotonic
+
+
+class Tally(ctypes.Structure):
+    """Running totals. A plain structure, so that a launcher can keep it in memory that outlives a crash."""
+
+    _fields_ = tuple(
+        (name, ctypes.c_uint64) for name in ("sent_bytes", "received_bytes", "syncs", "failed_syncs", "grants", "thins")
+    )
+
+
+class Shell:
+    def __init__(
+        self, name: str, keys: Sequence[bytes], store: Store, radio: Radio, enforcer: Enforcer, tally: Tally,
+        *, trust_disk: bool,
+    ) -> None:  # fmt: skip
+        self.name, self.tally = name, tally
+        self.followers = Followers()
+        self.relay = _load_relay(name, keys, store, radio, trust_disk)
+        self.loaded_price_total = self.relay.price_total
+        self._store, self._radio, self._enforcer = store, radio, enforcer
+        self._loop = asyncio.get_running_loop()
+        self.ended: asyncio.Future[None] = self._loop.create_future()
+        """Done once the relay must no longer run; with an exception if that is its own fault."""
+        self.replies: Counter[Result] = Counter()
+        self._started = self._resumed = self._disk_failing = False
+        self._tickets = itertools.count()
+        self._waiting: dict[int, asyncio.Future[Reply]] = {}
+        self._streams: dict[str, Stream] = {}
+        self._followed_at: dict[str, float] = {}
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_at = self._keepalive_at = math.inf
+
+    @property
+    def trouble(self) -> str | None:
+        if self._disk_failing:
+            return "the disk refuses writes"
+        return None if self.relay.ready else "catching up with its witnesses"
+
+    def start(self) -> None:
+        """Until now, it has only taken in surveys and datagrams."""
+        self._started = True
+        self._step()
+
+    def end(self, error: BaseException | None = None) -> None:
+        if self.ended.done():
+            return
+        if error is None:
+            self.ended.set_result(None)
+        else:
+            self.ended.set_exception(error)
+
+    def surveyed(self, survey: Survey) -> None:
+        self._step(lambda now: self.relay.survey(now, survey))
+
+    def received(self, datagrams: Sequence[bytes]) -> None:
+        def receive(now: float) -> None:
+            for datagram in datagrams:
+                self.tally.received_bytes += len(datagram)
+                self.relay.receive(now, datagram)
+
+        self._step(receive)
+
+    async def ask(self, request: Request) -> Reply:
+        if len(self._waiting) >= MAX_REQUESTS:
+            return BUSY
+        ticket = next(self._tickets)
+        answer: asyncio.Future[Reply] = self._loop.create_future()
+        self._waiting[ticket] = answer
+        self._step(lambda now: self.relay.request(now, ticket, request))
+        return await answer
+
+    @contextmanager
+    def follow(self, stream: str) -> Iterator[Mailbox]:
+        self._keepalive_at = min(self._keepalive_at, clock() + KEEPALIVE_S)
+        with self.followers.joined(stream) as mailbox:
+            self._step()
+            try:
+                yield mailbox
+            finally:
+                if stream in self._followed_at:
+                    self._followed_at[stream] = clock()
+
+    async def end_abandoned(self, after_s: float) -> None:
+        """Runs for ever, stopping each stream that no sender has followed for that long."""
+        while True:
+            await asyncio.sleep(after_s / 4)
+            now = clock()
+            live = (session.stream.name for session in self.relay.sessions() or () if not session.grant.state.final)
+            self._followed_at = {
+                name: now if name in self.followers else self._followed_at.get(name, now) for name in live
+            }
+            abandoned = [name for name, at in self._followed_at.items() if now - at >= after_s]
+            await asyncio.gather(*(self.ask(Stop(name, Why.ABANDONED)) for name in abandoned))
+
+    def _step(self, feed: Callable[[float], None] | None = None) -> None:
+        """The only way in to the relay. After an exception its state is unknown, so it is never run again."""
+        if self.ended.done():
+            return
+        try:
+            now = clock()
+            if feed is not None:
+                feed(now)
+            if self._started:
+                self._poll(now)
+        except Exception as error:
+            self.end(error)
+
+    def _poll(self, now: float) -> None:
+        outputs = self.relay.poll(now)
+        if not self._resumed and self.relay.ready:
+            self._resumed = True
+            sessions = self.relay.sessions() or []
+            log.info("caught up, with %d streams", sum(not session.grant.state.final for session in sessions))
+            self._enforcer.resume(sessions)
+        for output in outputs:
+            self._carry_out(output)
+        # A sign of life comes only after a poll, so that it never vouches for a grant from before a pause.
+        if now >= self._keepalive_at:
+            self.followers.keep_alive()
+            self._keepalive_at = now + KEEPALIVE_S if self.followers.count else math.inf
+        self._wake_at(min(self.relay.deadline, self._keepalive_at), now)
+
+    def _wake_at(self, deadline: float, now: float) -> None:
+        if deadline == self._timer_at:
+            return
+        if self._timer is not None:
+            self._timer.cancel()
+        self._timer_at = deadline
+        if deadline < math.inf:
+            self._timer = self._loop.call_later(max(deadline - now, 0) + TIMER_GRAIN_S, self._wake)
+
+    def _wake(self) -> None:
+        self._timer, self._timer_at = None, math.inf
+        self._step()
+
+    def _carry_out(self, output: Output) -> None:
+        match output:
+            case Send():
+                self.tally.sent_bytes += len(output.datagram)
+                self._radio.send(output)
+            case Grant():
+                self._grant(output)
+            case Thin():
+                self.tally.thins += 1
+                log.debug("%s of %s: thinned to %s kbps", output.stream, output.home, output.kbps)
+                self._enforcer.thin(output)
+            case Write():
+                self._store.write(output.changes).add_done_callback(self._written)
+            case Answer():
+                self.replies[output.reply.result] += 1
+                if not (answer := self._waiting.pop(output.ticket)).cancelled():
+                    answer.set_result(output.reply)
+
+    def _grant(self, grant: Grant) -> None:
+        self.tally.grants += 1
+        self.followers.tell(grant)
+        why = grant.cause.why if grant.cause else ""
+        level = logging.DEBUG if grant.state is State.ACTIVE else logging.INFO
+        log.log(level, "%s: %s at %s kbps %s", grant.stream, grant.state, grant.kbps, why)
+        if grant.stream not in self._streams:
+            self._streams = {
+                session.stream.name: session.stream
+                for session in self.relay.sessions() or ()
+                if not session.grant.state.final or session.stream.name == grant.stream
+            }
+        if stream := self._streams.get(grant.stream):
+            self._enforcer.grant(stream, grant)
+        if grant.state.final:
+            self._streams.pop(grant.stream, None)
+
+    def _written(self, write: "asyncio.Future[bool]") -> None:
+        def finish(now: float) -> None:
+            ok = write.result()
+            self._disk_failing = not ok
+            self.tally.syncs += ok
+            self.tally.failed_syncs += not ok
+            self.relay.written(now, ok)
+
+        self._step(finish)
+
+
+def _load_relay(name: str, keys: Sequence[bytes], store: Store, radio: Radio, trust_disk: bool) -> Relay:
+    def load(trusted: bool) -> Relay:
+        saved = store.load()
+        return Relay(
+            name, now=clock(), rng=Random(), keys=keys, saved=saved, next_hop=radio.next_hop, trust_disk=trusted
+        )
+
+    try:
+        return load(trust_disk)
+    except ValueError as error:
+        log.error("the store in %s is damaged (%s): set aside, to be recovered from witnesses", store.folder, error)
+        store.set_aside()
+        return load(False)

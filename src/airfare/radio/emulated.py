@@ -1,0 +1,146 @@
+"""A radio made of one UDP socket. It delays, loses and duplicates datagrams itself, so no other process carries them.
+
+The sender draws each copy's fate and stamps it with the time at which it is due. The receiver holds it until then,
+so a datagram that is on the air survives its sender's crash.
+"""
+
+import asyncio
+import math
+import socket
+import struct
+import time
+from collections.abc import Mapping
+from contextlib import suppress
+from heapq import heappop, heappush
+from random import random
+from typing import Protocol, TypeAlias
+
+from airfare.protocol.ports import Link, Send, Survey
+from airfare.radio.base import Listener, RadioError
+from airfare.radio.settings import EmulatedSettings, Peer
+
+Address: TypeAlias = tuple[str, int]
+
+STAMP = struct.Struct("!d")  # wall time, which is the only time that several machines share
+MAX_FRAME_BYTES = 2048
+MAX_IN_FLIGHT = 4096
+SOCKET_BUFFER_BYTES = 2**21
+TIMER_GRAIN_S = 0.001  # the loop's timers may fire this early
+
+
+class Air(Protocol):
+    """What one relay would find around it."""
+
+    def read(self) -> tuple[Survey | None, float]:
+        """A survey, unless nothing has changed; and the seconds until something may."""
+
+    def next_hop(self, destination: str) -> str | None: ...
+
+    def address(self, neighbour: str) -> Address | None:
+        """None while it is out of reach."""
+
+
+class FixedAir:
+    def __init__(self, name: str, peers: Mapping[str, Peer]) -> None:
+        self._peers = peers
+        self._links = {n: Link(peer.channel, 1000 * peer.mbps) for n, peer in peers.items() if peer.mbps is not None}
+        beyond = {destination: n for n in self._links for destination in peers[n].reaches}
+        self._routes = {n: n for n in self._links} | beyond | {name: name}
+        try:
+            self._addresses = {n: (socket.gethostbyname(peer.host), peer.port) for n, peer in peers.items()}
+        except (OSError, UnicodeError) as error:
+            raise RadioError(f"radio.peers: cannot find a host: {error}") from error
+
+    def read(self) -> tuple[Survey | None, float]:
+        hears = frozenset((name, peer.channel) for name, peer in self._peers.items() if peer.mbps != 0)
+        return Survey(self._links, hears), math.inf
+
+    def next_hop(self, destination: str) -> str | None:
+        return self._routes.get(destination)
+
+    def address(self, neighbour: str) -> Address | None:
+        return self._addresses.get(neighbour)
+
+
+class EmulatedRadio:
+    _loop: asyncio.AbstractEventLoop
+    _socket: socket.socket
+    _listener: Listener
+
+    def __init__(self, settings: EmulatedSettings, air: Air) -> None:
+        self._settings, self._air = settings, air
+        self._delay_s, self._jitter_s = settings.hop_delay_ms / 1000, settings.jitter_ms / 1000
+        self._in_flight: list[tuple[float, bytes]] = []
+        self._watching = False
+        self._delivery: asyncio.TimerHandle | None = None
+        self._reading: asyncio.TimerHandle | None = None
+
+    async def open(self, listener: Listener) -> None:
+        host, port = self._settings.host, self._settings.port
+        self._loop, self._listener = asyncio.get_running_loop(), listener
+        self._socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, SOCKET_BUFFER_BYTES)
+        try:
+            self._socket.bind((host, port))
+        except OSError as error:
+            self._socket.close()
+            raise RadioError(f"radio: cannot listen on {host} UDP port {port}: {error.strerror}") from error
+        self.survey()
+        self._watch(True)
+
+    def survey(self) -> None:
+        """Reads the air now, and again whenever it may have changed."""
+        if self._reading is not None:
+            self._reading.cancel()
+        survey, wait_s = self._air.read()
+        if wait_s < math.inf:
+            self._reading = self._loop.call_later(wait_s + TIMER_GRAIN_S, self.survey)
+        if survey is not None:
+            self._listener.surveyed(survey)
+
+    def send(self, send: Send) -> None:
+        earliest = time.time() + self._delay_s
+        for neighbour in send.to:
+            if (address := self._air.address(neighbour)) is None or random() < self._settings.loss:
+                continue
+            for _ in range(1 + (random() < self._settings.duplicate)):
+                with suppress(OSError):
+                    self._socket.sendto(STAMP.pack(earliest + random() * self._jitter_s) + send.datagram, address)
+
+    def next_hop(self, destination: str) -> str | None:
+        return self._air.next_hop(destination)
+
+    async def close(self) -> None:
+        for timer in (self._delivery, self._reading):
+            if timer is not None:
+                timer.cancel()
+        self._watch(False)
+        self._socket.close()
+
+    def _deliver(self) -> None:
+        """While a datagram waits, the socket is not watched: whatever is sent after it can wait until it is due."""
+        now = time.monotonic()
+        self._take_in(now)
+        due = []
+        while self._in_flight and self._in_flight[0][0] <= now:
+            due.append(heappop(self._in_flight)[1])
+        self._watch(not self._in_flight)
+        if self._in_flight:
+            self._delivery = self._loop.call_later(self._in_flight[0][0] - now + TIMER_GRAIN_S, self._deliver)
+        if due:
+            self._listener.received(due)
+
+    def _take_in(self, now: float) -> None:
+        wall, longest_s = time.time(), self._delay_s + self._jitter_s
+        with suppress(OSError):
+            while len(self._in_flight) < MAX_IN_FLIGHT:
+                frame = self._socket.recv(MAX_FRAME_BYTES)
+                wait_s = STAMP.unpack_from(frame)[0] - wall if len(frame) >= STAMP.size else 0
+                heappush(self._in_flight, (now + min(wait_s, longest_s) if wait_s > 0 else now, frame[STAMP.size :]))
+
+    def _watch(self, watching: bool) -> None:
+        if watching and not self._watching:
+            self._loop.add_reader(self._socket.fileno(), self._deliver)
+        elif self._watching and not watching:
+            self._loop.remove_reader(self._socket.fileno())
+        self._watching = watching
