@@ -1,0 +1,157 @@
+"""`airfare stream ...` and `airfare why`: a relay's API from the shell."""
+
+import time
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, NoReturn, TypeVar
+
+import msgspec
+import typer
+
+from airfare.model.ladder import Ladder
+from airfare.model.stream import Reply, Result, State, Stream
+from airfare.model.words import explanation_words, grant_words, reply_words
+
+if TYPE_CHECKING:
+    from airfare.client import Client, Sender
+
+HOME = "http://127.0.0.1:7400"
+PATIENCE_S = 10
+LADDER = "500:55,1000:70,2000:82,4000:91,8000:96"
+
+Answer = TypeVar("Answer")
+Name = Annotated[str, typer.Argument(metavar="STREAM", help="The stream's name.")]
+Home = Annotated[str, typer.Option("--relay", envvar="AIRFARE_RELAY", help="The API of the stream's home.")]
+Token = Annotated[str | None, typer.Option(envvar="AIRFARE_TOKEN", help="The API's token, if it has one.")]
+AsJson = Annotated[bool, typer.Option("--json", help="Print JSON.")]
+
+app = typer.Typer(no_args_is_help=True, help="Start, cap, stop, list and watch streams.")
+
+
+@app.command()
+def start(
+    name: Name,
+    to: Annotated[str, typer.Option(help="The destination.")],
+    ladder: Annotated[str, typer.Option(help="KBPS:QUALITY for each layer, or a JSON file of such pairs.")] = LADDER,
+    priority: Annotated[int, typer.Option(help="Higher is kept longer.")] = 0,
+    weight: Annotated[float, typer.Option(help="Scales the stream's utility.")] = 1.0,
+    port: Annotated[int | None, typer.Option(help="At the destination; lets relays pick out its packets.")] = None,
+    watch: Annotated[bool, typer.Option("--watch", help="Go on to follow its grants.")] = False,
+    relay: Home = HOME,
+    token: Token = None,
+    as_json: AsJson = False,
+) -> None:
+    """Start a stream. The relay ends it if nobody follows it for some minutes."""
+    fields = {"name": name, "to": to, "priority": priority, "weight": weight, "port": port}
+    try:
+        stream = msgspec.convert(fields | {"ladder": _read_ladder(ladder), "asked_at": time.time()}, Stream)
+    except msgspec.ValidationError as error:
+        _fail(str(error).replace("`$.", "`"))
+    _show(name, _call(relay, token, lambda client: client.start(stream)), as_json)
+    if watch:
+        watch_(name, relay, token, as_json)
+
+
+@app.command()
+def cap(
+    name: Name,
+    kbps: Annotated[float | None, typer.Argument(min=0, help="Leave it out to lift the cap.")] = None,
+    relay: Home = HOME,
+    token: Token = None,
+    as_json: AsJson = False,
+) -> None:
+    """Cap a stream's rate, or lift its cap."""
+    _show(name, _call(relay, token, lambda client: client.cap(name, kbps)), as_json)
+
+
+@app.command()
+def stop(name: Name, relay: Home = HOME, token: Token = None, as_json: AsJson = False) -> None:
+    """Stop a stream."""
+    _show(name, _call(relay, token, lambda client: client.stop(name)), as_json)
+
+
+@app.command("list")
+def list_(relay: Home = HOME, token: Token = None, as_json: AsJson = False) -> None:
+    """List the streams that start at a relay, with those that ended lately."""
+    import rich
+    from rich.table import Table
+    from rich.text import Text
+
+    sessions = _call(relay, token, lambda client: client.sessions())
+    if as_json:
+        _print_json(sessions)
+        return
+    table = Table("stream", "state", "kbps", "cap", "priority", "to", "path", box=None)
+    for session in sessions:
+        stream, grant = session.stream, session.grant
+        cells = (stream.name, grant.state, grant.kbps, session.cap or "", stream.priority, stream.to)
+        table.add_row(*(Text(str(cell)) for cell in (*cells, " > ".join(grant.path))))
+    rich.print(table if sessions else "No streams.")
+
+
+@app.command("watch")
+def watch_(name: Name, relay: Home = HOME, token: Token = None, as_json: AsJson = False) -> None:
+    """Print a stream's grants as they change, until it ends. Ctrl-C leaves it running."""
+    from airfare.client import Sender
+
+    async def follow(client: "Client") -> "Sender":
+        await client.status()
+        async with Sender(client, name) as sender:
+            sender.follow()
+            async for grant in sender:
+                words = f"{time.strftime('%X')} {name} is {grant_words(grant)}"
+                typer.echo(msgspec.json.encode(grant) if as_json else words)
+        return sender
+
+    last = _call(relay, token, follow).grant
+    raise typer.Exit(last is not None and last.state is State.PREEMPTED)
+
+
+def why(name: Name, relay: Home = HOME, token: Token = None, as_json: AsJson = False) -> None:
+    """Say why a stream has the layer that it has."""
+    reply = _call(relay, token, lambda client: client.why(name))
+    if as_json or reply.grant is None:
+        _show(name, reply, as_json)
+    else:
+        typer.echo("\n".join(explanation_words(reply.grant, reply.explanation)))
+
+
+def _call(url: str, token: str | None, ask: Callable[["Client"], Awaitable[Answer]]) -> Answer:
+    import asyncio
+
+    from airfare.client import Client, ClientError
+
+    async def call() -> Answer:
+        async with Client(url if "://" in url else f"http://{url}", token, PATIENCE_S) as client:
+            return await ask(client)
+
+    try:
+        return asyncio.run(call())
+    except ClientError as error:
+        _fail(str(error))
+
+
+def _read_ladder(text: str) -> Ladder:
+    try:
+        if Path(text).suffix == ".json":
+            ladder: Ladder = msgspec.json.decode(Path(text).read_bytes(), type=Ladder)
+        else:
+            ladder = msgspec.convert([layer.split(":") for layer in text.split(",")], Ladder, strict=False)
+    except (OSError, ValueError) as error:
+        _fail(f"--ladder: expected something like {LADDER}, or a .json file of pairs: {error}")
+    return ladder
+
+
+def _show(name: str, reply: Reply, as_json: bool) -> None:
+    typer.echo(msgspec.json.encode(reply) if as_json else reply_words(name, reply))
+    if reply.result is not Result.OK:
+        raise typer.Exit(1)
+
+
+def _print_json(value: object) -> None:
+    typer.echo(msgspec.json.encode(value))
+
+
+def _fail(message: str) -> NoReturn:
+    typer.echo(f"airfare: {message}", err=True)
+    raise typer.Exit(2)

@@ -1,0 +1,81 @@
+"""Grants, causes and explanations in an operator's plain words."""
+
+from airfare.model.stream import Cause, Explanation, Grant, Group, Reply, Result, State, Why
+
+MAX_LINKS_NAMED = 6
+WHYS = {
+    Why.FULL: "the base layers do not all fit",
+    Why.LIMITED: "a group holds it to its layer",
+    Why.UNREACHABLE: "its path is broken or silent",
+    Why.RESTARTED: "its home has restarted, and is finding its path again",
+    Why.CANCELLED: "it was stopped before it was admitted",
+    Why.ABANDONED: "no sender was following it",
+    Why.BUSY: "a relay is too busy, or the mesh did not decide in time",
+}
+RESULTS = {
+    Result.REFUSED: "was refused",
+    Result.UNKNOWN: "is not a stream of this relay",
+    Result.INVALID: "cannot be capped below its base layer",
+    Result.CONFLICT: "is already the name of a different stream",
+    Result.UNAVAILABLE: "could not be saved yet",
+}
+
+
+def reply_words(name: str, reply: Reply) -> str:
+    if reply.grant is not None and reply.result not in RESULTS:
+        return f"{name} is {grant_words(reply.grant)}"
+    outcome = f"{name} {RESULTS.get(reply.result, 'has ended')}"
+    return f"{outcome}: {cause_words(reply.cause)}" if reply.cause else outcome
+
+
+def grant_words(grant: Grant) -> str:
+    if grant.state is State.ACTIVE:
+        return f"active at {grant.kbps:g} kbps, on {' > '.join(grant.path)}"
+    return f"{grant.state}: {cause_words(grant.cause)}" if grant.cause else grant.state
+
+
+def cause_words(cause: Cause) -> str:
+    words = f"{WHYS[cause.why]} at {_hop_words(cause)}" if cause.relay else WHYS[cause.why]
+    return f"{words}, in {group_words(cause.group)}" if cause.group else words
+
+
+def group_words(group: Group) -> str:
+    links = ", ".join(f"{a} > {b}" for a, b in group.links[:MAX_LINKS_NAMED])
+    more = " and more" if len(group.links) > MAX_LINKS_NAMED else ""
+    return f"the group of {links}{more} on channel {group.channel} (load {group.load:.0%}, price {group.price:.3g})"
+
+
+def explanation_words(grant: Grant, explanation: Explanation | None) -> list[str]:
+    """A few sentences."""
+    sentences = [f"{grant.stream} is {grant_words(grant)}."]
+    if explanation is None or grant.state is not State.ACTIVE:
+        return sentences
+    if explanation.next_kbps is None or explanation.next_value is None:
+        return [*sentences, "That is the top of its ladder." if explanation.cap is None else _cap_words(explanation)]
+    if explanation.cap is not None and explanation.next_kbps > explanation.cap:
+        return [*sentences, _cap_words(explanation)]
+    extra_mbps = (explanation.next_kbps - grant.kbps) / 1000
+    cost, gain = explanation.path_price * extra_mbps, explanation.next_value * extra_mbps
+    verdict = "Other streams gain more from that air." if gain < cost else "It is worth that, and is waiting for room."
+    return [
+        *sentences,
+        _limit_words(explanation.limit),
+        f"The next layer, {explanation.next_kbps:g} kbps, would cost {cost:.3g} and add {gain:.3g} of utility"
+        f" (the path's price is {explanation.path_price:.3g} a Mbps).",
+        verdict,
+    ]
+
+
+def _cap_words(explanation: Explanation) -> str:
+    return f"That is the highest layer that its sender's cap of {explanation.cap:g} kbps allows."
+
+
+def _limit_words(limit: Cause | None) -> str:
+    if limit is None:
+        return "Its path did not say which hop limits it."
+    where = f"It is limited at {_hop_words(limit)}"
+    return f"{where}, by {group_words(limit.group)}." if limit.group else f"{where}."
+
+
+def _hop_words(cause: Cause) -> str:
+    return f"the hop {cause.relay} > {cause.next_hop}" if cause.next_hop else f"relay {cause.relay}"
