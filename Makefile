@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: setup lint test
+.PHONY: setup lint test demo
 
 setup: .venv/installed
 
@@ -18,3 +18,6 @@ lint: setup
 
 test: lint
 	$(BIN)/pytest -q -n auto -m 'not realtime'
+
+demo: setup
+	$(BIN)/airfare demo

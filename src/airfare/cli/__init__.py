@@ -2,10 +2,14 @@
 
 import typer
 
-from airfare.cli import judge, simulate
+from airfare.cli import emulate, judge, relay, simulate, stream
 from airfare.lab.files import BadFile
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
+app.command()(relay.relay)
+app.add_typer(stream.app, name="stream")
+app.command()(stream.why)
+app.add_typer(emulate.app)
 app.add_typer(simulate.app)
 app.add_typer(judge.app)
 

@@ -1,0 +1,146 @@
+"""Forks relays from processes that have loaded everything already, so that they start fast and share their memory.
+
+The launcher cannot fork them itself: by the time of a restart it has threads, sockets and a running event loop.
+"""
+
+import asyncio
+import ctypes
+import gc
+import os
+import signal
+import traceback
+from collections import deque
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+from dataclasses import dataclass
+from multiprocessing import Pipe
+from multiprocessing.connection import Connection
+
+from airfare.daemon.config import Config
+from airfare.lab.emulator.disks import Image, restore
+from airfare.lab.emulator.layout import EmulatorError
+from airfare.lab.emulator.process import NEWS, World, live
+
+RELAY_NICENESS = 10  # a busy machine then delays a relay sooner than the senders, whose lines are the record's clock
+PR_SET_PDEATHSIG = 1
+
+_prctl = ctypes.CDLL(None).prctl if os.uname().sysname == "Linux" else None
+
+
+@dataclass(frozen=True)
+class Order:
+    relay: str
+    founding: bool = False
+    disk: Image | None = None  # None: as it is
+
+
+@dataclass(frozen=True)
+class Birth:
+    pid: int  # it is not reaped until the relay's next birth, so the number cannot pass to another process
+    t: float
+
+
+class Nursery:
+    """The launcher's end of one such process. When the launcher dies, so does it, and so do its relays."""
+
+    def __init__(self, world: World, configs: Mapping[str, Config], elders: "list[Nursery]") -> None:
+        def serve() -> None:
+            for nursery in (self, *elders):
+                nursery._pipe.close()
+            _serve(far_end, world, configs)
+
+        self._pipe, far_end = Pipe()
+        self._expected: deque[asyncio.Future[Birth]] = deque()
+        gc.freeze()  # A collection would write to every object, and so unshare its page.
+        self._pid = _fork(serve)
+        far_end.close()
+
+    async def launch(self, order: Order) -> Birth:
+        loop = asyncio.get_running_loop()
+        if not self._expected:
+            loop.add_reader(self._pipe.fileno(), self._collect)
+        birth: asyncio.Future[Birth] = loop.create_future()
+        self._expected.append(birth)
+        with suppress(OSError):  # If it has died, the reader says so.
+            self._pipe.send(order)
+        return await birth
+
+    def dismiss(self) -> None:
+        with suppress(OSError):
+            self._pipe.send(None)
+        self._pipe.close()
+
+    def wait(self) -> None:
+        os.waitpid(self._pid, 0)
+
+    def _collect(self) -> None:
+        birth = self._expected.popleft()
+        if not self._expected:
+            asyncio.get_running_loop().remove_reader(self._pipe.fileno())
+        try:
+            outcome = self._pipe.recv()
+        except (EOFError, OSError):
+            outcome = EmulatorError("the process that starts relays has died")
+        if birth.cancelled():
+            return
+        if isinstance(outcome, Birth):
+            birth.set_result(outcome)
+        else:
+            birth.set_exception(outcome)
+
+
+def _serve(pipe: Connection, world: World, configs: Mapping[str, Config]) -> None:
+    os.setsid()  # Ctrl-C is for the launcher alone.
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    signal.pthread_sigmask(signal.SIG_BLOCK, [NEWS])  # until a relay is ready for it
+    pids: dict[str, int] = {}
+    try:
+        with suppress(EOFError, ConnectionError):
+            while order := pipe.recv():
+                if order.relay in pids:
+                    _bury([pids.pop(order.relay)])
+                try:
+                    birth = _launch(order, pipe, world, configs[order.relay])
+                except OSError as error:
+                    pipe.send(EmulatorError(f"cannot start relay {order.relay}: {error}"))
+                else:
+                    pids[order.relay] = birth.pid
+                    pipe.send(birth)
+    finally:
+        _bury(list(pids.values()))
+
+
+def _launch(order: Order, pipe: Connection, world: World, config: Config) -> Birth:
+    def run() -> None:
+        assert _prctl is not None
+        os.nice(RELAY_NICENESS)
+        _prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
+        pipe.close()
+        if os.getppid() == parent:
+            live(world, config, founding=order.founding)
+
+    config.data_dir.mkdir(exist_ok=True)
+    if order.disk is not None:
+        restore(config.data_dir, order.disk)
+    parent, t = os.getpid(), world.stamp()
+    return Birth(_fork(run), t)
+
+
+def _bury(pids: list[int]) -> None:
+    for pid in pids:
+        os.kill(pid, signal.SIGKILL)
+    for pid in pids:
+        os.waitpid(pid, 0)
+
+
+def _fork(run: Callable[[], None]) -> int:
+    if pid := os.fork():
+        return pid
+    status = 1
+    try:
+        run()
+        status = 0
+    except Exception:
+        os.write(2, traceback.format_exc().encode())
+    finally:
+        os._exit(status)

@@ -1,0 +1,137 @@
+"""The life of one emulated relay: the daemon that a rooftop runs, on a scripted radio, with notes for the record."""
+
+import asyncio
+import ctypes
+import fcntl
+import logging
+import os
+import signal
+import time
+from collections.abc import Mapping
+from dataclasses import dataclass
+from multiprocessing.sharedctypes import RawArray, RawValue
+from pathlib import Path
+
+import msgspec
+import uvloop
+
+from airfare.daemon.config import Config
+from airfare.daemon.main import running, start_logging
+from airfare.daemon.shell import Shell, Tally
+from airfare.lab import record
+from airfare.lab.air import scripts
+from airfare.lab.emulator.conditions import Change, amended_script
+from airfare.lab.scenario import Crash, Scenario
+from airfare.protocol.ports import Survey, Thin
+from airfare.radio.base import Enforcer
+from airfare.radio.emulated import Address, EmulatedRadio
+from airfare.radio.script import Surveyor
+from airfare.radio.settings import EmulatedSettings
+
+NEWS = signal.SIGUSR1
+"""Tells a relay that time 0 has been set, or that the air has been changed by hand."""
+NOT_YET_S = 1e6  # how far off time 0 is until it is set
+LOG_FILE = "relay.log"
+
+
+class World:
+    """What the launcher and its relays share. It is made before they are forked."""
+
+    def __init__(self, scenario: Scenario, addresses: Mapping[str, Address], folder: Path) -> None:
+        self.scenario, self.addresses = scenario, addresses
+        self.scripts = scripts(scenario)
+        self.doomed = frozenset(event.relay for event in scenario.events if isinstance(event, Crash))
+        self.changes_file = folder / "changes.json"
+        self.index = {site.id: i for i, site in enumerate(scenario.relays)}
+        self.tallies = RawArray(Tally, len(self.index))
+        self.up = RawArray(ctypes.c_bool, len(self.index))
+        self.zero = RawValue(ctypes.c_double, time.monotonic() + NOT_YET_S)
+        self._notes = os.memfd_create("notes")  # in memory, so that a busy disk never holds up a relay's loop
+        fcntl.fcntl(self._notes, fcntl.F_SETFL, os.O_APPEND)
+
+    def now(self) -> float:
+        return time.monotonic() - float(self.zero.value)
+
+    def stamp(self) -> float:
+        return round(self.now(), 4)
+
+    def note(self, line: record.Line) -> None:
+        os.write(self._notes, record.encode([line]))
+
+    def notes(self) -> list[record.Line]:
+        data = os.pread(self._notes, os.fstat(self._notes).st_size, 0)
+        return msgspec.json.Decoder(record.Line).decode_lines(data[: data.rfind(b"\n") + 1])
+
+    def close(self) -> None:
+        os.close(self._notes)
+
+
+class ScriptedAir:
+    def __init__(self, world: World, relay: str) -> None:
+        self._world, self._script = world, world.scripts[relay]
+        self._surveyor = Surveyor(self._script)
+
+    def follow_changes(self) -> None:
+        if self._world.changes_file.exists():
+            changes = msgspec.json.decode(self._world.changes_file.read_bytes(), type=list[Change])
+            self._script = amended_script(self._world.scenario, self._script, changes)
+            self._surveyor.follow(self._script)
+
+    def read(self) -> tuple[Survey | None, float]:
+        survey = self._surveyor.read(self._world.now())
+        return survey, max(0, self._surveyor.due - self._world.now())
+
+    def next_hop(self, destination: str) -> str | None:
+        return self._surveyor.next_hop(destination)
+
+    def address(self, neighbour: str) -> Address | None:
+        return self._world.addresses[neighbour] if self._script.reaches(neighbour, self._world.now()) else None
+
+
+@dataclass
+class ThinNoter(Enforcer):
+    world: World
+    relay: str
+
+    def thin(self, thin: Thin) -> None:
+        self.world.note(record.Thin(self.world.stamp(), thin.stream, self.relay, thin.kbps))
+
+
+def live(world: World, config: Config, *, founding: bool) -> None:
+    """Runs in a process of its own, until that is killed."""
+    with (config.data_dir / LOG_FILE).open("a") as log_file:
+        os.dup2(log_file.fileno(), 1)
+        os.dup2(log_file.fileno(), 2)
+    logging.root.handlers.clear()
+    start_logging(config)
+    uvloop.run(_run(world, config, founding))
+
+
+async def _run(world: World, config: Config, founding: bool) -> None:
+    def hear_news() -> None:
+        air.follow_changes()
+        radio.survey()
+
+    assert isinstance(config.radio, EmulatedSettings)
+    name, index = config.name, world.index[config.name]
+    air = ScriptedAir(world, name)
+    air.follow_changes()
+    radio = EmulatedRadio(config.radio, air)
+    async with running(config, radio, ThinNoter(world, name), world.tallies[index], trust_disk=founding) as shell:
+        asyncio.get_running_loop().add_signal_handler(NEWS, hear_news)
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, [NEWS])
+        world.up[index] = True
+        if not founding:
+            world.note(record.Prices(world.stamp(), name, shell.loaded_price_total))
+        if name in world.doomed:
+            await _note_prices(world, shell)
+        await shell.ended
+
+
+async def _note_prices(world: World, shell: Shell) -> None:
+    while True:
+        await asyncio.wait([shell.ended], timeout=1)
+        if shell.ended.done():
+            return
+        if world.now() >= 0:
+            world.note(record.Prices(world.stamp(), shell.name, shell.relay.price_total))
