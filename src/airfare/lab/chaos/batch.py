@@ -10,8 +10,8 @@ from random import Random
 
 from msgspec import Struct
 
-from airfare.lab.audit import Audit
 from airfare.lab.audit.run import Breach
+from airfare.lab.chaos.judge import judge
 from airfare.lab.chaos.saboteur import Saboteur
 from airfare.lab.chaos.trial import Climate, Trial, draw_trial
 from airfare.lab.record import Line, write
@@ -56,7 +56,7 @@ def run(seed: int) -> Outcome:
     lines: list[Line] = []
     try:
         lines = play(trial, simulation)
-        broken = _judge(trial, simulation.scenario, lines)
+        broken = judge(trial, simulation.scenario, lines)
     except Exception:
         broken = {"error": [Breach(simulation.now, traceback.format_exc())]}
     return Outcome(seed, broken, simulation.scenario, lines)
@@ -69,10 +69,3 @@ def run_many(seeds: Iterable[int], jobs: int) -> Iterator[Outcome]:
         return
     with multiprocessing.get_context("fork").Pool(jobs, signal.signal, (signal.SIGINT, signal.SIG_IGN)) as pool:
         yield from pool.imap(run, seeds)
-
-
-def _judge(trial: Trial, scenario: Scenario, lines: list[Line]) -> dict[str, list[Breach]]:
-    ends_calm = trial.timetable.calm_from < scenario.duration_s and not trial.excuses("optimum", scenario.duration_s)
-    breaches = Audit(scenario, lines, optimum=ends_calm, cores=1).judge(all_promises=True)
-    unexcused = {name: [each for each in cases if not trial.excuses(name, each.t)] for name, cases in breaches.items()}
-    return {promise: cases for promise, cases in unexcused.items() if cases}
