@@ -42,9 +42,16 @@ def start_logging(config: Config) -> None:
 
 def build_radio(config: Config) -> tuple[Radio, Enforcer]:
     settings = config.radio
-    if not isinstance(settings, EmulatedSettings):
-        raise ConfigError("radio.kind: only `emulated` can run so far")
-    return EmulatedRadio(settings, FixedAir(config.name, settings.peers)), Enforcer()
+    if isinstance(settings, EmulatedSettings):
+        return EmulatedRadio(settings, FixedAir(config.name, settings.peers)), Enforcer()
+    from airfare.radio.linux.enforcer import Observer, TcEnforcer
+    from airfare.radio.linux.radio import LinuxRadio
+
+    keys = read_keys(config.key_file)
+    if settings.observe_only:
+        return LinuxRadio(config.name, settings, keys), Observer()
+    enforcer = TcEnforcer(settings)
+    return LinuxRadio(config.name, settings, keys, enforcer.pace), enforcer
 
 
 def raise_file_limit() -> int:
@@ -65,7 +72,7 @@ async def running(
         store = Store(config.data_dir)
         stack.callback(store.close)
         shell = Shell(config.name, keys, store, radio, enforcer, tally, trust_disk=trust_disk)
-        _handle_signals(shell, config)
+        _handle_signals(shell, radio, config)
         await radio.open(shell)
         stack.push_async_callback(radio.close)
         await enforcer.open()
@@ -95,7 +102,7 @@ async def serving(app: web.Application, host: str, port: int) -> AsyncIterator[w
         await runner.cleanup()
 
 
-def _handle_signals(shell: Shell, config: Config) -> None:
+def _handle_signals(shell: Shell, radio: Radio, config: Config) -> None:
     def rekey() -> None:
         try:
             keys = read_keys(config.key_file)
@@ -103,6 +110,7 @@ def _handle_signals(shell: Shell, config: Config) -> None:
             log.error("%s; the old keys stay in use", error)
         else:
             shell.relay.rekey(keys)
+            radio.rekey(keys)
             log.info("read %d keys", len(keys))
 
     def failed(loop: asyncio.AbstractEventLoop, context: dict[str, object]) -> None:

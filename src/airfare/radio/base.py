@@ -29,6 +29,9 @@ class Radio(Protocol):
     def next_hop(self, destination: str) -> str | None:
         """As of the last survey. The relay's own name if the destination is here; None if there is no route."""
 
+    def rekey(self, keys: Sequence[bytes]) -> None:
+        """The mesh's keys have changed."""
+
     async def close(self) -> None: ...
 
 

@@ -9,7 +9,7 @@ import math
 import socket
 import struct
 import time
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from heapq import heappop, heappush
 from random import random
@@ -109,6 +109,9 @@ class EmulatedRadio:
 
     def next_hop(self, destination: str) -> str | None:
         return self._air.next_hop(destination)
+
+    def rekey(self, keys: Sequence[bytes]) -> None:
+        """It sends nothing of its own."""
 
     async def close(self) -> None:
         for timer in (self._delivery, self._reading):

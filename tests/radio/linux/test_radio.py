@@ -21,7 +21,7 @@ KEY = b"k" * 16
 class Station:
     def __init__(self, name, namespace, *interfaces, key=KEY):
         self.surveys, self.datagrams = [], []
-        self._radio = LinuxRadio(name, LinuxSettings(interfaces), [key], pace=lambda *_: None)
+        self._radio = LinuxRadio(name, LinuxSettings(interfaces), [key])
         self._loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever)
         with namespace.entered():

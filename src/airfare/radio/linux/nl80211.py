@@ -2,6 +2,7 @@
 
 import struct
 from collections.abc import Iterable
+from contextlib import closing
 
 from msgspec import Struct
 
@@ -30,13 +31,11 @@ class Reading(Struct, frozen=True):
 
 def read(index: int) -> Reading | None:
     """None if that is no Wi-Fi interface. Some drivers ask their firmware, so this can block."""
-    netlink = Netlink(GENERIC)
     try:
-        return _read(netlink, index)
+        with closing(Netlink(GENERIC)) as netlink:
+            return _read(netlink, index)
     except OSError:
         return None
-    finally:
-        netlink.close()
 
 
 def _read(netlink: Netlink, index: int) -> Reading:

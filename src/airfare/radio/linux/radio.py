@@ -6,6 +6,7 @@ import logging
 import math
 import time
 from collections.abc import Callable, Sequence
+from typing import TypeAlias
 
 from airfare.protocol.ports import Link, Send, Survey
 from airfare.radio.base import Listener
@@ -19,6 +20,9 @@ from airfare.radio.settings import LinuxSettings
 
 log = logging.getLogger(__name__)
 
+Pace: TypeAlias = Callable[[str, float | None], None]
+"""Is told how fast an interface should send, in kbps."""
+
 SURVEY_S = 0.1
 SETTLE_S = 2.5  # a relay that has lost its disk asks the neighbours of its first survey, so that must be whole
 REMEMBER_S = 600.0  # ... and it goes on waiting for one that has only just fallen silent
@@ -26,10 +30,7 @@ COMPLAIN_S = 60.0
 
 
 class LinuxRadio:
-    def __init__(
-        self, name: str, settings: LinuxSettings, keys: Sequence[bytes], pace: Callable[[str, float | None], None]
-    ) -> None:
-        """`pace` is told how fast each interface should send, in kbps."""
+    def __init__(self, name: str, settings: LinuxSettings, keys: Sequence[bytes], pace: Pace | None = None) -> None:
         self._name = name
         self._port = settings.port
         self._pace = pace
@@ -109,7 +110,8 @@ class LinuxRadio:
             log.info("%s is %s on %s", neighbour, "in reach" if neighbour in new else "out of reach", name)
         self._routes_moved |= [each.says for each in old.values()] != [each.says for each in new.values()]
         interface.neighbours = new
-        self._pace(name, interface.pace_kbps())
+        if self._pace:
+            self._pace(name, interface.pace_kbps())
         metrics.UNMEASURED_LINKS.labels(name).set(interface.unmeasured())
 
     def _take_survey(self, now: float) -> None:
