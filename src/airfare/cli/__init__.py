@@ -2,7 +2,7 @@
 
 import typer
 
-from airfare.cli import emulate, judge, relay, simulate, stream
+from airfare.cli import doctor, emulate, judge, relay, simulate, stream
 from airfare.lab.files import BadFile
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
@@ -12,6 +12,7 @@ app.command()(stream.why)
 app.add_typer(emulate.app)
 app.add_typer(simulate.app)
 app.add_typer(judge.app)
+app.add_typer(doctor.app)
 
 
 @app.callback()
