@@ -1,0 +1,88 @@
+# Prometheus rules for relays that are scraped in a job named "airfare".
+groups:
+  - name: airfare
+    rules:
+      - alert: RelayDown
+        expr: up{job="airfare"} == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer, so no stream crosses it"
+          description: Check its power and its links, then `systemctl status airfare`.
+
+      - alert: RelayRestarting
+        expr: changes(process_start_time_seconds{job="airfare"}[30m]) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps restarting"
+          description: Read `journalctl -u airfare`, and check its power supply.
+
+      - alert: RelayNotReady
+        expr: airfare_ready == 0
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot catch up with its witnesses, and admits no stream"
+          description: Bring the relays around it back up.
+
+      - alert: RelayAlone
+        expr: airfare_neighbours{state="alive"} == 0
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} hears no other relay"
+          description: Run `airfare doctor` on it.
+
+      - alert: DiskFailing
+        expr: increase(airfare_failed_syncs_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot save, so starts, stops and caps fail"
+          description: Free some space or replace the disk. With an empty one it recovers from its witnesses.
+
+      - alert: GrantsNotEnforced
+        expr: airfare_enforcing == 0 and on (instance) airfare_ready == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has no tc rules on {{ $labels.interface }}"
+          description: Run `airfare doctor` on it. Another tool may own that interface's queue.
+
+      - alert: CapacityUnknown
+        expr: airfare_unmeasured_links > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is guessing the capacity of links on {{ $labels.interface }}"
+          description: Give that interface `mbps` or a `capacity_file`, or mend the tool that writes the file.
+
+      - alert: GroupOverloaded
+        expr: airfare_link_load > 0.96
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The air around {{ $labels.instance }} to {{ $labels.to }} stays overloaded"
+          description: Cuts should end an overload within 2 s. Look for heavy loss on that link, or a wild capacity figure.
+
+      - alert: StreamsStalled
+        expr: airfare_streams{state="stalled"} > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Streams from {{ $labels.instance }} are cut off"
+          description: "`airfare stream list` names them, and `airfare why STREAM` says where the path breaks."
+
+      - alert: ViewersRefused
+        expr: increase(airfare_replies_total{result="refused"}[30m]) > 10
+        labels: {severity: info}
+        annotations:
+          summary: "{{ $labels.instance }} is turning viewers away"
+          description: If base layers do not fit, the links with the highest prices are the ones to upgrade.
+
+      - alert: WrongKey
+        expr: rate(airfare_bad_beacons_total[10m]) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} hears beacons that it cannot verify on {{ $labels.interface }}"
+          description: A neighbour has another key, or someone is forging them. Finish any change of key.
