@@ -134,7 +134,9 @@ class Mesh:
                 case Restart():
                     self._crash(name)
                     disks: dict[str, Image | None] = {"kept": None, "empty": {}, "old": relay.old_disk}
-                    return await self._launch(Order(name, disk=disks[fault.disk]))
+                    t = self.world.stamp()  # Its power is on. The time that it takes to boot counts against it.
+                    await self._launch(Order(name, disk=disks[fault.disk]))
+                    return t
                 case Pause() if name not in self.conditions.crashed:
                     os.kill(relay.pid, signal.SIGSTOP)
                     self.conditions.paused.add(name)
@@ -233,16 +235,14 @@ class Mesh:
             api=ApiSettings(self.layout.host, port, self.folder / "api.token" if self.token else None),
         )
 
-    async def _launch(self, order: Order) -> float:
+    async def _launch(self, order: Order) -> None:
         relay = self._relays[order.relay]
         relay.earlier_cpu_s += cpu_s(relay.pid) if relay.pid else 0
         changes = len(self._changes)
-        birth = await relay.nursery.launch(order)
-        relay.pid = birth.pid
+        relay.pid = await relay.nursery.launch(order)
         self.conditions.crashed.discard(order.relay)
         if changes != len(self._changes):
             self._send_news([order.relay])
-        return birth.t
 
     def _crash(self, name: str) -> None:
         relay = self._relays[name]

@@ -34,12 +34,6 @@ class Order:
     disk: Image | None = None  # None: as it is
 
 
-@dataclass(frozen=True)
-class Birth:
-    pid: int  # it is not reaped until the relay's next birth, so the number cannot pass to another process
-    t: float
-
-
 class Nursery:
     """The launcher's end of one such process. When the launcher dies, so does it, and so do its relays."""
 
@@ -50,16 +44,17 @@ class Nursery:
             _serve(far_end, world, configs)
 
         self._pipe, far_end = Pipe()
-        self._expected: deque[asyncio.Future[Birth]] = deque()
+        self._expected: deque[asyncio.Future[int]] = deque()
         gc.freeze()  # A collection would write to every object, and so unshare its page.
         self._pid = _fork(serve)
         far_end.close()
 
-    async def launch(self, order: Order) -> Birth:
+    async def launch(self, order: Order) -> int:
+        """Returns the process's id. It is not reaped until the relay's next launch, so the id cannot be reused."""
         loop = asyncio.get_running_loop()
         if not self._expected:
             loop.add_reader(self._pipe.fileno(), self._collect)
-        birth: asyncio.Future[Birth] = loop.create_future()
+        birth: asyncio.Future[int] = loop.create_future()
         self._expected.append(birth)
         with suppress(OSError):  # If it has died, the reader says so.
             self._pipe.send(order)
@@ -83,14 +78,16 @@ class Nursery:
             outcome = EmulatorError("the process that starts relays has died")
         if birth.cancelled():
             return
-        if isinstance(outcome, Birth):
+        if isinstance(outcome, int):
             birth.set_result(outcome)
         else:
             birth.set_exception(outcome)
 
 
 def _serve(pipe: Connection, world: World, configs: Mapping[str, Config]) -> None:
-    os.setsid()  # Ctrl-C is for the launcher alone.
+    os.setpgid(0, 0)  # Ctrl-C is for the launcher alone.
+    os.nice(RELAY_NICENESS)
+    os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))  # Waking one never takes the launcher's core.
     signal.signal(signal.SIGTERM, signal.SIG_DFL)
     signal.pthread_sigmask(signal.SIG_BLOCK, [NEWS])  # until a relay is ready for it
     pids: dict[str, int] = {}
@@ -100,20 +97,18 @@ def _serve(pipe: Connection, world: World, configs: Mapping[str, Config]) -> Non
                 if order.relay in pids:
                     _bury([pids.pop(order.relay)])
                 try:
-                    birth = _launch(order, pipe, world, configs[order.relay])
+                    pids[order.relay] = _launch(order, pipe, world, configs[order.relay])
                 except OSError as error:
                     pipe.send(EmulatorError(f"cannot start relay {order.relay}: {error}"))
                 else:
-                    pids[order.relay] = birth.pid
-                    pipe.send(birth)
+                    pipe.send(pids[order.relay])
     finally:
         _bury(list(pids.values()))
 
 
-def _launch(order: Order, pipe: Connection, world: World, config: Config) -> Birth:
+def _launch(order: Order, pipe: Connection, world: World, config: Config) -> int:
     def run() -> None:
         assert _prctl is not None
-        os.nice(RELAY_NICENESS)
         _prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
         pipe.close()
         if os.getppid() == parent:
@@ -122,8 +117,8 @@ def _launch(order: Order, pipe: Connection, world: World, config: Config) -> Bir
     config.data_dir.mkdir(exist_ok=True)
     if order.disk is not None:
         restore(config.data_dir, order.disk)
-    parent, t = os.getpid(), world.stamp()
-    return Birth(_fork(run), t)
+    parent = os.getpid()
+    return _fork(run)
 
 
 def _bury(pids: list[int]) -> None:
