@@ -42,7 +42,7 @@ def test_a_calm_must_end_near_the_optimum(story, kbps, broken):
     figures = story.verdict().figures
     share = 1 if kbps == 4000 else math.log(82 / 50) / math.log(91 / 50)
     assert (figures.calm_share, figures.picture) == pytest.approx((share, share), abs=1e-3)
-    assert figures.settle_95_s == (None if broken else 3)
+    assert figures.settle_95_s == (None if broken else 2.5)
 
 
 def test_a_lone_stream_may_be_one_layer_short(story):
@@ -73,5 +73,5 @@ def test_figures_of_service(story):
     figures = story.verdict().figures
     assert figures.served == pytest.approx((20 + 10) / (20 + 19), abs=1e-3)
     assert figures.overfull == pytest.approx(2 / (24 + 14), abs=1e-3)
-    assert figures.switches == pytest.approx(60 / (19 + 9), abs=1e-3)
+    assert figures.switches == pytest.approx(60 / (24 + 14), abs=1e-3)
     assert (figures.start_p50_s, figures.preempted, figures.syncs_per_min) == (1, 1, 12)

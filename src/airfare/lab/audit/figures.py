@@ -103,8 +103,8 @@ def _overfull(run: Run) -> float | None:
 def _switches(run: Run) -> float | None:
     changes, seconds = 0, 0.0
     for stream in run.streams.values():
-        settled = min(stream.admitted + SETTLING_S, run.duration_s)
-        seconds += stream.active.integral(settled, run.duration_s)
+        settled = stream.admitted + SETTLING_S
+        seconds += _seconds(run, stream.active)
         changes += sum(
             last.state is rate.state is State.ACTIVE and last.kbps != rate.kbps and settled < rate.t <= run.duration_s
             for last, rate in pairwise(stream.rates)

@@ -34,6 +34,9 @@ def _outlives_its_end(stream: History) -> Iterator[Breach]:
         yield Breach(t, f"{stream.name} runs after its stop was acknowledged")
     if stream.refused and stream.active.ever(stream.opening.answered):
         yield Breach(stream.opening.answered, f"{stream.name} runs although it was refused")
+    for exchange in stream.exchanges:
+        if exchange.result == "gone" and exchange.answered < stream.ended:
+            yield Breach(exchange.answered, f"{stream.name} is gone although it has not ended")
 
 
 def _passes_its_cap(stream: History) -> Iterator[Breach]:

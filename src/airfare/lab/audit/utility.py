@@ -11,7 +11,7 @@ from airfare.lab.audit.optimum import Problem, solve_all
 from airfare.lab.audit.run import CEILING, Breach, Flow, Run
 from airfare.lab.audit.signal import Array, Signal, Span, combine, greatest, instants, total
 from airfare.lab.audit.streams import History
-from airfare.lab.scenario import StreamEvent
+from airfare.lab.record import Reply, Request
 
 PICTURE_FROM_S = 15.0
 SAMPLE_S = 1.0
@@ -21,21 +21,17 @@ NEAR = 0.95
 
 def layer_utilities(stream: History) -> Array:
     quality = np.array([quality for _, quality in stream.ladder])
-    return _utility(stream, quality)
-
-
-def _utility(stream: History, quality: Array) -> Array:
-    return np.asarray(stream.start.weight * np.log(quality / stream.ladder[0][1]))
+    return np.asarray(stream.start.weight * np.log(quality / quality[0]))
 
 
 def delivered(run: Run, flow: Flow) -> Signal:
-    """Utility, after thinning and after the loss in overloaded groups."""
-    kbps, quality = np.array(flow.stream.ladder, dtype=np.float64).T
-
-    def utility(arriving: Array, load: Array) -> Array:
-        return _utility(flow.stream, np.interp(arriving * CEILING / load.clip(CEILING), kbps, quality))
-
-    return combine(utility, flow.forwarded[-1], path_load(run, flow))
+    """Utility, after thinning and after the loss in overloaded groups. Between two layers it is linear in the rate."""
+    rates, utilities = [kbps for kbps, _ in flow.stream.ladder], layer_utilities(flow.stream)
+    return combine(
+        lambda arriving, load: np.interp(arriving * CEILING / load.clip(CEILING), rates, utilities),
+        flow.forwarded[-1],
+        path_load(run, flow),
+    )
 
 
 def path_load(run: Run, flow: Flow) -> Signal:
@@ -106,6 +102,6 @@ class Utility:
 
 
 def _calms(run: Run) -> list[Span]:
-    requests = [event.t for event in run.scenario.events if isinstance(event, StreamEvent)]
+    requests = [line.t for line in run.lines if isinstance(line, Request | Reply)]
     changes = np.union1d(mesh_changes(run), [0, *requests, run.duration_s]).clip(0, run.duration_s)
     return [(begin, end) for begin, end in pairwise(changes.tolist()) if end - begin > CALM_S]
