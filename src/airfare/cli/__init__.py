@@ -2,7 +2,7 @@
 
 import typer
 
-from airfare.cli import doctor, emulate, judge, relay, simulate, stream
+from airfare.cli import doctor, emulate, judge, relay, scenarios, simulate, stream
 from airfare.lab.files import BadFile
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
@@ -10,6 +10,7 @@ app.command()(relay.relay)
 app.add_typer(stream.app, name="stream")
 app.command()(stream.why)
 app.add_typer(emulate.app)
+app.add_typer(scenarios.app)
 app.add_typer(simulate.app)
 app.add_typer(judge.app)
 app.add_typer(doctor.app)

@@ -1,0 +1,53 @@
+from collections import Counter
+from itertools import pairwise
+
+import pytest
+
+from airfare.lab.audit.run import Run
+from airfare.lab.generate import PRESETS, generate
+from airfare.lab.scenario import Start
+from airfare.model.ladder import slopes
+
+
+def routes(scenario):
+    return [path for stream in Run(scenario, []).streams.values() for path in stream.route.paths]
+
+
+@pytest.mark.parametrize("relays", [3, 12, 80])
+@pytest.mark.parametrize("preset", PRESETS)
+def test_every_preset_comes_at_any_size_and_its_streams_have_routes(preset, relays):
+    try:
+        scenario = generate(preset, relays=relays)
+    except ValueError:
+        assert (preset, relays) == ("drop", 3)
+        return
+    assert len(scenario.relays) == relays
+    assert len(routes(scenario)) == sum(isinstance(event, Start) for event in scenario.events) > 0
+
+
+def test_a_seed_gives_one_scenario():
+    assert generate("demo", seed=4) == generate("demo", seed=4) != generate("demo", seed=5)
+
+
+def test_a_calm_has_250_streams_of_2_to_7_hops_in_still_air():
+    scenario = generate("calm")
+    hops = [len(path) - 1 for path in routes(scenario)]
+    assert (len(scenario.relays), len(hops)) == (600, 250)
+    assert sum(2 <= count <= 7 for count in hops) >= 245
+    assert all(len(link.mbps) == 1 for link in scenario.links)
+    assert all(hearing.spans is None for hearing in scenario.hears)
+
+
+def test_the_drop_hits_80_streams_far_from_their_senders():
+    scenario = generate("drop")
+    (trunk,) = (link for link in scenario.links if len(link.mbps) > 1)
+    assert trunk.mbps[1][1] == pytest.approx(0.4 * trunk.mbps[0][1])
+    far = Counter(
+        i >= 4 for path in routes(scenario) for i, hop in enumerate(pairwise(path)) if {*hop} == {trunk.a, trunk.b}
+    )
+    assert far[True] >= 75
+
+
+def test_some_ladders_are_not_concave():
+    hulls = [slopes(ladder, 1) for ladder in generate("demo").ladders.values()]
+    assert any(len(set(hull)) < len(hull) for hull in hulls)
