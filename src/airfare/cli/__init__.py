@@ -2,13 +2,15 @@
 
 import typer
 
-from airfare.cli import doctor, emulate, judge, relay, scenarios, simulate, stream
+from airfare.cli import doctor, emulate, judge, relay, scenarios, simulate, stream, video
 from airfare.lab.files import BadFile
+from airfare.video.errors import VideoError
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
 app.command()(relay.relay)
 app.add_typer(stream.app, name="stream")
 app.command()(stream.why)
+app.add_typer(video.app)
 app.add_typer(emulate.app)
 app.add_typer(scenarios.app)
 app.add_typer(simulate.app)
@@ -24,6 +26,6 @@ def airfare() -> None:
 def main() -> None:
     try:
         app()
-    except BadFile as error:
+    except (BadFile, VideoError) as error:
         typer.echo(f"airfare: {error}", err=True)
         raise SystemExit(2) from None
