@@ -1,14 +1,26 @@
 PYTHON ?= python3
 BIN := .venv/bin
+PLAYER := dashjs@5.2.1
 
-.PHONY: setup lint test demo
+.PHONY: setup player browser lint test demo
 
 setup: .venv/installed
 
 .venv/installed: pyproject.toml constraints.txt
 	$(PYTHON) -m venv .venv
-	$(BIN)/pip install --quiet --disable-pip-version-check --constraint constraints.txt --editable '.[lab,dev]'
+	$(BIN)/pip install --quiet --disable-pip-version-check --constraint constraints.txt --editable '.[lab,video,dev]'
 	touch $@
+
+# The live map says what is missing if there is no player, so a failure here stops nothing.
+player: setup
+	@test -e .venv/$(PLAYER) || { npm install --prefix .venv --no-save --ignore-scripts --silent $(PLAYER) && touch .venv/$(PLAYER); } \
+		|| echo "Could not install $(PLAYER) with npm, so the live map will play no video."
+
+# Likewise the tests in a browser are skipped, and say so.
+browser:
+	@command -v chromium >/dev/null || command -v google-chrome >/dev/null \
+		|| { apt-get update -qq && apt-get install -qq chromium; } >/dev/null \
+		|| echo "Could not install chromium, so the tests in a browser will be skipped."
 
 lint: setup
 	$(BIN)/ruff check .
@@ -16,8 +28,8 @@ lint: setup
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
-test: lint
+test: lint player browser
 	$(BIN)/pytest -q -n auto -m 'not realtime'
 
-demo: setup
+demo: setup player
 	$(BIN)/airfare demo

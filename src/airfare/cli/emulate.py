@@ -24,6 +24,7 @@ DataDir = Annotated[Path | None, typer.Option(help="For the relays' disks and lo
 Host = Annotated[str, typer.Option(help="Where the relays' APIs listen. Beyond loopback they need a token.")]
 BasePort = Annotated[int | None, typer.Option(help="The first relay's port; the rest follow.", show_default="any")]
 ControlPort = Annotated[int, typer.Option(min=0, max=65_535, help="For faults by hand.", show_default="any")]
+MapPort = Annotated[int | None, typer.Option(min=0, max=65_535, help="For the live map.", show_default="7470, or any")]
 
 
 @app.command()
@@ -99,45 +100,52 @@ def up(
     host: Host = "127.0.0.1",
     base_port: BasePort = None,
     control_port: ControlPort = 0,
+    map_port: MapPort = None,
 ) -> None:
-    """Start an emulated mesh, and leave it running for your own clients until Ctrl-C."""
+    """Start an emulated mesh and its live map, and leave them running for your own clients until Ctrl-C."""
     import asyncio
 
     from msgspec.structs import replace
 
-    from airfare.daemon.main import serving
-    from airfare.lab.emulator import Driver, Layout, control_app
+    from airfare.lab.emulator import Driver, Layout
     from airfare.lab.emulator.terminal import directions
+    from airfare.lab.livemap.launch import LiveMap
 
     async def run(mesh: "Mesh") -> None:
-        async with serving(control_app(mesh), "127.0.0.1", control_port) as control:
-            await mesh.start()
+        await mesh.start()
+        async with live_map.beside(mesh, control_port) as addresses:
             await mesh.until(0)
-            typer.echo(directions(mesh, f"http://127.0.0.1:{control.addresses[0][1]}"))
+            typer.echo(directions(mesh, addresses.control))
+            typer.echo(f"{addresses}\nThe mesh is up. Ctrl-C stops it.")
             await asyncio.gather(mesh.keep_old_disks(mesh.relays), *([Driver(mesh).play()] if play else []))
 
     plan = _scenario(scenario_file)
+    live_map = LiveMap(plan, map_port)
     typer.echo(f"Starting {len(plan.relays)} relays, and letting them meet...", err=True)
     _run_mesh(plan if play else replace(plan, events=()), Layout(data_dir, host, base_port), run, endless=True)
 
 
 @app.command()
-def demo(scenario_file: MaybeScenario = None) -> None:
+def demo(scenario_file: MaybeScenario = None, map_port: MapPort = None) -> None:
     """Watch a small valley of real relay processes go through a busy minute, then audit it."""
     from rich.console import Console
 
     from airfare.lab.emulator import Driver, Layout
     from airfare.lab.emulator.terminal import show_live
+    from airfare.lab.livemap.launch import LiveMap
 
     async def run(mesh: "Mesh") -> None:
         driver = Driver(mesh)
         await mesh.start()
-        async with show_live(driver):
-            await driver.play()
+        async with live_map.beside(mesh) as addresses:
+            typer.echo(f"{addresses}\n")
+            async with show_live(driver):
+                await driver.play()
         mesh.check_alive()
         lines.extend(driver.lines)
 
     plan = _scenario(scenario_file)
+    live_map = LiveMap(plan, map_port)
     lines: list[Line] = []
     _run_mesh(plan, Layout(), run)
 
@@ -147,6 +155,9 @@ def demo(scenario_file: MaybeScenario = None) -> None:
     with Console(stderr=True).status("Auditing"):
         verdict = audit(plan, lines)
     Console().print(render(verdict))
+    if verdict.broken:
+        typer.echo("The audit knows only the scenario. Faults and viewers that you added on the map can mislead it.")
+    typer.echo("For a mesh and a map that stay: airfare up --play")
     raise typer.Exit(bool(verdict.broken))
 
 

@@ -17,13 +17,17 @@ class FadeBody(Struct, forbid_unknown_fields=True):
     factor: Annotated[float, Meta(ge=0, le=100)]
 
 
+@web.middleware
+async def admit(request: web.Request, handler: Handler) -> web.StreamResponse:
+    check_access(request, None)
+    if request.headers.get("Origin", f"http://{request.host}") != f"http://{request.host}":
+        raise BadRequest("a page from another site may not work this mesh", "Origin", 403)
+    return await handler(request)
+
+
 def control_app(mesh: Mesh) -> web.Application:
-    @web.middleware
-    async def admit(request: web.Request, handler: Handler) -> web.StreamResponse:
-        check_access(request, None)
-        if request.headers.get("Origin", f"http://{request.host}") != f"http://{request.host}":
-            raise BadRequest("a page from another site may not work this mesh", "Origin", 403)
-        return await handler(request)
+    async def show_conditions(_: web.Request) -> web.Response:
+        return json_response(mesh.conditions)
 
     async def describe(_: web.Request) -> web.Response:
         scenario = mesh.scenario
@@ -54,4 +58,5 @@ def control_app(mesh: Mesh) -> web.Application:
 
     app = web.Application(middlewares=[report_problems, admit])
     app.add_routes([web.get("/mesh", describe), web.post("/faults", strike), web.post("/fades", fade)])
+    app.router.add_get("/conditions", show_conditions)
     return app

@@ -26,7 +26,7 @@ from airfare.model.stream import Grant, State
 REFRESH_S = 0.5
 PLAIN_EVERY = 10  # refreshes between two lines, where there is no terminal to draw on
 LINKS_SHOWN, NEWS_SHOWN, HISTORY = 5, 4, 32
-FRAME_ROWS = LINKS_SHOWN + NEWS_SHOWN + 8  # all but the streams
+FRAME_ROWS = LINKS_SHOWN + NEWS_SHOWN + 11  # all but the streams
 BAR_WIDTH = 20
 LEVELS = " ▁▂▃▄▅▆▇█"
 BIG_CHANGE = 1.7  # of a link's capacity, in one step
@@ -48,7 +48,6 @@ def directions(mesh: Mesh, control_url: str) -> str:
             f"  airfare stream start news --to {to} {at} --watch",
             f"  curl {control_url}/fades -d {fade}",
             f"  airfare why news {at}",
-            "The mesh is up. Ctrl-C stops it.",
         ]
     )
 

@@ -1,0 +1,3 @@
+from airfare.cli import main
+
+main()

@@ -1,0 +1,99 @@
+"""Viewers that are started by hand. The launcher is their sender, so they outlive the page and its server."""
+
+import asyncio
+import itertools
+import random
+import time
+from collections import Counter
+from contextlib import suppress
+
+import networkx as nx
+from aiohttp import web
+from msgspec import Struct
+
+from airfare.client import Client, ClientError, Sender
+from airfare.daemon.api import BadRequest, json_response, read_body
+from airfare.lab.emulator import Mesh
+from airfare.lab.scenario import Scenario, Start
+from airfare.model.ladder import Ladder
+from airfare.model.stream import MAX_HOPS, Result, Stream
+from airfare.model.words import reply_words
+
+PLAIN_LADDER: Ladder = ((500, 55), (1000, 70), (2000, 82), (4000, 91), (8000, 96))
+USUAL_HOPS = 3
+PATIENCE_S = 3
+
+
+class Places:
+    """Where video comes from, and where it can go."""
+
+    def __init__(self, scenario: Scenario) -> None:
+        graph = nx.Graph((link.a, link.b, {"weight": link.cost}) for link in scenario.links)
+        graph.add_nodes_from(site.id for site in scenario.relays)
+        senders = Counter(event.home for event in scenario.events if isinstance(event, Start))
+        homes = [home for home, _ in senders.most_common()] or [min(graph, key=graph.degree)]
+        self.busiest_home: str = homes[0]
+        self._hops: dict[str, dict[str, int]] = {
+            home: {to: len(path) - 1 for to, path in nx.shortest_path(graph, home, weight="weight").items()}
+            for home in homes
+        }
+
+    def reach(self, home: str) -> list[str]:
+        """Those at a usual distance first."""
+        hops = self._hops[home]
+        return sorted((to for to in hops if 0 < hops[to] <= MAX_HOPS), key=lambda to: abs(hops[to] - USUAL_HOPS))
+
+    def home_for(self, to: str) -> str:
+        """The nearest other one."""
+        return min(self._hops, key=lambda home: self._hops[home].get(to) or len(self._hops[home]) + MAX_HOPS)
+
+    def anywhere(self) -> str:
+        home = random.choice(list(self._hops))
+        return random.choice(self.reach(home) or [home])
+
+
+class NewViewer(Struct, forbid_unknown_fields=True):
+    to: str | None = None
+
+
+class Viewers:
+    def __init__(self, mesh: Mesh, places: Places) -> None:
+        self._mesh, self._places = mesh, places
+        self._numbers = itertools.count(1)
+        self._following: set[asyncio.Task[None]] = set()
+
+    async def start(self, request: web.Request) -> web.Response:
+        to = (await read_body(request, NewViewer)).to or self._places.anywhere()
+        if to not in self._mesh.relays:
+            raise BadRequest(f"there is no relay {to!r}", "to")
+        home, ladder = (
+            self._places.home_for(to),
+            random.choice([*self._mesh.scenario.ladders.values()] or [PLAIN_LADDER]),
+        )
+        stream = Stream(f"viewer-{next(self._numbers)}", to, ladder, time.time())
+        async with self._client(home) as client:
+            try:
+                reply = await client.start(stream)
+            except ClientError as error:
+                raise BadRequest(f"its sender's relay, {home}, does not answer", "to", 502) from error
+        if admitted := reply.result is Result.OK:
+            task = asyncio.create_task(self._follow(home, stream.name))
+            self._following.add(task)
+            task.add_done_callback(self._following.discard)
+        words = reply_words(stream.name, reply)
+        return json_response({"home": home, "name": stream.name, "admitted": admitted, "words": words})
+
+    async def close(self, _: web.Application) -> None:
+        for task in self._following:
+            task.cancel()
+        await asyncio.gather(*self._following, return_exceptions=True)
+
+    async def _follow(self, home: str, name: str) -> None:
+        async with self._client(home) as client, Sender(client, name) as sender:
+            sender.follow()
+            with suppress(ClientError):
+                async for _ in sender:
+                    pass
+
+    def _client(self, home: str) -> Client:
+        return Client(self._mesh.url(home), self._mesh.token, PATIENCE_S)
