@@ -1,10 +1,17 @@
 """One relay. Give it an input, then `poll` it; and poll it again at its `deadline`."""
 
+import math
 from collections.abc import Mapping, Sequence
 from random import Random
 
 from airfare.model.status import RelayStatus, Session
 from airfare.model.stream import Request
+from airfare.protocol.clock import Clock
+from airfare.protocol.constants import HOP_S, MAX_PEERS, SILENCE_S
+from airfare.protocol.disk import Disk
+from airfare.protocol.envelope import MAX_COUNTER, Keyring
+from airfare.protocol.life import Life
+from airfare.protocol.peers import Peers
 from airfare.protocol.ports import NextHop, Output, Survey
 
 
@@ -28,38 +35,92 @@ class Relay:
         The first of the `keys` signs, and any of them verifies. `saved` is the whole disk; ValueError says that it
         is damaged. `trust_disk` vouches that it is current, as it is on the day a mesh is founded.
         """
-        raise NotImplementedError
+        self.name, self.deadline, self._rng, self._next_hop = name, math.inf, rng, next_hop
+        self._outputs: list[Output] = []
+        self._survey: Survey | None = None
+        self._clock = Clock(now)
+        self._disk = Disk(self._clock, saved)
+        self._life = self._begin(Keyring(keys), trust_disk)
 
     def survey(self, now: float, survey: Survey) -> None:
-        raise NotImplementedError
+        self._wake(now)
+        self._survey = survey
+        self._life.survey(survey)
 
     def receive(self, now: float, datagram: bytes) -> None:
-        raise NotImplementedError
+        self._wake(now)
+        self._life.peers.receive(datagram)
 
     def request(self, now: float, ticket: int, request: Request) -> None:
         """Answered within 10 s, with `unavailable` if need be."""
-        raise NotImplementedError
+        self._wake(now)
+        self._life.home.request(ticket, request)
 
     def written(self, now: float, ok: bool) -> None:
-        raise NotImplementedError
+        self._wake(now)
+        self._disk.written(ok)
+        if not ok:
+            self._life.home.fail_writes()
 
     def rekey(self, keys: Sequence[bytes]) -> None:
-        raise NotImplementedError
+        self._life.peers.keyring = Keyring(keys)
 
     def poll(self, now: float) -> list[Output]:
-        raise NotImplementedError
+        self._wake(now)
+        self._clock.ring()
+        self._life.peers.flush()
+        if write := self._disk.next_write():
+            self._outputs.append(write)
+        self.deadline = self._clock.deadline()
+        outputs = self._outputs.copy()
+        self._outputs.clear()
+        return outputs
 
     @property
     def ready(self) -> bool:
-        raise NotImplementedError
+        return self._life.home.ready
 
     @property
     def price_total(self) -> float:
-        raise NotImplementedError
+        return self._life.book.total
 
     def sessions(self) -> list[Session] | None:
         """Those that ended lately too. None until it is ready."""
-        raise NotImplementedError
+        return self._life.home.listing() if self.ready else None
 
     def status(self) -> RelayStatus:
-        raise NotImplementedError
+        life = self._life
+        return RelayStatus(
+            self.name,
+            self.ready,
+            {peer.name: peer.alive for peer in life.peers if peer.channels},
+            life.home.ledger.manifest.witnesses,
+            tuple(link for guard in life.guards.values() for link in guard.status()),
+            self.price_total,
+            dict(life.peers.dropped),
+        )
+
+    def _begin(self, keyring: Keyring, trust_disk: bool) -> Life:
+        epoch = self._rng.getrandbits(63) | 1
+        peers = Peers(self.name, epoch, self._clock, keyring, self._outputs)
+        return Life(peers, self._disk, self._next_hop, trust_disk, self._outputs)
+
+    def _wake(self, now: float) -> None:
+        """A relay that finds it has been away trusts nothing from before."""
+        late = now - max(self.deadline, self._clock.now)
+        self._clock.now, peers = now, self._life.peers
+        if late >= SILENCE_S or peers.counter > MAX_COUNTER or len(peers.by_name) > MAX_PEERS:
+            self._start_afresh()
+        elif late > HOP_S:
+            peers.excuse(late)
+
+    def _start_afresh(self) -> None:
+        old = self._life
+        old.home.abandon()
+        old.transit.abandon()
+        self._clock, self.deadline = Clock(self._clock.now), math.inf
+        self._disk.rewind(self._clock)
+        self._life = self._begin(old.peers.keyring, trust_disk=False)
+        self._life.peers.dropped = old.peers.dropped
+        if self._survey:
+            self._life.survey(self._survey)

@@ -1,0 +1,232 @@
+"""One channel's boards: ours, which busy neighbours mirror, and theirs, which we mirror and can read afresh.
+
+A relay is busy on a channel while a stream's path uses one of its links there. Idle neighbours are left alone: a relay
+that turns busy reads every neighbour once, which tells them so, and from then on reads only the busy ones.
+"""
+
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from airfare.protocol.clock import Alarm
+from airfare.protocol.constants import BEAT_S, LINGER_S, ROUND_TRIP_S
+from airfare.protocol.feed import DELAY_S, Feed, Haste
+from airfare.protocol.peers import Peer, Peers
+from airfare.protocol.wire import Kind, Part, Topic, link_of
+
+MAX_ANSWERS = 16  # from one neighbour, that wait for its board to arrive
+
+
+class Tie:
+    """A neighbour, on one channel."""
+
+    def __init__(self, peer: Peer, channel: int, expire: Callable[["Tie"], None]) -> None:
+        self.peer, self.lane = peer, peer.lane(Topic.BOARD, channel)
+        self.near = False  # heard on this channel, and alive
+        self.busy = True  # until it says otherwise
+        self.invited = False  # it receives a link that we guard, and has to turn busy
+        self.subscribed = False  # it gets our board
+        self.pushed_at = 0.0  # when it was last sent all of it
+        self.shown = False  # its board is fresh enough to count
+        self.fresh_at: int | None = None  # the position at which it will be
+        self.counter = 0  # of its latest word on being busy
+        self.told_at = 0  # its answer to this poll shows that it knows we are busy
+        self.read = 0  # the last poll whose answer we have in full
+        self.answers: deque[tuple[int, int]] = deque(maxlen=MAX_ANSWERS)  # poll, and its board's head then
+        self.linger = Alarm(peer.clock, lambda: expire(self))
+
+
+@dataclass
+class Read:
+    poll: int
+    ties: list[Tie]
+    done: Callable[[], None]
+
+
+class Board:
+    def __init__(self, peers: Peers, channel: int, show: Callable[[Tie], None]) -> None:
+        """`show` is called when a tie's `shown` has changed."""
+        self.peers, self.channel, self._show = peers, channel, show
+        self.feed = Feed(Topic.BOARD, channel, self._changed)
+        self.ties: dict[Peer, Tie] = {}
+        self.busy = False
+        self._reads: list[Read] = []
+        self._to_poll: dict[Tie, None] = {}
+        self._send_alarm = Alarm(peers.clock, self._send)
+        self._beat_alarm = Alarm(peers.clock, self._beat)
+        self._invite_alarm = Alarm(peers.clock, self._invite_again)
+        self._repoll_alarm = Alarm(peers.clock, self._repoll)
+
+    @property
+    def head(self) -> int:
+        """News that a raise depends on is never held back, so what has been sent is all that a read needs."""
+        return self.feed.sent if self.busy else 0
+
+    @property
+    def whole(self) -> bool:
+        """Is no busy neighbour's board missing?"""
+        return all(tie.shown for tie in self.ties.values() if tie.near and tie.busy)
+
+    def set_busy(self, busy: bool) -> None:
+        if busy == self.busy:
+            return
+        self.busy = busy
+        subscribers = [tie.peer for tie in self.ties.values() if tie.subscribed]
+        if subscribers:
+            self.peers.send(subscribers, ((self.channel, 0),), [], Haste.LAZY)
+        self._reads.clear()
+        for tie in self.ties.values():
+            tie.told_at = self.peers.polls + 1
+            if not busy:
+                self._hide(tie)
+            elif tie.peer.channels and not tie.peer.alive:
+                tie.peer.expect()
+            self._subscribe(tie, Haste.PROMPT)
+        self._send_alarm.within(0)
+
+    def invite(self, peer: Peer, invited: bool) -> None:
+        tie = self.tie(peer)
+        tie.invited = invited
+        self._subscribe(tie, Haste.PROMPT)
+
+    def read(self, done: Callable[[], None]) -> None:
+        """Calls back once every neighbour's board is known as it was at some time after now."""
+        ties = [tie for tie in self.ties.values() if tie.near and (tie.busy or tie.read < tie.told_at)]
+        self._reads.append(Read(self.peers.polls + 1, ties, done))
+        self._to_poll.update(dict.fromkeys(ties))
+        self._send_alarm.within(0)
+        self._repoll_alarm.within(ROUND_TRIP_S if ties else 0)
+
+    def tie(self, peer: Peer) -> Tie:
+        if peer not in self.ties:
+            self.ties[peer] = Tie(peer, self.channel, self._hide)
+        return self.ties[peer]
+
+    def on_reach(self, peer: Peer, anew: bool = False) -> None:
+        """A neighbour that is `anew` may have missed anything, and its links may be new conflicts."""
+        tie = self.tie(peer)
+        near = peer.alive and self.channel in peer.channels
+        if near and (anew or not tie.near):
+            tie.busy, tie.subscribed, tie.told_at = True, False, self.peers.polls + 1
+            tie.linger.cancel()
+            if self.busy:
+                self._to_poll[tie] = None
+                self._send_alarm.within(0)
+        elif tie.near and not near:
+            tie.linger.within(LINGER_S)
+        tie.near = near
+        self._subscribe(tie, Haste.URGENT)
+        self._finish_reads()
+
+    def on_restart(self, peer: Peer) -> None:
+        tie = self.tie(peer)
+        self._hide(tie)
+        tie.counter = 0
+        tie.answers.clear()
+        self.on_reach(peer, anew=True)
+
+    def on_head(self, peer: Peer, head: int, counter: int, answered: int) -> None:
+        tie = self.tie(peer)
+        mirror = tie.lane.mirror
+        if counter > tie.counter:
+            tie.counter, tie.busy = counter, head > 0
+            mirror.head = max(mirror.head, head)
+            self._subscribe(tie, Haste.PROMPT)
+            if not tie.busy:
+                self._hide(tie)
+                if tie.invited:
+                    self._invite_alarm.within(ROUND_TRIP_S / 2)
+            elif tie.fresh_at is None or not self.busy:
+                tie.fresh_at = head
+        if answered:
+            tie.answers.append((answered, head))
+        if tie.busy and not tie.shown and tie.fresh_at is not None and mirror.solid >= tie.fresh_at:
+            self._reveal(tie)
+        while tie.answers and (not tie.busy or (tie.shown and mirror.solid >= tie.answers[0][1])):
+            tie.read = max(tie.read, tie.answers.popleft()[0])
+            self._finish_reads()
+        tie.lane.watch_gap()
+
+    def on_gap(self, peer: Peer, have: int) -> None:
+        peer.post(self.feed.since(have), Haste.PROMPT)
+
+    def _reveal(self, tie: Tie) -> None:
+        invitation = (Kind.BUDGET, link_of(tie.peer.tag, self.peers.tag), 0)
+        if self.channel in tie.peer.channels and (self.busy or invitation in tie.lane.mirror.entries):
+            tie.shown = True
+            self._show(tie)
+
+    def _hide(self, tie: Tie) -> None:
+        tie.fresh_at = None
+        if tie.shown:
+            tie.shown = False
+            self._show(tie)
+
+    def _subscribe(self, tie: Tie, haste: Haste) -> None:
+        subscribed = self.busy and tie.near and (tie.busy or tie.invited)
+        tie.lane.followed = subscribed and tie.busy
+        if subscribed and not tie.subscribed:
+            tie.peer.expect()
+            Alarm(self.peers.clock, lambda: self._push(tie, haste)).within(0)
+        tie.subscribed = subscribed
+
+    def _push(self, tie: Tie, haste: Haste) -> None:
+        if tie.subscribed:
+            tie.pushed_at = self.peers.clock.now
+            tie.peer.post(self.feed.since(0), haste)
+            self._invite_alarm.within(ROUND_TRIP_S)
+
+    def _invite_again(self) -> None:
+        """An idle neighbour does not ask for what it has missed."""
+        for tie in self.ties.values():
+            if tie.invited and not tie.busy and tie.pushed_at + ROUND_TRIP_S <= self.peers.clock.now + 1e-9:
+                self._push(tie, Haste.PROMPT)
+        if any(tie.invited and tie.subscribed and not tie.busy for tie in self.ties.values()):
+            self._invite_alarm.within(ROUND_TRIP_S / 2)
+
+    def _changed(self, haste: Haste) -> None:
+        self._send_alarm.within(DELAY_S[haste])
+
+    def _send(self) -> None:
+        spans, haste = self.feed.news()
+        if not self.busy:
+            self._to_poll.clear()
+            return
+        if spans:
+            self._multicast([*spans], haste)
+        self._beat_alarm.within(BEAT_S)
+        if ties := [tie for tie in self._to_poll if tie.near]:
+            self.peers.send([tie.peer for tie in ties], ((self.channel, self.head),), [self.peers.poll()], Haste.PROMPT)
+            for tie in ties:
+                tie.peer.expect()
+        self._to_poll.clear()
+
+    def _multicast(self, parts: list[Part], haste: Haste) -> None:
+        if subscribers := [tie.peer for tie in self.ties.values() if tie.subscribed]:
+            self.peers.send(subscribers, ((self.channel, self.head),), parts, haste)
+        self._beat_alarm.cancel()
+        self._beat_alarm.within(BEAT_S)
+
+    def _beat(self) -> None:
+        if self.busy:
+            spans, haste = self.feed.news()
+            self._multicast([*spans], haste)
+
+    def _repoll(self) -> None:
+        self._finish_reads()
+        if self._reads:
+            self._to_poll.update((tie, None) for tie in self._reads[0].ties if not tie.answers)
+            self._send_alarm.within(0)
+            self._repoll_alarm.within(ROUND_TRIP_S)
+
+    def _finish_reads(self) -> None:
+        while self._reads:
+            read = self._reads[0]
+            read.ties = [tie for tie in read.ties if tie.near and tie.read < read.poll]
+            if read.ties:
+                return
+            del self._reads[0]
+            self._repoll_alarm.cancel()
+            if self._reads:
+                self._repoll_alarm.within(ROUND_TRIP_S)
+            read.done()

@@ -1,0 +1,51 @@
+"""Alarms on the time that the world hands in."""
+
+import heapq
+import math
+from collections.abc import Callable
+
+
+class Clock:
+    def __init__(self, now: float) -> None:
+        self.now = now
+        self._due: list[tuple[float, int, Alarm]] = []
+        self._count = 0
+
+    def ring(self) -> None:
+        """Runs what is due, and whatever that makes due."""
+        due = self._due
+        while due and due[0][0] <= self.now:
+            at, _, alarm = heapq.heappop(due)
+            if alarm.at == at:
+                alarm.at = math.inf
+                alarm.action()
+
+    def deadline(self) -> float:
+        due = self._due
+        while due and due[0][2].at != due[0][0]:
+            heapq.heappop(due)
+        return due[0][0] if due else math.inf
+
+    def add(self, alarm: "Alarm") -> None:
+        self._count += 1
+        heapq.heappush(self._due, (alarm.at, self._count, alarm))
+
+
+class Alarm:
+    """Rings once, at the earliest time it was set for."""
+
+    __slots__ = ("action", "at", "clock")
+
+    def __init__(self, clock: Clock, action: Callable[[], None]) -> None:
+        self.clock, self.action, self.at = clock, action, math.inf
+
+    def by(self, at: float) -> None:
+        if at < self.at:
+            self.at = at
+            self.clock.add(self)
+
+    def within(self, seconds: float) -> None:
+        self.by(self.clock.now + seconds)
+
+    def cancel(self) -> None:
+        self.at = math.inf

@@ -1,0 +1,70 @@
+"""Every number of the protocol, with its unit and its reason. A hop takes up to 0.18 s."""
+
+# Loads, as shares of a group's air
+LIMIT = 0.95 - 1e-6  # the promise, less rounding
+ADMIT_LIMIT = 0.92  # of base layers: a stream let in at the very limit would be preempted by the next ripple
+OFFER_LIMIT = 0.948  # new layers are offered up to this, less the fading margin
+FADE_MARGIN = 1.5  # standard deviations of a group's one-second fading
+FADE_CLIP = 0.1  # a larger step of ln(capacity) is an event, and says nothing of the next second
+FADE_MEMORY_S = 12.0
+SPARE_SHARE = 0.5  # of a group's free air that guards hold ahead of need; the rest is there for new links
+MIN_RAISE_KBPS = 200  # toward a budget that there is not yet room for
+MIN_SPARE_KBPS = 700  # less would buy no layer
+
+# Prices and worths travel as `round(SCALE * ln(value))`
+SCALE = 64
+PRICE_PERIOD_S = 1.0
+PRICE_GAIN = 0.25  # per period; bounded by the delay of a round trip, and by nothing else
+PRICE_CLIP = 3.0  # of ln(worth)
+PRICE_SEED = 0.15  # of the marginal layer's value: lets a multiplicative law leave zero, and come back to it
+PRICE_FLOOR = 0.005  # for any airtime, so that even free air goes first to the layers that need least of it
+PRICE_STEP = 3  # a path price is passed on when it has moved this far (5%)
+SMOOTHING_S = 3.0  # of capacities, for pricing only
+WANT_WORTH = -24  # a sender wants the layers down to this worth (0.7), so that freed air is taken before prices fall
+HELD_BONUS = 16  # extra worth (28%) of a layer that is running, against flapping
+SAVE_PERIOD_S = 5.0  # between writes of prices, which wear flash
+SAVE_CHANGE = 1.3  # prices are written when their sum has moved by this factor
+WARM_S = 10.0  # after a restart, for groups to form again and take up their saved prices
+
+# Neighbours
+BEAT_S = 0.5  # busy neighbours hear from each other this often
+PROBE_S = 0.65  # a neighbour that is this late is asked for a sign of life
+SILENCE_S = 1.3  # and now it is gone: 0.18 + 1.3 + 7 hops leaves 0.26 s of the 3 s in which a sender must stall
+LINGER_S = 2.0  # its air stays taken this much longer, until its senders must have stalled
+IDLE_PROBE_S = 15.0  # for a silent neighbour that nothing waits for
+ROUND_TRIP_S = 0.42  # to a neighbour, before asking again
+REORDER_S = 0.05  # a gap in a feed that lasts this long is a loss
+ACK_DELAY_S = 0.15  # in the hope of riding with something else
+COPY_GAP_S = 0.015  # between the copies of a hasty datagram
+
+# Guards
+PLAN_GAP_S = 0.1  # between plans, for news of other links
+RUSH_GAP_S = 0.015  # between plans, for a guard's own streams
+PLAN_GAP_PER_ROW_S = 0.0002  # so that planning for many streams never takes most of a core
+NEWS_S = 0.46  # from a change of capacity to the furthest guard that it concerns: one measurement and two hops
+SPREAD_S = 1.0  # for a row to reach every rival
+HOP_S = 0.18
+REACTION_S = 1.7  # a mild overload may be waited out until a cut would only just arrive by then
+MILD_LOAD = 1.0  # up to here no queue grows
+
+# Homes
+APPLY_S = 0.15  # for a sender to apply a lower grant, before its air is given up
+ADMISSION_S = 7.5  # leaves time, within 10 s, to catch up before it and to save after it
+MOVE_S = 4.0  # for a new path to be held while the old one still carries the stream
+EXPLAIN_S = 4.0
+REQUEST_S = 9.0
+REMEMBER_S = 600.0  # a session that has ended, so that late retries find it
+WITNESSES = 3
+DISMISS_S = 30.0  # a witness is dropped after this long a silence, even if none can take its place
+DISK_RETRY_S = 1.0
+
+# Bounds
+MAX_DATAGRAM = 1400
+MAX_PEERS = 1024  # ever heard; a relay that passes this starts afresh
+MAX_HEARD = 224  # on one channel, so that the list fits in a datagram
+MAX_KEYS = 1 << 16  # in one feed
+MAX_FLOWS = 4096  # across one relay
+MAX_SESSIONS = 4096  # at one home, with those that have ended
+MAX_REQUESTS = 8192  # waiting at one home
+MAX_PRICES = 48  # announced for one link
+MAX_GROUP_BYTES = 300  # of the names that a cause lists

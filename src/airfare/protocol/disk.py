@@ -1,0 +1,111 @@
+"""The relay's disk, as the protocol sees it: an image in memory, and one transaction at a time behind it."""
+
+from collections.abc import Callable, Mapping
+
+from msgspec import DecodeError, msgpack
+
+from airfare.protocol.clock import Alarm, Clock
+from airfare.protocol.constants import DISK_RETRY_S
+from airfare.protocol.envelope import encode
+from airfare.protocol.ports import Write
+from airfare.protocol.wire import Manifest, Saved
+
+_decode_ledger = msgpack.Decoder(Manifest | Saved).decode
+
+
+class Disk:
+    def __init__(self, clock: Clock, saved: Mapping[str, bytes]) -> None:
+        self.image = dict(saved)
+        self.failing = False
+        self._dirty: dict[str, bytes | None] = {}
+        self._waiting: list[Callable[[], None]] = []
+        self._flight: tuple[Write, list[Callable[[], None]]] | None = None
+        self.rewind(clock)
+
+    def rewind(self, clock: Clock) -> None:
+        """Whoever was waiting has gone. What they wrote is still written."""
+        self._rest = Alarm(clock, self._wake)
+        self._resting = False
+        self._waiting.clear()
+        if self._flight:
+            self._flight[1].clear()
+
+    def put(self, key: str, value: object) -> None:
+        """All that is put between two polls is one transaction. None deletes."""
+        self._dirty[key] = data = None if value is None else encode(value)
+        if data is None:
+            self.image.pop(key, None)
+        else:
+            self.image[key] = data
+
+    def when_synced(self, action: Callable[[], None]) -> None:
+        if self._dirty:
+            self._waiting.append(action)
+        elif self._flight:
+            self._flight[1].append(action)
+        else:
+            action()
+
+    def next_write(self) -> Write | None:
+        if self._flight or self._resting or not self._dirty:
+            return None
+        self._flight = Write(self._dirty), self._waiting
+        self._dirty, self._waiting = {}, []
+        return self._flight[0]
+
+    def written(self, ok: bool) -> None:
+        assert self._flight, "nothing was being written"
+        (write, waiting), self._flight, self.failing = self._flight, None, not ok
+        if ok:
+            for action in waiting:
+                action()
+        else:
+            self._dirty, self._waiting = write.changes | self._dirty, waiting + self._waiting
+            self._resting = True
+            self._rest.within(DISK_RETRY_S)
+
+    def _wake(self) -> None:
+        self._resting = False
+
+
+class Shelf:
+    """One home's ledger on this disk: our own, or one that we witness."""
+
+    def __init__(self, disk: Disk, home: str) -> None:
+        self._disk, self._prefix = disk, f"ledger/{home}/"
+        self.manifest = Manifest()
+        self.sessions: dict[int, Saved] = {}
+
+    def set_manifest(self, manifest: Manifest) -> None:
+        if manifest != self.manifest:
+            self.manifest = manifest
+            self._disk.put(f"{self._prefix}manifest", manifest)
+
+    def set_session(self, slot: int, saved: Saved | None) -> None:
+        if saved != self.sessions.get(slot):
+            self._disk.put(f"{self._prefix}{slot}", saved)
+            if saved:
+                self.sessions[slot] = saved
+            else:
+                del self.sessions[slot]
+
+    def set_sessions(self, sessions: Mapping[int, Saved]) -> None:
+        for slot in [*self.sessions, *sessions]:
+            self.set_session(slot, sessions.get(slot))
+
+
+def load_shelves(disk: Disk) -> dict[str, Shelf]:
+    shelves: dict[str, Shelf] = {}
+    for key, data in sorted(disk.image.items()):
+        if key.startswith("ledger/"):
+            home = key.removeprefix("ledger/").rpartition("/")[0]
+            shelf = shelves.setdefault(home, Shelf(disk, home))
+            try:
+                entry = _decode_ledger(data)
+            except DecodeError as error:
+                raise ValueError(f"{key} is damaged: {error}") from None
+            if isinstance(entry, Manifest):
+                shelf.manifest = entry
+            else:
+                shelf.sessions[entry.slot] = entry
+    return shelves

@@ -1,0 +1,137 @@
+"""A table that one relay writes and another mirrors, over datagrams that are lost, repeated and reordered.
+
+Each change takes the next position in the feed. A reader applies entries as they come, so that a loss never holds up
+later news, and knows separately up to where it has missed nothing.
+"""
+
+from collections.abc import Callable, Container, Iterator
+from enum import IntEnum
+from itertools import count
+from typing import TypeAlias
+
+from airfare.protocol.constants import MAX_KEYS
+from airfare.protocol.envelope import ROOM, encode
+from airfare.protocol.wire import Entry, Gone, Key, Span, Topic
+
+SPAN_ROOM = ROOM - 160  # leaves room for the letter around it
+MAX_EARLY = 512  # spans that came ahead of a gap
+
+Change: TypeAlias = tuple[Key, Entry | None]
+
+
+class Haste(IntEnum):
+    LAZY = 0  # prices and bids
+    SOON = 1  # a step toward a better layer
+    PROMPT = 2  # someone is waiting for it
+    URGENT = 3  # a promise depends on it, and there is no time to send it again
+
+
+DELAY_S = (0.3, 0.02, 0.0, 0.0)
+COPIES = (1, 1, 2, 4)
+
+
+def free_slot(taken: Container[int]) -> int:
+    """The lowest, so that a feed never has more keys than it needed at its busiest."""
+    return next(slot for slot in count() if slot not in taken)
+
+
+class Feed:
+    """Keys come from a bounded set, so a deletion is simply kept as the key's last change."""
+
+    def __init__(self, topic: Topic, channel: int, changed: Callable[[Haste], None]) -> None:
+        self.topic, self.channel, self._changed = topic, channel, changed
+        self.entries: dict[Key, Entry] = {}
+        self._positions: dict[Key, int] = {}  # in order
+        self.head = self.sent = 0
+        self.haste = Haste.LAZY  # of what is not yet sent
+
+    def put(self, entry: Entry, haste: Haste) -> None:
+        key = entry.key
+        if self.entries.get(key) != entry:
+            self.entries[key] = entry
+            self._advance(key, haste)
+
+    def drop(self, key: Key, haste: Haste) -> None:
+        if self.entries.pop(key, None) is not None:
+            self._advance(key, haste)
+
+    def _advance(self, key: Key, haste: Haste) -> None:
+        self.head += 1
+        self._positions.pop(key, None)
+        self._positions[key] = self.head
+        self.haste = max(self.haste, haste)
+        self._changed(haste)
+
+    def news(self) -> tuple[list[Span], Haste]:
+        """What has not been sent yet."""
+        news = list(self.since(self.sent)), self.haste
+        self.sent, self.haste = self.head, Haste.LAZY
+        return news
+
+    def since(self, low: int) -> Iterator[Span]:
+        changes = []
+        for key, position in reversed(self._positions.items()):
+            if position <= low:
+                break
+            changes.append((position, self.entries.get(key) or Gone(key)))
+        entries: list[Entry | Gone] = []
+        size, high = 0, low
+        for position, entry in reversed(changes):
+            more = len(encode(entry))
+            if entries and size + more > SPAN_ROOM:
+                yield Span(self.topic, self.channel, low, high, self.head, tuple(entries))
+                entries, size, low = [], 0, high
+            entries.append(entry)
+            size, high = size + more, position
+        if entries:
+            yield Span(self.topic, self.channel, low, high, self.head, tuple(entries))
+
+
+class Mirror:
+    def __init__(self) -> None:
+        self.entries: dict[Key, Entry] = {}
+        self.head = 0  # the furthest the feed is known to have got
+        self.have = 0  # every span up to here has come
+        self.solid = 0  # nothing here is older than the feed was at this position
+        self._owed = 0  # the spans up to `have` left out keys that had changed again, up to here
+        self._stamps: dict[Key, int] = {}
+        self._early: set[tuple[int, int, int]] = set()
+
+    @property
+    def exact(self) -> bool:
+        """Is it the whole table, as it was at one instant?"""
+        return self.have >= self.head
+
+    def settled(self, key: Key) -> Entry | None:
+        """An entry, once all that was written before it has come too."""
+        return self.entries.get(key) if self._stamps.get(key, 0) <= self.solid else None
+
+    def apply(self, span: Span) -> list[Change]:
+        changes: list[Change] = []
+        if span.high <= self.have or len(self._stamps) >= MAX_KEYS:
+            return changes
+        for entry in span.entries:
+            key = entry.key
+            if self._stamps.get(key, 0) < span.high:
+                self._stamps[key] = span.high
+                if not isinstance(entry, Gone):
+                    self.entries[key] = entry
+                    changes.append((key, entry))
+                elif self.entries.pop(key, None) is not None:
+                    changes.append((key, None))
+        self.head = max(self.head, span.head)
+        if span.low <= self.have or len(self._early) < MAX_EARLY:
+            self._early.add((span.low, span.high, span.head))
+            self._join()
+        return changes
+
+    def _join(self) -> None:
+        for early in sorted(self._early):
+            low, high, head = early
+            if low > self.have:
+                break
+            self._early.remove(early)
+            if high > self.have:
+                self.have, self._owed = high, max(self._owed, head)
+            if self.have >= self._owed:
+                self.solid = self.have

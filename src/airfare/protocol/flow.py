@@ -1,0 +1,206 @@
+"""One stream at one relay: asks pass downstream, offers come back, and the hold in between only falls when told to."""
+
+from collections import deque
+from collections.abc import Callable
+from typing import TYPE_CHECKING
+
+from msgspec.structs import replace
+
+from airfare.model.ladder import MAX_LAYERS
+from airfare.model.stream import Cause, Why
+from airfare.protocol.constants import PRICE_STEP, SPREAD_S
+from airfare.protocol.feed import Haste
+from airfare.protocol.peers import Peer
+from airfare.protocol.ports import Thin
+from airfare.protocol.wire import Ask, Kind, Offer, Open, Route, Row, Seat, Topic, Trouble, scaled, unscaled
+
+if TYPE_CHECKING:
+    from airfare.protocol.guard import Guard
+    from airfare.protocol.holds import OwnLink
+    from airfare.protocol.transit import Transit
+
+Upstream = Callable[[Offer | Route, Haste], None]
+
+FREE = scaled(0)
+
+
+class Flow:
+    def __init__(self, transit: "Transit", opened: Open, ask: Ask, upstream: Upstream) -> None:
+        self.transit, self.opened, self.terms, self.ask, self._upstream = transit, opened, opened.terms, ask, upstream
+        self.next_hop: str | None = None
+        self.guard: Guard | None = None
+        self.link: OwnLink | None = None
+        self.slot = self.serial = 0  # on that link
+        self.hold = 0
+        self.offer = MAX_LAYERS
+        self.cut = MAX_LAYERS  # the offer stays at or under this until the sender is known to be there
+        self.trouble = Trouble.NONE
+        self.cause: Cause | None = None  # of the trouble, or for a curious home
+        self.moved = False
+        self.below: Offer | None = None
+        self.report: Offer | None = None
+        self._thinned: int | None = None
+        self._rows: deque[tuple[float, Row]] = deque()  # that a rival may still believe, and when each came out
+
+    @property
+    def hops(self) -> int:
+        """From its home."""
+        return len(self.opened.path)
+
+    @property
+    def arrived(self) -> bool:
+        return self.next_hop == self.transit.name
+
+    @property
+    def last(self) -> bool:
+        """Nobody further on has a say."""
+        return self.link is None or self.next_hop == self.terms.to
+
+    @property
+    def goal(self) -> int:
+        return 0 if self.trouble else min(self.ask.ask, self.offer, self.cut)
+
+    def lay(self, guard: "Guard", peer: Peer, slot: int, serial: int) -> None:
+        link = guard.link_to(peer)
+        self.guard, self.link, self.slot, self.serial = guard, link, slot, serial
+        link.flows[self.slot] = self
+        guard.atlas.publish(Seat(link.id, self.slot, serial, self.terms))
+        if not self.last:
+            opened = Open(self.slot, serial, self.terms, (*self.opened.path, self.transit.name))
+            link.peer.lane(Topic.FLOWS).feed.put(opened, Haste.PROMPT)
+
+    def begin(self) -> None:
+        if self.arrived:
+            self.hold = MAX_LAYERS
+            self._route(())
+        elif self.link and self.last:
+            self._route((self.terms.to,))
+        self.on_ask(self.ask, Haste.PROMPT)
+
+    def close(self) -> None:
+        self.thin(None)
+        if self.guard and self.link:
+            del self.link.flows[self.slot]
+            for kind in (Kind.OPEN, Kind.ASK):
+                self.link.peer.lane(Topic.FLOWS).feed.drop((kind, 0, self.slot), Haste.SOON)
+            self.guard.atlas.withdraw((kind, self.link.id, self.slot) for kind in (Kind.ROW, Kind.SEAT))
+            self.guard.release(self.link)
+
+    def on_ask(self, ask: Ask, haste: Haste | None = None) -> None:
+        old, self.ask = self.ask, ask
+        if not self.arrived:
+            self.hold = min(self.hold, ask.ceiling)
+        if ask.ceiling <= self.cut < MAX_LAYERS:
+            self.offer, self.cut = min(self.offer, self.cut), MAX_LAYERS
+            self.thin(None)
+        if ask.admitted and self.trouble is Trouble.FULL:
+            self.trouble, self.cause = Trouble.NONE, None
+        self.check()
+        if haste is None:
+            haste = _haste_of(old, ask)
+        if self.link and not self.last:
+            self.link.peer.lane(Topic.FLOWS).feed.put(replace(ask, slot=self.slot, flow=self.serial), haste)
+        if self.guard and haste > Haste.LAZY:
+            self.guard.rush()
+        self.update()
+
+    def on_below(self, offer: Offer | None, route: Route | None) -> None:
+        known = offer and route and offer.flow == route.flow == self.serial
+        if known and route:
+            self._route(route.path)
+        elif self.below:
+            self.fail()
+        self.below = offer if known else None
+        self.update()
+
+    def check(self) -> None:
+        """A break voids every confirmation, so it is reported until the sender is known to be silent."""
+        if not (self.arrived or (self.link and self.link.works)) or self.ask.rate > self.hold:
+            self.fail()
+        elif self.trouble is Trouble.BROKEN and not self.ask.ceiling:
+            self.trouble, self.cause = Trouble.NONE, None
+
+    def fail(self) -> None:
+        self.suffer(Trouble.BROKEN, Cause(Why.UNREACHABLE, self.transit.name, self.next_hop))
+
+    def suffer(self, trouble: Trouble, cause: Cause) -> None:
+        if trouble > self.trouble:
+            self.trouble, self.cause = trouble, cause
+
+    def cut_to(self, layers: int, thin: bool) -> None:
+        if layers < self.hold or not layers:
+            self.cut = min(self.cut, layers)
+            if thin and self.cut < self.ask.rate:
+                self.thin(self.cut)
+
+    def sure(self, now: float) -> tuple[int, int]:
+        """The highest bid and the fewest layers that a rival may believe it has."""
+        rows = self._rows
+        while len(rows) > 1 and rows[1][0] <= now - SPREAD_S:
+            rows.popleft()
+        return max(row.bid for _, row in rows), min(row.kept for _, row in rows)
+
+    def update(self) -> None:
+        """Tells rivals and the hop upstream whatever has changed."""
+        ask = self.ask
+        if self.guard and self.link:
+            kept, asked = min(self.hold, self.cut), min(ask.ask, self.cut) if not self.trouble else 0
+            row = Row(self.link.id, self.slot, self.serial, ask.admitted, kept, asked, ask.want, ask.bid)
+            if not self._rows or row != self._rows[-1][1]:
+                self._rows.append((self.transit.clock.now, row))
+                self.sure(self.transit.clock.now)
+                self.guard.atlas.publish(row)
+        report = self._sum_up()
+        if report and report != self.report:
+            haste, self.report = self._haste(report), report
+            self._upstream(report, haste)
+
+    def _sum_up(self) -> Offer | None:
+        ask, below, old = self.ask, self.below, self.report
+        offer, trouble, moved, cause = min(self.offer, self.cut), self.trouble, self.moved, self.cause
+        if not (self.last or below) or (self.link and not self.link.informed):
+            if not (trouble or moved or old or (below and below.trouble)):
+                return None
+            below = below or Offer(0, 0, 0, 0, MAX_LAYERS, FREE, Trouble.NONE, False, None)
+        price = self.link.price if self.link else 0.0
+        version, held = ask.version, self.hold
+        if below:
+            if below.trouble > trouble or (not trouble and _tighter(below, offer, cause)):
+                cause = below.cause
+            version, held, offer = below.version, min(held, below.held), min(offer, below.offer)
+            price, trouble, moved = price + unscaled(below.price), max(trouble, below.trouble), moved or below.moved
+        code = old.price if old and abs(scaled(price) - old.price) < PRICE_STEP else scaled(price)
+        cause = cause if trouble or ask.curious else None
+        return Offer(self.opened.slot, self.opened.flow, version, held, offer, code, trouble, moved, cause)
+
+    def _haste(self, new: Offer) -> Haste:
+        old, rate = self.report, self.ask.rate
+        if rate and (new.offer < (min(rate, old.offer) if old else rate) or new.trouble > (old.trouble if old else 0)):
+            return Haste.URGENT
+        if not old or not rate or (new.trouble, new.moved) != (old.trouble, old.moved):
+            return Haste.PROMPT
+        confirms = new.held > rate and (new.held, new.version) != (old.held, old.version)
+        return Haste.SOON if confirms or new.offer != old.offer or new.cause != old.cause else Haste.LAZY
+
+    def _route(self, onward: tuple[str, ...]) -> None:
+        self._upstream(Route(self.opened.slot, self.opened.flow, (self.transit.name, *onward)), Haste.PROMPT)
+
+    def thin(self, layers: int | None) -> None:
+        if layers != self._thinned and self.next_hop:
+            self._thinned, terms = layers, self.terms
+            kbps = None if layers is None else terms.kbps(layers)
+            self.transit.outputs.append(Thin(terms.home, terms.name, terms.to, terms.port, self.next_hop, layers, kbps))
+
+
+def _haste_of(old: Ask, new: Ask) -> Haste:
+    if (not new.rate and new.ask != old.ask) or new.admitted != old.admitted:
+        return Haste.PROMPT
+    return Haste.LAZY if (new.ask, new.ceiling, new.curious) == (old.ask, old.ceiling, old.curious) else Haste.SOON
+
+
+def _tighter(below: Offer, offer: int, cause: Cause | None) -> bool:
+    """Does the path further on explain the stream's layer better than this hop? Until it has said, we wait."""
+    if not (below.cause and below.cause.group and cause and cause.group):
+        return True
+    theirs, ours = below.cause.group, cause.group
+    return (-below.offer, theirs.price, theirs.load) > (-offer, ours.price, ours.load)

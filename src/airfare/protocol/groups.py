@@ -1,0 +1,55 @@
+"""Groups: the maximal cliques of conflicting links."""
+
+from collections.abc import Collection, Iterator, Mapping
+from typing import TypeAlias
+
+from airfare.protocol.wire import ends_of
+
+Members: TypeAlias = tuple[int, ...]
+"""A group's links, in order."""
+
+
+def groups_around(own: Collection[int], links: Collection[int], hears: Mapping[int, Collection[int]]) -> list[Members]:
+    """The groups among `links` that hold one of `own`. Either relay's word that two hear each other is enough."""
+    order = sorted(links)
+    touching: dict[int, int] = {}  # sets of links are bit masks
+    for bit, link in enumerate(order):
+        for end in ends_of(link):
+            touching[end] = touching.get(end, 0) | 1 << bit
+    near = dict(touching)
+    for relay, at_relay in touching.items():
+        for other in hears.get(relay, ()):
+            if other in touching:
+                near[relay] |= touching[other]
+                near[other] |= at_relay
+    conflicts = [(near[a] | near[b]) & ~(1 << bit) for bit, (a, b) in enumerate(map(ends_of, order))]
+    found, done = [], 0
+    for bit, link in enumerate(order):
+        if link in own:
+            for clique in _cliques(conflicts, 1 << bit, conflicts[bit] & ~done, conflicts[bit] & done):
+                found.append(tuple(order[member] for member in _bits(clique)))
+            done |= 1 << bit
+    return found
+
+
+def digest(members: Members) -> int:
+    """A short name for a group, the same at every guard."""
+    return sum(link * 0x9E3779B97F4A7C15 >> 48 for link in members) & 0xFFFFFFFF
+
+
+def _cliques(conflicts: list[int], clique: int, candidates: int, excluded: int) -> Iterator[int]:
+    """Bron and Kerbosch, with Tomita's pivot."""
+    if not candidates | excluded:
+        yield clique
+        return
+    pivot = max(_bits(candidates | excluded), key=lambda bit: (conflicts[bit] & candidates).bit_count())
+    for bit in _bits(candidates & ~conflicts[pivot]):
+        yield from _cliques(conflicts, clique | 1 << bit, candidates & conflicts[bit], excluded & conflicts[bit])
+        candidates ^= 1 << bit
+        excluded |= 1 << bit
+
+
+def _bits(mask: int) -> Iterator[int]:
+    while mask:
+        yield (mask & -mask).bit_length() - 1
+        mask &= mask - 1

@@ -1,0 +1,209 @@
+"""The home of the streams that start at a relay: it answers their senders, and says `ok` only for what is saved."""
+
+from collections import deque
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from airfare.model import status
+from airfare.model.ladder import layers_under
+from airfare.model.stream import (
+    Cap,
+    Cause,
+    Explain,
+    Grant,
+    Refresh,
+    Reply,
+    Request,
+    Result,
+    Start,
+    State,
+    Stop,
+    Stream,
+    Why,
+)
+from airfare.protocol.clock import Alarm
+from airfare.protocol.constants import EXPLAIN_S, MAX_REQUESTS, MAX_SESSIONS, REMEMBER_S, REQUEST_S
+from airfare.protocol.disk import Disk, Shelf
+from airfare.protocol.feed import free_slot
+from airfare.protocol.ledger import Ledger
+from airfare.protocol.ports import Answer
+from airfare.protocol.session import Session
+from airfare.protocol.transit import Transit
+from airfare.protocol.wire import Saved
+
+
+@dataclass(eq=False)
+class Waiter:
+    ticket: int
+    request: Request
+    timeout: Alarm
+    session: Session | None = None  # None until the home is ready
+
+
+class Home:
+    def __init__(self, transit: Transit, disk: Disk, shelf: Shelf, trust_disk: bool) -> None:
+        self.transit, self.name, self.clock, self._disk = transit, transit.name, transit.clock, disk
+        self.ledger = Ledger(transit.peers, disk, shelf, trust_disk, self._on_progress)
+        self.ready = False
+        self._sessions: dict[str, Session] = {}
+        self._unsaved: dict[Session, None] = {}
+        self._ended: dict[Session, Alarm] = {}  # oldest first
+        self._waiters: dict[str, deque[Waiter]] = {}  # by stream
+        self._waiting = self._grants = 0
+
+    def request(self, ticket: int, request: Request) -> None:
+        waiter = Waiter(ticket, request, Alarm(self.clock, lambda: self._give_up(waiter)))
+        self._waiters.setdefault(_name(request), deque()).append(waiter)
+        self._waiting += 1
+        if self._waiting > MAX_REQUESTS:
+            self._answer(waiter, Reply(Result.UNAVAILABLE, cause=Cause(Why.BUSY, self.name)))
+            return
+        waiter.timeout.within(REQUEST_S)
+        if self.ready:
+            self._take_up(waiter)
+
+    def listing(self) -> list[status.Session]:
+        return [
+            status.Session(session.stream, session.saved.cap, session.grant)
+            for session in self._sessions.values()
+            if session.saved and session.grant
+        ]
+
+    def fail_writes(self) -> None:
+        for session in self._unsaved:
+            for waiter in list(self._waiters.get(session.stream.name, ())):
+                self._give_up(waiter)
+
+    def abandon(self) -> None:
+        for session in self._sessions.values():
+            session.abandon()
+        for waiter in [waiter for waiters in self._waiters.values() for waiter in waiters]:
+            self._answer(waiter, Reply(Result.UNAVAILABLE))
+
+    def save(self, session: Session) -> None:
+        session.written = self.ledger.put(session.record.slot, session.record)
+        self._unsaved[session] = None
+
+    def issue(self, grant: Grant) -> Grant:
+        self._grants += 1
+        grant = replace(grant, version=(self.ledger.incarnation, self._grants))
+        self.transit.outputs.append(grant)
+        return grant
+
+    def on_step(self, session: Session) -> None:
+        name = session.stream.name
+        if self._sessions.get(name) is not session:
+            return
+        if session.refusal:
+            del self._sessions[name]
+        elif session.saved and session.saved.end and session not in self._ended:
+            self._ended[session] = Alarm(self.clock, lambda: self._forget(session))
+            self._ended[session].within(REMEMBER_S)
+        for waiter in list(self._waiters.get(name, ())):
+            if waiter.session is session and (reply := _reply(waiter.request, session)):
+                self._answer(waiter, reply)
+
+    def _on_progress(self) -> None:
+        if not self.ready:
+            self.ready = True
+            for record in self.ledger.sessions.values():
+                self._sessions[record.stream.name] = Session(self, record, saved=True)
+            for session in list(self._sessions.values()):
+                session.step()
+            for waiter in [waiter for waiters in self._waiters.values() for waiter in waiters]:
+                self._take_up(waiter)
+        for session in [session for session in self._unsaved if session.written <= self.ledger.committed]:
+            del self._unsaved[session]
+            session.saved = session.record
+            session.step()
+
+    def _take_up(self, waiter: Waiter) -> None:
+        request = waiter.request
+        session = self._sessions.get(_name(request))
+        if isinstance(request, Start) and not session:
+            session = self._start(request.stream)
+        if objection := _objection(request, session):
+            self._answer(waiter, objection)
+            return
+        assert session
+        waiter.session = session
+        if isinstance(request, Stop) and not session.admitted:
+            session.refuse(Cause(Why.CANCELLED))
+        elif isinstance(request, Stop) and not session.record.end:
+            session.amend(end=State.STOPPED, cause=Cause(request.why) if request.why else None)
+        elif isinstance(request, Cap) and not session.record.end:
+            session.amend(cap=request.kbps)
+        elif isinstance(request, Refresh):
+            session.announce(afresh=True)
+        elif isinstance(request, Explain):
+            session.curious = True
+            waiter.timeout.within(EXPLAIN_S)
+        session.step()
+
+    def _start(self, stream: Stream) -> Session | None:
+        if len(self._sessions) >= MAX_SESSIONS and self._ended:
+            self._forget(next(iter(self._ended)))
+        if len(self._sessions) >= MAX_SESSIONS:
+            return None
+        self.ledger.prepare()
+        slot = free_slot({session.record.slot for session in self._sessions.values()})
+        session = self._sessions[stream.name] = Session(self, Saved(slot, stream), saved=False)
+        return session
+
+    def _forget(self, session: Session) -> None:
+        self._ended.pop(session).cancel()
+        del self._sessions[session.stream.name]
+        self.ledger.put(session.record.slot, None)
+
+    def _give_up(self, waiter: Waiter) -> None:
+        session = waiter.session
+        if isinstance(waiter.request, Explain) and session and session.saved:
+            self._answer(waiter, Reply(Result.OK, session.grant, explanation=session.explain()))
+        else:
+            self._answer(waiter, Reply(Result.UNAVAILABLE))
+
+    def _answer(self, waiter: Waiter, reply: Reply) -> None:
+        name = _name(waiter.request)
+        waiter.timeout.cancel()
+        self._waiting -= 1
+        self._waiters[name].remove(waiter)
+        if isinstance(waiter.request, Explain) and waiter.session:
+            waiter.session.curious = any(isinstance(other.request, Explain) for other in self._waiters[name])
+            waiter.session.alarm.within(0)
+        if not self._waiters[name]:
+            del self._waiters[name]
+        self.transit.outputs.append(Answer(waiter.ticket, reply))
+
+
+def _name(request: Request) -> str:
+    return request.stream.name if isinstance(request, Start) else request.stream
+
+
+def _objection(request: Request, session: Session | None) -> Reply | None:
+    if session is None:
+        return Reply(Result.REFUSED, cause=Cause(Why.BUSY)) if isinstance(request, Start) else Reply(Result.UNKNOWN)
+    if isinstance(request, Start) and replace(request.stream, asked_at=session.stream.asked_at) != session.stream:
+        return Reply(Result.CONFLICT)
+    if isinstance(request, Cap) and not layers_under(session.stream.ladder, request.kbps):
+        return Reply(Result.INVALID, session.grant)
+    return None
+
+
+def _reply(request: Request, session: Session) -> Reply | None:
+    """None while it has to wait."""
+    if session.refusal:
+        results = {Start: Result.REFUSED, Stop: Result.OK}
+        return Reply(results.get(type(request), Result.UNKNOWN), cause=session.refusal)
+    if not session.saved:
+        return None
+    grant, end = session.grant, session.saved.end
+    if isinstance(request, Explain):
+        explanation = session.explain()
+        return Reply(Result.OK, grant, explanation=explanation) if explanation.limit or end else None
+    if isinstance(request, Start | Refresh):
+        return Reply(Result.OK, grant)
+    if not session.settled:
+        return None
+    gone = end is State.PREEMPTED or (end and isinstance(request, Cap))
+    return Reply(Result.GONE, grant, session.saved.cause) if gone else Reply(Result.OK, grant)

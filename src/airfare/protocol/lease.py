@@ -1,0 +1,76 @@
+"""A home's end of one path for one stream: it bids, asks, and says how many layers may be sent."""
+
+import math
+
+from airfare.model.stream import Cause
+from airfare.protocol.clock import Alarm
+from airfare.protocol.constants import APPLY_S, WANT_WORTH
+from airfare.protocol.feed import Haste
+from airfare.protocol.transit import Transit
+from airfare.protocol.wire import Ask, Offer, Open, Route, Terms, Trouble
+
+
+class Lease:
+    def __init__(self, transit: Transit, terms: Terms, admitted: bool, wake: Alarm) -> None:
+        """`wake` rings when it needs to be steered."""
+        self._transit, self._terms, self._wake = transit, terms, wake
+        self.opened_at = transit.clock.now
+        self.offer: Offer | None = None
+        self.path: tuple[str, ...] = ()
+        self.confirmed = 0  # layers held on every hop
+        self.rate = 0
+        self._sent_until = -math.inf  # the sender may be above `rate` until then
+        self._ask = Ask(0, 0, 1, admitted, 0, 1, 1, 0)
+        self._flow = transit.open(Open(0, 0, terms, ()), self._ask, self._on_report)
+
+    @property
+    def trouble(self) -> Trouble:
+        return self.offer.trouble if self.offer else Trouble.NONE
+
+    @property
+    def cause(self) -> Cause | None:
+        return self.offer.cause if self.offer else None
+
+    @property
+    def moved(self) -> bool:
+        return bool(self.offer and self.offer.moved)
+
+    def take_stock(self) -> None:
+        """Takes in what the last offer confirms."""
+        offer = self.offer
+        if self.trouble >= Trouble.BROKEN:
+            self.confirmed = 0
+        elif offer and offer.version == self._ask.version and self.path and (self.confirmed or not offer.moved):
+            self.confirmed = max(self.confirmed, min(offer.held, self._ask.ceiling))
+
+    def steer(self, top: int, admitted: bool, running: bool, curious: bool) -> None:
+        """Sets `rate`, to at most `top` layers, and tells the path."""
+        old, offer, now = self._ask, self.offer, self._transit.clock.now
+        bid, want, ask = old.bid, 1, 1
+        if offer:
+            bid = offer.price
+            want = min(top, max(self.rate, 1 + sum(slope - bid >= WANT_WORTH for slope in self._terms.slopes)))
+            ask = 0 if offer.trouble >= Trouble.BROKEN else min(want, max(offer.offer, admitted or self.confirmed > 0))
+        rate = min(ask, self.confirmed) if running else 0
+        if rate < self.rate:
+            self._sent_until = now + APPLY_S
+        self.rate = rate
+        if now < self._sent_until:
+            rate = max(rate, old.rate)
+            self._wake.by(self._sent_until)
+        version = old.version + (max(rate, ask) < old.ceiling)
+        self._ask = Ask(0, 0, version, admitted, rate, ask, want, bid, curious)
+        self.confirmed = min(self.confirmed, self._ask.ceiling)
+        if self._ask != old:
+            self._flow.on_ask(self._ask)
+
+    def close(self) -> None:
+        """Its air is freed once the sender has had time to fall silent."""
+        Alarm(self._transit.clock, lambda: self._transit.close(self._flow)).within(APPLY_S if self._ask.rate else 0)
+
+    def _on_report(self, report: Offer | Route, _: Haste) -> None:
+        if isinstance(report, Offer):
+            self.offer = report
+        else:
+            self.path = report.path
+        self._wake.within(0)

@@ -1,0 +1,151 @@
+"""One life of a relay, from a start to a crash or a long pause: its roles, and who tells whom what."""
+
+from itertools import count
+
+from airfare.protocol.atlas import Atlas
+from airfare.protocol.constants import MAX_HEARD
+from airfare.protocol.disk import Disk, Shelf, load_shelves
+from airfare.protocol.feed import Change, Haste
+from airfare.protocol.guard import Guard
+from airfare.protocol.home import Home
+from airfare.protocol.peers import Heads, Lane, Peer, Peers
+from airfare.protocol.ports import NextHop, Output, Survey
+from airfare.protocol.pricebook import PriceBook
+from airfare.protocol.transit import Transit
+from airfare.protocol.wire import Ack, Hearing, Kind, Topic
+from airfare.protocol.witness import Witness
+
+
+class Life:
+    def __init__(self, peers: Peers, disk: Disk, next_hop: NextHop, trust_disk: bool, outputs: list[Output]) -> None:
+        self.peers, peers.listener = peers, self
+        self.guards: dict[int, Guard] = {}
+        self.book = PriceBook(peers.clock, disk, self.guards)
+        shelves = load_shelves(disk)
+        self.transit = Transit(peers, self._guard, next_hop, outputs)
+        self.home = Home(self.transit, disk, shelves.pop(peers.name, Shelf(disk, peers.name)), trust_disk)
+        self.witness = Witness(disk, shelves)
+        self._rounds = count(1)
+        self._survey = Survey({}, frozenset(), routing=-1)
+
+    def survey(self, survey: Survey) -> None:
+        old, self._survey = self._survey, survey
+        retuned = self._tune(survey) if survey.hears != old.hears or survey.links.keys() != old.links.keys() else []
+        relinked = False
+        for name in sorted(survey.links.keys() | old.links.keys()):
+            before, link = old.links.get(name), survey.links.get(name)
+            if link != before:
+                peer = self.peers.meet(name)
+                was_linked, peer.link = peer.linked, link
+                if not (before and link and before.channel == link.channel):
+                    relinked = True
+                    self._introduce(peer, before.channel if before else None)
+                for guard in self._guards_with(peer):
+                    guard.atlas.measure(peer)
+                if peer.linked != was_linked or relinked:
+                    retuned.append(peer)
+        for peer in retuned:
+            self.on_reach(peer)
+        for name in sorted(survey.healed & self.peers.by_name.keys()):
+            self._heal(self.peers.by_name[name])
+        if survey.routing != old.routing or relinked:
+            self.transit.reroute()
+            self.home.ledger.wake()
+
+    def _tune(self, survey: Survey) -> list[Peer]:
+        """Takes in whom the radio hears, and returns those for whom that has changed."""
+        channels: dict[Peer, set[int]] = {peer: set() for peer in self.peers}
+        heard: dict[int, list[int]] = {channel: [] for channel in self.guards}
+        heard |= {link.channel: [] for _, link in sorted(survey.links.items())}
+        for name, channel in sorted(survey.hears):
+            peer = self.peers.meet(name)
+            channels.setdefault(peer, set()).add(channel)
+            heard.setdefault(channel, []).append(peer.tag)
+        for channel, tags in heard.items():
+            atlas = self._guard(channel).atlas
+            hearing = Hearing(self.peers.tag, self.peers.name, tuple(sorted(tags[:MAX_HEARD])))
+            atlas.publish(hearing)
+            for peer in self.peers:
+                if peer.link and peer.link.channel == channel:
+                    peer.lane(Topic.VIEW, channel).feed.put(hearing, Haste.SOON)
+        changed = [peer for peer, now in channels.items() if now != peer.channels]
+        for peer in changed:
+            for channel in sorted(channels[peer]):
+                self.guards[channel].atlas.board.tie(peer)
+            peer.tune(frozenset(channels[peer]))
+        return changed
+
+    def _introduce(self, peer: Peer, old_channel: int | None) -> None:
+        """A linked neighbour is always told whom we hear, and what we keep of its ledger."""
+        if old_channel is not None:
+            peer.lane(Topic.VIEW, old_channel).feed.drop((Kind.HEARING, self.peers.tag, 0), Haste.LAZY)
+        if peer.link:
+            atlas = self._guard(peer.link.channel).atlas
+            atlas.board.tie(peer)
+            if hearing := atlas.hearing.get(self.peers.tag):
+                peer.lane(Topic.VIEW, atlas.channel).feed.put(hearing, Haste.PROMPT)
+            self.witness.testify(peer)
+
+    def _heal(self, peer: Peer) -> None:
+        peer.heard()
+        peer.challenge()
+        peer.expect()
+        for lane in peer.lanes.values():
+            lane.rewind(Haste.URGENT)
+        for guard in self._guards_with(peer):
+            guard.atlas.board.on_reach(peer, anew=True)
+
+    def _guard(self, channel: int) -> Guard:
+        if channel not in self.guards:
+            saved = self.book.loaded.get(channel, {})
+            self.guards[channel] = Guard(Atlas(self.peers, channel), self._rounds, saved, self.book.on_reprice)
+        return self.guards[channel]
+
+    def _guards_with(self, peer: Peer) -> list[Guard]:
+        return [guard for guard in self.guards.values() if peer in guard.atlas.board.ties]
+
+    # What `Peers` asks and tells.
+
+    def heads(self, peer: Peer) -> Heads:
+        return tuple((guard.atlas.channel, guard.atlas.board.head) for guard in self._guards_with(peer))
+
+    def beats(self, peer: Peer) -> bool:
+        return any(guard.atlas.board.ties[peer].subscribed for guard in self._guards_with(peer))
+
+    def needs(self, peer: Peer) -> bool:
+        home = self.home
+        witness = peer.name in home.ledger.manifest.witnesses or (peer.link is not None and not home.ready)
+        return witness or any(guard.atlas.board.busy for guard in self._guards_with(peer))
+
+    def on_changes(self, lane: Lane, changes: list[Change]) -> None:
+        if lane.topic is Topic.FLOWS:
+            self.transit.on_changes(lane.peer, changes)
+        elif lane.topic is Topic.LEDGER:
+            self.witness.on_ledger(lane.peer)
+        elif lane.topic is Topic.COPY:
+            self.home.ledger.wake()
+        elif guard := self.guards.get(lane.channel):
+            guard.atlas.on_changes(lane.peer, lane.topic, changes)
+
+    def on_heads(self, peer: Peer, heads: Heads, counter: int, answered: int) -> None:
+        for channel, head in heads:
+            if guard := self.guards.get(channel):
+                guard.atlas.board.on_head(peer, head, counter, answered)
+
+    def on_gap(self, peer: Peer, ack: Ack) -> None:
+        if guard := self.guards.get(ack.channel):
+            guard.atlas.board.on_gap(peer, ack.have)
+
+    def on_restart(self, peer: Peer) -> None:
+        self.transit.on_restart(peer)
+        self.witness.on_restart(peer)
+        for guard in self._guards_with(peer):
+            guard.atlas.board.on_restart(peer)
+            guard.rush()
+
+    def on_reach(self, peer: Peer) -> None:
+        for guard in self._guards_with(peer):
+            guard.atlas.on_reach(peer)
+            guard.rush()
+        self.transit.on_reach(peer)
+        self.home.ledger.wake()

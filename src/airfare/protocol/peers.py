@@ -1,0 +1,355 @@
+"""Neighbours: who they are, whether they are alive, and the letters that pass to and from them."""
+
+import math
+from collections import Counter, deque
+from collections.abc import Iterable, Iterator
+from typing import Protocol
+
+from airfare.protocol.clock import Alarm, Clock
+from airfare.protocol.constants import (
+    ACK_DELAY_S,
+    BEAT_S,
+    COPY_GAP_S,
+    IDLE_PROBE_S,
+    LINGER_S,
+    PROBE_S,
+    REORDER_S,
+    ROUND_TRIP_S,
+    SILENCE_S,
+)
+from airfare.protocol.envelope import ROOM, Dropped, Keyring, Window, encode, postmark
+from airfare.protocol.feed import COPIES, DELAY_S, Change, Feed, Haste, Mirror
+from airfare.protocol.ports import Link, Output, Send
+from airfare.protocol.wire import Ack, Letter, Part, Poll, Pong, Span, Topic, tag_of
+
+Heads = tuple[tuple[int, int], ...]
+
+MAX_STASH = 64  # letters from an epoch that is not verified yet
+MAX_HEADS = 12  # channels shared with one neighbour
+MAX_LANES = 2 * MAX_HEADS + 3
+
+
+class Listener(Protocol):
+    def heads(self, peer: "Peer") -> Heads:
+        """Where our boards stand, on the channels that we share with it."""
+
+    def beats(self, peer: "Peer") -> bool:
+        """Should it be sending to us unasked?"""
+
+    def needs(self, peer: "Peer") -> bool:
+        """Would we act on its coming back?"""
+
+    def on_changes(self, lane: "Lane", changes: list[Change]) -> None: ...
+    def on_heads(self, peer: "Peer", heads: Heads, counter: int, answered: int) -> None: ...
+    def on_gap(self, peer: "Peer", ack: Ack) -> None:
+        """It has missed part of a board."""
+
+    def on_restart(self, peer: "Peer") -> None: ...
+    def on_reach(self, peer: "Peer") -> None:
+        """Its `alive` or `forgotten` has changed."""
+
+
+class Lane:
+    """One topic with one neighbour: our feed to it, and our mirror of its feed. A board's feed is shared instead."""
+
+    def __init__(self, peer: "Peer", topic: Topic, channel: int) -> None:
+        self.peer, self.topic, self.channel = peer, topic, channel
+        self._send_alarm = Alarm(peer.clock, self._send)
+        self.feed = Feed(topic, channel, lambda haste: self._send_alarm.within(DELAY_S[haste]))
+        self.mirror = Mirror()
+        self.followed = topic is not Topic.BOARD  # gaps are worth repairing
+        self._acked = 0
+        self._unacked: deque[tuple[float, int]] = deque()  # when to send again, unless acknowledged this far
+        self._resend_alarm = Alarm(peer.clock, self._resend)
+        self._gap_alarm = Alarm(peer.clock, self._report_gap)
+        self._gap_at = 0
+
+    def restart(self) -> list[Change]:
+        """The neighbour has lost all that we told it, and all that it told us is void."""
+        void, self.mirror = self.mirror, Mirror()
+        self._acked = 0
+        return [(key, None) for key in void.entries]
+
+    def rewind(self, haste: Haste) -> None:
+        """Sends again all that is not acknowledged."""
+        self._unacked.clear()
+        if self._acked < self.feed.head:
+            self.feed.sent, self.feed.haste = self._acked, max(self.feed.haste, haste)
+            self._send_alarm.within(0)
+
+    def on_span(self, span: Span) -> list[Change]:
+        changes = self.mirror.apply(span)
+        if self.topic is not Topic.BOARD:
+            self.peer.owe_ack(self)
+        self.watch_gap()
+        return changes
+
+    def on_ack(self, ack: Ack) -> None:
+        self._acked = max(self._acked, min(ack.have, self.feed.head))
+        if ack.missing:
+            self.rewind(Haste.PROMPT)
+
+    def watch_gap(self) -> None:
+        if self.followed and not self.mirror.exact and self._gap_alarm.at == math.inf:
+            self._gap_at = self.mirror.head
+            self._gap_alarm.within(REORDER_S)
+
+    def _report_gap(self) -> None:
+        if self.followed and self.peer.alive and self.mirror.have < self._gap_at:
+            self.peer.post([Ack(self.topic, self.channel, self.mirror.have, True)], Haste.PROMPT)
+            self._gap_at = self.mirror.head
+            self._gap_alarm.within(ROUND_TRIP_S)
+        elif self.peer.alive:
+            self.watch_gap()
+
+    def _send(self) -> None:
+        if self.peer.epoch and self.peer.alive and self.feed.sent < self.feed.head:
+            self.peer.post(*self.feed.news())
+            self.peer.expect()
+            self._unacked.append((self.peer.clock.now + ROUND_TRIP_S + ACK_DELAY_S, self.feed.head))
+            self._resend_alarm.by(self._unacked[0][0])
+
+    def _resend(self) -> None:
+        while self._unacked and self._unacked[0][1] <= self._acked:
+            self._unacked.popleft()
+        if self._unacked and self._unacked[0][0] <= self.peer.clock.now:
+            self.rewind(Haste.PROMPT)
+        elif self._unacked:
+            self._resend_alarm.by(self._unacked[0][0])
+
+
+class Peer:
+    def __init__(self, peers: "Peers", name: str) -> None:
+        self.peers, self.clock, self.name, self.tag = peers, peers.clock, name, tag_of(name)
+        self.channels: frozenset[int] = frozenset()  # on which the radio hears it
+        self.link: Link | None = None
+        self.alive = False  # the radio hears it, and it has not gone silent
+        self.forgotten = True  # not alive for so long that its senders must have stalled
+        self.epoch = 0  # its present life, once verified
+        self.window = Window(0)
+        self.verified_at = 0  # our last poll before that
+        self.stash: deque[tuple[int, int, Letter]] = deque(maxlen=MAX_STASH)
+        self.lanes: dict[tuple[Topic, int], Lane] = {}
+        self.outbox: list[Part] = []
+        self.haste = Haste.LAZY
+        self.owed: dict[Lane, None] = {}  # acks
+        self.expected_since: float | None = None
+        self._watch_alarm = Alarm(self.clock, self._watch)
+        self._forget_alarm = Alarm(self.clock, self._forget)
+        self._ack_alarm = Alarm(self.clock, lambda: self.post([], Haste.LAZY) if self.owed else None)
+        self._challenged_at = -math.inf
+
+    @property
+    def linked(self) -> bool:
+        """Can it carry streams now?"""
+        return self.alive and self.link is not None and self.link.kbps >= 1
+
+    def lane(self, topic: Topic, channel: int = 0) -> Lane:
+        lane = self.lanes.get((topic, channel))
+        if lane is None:
+            lane = self.lanes[topic, channel] = Lane(self, topic, channel)
+        return lane
+
+    def post(self, parts: Iterable[Part], haste: Haste) -> None:
+        self.outbox += parts
+        self.haste = max(self.haste, haste)
+        self.peers.waiting[self] = None
+
+    def owe_ack(self, lane: Lane) -> None:
+        self.owed[lane] = None
+        self._ack_alarm.within(ACK_DELAY_S)
+
+    def challenge(self) -> None:
+        if self.clock.now >= self._challenged_at + ROUND_TRIP_S / 2:
+            self._challenged_at = self.clock.now
+            self.post([self.peers.poll()], Haste.URGENT)
+
+    def expect(self) -> None:
+        """It owes us a sign of life."""
+        if self.expected_since is None:
+            self.expected_since = self.clock.now
+        self._watch_alarm.by(self.expected_since + PROBE_S if self.alive else self.clock.now + BEAT_S)
+
+    def heard(self) -> None:
+        self.expected_since = None
+        if self.peers.listener.beats(self):
+            self.expect()
+        if self.channels:
+            self._set_alive(True)
+
+    def tune(self, channels: frozenset[int]) -> None:
+        """The radio has found it or lost it."""
+        found, self.channels = channels and not self.channels, channels
+        if found:
+            self.expected_since = None
+            self._set_alive(True)
+            self.challenge()
+            self.expect()
+        elif not channels:
+            self._set_alive(False)
+
+    def _set_alive(self, alive: bool) -> None:
+        if alive == self.alive:
+            return
+        self.alive = alive
+        if alive:
+            self.forgotten = False
+            self._forget_alarm.cancel()
+            for lane in self.lanes.values():
+                lane.rewind(Haste.URGENT)
+        else:
+            self._forget_alarm.within(LINGER_S)
+        self.peers.listener.on_reach(self)
+
+    def _forget(self) -> None:
+        self.forgotten = True
+        self.peers.listener.on_reach(self)
+
+    def _watch(self) -> None:
+        if self.expected_since is None or not self.channels:
+            return
+        late = self.clock.now - self.expected_since + 1e-9
+        if late >= SILENCE_S:
+            self._set_alive(False)
+        if not self.alive:
+            self.post([self.peers.poll()], Haste.LAZY)
+            self._watch_alarm.within(BEAT_S if self.peers.listener.needs(self) else IDLE_PROBE_S)
+        elif late >= PROBE_S:
+            self.challenge()
+            self._watch_alarm.within(min(SILENCE_S - late + 1e-6, ROUND_TRIP_S * 0.55))
+        else:
+            self._watch_alarm.by(self.expected_since + PROBE_S)
+
+
+class Peers:
+    """A new epoch of a neighbour is believed once it answers a poll that no earlier life of it could have seen."""
+
+    listener: Listener
+
+    def __init__(self, name: str, epoch: int, clock: Clock, keyring: Keyring, outputs: list[Output]) -> None:
+        self.name, self.tag, self.epoch = name, tag_of(name), epoch
+        self.clock, self.keyring, self._outputs = clock, keyring, outputs
+        self.by_tag: dict[int, Peer] = {}
+        self.by_name: dict[str, Peer] = {}
+        self.waiting: dict[Peer, None] = {}  # have something in their outbox
+        self.dropped: Counter[str] = Counter()
+        self.counter = self.polls = 0
+
+    def __iter__(self) -> Iterator[Peer]:
+        return iter(self.by_name.values())
+
+    def meet(self, name: str) -> Peer:
+        if name not in self.by_name:
+            peer = Peer(self, name)
+            self.by_name[name] = self.by_tag[peer.tag] = peer
+        return self.by_name[name]
+
+    def poll(self) -> Poll:
+        self.polls += 1
+        return Poll(self.polls)
+
+    def excuse(self, seconds: float) -> None:
+        """We were not listening for this long, so it does not count toward anyone's silence."""
+        for peer in self:
+            if peer.expected_since is not None:
+                peer.expected_since += seconds
+
+    def flush(self) -> None:
+        for peer in self.waiting:
+            acks = [Ack(lane.topic, lane.channel, lane.mirror.have, False) for lane in peer.owed]
+            if peer.channels:
+                heads = self.listener.heads(peer)[:MAX_HEADS]
+                self.send((peer,), heads, peer.outbox + acks, peer.haste, _short(peer.epoch))
+            peer.outbox, peer.haste, peer.owed = [], Haste.LAZY, {}
+        self.waiting.clear()
+
+    def send(self, to: Iterable[Peer], heads: Heads, parts: list[Part], haste: Haste, epoch: int = 0) -> None:
+        names = tuple(peer.name for peer in to)
+        sends = []
+        for letter in _letters(epoch, heads, parts):
+            self.counter += 1
+            sends.append(Send(self.keyring.seal(self.tag, self.epoch, self.counter, letter), names))
+        self._outputs += sends
+        for copy in range(1, COPIES[haste]):
+            Alarm(self.clock, lambda: self._outputs.extend(sends)).within(copy * COPY_GAP_S)
+
+    def receive(self, datagram: bytes) -> None:
+        try:
+            tag, epoch, counter = postmark(datagram)
+            peer = self.by_tag.get(tag)
+            if peer is not None and epoch == peer.epoch and peer.window.seen(counter):
+                raise Dropped("repeated")
+            letter = self.keyring.open(datagram)
+            if peer is None:
+                raise Dropped("stranger")
+            if epoch == peer.epoch:
+                peer.window.add(counter)
+                self._read(peer, counter, letter)
+            else:
+                self._vet(peer, epoch, counter, letter)
+        except Dropped as reason:
+            self.dropped[reason.args[0]] += 1
+
+    def _answered(self, letter: Letter) -> int:
+        pongs = [part.number for part in letter.parts if isinstance(part, Pong) and part.epoch == self.epoch]
+        return max(pongs, default=0)
+
+    def _vet(self, peer: Peer, epoch: int, counter: int, letter: Letter) -> None:
+        if self._answered(letter) <= peer.verified_at:
+            if not any(stashed[:2] == (epoch, counter) for stashed in peer.stash):
+                peer.stash.append((epoch, counter, letter))
+                for part in letter.parts:
+                    if isinstance(part, Poll):
+                        peer.post([Pong(epoch, part.number)], Haste.URGENT)
+                peer.challenge()
+            raise Dropped("unverified")
+        restarted = peer.epoch != 0
+        peer.epoch, peer.window, peer.verified_at = epoch, Window(counter), self.polls
+        if restarted:
+            self.listener.on_restart(peer)
+        for lane in list(peer.lanes.values()):
+            if restarted:
+                self.listener.on_changes(lane, lane.restart())
+            lane.rewind(Haste.URGENT if restarted else Haste.PROMPT)
+        stash = [(number, early) for life, number, early in peer.stash if life == epoch]
+        peer.stash.clear()
+        for number, early in [*stash, (counter, letter)]:
+            self._read(peer, number, early)
+
+    def _read(self, peer: Peer, counter: int, letter: Letter) -> None:
+        ours = letter.to == _short(self.epoch)
+        for part in letter.parts:
+            if isinstance(part, Span):
+                known = (part.topic, part.channel) in peer.lanes or len(peer.lanes) < MAX_LANES
+                if known and (ours or part.topic is Topic.BOARD):
+                    lane = peer.lane(part.topic, part.channel)
+                    self.listener.on_changes(lane, lane.on_span(part))
+            elif isinstance(part, Poll):
+                peer.post([Pong(peer.epoch, part.number)], Haste.PROMPT)
+            elif isinstance(part, Ack) and ours:
+                if part.topic is Topic.BOARD:
+                    self.listener.on_gap(peer, part)
+                elif (part.topic, part.channel) in peer.lanes:
+                    peer.lanes[part.topic, part.channel].on_ack(part)
+        # A pong is a read only if its writer had verified us, and so took note that we are busy.
+        self.listener.on_heads(peer, letter.heads, counter, self._answered(letter) if ours else 0)
+        if counter >= peer.window.top:
+            peer.heard()
+
+
+def _short(epoch: int) -> int:
+    return epoch & 0xFFFFFFFF
+
+
+def _letters(to: int, heads: Heads, parts: list[Part]) -> Iterator[Letter]:
+    if len(parts) > 1:
+        room = ROOM - len(encode(Letter(to, heads, ()))) - 2
+        size = first = 0
+        for index, part in enumerate(parts):
+            more = len(encode(part))
+            if size + more > room and index > first:
+                yield Letter(to, heads, tuple(parts[first:index]))
+                size, first = 0, index
+            size += more
+        parts = parts[first:]
+    yield Letter(to, heads, tuple(parts))

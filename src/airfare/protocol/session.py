@@ -1,0 +1,172 @@
+"""One stream at its home, from its start to its end: what is saved of it, its path, and its grant."""
+
+from typing import TYPE_CHECKING
+
+from msgspec.structs import replace
+
+from airfare.model.ladder import layers_under, slopes
+from airfare.model.stream import Cause, Explanation, Grant, State, Version, Why
+from airfare.protocol.clock import Alarm
+from airfare.protocol.constants import ADMISSION_S, MOVE_S
+from airfare.protocol.lease import Lease
+from airfare.protocol.wire import Saved, Terms, Trouble, scaled, unscaled
+
+if TYPE_CHECKING:
+    from airfare.protocol.home import Home
+
+
+class Session:
+    def __init__(self, home: "Home", record: Saved, saved: bool) -> None:
+        self.home, self.stream = home, record.stream
+        self.record = record  # as we mean it to be
+        self.saved = record if saved else None  # as it is sure to be
+        self.written: Version = (0, 0)  # of `record`
+        self.admitted = saved
+        self.evicted = False
+        self.refusal: Cause | None = None
+        self.grant: Grant | None = None
+        self.curious = False
+        self.lease: Lease | None = None
+        self._next: Lease | None = None  # on its new route
+        self._cause = Cause(Why.RESTARTED, home.name)  # of a stall
+        stream = record.stream
+        rates, worths = [kbps for kbps, _ in stream.ladder], slopes(stream.ladder, stream.weight)
+        self._terms = Terms(
+            home.name,
+            stream.name,
+            stream.to,
+            stream.port,
+            stream.priority,
+            stream.asked_at,
+            tuple(rates),
+            tuple(scaled(1000 * slope) for slope in worths),
+        )
+        self._refuse_at = home.clock.now + ADMISSION_S
+        self.alarm = Alarm(home.clock, self.step)
+
+    @property
+    def settled(self) -> bool:
+        return self.saved is self.record
+
+    def amend(self, **changes: object) -> None:
+        record = replace(self.record, **changes)
+        if record != self.record:
+            self.record = record
+            if self.admitted:
+                self.home.save(self)
+            self.step()
+
+    def refuse(self, cause: Cause) -> None:
+        self.refusal = cause
+        self.step()
+
+    def step(self) -> None:
+        if self.refusal or self.evicted or (self.saved and self.saved.end):
+            self._drop(self.lease, self._next)
+        else:
+            self._tend()
+        self.announce()
+        self.home.on_step(self)
+
+    def announce(self, afresh: bool = False) -> None:
+        """Tells the sender, if its grant has changed."""
+        if not self.saved:
+            return
+        name, lease = self.stream.name, self.lease
+        if self.saved.end:
+            grant = Grant(name, (0, 0), self.saved.end, cause=self.saved.cause)
+        elif lease and lease.rate:
+            grant = Grant(name, (0, 0), State.ACTIVE, self._terms.kbps(lease.rate), lease.path)
+        else:
+            grant = Grant(name, (0, 0), State.STALLED, cause=self._cause)
+        if afresh or not self.grant or grant != replace(self.grant, version=(0, 0)):
+            self.grant = self.home.issue(grant)
+
+    def abandon(self) -> None:
+        """The relay is starting afresh."""
+        self.lease, self._cause = None, Cause(Why.RESTARTED, self.home.name)
+        self.announce()
+
+    def explain(self) -> Explanation:
+        lease, terms = self.lease, self._terms
+        rate = lease.rate if lease else 0
+        price = unscaled(lease.offer.price) if lease and lease.offer else 0.0
+        above = terms.rates[rate] if rate < len(terms.rates) else None
+        value = unscaled(terms.slopes[rate - 1]) if rate and above else None
+        return Explanation(self.record.cap, price, above, value, lease.cause if lease and rate else self._stall_cause())
+
+    def _stall_cause(self) -> Cause | None:
+        return self.grant.cause if self.grant else None
+
+    def _tend(self) -> None:
+        if self.lease is None:
+            self.lease = self._open(self.admitted)
+        self.lease.take_stock()
+        if self.admitted:
+            self._keep_up(self.lease)
+        else:
+            self._apply(self.lease)
+        caps = (self.record.cap, self.saved.cap if self.saved else None)
+        top = min(layers_under(self.stream.ladder, cap) for cap in caps)
+        if self.lease:
+            self.lease.steer(top, self.admitted, self.saved is not None, self.curious)
+        if self._next:
+            self._next.steer(top, admitted=False, running=False, curious=False)
+
+    def _apply(self, lease: Lease) -> None:
+        """A start is admitted once its base layer is held on every hop."""
+        if lease.moved or lease.trouble is Trouble.EVICTED:
+            self._reopen()
+        elif lease.confirmed:
+            self.admitted = True
+            self.home.save(self)
+        elif lease.trouble or self.home.clock.now >= self._refuse_at:
+            self.refusal = lease.cause or Cause(Why.BUSY)
+            self._drop(lease)
+        else:
+            self.alarm.by(self._refuse_at)
+
+    def _keep_up(self, lease: Lease) -> None:
+        if lease.trouble is Trouble.EVICTED:
+            self._cause, self.evicted = lease.cause or Cause(Why.FULL), True
+            self._drop(lease, self._next)
+            if not self.record.end:
+                self.record = replace(self.record, end=State.PREEMPTED, cause=self._cause)
+                self.home.save(self)
+        elif lease.trouble is Trouble.BROKEN:
+            self._cause = lease.cause or Cause(Why.UNREACHABLE)
+            if lease.rate or lease.moved:
+                self._reopen()
+        elif lease.moved and lease.rate:
+            self._move(lease)
+        elif lease.moved:
+            self._reopen()
+
+    def _move(self, lease: Lease) -> None:
+        """The old path carries it until the new one is held. If that needs air of others, it stalls and takes it."""
+        if self._next is None:
+            self._next = self._open(admitted=False)
+        new, due = self._next, self._next.opened_at + MOVE_S
+        new.take_stock()
+        if new.confirmed and not new.moved:
+            self._drop(lease)
+            self.lease, self._next = new, None
+        elif new.trouble or new.moved or (new.offer and not new.offer.offer) or self.home.clock.now >= due:
+            self._cause = new.cause or Cause(Why.UNREACHABLE)
+            self._reopen()
+        else:
+            self.alarm.by(due)
+
+    def _open(self, admitted: bool) -> Lease:
+        return Lease(self.home.transit, self._terms, admitted, self.alarm)
+
+    def _reopen(self) -> None:
+        self._drop(self.lease, self._next)
+        self.alarm.within(0)
+
+    def _drop(self, *leases: Lease | None) -> None:
+        for lease in leases:
+            if lease:
+                lease.close()
+        self.lease = None if self.lease in leases else self.lease
+        self._next = None if self._next in leases else self._next

@@ -1,0 +1,341 @@
+"""Every message. Relays exchange state, not commands: an entry replaces the last one with its key.
+
+Layers are counted: 0 is nothing, 1 the base layer. Relays are known by a 32-bit tag of their name, and a link by its
+guard's tag followed by its receiver's.
+"""
+
+import math
+from enum import IntEnum
+from hashlib import blake2b
+from typing import Annotated, TypeAlias
+
+from msgspec import Meta, Struct
+
+from airfare.model.ladder import MAX_KBPS, MAX_LAYERS, Kbps
+from airfare.model.stream import MAX_HOPS, Cause, State, Stream, Version
+from airfare.protocol.constants import MAX_HEARD, MAX_PRICES, SCALE
+
+Count: TypeAlias = Annotated[int, Meta(ge=0)]
+Layers: TypeAlias = Annotated[int, Meta(ge=0, le=MAX_LAYERS)]
+Scaled: TypeAlias = Annotated[int, Meta(ge=-100 * SCALE, le=100 * SCALE)]
+Name: TypeAlias = Annotated[str, Meta(max_length=64)]
+Path: TypeAlias = Annotated[tuple[Name, ...], Meta(max_length=MAX_HOPS + 1)]
+Key: TypeAlias = tuple[int, int, int]
+"""Kind, subject (a relay, a link or nothing) and slot."""
+
+
+def tag_of(name: str) -> int:
+    return int.from_bytes(blake2b(name.encode(), digest_size=4).digest()) or 1
+
+
+def link_of(guard: int, receiver: int) -> int:
+    return guard << 32 | receiver
+
+
+def ends_of(link: int) -> tuple[int, int]:
+    return link >> 32, link & 0xFFFFFFFF
+
+
+def scaled(value: float) -> int:
+    return round(SCALE * math.log(min(max(value, 1e-40), 1e40)))
+
+
+def unscaled(code: float) -> float:
+    return math.exp(code / SCALE)
+
+
+class Kind(IntEnum):
+    GONE = 0
+    HEARING = 1
+    CAPACITY = 2
+    BUDGET = 3
+    SEAT = 4
+    ROW = 5
+    PRICES = 6
+    ECHO = 7
+    OPEN = 8
+    ASK = 9
+    OFFER = 10
+    ROUTE = 11
+    SAVED = 12
+    MANIFEST = 13
+    RECALL = 14
+
+
+class Value(Struct, frozen=True, array_like=True, gc=False):
+    pass
+
+
+class Terms(Value, frozen=True):
+    """What guards need to know of a stream."""
+
+    home: Name
+    name: Name
+    to: Name
+    port: int | None
+    priority: int
+    asked_at: float
+    rates: Annotated[tuple[Kbps, ...], Meta(min_length=1, max_length=MAX_LAYERS)]
+    slopes: tuple[Scaled, ...]  # utility per Mbps of each layer above the base
+
+    def __post_init__(self) -> None:
+        if len(self.slopes) != len(self.rates) - 1 or not all(0 < kbps <= MAX_KBPS for kbps in self.rates):
+            raise ValueError("not a ladder")
+
+    def kbps(self, layers: int) -> Kbps:
+        return self.rates[min(layers, len(self.rates)) - 1] if layers else 0
+
+    @property
+    def rank(self) -> tuple[int, float, str, str]:
+        """The smallest is kept longest."""
+        return -self.priority, self.asked_at, self.name, self.home
+
+
+# Facts about one channel. They spread to every guard that they concern.
+
+
+class Hearing(Value, frozen=True, tag=int(Kind.HEARING)):
+    relay: Count
+    name: Name
+    hears: Annotated[tuple[int, ...], Meta(max_length=MAX_HEARD)]
+
+    @property
+    def key(self) -> Key:
+        return Kind.HEARING, self.relay, 0
+
+
+class Capacity(Value, frozen=True, tag=int(Kind.CAPACITY)):
+    link: Count
+    kbps: Count
+
+    @property
+    def key(self) -> Key:
+        return Kind.CAPACITY, self.link, 0
+
+
+class Budget(Value, frozen=True, tag=int(Kind.BUDGET)):
+    """The most that a link's holds may add up to. Each raise starts a round of echoes."""
+
+    link: Count
+    kbps: Count
+    round: Count
+
+    @property
+    def key(self) -> Key:
+        return Kind.BUDGET, self.link, 0
+
+
+class Seat(Value, frozen=True, tag=int(Kind.SEAT)):
+    """A stream on a link. Slots are used again, so entries belong together only if their `flow` is the same."""
+
+    link: Count
+    slot: Count
+    flow: Count
+    terms: Terms
+
+    @property
+    def key(self) -> Key:
+        return Kind.SEAT, self.link, self.slot
+
+
+class Row(Value, frozen=True, tag=int(Kind.ROW)):
+    """What changes about a seat."""
+
+    link: Count
+    slot: Count
+    flow: Count
+    admitted: bool
+    kept: Layers  # held, and not being cut
+    ask: Layers
+    want: Layers
+    bid: Scaled
+
+    @property
+    def key(self) -> Key:
+        return Kind.ROW, self.link, self.slot
+
+
+class Prices(Value, frozen=True, tag=int(Kind.PRICES)):
+    """The groups that this link keeps the price of, by the digests of their links."""
+
+    link: Count
+    prices: Annotated[tuple[tuple[int, Scaled], ...], Meta(max_length=MAX_PRICES)]
+
+    @property
+    def key(self) -> Key:
+        return Kind.PRICES, self.link, 0
+
+
+class Echo(Value, frozen=True, tag=int(Kind.ECHO)):
+    """From a link's receiver: what it has passed on was read from all its neighbours after it stored this round."""
+
+    round: Count
+
+    @property
+    def key(self) -> Key:
+        return Kind.ECHO, 0, 0
+
+
+# A stream's flow between two hops, under the slot that the upstream hop chose.
+
+
+class Open(Value, frozen=True, tag=int(Kind.OPEN)):
+    slot: Count
+    flow: Count
+    terms: Terms
+    path: Path  # so far
+
+    @property
+    def key(self) -> Key:
+        return Kind.OPEN, 0, self.slot
+
+
+class Ask(Value, frozen=True, tag=int(Kind.ASK)):
+    """The sender is at or under `rate`, and will pass it only on offers that carry this version."""
+
+    slot: Count
+    flow: Count
+    version: Count  # rises whenever the ceiling falls
+    admitted: bool
+    rate: Layers
+    ask: Layers
+    want: Layers
+    bid: Scaled
+    curious: bool = False  # wants the cause with its offer
+
+    @property
+    def key(self) -> Key:
+        return Kind.ASK, 0, self.slot
+
+    @property
+    def ceiling(self) -> int:
+        return max(self.rate, self.ask)
+
+
+class Trouble(IntEnum):
+    """The worst on a path is the one reported."""
+
+    NONE = 0
+    FULL = 1  # refuses a start, and means nothing to an admitted stream
+    BROKEN = 2
+    EVICTED = 3
+
+
+class Offer(Value, frozen=True, tag=int(Kind.OFFER)):
+    """For the path from here on: the least hold, the least offer and the summed price."""
+
+    slot: Count
+    flow: Count
+    version: Count
+    held: Layers
+    offer: Layers
+    price: Scaled
+    trouble: Trouble
+    moved: bool  # the route has left this path
+    cause: Cause | None
+
+    @property
+    def key(self) -> Key:
+        return Kind.OFFER, 0, self.slot
+
+
+class Route(Value, frozen=True, tag=int(Kind.ROUTE)):
+    slot: Count
+    flow: Count
+    path: Path  # from here on
+
+    @property
+    def key(self) -> Key:
+        return Kind.ROUTE, 0, self.slot
+
+
+# A home's ledger, as sent to a witness and as sent back.
+
+
+class Saved(Value, frozen=True, tag=int(Kind.SAVED)):
+    slot: Count
+    stream: Stream
+    cap: Kbps | None = None
+    end: State | None = None
+    cause: Cause | None = None
+
+    @property
+    def key(self) -> Key:
+        return Kind.SAVED, 0, self.slot
+
+
+class Manifest(Value, frozen=True, tag=int(Kind.MANIFEST)):
+    fence: Count = 0  # the highest incarnation that the home has claimed
+    version: Version = (0, 0)
+    witnesses: Path = ()
+    former: Path = ()  # while witnesses change, both lists need a quorum
+    full: bool = False  # the sessions of this version come with it
+
+    @property
+    def key(self) -> Key:
+        return Kind.MANIFEST, 0, 0
+
+
+class Recall(Value, frozen=True, tag=int(Kind.RECALL)):
+    """The home wants its sessions back."""
+
+    @property
+    def key(self) -> Key:
+        return Kind.RECALL, 0, 0
+
+
+class Gone(Value, frozen=True, tag=int(Kind.GONE)):
+    key: Key
+
+
+Fact: TypeAlias = Hearing | Capacity | Budget | Seat | Row | Prices
+Entry: TypeAlias = Fact | Echo | Open | Ask | Offer | Route | Saved | Manifest | Recall
+
+
+# Letters carry entries.
+
+
+class Topic(IntEnum):
+    BOARD = 0  # to busy neighbours: facts about a relay's own links on a channel
+    VIEW = 1  # to a link's guard: facts that only its receiver hears
+    FLOWS = 2
+    LEDGER = 3  # to a witness
+    COPY = 4  # from a witness
+
+
+class Span(Value, frozen=True, tag=0):
+    """The entries of a feed that last changed in (low, high], when the feed stood at `head`."""
+
+    topic: Topic
+    channel: int
+    low: Count
+    high: Count
+    head: Count
+    entries: tuple[Entry | Gone, ...]
+
+
+class Ack(Value, frozen=True, tag=1):
+    topic: Topic
+    channel: int
+    have: Count
+    missing: bool
+
+
+class Poll(Value, frozen=True, tag=2):
+    """Serves as a probe for life, a challenge against replay, and a read of the boards."""
+
+    number: Count
+
+
+class Pong(Value, frozen=True, tag=3):
+    epoch: Count  # of the relay that polled
+    number: Count
+
+
+Part: TypeAlias = Span | Ack | Poll | Pong
+
+
+class Letter(Value, frozen=True):
+    to: Count  # the reader's epoch, if the writer has verified it; 0 in a letter to many
+    heads: tuple[tuple[int, Count], ...]  # where the writer's board stands on a channel, or 0 if it is idle there
+    parts: tuple[Part, ...]

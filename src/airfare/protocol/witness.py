@@ -1,0 +1,56 @@
+"""Keeps copies of neighbours' ledgers, and tells each home what is safely on our disk."""
+
+from msgspec.structs import replace
+
+from airfare.protocol.disk import Disk, Shelf
+from airfare.protocol.feed import Haste, Mirror
+from airfare.protocol.peers import Peer
+from airfare.protocol.wire import Kind, Manifest, Saved, Topic
+
+MANIFEST = (Kind.MANIFEST, 0, 0)
+RECALL = (Kind.RECALL, 0, 0)
+
+
+def manifest_in(mirror: Mirror) -> Manifest | None:
+    manifest = mirror.entries.get(MANIFEST)
+    return manifest if isinstance(manifest, Manifest) else None
+
+
+def sessions_in(mirror: Mirror) -> dict[int, Saved]:
+    return {entry.slot: entry for entry in mirror.entries.values() if isinstance(entry, Saved)}
+
+
+class Witness:
+    def __init__(self, disk: Disk, shelves: dict[str, Shelf]) -> None:
+        self._disk, self._shelves = disk, shelves
+
+    def on_restart(self, home: Peer) -> None:
+        """What we told its last life may be about to be overtaken by a write that is under way."""
+        home.lane(Topic.COPY).feed.drop(MANIFEST, Haste.LAZY)
+        self.testify(home)
+
+    def on_ledger(self, home: Peer) -> None:
+        mirror = home.lane(Topic.LEDGER).mirror
+        if mirror.exact and (offered := manifest_in(mirror)):
+            shelf = self._shelves.setdefault(home.name, Shelf(self._disk, home.name))
+            stored = shelf.manifest
+            if offered.full and offered.version > stored.version:
+                shelf.set_sessions(sessions_in(mirror))
+                stored = replace(offered, full=False)
+            shelf.set_manifest(replace(stored, fence=max(shelf.manifest.fence, offered.fence)))
+        self.testify(home)
+
+    def testify(self, home: Peer) -> None:
+        shelf, feed = self._shelves.get(home.name), home.lane(Topic.COPY).feed
+        recalled = RECALL in home.lane(Topic.LEDGER).mirror.entries
+        manifest = replace(shelf.manifest if shelf else Manifest(), full=recalled)
+        sessions = list(shelf.sessions.values()) if shelf and recalled else []
+
+        def tell() -> None:
+            for key in feed.entries.keys() - {MANIFEST} - {saved.key for saved in sessions}:
+                feed.drop(key, Haste.LAZY)
+            for saved in sessions:
+                feed.put(saved, Haste.PROMPT)
+            feed.put(manifest, Haste.PROMPT)
+
+        self._disk.when_synced(tell)
