@@ -12,9 +12,10 @@ from airfare.lab.scenario import Crash, Disk, Heal, Partition, Pause, Restart, R
 from airfare.lab.simulator import Simulation
 from airfare.lab.simulator.host import Host
 from airfare.model.stream import QUIET_S, Grant, Result, State
+from airfare.protocol.constants import ADMISSION_S, LINGER_S, PROBE_S, SILENCE_S
 from airfare.protocol.ports import Answer, Output, Thin, Write
 
-TIMEOUTS_S = (QUIET_S,)
+TIMEOUTS_S = (PROBE_S, SILENCE_S, SILENCE_S, QUIET_S, SILENCE_S + LINGER_S, ADMISSION_S)
 DISK_LOSS_HOPS = 4
 """The contract lets two relays lose their disks together only if they are further apart than this."""
 INSTANT_S = 1e-5

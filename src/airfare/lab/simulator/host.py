@@ -239,7 +239,8 @@ class Host:
     def _restart(self, fate: scenario.Disk) -> None:
         self.disk.recover(self._agenda.now, fate)
         self._lose_senders(self._silences)
-        self._owes_listing = bool(self.senders)
+        starts = (event for event in self._plan.events if isinstance(event, scenario.Start))
+        self._owes_listing = bool(self.senders) or any(start.home == self.name for start in starts)
         self._boot(trust_disk=False)
         self._find_senders()
 
