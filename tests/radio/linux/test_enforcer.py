@@ -6,6 +6,7 @@ import json
 import time
 
 import pytest
+import uvloop
 
 from airfare.model.status import Session
 from airfare.model.stream import Grant, State, Stream
@@ -25,13 +26,13 @@ V4, V6, PORT = "10.0.0.2", "fd00::2", 5000
 
 class Bench:
     def __init__(self, here, there, stack):
-        self.here, self._there, self._stack = here, there, stack
+        self.here, self.there, self._stack = here, there, stack
         here.join("mesh0", there, "mesh0")
         for host, each in enumerate((here, there), 1):
             each.run(f"ip address add 10.0.0.{host}/24 dev mesh0", f"ip address add fd00::{host}/64 dev mesh0")
 
     def traffic(self, address=V4, port=PORT):
-        return self._stack.enter_context(contextlib.closing(Traffic(self.here, self._there, address, port)))
+        return self._stack.enter_context(contextlib.closing(Traffic(self.here, self.there, address, port)))
 
     def qdiscs(self):
         return [each["kind"] for each in json.loads(self.here.run("tc -json qdisc show dev mesh0"))]
@@ -45,7 +46,7 @@ class Bench:
                 await enforcer.close()
 
         with self.here.entered():
-            asyncio.run(main(enforcer or TcEnforcer(SETTINGS)))
+            uvloop.run(main(enforcer or TcEnforcer(SETTINGS)))
 
 
 @pytest.fixture
@@ -144,9 +145,9 @@ def test_control_datagrams_pass_a_full_queue_of_video(bench):
         await asyncio.sleep(0.2)
         for _ in range(500):
             traffic.send(0)
-        with bench._there.entered():
+        with bench.there.entered():
             far = Wire(7401)
-            far.move(None, json.loads(bench._there.run("ip -json link show mesh0"))[0]["ifindex"])
+            far.move(None, json.loads(bench.there.run("ip -json link show mesh0"))[0]["ifindex"])
         with wire.socket, far.socket:
             wire.send(
                 json.loads(bench.here.run("ip -json link show mesh0"))[0]["ifindex"], EVERYONE, Kind.CONTROL, b"x"
@@ -174,7 +175,7 @@ def test_rules_outlive_a_crash_and_are_then_reconciled(bench):
         await comes_to_pass(ended, 4)
 
     with bench.here.entered():
-        asyncio.run(crash())
+        uvloop.run(crash())
     bench.run(story)
     assert bench.qdiscs() == ["noqueue"]
 

@@ -5,6 +5,7 @@ import contextlib
 import threading
 
 import pytest
+import uvloop
 
 from airfare.protocol.ports import Link, Send
 from airfare.radio.linux import discovery
@@ -22,7 +23,7 @@ class Station:
     def __init__(self, name, namespace, *interfaces, key=KEY):
         self.surveys, self.datagrams = [], []
         self._radio = LinuxRadio(name, LinuxSettings(interfaces), [key])
-        self._loop = asyncio.new_event_loop()
+        self._loop = uvloop.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever)
         with namespace.entered():
             self._thread.start()

@@ -36,7 +36,7 @@ class Traffic:
         self._out.setsockopt(socket.SOL_SOCKET, 32, 1 << 25)  # SO_SNDBUFFORCE: let the queue drop, not the socket
         self._in.setsockopt(socket.SOL_SOCKET, _SO_RCVBUFFORCE, 1 << 25)
         self._in.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMP, 1)
-        self._in.bind(("", port))
+        self._in.bind(self._to)
         self.sent = Counter()  # by layer
         self._arrivals = []  # wall time by the kernel's stamp, layer, number
 

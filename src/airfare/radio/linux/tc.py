@@ -4,6 +4,7 @@ import asyncio
 import logging
 import os
 import shutil
+import subprocess
 from collections.abc import Iterable, Mapping
 
 import msgspec
@@ -13,6 +14,7 @@ from airfare.radio.linux.rules import HANDLE, Flow, Limit, Rules
 
 log = logging.getLogger(__name__)
 
+PATIENCE_S = 10.0
 KERNELS_OWN = "0:"  # the handle of a queue that nobody configured
 
 
@@ -35,15 +37,16 @@ async def tc(*arguments: str, script: Iterable[str] = ()) -> bytes:
     program = shutil.which("tc", path=os.pathsep.join([*os.get_exec_path(), "/usr/sbin", "/sbin"]))
     if program is None:
         raise TcError("`tc` is not installed")
-    pipe = asyncio.subprocess.PIPE
+    lines = "".join(f"{line}\n" for line in script).encode()
     try:
-        process = await asyncio.create_subprocess_exec(program, *arguments, stdin=pipe, stdout=pipe, stderr=pipe)
-    except OSError as error:
-        raise TcError(f"cannot run `tc`: {error.strerror}") from error
-    output, complaint = await process.communicate("".join(f"{line}\n" for line in script).encode())
-    if process.returncode:
-        raise TcError(" ".join(complaint.decode(errors="replace").split()))
-    return output
+        done = await asyncio.to_thread(
+            subprocess.run, [program, *arguments], input=lines, capture_output=True, timeout=PATIENCE_S
+        )
+    except (OSError, subprocess.TimeoutExpired) as error:
+        raise TcError(f"cannot run `tc`: {error}") from error
+    if done.returncode:
+        raise TcError(" ".join(done.stderr.decode(errors="replace").split()))
+    return done.stdout
 
 
 async def qdiscs(interface: str) -> list[Qdisc]:
