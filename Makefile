@@ -2,7 +2,7 @@ PYTHON ?= python3
 BIN := .venv/bin
 PLAYER := dashjs@5.2.1
 
-.PHONY: setup player browser lint test demo
+.PHONY: setup player browser babeld lint test demo
 
 setup: .venv/installed
 
@@ -22,14 +22,21 @@ browser:
 		|| { apt-get update -qq && apt-get install -qq chromium; } >/dev/null \
 		|| echo "Could not install chromium, so the tests in a browser will be skipped."
 
+# And so are the tests in network namespaces, which also need root.
+babeld:
+	@test "$$(id -u)" != 0 || { command -v babeld && command -v tc; } >/dev/null \
+		|| { apt-get update -qq && apt-get install -qq babeld iproute2; } >/dev/null \
+		|| echo "Could not install babeld and iproute2, so the tests in network namespaces will be skipped."
+
 lint: setup
 	$(BIN)/ruff check .
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
-test: lint player browser
+test: lint player browser babeld
 	$(BIN)/pytest -q -n auto -m 'not realtime'
+	$(BIN)/pytest -q -m realtime
 
 demo: setup player
 	$(BIN)/airfare demo

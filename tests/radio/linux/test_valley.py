@@ -1,0 +1,159 @@
+"""An evening in the valley: real relays, babeld, tc and layered UDP, judged by what the receivers get."""
+
+import asyncio
+import contextlib
+import re
+import time
+import urllib.request
+from pathlib import Path
+
+import pytest
+
+from airfare.client import Client, Sender
+from airfare.model.stream import Result, State, Stream
+from tests.radio.linux.namespaces import require
+from tests.radio.linux.traffic import Traffic, until
+from tests.radio.linux.valley import API, BRIDGED_MBPS, Valley
+
+pytestmark = pytest.mark.realtime
+
+LADDER = ((500, 55.0), (1000, 70.0), (2000, 82.0), (4000, 91.0))
+TOP = LADDER[-1][0]
+FADED_MBPS = BRIDGED_MBPS * 0.4
+WINDOW_S = 2.0
+FADE_S = 7.0  # long enough for the deaf sender, left to itself, to overflow the radio's buffer
+PACKAGING = Path(__file__).parents[3] / "packaging"
+
+
+class Viewing:
+    """One stream from the gate. A deaf sender sends every layer, and a greedy one also marks them all as base."""
+
+    def __init__(self, valley, name, viewer, address, manner="obedient"):
+        self.stream = Stream(name, address, LADDER, time.time(), port=5004)
+        self.traffic = Traffic(valley["gate"].namespace, viewer.namespace, address, self.stream.port)
+        self.grants = []  # with the time of each
+        self._manner = manner
+
+    @property
+    def grant(self):
+        return self.grants[-1][1]
+
+    async def begin(self, client, stack):
+        stack.callback(self.traffic.close)
+        sender = Sender(client, self.stream.name, on_grant=lambda grant: self.grants.append((time.time(), grant)))
+        self.sender = await stack.enter_async_context(sender)
+        assert (await sender.start(self.stream)).result is Result.OK
+        kbps = (lambda: self.grant.kbps) if self._manner == "obedient" else (lambda: TOP)
+        playing = asyncio.create_task(
+            self.traffic.play(LADDER, kbps, marked_as=0 if self._manner == "greedy" else None)
+        )
+        stack.callback(playing.cancel)
+
+
+async def rates_match_grants(viewings):
+    """Over the first window in which no grant has changed."""
+    await until(lambda: all(time.time() - each.grants[-1][0] > WINDOW_S + 1 for each in viewings), "steady grants", 60)
+    now = time.time()
+    for each in viewings:
+        kbps = each.traffic.kbps(now - WINDOW_S, now)
+        print(f"  {each.stream.name}: granted {each.grant.kbps}, received {kbps:.0f}, by {' '.join(each.grant.path)}")
+        assert each.grant.state is State.ACTIVE
+        assert kbps == pytest.approx(each.grant.kbps, rel=0.1)
+
+
+async def fade(valley, crossing, viewings):
+    first = [each.traffic.sent[0] for each in crossing]
+    began = time.time()
+    valley.set_bridged_mbps(FADED_MBPS)
+    await until(lambda: sum(each.grant.kbps for each in crossing) <= 0.95 * FADED_MBPS * 1000, "the cuts")
+    reaction_s = max(each.grants[-1][0] for each in crossing) - began
+    print(f"the link fell by 60%, and its streams were cut in {reaction_s:.2f} s")
+    assert reaction_s < 2
+    await asyncio.sleep(FADE_S)
+    await rates_match_grants(viewings)
+    sent = [range(since, each.traffic.sent[0]) for each, since in zip(crossing, first, strict=True)]
+    await asyncio.sleep(1)
+    for each, numbers in zip(crossing, sent, strict=True):
+        lost = each.traffic.lost(0, numbers)
+        print(f"  {each.stream.name}: {len(lost)} of {len(numbers)} base packets lost")
+        assert numbers and not lost
+
+
+async def lose_a_relay(valley, crossing, viewings):
+    began = time.time()
+    valley["mill"].die()
+    await until(lambda: all("dell" in each.grant.path and each.grant.kbps == TOP for each in crossing), "a detour", 60)
+    for each in crossing:
+        news = [(at - began, grant.state) for at, grant in each.grants if at > began]
+        stalled_s = next(after for after, state in news if state is State.STALLED)
+        resumed_s = next(after for after, state in news if state is State.ACTIVE and after > stalled_s)
+        print(f"mill died: {each.stream.name} stalled after {stalled_s:.2f} s, and resumed after {resumed_s:.2f} s")
+        assert stalled_s < 3
+        assert each.grant.path[:5] == ("gate", "ridge", "dale", "dell", "cross")
+    await rates_match_grants(viewings)
+
+
+async def evening(valley):
+    gate, farm, fold, loft = (valley[name] for name in ("gate", "farm", "fold", "loft"))
+    crossing = [Viewing(valley, "news", farm, farm.v4), Viewing(valley, "deaf", fold, fold.v6, "deaf")]
+    greedy, beside = Viewing(valley, "greedy", loft, loft.v4, "greedy"), Viewing(valley, "film", loft, loft.v6)
+    viewings = [*crossing, greedy, beside]
+    async with Client(API, patience_s=60) as client, contextlib.AsyncExitStack() as stack:
+        await client.sessions()
+        for each in viewings:
+            await each.begin(client, stack)
+        assert (await greedy.sender.cap(1000)).result is Result.OK
+        await until(lambda: [each.grant.kbps for each in viewings] == [TOP, TOP, 1000, TOP], "the best layers")
+        print("at first")
+        await rates_match_grants(viewings)
+        assert all("mill" in each.grant.path for each in crossing)
+        await fade(valley, crossing, viewings)
+        await lose_a_relay(valley, crossing, viewings)
+    assert "ready, and hears barn, ridge, shed" in gate.doctor()
+    assert metrics_in(*(path.read_text() for path in PACKAGING.iterdir())) <= metrics_in(scrape())
+
+
+def scrape():
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"{API}/metrics") as response:
+        return response.read().decode()
+
+
+def metrics_in(*texts):
+    return {name for text in texts for name in re.findall(r"\b(?:airfare|process)_\w+", text)}
+
+
+def routes_are_whole(valley):
+    """Each relay on the streams' paths has a route in both families, and the short one where there are two."""
+    ways = {
+        ("gate", "farm"): "to-ridge",
+        ("gate", "fold"): "to-ridge",
+        ("ridge", "farm"): "radio0",
+        ("ridge", "fold"): "radio0",
+        ("dale", "farm"): "to-dell",
+        ("dale", "fold"): "to-dell",
+        ("gate", "loft"): "wlan0",
+    }
+    return all(
+        valley[relay].way_to(address) == way
+        for (relay, to), way in ways.items()
+        for address in (valley[to].v4, valley[to].v6)
+    )
+
+
+def test_receivers_get_their_grants_through_greed_a_fade_and_a_dead_relay(namespace, tmp_path):
+    require("babeld")
+    valley = Valley(namespace, tmp_path)
+    for rooftop in valley.values():
+        rooftop.start_babeld()
+        rooftop.start_relay()
+    asyncio.run(until(lambda: routes_are_whole(valley), "babeld's routes", 90))
+    with valley["gate"].namespace.entered():
+        asyncio.run(evening(valley))
+
+    living = [rooftop for rooftop in valley.values() if rooftop.name != "mill"]
+    for rooftop in living:
+        assert "htb" in rooftop.namespace.run("tc qdisc show")
+        rooftop.relay.terminate()
+    for rooftop in living:
+        assert rooftop.relay.wait(15) == 0
+        assert "htb" not in rooftop.namespace.run("tc qdisc show")
