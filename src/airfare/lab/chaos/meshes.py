@@ -25,10 +25,10 @@ SHAPES: dict[str, Callable[[int, Random], nx.Graph]] = {
 }
 
 
-def draw_mesh(rng: Random) -> tuple[str, nx.Graph]:
+def draw_mesh(rng: Random, crowded: bool) -> tuple[str, nx.Graph]:
     """Relays are named at random, so that the order of their ids owes nothing to the shape."""
     shape = rng.choice(list(SHAPES))
-    graph = SHAPES[shape](rng.randint(2, MAX_RELAYS), rng)
+    graph = SHAPES[shape](24 if crowded and shape == "star" else rng.randint(2, MAX_RELAYS), rng)
     names = rng.sample("abcdefghijklmnopqrstuvwxyz", len(graph))
     return shape, nx.relabel_nodes(graph, dict(zip(graph, names, strict=True)))
 
@@ -39,11 +39,11 @@ def sites(graph: nx.Graph) -> tuple[Site, ...]:
 
 
 def draw_air(
-    rng: Random, graph: nx.Graph, timetable: Timetable, steady: bool
+    rng: Random, graph: nx.Graph, timetable: Timetable, steady: bool, crowded: bool
 ) -> tuple[tuple[Link, ...], tuple[Hearing, ...]]:
     """From meshes with air to spare down to those where a few base layers fill a group."""
     channels = rng.choice([(1,), (1,), (1, 6), (1, 6, 11)])
-    usual_mbps = rng.choice([3, 6, 12, 25, 50])
+    usual_mbps = rng.choice([3, 6, 12, 25, 50]) * (6 if crowded else 1)
     unrest = 0 if steady else rng.choice([0, 0.3, 0.3, 1])
     links = []
     for a, b in graph.edges:

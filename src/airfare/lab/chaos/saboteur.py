@@ -158,7 +158,8 @@ class Saboteur:
         """In a blink, about as a timeout runs out, or long after."""
         rng = self._rng
         near_a_timeout = rng.choice(TIMEOUTS_S) + rng.uniform(-0.5, 0.3)
-        back = t + max(0.01, rng.choice([0.3 * rng.random(), near_a_timeout, near_a_timeout, 12 * rng.random()]))
+        long = (self._act_ends - t) * rng.uniform(0.1, 1.3)
+        back = t + max(0.01, rng.choice([0.3 * rng.random(), near_a_timeout, near_a_timeout, long]))
         if back <= self._act_ends:
             return back
         return self._simulation.scenario.duration_s + 1 if self._for_good else self._act_ends

@@ -6,6 +6,8 @@ from msgspec import Struct
 
 Span = tuple[float, float]
 
+LONG_ACT_S = 60
+"""Lets a fault outlast the time after which a witness is dismissed."""
 RECOVERY_S = 16.0
 """Between acts. The contract lets another disk be lost after 15 s in which everything has worked."""
 LAST_WORD_S = 13.0
@@ -33,7 +35,7 @@ def draw_timetable(rng: Random) -> Timetable:
     acts: list[Span] = []
     begin = rng.choice([0.0, 4.0, 12.0])
     for _ in range(rng.choice([1, 1, 2])):
-        acts.append((begin, begin + rng.randint(8, 20)))
+        acts.append((begin, begin + (LONG_ACT_S if rng.random() < 0.08 else rng.randint(8, 20))))
         begin = acts[-1][1] + RECOVERY_S
     end = acts[-1][1]
     if rng.random() < 0.25:

@@ -10,6 +10,7 @@ from airfare.lab.chaos import meshes, workload
 from airfare.lab.chaos.timetable import Timetable, draw_timetable
 from airfare.lab.scenario import Control, Scenario
 from airfare.lab.simulator.hazards import ClockJump, DiskState, DiskTrouble, Hazards, OneWayLoss
+from airfare.protocol.constants import PROBE_S
 
 
 class Climate(StrEnum):
@@ -70,8 +71,9 @@ def draw_trial(seed: int) -> Trial:
     rng = Random(f"{seed}/trial")
     (climate,) = rng.choices(list(_ODDS), list(_ODDS.values()))
     timetable = draw_timetable(rng)
-    shape, graph = meshes.draw_mesh(rng)
-    links, hears = meshes.draw_air(rng, graph, timetable, steady=climate is Climate.HARSH_STEADY)
+    crowded = rng.random() < 0.04  # with so many streams that a table takes several datagrams
+    shape, graph = meshes.draw_mesh(rng, crowded)
+    links, hears = meshes.draw_air(rng, graph, timetable, climate is Climate.HARSH_STEADY, crowded)
     ladders = workload.draw_ladders(rng)
     scenario = Scenario(
         name=f"chaos {seed}: {shape} of {len(graph)}, {climate}",
@@ -83,7 +85,7 @@ def draw_trial(seed: int) -> Trial:
         links=links,
         hears=hears,
         ladders=ladders,
-        events=tuple(workload.draw_requests(rng, list(graph), ladders, timetable)),
+        events=tuple(workload.draw_requests(rng, list(graph), ladders, timetable, crowded)),
     )
     return Trial(climate, timetable, scenario, _draw_hazards(rng, climate, scenario, timetable))
 
@@ -108,6 +110,10 @@ def _draw_hazards(rng: Random, climate: Climate, scenario: Scenario, timetable: 
             link = rng.choice(scenario.links)
             relay, to = rng.sample([link.a, link.b], 2)
             losses.append(OneWayLoss(relay, to, *timetable.span(rng, 20), rng.choice([0.5, 1.0, 1.0])))
+        elif climate is Climate.HARSH_STEADY and rng.random() < 0.3:
+            link = rng.choice(scenario.links)
+            begin = timetable.moment(rng)  # a blackout one way, too short to be a silence
+            losses.append(OneWayLoss(link.a, link.b, begin, begin + PROBE_S, 1.0))
         elif climate is Climate.BAD_DISKS:
             disks.append(DiskTrouble(rng.choice(relays), *timetable.span(rng, 20), rng.choice(list(DiskState))))
         elif climate is Climate.WILD_CLOCKS:

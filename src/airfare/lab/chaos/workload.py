@@ -21,12 +21,12 @@ def draw_ladders(rng: Random) -> dict[str, Ladder]:
 
 
 def draw_requests(
-    rng: Random, relays: Sequence[str], ladders: dict[str, Ladder], timetable: Timetable
+    rng: Random, relays: Sequence[str], ladders: dict[str, Ladder], timetable: Timetable, crowded: bool
 ) -> list[StreamEvent]:
     gateway, from_gateway = rng.choice(relays), rng.choice([0.0, 0.5, 0.9])
     bursts = [rng.uniform(0, 2), timetable.moment(rng), timetable.moment(rng)]
     events: list[StreamEvent] = []
-    for number in range(rng.randint(2, 16)):
+    for number in range(rng.randint(40, 80) if crowded else rng.randint(2, 16)):
         t = rng.choice(bursts) + rng.choice([0, 0.05, 0.5, 4]) * rng.random()
         home = gateway if rng.random() < from_gateway else rng.choice(relays)
         to = rng.choice([relay for relay in relays if relay != home])
