@@ -206,7 +206,7 @@ async def read_body(request: web.Request, shape: type[Body]) -> Body:
         raise BadRequest(f"a body is at most {MAX_BODY_BYTES} bytes", "body", 413) from error
     except web.RequestPayloadError as error:
         raise BadRequest("the body is cut short or badly encoded", "body") from error
-    except ValueError as error:
+    except (ValueError, RecursionError) as error:
         raise BadRequest.naming_the_field(error) from error
 
 

@@ -9,6 +9,7 @@ from contextlib import AsyncExitStack, asynccontextmanager
 
 import uvloop
 from aiohttp import web
+from aiohttp.http import HttpProcessingError
 
 from airfare.daemon.api import api_app
 from airfare.daemon.config import Config, ConfigError, read_keys, read_token
@@ -38,6 +39,12 @@ def run_relay(config: Config, *, trust_disk: bool = False) -> None:
 
 def start_logging(config: Config) -> None:
     logging.basicConfig(level=config.log_level.upper(), format="%(asctime)s %(levelname)s %(message)s")
+    logging.getLogger("aiohttp.server").addFilter(_is_our_fault)
+
+
+def _is_our_fault(record: logging.LogRecord) -> bool:
+    """Malformed HTTP gets its 400, but no traceback, or anyone could fill the log."""
+    return not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError))
 
 
 def build_radio(config: Config) -> tuple[Radio, Enforcer]:

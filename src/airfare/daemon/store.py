@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import os
 import sqlite3
 import zlib
 from collections.abc import Mapping
@@ -34,7 +35,9 @@ class Store:
             raise StoreError(f"cannot make {self.folder}: {error.strerror}") from error
         except sqlite3.Error as error:
             code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT) & 0xFF
-            if code in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR):
+            writable = all(os.access(path, os.W_OK) for path in (self.folder, *self._files()))
+            bad_header = code == sqlite3.SQLITE_READONLY and writable
+            if bad_header or code in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR):
                 raise ValueError(str(error)) from error
             reason = "another relay is using it" if code == sqlite3.SQLITE_BUSY else str(error)
             raise StoreError(f"cannot open the store in {self.folder}: {reason}") from error
@@ -43,9 +46,10 @@ class Store:
         """Keeps the damaged files, in place of the last such, for whoever wants to look."""
         self._disconnect()
         try:
-            for name in reversed(FILES):
-                if (self.folder / name).exists():
-                    (self.folder / name).replace(self.folder / f"damaged-{name}")
+            for name in FILES:
+                (self.folder / f"damaged-{name}").unlink(missing_ok=True)
+            for path in reversed(self._files()):
+                path.replace(path.with_name(f"damaged-{path.name}"))
         except OSError as error:
             raise StoreError(f"cannot set aside the damaged store in {self.folder}: {error.strerror}") from error
 
@@ -71,6 +75,9 @@ class Store:
             return False
         return True
 
+    def _files(self) -> list[Path]:
+        return [self.folder / name for name in FILES if (self.folder / name).exists()]
+
     def _disconnect(self) -> None:
         if self._db is not None:
             self._db.close()
@@ -84,6 +91,7 @@ def _read(db: sqlite3.Connection) -> dict[str, bytes]:
         PRAGMA synchronous = FULL;
         PRAGMA wal_autocheckpoint = {CHECKPOINT_PAGES};
         CREATE TABLE IF NOT EXISTS saved (key TEXT PRIMARY KEY, value BLOB, checksum INTEGER);
+        DELETE FROM saved WHERE 0;  -- Writes nothing, but fails if nothing can be written.
     """)
     (verdict,) = db.execute("PRAGMA integrity_check(1)").fetchone()
     if verdict != "ok":

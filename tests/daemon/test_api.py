@@ -1,0 +1,172 @@
+import json
+import re
+import socket
+from itertools import pairwise
+from urllib.parse import quote
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from prometheus_client.parser import text_string_to_metric_families
+
+from tests.daemon.rooftops import LADDER, airfare, chain
+
+pytestmark = pytest.mark.realtime
+
+
+@pytest.fixture(scope="module")
+def home(tmp_path_factory):
+    with chain(tmp_path_factory.mktemp("mesh")) as rooftops:
+        yield rooftops[0]
+        assert "Traceback" not in rooftops[0].log
+
+
+def next_grant(events):
+    return next(json.loads(line[5:]) for line in events if line.startswith(b"data:"))
+
+
+def test_a_stream_is_started_followed_capped_and_stopped(home):
+    status, reply = home.start_stream("life")
+    assert (status, reply["result"], reply["grant"]["path"]) == (200, "ok", ["a", "b", "c"])
+    with home.open("GET", "/v1/streams/life/grants") as events:
+        grants = [reply["grant"], next_grant(events)]
+        while grants[-1]["kbps"] < 2000:
+            grants.append(next_grant(events))
+        assert home.call("PUT", "/v1/streams/life/cap", {"kbps": 1500})[1]["grant"]["kbps"] == 1000
+        assert home.call("GET", "/v1/streams/life")[1]["cap"] == 1500
+        assert home.call("DELETE", "/v1/streams/life")[1]["grant"]["state"] == "stopped"
+        while grants[-1]["state"] != "stopped":
+            grants.append(next_grant(events))
+        assert events.read().strip() == b""
+    assert all(early["version"] < late["version"] for early, late in pairwise(grants))
+
+
+def test_every_request_may_be_repeated(home):
+    for ask in (
+        lambda: home.start_stream("twice"),
+        lambda: home.call("PUT", "/v1/streams/twice/cap", {"kbps": 500}),
+        lambda: home.call("DELETE", "/v1/streams/twice"),
+    ):
+        assert [ask()[0], ask()[0]] == [200, 200]
+
+
+def test_a_name_cannot_be_taken_by_a_different_stream(home):
+    home.start_stream("mine")
+    status, reply = home.start_stream("mine", to="b")
+    assert (status, reply["result"]) == (409, "conflict")
+
+
+def test_a_refusal_says_why(home):
+    assert home.start_stream("lost", to="nowhere")[1]["cause"]["why"] == "unreachable"
+    status, reply = home.start_stream("huge", ladder=[[30_000, 50]])
+    assert (status, reply["result"], reply["cause"]["why"]) == (409, "refused", "full")
+    assert reply["cause"]["group"]["links"]
+
+
+@pytest.mark.parametrize("name", ["a/b", "{x} 100%", "..", "?#"])
+def test_any_printable_name_will_do(home, name):
+    assert home.start_stream(quote(name, safe=""))[1]["grant"]["stream"] == name
+    assert home.call("DELETE", f"/v1/streams/{quote(name, safe='')}")[0] == 200
+
+
+@pytest.mark.parametrize(
+    ("change", "field"),
+    [
+        ({"to": ""}, "to"),
+        ({"ladder": []}, "ladder"),
+        ({"ladder": [[500, 55], [400, 60]]}, "ladder"),
+        ({"ladder": [[500, "good"]]}, "ladder"),
+        ({"priority": 2**40}, "priority"),
+        ({"weight": 0}, "weight"),
+        ({"asked_at": 1e30}, "asked_at"),
+        ({"port": 0}, "port"),
+        ({"colour": "red"}, "colour"),
+    ],
+)
+def test_a_bad_start_names_the_field_and_changes_nothing(home, change, field):
+    status, problem = home.start_stream("bad", **change)
+    assert (status, problem["field"]) == (400, field)
+    assert home.call("GET", "/v1/streams/bad")[0] == 404
+
+
+@pytest.mark.parametrize(
+    ("path", "body", "status", "field"),
+    [
+        ("capped/cap", {"kbps": 100}, 422, "kbps"),
+        ("capped/cap", {"kbps": -1}, 400, "kbps"),
+        ("capped/cap", {}, 400, "kbps"),
+        ("capped/cap", b"{", 400, "body"),
+        ("capped/cap", b" " * 20_000, 413, "body"),
+        ("x" * 65 + "/cap", {"kbps": 500}, 400, "name"),
+    ],
+    ids=["below-base", "negative", "missing", "not-json", "too-long", "long-name"],
+)
+def test_a_bad_cap_names_the_field_and_changes_nothing(home, path, body, status, field):
+    home.start_stream("capped")
+    got, problem = home.call("PUT", f"/v1/streams/{path}", body)
+    assert (got, problem["field"]) == (status, field)
+    assert home.live_streams()["capped"] is None
+
+
+def test_a_web_page_cannot_reach_loopback_under_its_own_name(home):
+    assert home.call("GET", "/v1/streams", headers={"Host": "evil.example"})[0] == 403
+
+
+def test_the_openapi_document_is_whole(home):
+    document = home.call("GET", "/openapi.json")[1]
+    assert {"put", "get", "delete"} == document["paths"]["/v1/streams/{name}"].keys()
+    assert set(re.findall(r'"#/components/schemas/(\w+)"', json.dumps(document))) == {
+        *document["components"]["schemas"]
+    }
+
+
+def test_prometheus_can_read_the_metrics(home):
+    home.start_stream("counted")
+    families = {family.name: family for family in text_string_to_metric_families(home.call("GET", "/metrics")[1])}
+    assert families["airfare_syncs"].samples[0].value > 0
+    assert families["airfare_link_capacity_kbps"].samples[0][1:3] == ({"to": "b"}, 40_000)
+
+
+def test_the_commands_work_a_stream(home):
+    def run(*arguments):
+        done = airfare(*arguments, "--relay", home.url)
+        return done.returncode, done.stdout + done.stderr
+
+    assert "active" in run("stream", "start", "shell", "--to", "c", "--ladder", "500:50,900:60,90000:99")[1]
+    assert "shell is active" in run("why", "shell")[1]
+    assert run("stream", "cap", "shell", 500) == (0, "shell is active at 500 kbps, on a > b > c\n")
+    assert re.search(r"shell +active +500 +500", run("stream", "list")[1])
+    assert run("stream", "stop", "shell") == (0, "shell is stopped\n")
+    assert "shell is stopped" in run("stream", "watch", "shell")[1]
+    assert run("stream", "stop", "nobody") == (1, "nobody is not a stream of this relay\n")
+
+
+numbers = st.integers() | st.floats() | st.sampled_from([0, 1e-300, 1e-6, 1e7, 1e308, 2**63, 2**64])
+values = st.recursive(st.none() | st.booleans() | numbers | st.text(max_size=70), st.lists, max_leaves=8)
+ladders = st.lists(st.tuples(numbers, numbers), max_size=3).map(sorted)
+changes = st.dictionaries(
+    st.sampled_from(["to", "ladder", "priority", "weight", "asked_at", "port"]), values, max_size=2
+)
+starts = st.builds(lambda ladder, change: {"to": "c", "ladder": ladder} | change, ladders | st.just(LADDER), changes)
+bodies = starts | st.fixed_dictionaries({"kbps": values}) | st.binary() | st.just(b"[" * 10_000)
+names = st.sampled_from(["f1", "f2"]) | st.binary(min_size=1, max_size=70).map(lambda name: quote(name, safe=""))
+routes = st.sampled_from([("PUT", ""), ("PUT", ""), ("PUT", "/cap"), ("DELETE", ""), ("GET", "/why"), ("POST", "")])
+
+
+@settings(max_examples=500, deadline=None, database=None)
+@given(routes, names, bodies)
+def test_no_request_breaks_the_relay(home, route, name, body):
+    status, answer = home.call(route[0], f"/v1/streams/{name}{route[1]}", body)
+    assert status < 500
+    assert status != 400 or answer["field"] is not None
+    if status == 200 and name not in ("f1", "f2"):
+        home.call("DELETE", f"/v1/streams/{name}")
+
+
+@settings(max_examples=200, deadline=None, database=None)
+@given(st.sampled_from([b"", b"PUT /v1/streams/x HTTP/1.1\r\nHost: localhost\r\n"]), st.binary(max_size=2000))
+def test_no_bytes_break_the_relay(home, opening, noise):
+    with socket.create_connection(("127.0.0.1", home.port)) as tcp, socket.socket(type=socket.SOCK_DGRAM) as udp:
+        tcp.sendall(opening + noise)
+        udp.sendto(noise, ("127.0.0.1", home.port))
+    assert home.call("GET", "/healthz")[0] == 200

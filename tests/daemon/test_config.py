@@ -1,0 +1,41 @@
+import pytest
+
+from airfare.daemon.config import ConfigError, load_config, read_keys
+
+GOOD = 'name = "a"\nkey_file = "mesh.key"\n[radio]\nkind = "emulated"\nport = 7401\n'
+
+
+def test_paths_start_from_the_files_folder(tmp_path):
+    (tmp_path / "relay.toml").write_text(GOOD)
+    config = load_config(tmp_path / "relay.toml")
+    assert (config.key_file, config.api.host) == (tmp_path / "mesh.key", "127.0.0.1")
+
+
+@pytest.mark.parametrize(
+    ("text", "named"),
+    [
+        (GOOD.replace('name = "a"', ""), "`name`"),
+        (GOOD.replace("7401", "0"), "`radio.port`"),
+        (GOOD.replace("emulated", "smoke"), "`radio.kind`"),
+        (GOOD.replace('"mesh.key"', "3"), "`key_file`"),
+        (GOOD + "colour = 1", "`colour`"),
+        (GOOD + '[api]\nhost = "0.0.0.0"', "api.token_file"),
+        (GOOD + "[api", "end of document"),
+    ],
+)
+def test_a_bad_file_is_refused_with_the_key(tmp_path, text, named):
+    (tmp_path / "relay.toml").write_text(text)
+    with pytest.raises(ConfigError, match=named):
+        load_config(tmp_path / "relay.toml")
+
+
+def test_a_key_file_may_hold_several_keys_and_comments(tmp_path):
+    (tmp_path / "key").write_text(f"# new\n{'ab' * 16}\n\n{'cd' * 32}  # old\n")
+    assert read_keys(tmp_path / "key") == [b"\xab" * 16, b"\xcd" * 32]
+
+
+@pytest.mark.parametrize("text", ["", "abcd", "hunter2" * 8])
+def test_a_weak_or_garbled_key_is_refused(tmp_path, text):
+    (tmp_path / "key").write_text(text)
+    with pytest.raises(ConfigError, match="key_file"):
+        read_keys(tmp_path / "key")
