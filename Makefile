@@ -36,7 +36,7 @@ lint: setup
 
 test: lint player browser babeld
 	$(BIN)/pytest -q -n auto -m 'not realtime'
-	$(BIN)/pytest -q -m realtime
+	$(BIN)/pytest -q -m realtime --dist loadfile -n $$(($$(nproc) / 4))
 
 demo: setup player
 	$(BIN)/airfare demo

@@ -1,5 +1,6 @@
 """The commands that run real relay processes on emulated radios."""
 
+import time
 from collections.abc import Callable, Coroutine
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
@@ -48,7 +49,8 @@ def emulate(
     from airfare.lab.emulator.terminal import show_progress
 
     async def run(mesh: "Mesh") -> None:
-        if not mesh.fresh and hosts is None:
+        rejoining = mesh.layout.exposed and time.time() > (start_at or 0)
+        if not mesh.fresh and not rejoining:
             raise EmulatorError(f"{mesh.folder} holds an earlier run's disks: remove it, or choose another --data-dir")
         driver = Driver(mesh)
         async with show_progress(mesh):

@@ -43,6 +43,8 @@ class Driver:
             async with self._group:
                 self._spawn(mesh.keep_old_disks(rewound))
                 self._spawn(self._strike_in_turn())
+                if mesh.layout.exposed:
+                    self._spawn(mesh.world.keep_notes())
                 for start in starts:
                     self._spawn(self._send(start, streams[start.stream]))
                 await mesh.until(mesh.scenario.duration_s)
@@ -95,8 +97,9 @@ class Driver:
     async def _strike_in_turn(self) -> None:
         hosts = self.mesh.layout.hosts
         first_machine = hosts is None or hosts.index == 0
+        joined_at = self.mesh.now()
         for i, event in enumerate(self.mesh.scenario.events):
-            if isinstance(event, StreamEvent):
+            if isinstance(event, StreamEvent) or event.t < joined_at:
                 continue
             if first_machine if isinstance(event, Partition | Heal) else event.relay in self.mesh.relays:
                 await self.mesh.until(event.t)

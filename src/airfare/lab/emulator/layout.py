@@ -40,6 +40,11 @@ class Layout:
     base_port: int | None = None  # the nth relay has this plus n, for both UDP and HTTP; None: any free run of ports
     hosts: Hosts | None = None
 
+    @property
+    def exposed(self) -> bool:
+        """This machine is one of those without senders, whose power may be cut."""
+        return self.hosts is not None and self.hosts.index >= len(self.hosts.addresses) - self.hosts.without_senders
+
 
 def place(scenario: Scenario, machines: int, without_senders: int = 0) -> dict[str, int]:
     """Each relay's machine. Machines take strips of the valley from west to east, as evenly as the homes allow."""

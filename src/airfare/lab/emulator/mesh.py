@@ -60,7 +60,7 @@ class Mesh:
             names = self._plan()
             self.folder = self.layout.data_dir or Path(stack.enter_context(tempfile.TemporaryDirectory("", "airfare-")))
             self._prepare_folder()
-            self.world = World(self.scenario, self._addresses, self.folder)
+            self.world = World(self.scenario, self._addresses, self.folder, self.layout.exposed)
             stack.callback(self.world.close)
             stack.callback(self._end_processes)
             configs = {name: self._config(name) for name in names}

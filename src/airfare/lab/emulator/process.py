@@ -31,16 +31,18 @@ from airfare.radio.settings import EmulatedSettings
 NEWS = signal.SIGUSR1
 """Tells a relay that time 0 has been set, or that the air has been changed by hand."""
 NOT_YET_S = 1e6  # how far off time 0 is until it is set
+KEEP_NOTES_S = 0.5
 LOG_FILE = "relay.log"
 
 
 class World:
     """What the launcher and its relays share. It is made before they are forked."""
 
-    def __init__(self, scenario: Scenario, addresses: Mapping[str, Address], folder: Path) -> None:
+    def __init__(self, scenario: Scenario, addresses: Mapping[str, Address], folder: Path, exposed: bool) -> None:
+        """An `exposed` machine may lose its power, so any relay on it may crash."""
         self.scenario, self.addresses = scenario, addresses
         self.scripts = scripts(scenario)
-        self.doomed = frozenset(event.relay for event in scenario.events if isinstance(event, Crash))
+        self.doomed = frozenset(addresses if exposed else (e.relay for e in scenario.events if isinstance(e, Crash)))
         self.changes_file = folder / "changes.json"
         self.index = {site.id: i for i, site in enumerate(scenario.relays)}
         self.tallies = RawArray(Tally, len(self.index))
@@ -48,6 +50,9 @@ class World:
         self.zero = RawValue(ctypes.c_double, time.monotonic() + NOT_YET_S)
         self._notes = os.memfd_create("notes")  # in memory, so that a busy disk never holds up a relay's loop
         fcntl.fcntl(self._notes, fcntl.F_SETFL, os.O_APPEND)
+        self._notes_file = folder / "notes.jsonl"
+        if exposed and self._notes_file.exists():
+            os.write(self._notes, self._notes_file.read_bytes())
 
     def now(self) -> float:
         return time.monotonic() - float(self.zero.value)
@@ -59,11 +64,28 @@ class World:
         os.write(self._notes, record.encode([line]))
 
     def notes(self) -> list[record.Line]:
-        data = os.pread(self._notes, os.fstat(self._notes).st_size, 0)
-        return msgspec.json.Decoder(record.Line).decode_lines(data[: data.rfind(b"\n") + 1])
+        return msgspec.json.Decoder(record.Line).decode_lines(self._whole_notes())
+
+    async def keep_notes(self) -> None:
+        """Runs for ever, syncing the notes to the disk, where they outlast a power cut."""
+
+        def save() -> None:
+            draft = self._notes_file.with_suffix(".new")
+            with draft.open("wb", buffering=0) as file:
+                file.write(self._whole_notes())
+                os.fsync(file.fileno())
+            draft.replace(self._notes_file)
+
+        while True:
+            await asyncio.to_thread(save)
+            await asyncio.sleep(KEEP_NOTES_S)
 
     def close(self) -> None:
         os.close(self._notes)
+
+    def _whole_notes(self) -> bytes:
+        data = os.pread(self._notes, os.fstat(self._notes).st_size, 0)
+        return data[: data.rfind(b"\n") + 1]
 
 
 class ScriptedAir:

@@ -1,0 +1,124 @@
+"""The library against a home that does as each test tells it."""
+
+import asyncio
+from contextlib import aclosing, asynccontextmanager
+
+import msgspec
+import pytest
+from aiohttp import web
+
+from airfare.client import Client, Refused, Rejected, Sender, Unreachable, send
+from airfare.daemon.api import STATUS, json_response
+from airfare.daemon.main import serving
+from airfare.model.stream import Cause, Grant, Reply, Result, State, Stream, Why
+
+pytestmark = pytest.mark.realtime
+
+NEWS = Stream("news", "b", ((500, 55), (1000, 70)), 0)
+SILENCE = object()
+
+
+def grant(counter, kbps=500, state=State.ACTIVE):
+    return Grant("news", (1, counter), state, kbps if state is State.ACTIVE else 0)
+
+
+def ok(*arguments, **options):
+    return Reply(Result.OK, grant(*arguments, **options))
+
+
+@asynccontextmanager
+async def scripted_home(replies, connections=(), patience_s=5):
+    """Gives the replies in turn; and to each follower in turn, one connection's grants."""
+    asked, replies, connections = [], iter(replies), iter(connections)
+
+    async def answer(request):
+        asked.append((request.method, request.match_info["name"]))
+        reply = next(replies)
+        return json_response(reply, STATUS[reply.result])
+
+    async def follow(request):
+        events = next(connections, None)
+        if events is None:
+            return json_response(Reply(Result.UNKNOWN), 404)
+        response = web.StreamResponse()
+        await response.prepare(request)
+        for event in events:
+            if event is SILENCE:
+                await asyncio.Event().wait()
+            await response.write(b"data: %b\n\n" % msgspec.json.encode(event))
+        return response
+
+    app = web.Application()
+    app.add_routes([web.get("/v1/streams/{name}/grants", follow), web.route("*", "/v1/streams/{name}", answer)])
+    async with (
+        serving(app, "127.0.0.1", 0) as runner,
+        Client(f"http://127.0.0.1:{runner.addresses[0][1]}", patience_s=patience_s) as client,
+    ):
+        yield client, asked
+
+
+def seen(replies, connections, **options):
+    async def run():
+        async with scripted_home(replies, connections) as (client, asked):
+            return [(g.version[1], g.state, g.kbps) async for g in send(client, NEWS, **options)], asked
+
+    return asyncio.run(run())
+
+
+def test_old_versions_are_dropped():
+    grants, _ = seen([ok(1)], [[grant(3, 1000), grant(2), grant(3, 1000), grant(4, state=State.STOPPED)]])
+    assert grants == [(1, "active", 500), (3, "active", 1000), (4, "stopped", 0)]
+
+
+@pytest.mark.parametrize("ending", [[SILENCE], []], ids=["silence", "disconnection"])
+def test_a_sender_stalls_itself_and_resumes_under_a_fresh_version(ending):
+    grants, _ = seen([ok(1)], [[grant(2), *ending], [grant(3), grant(4, state=State.PREEMPTED)]])
+    assert grants[1:] == [(2, "active", 500), (2, "stalled", 0), (3, "active", 500), (4, "preempted", 0)]
+
+
+def test_a_request_is_repeated_until_its_answer_is_definite():
+    _, asked = seen([Reply(Result.UNAVAILABLE), ok(1)], [[grant(2, state=State.STOPPED)]])
+    assert asked == [("PUT", "news")] * 2
+
+
+def test_a_refusal_is_raised_with_its_cause():
+    with pytest.raises(Refused, match="full"):
+        seen([Reply(Result.REFUSED, cause=Cause(Why.FULL))], [])
+
+
+def test_with_retry_a_refusal_and_a_preemption_each_lead_to_a_new_start(monkeypatch):
+    monkeypatch.setattr("airfare.client.sender.FIRST_BACKOFF_S", 0.01)
+    ends = [[grant(2, state=State.PREEMPTED)], [grant(4, state=State.STOPPED)]]
+    grants, asked = seen([Reply(Result.REFUSED), ok(1), ok(3)], ends, retry=True)
+    assert [name for _, name in asked] == ["news", "news~2", "news~3"]
+    assert [state for _, state, _ in grants] == ["active", "preempted", "active", "stopped"]
+
+
+def test_leaving_the_loop_stops_the_stream():
+    async def run():
+        async with scripted_home([ok(1), ok(2, state=State.STOPPED)], [[SILENCE]]) as (client, asked):
+            async with aclosing(send(client, NEWS)) as grants:
+                await anext(grants)
+            return asked
+
+    assert asyncio.run(run()) == [("PUT", "news"), ("DELETE", "news")]
+
+
+def test_a_stream_that_its_home_does_not_know_is_stalled_and_reported():
+    async def run():
+        async with scripted_home([ok(1)]) as (client, _), Sender(client, "news") as sender:
+            await sender.start(NEWS)
+            with pytest.raises(Rejected):
+                [_ async for _ in sender]
+            return sender.grant.state
+
+    assert asyncio.run(run()) is State.STALLED
+
+
+def test_patience_runs_out():
+    async def run():
+        async with scripted_home([Reply(Result.UNAVAILABLE)], patience_s=0) as (client, _):
+            await client.stop("news")
+
+    with pytest.raises(Unreachable):
+        asyncio.run(run())

@@ -1,0 +1,45 @@
+import asyncio
+import time
+
+import pytest
+
+from airfare.lab.emulator.layout import find_ports
+from airfare.protocol.ports import Send
+from airfare.radio.emulated import EmulatedRadio, FixedAir
+from airfare.radio.settings import EmulatedSettings, Peer
+
+pytestmark = pytest.mark.realtime
+
+SENT = 1000
+
+
+class Ear(list):
+    def surveyed(self, survey):
+        pass
+
+    def received(self, datagrams):
+        self.extend((int(number), time.monotonic() - float(at)) for number, at in map(bytes.split, datagrams))
+
+
+def test_copies_are_delayed_lost_duplicated_and_reordered_and_outlive_their_sender():
+    async def run():
+        port, heard = find_ports(None, range(2), "127.0.0.1", "127.0.0.1"), Ear()
+        control = {"hop_delay_ms": 100, "jitter_ms": 20, "loss": 0.3, "duplicate": 0.2}
+        a = EmulatedRadio(EmulatedSettings(port, **control), FixedAir("a", {"b": Peer("127.0.0.1", port + 1)}))
+        b = EmulatedRadio(EmulatedSettings(port + 1, **control), FixedAir("b", {}))
+        await a.open(Ear())
+        await b.open(heard)
+        for number in range(SENT):
+            a.send(Send(f"{number} {time.monotonic()}".encode(), ("b", "out of reach")))
+            await asyncio.sleep(0.001)
+        await a.close()
+        await asyncio.sleep(0.5)
+        await b.close()
+        return heard
+
+    numbers, delays = zip(*asyncio.run(run()), strict=True)
+    assert min(delays) >= 0.099
+    assert len(set(numbers)) / SENT == pytest.approx(0.7, abs=0.08)
+    assert len(numbers) / len(set(numbers)) == pytest.approx(1.2, abs=0.08)
+    assert list(numbers) != sorted(numbers)
+    assert max(numbers) > SENT - 20
