@@ -5,7 +5,7 @@ import pytest
 
 from airfare.lab.audit.run import Run
 from airfare.lab.generate import PRESETS, generate
-from airfare.lab.scenario import Start
+from airfare.lab.scenario import Start, load, save
 from airfare.model.ladder import slopes
 
 
@@ -15,12 +15,14 @@ def routes(scenario):
 
 @pytest.mark.parametrize("relays", [3, 12, 80])
 @pytest.mark.parametrize("preset", PRESETS)
-def test_every_preset_comes_at_any_size_and_its_streams_have_routes(preset, relays):
+def test_every_preset_comes_at_any_size_and_its_streams_have_routes(preset, relays, tmp_path):
     try:
         scenario = generate(preset, relays=relays)
     except ValueError:
         assert (preset, relays) == ("drop", 3)
         return
+    save(scenario, tmp_path / "scenario.json")
+    assert load(tmp_path / "scenario.json") == scenario
     assert len(scenario.relays) == relays
     assert len(routes(scenario)) == sum(isinstance(event, Start) for event in scenario.events) > 0
 

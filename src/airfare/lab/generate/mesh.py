@@ -81,7 +81,7 @@ def links(mesh: Mesh, weather: Weather, duration_s: float, rng: Generator) -> li
     rain = radio.rain_db((east - east.min()) / (np.ptp(east) or 1), seconds, weather.rain_db)
     shifts = radio.fading_db(rng, len(mesh.hops), seconds, weather.link_db) - rain
     return [
-        Link(hop.a, hop.b, hop.channel or 0, hop.cost, _steps(hop, shift, rng.integers(10) / 10))
+        Link(hop.a, hop.b, hop.channel or 0, hop.cost, _steps(hop, shift, int(rng.integers(10)) / 10))
         for hop, shift in zip(mesh.hops, shifts, strict=True)
     ]
 
