@@ -2,7 +2,7 @@ PYTHON ?= python3
 BIN := .venv/bin
 PLAYER := dashjs@5.2.1
 
-.PHONY: setup player browser babeld lint test demo
+.PHONY: setup player browser babeld lint test demo bench
 
 setup: .venv/installed
 
@@ -40,3 +40,6 @@ test: lint player browser babeld
 
 demo: setup player
 	$(BIN)/airfare demo
+
+bench: setup
+	@$(BIN)/airfare bench

@@ -7,6 +7,8 @@ from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
+from airfare.cli.options import ScenarioFile
+
 if TYPE_CHECKING:
     from airfare.lab.emulator import Layout, Mesh
     from airfare.lab.emulator.layout import Hosts
@@ -16,7 +18,6 @@ if TYPE_CHECKING:
 app = typer.Typer()
 
 SPAN = "On several machines"
-ScenarioFile = Annotated[Path, typer.Argument(metavar="SCENARIO", help="A .json or .json.gz file.")]
 MaybeScenario = Annotated[
     Path | None, typer.Argument(metavar="[SCENARIO]", help="A scenario file.", show_default="a small valley")
 ]

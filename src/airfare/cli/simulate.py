@@ -1,23 +1,22 @@
 """The commands that run in virtual time."""
 
-import os
 from collections import Counter
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from airfare.cli.options import Jobs, ScenarioFile, cores
+
 if TYPE_CHECKING:
     from rich.progress import Progress
 
 app = typer.Typer()
 
-Jobs = Annotated[int | None, typer.Option("--jobs", "-j", min=1, help="Cores to use.", show_default="all")]
-
 
 @app.command()
 def simulate(
-    scenario_file: Annotated[Path, typer.Argument(metavar="SCENARIO", help="A .json or .json.gz file.")],
+    scenario_file: ScenarioFile,
     record_file: Annotated[Path, typer.Option("--record", help="Where to write the record; .gz is compressed.")],
     jobs: Jobs = None,
 ) -> None:
@@ -29,7 +28,7 @@ def simulate(
     with _progress_bar() as bar:
         task = bar.add_task(plan.name, total=scenario.WARM_UP_S + plan.duration_s)
         lines = simulator.simulate(
-            plan, jobs or _cores(), lambda t: bar.update(task, completed=scenario.WARM_UP_S + t, refresh=True)
+            plan, cores(jobs), lambda t: bar.update(task, completed=scenario.WARM_UP_S + t, refresh=True)
         )
     record.write(lines, record_file)
     typer.echo(f"Simulated {len(plan.relays)} relays for {plan.duration_s:g} s. To judge the record:")
@@ -50,7 +49,7 @@ def chaos(
     broken: Counter[str] = Counter()
     with _progress_bar() as bar:
         task = bar.add_task("chaos", total=runs)
-        for outcome in run_many(range(seed, seed + runs), min(runs, jobs or _cores())):
+        for outcome in run_many(range(seed, seed + runs), min(runs, cores(jobs))):
             if outcome.broken:
                 failed += 1
                 broken.update(outcome.broken.keys())
@@ -61,10 +60,6 @@ def chaos(
     tally = ", ".join(f"{promise} in {count}" for promise, count in broken.most_common())
     typer.echo(f"{failed} of {runs} runs failed: {tally}." if failed else f"All {runs} runs kept their promises.")
     raise typer.Exit(bool(failed))
-
-
-def _cores() -> int:
-    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
 
 
 def _progress_bar() -> "Progress":

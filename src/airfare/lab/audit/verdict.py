@@ -41,7 +41,7 @@ class Audit:
         self.run = Run(scenario, lines)
         self.loads = Loads(self.run)
         self.queues = Queues(self.run)
-        self.utility = Utility(self.run, cores or len(os.sched_getaffinity(0))) if optimum else None
+        self.utility = Utility(self.run, cores or os.cpu_count() or 1) if optimum else None
 
     @cached_property
     def verdict(self) -> Verdict:
