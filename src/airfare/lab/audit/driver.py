@@ -56,22 +56,19 @@ def _prices(run: Run) -> Iterator[Breach]:
 
 
 def _listings(run: Run) -> Iterator[Breach]:
-    """A home owes one only when it must be able to answer."""
-    last = {line.relay: line.t for line in run.each(record.Listing)}
-    homes = {stream.start.home for stream in run.streams.values() if stream.opening.sent < run.duration_s}
-    for home in sorted(homes):
-        able = run.air.sound_around(home).always(run.duration_s - ANSWER_S, run.duration_s)
-        if able and last.get(home, -inf) < run.duration_s - ANSWER_S:
-            yield Breach(run.duration_s, f"no listing from {home} at the end")
+    """A relay owes one once it has been asked for a stream, and only when it must be able to answer."""
+    listed = defaultdict(list)
+    for line in run.each(record.Listing):
+        listed[line.relay].append(line.t)
+    home_since = {stream.start.home: stream.opening.sent for stream in reversed(run.streams.values())}
+    end = run.duration_s
+    for home in (home for home, since in home_since.items() if since < end):
+        if run.air.sound_around(home).always(end - ANSWER_S, end) and max(listed[home], default=-inf) < end - ANSWER_S:
+            yield Breach(end, f"no listing from {home} at the end")
     for t, fault in run.air.faults:
-        if isinstance(fault, Restart) and fault.relay in homes:
-            listed = (line.t for line in run.each(record.Listing) if line.relay == fault.relay and line.t >= fault.t)
-            if _lasts(
-                run.air.sound_around(fault.relay),
-                ANSWER_S + LATE_S,
-                t,
-                min(next(listed, run.duration_s), run.duration_s),
-            ):
+        if isinstance(fault, Restart) and home_since.get(fault.relay, inf) < t:
+            answered = min([end, *(when for when in listed[fault.relay] if when >= fault.t)])
+            if _lasts(run.air.sound_around(fault.relay), ANSWER_S + LATE_S, t, answered):
                 yield Breach(t, f"no listing from {fault.relay} after its restart")
 
 
