@@ -34,6 +34,8 @@ _ODDS = {
 _ABOUT_HOLDS = frozenset({"overload", "queue", "squeezed"})
 _ABOUT_TIME = frozenset({"refusal", "preemption", "stale", "stall", "answer", "optimum"})
 _NEED_A_DISK = frozenset({"refusal", "stall", "answer", "prices"})
+_LISTING = frozenset({"driver"})
+"""A restarted home owes its listing within 10 s, which it cannot give while its witnesses cannot save or be heard."""
 AFTERMATH_S = 12.0
 """The promises about time look back 10 s, and a relay may take a little longer to find that its trouble is over."""
 
@@ -60,9 +62,11 @@ class Trial(Struct, frozen=True):
         if self.climate is Climate.HARSH_STEADY:
             return [Excuse(_ABOUT_TIME)]
         hazards = self.hazards
+        spans = [(each.begin, each.end) for each in hazards.losses] + [(each.begin, each.end) for each in hazards.disks]
         return [
             *(Excuse(_ABOUT_TIME | _ABOUT_HOLDS, loss.begin, loss.end + AFTERMATH_S) for loss in hazards.losses),
             *(Excuse(_NEED_A_DISK, trouble.begin, trouble.end + AFTERMATH_S) for trouble in hazards.disks),
+            *(Excuse(_LISTING, begin - AFTERMATH_S, end) for begin, end in spans),
             *(Excuse(frozenset({"preemption"}), jump.t) for jump in hazards.jumps if abs(jump.by_s) > 0.1),
         ]
 
