@@ -16,9 +16,9 @@ Name: TypeAlias = Annotated[str, Meta(pattern=rf"\A[!-~]([ -~]{{0,{MAX_NAME_BYTE
 Version: TypeAlias = tuple[int, int]
 """The home's incarnation, and a counter within it."""
 
-KEEPALIVE_S = 0.5
+KEEPALIVE_S = 0.3
 """A home shows its senders a sign of life this often."""
-QUIET_S = 2.0
+QUIET_S = 1.25
 """A sender stalls itself after this long without one. The mesh keeps its air for longer."""
 
 

@@ -11,6 +11,7 @@ from typing import TypeAlias
 from airfare.protocol.board import Board, Tie
 from airfare.protocol.constants import MAX_HEARD
 from airfare.protocol.feed import Change, Feed, Haste
+from airfare.protocol.market import BusyLink, Market
 from airfare.protocol.peers import Peer, Peers
 from airfare.protocol.wire import (
     Budget,
@@ -37,18 +38,6 @@ FACTS = (Hearing, Capacity, Budget, Seat, Row, Prices)
 ECHO: Key = (Kind.ECHO, 0, 0)
 
 
-@dataclass(eq=False, slots=True)
-class BusyLink:
-    """The facts about one link, merged."""
-
-    id: int
-    capacity: int = 0
-    budget: int | None = None  # None until it is announced
-    prices: dict[int, int] = field(default_factory=dict)
-    seats: dict[int, Seat] = field(default_factory=dict)
-    rows: dict[int, Row] = field(default_factory=dict)
-
-
 @dataclass(eq=False)
 class Client:
     """The guard of a link that we receive."""
@@ -64,6 +53,7 @@ class Atlas:
         self.peers, self.channel, self.tag = peers, channel, peers.tag
         self.board = Board(peers, channel, self._on_shown)
         self.links: dict[int, BusyLink] = {}
+        self.market = Market()
         self.hearing: dict[int, Hearing] = {}
         self.on_news: Callable[[Entry | None, Entry | None], None] = lambda old, new: None
         self.on_echo: Callable[[Peer], None] = lambda peer: None
@@ -151,7 +141,9 @@ class Atlas:
 
     def _merge(self, key: Key) -> None:
         copies = self._copies_of(key)
-        old, new = self._merged.get(key), copies.get(self._own) or _cautious(key, copies)
+        old, new = self._merged.get(key), copies.get(self._own)
+        if not new and self.tag not in (key[1], key[1] >> 32):  # what others say of us is only our own old news
+            new = _cautious(key, copies)
         if old == new:
             return
         if new is None:
@@ -183,8 +175,10 @@ class Atlas:
             link.budget = fact.kbps if isinstance(fact, Budget) else None
         else:
             link.prices = dict(fact.prices) if isinstance(fact, Prices) else {}
-        if subject not in self._copies:
-            del self.links[subject]
+        if kind in (Kind.ROW, Kind.SEAT):
+            self.market.touch(link, slot)
+        if link.budget is None and not (link.capacity or link.seats or link.rows or link.prices):
+            self.market.forget(self.links.pop(subject))
 
     def _first_hand(self, key: Key) -> Fact | None:
         """A fact for our board: as we measured it, or as its author told us."""

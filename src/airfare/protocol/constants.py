@@ -3,10 +3,16 @@
 # Loads, as shares of a group's air
 LIMIT = 0.95 - 1e-6  # the promise, less rounding
 ADMIT_LIMIT = 0.92  # of base layers: a stream let in at the very limit would be preempted by the next ripple
-OFFER_LIMIT = 0.948  # new layers are offered up to this, less the fading margin
 FADE_MARGIN = 1.5  # standard deviations of a group's one-second fading
 FADE_CLIP = 0.1  # a larger step of ln(capacity) is an event, and says nothing of the next second
 FADE_MEMORY_S = 12.0
+REVERT = 0.0
+KEEP_SLACK = 0.0
+ASK_SLACK = 0.0
+HOLD_OFF_S = 0.0
+GUESS = 0
+BID_GAP_S = 0.0
+DOUBT = 1
 SPARE_SHARE = 0.5  # of a group's free air that guards hold ahead of need; the rest is there for new links
 MIN_RAISE_KBPS = 200  # toward a budget that there is not yet room for
 MIN_SPARE_KBPS = 700  # less would buy no layer
@@ -27,9 +33,9 @@ SAVE_CHANGE = 1.3  # prices are written when their sum has moved by this factor
 WARM_S = 10.0  # after a restart, for groups to form again and take up their saved prices
 
 # Neighbours
-BEAT_S = 0.5  # busy neighbours hear from each other this often
-PROBE_S = 0.65  # a neighbour that is this late is asked for a sign of life
-SILENCE_S = 1.3  # and now it is gone: 0.18 + 1.3 + 7 hops leaves 0.26 s of the 3 s in which a sender must stall
+BEAT_S = 0.35  # busy neighbours hear from each other this often
+PROBE_S = 0.45  # a neighbour that is this late is asked for a sign of life
+SILENCE_S = 1.05  # and now it is gone. With 8 hops, that leaves 0.5 s of the 3 s in which a sender must stall
 LINGER_S = 2.0  # its air stays taken this much longer, until its senders must have stalled
 IDLE_PROBE_S = 15.0  # for a silent neighbour that nothing waits for
 ROUND_TRIP_S = 0.42  # to a neighbour, before asking again
@@ -40,8 +46,10 @@ COPY_GAP_S = 0.015  # between the copies of a hasty datagram
 # Guards
 PLAN_GAP_S = 0.1  # between plans, for news of other links
 RUSH_GAP_S = 0.015  # between plans, for a guard's own streams
-PLAN_GAP_PER_ROW_S = 0.0002  # so that planning for many streams never takes most of a core
-NEWS_S = 0.46  # from a change of capacity to the furthest guard that it concerns: one measurement and two hops
+IDLE_GAP_S = 0.5  # between plans, for new bids and capacities
+EAGER_ROUNDS = 2  # with this many under way, only a base layer starts another
+PLAN_GAP_PER_STREAM_S = 0.0002  # so that planning for many streams never takes most of a core
+SURVEY_S = 0.1  # between measurements
 SPREAD_S = 1.0  # for a row to reach every rival
 HOP_S = 0.18
 REACTION_S = 1.7  # a mild overload may be waited out until a cut would only just arrive by then
@@ -66,5 +74,6 @@ MAX_KEYS = 1 << 16  # in one feed
 MAX_FLOWS = 4096  # across one relay
 MAX_SESSIONS = 4096  # at one home, with those that have ended
 MAX_REQUESTS = 8192  # waiting at one home
+MAX_ROUNDS = 8  # of echoes, under way on one link
 MAX_PRICES = 48  # announced for one link
 MAX_GROUP_BYTES = 300  # of the names that a cause lists

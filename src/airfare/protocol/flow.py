@@ -1,5 +1,6 @@
 """One stream at one relay: asks pass downstream, offers come back, and the hold in between only falls when told to."""
 
+import math
 from collections import deque
 from collections.abc import Callable
 from typing import TYPE_CHECKING
@@ -8,7 +9,7 @@ from msgspec.structs import replace
 
 from airfare.model.ladder import MAX_LAYERS
 from airfare.model.stream import Cause, Why
-from airfare.protocol.constants import PRICE_STEP, SPREAD_S
+from airfare.protocol.constants import DOUBT, PRICE_STEP, SPREAD_S
 from airfare.protocol.feed import Haste
 from airfare.protocol.peers import Peer
 from airfare.protocol.ports import Thin
@@ -37,6 +38,7 @@ class Flow:
         self.trouble = Trouble.NONE
         self.cause: Cause | None = None  # of the trouble, or for a curious home
         self.moved = False
+        self.changed = False  # since its last update
         self.below: Offer | None = None
         self.report: Offer | None = None
         self._thinned: int | None = None
@@ -80,6 +82,7 @@ class Flow:
     def close(self) -> None:
         self.thin(None)
         if self.guard and self.link:
+            self.set_hold(0)
             del self.link.flows[self.slot]
             for kind in (Kind.OPEN, Kind.ASK):
                 self.link.peer.lane(Topic.FLOWS).feed.drop((kind, 0, self.slot), Haste.SOON)
@@ -88,8 +91,10 @@ class Flow:
 
     def on_ask(self, ask: Ask, haste: Haste | None = None) -> None:
         old, self.ask = self.ask, ask
-        if not self.arrived:
-            self.hold = min(self.hold, ask.ceiling)
+        if self.link and ask.ceiling < self.hold:
+            self.set_hold(ask.ceiling)
+        if not (ask.curious or self.trouble):
+            self.cause = None
         if ask.ceiling <= self.cut < MAX_LAYERS:
             self.offer, self.cut = min(self.offer, self.cut), MAX_LAYERS
             self.thin(None)
@@ -125,30 +130,51 @@ class Flow:
 
     def suffer(self, trouble: Trouble, cause: Cause) -> None:
         if trouble > self.trouble:
-            self.trouble, self.cause = trouble, cause
+            self.trouble, self.cause, self.changed = trouble, cause, True
+
+    def explain(self, cause: Cause) -> None:
+        self.cause, self.changed = cause, True
+
+    def set_hold(self, layers: int) -> None:
+        assert self.link
+        self.link.held += self.terms.kbps(layers) - self.terms.kbps(self.hold)
+        self.hold, self.changed = layers, True
+
+    def limit_to(self, layers: int) -> None:
+        """An offer of nothing tells a start to wait, and takes back no base layer."""
+        if layers != self.offer:
+            self.offer, self.changed = layers, True
+            if layers:
+                self.cut_to(layers, thin=False)
 
     def cut_to(self, layers: int, thin: bool) -> None:
         if layers < self.hold or not layers:
-            self.cut = min(self.cut, layers)
+            self.cut, self.changed = min(self.cut, layers), True
             if thin and self.cut < self.ask.rate:
                 self.thin(self.cut)
 
-    def sure(self, now: float) -> tuple[int, int]:
-        """The highest bid and the fewest layers that a rival may believe it has."""
-        rows = self._rows
-        while len(rows) > 1 and rows[1][0] <= now - SPREAD_S:
-            rows.popleft()
-        return max(row.bid for _, row in rows), min(row.kept for _, row in rows)
+    def doubt(self, layer: int, bid: int) -> float:
+        """How much less than at `bid` a rival may believe a layer to be worth. It may not know of a new one at all."""
+        self._expire_rows()
+        if not DOUBT:
+            return 0
+        if DOUBT == 1 and any(row.kept < layer <= self.hold for _, row in self._rows):
+            return math.inf
+        return max(row.bid for _, row in self._rows) - bid
+
+    def _expire_rows(self) -> None:
+        while len(self._rows) > 1 and self._rows[1][0] <= self.transit.clock.now - SPREAD_S:
+            self._rows.popleft()
 
     def update(self) -> None:
         """Tells rivals and the hop upstream whatever has changed."""
-        ask = self.ask
+        ask, self.changed = self.ask, False
         if self.guard and self.link:
             kept, asked = min(self.hold, self.cut), min(ask.ask, self.cut) if not self.trouble else 0
             row = Row(self.link.id, self.slot, self.serial, ask.admitted, kept, asked, ask.want, ask.bid)
             if not self._rows or row != self._rows[-1][1]:
                 self._rows.append((self.transit.clock.now, row))
-                self.sure(self.transit.clock.now)
+                self._expire_rows()
                 self.guard.atlas.publish(row)
         report = self._sum_up()
         if report and report != self.report:
@@ -158,7 +184,7 @@ class Flow:
     def _sum_up(self) -> Offer | None:
         ask, below, old = self.ask, self.below, self.report
         offer, trouble, moved, cause = min(self.offer, self.cut), self.trouble, self.moved, self.cause
-        if not (self.last or below) or (self.link and not self.link.informed):
+        if not (self.last or below) or (self.link and not self.link.sighted):
             if not (trouble or moved or old or (below and below.trouble)):
                 return None
             below = below or Offer(0, 0, 0, 0, MAX_LAYERS, FREE, Trouble.NONE, False, None)

@@ -4,19 +4,30 @@ A raise of the budget is written on the boards of both ends, and then each end r
 that conflict, the one written last is sure to see the other, so no two can both take the same air.
 """
 
+import math
 from collections import deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
+from airfare.model.ladder import MAX_LAYERS
 from airfare.protocol.atlas import Atlas
+from airfare.protocol.constants import (
+    EAGER_ROUNDS,
+    LIMIT,
+    MAX_ROUNDS,
+    MIN_RAISE_KBPS,
+    MIN_SPARE_KBPS,
+    PRICE_FLOOR,
+    SPARE_SHARE,
+)
+from airfare.protocol.crowd import Crowd
+from airfare.protocol.market import BusyLink
 from airfare.protocol.peers import Peer
-from airfare.protocol.wire import Budget, Kind, link_of
+from airfare.protocol.wire import Budget, Kind, link_of, scaled
 
 if TYPE_CHECKING:
     from airfare.protocol.flow import Flow
-
-MAX_ROUNDS = 8  # under way on one link
 
 
 @dataclass(eq=False, slots=True)
@@ -35,10 +46,14 @@ class OwnLink:
         self.id = link_of(atlas.tag, peer.tag)
         self.flows: dict[int, Flow] = {}  # by slot
         self.price = 0.0  # utility per Mbps
-        self.overloaded_at: float | None = None
+        self.crowds: list[Crowd] = []
+        self.overloaded_at = math.inf
+        self.held = 0.0
         self.budget = 0
         self.echoed = 0  # the part of the budget that may be used
         self.informed = False  # a round has ended, so its rivals are known
+        self._quoted = 0, False
+        self._born_busy = atlas.board.busy and atlas.board.whole
         self._number = 0
         self._rounds: deque[Round] = deque()
         atlas.publish(Budget(self.id, 0, 0))
@@ -49,8 +64,43 @@ class OwnLink:
         return self.peer.linked and self.peer.link is not None and self.peer.link.channel == self.atlas.channel
 
     @property
-    def held(self) -> float:
-        return sum(flow.terms.kbps(flow.hold) for flow in self.flows.values())
+    def facts(self) -> BusyLink:
+        return self.atlas.links[self.id]
+
+    @property
+    def sighted(self) -> bool:
+        """Are its rivals known well enough for an offer?"""
+        return self.informed or (self._born_busy and bool(self.price))
+
+    @property
+    def rounds(self) -> int:
+        return len(self._rounds)
+
+    def needs(self) -> tuple[int, int]:
+        """The budget for its holds and base layers; and the one it would like, with a share of the air that is free."""
+        floor = need = self.held
+        for flow in self.flows.values():
+            if flow.hold < flow.ask.ask and flow.hold < (goal := flow.goal):
+                floor += 0 if flow.hold else flow.terms.rates[0]
+                need += flow.terms.kbps(goal) - flow.terms.kbps(flow.hold)
+        spare = 0.0
+        if self.informed and self.works:
+            share = min(((LIMIT - crowd.asked) / len(crowd.links) for crowd in self.crowds), default=0)
+            spare = SPARE_SHARE * share * self.facts.capacity
+        spare = spare if spare >= MIN_SPARE_KBPS else 0
+        floor, need = floor - 1e-6, need - 1e-6
+        steady = need + spare / 4 <= self.budget <= math.ceil(need + 1.6 * spare)
+        return math.ceil(floor), self.budget if steady else math.ceil(need + spare)
+
+    def quote(self) -> None:
+        """Prices a Mbps on this link, and has its flows pass on what has changed."""
+        old = self._quoted
+        if self.crowds:
+            self.price = 1000 * (PRICE_FLOOR + sum(crowd.price for crowd in self.crowds)) / self.facts.smooth
+        self._quoted = scaled(self.price), self.sighted
+        for flow in self.flows.values():
+            if flow.changed or old != self._quoted:
+                flow.update()
 
     def announce(self, kbps: int) -> None:
         self.echoed = min(self.echoed, kbps)
@@ -96,3 +146,41 @@ class OwnLink:
         self._rounds.clear()
         self.atlas.board.invite(self.peer, False)
         self.atlas.withdraw([(Kind.PRICES, self.id, 0), (Kind.BUDGET, self.id, 0)])
+
+
+def announce_budgets(links: list[OwnLink]) -> None:
+    """Air for base layers is announced even without room, so that nothing else takes it as it comes free."""
+    for link, (floor, target) in sorted(
+        ((link, link.needs()) for link in links), key=lambda it: it[1][1] > it[0].budget
+    ):
+        old, capacity = link.budget, link.facts.capacity
+        room = min((LIMIT - crowd.claimed for crowd in link.crowds), default=0) * capacity
+        if target > old and link.rounds >= EAGER_ROUNDS and floor <= old:
+            target = old
+        elif target > old + room:
+            target = min(target, max(floor, old, int(old + room) if room >= MIN_RAISE_KBPS else 0))
+        link.announce(target)
+        for crowd in link.crowds:
+            crowd.claimed += (link.budget - old) / capacity
+
+
+def raise_holds(links: list[OwnLink]) -> None:
+    """Base layers first, within the echoed budgets and beside all that rivals have announced."""
+    waiting = [(flow, link) for link in links for flow in link.flows.values() if flow.hold < flow.goal]
+    if not waiting:
+        return
+    free = {crowd: LIMIT - crowd.claimed for link in links for crowd in link.crowds}
+    for link in links:
+        for crowd in link.crowds:
+            free[crowd] += (link.budget - link.held) / link.facts.capacity
+    waiting.sort(key=lambda item: (not item[0].ask.admitted, item[0].terms.rank))
+    for most in (1, MAX_LAYERS):
+        for flow, link in waiting:
+            capacity, layers, old = link.facts.capacity, flow.hold, flow.terms.kbps(flow.hold)
+            room = min(link.echoed - link.held, min((free[crowd] for crowd in link.crowds), default=0) * capacity)
+            while layers < min(most, flow.goal) and flow.terms.kbps(layers + 1) - old <= room + 1e-6:
+                layers += 1
+            if layers > flow.hold:
+                flow.set_hold(layers)
+                for crowd in link.crowds:
+                    free[crowd] -= (flow.terms.kbps(layers) - old) / capacity

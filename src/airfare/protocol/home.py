@@ -23,7 +23,7 @@ from airfare.model.stream import (
     Why,
 )
 from airfare.protocol.clock import Alarm
-from airfare.protocol.constants import EXPLAIN_S, MAX_REQUESTS, MAX_SESSIONS, REMEMBER_S, REQUEST_S
+from airfare.protocol.constants import EXPLAIN_S, GUESS, MAX_REQUESTS, MAX_SESSIONS, REMEMBER_S, REQUEST_S
 from airfare.protocol.disk import Disk, Shelf
 from airfare.protocol.feed import free_slot
 from airfare.protocol.ledger import Ledger
@@ -84,6 +84,13 @@ class Home:
     def save(self, session: Session) -> None:
         session.written = self.ledger.put(session.record.slot, session.record)
         self._unsaved[session] = None
+
+    def guess(self, to: str) -> int | None:
+        """What a path will cost, from those of our streams that set out the same way."""
+        hop = self.transit.next_hop(to)
+        leases = [s.lease for s in self._sessions.values() if s.lease and s.lease.rate and s.lease.path[1] == hop]
+        bids = sorted(lease.offer.price for lease in leases if lease.offer)
+        return bids[int(len(bids) * GUESS)] if bids and GUESS else None
 
     def issue(self, grant: Grant) -> Grant:
         self._grants += 1

@@ -1,17 +1,18 @@
 """A home's end of one path for one stream: it bids, asks, and says how many layers may be sent."""
 
 import math
+from collections import deque
 
 from airfare.model.stream import Cause
 from airfare.protocol.clock import Alarm
-from airfare.protocol.constants import APPLY_S, WANT_WORTH
+from airfare.protocol.constants import APPLY_S, BID_GAP_S, HOLD_OFF_S, WANT_WORTH
 from airfare.protocol.feed import Haste
 from airfare.protocol.transit import Transit
 from airfare.protocol.wire import Ask, Offer, Open, Route, Terms, Trouble
 
 
 class Lease:
-    def __init__(self, transit: Transit, terms: Terms, admitted: bool, wake: Alarm) -> None:
+    def __init__(self, transit: Transit, terms: Terms, admitted: bool, wake: Alarm, guess: int | None) -> None:
         """`wake` rings when it needs to be steered."""
         self._transit, self._terms, self._wake = transit, terms, wake
         self.opened_at = transit.clock.now
@@ -20,7 +21,11 @@ class Lease:
         self.confirmed = 0  # layers held on every hop
         self.rate = 0
         self._sent_until = -math.inf  # the sender may be above `rate` until then
-        self._ask = Ask(0, 0, 1, admitted, 0, 1, 1, 0)
+        self._calm_at = self._bid_at = -math.inf
+        self._falls: deque[tuple[int, int]] = deque()  # versions that the path has yet to answer, and their ceilings
+        self._guess = guess
+        want = self._want(guess) if guess is not None else 1
+        self._ask = Ask(0, 0, 1, admitted, 0, want, want, guess or 0)
         self._flow = transit.open(Open(0, 0, terms, ()), self._ask, self._on_report)
 
     @property
@@ -40,17 +45,28 @@ class Lease:
         offer = self.offer
         if self.trouble >= Trouble.BROKEN:
             self.confirmed = 0
-        elif offer and offer.version == self._ask.version and self.path and (self.confirmed or not offer.moved):
-            self.confirmed = max(self.confirmed, min(offer.held, self._ask.ceiling))
+        elif offer and self.path and (self.confirmed or not offer.moved):
+            while self._falls and self._falls[0][0] <= offer.version:
+                self._falls.popleft()
+            still = min((ceiling for _, ceiling in self._falls), default=self._ask.ceiling)
+            self.confirmed = max(self.confirmed, min(offer.held, still))
 
     def steer(self, top: int, admitted: bool, running: bool, curious: bool) -> None:
         """Sets `rate`, to at most `top` layers, and tells the path."""
         old, offer, now = self._ask, self.offer, self._transit.clock.now
-        bid, want, ask = old.bid, 1, 1
+        bid, want, ask = old.bid, min(top, old.want), min(top, old.ask)
         if offer:
-            bid = offer.price
-            want = min(top, max(self.rate, 1 + sum(slope - bid >= WANT_WORTH for slope in self._terms.slopes)))
+            if offer.price != bid and now < self._bid_at and self.rate > 1:
+                self._wake.by(self._bid_at)
+            elif offer.price != bid:
+                bid, self._bid_at = offer.price, now + BID_GAP_S
+            want = min(top, max(self.rate, self._want(bid)))
             ask = 0 if offer.trouble >= Trouble.BROKEN else min(want, max(offer.offer, admitted or self.confirmed > 0))
+        if ask < old.ask and self.rate > 1:
+            self._calm_at = now + HOLD_OFF_S
+        elif ask > max(old.ask, 1) and now < self._calm_at:
+            ask = max(old.ask, 1)
+            self._wake.by(self._calm_at)
         rate = min(ask, self.confirmed) if running else 0
         if rate < self.rate:
             self._sent_until = now + APPLY_S
@@ -60,13 +76,18 @@ class Lease:
             self._wake.by(self._sent_until)
         version = old.version + (max(rate, ask) < old.ceiling)
         self._ask = Ask(0, 0, version, admitted, rate, ask, want, bid, curious)
-        self.confirmed = min(self.confirmed, self._ask.ceiling)
+        if version > old.version:
+            self._falls.append((version, self._ask.ceiling))
+            self.confirmed = min(self.confirmed, self._ask.ceiling)
         if self._ask != old:
             self._flow.on_ask(self._ask)
 
     def close(self) -> None:
         """Its air is freed once the sender has had time to fall silent."""
         Alarm(self._transit.clock, lambda: self._transit.close(self._flow)).within(APPLY_S if self._ask.rate else 0)
+
+    def _want(self, bid: int) -> int:
+        return 1 + sum(slope - bid >= WANT_WORTH for slope in self._terms.slopes)
 
     def _on_report(self, report: Offer | Route, _: Haste) -> None:
         if isinstance(report, Offer):

@@ -1,37 +1,36 @@
-"""The price of each group that a guard is in, in utility per unit of airtime."""
+"""The price of a group, in utility per unit of airtime."""
 
 import math
 from collections.abc import Collection, Iterable
 
-from airfare.protocol.constants import (
-    FADE_CLIP,
-    FADE_MEMORY_S,
-    PRICE_CLIP,
-    PRICE_GAIN,
-    PRICE_PERIOD_S,
-    PRICE_SEED,
-    SCALE,
-    SMOOTHING_S,
-    WANT_WORTH,
-)
+from airfare.protocol.constants import PRICE_CLIP, PRICE_GAIN, PRICE_SEED, SCALE, WANT_WORTH
+from airfare.protocol.crowd import Crowd
 from airfare.protocol.groups import Members
-from airfare.protocol.market import Margin
 from airfare.protocol.wire import unscaled
 
 
-def next_price(price: float, margin: Margin | None, limit: float) -> float:
+def next_price(crowd: Crowd) -> float:
     """Moves the price toward the one at which the first layer that does not fit is worth 1.
 
     The step is a share of the price, so ten overlapping groups move a path's price no further than one does.
     """
-    if margin is None:
+    if not crowd.price and sum([link.wanted / link.smooth for link in crowd.links]) <= crowd.limit:
         return 0.0
-    if margin.load > limit:
-        error = margin.worth / SCALE
+    costs = crowd.costs(lambda link: link.smooth)
+    load = sum([cost * bidder.terms.rates[0] for bidder, cost in costs.items() if bidder.seated])
+    layers = [(bidder.worth(n), -n, kbps, bidder) for bidder in costs for _, n, _, kbps, _ in bidder.layers]
+    if not layers:
+        return 0.0
+    for worth, number, kbps, bidder in sorted(layers, key=lambda layer: layer[:2], reverse=True):
+        load += costs[bidder] * kbps
+        marginal = unscaled(bidder.terms.slopes[-number - 2]) / (1000 * costs[bidder])
+        if load > crowd.limit:
+            error = worth / SCALE
+            break
     else:
-        error = min(margin.worth, WANT_WORTH) / SCALE + 2 * math.log(margin.load / limit)
-    seed = PRICE_SEED * unscaled(margin.value) / (1000 * margin.cost)
-    return max(0.0, (price + seed) * math.exp(PRICE_GAIN * max(-PRICE_CLIP, min(error, PRICE_CLIP))) - seed)
+        error = min(worth, WANT_WORTH) / SCALE + 2 * math.log(load / crowd.limit)
+    seed = PRICE_SEED * marginal
+    return max(0.0, (crowd.price + seed) * math.exp(PRICE_GAIN * max(-PRICE_CLIP, min(error, PRICE_CLIP))) - seed)
 
 
 def bequeath(prices: dict[Members, float], groups: Iterable[Members], own: Collection[int]) -> dict[Members, float]:
@@ -45,19 +44,3 @@ def bequeath(prices: dict[Members, float], groups: Iterable[Members], own: Colle
                 heir = max(kin, key=lambda group: len(members.intersection(group)) / len(members.union(group)))
                 heirs[heir] += price
     return heirs
-
-
-class Fading:
-    """How one link's capacity has been behaving, sampled once a price period."""
-
-    __slots__ = ("last", "smooth", "variance")
-
-    def __init__(self, kbps: float, variance: float) -> None:
-        self.last = self.smooth = kbps
-        self.variance = variance  # of a period's step in ln(capacity)
-
-    def sample(self, kbps: float) -> None:
-        step = min(abs(math.log(kbps / self.last)), FADE_CLIP)
-        self.variance += (step * step - self.variance) * PRICE_PERIOD_S / FADE_MEMORY_S
-        self.smooth += (kbps - self.smooth) * PRICE_PERIOD_S / SMOOTHING_S
-        self.last = kbps

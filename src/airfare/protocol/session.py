@@ -158,7 +158,7 @@ class Session:
             self.alarm.by(due)
 
     def _open(self, admitted: bool) -> Lease:
-        return Lease(self.home.transit, self._terms, admitted, self.alarm)
+        return Lease(self.home.transit, self._terms, admitted, self.alarm, self.home.guess(self.stream.to))
 
     def _reopen(self) -> None:
         self._drop(self.lease, self._next)

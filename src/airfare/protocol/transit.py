@@ -16,7 +16,7 @@ from airfare.protocol.wire import Ask, Kind, Offer, Open, Route, Topic
 class Transit:
     def __init__(self, peers: Peers, guard: Callable[[int], Guard], next_hop: NextHop, outputs: list[Output]) -> None:
         self.peers, self.name, self.clock, self.outputs = peers, peers.name, peers.clock, outputs
-        self._guard, self._next_hop = guard, next_hop
+        self._guard, self.next_hop = guard, next_hop
         self._serials = count(1)
         self.flows: dict[Flow, None] = {}
         self._from: dict[Peer, dict[int, Flow]] = {}  # by the upstream hop's slot
@@ -85,7 +85,7 @@ class Transit:
             flow.update()
 
     def _route(self, flow: Flow) -> str | None:
-        next_hop = self._next_hop(flow.terms.to)
+        next_hop = self.next_hop(flow.terms.to)
         if next_hop == self.name:
             return next_hop if flow.hops else None
         return None if flow.hops >= MAX_HOPS or next_hop in flow.opened.path else next_hop

@@ -154,6 +154,11 @@ class Row(Value, frozen=True, tag=int(Kind.ROW)):
     def key(self) -> Key:
         return Kind.ROW, self.link, self.slot
 
+    @property
+    def seated(self) -> bool:
+        """Its base layer has its true rank. Until then it ranks below all that have."""
+        return self.kept > 0 or (self.admitted and self.ask > 0)
+
 
 class Prices(Value, frozen=True, tag=int(Kind.PRICES)):
     """The groups that this link keeps the price of, by the digests of their links."""
