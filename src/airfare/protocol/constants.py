@@ -30,6 +30,7 @@ WANT_WORTH = -24  # a sender wants the layers down to this worth (0.7), so that 
 HELD_BONUS = 16  # extra worth (28%) of a layer that is running, against flapping
 SAVE_PERIOD_S = 5.0  # between writes of prices, which wear flash
 SAVE_CHANGE = 1.3  # prices are written when their sum has moved by this factor
+SAVE_SAMPLES = 5  # one a period; their median is what is saved
 WARM_S = 10.0  # after a restart, for groups to form again and take up their saved prices
 
 # Neighbours

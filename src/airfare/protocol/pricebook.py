@@ -1,14 +1,19 @@
 """Prices on disk, so that a relay resumes from them."""
 
+from collections import deque
+
 from msgspec import DecodeError, msgpack
 
 from airfare.protocol.clock import Alarm, Clock
-from airfare.protocol.constants import PRICE_PERIOD_S, SAVE_CHANGE, SAVE_PERIOD_S, WARM_S
+from airfare.protocol.constants import PRICE_PERIOD_S, SAVE_CHANGE, SAVE_PERIOD_S, SAVE_SAMPLES, WARM_S
 from airfare.protocol.disk import Disk
 from airfare.protocol.groups import Members
 from airfare.protocol.guard import Guard
 
-_decode_prices = msgpack.Decoder(list[tuple[int, Members, float]]).decode
+Book = list[tuple[int, Members, float]]
+"""Each group's channel, links and price."""
+
+_decode_prices = msgpack.Decoder(Book).decode
 
 
 class PriceBook:
@@ -23,18 +28,19 @@ class PriceBook:
         except DecodeError as error:
             raise ValueError(f"the prices are damaged: {error}") from None
         self._saved_total, self._saved_at = self.total, clock.now - SAVE_PERIOD_S
-        self._alarm = Alarm(clock, self._save)
+        self._samples = deque([self._prices()] * SAVE_SAMPLES, SAVE_SAMPLES)
+        self._alarm = Alarm(clock, self._sample)
         if self.loaded:
             Alarm(clock, self._let_go).within(WARM_S)
 
     @property
     def total(self) -> float:
-        return sum(price for _, _, price in self._prices())
+        return _total(self._prices())
 
     def on_reprice(self) -> None:
-        self._alarm.by(max(self._clock.now, self._saved_at + SAVE_PERIOD_S))
+        self._alarm.within(PRICE_PERIOD_S)
 
-    def _prices(self) -> list[tuple[int, Members, float]]:
+    def _prices(self) -> Book:
         """Until it has groups again, a channel's prices are the ones that were loaded."""
         books = self.loaded | {channel: guard.prices for channel, guard in self._guards.items() if not guard.saved}
         return [(channel, *priced) for channel, prices in books.items() for priced in prices.items() if priced[1]]
@@ -44,8 +50,17 @@ class PriceBook:
             prices.clear()
         self._alarm.within(PRICE_PERIOD_S)
 
-    def _save(self) -> None:
-        total = self.total
-        if not self._saved_total / SAVE_CHANGE <= total <= self._saved_total * SAVE_CHANGE:
-            self._saved_total, self._saved_at = total, self._clock.now
-            self._disk.put("prices", self._prices())
+    def _sample(self) -> None:
+        """Saves the median of the last few seconds, since prices leap for an instant when groups change."""
+        self._samples.append(self._prices())
+        prices = sorted(self._samples, key=_total)[len(self._samples) // 2]
+        moved = not self._saved_total / SAVE_CHANGE <= _total(prices) <= self._saved_total * SAVE_CHANGE
+        if moved and self._clock.now >= self._saved_at + SAVE_PERIOD_S:
+            self._saved_total, self._saved_at = _total(prices), self._clock.now
+            self._disk.put("prices", prices)
+        if self._saved_total or any(self._samples):
+            self._alarm.within(PRICE_PERIOD_S)
+
+
+def _total(prices: Book) -> float:
+    return sum(price for _, _, price in prices)
