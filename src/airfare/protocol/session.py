@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from airfare.model.ladder import layers_under, slopes
 from airfare.model.stream import Cause, Explanation, Grant, State, Version, Why
 from airfare.protocol.clock import Alarm
-from airfare.protocol.constants import ADMISSION_S, MOVE_S
+from airfare.protocol.constants import ADMISSION_S, MENDING_S, MOVE_S
 from airfare.protocol.lease import Lease
 from airfare.protocol.wire import Saved, Terms, Trouble, scaled, unscaled
 
@@ -115,16 +115,19 @@ class Session:
 
     def _apply(self, lease: Lease) -> None:
         """A start is admitted once its base layer is held on every hop."""
+        due = self._refuse_at
+        if lease.trouble is Trouble.BROKEN:
+            due = min(due, lease.opened_at + MENDING_S)
         if lease.moved or lease.trouble is Trouble.EVICTED:
             self._reopen()
         elif lease.confirmed:
             self.admitted = True
             self.home.save(self)
-        elif lease.trouble or self.home.clock.now >= self._refuse_at:
+        elif lease.trouble is Trouble.FULL or self.home.clock.now >= due:
             self.refusal = lease.cause or Cause(Why.BUSY)
             self._drop(lease)
         else:
-            self.alarm.by(self._refuse_at)
+            self.alarm.by(due)
 
     def _keep_up(self, lease: Lease) -> None:
         if lease.trouble is Trouble.EVICTED:
