@@ -110,10 +110,13 @@ class Flow:
         self.update()
 
     def on_below(self, offer: Offer | None, route: Route | None) -> None:
-        known = offer and route and offer.flow == route.flow == self.serial
-        if known and route:
+        routed = route and route.flow == self.serial
+        known = (
+            offer and offer.flow == self.serial and (routed or offer.trouble or offer.moved)
+        )  # a dead end has no route
+        if known and route and routed:
             self._route(route.path)
-        elif self.below:
+        elif self.below and not known:
             self.fail()
         self.below = offer if known else None
         self.update()
