@@ -81,6 +81,19 @@ class Home:
         for waiter in [waiter for waiters in self._waiters.values() for waiter in waiters]:
             self._answer(waiter, Reply(Result.UNAVAILABLE))
 
+    def resume(self, old: "Home") -> None:
+        """Takes over the sessions of a life that was paused, and finds their paths again."""
+        self.ready, self._grants = True, old._grants
+        self.ledger.resume(old.ledger)
+        for name, was in old._sessions.items():
+            if was.admitted:
+                session = self._sessions[name] = Session(self, was.record, saved=True)
+                session.saved, session.written = was.saved, was.written
+                session.evicted, session.grant = was.evicted, was.grant
+                session.alarm.within(0)
+                if was in old._unsaved:
+                    self._unsaved[session] = None
+
     def save(self, session: Session) -> None:
         session.written = self.ledger.put(session.record.slot, session.record)
         self._unsaved[session] = None

@@ -56,6 +56,13 @@ class Ledger:
     def incarnation(self) -> int:
         return self.manifest.fence
 
+    def resume(self, old: "Ledger") -> None:
+        """Goes on from before a pause. Memory, unlike a disk, cannot be old, so there is nothing to recall."""
+        self.phase, self.ready, self.committed = old.phase, True, old.committed
+        self.sessions, self.manifest = old.sessions, old.manifest
+        if self.phase is Phase.WRITING:
+            self._write(self.manifest)
+
     def wake(self) -> None:
         """A neighbour has said something, or has come or gone."""
         self._alarm.within(0)

@@ -106,7 +106,7 @@ class Relay:
         return Life(peers, self._disk, self._next_hop, trust_disk, self._outputs)
 
     def _wake(self, now: float) -> None:
-        """A relay that finds it has been away trusts nothing from before."""
+        """A relay that finds it has been away trusts nothing from before but its own sessions."""
         late = now - max(self.deadline, self._clock.now)
         self._clock.now, peers = now, self._life.peers
         if late >= SILENCE_S or peers.counter > MAX_COUNTER or len(peers.by_name) > MAX_PEERS:
@@ -122,5 +122,7 @@ class Relay:
         self._disk.rewind(self._clock)
         self._life = self._begin(old.peers.keyring, trust_disk=False)
         self._life.peers.dropped = old.peers.dropped
+        if old.home.ready:
+            self._life.home.resume(old.home)
         if self._survey:
             self._life.survey(self._survey)
