@@ -1,6 +1,6 @@
 PYTHON ?= python3
 BIN := .venv/bin
-PLAYER := dashjs@5.2.1
+PLAYER := shaka-player@5.2.12
 
 .PHONY: setup player browser babeld lint test demo bench
 

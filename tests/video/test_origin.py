@@ -64,9 +64,9 @@ async def test_a_viewer_is_placed_by_its_narrowest_subnet_and_may_not_choose(tit
 @in_a_loop
 async def test_the_suggested_bitrate_follows_the_grant_and_covers_the_audio(title):
     async with origin(title, home := Home()) as player:
-        assert (await player.head("/small.m4s")).headers["CMSD-Dynamic"] == '"airfare";mb=3149;etp=3840'
+        assert (await player.head("/small.m4s")).headers["CMSD-Dynamic"] == '"airfare";mb=3149'
         home.grant(State.ACTIVE, 500)
-        while (await player.head("/small.m4s")).headers["CMSD-Dynamic"] != '"airfare";mb=389;etp=480':
+        while (await player.head("/small.m4s")).headers["CMSD-Dynamic"] != '"airfare";mb=389':
             await asyncio.sleep(0.01)
 
 

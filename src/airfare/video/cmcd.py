@@ -13,6 +13,6 @@ def session_id(query: Mapping[str, str], headers: Mapping[str, str]) -> str:
     return str(members.get("sid", "")).strip('"')[:MAX_SID]
 
 
-def advice(max_bitrate_kbps: int, throughput_kbps: float) -> dict[str, str]:
+def advice(max_bitrate_kbps: int) -> dict[str, str]:
     """dash.js ignores an entry that has no name."""
-    return {"CMSD-Dynamic": f'"airfare";mb={max_bitrate_kbps};etp={round(throughput_kbps)}'}
+    return {"CMSD-Dynamic": f'"airfare";mb={max_bitrate_kbps}'}

@@ -100,7 +100,7 @@ class Origin:
             raise web.HTTPNotFound from None
         with file:
             response = _response(request, file, MEDIA_TYPES[path.suffix])
-            response.headers.update(cmcd.advice(viewer.title.max_bitrate(viewer.kbps), viewer.pacer.kbps))
+            response.headers.update(cmcd.advice(viewer.title.max_bitrate(viewer.kbps)))
             response.headers["Airfare-Stream"] = viewer.stream.name
             await _deliver(request, response, file, viewer)
         return response

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from msgspec import Struct
 
-PLAYER = Path(sys.prefix) / "node_modules/dashjs/dist/modern/esm/dash.mediaplayer.min.js"
+PLAYER = Path(sys.prefix) / "node_modules/shaka-player/dist/shaka-player.dash.js"
 """Where `make player` installs it."""
 
 
@@ -29,6 +29,7 @@ class Video(Struct, frozen=True):
     home: str | None = None
     to: str | None = None
     missing: str | None = None
+    began_at: float = 0
 
 
 class Layout(Struct, frozen=True):

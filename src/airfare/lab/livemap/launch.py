@@ -9,6 +9,7 @@ import socket
 import subprocess
 import sys
 import tempfile
+import time
 from collections.abc import AsyncIterator, Iterator, Sequence
 from contextlib import AsyncExitStack, asynccontextmanager, contextmanager, suppress
 from dataclasses import dataclass
@@ -29,7 +30,7 @@ from airfare.video.progress import progress_bar
 
 HOST = "127.0.0.1"
 USUAL_PORT = 7470
-NO_PLAYER = "The player, dash.js, is not installed. `make player` installs it, and needs npm."
+NO_PLAYER = "Shaka Player is not installed. `make player` installs it, and needs npm."
 
 
 @dataclass(frozen=True)
@@ -93,7 +94,8 @@ class LiveMap:
                 assert origin.stdout is not None
                 greeting = (await asyncio.to_thread(origin.stdout.readline)).decode()
                 if greeting:
-                    yield Video(greeting.split()[-1], home, [*self._places.reach(home), home][0], self._missing)
+                    to = [*self._places.reach(home), home][0]
+                    yield Video(greeting.split()[-1], home, to, self._missing, time.time())
                 else:
                     yield Video(missing=f"The origin did not start: see {log}")
 

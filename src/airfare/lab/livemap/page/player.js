@@ -1,24 +1,39 @@
-// An unmodified dash.js, playing through the origin. Only its settings are ours.
+// An unmodified Shaka Player, playing through the origin. Only its settings are ours.
 
 import { $, html, show } from "./dom.js";
 import { address, button, mbps, relayLink } from "./words.js";
 
+const DELAY_S = 8; // behind the live edge: enough to ride out a cut, and little enough that a step shows soon
 const OUTAGES = { 503: "Refused", 409: "Preempted", 504: "Stalled", 410: "Stopped" };
 
-const settings = (sid) => ({
-  debug: { logLevel: 0 },
-  streaming: {
-    cmcd: { enabled: true, sid },
-    cmsd: { enabled: true, abr: { applyMb: true, etpWeightRatio: 1 } },
-    // A few seconds behind the live edge: enough to ride out a cut, and little enough that a step shows soon.
-    delay: { liveDelay: 7, useSuggestedPresentationDelay: false },
-    buffer: { fastSwitchEnabled: false, initialBufferLevel: 3 },
-    lastBitrateCachingInfo: { enabled: false },
+const settings = (sessionId, failureCallback) => ({
+  cmcd: { enabled: true, sessionId },
+  manifest: { defaultPresentationDelay: DELAY_S, dash: { ignoreSuggestedPresentationDelay: true } },
+  // Shaka throws if the suggested bitrate leaves only renditions that it has disabled, so it may disable none.
+  streaming: { rebufferingGoal: 3, maxDisabledTime: 0, retryParameters: { maxAttempts: 4, baseDelay: 300 }, failureCallback },
+  // A paced delivery is steady, so a short memory of it is enough, and a cut is seen within a segment.
+  abr: {
+    droppedFrames: false,
+    switchInterval: 0.3,
+    minTimeToSwitch: 0,
+    useNetworkInformation: false,
+    defaultBandwidthEstimate: 500e3,
+    advanced: { minBytes: 1000, minTotalBytes: 16000, fastHalfLife: 0.3, slowHalfLife: 1 },
   },
 });
 
+async function loadShaka() {
+  if (window.shaka) return;
+  await new Promise((onload, fail) => {
+    const onerror = () => fail(new Error("the player could not be loaded"));
+    document.head.append(Object.assign(document.createElement("script"), { src: "player.js", onload, onerror }));
+  });
+  shaka.polyfill.installAll();
+}
+
 export class Player {
-  #dash = null;
+  #shaka = null;
+  #closing = null;
   #timer = 0;
   #sid = null;
   #outage = null;
@@ -29,12 +44,12 @@ export class Player {
     this.valley = valley;
     this.source = valley.layout.video;
     this.to = this.source.to;
-    for (const event of ["playing", "waiting"]) this.#video.addEventListener(event, () => this.show());
+    for (const event of ["playing", "waiting", "resize"]) this.#video.addEventListener(event, () => this.show());
     addEventListener("pagehide", () => this.stop());
   }
 
   get stream() {
-    return this.#dash ? this.valley.stream(this.source.home, this.#name) : undefined;
+    return this.valley.stream(this.source.home, this.#name);
   }
 
   get #url() {
@@ -42,54 +57,57 @@ export class Player {
   }
 
   async play(to = this.to) {
-    const { MediaPlayer } = await import("../player.js");
+    await loadShaka();
     this.stop();
     this.to = to;
     this.#sid = Math.random().toString(36).slice(2);
-    this.#attach(MediaPlayer);
+    const tooYoung_s = this.source.began_at + DELAY_S + 1 - this.valley.view.t;
+    this.#timer = setTimeout(() => this.#open(), 1000 * tooYoung_s);
     this.show();
   }
 
   stop() {
     if (this.#sid) navigator.sendBeacon(`${this.#url}?${new URLSearchParams({ CMCD: `sid="${this.#sid}"` })}`);
-    this.#detach();
+    this.#close();
     this.#sid = this.#outage = this.#name = null;
     this.show();
   }
 
-  #attach(MediaPlayer) {
-    const dash = (this.#dash = MediaPlayer().create());
-    const retry = (outage) => {
-      if (this.#dash !== dash) return;
-      this.#detach();
-      this.#outage = { ...outage, until: Date.now() + 1000 * outage.wait_s };
-      this.#timer = setTimeout(() => this.#attach(MediaPlayer), 1000 * outage.wait_s);
-      this.show();
-    };
-    dash.updateSettings(settings(this.#sid));
-    dash.addResponseInterceptor(async (response) => {
-      const { status, headers, data } = response;
-      this.#name = headers?.["airfare-stream"] ?? this.#name;
-      if (headers?.["cmsd-dynamic"]) this.#outage = null;
-      if (status in OUTAGES) {
-        const { message } = JSON.parse(typeof data === "string" ? data : new TextDecoder().decode(data));
-        setTimeout(retry, 0, { title: OUTAGES[status], message, wait_s: Number(headers["retry-after"]) });
-      }
-      return response;
+  async #open() {
+    const player = (this.#shaka = new shaka.Player());
+    const fail = (error) => this.#shaka === player && this.#retry(outageOf(error));
+    player.configure(settings(this.#sid, fail));
+    player.addEventListener("buffering", () => this.show());
+    player.addEventListener("downloadfailed", ({ error, httpResponseCode }) => httpResponseCode in OUTAGES && fail(error));
+    player.addEventListener("error", ({ detail }) => detail.severity === shaka.util.Error.Severity.CRITICAL && fail(detail));
+    player.getNetworkingEngine().registerResponseFilter((_, { headers }) => {
+      if ("airfare-stream" in headers) [this.#name, this.#outage] = [headers["airfare-stream"], null];
     });
-    dash.on("error", () => setTimeout(retry, 0, { title: "No video", message: "The origin does not answer.", wait_s: 3 }));
-    dash.on("qualityChangeRendered", ({ mediaType, newRepresentation }) => mediaType === "video" && label(newRepresentation));
-    dash.initialize(this.#video, this.#url, true);
+    try {
+      await this.#closing;
+      await player.attach(this.#video);
+      await player.load(this.#url);
+    } catch (error) {
+      fail(error);
+    }
   }
 
-  #detach() {
+  #retry(outage) {
+    this.#close();
+    this.#outage = { ...outage, until: Date.now() + 1000 * outage.wait_s };
+    this.#timer = setTimeout(() => this.#open(), 1000 * outage.wait_s);
+    this.show();
+  }
+
+  #close() {
     clearTimeout(this.#timer);
-    this.#dash?.destroy();
-    this.#dash = null;
-    $("#rendition").hidden = true;
+    this.#closing = this.#shaka?.destroy() ?? this.#closing;
+    this.#shaka = null;
   }
 
   show() {
+    const shown = this.#shaka?.getVariantTracks().find(({ height }) => height === this.#video.videoHeight);
+    show($("#rendition"), shown && `${shown.height}p · ${mbps(shown.bandwidth / 1000)}`);
     show($("#curtain"), this.#curtain());
     show($("#viewing"), this.#sid && this.#viewing());
   }
@@ -101,8 +119,8 @@ export class Player {
       const wait_s = Math.ceil((this.#outage.until - Date.now()) / 1000);
       return html`<b>${this.#outage.title}</b><p>${this.#outage.message}</p><p>Trying again${wait_s > 0 ? ` in ${wait_s} s` : "…"}</p>`;
     }
-    if (!this.#name) return html`<p>Asking the mesh for air…</p>`;
-    return (this.#video.paused || this.#video.readyState < HTMLMediaElement.HAVE_FUTURE_DATA) && html`<p>Buffering…</p>`;
+    if (!this.#name) return html`<p>Tuning in…</p>`;
+    return (this.#video.paused || this.#shaka.isBuffering()) && html`<p>Buffering…</p>`;
   }
 
   #viewing() {
@@ -115,6 +133,8 @@ export class Player {
   }
 }
 
-function label({ height, bandwidth }) {
-  Object.assign($("#rendition"), { hidden: false, textContent: `${height}p · ${mbps(bandwidth / 1000)}` });
+function outageOf({ data = [], code }) {
+  const [, status, body, headers] = data;
+  if (!(status in OUTAGES)) return { title: "No video", message: `The player gave up, with its error ${code}.`, wait_s: 3 };
+  return { title: OUTAGES[status], message: JSON.parse(body).message, wait_s: Number(headers["retry-after"]) };
 }
