@@ -4,7 +4,6 @@ import typer
 
 from airfare.cli import doctor, emulate, judge, relay, scenarios, simulate, stream, video
 from airfare.lab.files import BadFile
-from airfare.video.errors import VideoError
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
 app.command()(relay.relay)
@@ -26,6 +25,6 @@ def airfare() -> None:
 def main() -> None:
     try:
         app()
-    except (BadFile, VideoError) as error:
+    except BadFile as error:
         typer.echo(f"airfare: {error}", err=True)
         raise SystemExit(2) from None

@@ -1,5 +1,7 @@
 """The commands that make video and serve it."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from ipaddress import IPv4Network, IPv6Network, ip_network
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Literal
@@ -28,7 +30,7 @@ def ladder(
     from airfare.video.title import LADDER
 
     folder = out or Path(video.stem)
-    with progress_bar() as on_progress:
+    with _one_line_errors(), progress_bar() as on_progress:
         layers = Encoder(ffmpeg.probe(video), segment_s, preset).make_title(folder, on_progress)
     typer.echo("   kbps   VMAF")
     for kbps, quality in layers:
@@ -71,7 +73,19 @@ def origin(
 
     library, audience = Library(folder), Audience(dict(map(_read_subnet, subnet or ())), any_relay)
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s", datefmt="%X")
-    uvloop.run(run())
+    with _one_line_errors():
+        uvloop.run(run())
+
+
+@contextmanager
+def _one_line_errors() -> Iterator[None]:
+    from airfare.video.errors import VideoError
+
+    try:
+        yield
+    except (VideoError, OSError) as error:
+        typer.echo(f"airfare: {error}", err=True)
+        raise typer.Exit(2) from None
 
 
 def _read_subnet(text: str) -> tuple[IPv4Network | IPv6Network, str]:

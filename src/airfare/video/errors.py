@@ -1,4 +1,4 @@
-"""Kept apart, so that a relay's command line can name it and load no more."""
+"""What can be wrong with a video, a title or the place to serve it."""
 
 
 class VideoError(Exception):
