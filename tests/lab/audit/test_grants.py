@@ -9,6 +9,12 @@ def test_a_rate_must_be_on_the_ladder(story):
     assert story.broken() == {"base"}
 
 
+def test_an_admitted_stream_must_have_a_grant(story):
+    story.start(1, "s", "ab")
+    story.lines.clear()
+    assert story.broken() == {"base"}
+
+
 def test_a_path_must_be_the_route_and_the_smallest_id_wins_a_tie(story):
     story.link("az", channel=7)
     story.link("zc", channel=8)
@@ -69,6 +75,14 @@ def test_a_restarted_home_may_wait_for_its_neighbours(story):
     story.fault(Resume(20, "a"))
     story.rate(22, "s", 500)
     assert story.broken() == set()
+
+
+@pytest.mark.parametrize(("stopped", "broken"), [(16, set()), (17, {"stall"})])
+def test_a_stall_may_come_just_before_a_final_state(story, stopped, broken):
+    story.start(1, "s", "ab")
+    story.tell(15, "s", State.STALLED)
+    story.stop(stopped, "s")
+    assert story.broken() == broken
 
 
 def test_an_older_version_is_caught(story):

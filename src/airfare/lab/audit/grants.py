@@ -20,6 +20,8 @@ ENDING_S = 2.0  # a stream may be silenced this long before it is told its final
 def base(run: Run) -> Iterator[Breach]:
     for stream in run.streams.values():
         layers = {kbps for kbps, _ in stream.ladder}
+        if (t := stream.opening.acknowledged) < (stream.rates[0].t if stream.rates else inf):
+            yield Breach(t, f"{stream.name} was admitted with no grant")
         for rate in stream.rates:
             if rate.kbps not in (layers if rate.state is State.ACTIVE else {0}):
                 yield Breach(rate.t, f"{stream.name} is {rate.state} at {rate.kbps} kbps")
@@ -45,18 +47,28 @@ def stale(run: Run) -> Iterator[Breach]:
 
 
 def stall(run: Run) -> Iterator[Breach]:
-    restarted = {fault.relay: t for t, fault in reversed(run.air.faults) if isinstance(fault, Restart)}
     for stream in run.streams.values():
-        if stream.first(State.STALLED) == inf:
-            continue
-        sound = run.air.sound_around(stream.start.home)
-        catching_up = Signal.during(restarted.get(stream.start.home, inf)) & ~sound.lowest(RESUME_S)
-        could_run = stream.route.whole.lowest(RESUME_S) & stream.route.number.steady(RESUME_S)
-        for begin, end in run.spans(stream.while_in(State.STALLED) & could_run & ~catching_up):
-            ending = min(stream.ended, run.duration_s) <= begin + ENDING_S
-            unsaved = stream.ended < inf and not sound.always(begin - RESUME_S, stream.ended)
-            if not ending and not (unsaved and not stream.active.ever(begin, stream.ended)):
-                yield Breach(begin, f"{stream.name} is stalled for {end - begin:.2f} s although its route is whole")
+        for since, until in run.spans(stream.while_in(State.STALLED)):
+            if not _is_ending(run, stream, since):
+                yield from _needless_stall(run, stream, since, until)
+
+
+def _is_ending(run: Run, stream: History, since: float) -> bool:
+    """Whether a stall only silences the stream until its final state has been saved."""
+    if min(stream.ended, run.duration_s) <= since + ENDING_S:
+        return True
+    never_resumed = stream.ended < inf and not stream.active.ever(since, stream.ended)
+    return never_resumed and not run.air.sound_around(stream.start.home).always(since - RESUME_S, since + ENDING_S)
+
+
+def _needless_stall(run: Run, stream: History, since: float, until: float) -> Iterator[Breach]:
+    home = stream.start.home
+    could_run = stream.route.whole.lowest(RESUME_S) & stream.route.number.steady(RESUME_S)
+    restarts = (t for t, fault in run.air.faults if isinstance(fault, Restart) and fault.relay == home)
+    if any(since - NOTICE_S <= t <= until for t in restarts):
+        could_run &= run.air.sound_around(home).lowest(RESUME_S)
+    for begin, end in (could_run & Signal.during(since, until)).spans():
+        yield Breach(begin, f"{stream.name} is stalled for {end - begin:.2f} s although its route is whole")
 
 
 def version(run: Run) -> Iterator[Breach]:
