@@ -62,3 +62,13 @@ def test_a_link_that_is_down_preempts_nobody(story):
     story.start(1, "s", "ab")
     story.tell(11, "s", State.PREEMPTED)
     assert story.broken() == {"preemption"}
+
+
+def test_a_passing_route_that_a_stream_never_used_is_no_reason_to_preempt_it(story):
+    story.reroute_s = 0
+    story.link("ab", (10, 0), (11, 10))
+    story.link("ac", channel=7, cost=5, mbps=0.4)
+    story.start(1, "s", "abc")
+    story.tell(10.5, "s", State.STALLED)
+    story.tell(12.0000006, "s", State.PREEMPTED)
+    assert story.broken() == {"preemption"}

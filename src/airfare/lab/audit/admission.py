@@ -49,8 +49,9 @@ class Admissions:
     def _worst_load(self, stream: History, begin: float, end: float, counts: Callable[[History], bool]) -> float:
         """Of the base layers in the stream's fullest group, at the worst in a span."""
         air = self._run.air
-        mine = {link for path, when in _claims(stream) if when.ever(begin, end) for link in air.hops(path)}
-        mine = mine or {link for path, when in stream.route.paths.items() if when.at(end) for link in air.hops(path)}
+        used = [path for path, when in stream.paths.items() if when.ever(begin, end)]
+        routes = [path for path, when in stream.route.paths.items() if when.at(begin) or when.at(end)]
+        mine = {link for path in (*used, *routes) for link in air.hops(path)}
         groups = self._run.conflicts.around(mine, begin, end)
         airtime = {}
         for link in set().union(*groups):

@@ -7,11 +7,12 @@ from functools import cached_property
 from typing import TypeVar
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from airfare.lab import record
 from airfare.lab.audit.air import Air, Path
 from airfare.lab.audit.groups import Conflicts, Group
-from airfare.lab.audit.signal import Signal, greatest, least, total
+from airfare.lab.audit.signal import DIGITS, Signal, greatest, least, total
 from airfare.lab.audit.streams import History, read_histories
 from airfare.lab.scenario import Fault, Scenario
 
@@ -44,7 +45,7 @@ class Run:
     def __init__(self, scenario: Scenario, lines: Sequence[record.Line]) -> None:
         self.scenario = scenario
         self.duration_s = scenario.duration_s
-        self.lines = sorted(lines, key=lambda line: line.t)
+        self.lines = sorted((replace(line, t=round(line.t, DIGITS)) for line in lines), key=lambda line: line.t)
         faults = ((line.t, scenario.events[line.event]) for line in self.each(record.Fault))
         self.air = Air(scenario, [(t, event) for t, event in faults if isinstance(event, Fault)])
         self.streams = read_histories(self.air, self.lines)
