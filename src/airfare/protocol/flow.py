@@ -110,15 +110,17 @@ class Flow:
         self.update()
 
     def on_below(self, offer: Offer | None, route: Route | None) -> None:
-        routed = route and route.flow == self.serial
-        known = (
-            offer and offer.flow == self.serial and (routed or offer.trouble or offer.moved)
-        )  # a dead end has no route
-        if known and route and routed:
+        """A dead end sends no route, so an offer that tells of one counts without it, as do those that follow."""
+        if offer and offer.flow != self.serial:
+            offer = None
+        if offer and route and route.flow == self.serial:
             self._route(route.path)
-        elif self.below and not known:
+        elif offer and not (offer.trouble or offer.moved or self.below):
+            offer = None
+        if self.below and not offer:
             self.fail()
-        self.below = offer if known else None
+            self.check()
+        self.below = offer
         self.update()
 
     def check(self) -> None:

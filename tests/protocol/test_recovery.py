@@ -1,0 +1,72 @@
+"""Cases that chaos once found, each cut down to its cause."""
+
+from msgspec.structs import replace
+
+from airfare.lab import record
+from airfare.lab.audit import check
+from airfare.lab.scenario import Control, Crash, Link, Pause, Restart, Resume, Scenario, Site, Start
+from airfare.lab.simulator import Simulation
+from airfare.model.stream import State
+
+LADDERS = {"news": ((500, 55.0), (1000, 70.0), (2000, 82.0), (4000, 91.0)), "flat": ((500, 50.0),)}
+
+
+def link(ends, mbps=40, cost=1):
+    return Link(ends[0], ends[1], 1, cost, mbps if isinstance(mbps, tuple) else ((0, mbps),))
+
+
+def start(t, ends, name="s", ladder="flat", priority=0):
+    return Start(t, name, ends[0], ends[1], ladder, priority)
+
+
+def mesh(links, *events, duration_s=40, **more):
+    links = tuple(link(each) if isinstance(each, str) else each for each in links)
+    relays = tuple(map(Site, sorted({end for each in links for end in (each.a, each.b)})))
+    control = Control(150, 20)
+    return Scenario(
+        duration_s=duration_s, control=control, relays=relays, links=links, ladders=LADDERS, events=events, **more
+    )
+
+
+def kept_promises(scenario):
+    simulation = Simulation(scenario)
+    lines = simulation.finish()
+    assert check(scenario, lines) == {}
+    return simulation, lines
+
+
+def replies(lines):
+    return [line for line in lines if isinstance(line, record.Reply)]
+
+
+def test_a_start_of_high_priority_evicts_nobody_while_only_its_first_hop_is_held():
+    links = [link("ab", 20), link("bc", 1)]
+    starts = start(1.3, "ac", "low"), start(6, "ac", "high", priority=5)
+    simulation, lines = kept_promises(mesh(links, *starts, duration_s=12))
+    assert (simulation.grant("low").state, replies(lines)[-1].result) == (State.ACTIVE, "refused")
+
+
+def test_a_start_toward_a_dead_end_is_refused_without_waiting_for_the_timeout():
+    _, lines = kept_promises(mesh(["ab", "bc", "cd", "de"], Crash(0, "d"), start(1, "ae"), duration_s=12))
+    assert [(reply.result, reply.t < 6) for reply in replies(lines)] == [("refused", True)]
+
+
+def test_a_paused_home_resumes_its_streams_while_its_witnesses_are_down():
+    links = ["aw", "ax", "ay", link("ab", 10)]
+    faults = Pause(5, "a"), Crash(6, "w"), Crash(6, "x"), Crash(6, "y"), Resume(10, "a")
+    simulation, _ = kept_promises(mesh(links, start(1, "ab"), *faults))
+    assert simulation.grant("s").state is State.ACTIVE
+
+
+def test_a_stream_resumes_when_a_dead_end_mends_although_its_price_stays_the_same():
+    links = [link("ab", 1), "bc", "cd", "de", "ef"]
+    simulation, _ = kept_promises(mesh(links, start(1, "af"), Crash(10, "e"), Restart(14, "e")))
+    assert simulation.grant("s").state is State.ACTIVE
+
+
+def test_prices_that_vanish_an_instant_before_a_crash_are_not_what_is_saved():
+    links = [link("ab", ((0, 6), (30.05, 0)))]
+    starts = (start(1, "ab", name, "news") for name in "xyz")
+    scenario = mesh(links, *starts, Crash(31.5, "a"), Restart(32, "a"))
+    _, lines = kept_promises(replace(scenario, duration_s=35))
+    assert next(line.total for line in lines if isinstance(line, record.Prices) and line.t == 32) > 0
