@@ -45,7 +45,7 @@ def test_a_report_is_one_file_that_fetches_and_runs_nothing(run, story, tmp_path
     assert run("report", story, "--out", tmp_path / "report.html").exit_code == 0
     page = (tmp_path / "report.html").read_text()
     assert page.count("<svg") == 6
-    assert ("broken: base" in page) == bool(story.events)
+    assert ("broken promises (base)" in page) == bool(story.events)
     assert not any(outside in page for outside in ("<script", "src=", 'href="http'))
 
 

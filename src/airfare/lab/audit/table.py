@@ -60,7 +60,9 @@ def figure_rows(verdict: Verdict) -> list[tuple[str, str, str]]:
 
 
 def headline(verdict: Verdict) -> str:
-    outcome = f"broken: {', '.join(verdict.broken)}" if verdict.broken else "every promise that was judged is kept"
+    outcome = (
+        f"broken promises ({', '.join(verdict.broken)})" if verdict.broken else "every promise that was judged is kept"
+    )
     return f"{verdict.scenario}: {outcome}"
 
 

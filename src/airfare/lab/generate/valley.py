@@ -53,7 +53,8 @@ def _roofs(relays: int, rng: Generator) -> list[Roof]:
     roofs = []
     for i in range(relays):
         village = i % villages
-        gateway = i < villages and village % VILLAGES_PER_GATEWAY == min(2, villages - 1)
+        column, row = divmod(village, rows)  # gateways are a knight's move apart, so every village is beside one
+        gateway = i < villages and (column + 2 * row) % VILLAGES_PER_GATEWAY == min(2, villages - 1)
         if gateway:
             x, y = centres[village]
         elif rng.random() < FARM_SHARE:

@@ -44,8 +44,8 @@ def _grid(name: str, rival: Callable[..., Rival], **knobs: Sequence[float]) -> l
 
 ENTRIES = [
     *_grid("central solver", CentralSolver, ceiling=(0.95, 0.9, 0.85, 0.75)),
-    *_grid("equal shares", EqualShares, margin=(0, 0.02, 0.05, 0.1)),
-    *_grid(DUAL, DualGradient, step=(0.1, 0.2, 0.5, 1, 2, 5, 10), target=(0.95, 0.9, 0.8, 0.6)),
+    *_grid("equal shares", EqualShares, margin=(0, 0.02, 0.05), discount=(0, 0.1, 0.2, 0.4)),
+    *_grid(DUAL, DualGradient, step=(0.2, 0.5, 1, 2, 5, 10, 20), target=(0.95, 0.9, 0.8, 0.6)),
 ]
 
 

@@ -9,16 +9,16 @@ from airfare.model.stream import MAX_HOPS
 
 ECHO_TICKS = 2
 SLOWEST_CUT_TICKS = LEARNING_TICKS + MAX_HOPS - 1
-STICKINESS = 0.8  # a layer that a stream has counts as this much of its rate, against flapping
 
 
 class EqualShares:
     """The shares are worked out for the whole mesh at once, which real relays would need some rounds to agree on."""
 
-    def __init__(self, world: World, margin: float) -> None:
-        """New layers leave `margin` of each group free."""
+    def __init__(self, world: World, margin: float, discount: float = 0.0) -> None:
+        """Against flapping, new layers leave `margin` of each group free, and old ones rank at a `discount`."""
         self._world = world
         self._margin = margin
+        self._discount = discount
         self._shares = np.zeros((len(world.times), len(world.streams)), dtype=np.int64)
 
     def start_ticks(self) -> Ints:
@@ -48,7 +48,7 @@ class EqualShares:
         layers = np.arange(world.kbps.shape[1])
         had = layers <= self._shares[max(0, tick - 1)][:, None]
         streams, ups = np.nonzero(now.wanting[:, None] & (layers > 0) & (layers <= now.top[:, None]))
-        order = np.argsort((world.kbps * np.where(had, STICKINESS, 1))[streams, ups], kind="stable")
+        order = np.argsort((world.kbps * (1 - had * self._discount))[streams, ups], kind="stable")
         uses = list(zip(airtime.indices.tolist(), airtime.data.tolist(), strict=True))
         shares = np.zeros(len(world.streams), dtype=np.int64)
         for stream, layer in zip(streams[order].tolist(), ups[order].tolist(), strict=True):

@@ -3,6 +3,7 @@
 from matplotlib.figure import Figure
 
 from airfare.lab.audit.run import CEILING
+from airfare.lab.audit.utility import PICTURE_FROM_S
 from airfare.lab.report import markdown
 from airfare.lab.report.plots import BLUE, GREY, RED, peaks, plain, timeline
 from airfare.lab.rivals.compare import OURS, Comparison
@@ -42,7 +43,11 @@ def plot(comparison: Comparison, duration_s: float) -> Figure:
         left.set_ylabel(result.name.replace(", ", ",\n"), rotation=0, ha="right", va="center")
         plain(right).plot(times, peaks(result.fullest, duration_s), color=colour, linewidth=1)
         right.axhline(CEILING, color=RED, linestyle="--", linewidth=1)
-    rows[0, 0].set(title="Delivered utility over the optimum", ylim=(0.7, 1.03), xlim=(0, duration_s))
+    rows[0, 0].set(
+        title="Delivered utility over the optimum",
+        ylim=(0.7, 1.03),
+        xlim=(min(PICTURE_FROM_S, duration_s / 2), duration_s),
+    )
     rows[0, 1].set(title="Load of the fullest group, against 95%", ylim=(0.5, 2.5))
     for axes in rows[-1]:
         axes.set_xlabel("seconds")
