@@ -1,5 +1,6 @@
 """What each link of an interface can carry. A missing or zero estimate means unknown, never down."""
 
+import math
 from collections.abc import Mapping
 from pathlib import Path
 
@@ -8,6 +9,8 @@ from airfare.radio.settings import InterfaceSettings
 
 AIRTIME_WINDOW_MS = 1000  # drivers count whole milliseconds, and one burst of a neighbour's Wi-Fi is no fade
 LEAST_FREE_SHARE = 0.05  # a jammed channel is slow, not down
+CHANNEL_S = 1.0  # between readings of a radio that only has to tell its channel
+NO_RADIO_S = 30.0  # ... and of what seems to be none: asking for nl80211 in vain makes the kernel run modprobe
 MAX_MBPS = 1e5
 EVERYONE = ""
 
@@ -38,23 +41,32 @@ class Gauge:
         self._settings = settings
         self._window_start: nl80211.Airtime | None = None
         self._free_share = 1.0
+        self._ask_radio_at = -math.inf if settings.measured or settings.channel is None else math.inf
+        self._radio_period_s = NO_RADIO_S
 
-    def measure(self, index: int, macs: Mapping[str, bytes]) -> dict[str, float]:
+    def due(self, now: float) -> bool:
+        return self._settings.capacity_file is not None or now >= self._ask_radio_at
+
+    def measure(self, now: float, index: int, macs: Mapping[str, bytes]) -> dict[str, float]:
         """Kbps for those of these neighbours that have an estimate. It can block."""
         settings = self._settings
-        reading = nl80211.read(index) if settings.measured or settings.channel is None else None
-        if reading and settings.channel is None:
-            self.channel = reading.channel or self.channel
-        if settings.mbps:
-            return dict.fromkeys(macs, settings.mbps * 1000)
+        reading = self._ask_radio(now, index) if now >= self._ask_radio_at else None
         if settings.capacity_file:
             figures = read_capacity_file(settings.capacity_file)
             return {name: kbps for name in macs if (kbps := figures.get(name) or figures.get(EVERYONE))}
-        if reading is None:
+        if reading is None or not settings.measured:
             return {}
         self._follow(reading.airtime)
         expected = reading.expected_kbps
         return {name: expected[mac] * self._free_share for name, mac in macs.items() if mac in expected}
+
+    def _ask_radio(self, now: float, index: int) -> nl80211.Reading | None:
+        if reading := nl80211.read(index):
+            self._radio_period_s = 0 if self._settings.measured else CHANNEL_S
+            if self._settings.channel is None:
+                self.channel = reading.channel or self.channel
+        self._ask_radio_at = now + self._radio_period_s
+        return reading
 
     def _follow(self, airtime: nl80211.Airtime | None) -> None:
         start = self._window_start

@@ -32,10 +32,13 @@ class Interface:
         packed = tuple(address.packed for address in addresses[:MAX_ADDRESSES])
         return self.discovery.beacon(now, Self(self._relay, self._gauge.channel, device.mac, packed))
 
-    async def measure(self) -> None:
+    def measurement_due(self, now: float) -> bool:
+        return self._gauge.due(now)
+
+    async def measure(self, now: float) -> None:
         if self.device:
             macs = {name: neighbour.says.mac for name, neighbour in self.neighbours.items()}
-            estimates = await asyncio.to_thread(self._gauge.measure, self.device.index, macs)
+            estimates = await asyncio.to_thread(self._gauge.measure, now, self.device.index, macs)
             self._kbps = {name: kbps for name, kbps in self._kbps.items() if name in macs} | estimates
 
     def links(self) -> dict[str, Link]:
@@ -46,13 +49,13 @@ class Interface:
         }
 
     def unmeasured(self) -> int:
-        return len(self.neighbours.keys() - self._kbps.keys())
+        return 0 if self.settings.mbps else len(self.neighbours.keys() - self._kbps.keys())
 
     def pace_kbps(self) -> float | None:
         """Its fastest link. A guess is no reason to slow anyone, and a Wi-Fi driver orders its own queue."""
         if not self.settings.pace or self.settings.measured or self.unmeasured():
             return None
-        return max(self._kbps.values(), default=None)
+        return 1000 * self.settings.mbps if self.settings.mbps else max(self._kbps.values(), default=None)
 
     def neighbour_at(self, address: Address) -> str | None:
         packed = address.packed

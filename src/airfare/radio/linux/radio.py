@@ -85,10 +85,13 @@ class LinuxRadio:
         measuring: dict[Interface, asyncio.Task[None]] = {}
         async with asyncio.TaskGroup() as tasks:
             while True:
+                now = time.monotonic()
+                measuring = {interface: task for interface, task in measuring.items() if not task.done()}
                 for interface in self._interfaces:
-                    if interface not in measuring or measuring[interface].done():
-                        measuring[interface] = tasks.create_task(interface.measure())
-                await asyncio.wait(measuring.values(), timeout=SURVEY_S)
+                    if interface not in measuring and interface.measurement_due(now):
+                        measuring[interface] = tasks.create_task(interface.measure(now))
+                if measuring:
+                    await asyncio.wait(measuring.values(), timeout=SURVEY_S)
                 now = time.monotonic()
                 for interface in self._interfaces:
                     self._look_around(now, interface)
