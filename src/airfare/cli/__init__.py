@@ -28,3 +28,9 @@ def main() -> None:
     except BadFile as error:
         typer.echo(f"airfare: {error}", err=True)
         raise SystemExit(2) from None
+    except ModuleNotFoundError as error:
+        mend = "pip install '.[lab,video]'"
+        typer.echo(
+            f"airfare: this command needs {error.name}, which a relay does without. In a clone: {mend}", err=True
+        )
+        raise SystemExit(2) from None
