@@ -19,6 +19,7 @@ pytestmark = pytest.mark.realtime
 
 LADDER = ((500, 55.0), (1000, 70.0), (2000, 82.0), (4000, 91.0))
 TOP = LADDER[-1][0]
+GREEDY_CAP = 1000
 FADED_MBPS = BRIDGED_MBPS * 0.4
 WINDOW_S = 2.0
 FADE_S = 7.0  # long enough for the deaf sender, left to itself, to overflow the radio's buffer
@@ -93,6 +94,18 @@ async def lose_a_relay(valley, crossing, viewings):
     await rates_match_grants(viewings)
 
 
+async def crash_the_home(gate, greedy, viewings):
+    began = time.time()
+    gate.relay.kill()
+    await until(lambda: all(each.grant.state is State.STALLED for each in viewings), "the senders to stall")
+    gate.start_relay()
+    await until(lambda: all(each.grant.state is State.ACTIVE for each in viewings), "the streams to resume")
+    kbps = greedy.traffic.kbps(began, time.time())
+    print(f"gate crashed: its streams resumed after {time.time() - began:.2f} s, and greedy got {kbps:.0f} meanwhile")
+    assert kbps < 1.2 * GREEDY_CAP
+    await rates_match_grants(viewings)
+
+
 async def evening(valley):
     gate, farm, fold, loft = (valley[name] for name in ("gate", "farm", "fold", "loft"))
     crossing = [Viewing(valley, "news", farm, farm.v4), Viewing(valley, "deaf", fold, fold.v6, "deaf")]
@@ -102,13 +115,14 @@ async def evening(valley):
         await client.sessions()
         for each in viewings:
             await each.begin(client, stack)
-        assert (await greedy.sender.cap(1000)).result is Result.OK
-        await until(lambda: [each.grant.kbps for each in viewings] == [TOP, TOP, 1000, TOP], "the best layers")
+        assert (await greedy.sender.cap(GREEDY_CAP)).result is Result.OK
+        await until(lambda: [each.grant.kbps for each in viewings] == [TOP, TOP, GREEDY_CAP, TOP], "the best layers")
         print("at first")
         await rates_match_grants(viewings)
         assert all("mill" in each.grant.path for each in crossing)
         await fade(valley, crossing, viewings)
         await lose_a_relay(valley, crossing, viewings)
+        await crash_the_home(gate, greedy, viewings)
     assert "ready, and hears barn, ridge, shed" in gate.doctor()
     assert metrics_in(*(path.read_text() for path in PACKAGING.iterdir())) <= metrics_in(scrape())
 
@@ -122,31 +136,26 @@ def metrics_in(*texts):
     return {name for text in texts for name in re.findall(r"\b(?:airfare|process)_\w+", text)}
 
 
-def routes_are_whole(valley):
-    """Each relay on the streams' paths has a route in both families, and the short one where there are two."""
-    ways = {
-        ("gate", "farm"): "to-ridge",
-        ("gate", "fold"): "to-ridge",
-        ("ridge", "farm"): "radio0",
-        ("ridge", "fold"): "radio0",
-        ("dale", "farm"): "to-dell",
-        ("dale", "fold"): "to-dell",
-        ("gate", "loft"): "wlan0",
-    }
-    return all(
-        valley[relay].way_to(address) == way
-        for (relay, to), way in ways.items()
-        for address in (valley[to].v4, valley[to].v6)
-    )
+def start_routing(valley):
+    """The detour comes up last: babeld takes up to a minute to leave it, if it happens to learn that one first."""
+
+    def wait_for(relay, way, *viewers):
+        addresses = [address for name in viewers for address in (valley[name].v4, valley[name].v6)]
+        asyncio.run(until(lambda: all(valley[relay].way_to(each) == way for each in addresses), "a route", 90))
+
+    for name in valley.keys() - {"dale"}:
+        valley[name].start_babeld()
+    wait_for("gate", "to-ridge", "farm", "fold")
+    valley["dale"].start_babeld()
+    wait_for("gate", "wlan0", "loft")
 
 
 def test_receivers_get_their_grants_through_greed_a_fade_and_a_dead_relay(namespace, tmp_path):
     require("babeld")
     valley = Valley(namespace, tmp_path)
     for rooftop in valley.values():
-        rooftop.start_babeld()
         rooftop.start_relay()
-    asyncio.run(until(lambda: routes_are_whole(valley), "babeld's routes", 90))
+    start_routing(valley)
     with valley["gate"].namespace.entered():
         asyncio.run(evening(valley))
 

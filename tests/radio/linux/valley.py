@@ -1,4 +1,4 @@
-"""Twelve rooftops, each a namespace with babeld and a relay that is configured as an operator would.
+"""Thirteen rooftops, each a namespace with babeld and a relay that is configured as an operator would.
 
                        ┌── dale ──────── dell ── hut
     barn ═╗            │                  │
