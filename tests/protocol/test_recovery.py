@@ -7,6 +7,7 @@ from airfare.lab.audit import check
 from airfare.lab.scenario import Control, Crash, Link, Pause, Restart, Resume, Scenario, Site, Start
 from airfare.lab.simulator import Simulation
 from airfare.model.stream import State
+from airfare.protocol.ports import Answer
 
 LADDERS = {"news": ((500, 55.0), (1000, 70.0), (2000, 82.0), (4000, 91.0)), "flat": ((500, 50.0),)}
 
@@ -70,3 +71,35 @@ def test_prices_that_vanish_an_instant_before_a_crash_are_not_what_is_saved():
     scenario = mesh(links, *starts, Crash(31.5, "a"), Restart(32, "a"))
     _, lines = kept_promises(replace(scenario, duration_s=35))
     assert next(line.total for line in lines if isinstance(line, record.Prices) and line.t == 32) > 0
+
+
+def test_a_passing_detour_with_no_room_preempts_nothing():
+    links = [link("ab", ((0, 40), (10, 0), (11.5, 40))), link("ac", 0.4, cost=2), link("cb", 40, cost=2)]
+    links[1] = replace(links[1], channel=6)
+    simulation, _ = kept_promises(mesh(links, start(1, "ab"), reroute_s=0))
+    assert simulation.grant("s").state is State.ACTIVE
+
+
+def test_a_lasting_detour_with_no_room_preempts_in_time():
+    links = [link("ab", ((0, 40), (10, 0))), link("ac", 0.4, cost=2), link("cb", 40, cost=2)]
+    simulation, _ = kept_promises(mesh(links, start(1, "ab"), reroute_s=0))
+    assert simulation.grant("s").state is State.PREEMPTED
+
+
+def test_a_stream_does_not_resume_toward_a_destination_that_died_as_its_path_healed():
+    faults = Partition(6, ("a",)), Pause(8.5, "c"), Heal(8.51)
+    _, lines = kept_promises(mesh(["ab", "bc"], start(1, "ac"), start(1, "bc", "other"), *faults, duration_s=15))
+    assert not [line for line in lines if isinstance(line, record.Rate) and line.t > 8 and line.kbps]
+
+
+def test_a_start_that_was_saved_before_a_crash_is_answered_once_its_path_is_known():
+    simulation = Simulation(mesh(["ab", "aw"], start(1, "ab")))
+
+    def crash_before_the_ok(host, output):
+        if isinstance(output, Answer) and (now := simulation.now) < 5:
+            simulation.add(Crash(now, "a"), Crash(now, "w"), Restart(5, "a"), Restart(25, "w"))
+
+    simulation.watch(crash_before_the_ok)
+    lines = simulation.finish()
+    assert check(simulation.scenario, lines) == {}
+    assert [line.state for line in lines if isinstance(line, record.Rate)] == [State.ACTIVE]

@@ -61,6 +61,7 @@ APPLY_S = 0.15  # for a sender to apply a lower grant, before its air is given u
 ADMISSION_S = 7.5  # leaves time, within 10 s, to catch up before it and to save after it
 MENDING_S = 1.0  # before a start is refused as unreachable: a new route may lead to a relay that is only just back
 MOVE_S = 4.0  # for a new path to be held while the old one still carries the stream
+SECOND_TRY_S = 2.5  # after eviction from a new path; two tries fit in the 10 s that a stall may last
 EXPLAIN_S = 4.0
 REQUEST_S = 9.0
 REMEMBER_S = 600.0  # a session that has ended, so that late retries find it

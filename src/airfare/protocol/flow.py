@@ -41,6 +41,7 @@ class Flow:
         self.changed = False  # since its last update
         self.below: Offer | None = None
         self.report: Offer | None = None
+        self._vouched = True  # the destination has been heard from since the base layer was asked for
         self._thinned: int | None = None
         self._rows: deque[tuple[float, Row]] = deque()  # that a rival may still believe, and when each came out
 
@@ -77,6 +78,7 @@ class Flow:
             self._route(())
         elif self.link and self.last:
             self._route((self.terms.to,))
+            self._await_word()
         self.on_ask(self.ask, Haste.PROMPT)
 
     def close(self) -> None:
@@ -84,6 +86,7 @@ class Flow:
         if self.guard and self.link:
             self.set_hold(0)
             del self.link.flows[self.slot]
+            self.link.peer.on_word.pop(self._vouch, None)
             for kind in (Kind.OPEN, Kind.ASK):
                 self.link.peer.lane(Topic.FLOWS).feed.drop((kind, 0, self.slot), Haste.SOON)
             self.guard.atlas.withdraw((kind, self.link.id, self.slot) for kind in (Kind.ROW, Kind.SEAT))
@@ -93,6 +96,8 @@ class Flow:
         old, self.ask = self.ask, ask
         if self.link and ask.ceiling < self.hold:
             self.set_hold(ask.ceiling)
+        if ask.ceiling and not old.ceiling:
+            self._await_word()
         if not (ask.curious or self.trouble):
             self.cause = None
         if ask.ceiling <= self.cut < MAX_LAYERS:
@@ -194,7 +199,7 @@ class Flow:
                 return None
             below = below or Offer(0, 0, 0, 0, MAX_LAYERS, FREE, Trouble.NONE, False, None)
         price = self.link.price if self.link else 0.0
-        version, held = ask.version, self.hold
+        version, held = ask.version, self.hold if self._vouched else 0
         if below:
             if below.trouble > trouble or (not trouble and _tighter(below, offer, cause)):
                 cause = below.cause
@@ -212,6 +217,15 @@ class Flow:
             return Haste.PROMPT
         confirms = new.held > rate and (new.held, new.version) != (old.held, old.version)
         return Haste.SOON if confirms or new.offer != old.offer or new.cause != old.cause else Haste.LAZY
+
+    def _await_word(self) -> None:
+        """The last hop can hold air without asking the destination, which may have just died."""
+        if self.link and self.last:
+            self._vouched, self.link.peer.on_word[self._vouch] = False, None
+
+    def _vouch(self) -> None:
+        self._vouched = True
+        self.update()
 
     def _route(self, onward: tuple[str, ...]) -> None:
         self._upstream(Route(self.opened.slot, self.opened.flow, (self.transit.name, *onward)), Haste.PROMPT)

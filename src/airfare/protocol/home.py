@@ -215,7 +215,7 @@ def _reply(request: Request, session: Session) -> Reply | None:
     if session.refusal:
         results = {Start: Result.REFUSED, Stop: Result.OK}
         return Reply(results.get(type(request), Result.UNKNOWN), cause=session.refusal)
-    if not session.saved:
+    if not session.saved or (isinstance(request, Start) and session.searching):
         return None
     grant, end = session.grant, session.saved.end
     if isinstance(request, Explain):

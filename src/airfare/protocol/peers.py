@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter, deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Protocol
 
 from airfare.protocol.clock import Alarm, Clock
@@ -133,6 +133,7 @@ class Peer:
         self.outbox: list[Part] = []
         self.haste = Haste.LAZY
         self.owed: dict[Lane, None] = {}  # acks
+        self.on_word: dict[Callable[[], None], None] = {}  # called once, at its next letter
         self.expected_since: float | None = None
         self._watch_alarm = Alarm(self.clock, self._watch)
         self._forget_alarm = Alarm(self.clock, self._forget)
@@ -335,6 +336,8 @@ class Peers:
         self.listener.on_heads(peer, letter.heads, counter, self._answered(letter) if ours else 0)
         if counter >= peer.window.top:
             peer.heard()
+            while peer.on_word:
+                peer.on_word.popitem()[0]()
 
 
 def _short(epoch: int) -> int:

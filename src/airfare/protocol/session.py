@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from airfare.model.ladder import layers_under, slopes
 from airfare.model.stream import Cause, Explanation, Grant, State, Version, Why
 from airfare.protocol.clock import Alarm
-from airfare.protocol.constants import ADMISSION_S, MENDING_S, MOVE_S
+from airfare.protocol.constants import ADMISSION_S, MENDING_S, MOVE_S, SECOND_TRY_S
 from airfare.protocol.lease import Lease
 from airfare.protocol.wire import Saved, Terms, Trouble, scaled, unscaled
 
@@ -28,6 +28,7 @@ class Session:
         self.curious = False
         self.lease: Lease | None = None
         self._next: Lease | None = None  # on its new route
+        self._retrying = False  # its last lease was evicted before it carried anything
         self._cause = Cause(Why.RESTARTED, home.name)  # of a stall
         stream = record.stream
         rates, worths = [kbps for kbps, _ in stream.ladder], slopes(stream.ladder, stream.weight)
@@ -47,6 +48,11 @@ class Session:
     @property
     def settled(self) -> bool:
         return self.saved is self.record
+
+    @property
+    def searching(self) -> bool:
+        """Its home has started afresh, and does not know yet whether its path works."""
+        return bool(self.grant and self.grant.cause and self.grant.cause.why is Why.RESTARTED)
 
     def amend(self, **changes: object) -> None:
         record = replace(self.record, **changes)
@@ -131,11 +137,7 @@ class Session:
 
     def _keep_up(self, lease: Lease) -> None:
         if lease.trouble is Trouble.EVICTED:
-            self._cause, self.evicted = lease.cause or Cause(Why.FULL), True
-            self._drop(lease, self._next)
-            if not self.record.end:
-                self.record = replace(self.record, end=State.PREEMPTED, cause=self._cause)
-                self.home.save(self)
+            self._yield(lease)
         elif lease.trouble is Trouble.BROKEN:
             self._cause = lease.cause or Cause(Why.UNREACHABLE)
             if lease.rate or lease.moved:
@@ -144,6 +146,23 @@ class Session:
             self._move(lease)
         elif lease.moved:
             self._reopen()
+
+    def _yield(self, lease: Lease) -> None:
+        """A path that has not carried it yet gets a second try: it may be a passing detour, or full of old flows."""
+        due = lease.opened_at + SECOND_TRY_S
+        first_try = not lease.rate and not self._retrying
+        if lease.moved or (first_try and self.home.clock.now >= due):
+            self._cause = lease.cause or Cause(Why.FULL)
+            self._reopen()
+            self._retrying = not lease.moved
+        elif first_try:
+            self.alarm.by(due)
+        else:
+            self._cause, self.evicted = lease.cause or Cause(Why.FULL), True
+            self._drop(lease, self._next)
+            if not self.record.end:
+                self.record = replace(self.record, end=State.PREEMPTED, cause=self._cause)
+                self.home.save(self)
 
     def _move(self, lease: Lease) -> None:
         """The old path carries it until the new one is held. If that needs air of others, it stalls and takes it."""
@@ -165,6 +184,7 @@ class Session:
 
     def _reopen(self) -> None:
         self._drop(self.lease, self._next)
+        self._retrying = False
         self.alarm.within(0)
 
     def _drop(self, *leases: Lease | None) -> None:
