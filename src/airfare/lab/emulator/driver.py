@@ -11,7 +11,7 @@ from airfare.client import Client, Sender
 from airfare.lab import record
 from airfare.lab.emulator.mesh import Mesh
 from airfare.lab.scenario import Cap, Fault, Heal, Partition, Restart, Start, Stop, StreamEvent
-from airfare.model.stream import Grant, Reply, Result, Stream
+from airfare.model.stream import Grant, Reply, Result, State, Stream
 
 LAST_LISTING_S = 1.5  # how long to wait for it; a home that is down has none
 
@@ -90,7 +90,9 @@ class Driver:
                 return await sender.stop()
 
     def _applied(self, grant: Grant) -> None:
-        self.grants[grant.stream] = grant
+        last, self.grants[grant.stream] = self.grants.get(grant.stream), grant
+        if last and last.state is grant.state is State.STALLED:
+            return  # only its version or its cause is new
         t = self.mesh.world.stamp()
         self.lines.append(record.Rate(t, grant.stream, grant.version, grant.state, grant.kbps, grant.path))
 

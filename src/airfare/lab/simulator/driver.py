@@ -8,7 +8,7 @@ from airfare.client.follower import Follower
 from airfare.lab import record, scenario
 from airfare.lab.simulator.agenda import Action
 from airfare.model.ladder import Ladder
-from airfare.model.stream import Cap, Grant, Reply, Request, Result, Start, Stop, Stream
+from airfare.model.stream import Cap, Grant, Reply, Request, Result, Start, State, Stop, Stream
 
 RETRY_S = 0.1
 
@@ -46,7 +46,7 @@ class Sender:
         self._ladder = ladder
         self._waiting: deque[tuple[int, scenario.StreamEvent]] = deque()
         self._asking: tuple[int, Request] | None = None
-        self._refused = False
+        self._refused = self._stalled = False
         self._connection = 0  # an answer on an earlier one is not heard
 
     def play(self, index: int, event: scenario.StreamEvent) -> None:
@@ -54,7 +54,9 @@ class Sender:
         self._ask_next()
 
     def granted(self, grant: Grant) -> None:
-        self._log(self.follower.apply(grant))
+        """It follows its stream only once the start is answered."""
+        if self.follower.grant:
+            self._log(self.follower.apply(grant))
 
     def lose(self) -> None:
         self._connection += 1
@@ -89,7 +91,7 @@ class Sender:
             return
         assert reply.result in _OUTCOMES, f"a sound request, {self._asking[1]}, was answered with {reply}"
         if reply.grant:
-            self.granted(reply.grant)
+            self._log(self.follower.apply(reply.grant))
         self._home.lines.append(record.Reply(self._home.t, index, _OUTCOMES[reply.result]))
         self._asking, self._refused = None, reply.result is Result.REFUSED
         self._ask_next()
@@ -105,6 +107,8 @@ class Sender:
                 self._home.at(self._home.t + RETRY_S, lambda: self._refresh(connection))
 
     def _log(self, grant: Grant | None) -> None:
-        if grant:
+        """A stall that only gains a version or a cause is no change."""
+        if grant and not (self._stalled and grant.state is State.STALLED):
+            self._stalled = grant.state is State.STALLED
             line = record.Rate(self._home.t, grant.stream, grant.version, grant.state, grant.kbps, grant.path)
             self._home.lines.append(line)
