@@ -40,13 +40,14 @@ class Outcome(Struct, frozen=True):
 
 def play(trial: Trial, simulation: Simulation) -> list[Line]:
     """Runs a trial's simulation to its end, with the faults."""
-    rng = Random(f"{trial.scenario.seed}/saboteur")
     for host in simulation.hosts.values():
         host.log_prices()
     if trial.climate is not Climate.HARSH_STEADY:
-        saboteur = Saboteur(simulation, rng)
-        for act in trial.timetable.acts:
-            saboteur.play_act(act, for_good=act == trial.timetable.acts[-1] and rng.random() < 0.15)
+        saboteur = Saboteur(simulation, Random(f"{trial.scenario.seed}/saboteur"))
+        *earlier, last = trial.timetable.acts
+        for act in earlier:
+            saboteur.play_act(act, repair_at=act[1])
+        saboteur.play_act(last, repair_at=trial.timetable.late_repair or last[1])
     return simulation.finish()
 
 

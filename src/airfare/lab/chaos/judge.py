@@ -4,6 +4,7 @@ from collections.abc import Iterator, Sequence
 
 from airfare.lab.audit import Audit
 from airfare.lab.audit.run import Breach, Run
+from airfare.lab.chaos.timetable import CALM_S
 from airfare.lab.chaos.trial import AFTERMATH_S, Trial
 from airfare.lab.record import Line
 from airfare.lab.scenario import Scenario
@@ -13,7 +14,7 @@ from airfare.model.stream import State
 def judge(trial: Trial, scenario: Scenario, lines: Sequence[Line]) -> dict[str, list[Breach]]:
     """The broken promises."""
     end = scenario.duration_s
-    ends_calm = trial.timetable.calm_from < end and not trial.excuses("optimum", end)
+    ends_calm = trial.timetable.calm_from + CALM_S <= end and not trial.excuses("optimum", end)
     audit = Audit(scenario, lines, optimum=ends_calm, cores=1)
     breaches = audit.judge(all_promises=True)
     broken = {name: [each for each in cases if not trial.excuses(name, each.t)] for name, cases in breaches.items()}

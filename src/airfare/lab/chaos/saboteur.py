@@ -33,6 +33,10 @@ def _is_final(output: Output) -> bool:
     return isinstance(output, Grant) and output.state.final
 
 
+def _saves_a_ledger(output: Output) -> bool:
+    return isinstance(output, Write) and any(key.startswith("ledger/") for key in output.changes)
+
+
 Cue = Callable[[Output], bool]
 Strike = Callable[[Host], None]
 
@@ -50,14 +54,13 @@ class Saboteur:
         self._back_at: dict[str, float] = defaultdict(lambda: -math.inf)
         self._healed_at = -math.inf
         self._lost_disks: list[str] = []
-        self._act_ends = 0.0
-        self._for_good = False
+        self._act_ends = self._repair_at = 0.0
         simulation.watch(self._watch)
 
-    def play_act(self, act: Span, for_good: bool) -> None:
-        """All is mended by the act's end. But if `for_good`, what would outlast the act is never mended."""
+    def play_act(self, act: Span, repair_at: float) -> None:
+        """What would outlast the act is mended at `repair_at`."""
         rng = self._rng
-        self._act_ends, self._for_good, self._lost_disks = act[1], for_good, []
+        self._act_ends, self._repair_at, self._lost_disks = act[1], repair_at, []
         for t in sorted(rng.uniform(*act) for _ in range(rng.choice([1, 2, 4, 8]))):
             self._simulation.run_until(t)
             self._armed.append(self._draw_strike())
@@ -84,6 +87,7 @@ class Saboteur:
             (_is_final, after(rng.choice([0, INSTANT_S]), itself)),
             (lambda output: isinstance(output, Thin), after(2 * self._hop_s, itself)),  # during a cut
             (lambda output: isinstance(output, Write), after(0.004, itself)),  # during a sync
+            (_saves_a_ledger, self._lose_a_write_and_then_a_disk),
             (lambda output: isinstance(output, Write), after(2 * self._hop_s, self._a_witness)),
             (lambda _: True, after(0.5, self._on_a_path)),
             (lambda _: True, after(0.5, lambda _: rng.choice(self._relays))),
@@ -119,6 +123,19 @@ class Saboteur:
         loser = self._rng.choice([host.name, self._rng.choice(victims)])
         for relay in victims:
             self._crash(relay, self._simulation.now + INSTANT_S, lose_disk=relay == loser)
+
+    def _lose_a_write_and_then_a_disk(self, home: Host) -> None:
+        """Each witness crashes while it syncs the change, and the home loses its disk once it has said `ok`."""
+        simulation = self._simulation
+
+        def in_its_sync(host: Host) -> None:
+            if host is home:
+                self._armed.append((_saves_a_ledger, in_its_sync))
+            else:
+                self._crash(host.name, simulation.now + 0.001, lose_disk=False)
+
+        self._armed.append((_is_ok, lambda host: self._crash(host.name, simulation.now + INSTANT_S, lose_disk=True)))
+        self._armed += [(_saves_a_ledger, in_its_sync)] * len(self._witnesses(home))
 
     def _cut_the_power(self, _: Host) -> None:
         t = self._simulation.now + self._rng.choice([INSTANT_S, self._rng.random()])
@@ -160,9 +177,7 @@ class Saboteur:
         near_a_timeout = rng.choice(TIMEOUTS_S) + rng.uniform(-0.5, 0.3)
         long = (self._act_ends - t) * rng.uniform(0.1, 1.3)
         back = t + max(0.01, rng.choice([0.3 * rng.random(), near_a_timeout, near_a_timeout, long]))
-        if back <= self._act_ends:
-            return back
-        return self._simulation.scenario.duration_s + 1 if self._for_good else self._act_ends
+        return back if back <= self._act_ends else self._repair_at
 
     def _disk(self, relay: str, lose: bool) -> Disk:
         near = nx.ego_graph(self._near, relay, DISK_LOSS_HOPS)

@@ -18,8 +18,9 @@ CALM_S = 36.0
 
 class Timetable(Struct, frozen=True):
     acts: tuple[Span, ...]  # faults begin and end within these
-    calm_from: float  # nothing at all changes after this
+    calm_from: float  # no capacity, hearing or request changes after this
     duration_s: float
+    late_repair: float | None = None  # if set, what would outlast the last act is left broken until then
 
     def moment(self, rng: Random) -> float:
         return rng.uniform(*rng.choice(self.acts))
@@ -38,6 +39,7 @@ def draw_timetable(rng: Random) -> Timetable:
         acts.append((begin, begin + (LONG_ACT_S if rng.random() < 0.08 else rng.randint(8, 20))))
         begin = acts[-1][1] + RECOVERY_S
     end = acts[-1][1]
-    if rng.random() < 0.25:
-        return Timetable(tuple(acts), end, end + CALM_S)
-    return Timetable(tuple(acts), end + LAST_WORD_S, end + LAST_WORD_S)
+    calm_from, end = (end, end + CALM_S) if rng.random() < 0.25 else (end + LAST_WORD_S, end + LAST_WORD_S)
+    if rng.random() < 0.15:
+        return Timetable(tuple(acts), calm_from, end + LAST_WORD_S, late_repair=end)
+    return Timetable(tuple(acts), calm_from, end)

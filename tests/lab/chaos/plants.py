@@ -1,0 +1,59 @@
+"""Bugs to plant in the protocol, each with the promise that it should break."""
+
+from airfare.protocol.disk import Disk
+from airfare.protocol.holds import OwnLink
+from airfare.protocol.home import Home
+from airfare.protocol.ledger import Ledger
+from airfare.protocol.peers import Peer
+from airfare.protocol.pricebook import PriceBook
+
+
+def ok_before_any_save(patch):
+    save = Home.save
+
+    def hasty(home, session):
+        save(home, session)
+        session.saved = session.record
+
+    patch.setattr(Home, "save", hasty)
+
+
+def ok_before_the_sync(patch):
+    patch.setattr(Disk, "when_synced", lambda disk, action: action())
+
+
+def ok_before_the_witnesses(patch):
+    patch.setattr(Ledger, "_agreed", lambda ledger, witnesses: ledger.manifest)
+
+
+def answer_before_catching_up(patch):
+    patch.setattr(Ledger, "_heard_enough", lambda *_: True)
+
+
+def hold_without_echoes(patch):
+    announce = OwnLink.announce
+
+    def reckless(link, kbps):
+        announce(link, kbps)
+        link.echoed, link.informed = link.budget, True
+
+    patch.setattr(OwnLink, "announce", reckless)
+
+
+def silence_goes_unnoticed(patch):
+    patch.setattr(Peer, "_watch", lambda peer: None)
+
+
+def prices_are_never_saved(patch):
+    patch.setattr(PriceBook, "_sample", lambda book: None)
+
+
+PLANTS = {
+    ok_before_any_save: "durability",
+    ok_before_the_sync: "durability",
+    ok_before_the_witnesses: "durability",
+    answer_before_catching_up: "durability",
+    hold_without_echoes: "overload",
+    silence_goes_unnoticed: "stale",
+    prices_are_never_saved: "prices",
+}

@@ -1,0 +1,53 @@
+import os
+import subprocess
+import sys
+
+import pytest
+
+from airfare.lab import record, scenario
+from airfare.lab.chaos import run
+from airfare.lab.chaos.trial import Climate, draw_trial
+from tests.lab.chaos.plants import PLANTS, answer_before_catching_up
+
+
+def first_failure(promise):
+    return next((outcome for outcome in map(run, range(1, 400)) if promise in outcome.broken), None)
+
+
+@pytest.mark.parametrize("seed", range(1, 121))
+def test_a_fixed_batch_keeps_its_promises(seed):
+    outcome = run(seed)
+    scenario.check(outcome.scenario)
+    assert not outcome.broken, outcome.describe()
+
+
+def test_the_fixed_batch_meets_every_climate():
+    assert {draw_trial(seed).climate for seed in range(1, 121)} == set(Climate)
+
+
+@pytest.mark.parametrize("plant", PLANTS)
+def test_a_planted_bug_is_found(plant, monkeypatch):
+    plant(monkeypatch)
+    assert first_failure(PLANTS[plant])
+
+
+def test_a_failure_says_how_to_replay_it_and_replays(monkeypatch, tmp_path):
+    answer_before_catching_up(monkeypatch)
+    outcome = first_failure("durability")
+    assert f"airfare chaos --seed {outcome.seed} --runs 1" in outcome.describe()
+    outcome.save(tmp_path)
+    assert record.read(tmp_path / f"{outcome.seed}.jsonl") == run(outcome.seed).lines
+
+
+def test_a_run_does_not_depend_on_the_hash_seed():
+    code = "from airfare.lab.chaos import run; print([run(seed).lines for seed in range(1, 6)])"
+    printed = {
+        subprocess.check_output([sys.executable, "-c", code], env=os.environ | {"PYTHONHASHSEED": seed})
+        for seed in "12"
+    }
+    assert len(printed) == 1
+
+
+def test_the_command_runs_a_batch_on_several_cores():
+    command = [sys.executable, "-m", "airfare", "chaos", "--runs", "4", "--jobs", "2"]
+    assert subprocess.check_output(command, text=True) == "All 4 runs kept their promises.\n"
