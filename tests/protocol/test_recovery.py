@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from airfare.lab import record
 from airfare.lab.audit import check
-from airfare.lab.scenario import Control, Crash, Link, Pause, Restart, Resume, Scenario, Site, Start
+from airfare.lab.scenario import Control, Crash, Heal, Link, Partition, Pause, Restart, Resume, Scenario, Site, Start
 from airfare.lab.simulator import Simulation
 from airfare.model.stream import State
 from airfare.protocol.ports import Answer

@@ -7,7 +7,7 @@ from airfare.lab.scenario import Cap, Control, Crash, Heal, Partition, Pause, Re
 from airfare.lab.simulator import Hazards, Simulation, simulate
 from airfare.lab.simulator.hazards import ClockJump, DiskState, DiskTrouble, OneWayLoss
 from airfare.lab.simulator.parallel import ShardError
-from airfare.model.stream import QUIET_S, Refresh, State
+from airfare.model.stream import KEEPALIVE_S, QUIET_S, Refresh, State
 from airfare.protocol.ports import Answer, Write
 from tests.lab.simulator.probe import Probe, chain
 
@@ -68,11 +68,13 @@ def test_a_sender_stalls_itself_when_its_relay_goes_quiet_and_then_asks_afresh()
     simulation = run(start(0), Pause(1, "a"), Resume(6, "a"), until=7)
     first, stall, again = only(simulation.finish(), record.Rate)
     assert (stall.state, stall.version) == (State.STALLED, first.version)
-    assert 0.5 + QUIET_S <= stall.t <= 1 + QUIET_S
+    assert 1 + QUIET_S - KEEPALIVE_S <= stall.t <= 1 + QUIET_S
     assert (again.t, again.state, simulation.relay("a").requests[-1]) == (6, State.ACTIVE, Refresh("s"))
 
 
-@pytest.mark.parametrize(("power_cuts", "soonest", "latest"), [(False, 1, 1), (True, 2.5, 3)])
+@pytest.mark.parametrize(
+    ("power_cuts", "soonest", "latest"), [(False, 1, 1), (True, 1 + QUIET_S - KEEPALIVE_S, 1 + QUIET_S)]
+)
 def test_a_sender_notices_a_crash_at_once_but_a_power_cut_only_by_the_silence(power_cuts, soonest, latest):
     lines = run(start(0), Crash(1, "a"), until=5, hazards=Hazards(power_cuts=power_cuts)).finish()
     assert soonest <= only(lines, record.Rate)[-1].t <= latest

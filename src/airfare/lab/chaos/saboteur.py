@@ -21,23 +21,24 @@ DISK_LOSS_HOPS = 4
 INSTANT_S = 1e-5
 
 
-def _is_ok(output: Output) -> bool:
+def _is_ok(_: Host, output: Output) -> bool:
     return isinstance(output, Answer) and output.reply.result is Result.OK
 
 
-def _is_active(output: Output) -> bool:
+def _is_active(_: Host, output: Output) -> bool:
     return isinstance(output, Grant) and output.state is State.ACTIVE
 
 
-def _is_final(output: Output) -> bool:
+def _is_final(_: Host, output: Output) -> bool:
     return isinstance(output, Grant) and output.state.final
 
 
-def _saves_a_ledger(output: Output) -> bool:
-    return isinstance(output, Write) and any(key.startswith("ledger/") for key in output.changes)
+def _saves_a_session(home: str, output: Output) -> bool:
+    keys = output.changes if isinstance(output, Write) else ()
+    return any(key.startswith(f"ledger/{home}/") and key[-1].isdigit() for key in keys)
 
 
-Cue = Callable[[Output], bool]
+Cue = Callable[[Host, Output], bool]
 Strike = Callable[[Host], None]
 
 
@@ -85,17 +86,17 @@ class Saboteur:
             (_is_active, after(0, itself)),  # a grant that has not left its home
             (_is_active, after(4 * self._hop_s, self._on_a_path)),
             (_is_final, after(rng.choice([0, INSTANT_S]), itself)),
-            (lambda output: isinstance(output, Thin), after(2 * self._hop_s, itself)),  # during a cut
-            (lambda output: isinstance(output, Write), after(0.004, itself)),  # during a sync
-            (_saves_a_ledger, self._lose_a_write_and_then_a_disk),
-            (lambda output: isinstance(output, Write), after(2 * self._hop_s, self._a_witness)),
-            (lambda _: True, after(0.5, self._on_a_path)),
-            (lambda _: True, after(0.5, lambda _: rng.choice(self._relays))),
+            (lambda _, output: isinstance(output, Thin), after(2 * self._hop_s, itself)),  # during a cut
+            (lambda _, output: isinstance(output, Write), after(0.004, itself)),  # during a sync
+            (lambda host, output: _saves_a_session(host.name, output), self._lose_a_write_and_then_a_disk),
+            (lambda _, output: isinstance(output, Write), after(2 * self._hop_s, self._a_witness)),
+            (lambda *_: True, after(0.5, self._on_a_path)),
+            (lambda *_: True, after(0.5, lambda _: rng.choice(self._relays))),
         ]
         return rng.choice(strikes)
 
     def _watch(self, host: Host, output: Output) -> None:
-        if armed := next((armed for armed in self._armed if armed[0](output)), None):
+        if armed := next((armed for armed in self._armed if armed[0](host, output)), None):
             self._armed.remove(armed)
             armed[1](host)
 
@@ -126,16 +127,17 @@ class Saboteur:
 
     def _lose_a_write_and_then_a_disk(self, home: Host) -> None:
         """Each witness crashes while it syncs the change, and the home loses its disk once it has said `ok`."""
-        simulation = self._simulation
 
-        def in_its_sync(host: Host) -> None:
-            if host is home:
-                self._armed.append((_saves_a_ledger, in_its_sync))
-            else:
-                self._crash(host.name, simulation.now + 0.001, lose_disk=False)
+        def witnessing(host: Host, output: Output) -> bool:
+            return host is not home and _saves_a_session(home.name, output)
 
-        self._armed.append((_is_ok, lambda host: self._crash(host.name, simulation.now + INSTANT_S, lose_disk=True)))
-        self._armed += [(_saves_a_ledger, in_its_sync)] * len(self._witnesses(home))
+        def acknowledging(host: Host, output: Output) -> bool:
+            return host is home and _is_ok(host, output)
+
+        def crash(host: Host) -> None:
+            self._crash(host.name, self._simulation.now + INSTANT_S, lose_disk=host is home)
+
+        self._armed += [(witnessing, crash)] * len(self._witnesses(home)) + [(acknowledging, crash)]
 
     def _cut_the_power(self, _: Host) -> None:
         t = self._simulation.now + self._rng.choice([INSTANT_S, self._rng.random()])
