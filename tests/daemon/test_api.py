@@ -170,3 +170,17 @@ def test_no_bytes_break_the_relay(home, opening, noise):
         tcp.sendall(opening + noise)
         udp.sendto(noise, ("127.0.0.1", home.port))
     assert home.call("GET", "/healthz")[0] == 200
+
+
+@pytest.mark.parametrize(
+    "target", ["http://[", "http://a:b/", "http://localhost:99999/", "//[", "*", "/%ff%00", "/\udcff"]
+)
+@pytest.mark.parametrize("header", ["Host: localhost", "Host: [:\udcff", "Host: localhost\r\nContent-Encoding: gzip"])
+def test_no_odd_target_or_header_breaks_the_relay(home, target, header):
+    for path in (target, "/v1/streams/odd"):
+        with socket.create_connection(("127.0.0.1", home.port), timeout=5) as tcp:
+            tcp.sendall(
+                f"PUT {path} HTTP/1.1\r\n{header}\r\nContent-Length: 2\r\n\r\n{{}}".encode(errors="surrogateescape")
+            )
+            assert tcp.recv(10)[-1:] in (b"4", b"")
+    assert home.call("GET", "/healthz")[0] == 200

@@ -1,5 +1,6 @@
 import resource
 import signal
+from pathlib import Path
 
 import pytest
 
@@ -79,3 +80,8 @@ def test_a_token_guards_all_but_the_health_check(tmp_path):
         second = airfare("relay", "--config", home.folder / "relay.toml")
         assert (second.returncode, second.stderr.count("\n")) == (2, 1)
         assert "another relay is using it" in second.stderr
+
+
+def test_a_relay_sheds_what_its_command_line_loaded(tmp_path):
+    with chain(tmp_path) as (home, *_):
+        assert "pydantic" not in Path(f"/proc/{home.process.pid}/maps").read_text()

@@ -1,5 +1,7 @@
 """`airfare relay`."""
 
+import os
+import sys
 from pathlib import Path
 from typing import Annotated
 
@@ -18,13 +20,7 @@ def relay(
     ] = False,
 ) -> None:
     """Run one relay. SIGTERM stops it, and SIGHUP rereads its keys."""
-    from airfare.daemon.config import ConfigError, load_config
-    from airfare.daemon.main import run_relay
-    from airfare.daemon.store import StoreError
-    from airfare.radio.base import RadioError
-
-    try:
-        run_relay(load_config(config), trust_disk=trust_disk)
-    except (ConfigError, RadioError, StoreError) as error:
-        typer.echo(f"airfare: {config}: {error}", err=True)
-        raise typer.Exit(2) from None
+    # A fresh interpreter sheds the 10 MB that parsing a command line has loaded. A relay speaks no TLS, so it can
+    # also do without the 2 MB of certificates that aiohttp would read.
+    command = [sys.executable, "-P", "-m", "airfare.daemon", str(config), *(["--trust-disk"] if trust_disk else [])]
+    os.execve(sys.executable, command, os.environ | {"SSL_CERT_FILE": os.devnull})

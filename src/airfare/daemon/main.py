@@ -6,6 +6,7 @@ import resource
 import signal
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager
+from traceback import walk_tb
 
 import uvloop
 from aiohttp import web
@@ -21,6 +22,7 @@ from airfare.radio.settings import EmulatedSettings
 
 MAX_FILES = 65_536
 IDLE_CONNECTION_S = 30
+SLOW_START_S = 30
 
 log = logging.getLogger(__name__)
 
@@ -44,7 +46,7 @@ def start_logging(config: Config) -> None:
 
 def _is_our_fault(record: logging.LogRecord) -> bool:
     """Malformed HTTP gets its 400, but no traceback, or anyone could fill the log."""
-    return not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError))
+    return not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError | web.RequestPayloadError))
 
 
 def build_radio(config: Config) -> tuple[Radio, Enforcer]:
@@ -89,6 +91,7 @@ async def running(
         log.info("%s is up, with its API on %s port %d", config.name, config.api.host, config.api.port)
         shell.start()
         stack.callback(asyncio.create_task(shell.end_abandoned(config.abandon_after_s)).cancel)
+        stack.callback(asyncio.get_running_loop().call_later(SLOW_START_S, _explain_slow_start, shell).cancel)
         yield shell
     log.info("%s has stopped", config.name)
 
@@ -109,6 +112,18 @@ async def serving(app: web.Application, host: str, port: int) -> AsyncIterator[w
         await runner.cleanup()
 
 
+def _explain_slow_start(shell: Shell) -> None:
+    if not shell.relay.ready:
+        status = shell.relay.status()
+        silent = ", ".join(name for name, alive in status.neighbours.items() if not alive) or "none"
+        log.warning(
+            "still catching up, so requests get 503. Silent neighbours: %s. Witnesses: %s. Do they run, with this key?"
+            " If they are gone for good, see --trust-disk",
+            silent,
+            ", ".join(status.witnesses) or "not known yet",
+        )
+
+
 def _handle_signals(shell: Shell, radio: Radio, config: Config) -> None:
     def rekey() -> None:
         try:
@@ -122,7 +137,7 @@ def _handle_signals(shell: Shell, radio: Radio, config: Config) -> None:
 
     def failed(loop: asyncio.AbstractEventLoop, context: dict[str, object]) -> None:
         error = context.get("exception")
-        if isinstance(error, Exception) and not isinstance(error, OSError):
+        if isinstance(error, Exception) and _passed_through_our_code(error):
             shell.end(error)
         else:
             loop.default_exception_handler(context)
@@ -132,3 +147,8 @@ def _handle_signals(shell: Shell, radio: Radio, config: Config) -> None:
     loop.add_signal_handler(signal.SIGTERM, shell.end)
     loop.add_signal_handler(signal.SIGINT, shell.end)
     loop.add_signal_handler(signal.SIGHUP, rekey)
+
+
+def _passed_through_our_code(error: Exception) -> bool:
+    """Our own bug ends the relay. One that a stranger's bytes set off in the HTTP server must not."""
+    return any(frame.f_globals["__name__"].startswith("airfare.") for frame, _ in walk_tb(error.__traceback__))

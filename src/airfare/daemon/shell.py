@@ -13,7 +13,8 @@ from random import Random
 
 from airfare.daemon.followers import Followers, Mailbox
 from airfare.daemon.store import Store
-from airfare.model.stream import KEEPALIVE_S, Cause, Grant, Reply, Request, Result, State, Stop, Stream, Why
+from airfare.model.stream import KEEPALIVE_S, Cause, Grant, Reply, Request, Result, Start, State, Stop, Stream, Why
+from airfare.model.words import grant_words, reply_words
 from airfare.protocol.ports import Answer, Output, Send, Survey, Thin, Write
 from airfare.protocol.relay import Relay
 from airfare.radio.base import Enforcer, Radio
@@ -94,7 +95,10 @@ class Shell:
         answer: asyncio.Future[Reply] = self._loop.create_future()
         self._waiting[ticket] = answer
         self._step(lambda now: self.relay.request(now, ticket, request))
-        return await answer
+        reply = await answer
+        if isinstance(request, Start):
+            log.info("start to %s: %s", request.stream.to, reply_words(request.stream.name, reply))
+        return reply
 
     @contextmanager
     def follow(self, stream: str) -> Iterator[Mailbox]:
@@ -181,9 +185,9 @@ class Shell:
     def _grant(self, grant: Grant) -> None:
         self.tally.grants += 1
         self.followers.tell(grant)
-        why = grant.cause.why if grant.cause else ""
         level = logging.DEBUG if grant.state is State.ACTIVE else logging.INFO
-        log.log(level, "%s: %s at %s kbps %s", grant.stream, grant.state, grant.kbps, why)
+        if log.isEnabledFor(level):
+            log.log(level, "%s is %s", grant.stream, grant_words(grant))
         if grant.stream not in self._streams:
             self._streams = {
                 session.stream.name: session.stream
