@@ -6,7 +6,8 @@ from airfare.lab import record
 from airfare.lab.audit import check
 from airfare.lab.scenario import Control, Crash, Heal, Link, Partition, Pause, Restart, Resume, Scenario, Site, Start
 from airfare.lab.simulator import Simulation
-from airfare.model.stream import State
+from airfare.model import stream
+from airfare.model.stream import Result, State, Stream
 from airfare.protocol.ports import Answer
 
 LADDERS = {"news": ((500, 55.0), (1000, 70.0), (2000, 82.0), (4000, 91.0)), "flat": ((500, 50.0),)}
@@ -87,8 +88,9 @@ def test_a_lasting_detour_with_no_room_preempts_in_time():
 
 
 def test_a_stream_does_not_resume_toward_a_destination_that_died_as_its_path_healed():
+    links = ["ab", replace(link("bc"), channel=6)]
     faults = Partition(6, ("a",)), Pause(8.5, "c"), Heal(8.51)
-    _, lines = kept_promises(mesh(["ab", "bc"], start(1, "ac"), start(1, "bc", "other"), *faults, duration_s=15))
+    _, lines = kept_promises(mesh(links, start(1, "ac"), start(1, "bc", "other"), *faults, duration_s=15))
     assert not [line for line in lines if isinstance(line, record.Rate) and line.t > 8 and line.kbps]
 
 
@@ -103,3 +105,24 @@ def test_a_start_that_was_saved_before_a_crash_is_answered_once_its_path_is_know
     lines = simulation.finish()
     assert check(simulation.scenario, lines) == {}
     assert [line.state for line in lines if isinstance(line, record.Rate)] == [State.ACTIVE]
+
+
+def test_a_start_that_is_evicted_before_it_is_saved_is_not_kept_waiting():
+    for fade_at in (1.9, 2.0, 2.1, 2.2, 2.3):
+        kept_promises(mesh([link("ab", ((0, 7), (fade_at, 0.3), (fade_at + 0.2, 7)))], start(1, "ab"), duration_s=9))
+
+
+def test_a_retry_that_arrives_just_after_the_refusal_is_refused_too_but_a_new_start_is_not():
+    simulation = Simulation(mesh([link("ab", ((0, 0.4), (3, 40)))]))
+    results = []
+
+    def ask(t, asked_at):
+        simulation.run_until(t)
+        request = stream.Start(Stream("s", "b", LADDERS["flat"], asked_at))
+        simulation.hosts["a"].ask(request, lambda reply: results.append(reply.result))
+
+    ask(2.9, asked_at=1)
+    ask(3.1, asked_at=1)
+    ask(3.2, asked_at=2)
+    simulation.run_until(9)
+    assert results == [Result.REFUSED, Result.REFUSED, Result.OK]

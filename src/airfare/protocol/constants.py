@@ -65,6 +65,7 @@ SECOND_TRY_S = 2.5  # after eviction from a new path; two tries fit in the 10 s 
 EXPLAIN_S = 4.0
 REQUEST_S = 9.0
 REMEMBER_S = 600.0  # a session that has ended, so that late retries find it
+REFUSAL_S = 1.0  # is remembered this long, so that a retry that was already on its way is not admitted unawares
 WITNESSES = 3
 DISMISS_S = 30.0  # a witness is dropped after this long a silence, even if none can take its place
 DISK_RETRY_S = 1.0

@@ -23,7 +23,7 @@ from airfare.model.stream import (
     Why,
 )
 from airfare.protocol.clock import Alarm
-from airfare.protocol.constants import EXPLAIN_S, GUESS, MAX_REQUESTS, MAX_SESSIONS, REMEMBER_S, REQUEST_S
+from airfare.protocol.constants import EXPLAIN_S, GUESS, MAX_REQUESTS, MAX_SESSIONS, REFUSAL_S, REMEMBER_S, REQUEST_S
 from airfare.protocol.disk import Disk, Shelf
 from airfare.protocol.feed import free_slot
 from airfare.protocol.ledger import Ledger
@@ -116,7 +116,7 @@ class Home:
         if self._sessions.get(name) is not session:
             return
         if session.refusal:
-            del self._sessions[name]
+            Alarm(self.clock, lambda: self._forget_refusal(session)).within(REFUSAL_S)
         elif session.saved and session.saved.end and session not in self._ended:
             self._ended[session] = Alarm(self.clock, lambda: self._forget(session))
             self._ended[session].within(REMEMBER_S)
@@ -141,7 +141,7 @@ class Home:
     def _take_up(self, waiter: Waiter) -> None:
         request = waiter.request
         session = self._sessions.get(_name(request))
-        if isinstance(request, Start) and not session:
+        if isinstance(request, Start) and (not session or (session.refusal and request.stream != session.stream)):
             session = self._start(request.stream)
         if objection := _objection(request, session):
             self._answer(waiter, objection)
@@ -170,6 +170,10 @@ class Home:
         slot = free_slot({session.record.slot for session in self._sessions.values()})
         session = self._sessions[stream.name] = Session(self, Saved(slot, stream), saved=False)
         return session
+
+    def _forget_refusal(self, session: Session) -> None:
+        if self._sessions.get(session.stream.name) is session:
+            del self._sessions[session.stream.name]
 
     def _forget(self, session: Session) -> None:
         self._ended.pop(session).cancel()

@@ -28,7 +28,7 @@ class Session:
         self.curious = False
         self.lease: Lease | None = None
         self._next: Lease | None = None  # on its new route
-        self._retrying = False  # its last lease was evicted before it carried anything
+        self._last_try = False  # an eviction from this lease is final, even before it has carried anything
         self._cause = Cause(Why.RESTARTED, home.name)  # of a stall
         stream = record.stream
         rates, worths = [kbps for kbps, _ in stream.ladder], slopes(stream.ladder, stream.weight)
@@ -127,7 +127,7 @@ class Session:
         if lease.moved or lease.trouble is Trouble.EVICTED:
             self._reopen()
         elif lease.confirmed:
-            self.admitted = True
+            self.admitted = self._last_try = True
             self.home.save(self)
         elif lease.trouble is Trouble.FULL or self.home.clock.now >= due:
             self.refusal = lease.cause or Cause(Why.BUSY)
@@ -150,11 +150,11 @@ class Session:
     def _yield(self, lease: Lease) -> None:
         """A path that has not carried it yet gets a second try: it may be a passing detour, or full of old flows."""
         due = lease.opened_at + SECOND_TRY_S
-        first_try = not lease.rate and not self._retrying
+        first_try = not lease.rate and not self._last_try
         if lease.moved or (first_try and self.home.clock.now >= due):
             self._cause = lease.cause or Cause(Why.FULL)
             self._reopen()
-            self._retrying = not lease.moved
+            self._last_try = not lease.moved
         elif first_try:
             self.alarm.by(due)
         else:
@@ -184,7 +184,7 @@ class Session:
 
     def _reopen(self) -> None:
         self._drop(self.lease, self._next)
-        self._retrying = False
+        self._last_try = False
         self.alarm.within(0)
 
     def _drop(self, *leases: Lease | None) -> None:
