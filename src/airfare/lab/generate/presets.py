@@ -1,4 +1,4 @@
-"""The presets, and the making of a scenario from one."""
+"""The presets, which docs/scenarios.md describes, and the making of a scenario from one."""
 
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -21,7 +21,6 @@ BREEZE = Weather(link_db=2.0, hearing_db=0.5)
 
 @dataclass(frozen=True)
 class Preset:
-    summary: str
     duration_s: float
     weather: Weather = BREEZE
     churn: bool = True
@@ -33,18 +32,16 @@ class Preset:
 
 
 PRESETS = {
-    "evening": Preset("a busy evening: links fade, and viewers come and go", 150),
-    "calm": Preset("nothing changes once the viewers have arrived", 75, STILL, churn=False),
-    "drop": Preset("a link with 80 streams, far from their senders, loses 60%", 120, STILL, False, incidents.drop),
-    "crowd": Preset("a flash crowd asks one gateway for more than fits", 90, incident=incidents.crowd),
-    "shifting": Preset("hearing comes and goes, so groups form and split", 120, Weather(2.0, hearing_db=5.0)),
-    "storm": Preset("deep fades, and a rain front that crosses the valley", 120, Weather(3.5, 2.0, rain_db=12.0)),
-    "faults": Preset("crashes, lost disks, pauses, a partition and a power cut", 175, incident=incidents.faults),
-    "reroute": Preset("the same faults, with routes that follow them", 175, incident=incidents.faults, reroute_s=4),
-    "thousand": Preset("an evening at 1,000 relays and 1,000 streams", 120, relays=1000, streams=1000),
-    "demo": Preset(
-        "a hamlet's busy minute, with a fade", 60, incident=incidents.fade, relays=24, streams=24, channels=3
-    ),
+    "evening": Preset(duration_s=150),
+    "calm": Preset(duration_s=75, weather=STILL, churn=False),
+    "drop": Preset(duration_s=120, weather=STILL, churn=False, incident=incidents.drop),
+    "crowd": Preset(duration_s=90, incident=incidents.crowd),
+    "shifting": Preset(duration_s=120, weather=Weather(2.0, hearing_db=5.0)),
+    "storm": Preset(duration_s=120, weather=Weather(3.5, 2.0, rain_db=12.0)),
+    "faults": Preset(duration_s=175, incident=incidents.faults),
+    "reroute": Preset(duration_s=175, incident=incidents.faults, reroute_s=4),
+    "thousand": Preset(duration_s=120, relays=1000, streams=1000),
+    "demo": Preset(duration_s=60, incident=incidents.fade, relays=24, streams=24, channels=3),
 }
 
 
