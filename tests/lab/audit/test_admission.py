@@ -1,5 +1,6 @@
 import pytest
 
+from airfare.lab.scenario import Hearing, Pause
 from airfare.model.stream import State
 
 
@@ -72,3 +73,16 @@ def test_a_passing_route_that_a_stream_never_used_is_no_reason_to_preempt_it(sto
     story.tell(10.5, "s", State.STALLED)
     story.tell(12.0000006, "s", State.PREEMPTED)
     assert story.broken() == {"preemption"}
+
+
+@pytest.mark.parametrize(("heard", "broken"), [(True, set()), (False, {"preemption"})])
+def test_listed_hearing_counts_although_a_relay_has_stopped(story, heard, broken):
+    story.link("ab", channel=9, mbps=1)
+    story.link("ef", channel=9, mbps=1)
+    story.hears += [Hearing("b", "e", 9, ((10.1, 25),))] * heard
+    story.start(1, "early", "fe")
+    story.start(2, "late", "ab")
+    story.fault(Pause(10, "e"))
+    story.tell(11, "late", State.PREEMPTED)
+    story.tell(12, "early", State.STALLED)
+    assert story.broken() == broken

@@ -66,8 +66,10 @@ class Air:
         return least([self.running[relay], *(self.working[link] for link in links)])
 
     def _in_touch(self, a: str, b: str) -> Signal:
-        together = Signal.of(1, ((t, (a in side) == (b in side)) for t, side in self._sides))
-        return least((self.running[a], self.running[b], together))
+        return least((self.running[a], self.running[b], self._on_one_side(a, b)))
+
+    def _on_one_side(self, a: str, b: str) -> Signal:
+        return Signal.of(1, ((t, (a in side) == (b in side)) for t, side in self._sides))
 
     def _listed(self, hearing: Hearing) -> Signal:
         if hearing.spans is None:
@@ -81,7 +83,7 @@ class Air:
         hears = defaultdict(list)
         ways: list[tuple[Link | Hearing, Signal]] = list(zip(self.links, self.working, strict=True))
         ways += [
-            (hearing, listed & self._in_touch(hearing.a, hearing.b))
+            (hearing, listed & self._on_one_side(hearing.a, hearing.b))
             for hearing, listed in zip(self.scenario.hears, self.listed, strict=True)
         ]
         for pair, when in ways:
