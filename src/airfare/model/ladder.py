@@ -28,12 +28,11 @@ def layers_under(ladder: Ladder, cap: Kbps | None) -> int:
 
 
 def slopes(ladder: Ladder, weight: float) -> list[float]:
-    """Utility per kbps of each layer above the base, along the concave hull, so that it never rises."""
-    runs: list[tuple[float, float, int]] = []  # utility, kbps and layers of each straight piece
-    for (low_kbps, low), (high_kbps, high) in pairwise(ladder):
-        gain, kbps, layers = weight * math.log(high / low), high_kbps - low_kbps, 1
-        while runs and runs[-1][0] / runs[-1][1] < gain / kbps:
-            last_gain, last_kbps, last_layers = runs.pop()
-            gain, kbps, layers = gain + last_gain, kbps + last_kbps, layers + last_layers
-        runs.append((gain, kbps, layers))
-    return [gain / kbps for gain, kbps, layers in runs for _ in range(layers)]
+    """For each layer above the base, the least utility per kbps that it adds to any layer below it.
+
+    That is the price per kbps up to which a sender would rather have it than any of those.
+    """
+    return [
+        min(weight * math.log(quality / low) / (kbps - low_kbps) for low_kbps, low in ladder[:layer])
+        for layer, (kbps, quality) in enumerate(ladder[1:], 1)
+    ]

@@ -175,6 +175,8 @@ class Atlas:
             link.budget = fact.kbps if isinstance(fact, Budget) else None
         else:
             link.prices = dict(fact.prices) if isinstance(fact, Prices) else {}
+        if kind in (Kind.CAPACITY, Kind.SEAT):
+            link.stirred_at = self.peers.clock.now
         if kind in (Kind.ROW, Kind.SEAT):
             self.market.touch(link, slot)
         if link.budget is None and not (link.capacity or link.seats or link.rows or link.prices):
@@ -285,7 +287,7 @@ def haste_of(old: Entry | None, new: Entry | None) -> Haste:
             return Haste.PROMPT
         return Haste.LAZY if (new.kept, new.ask, new.admitted) == (old.kept, old.ask, old.admitted) else Haste.SOON
     if isinstance(new, Capacity):
-        return Haste.LAZY if isinstance(old, Capacity) and 0 < old.kbps < new.kbps else Haste.URGENT
+        return Haste.SOON if isinstance(old, Capacity) and 0 < old.kbps < new.kbps else Haste.URGENT
     if isinstance(new, Budget) and isinstance(old, Budget):
         return Haste.PROMPT if new.round > old.round or new.kbps > old.kbps else Haste.SOON
     if isinstance(new, Hearing):

@@ -3,31 +3,28 @@
 # Loads, as shares of a group's air
 LIMIT = 0.95 - 1e-6  # the promise, less rounding
 ADMIT_LIMIT = 0.92  # of base layers: a stream let in at the very limit would be preempted by the next ripple
-FADE_MARGIN = 1.5  # standard deviations of a group's one-second fading
+FADE_MARGIN = 1.3  # new layers stay this many standard deviations of a group's one-second fading under the limit
+ASKED_SLACK = 0.3  # of that margin, which a layer may use once it is asked for
+HELD_SLACK = 0.7  # and once it is held
 FADE_CLIP = 0.1  # a larger step of ln(capacity) is an event, and says nothing of the next second
 FADE_MEMORY_S = 12.0
-REVERT = 0.0
-KEEP_SLACK = 0.0
-ASK_SLACK = 0.0
-HOLD_OFF_S = 0.0
-GUESS = 0
-BID_GAP_S = 0.0
-DOUBT = 1
 SPARE_SHARE = 0.5  # of a group's free air that guards hold ahead of need; the rest is there for new links
 MIN_RAISE_KBPS = 200  # toward a budget that there is not yet room for
-MIN_SPARE_KBPS = 700  # less would buy no layer
+MIN_SPARE_KBPS = 1200  # less would buy no layer
 
 # Prices and worths travel as `round(SCALE * ln(value))`
 SCALE = 64
 PRICE_PERIOD_S = 1.0
-PRICE_GAIN = 0.25  # per period; bounded by the delay of a round trip, and by nothing else
+PRICE_GAIN = 0.15  # per period; bounded by the delay of a round trip, and by nothing else
 PRICE_CLIP = 3.0  # of ln(worth)
 PRICE_SEED = 0.15  # of the marginal layer's value: lets a multiplicative law leave zero, and come back to it
 PRICE_FLOOR = 0.005  # for any airtime, so that even free air goes first to the layers that need least of it
-PRICE_STEP = 3  # a path price is passed on when it has moved this far (5%)
+PRICE_STEP = 4  # a path price is passed on when it has moved this far (6%)
 SMOOTHING_S = 3.0  # of capacities, for pricing only
 WANT_WORTH = -24  # a sender wants the layers down to this worth (0.7), so that freed air is taken before prices fall
-HELD_BONUS = 16  # extra worth (28%) of a layer that is running, against flapping
+HELD_BONUS = 36  # extra worth (75%) of a layer that is held, against flapping
+CALM_BONUS = 3  # the same (5%) in a calm, when a better split will last long enough to pay for the switches
+CALM_S = 6.0  # with no change of capacity or of streams in a group
 SAVE_PERIOD_S = 5.0  # between writes of prices, which wear flash
 SAVE_CHANGE = 1.3  # prices are written when their sum has moved by this factor
 SAVE_SAMPLES = 5  # one a period; their median is what is saved
@@ -45,7 +42,7 @@ ACK_DELAY_S = 0.15  # in the hope of riding with something else
 COPY_GAP_S = 0.015  # between the copies of a hasty datagram
 
 # Guards
-PLAN_GAP_S = 0.1  # between plans, for news of other links
+PLAN_GAP_S = 0.15  # between plans, for news of other links
 RUSH_GAP_S = 0.015  # between plans, for a guard's own streams
 IDLE_GAP_S = 0.5  # between plans, for new bids and capacities
 EAGER_ROUNDS = 2  # with this many under way, only a base layer starts another
@@ -53,7 +50,7 @@ PLAN_GAP_PER_STREAM_S = 0.0002  # so that planning for many streams never takes 
 SURVEY_S = 0.1  # between measurements
 SPREAD_S = 1.0  # for a row to reach every rival
 HOP_S = 0.18
-REACTION_S = 1.7  # a mild overload may be waited out until a cut would only just arrive by then
+REACTION_S = 1.5  # a mild overload may be waited out until a cut would only just arrive by then
 MILD_LOAD = 1.0  # up to here no queue grows
 
 # Homes
@@ -77,6 +74,7 @@ MAX_HEARD = 224  # on one channel, so that the list fits in a datagram
 MAX_KEYS = 1 << 16  # in one feed
 MAX_FLOWS = 4096  # across one relay
 MAX_SESSIONS = 4096  # at one home, with those that have ended
+MAX_ENDED = 1024  # of them
 MAX_REQUESTS = 8192  # waiting at one home
 MAX_ROUNDS = 8  # of echoes, under way on one link
 MAX_PRICES = 48  # announced for one link

@@ -7,10 +7,11 @@ rank, and the others by worth.
 import math
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
+from itertools import pairwise
 
 from airfare.protocol import constants as c
 from airfare.protocol.groups import Members, digest
-from airfare.protocol.market import Bidder, BusyLink, Costs, Layer
+from airfare.protocol.market import Bidder, BusyLink, Costs, Market
 
 
 @dataclass(slots=True)
@@ -28,13 +29,14 @@ class Crowd:
         self.members, self.links, self.price, self.name = members, links, price, digest(members)
         self.seated = self.kept = self.asked = self.wanted = self.claimed = 0.0
         self.limit = c.LIMIT  # for new layers
+        self.calm = False
 
     @property
     def overloaded(self) -> bool:
         return sum([link.kept / link.capacity for link in self.links]) > c.LIMIT
 
-    def weigh(self) -> None:
-        seated = kept = asked = wanted = claimed = variance = above = 0.0
+    def weigh(self, now: float) -> None:
+        seated = kept = asked = wanted = claimed = variance = 0.0
         for link in self.links:
             airtime = 1 / link.capacity
             share = link.asked * airtime
@@ -44,15 +46,15 @@ class Crowd:
             wanted += link.wanted * airtime
             claimed += (link.budget or 0) * airtime
             variance += share * share * link.variance
-            above += share * max(-0.1, min(1 - link.smooth * airtime, 0.1))
         self.seated, self.kept, self.asked, self.wanted, self.claimed = seated, kept, asked, wanted, claimed
-        self.limit = c.LIMIT - max(0, c.FADE_MARGIN * math.sqrt(variance) + c.REVERT * above) / max(asked, c.LIMIT)
+        self.calm = all(link.stirred_at + c.CALM_S <= now for link in self.links)
+        self.limit = c.LIMIT - (0 if self.calm else c.FADE_MARGIN * math.sqrt(variance) / max(asked, c.LIMIT))
 
     def costs(self, capacity: Callable[[BusyLink], float]) -> Costs:
         costs: Costs = {}
         for link in self.links:
             airtime = 1 / capacity(link)
-            for bidder, _ in link.entered.values():
+            for bidder in dict(link.entered.values()):  # once, though an old flow may linger beside a new one
                 costs[bidder] = costs.get(bidder, 0) + airtime
         return costs
 
@@ -77,47 +79,39 @@ class Crowd:
         freed: dict[tuple[Bidder, int], float] = {}
         for link in self.links:
             for bidder, row in link.entered.values():
-                for _, number, _, kbps, _ in bidder.layers[: max(row.kept - 1, 0)]:
-                    freed[bidder, number] = freed.get((bidder, number), 0) + kbps / link.capacity
+                for number, (low, high) in enumerate(pairwise(bidder.terms.rates[: row.kept]), 2):
+                    freed[bidder, number] = freed.get((bidder, number), 0) + (high - low) / link.capacity
         load = self.kept
-        for layer in sorted(freed, key=lambda layer: (layer[0].worth(layer[1]) - doubt(*layer), -layer[1])):
+        for layer in sorted(freed, key=lambda layer: (layer[0].step_worth(layer[1]) - doubt(*layer), -layer[1])):
             if load <= c.LIMIT:
                 return
             load -= freed[layer]
             yield layer
 
-    def share_out(self, order: list[Layer]) -> Shares:
-        """Fills the group in order, skipping what does not fit.
+    def share_out(self, market: Market) -> Shares:
+        """Fills the group in order, skipping what does not fit. A held layer stays unless better ones need its place.
 
-        A layer that is not asked for is offered if it would fit beside the better ones, but takes no room: a stream
-        that is blocked elsewhere wastes none. A layer that is held stays unless better ones need its place.
+        A layer takes room if it is asked for, or if this is the group that it is waiting for. Any other is offered if
+        it would fit, but takes none: a stream that is blocked elsewhere wastes no air here.
         """
-        shares, costs, limit = Shares(), self.costs(lambda link: link.capacity), self.limit
+        shares, costs, margin = Shares(), self.costs(lambda link: link.capacity), c.LIMIT - self.limit
         used = _admit(costs, shares)
-        offers, extra = shares.offers, dict[Bidder, float]()
-        keep = (
-            max(
-                limit + c.KEEP_SLACK * (c.LIMIT - limit),
-                min(max(self.kept, c.LIMIT), sum([cost * bidder.kept_kbps for bidder, cost in costs.items()])),
-            )
-            + 1e-9
-        )
-        for _, number, _, kbps, bidder in order:
-            cost = costs.get(bidder)
-            if cost is None or bidder in offers:
+        held = sum([cost * bidder.terms.kbps(bidder.kept) for bidder, cost in costs.items()])
+        held_limit = max(self.limit + c.HELD_SLACK * margin, min(held, max(self.kept, c.LIMIT))) + 1e-9
+        asked_limit = self.limit + c.ASKED_SLACK * margin
+        offered = {bidder: 1 for bidder in costs if bidder not in shares.offers}
+        taken = offered.copy()
+        for _, number, _, bidder in market.order(c.CALM_BONUS if self.calm else c.HELD_BONUS):
+            if offered.get(bidder, number) >= number:
                 continue
-            cost *= kbps
-            if number <= bidder.kept:
-                fits = used + cost <= keep
-            elif number <= bidder.ask:
-                fits = used + cost <= limit + c.ASK_SLACK * (c.LIMIT - limit)
-            else:
-                extra[bidder] = extra.get(bidder, 0) + cost
-                fits, cost = used + extra[bidder] <= limit, 0
-            if fits:
-                used += cost
-            else:
-                offers[bidder] = number - 1
+            rates, cost, asked = bidder.terms.rates, costs[bidder], max(bidder.kept, bidder.ask, 1)
+            others = used - cost * rates[taken[bidder] - 1]
+            limit = held_limit if number <= bidder.kept else asked_limit if number <= asked else self.limit
+            if others + cost * rates[number - 1] <= limit:
+                offered[bidder] = number
+                taken[bidder] = number if number <= asked or self.name in bidder.blockers else asked
+                used = others + cost * rates[taken[bidder] - 1]
+        shares.offers.update((bidder, layers) for bidder, layers in offered.items() if layers < bidder.want)
         return shares
 
 

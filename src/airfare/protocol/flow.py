@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from airfare.model.ladder import MAX_LAYERS
 from airfare.model.stream import Cause, Why
-from airfare.protocol.constants import DOUBT, PRICE_STEP, SPREAD_S
+from airfare.protocol.constants import PRICE_STEP, SPREAD_S
 from airfare.protocol.feed import Haste
 from airfare.protocol.peers import Peer
 from airfare.protocol.ports import Thin
@@ -38,6 +38,7 @@ class Flow:
         self.trouble = Trouble.NONE
         self.cause: Cause | None = None  # of the trouble, or for a curious home
         self.moved = False
+        self.blocker = 0  # the group that limits the offer
         self.changed = False  # since its last update
         self.below: Offer | None = None
         self.report: Offer | None = None
@@ -150,10 +151,10 @@ class Flow:
         self.link.held += self.terms.kbps(layers) - self.terms.kbps(self.hold)
         self.hold, self.changed = layers, True
 
-    def limit_to(self, layers: int) -> None:
+    def limit_to(self, layers: int, blocker: int) -> None:
         """An offer of nothing tells a start to wait, and takes back no base layer."""
-        if layers != self.offer:
-            self.offer, self.changed = layers, True
+        if (layers, blocker) != (self.offer, self.blocker):
+            self.offer, self.blocker, self.changed = layers, blocker, True
             if layers:
                 self.cut_to(layers, thin=False)
 
@@ -166,9 +167,7 @@ class Flow:
     def doubt(self, layer: int, bid: int) -> float:
         """How much less than at `bid` a rival may believe a layer to be worth. It may not know of a new one at all."""
         self._expire_rows()
-        if not DOUBT:
-            return 0
-        if DOUBT == 1 and any(row.kept < layer <= self.hold for _, row in self._rows):
+        if any(row.kept < layer <= self.hold for _, row in self._rows):
             return math.inf
         return max(row.bid for _, row in self._rows) - bid
 
@@ -181,7 +180,7 @@ class Flow:
         ask, self.changed = self.ask, False
         if self.guard and self.link:
             kept, asked = min(self.hold, self.cut), min(ask.ask, self.cut) if not self.trouble else 0
-            row = Row(self.link.id, self.slot, self.serial, ask.admitted, kept, asked, ask.want, ask.bid)
+            row = Row(self.link.id, self.slot, self.serial, ask.admitted, kept, asked, ask.want, ask.bid, ask.blocker)
             if not self._rows or row != self._rows[-1][1]:
                 self._rows.append((self.transit.clock.now, row))
                 self._expire_rows()
@@ -197,17 +196,19 @@ class Flow:
         if not (self.last or below) or (self.link and not self.link.sighted):
             if not (trouble or moved or old or (below and below.trouble)):
                 return None
-            below = below or Offer(0, 0, 0, 0, MAX_LAYERS, FREE, Trouble.NONE, False, None)
+            below = below or Offer(0, 0, 0, 0, MAX_LAYERS, 0, FREE, Trouble.NONE, False, None)
         price = self.link.price if self.link else 0.0
         version, held = ask.version, self.hold if self._vouched else 0
+        blocker = self.blocker
         if below:
+            blocker = below.blocker if below.offer <= offer else blocker
             if below.trouble > trouble or (not trouble and _tighter(below, offer, cause)):
                 cause = below.cause
             version, held, offer = below.version, min(held, below.held), min(offer, below.offer)
             price, trouble, moved = price + unscaled(below.price), max(trouble, below.trouble), moved or below.moved
         code = old.price if old and abs(scaled(price) - old.price) < PRICE_STEP else scaled(price)
         cause = cause if trouble or ask.curious else None
-        return Offer(self.opened.slot, self.opened.flow, version, held, offer, code, trouble, moved, cause)
+        return Offer(self.opened.slot, self.opened.flow, version, held, offer, blocker, code, trouble, moved, cause)
 
     def _haste(self, new: Offer) -> Haste:
         old, rate = self.report, self.ask.rate

@@ -109,7 +109,7 @@ class Guard:
         self._planning, self._planned_at = True, self.clock.now
         self._catch_up()
         for crowd in self.crowds:
-            crowd.weigh()
+            crowd.weigh(self.clock.now)
         flows: dict[Bidder, list[Flow]] = {}
         for link in self.links.values():
             for slot, (bidder, _) in self.atlas.links[link.id].entered.items() if link.crowds else ():
@@ -162,10 +162,10 @@ class Guard:
 
     def _offer(self, flows: dict[Bidder, list[Flow]]) -> None:
         limits: dict[Flow, tuple[int, Crowd]] = {}
-        for crowd in self.crowds:
+        for crowd in sorted(self.crowds, key=lambda crowd: -crowd.price):
             if crowd.wanted <= min(crowd.limit, c.ADMIT_LIMIT):
                 continue
-            shares = crowd.share_out(self.atlas.market.order)
+            shares = crowd.share_out(self.atlas.market)
             for bidder in flows.keys() & shares.offers.keys():
                 for flow in _among(flows, bidder, crowd):
                     if flow not in limits or shares.offers[bidder] < limits[flow][0]:
@@ -176,7 +176,7 @@ class Guard:
         for link in self.links.values():
             for flow in link.flows.values() if link.crowds else ():
                 layers, tightest = limits.get(flow, (MAX_LAYERS, None))
-                flow.limit_to(layers)
+                flow.limit_to(layers, tightest.name if tightest else 0)
                 if flow.ask.curious and not flow.cause:
                     crowd = tightest or max(link.crowds, key=lambda crowd: (crowd.price, crowd.kept))
                     flow.explain(self._cause(Why.LIMITED, flow, crowd))

@@ -80,7 +80,7 @@ class OwnLink:
         """The budget for its holds and base layers; and the one it would like, with a share of the air that is free."""
         floor = need = self.held
         for flow in self.flows.values():
-            if flow.hold < flow.ask.ask and flow.hold < (goal := flow.goal):
+            if flow.hold < (goal := flow.goal):
                 floor += 0 if flow.hold else flow.terms.rates[0]
                 need += flow.terms.kbps(goal) - flow.terms.kbps(flow.hold)
         spare = 0.0

@@ -23,7 +23,15 @@ from airfare.model.stream import (
     Why,
 )
 from airfare.protocol.clock import Alarm
-from airfare.protocol.constants import EXPLAIN_S, GUESS, MAX_REQUESTS, MAX_SESSIONS, REFUSAL_S, REMEMBER_S, REQUEST_S
+from airfare.protocol.constants import (
+    EXPLAIN_S,
+    MAX_ENDED,
+    MAX_REQUESTS,
+    MAX_SESSIONS,
+    REFUSAL_S,
+    REMEMBER_S,
+    REQUEST_S,
+)
 from airfare.protocol.disk import Disk, Shelf
 from airfare.protocol.feed import free_slot
 from airfare.protocol.ledger import Ledger
@@ -103,7 +111,7 @@ class Home:
         hop = self.transit.next_hop(to)
         leases = [s.lease for s in self._sessions.values() if s.lease and s.lease.rate and s.lease.path[1] == hop]
         bids = sorted(lease.offer.price for lease in leases if lease.offer)
-        return bids[int(len(bids) * GUESS)] if bids and GUESS else None
+        return bids[len(bids) // 2] if bids else None
 
     def issue(self, grant: Grant) -> Grant:
         self._grants += 1
@@ -162,7 +170,7 @@ class Home:
         session.step()
 
     def _start(self, stream: Stream) -> Session | None:
-        if len(self._sessions) >= MAX_SESSIONS and self._ended:
+        if len(self._ended) >= MAX_ENDED or (len(self._sessions) >= MAX_SESSIONS and self._ended):
             self._forget(next(iter(self._ended)))
         if len(self._sessions) >= MAX_SESSIONS:
             return None

@@ -5,7 +5,7 @@ from collections import deque
 
 from airfare.model.stream import Cause
 from airfare.protocol.clock import Alarm
-from airfare.protocol.constants import APPLY_S, BID_GAP_S, HOLD_OFF_S, WANT_WORTH
+from airfare.protocol.constants import APPLY_S, WANT_WORTH
 from airfare.protocol.feed import Haste
 from airfare.protocol.transit import Transit
 from airfare.protocol.wire import Ask, Offer, Open, Route, Terms, Trouble
@@ -13,7 +13,7 @@ from airfare.protocol.wire import Ask, Offer, Open, Route, Terms, Trouble
 
 class Lease:
     def __init__(self, transit: Transit, terms: Terms, admitted: bool, wake: Alarm, guess: int | None) -> None:
-        """`wake` rings when it needs to be steered."""
+        """`wake` rings when it needs to be steered. A `guess` at the price lets it ask for its layer at once."""
         self._transit, self._terms, self._wake = transit, terms, wake
         self.opened_at = transit.clock.now
         self.offer: Offer | None = None
@@ -21,11 +21,9 @@ class Lease:
         self.confirmed = 0  # layers held on every hop
         self.rate = 0
         self._sent_until = -math.inf  # the sender may be above `rate` until then
-        self._calm_at = self._bid_at = -math.inf
-        self._falls: deque[tuple[int, int]] = deque()  # versions that the path has yet to answer, and their ceilings
-        self._guess = guess
+        self._falls: deque[tuple[int, int]] = deque()  # versions yet to be answered, and their ceilings
         want = self._want(guess) if guess is not None else 1
-        self._ask = Ask(0, 0, 1, admitted, 0, want, want, guess or 0)
+        self._ask = Ask(0, 0, 1, admitted, 0, want, want, guess or 0, 0)
         self._flow = transit.open(Open(0, 0, terms, ()), self._ask, self._on_report)
 
     @property
@@ -56,17 +54,9 @@ class Lease:
         old, offer, now = self._ask, self.offer, self._transit.clock.now
         bid, want, ask = old.bid, min(top, old.want), min(top, old.ask)
         if offer:
-            if offer.price != bid and now < self._bid_at and self.rate > 1:
-                self._wake.by(self._bid_at)
-            elif offer.price != bid:
-                bid, self._bid_at = offer.price, now + BID_GAP_S
+            bid = offer.price
             want = min(top, max(self.rate, self._want(bid)))
             ask = 0 if offer.trouble >= Trouble.BROKEN else min(want, max(offer.offer, admitted or self.confirmed > 0))
-        if ask < old.ask and self.rate > 1:
-            self._calm_at = now + HOLD_OFF_S
-        elif ask > max(old.ask, 1) and now < self._calm_at:
-            ask = max(old.ask, 1)
-            self._wake.by(self._calm_at)
         rate = min(ask, self.confirmed) if running else 0
         if rate < self.rate:
             self._sent_until = now + APPLY_S
@@ -75,8 +65,10 @@ class Lease:
             rate = max(rate, old.rate)
             self._wake.by(self._sent_until)
         version = old.version + (max(rate, ask) < old.ceiling)
-        self._ask = Ask(0, 0, version, admitted, rate, ask, want, bid, curious)
+        self._ask = Ask(0, 0, version, admitted, rate, ask, want, bid, offer.blocker if offer else 0, curious)
         if version > old.version:
+            while self._falls and self._falls[-1][1] >= self._ask.ceiling:
+                self._falls.pop()
             self._falls.append((version, self._ask.ceiling))
             self.confirmed = min(self.confirmed, self._ask.ceiling)
         if self._ask != old:
@@ -87,7 +79,7 @@ class Lease:
         Alarm(self._transit.clock, lambda: self._transit.close(self._flow)).within(APPLY_S if self._ask.rate else 0)
 
     def _want(self, bid: int) -> int:
-        return 1 + sum(slope - bid >= WANT_WORTH for slope in self._terms.slopes)
+        return max((n for n, slope in enumerate(self._terms.slopes, 2) if slope - bid >= WANT_WORTH), default=1)
 
     def _on_report(self, report: Offer | Route, _: Haste) -> None:
         if isinstance(report, Offer):

@@ -6,12 +6,12 @@ from itertools import chain
 from typing import TypeAlias
 from zlib import crc32
 
-from airfare.protocol.constants import FADE_CLIP, FADE_MEMORY_S, HELD_BONUS, PRICE_PERIOD_S, SMOOTHING_S
+from airfare.protocol.constants import FADE_CLIP, FADE_MEMORY_S, PRICE_PERIOD_S, SMOOTHING_S
 from airfare.protocol.wire import Row, Seat, Terms
 
 Rank: TypeAlias = tuple[int, float, str, str]
-Layer: TypeAlias = tuple[float, int, Rank, float, "Bidder"]
-"""Its worth, negated so that the best sorts first; its number; its stream's rank; its kbps; and whose it is."""
+Layer: TypeAlias = tuple[float, int, Rank, "Bidder"]
+"""Its worth, negated so that the best sorts first; its number; its stream's rank; and whose it is."""
 
 
 class Bidder:
@@ -23,25 +23,31 @@ class Bidder:
         self.rows: dict[tuple[int, int], Row] = {}
         self.admitted = self.seated = False
         self.kept = self.ask = self.want = self.bid = 0
-        self.kept_kbps: float = 0
-        self.layers: list[Layer] = []  # wanted, above the base; those that are held get a bonus
+        self.blockers: set[int] = set()
+        self._layers: dict[int, list[Layer]] = {}
 
     def refresh(self) -> None:
         rows = self.rows.values()
         self.admitted, self.bid = any(row.admitted for row in rows), min([row.bid for row in rows])
         self.kept, self.ask = max([row.kept for row in rows]), max([row.ask for row in rows])
         self.want = min(max(self.kept, self.ask, *[row.want for row in rows]), len(self.terms.rates))
-        self.kept_kbps = self.terms.kbps(self.kept)
+        self.blockers = {row.blocker for row in rows}
         self.seated = (any if self.admitted else all)(row.seated for row in rows)
-        rates = self.terms.rates
-        self.layers = [
-            (-self.worth(n) - HELD_BONUS * (n <= self.kept), n, self.rank, rates[n - 1] - rates[n - 2], self)
-            for n in range(2, self.want + 1)
-        ]
+        self._layers.clear()
 
-    def worth(self, layer: int) -> float:
-        """Its utility per Mbps over the price of the stream's path, scaled. It is the same at every guard."""
-        return self.terms.slopes[layer - 2] - self.bid - self.tiebreak
+    def layers(self, bonus: int) -> list[Layer]:
+        """The wanted layers above the base. A layer's worth is its slope over the bid, the same at every guard."""
+        if bonus not in self._layers:
+            price = self.bid + self.tiebreak
+            self._layers[bonus] = [
+                (price - slope - bonus * (number <= self.kept), number, self.rank, self)
+                for number, slope in enumerate(self.terms.slopes[: max(self.want - 1, 0)], 2)
+            ]
+        return self._layers[bonus]
+
+    def step_worth(self, layer: int) -> float:
+        """A layer is worth at least as much as those that need it."""
+        return max(self.terms.slopes[layer - 2 :]) - self.bid - self.tiebreak
 
 
 Costs: TypeAlias = dict[Bidder, float]
@@ -63,6 +69,7 @@ class BusyLink:
     kept: float = 0
     asked: float = 0
     wanted: float = 0
+    stirred_at: float = -math.inf  # when its capacity or its streams last changed
     smooth: float = 0  # capacity, for pricing
     sampled: float = 0
     variance: float = 0  # of a period's step in ln(capacity)
@@ -85,7 +92,7 @@ class Market:
     def __init__(self) -> None:
         self.bidders: dict[Rank, Bidder] = {}
         self._changed: dict[BusyLink, set[int]] = {}  # slots
-        self._order: list[Layer] | None = None
+        self._orders: dict[int, list[Layer]] = {}
 
     def touch(self, link: BusyLink, slot: int) -> None:
         self._changed.setdefault(link, set()).add(slot)
@@ -106,14 +113,14 @@ class Market:
             if bidder:
                 self._refresh(bidder)
 
-    @property
-    def order(self) -> list[Layer]:
-        if self._order is None:
-            self._order = sorted(chain.from_iterable([bidder.layers for bidder in self.bidders.values()]))
-        return self._order
+    def order(self, bonus: int) -> list[Layer]:
+        """All wanted layers, best first, with a bonus for those that are held."""
+        if bonus not in self._orders:
+            self._orders[bonus] = sorted(chain.from_iterable([each.layers(bonus) for each in self.bidders.values()]))
+        return self._orders[bonus]
 
     def _refresh(self, bidder: Bidder) -> None:
-        self._order = None
+        self._orders.clear()
         if bidder.rows:
             bidder.refresh()
         else:

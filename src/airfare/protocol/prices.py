@@ -17,18 +17,22 @@ def next_price(crowd: Crowd) -> float:
     if not crowd.price and sum([link.wanted / link.smooth for link in crowd.links]) <= crowd.limit:
         return 0.0
     costs = crowd.costs(lambda link: link.smooth)
-    load = sum([cost * bidder.terms.rates[0] for bidder, cost in costs.items() if bidder.seated])
-    layers = [(bidder.worth(n), -n, kbps, bidder) for bidder in costs for _, n, _, kbps, _ in bidder.layers]
-    if not layers:
+    load = base = sum([cost * bidder.terms.rates[0] for bidder, cost in costs.items() if bidder.seated])
+    levels = dict.fromkeys(costs, 1)
+    error = marginal = 0.0
+    for worth, number, _, bidder in sorted(layer for each in costs for layer in each.layers(0)):
+        rates, cost = bidder.terms.rates, costs[bidder]
+        hopeless = base + cost * (rates[number - 1] - rates[0]) > crowd.limit  # so no price would bring it in or out
+        if number > levels[bidder] and not hopeless:
+            load += cost * (rates[number - 1] - rates[levels[bidder] - 1])
+            levels[bidder], error = number, -worth / SCALE
+            marginal = unscaled(bidder.terms.slopes[number - 2]) / (1000 * cost)
+            if load > crowd.limit:
+                break
+    if not marginal:
         return 0.0
-    for worth, number, kbps, bidder in sorted(layers, key=lambda layer: layer[:2], reverse=True):
-        load += costs[bidder] * kbps
-        marginal = unscaled(bidder.terms.slopes[-number - 2]) / (1000 * costs[bidder])
-        if load > crowd.limit:
-            error = worth / SCALE
-            break
-    else:
-        error = min(worth, WANT_WORTH) / SCALE + 2 * math.log(load / crowd.limit)
+    if load <= crowd.limit:
+        error = min(error, WANT_WORTH / SCALE) + 2 * math.log(load / crowd.limit)
     seed = PRICE_SEED * marginal
     return max(0.0, (crowd.price + seed) * math.exp(PRICE_GAIN * max(-PRICE_CLIP, min(error, PRICE_CLIP))) - seed)
 

@@ -98,7 +98,7 @@ class Session:
         rate = lease.rate if lease else 0
         price = unscaled(lease.offer.price) if lease and lease.offer else 0.0
         above = terms.rates[rate] if rate < len(terms.rates) else None
-        value = unscaled(terms.slopes[rate - 1]) if rate and above else None
+        value = unscaled(max(terms.slopes[rate - 1 :])) if rate and above else None
         return Explanation(self.record.cap, price, above, value, lease.cause if lease and rate else self._stall_cause())
 
     def _stall_cause(self) -> Cause | None:

@@ -76,7 +76,7 @@ class Terms(Value, frozen=True):
     priority: int
     asked_at: float
     rates: Annotated[tuple[Kbps, ...], Meta(min_length=1, max_length=MAX_LAYERS)]
-    slopes: tuple[Scaled, ...]  # utility per Mbps of each layer above the base
+    slopes: tuple[Scaled, ...]  # of each layer above the base, in utility per Mbps
 
     def __post_init__(self) -> None:
         if len(self.slopes) != len(self.rates) - 1 or not all(0 < kbps <= MAX_KBPS for kbps in self.rates):
@@ -149,6 +149,7 @@ class Row(Value, frozen=True, tag=int(Kind.ROW)):
     ask: Layers
     want: Layers
     bid: Scaled
+    blocker: Count  # the group that keeps it from what it wants, or 0
 
     @property
     def key(self) -> Key:
@@ -206,6 +207,7 @@ class Ask(Value, frozen=True, tag=int(Kind.ASK)):
     ask: Layers
     want: Layers
     bid: Scaled
+    blocker: Count  # the group that keeps it from what it wants, or 0
     curious: bool = False  # wants the cause with its offer
 
     @property
@@ -234,6 +236,7 @@ class Offer(Value, frozen=True, tag=int(Kind.OFFER)):
     version: Count
     held: Layers
     offer: Layers
+    blocker: Count  # the group that offers least, or 0
     price: Scaled
     trouble: Trouble
     moved: bool  # the route has left this path

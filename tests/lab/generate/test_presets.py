@@ -51,5 +51,5 @@ def test_the_drop_hits_80_streams_far_from_their_senders():
 
 
 def test_some_ladders_are_not_concave():
-    hulls = [slopes(ladder, 1) for ladder in generate("demo").ladders.values()]
-    assert any(len(set(hull)) < len(hull) for hull in hulls)
+    curves = [slopes(ladder, 1) for ladder in generate("demo").ladders.values()]
+    assert any(curve != sorted(curve, reverse=True) for curve in curves)
