@@ -123,4 +123,5 @@ def _draw_hazards(rng: Random, climate: Climate, scenario: Scenario, timetable: 
         elif climate is Climate.WILD_CLOCKS:
             by_s = rng.choice([-1, 1]) * rng.choice([5, 3600, 1.7e9])
             jumps.append(ClockJump(rng.choice(relays), timetable.moment(rng), by_s))
-    return Hazards(tuple(losses), tuple(disks), tuple(jumps), rng.random() < 0.3, rng.random() < 0.3)
+    power_cuts, overhearing, replayed = rng.random() < 0.3, rng.random() < 0.3, rng.choice([0, 0, 0.2])
+    return Hazards(tuple(losses), tuple(disks), tuple(jumps), power_cuts, overhearing, replayed)

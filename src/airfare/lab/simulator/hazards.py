@@ -42,6 +42,7 @@ class Hazards(Struct, frozen=True):
     jumps: tuple[ClockJump, ...] = ()
     power_cuts: bool = False  # a crash closes no connection, so senders learn of it only from the silence
     overhearing: bool = False  # a datagram reaches all who hear its sender, not just those it is for
+    replayed: float = 0.0  # the share of datagrams that an eavesdropper plays again, up to half a minute later
 
 
 NO_HAZARDS = Hazards()

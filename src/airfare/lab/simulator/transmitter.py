@@ -12,6 +12,7 @@ from airfare.protocol.ports import Send
 from airfare.radio.script import Script
 
 MAX_DATAGRAM_BYTES = 1400
+LATEST_REPLAY_S = 30.0
 
 
 class Address(Struct, frozen=True):
@@ -34,7 +35,7 @@ class Transmitter:
         self.sent_bytes = 0
         self._control = scenario.control
         self._losses = [loss for loss in hazards.losses if loss.relay == script.relay]
-        self._overheard = hazards.overhearing
+        self._overheard, self._replayed = hazards.overhearing, hazards.replayed
         self._addresses = addresses
         self._tiebreaks = tiebreaks
         self._random = Random(f"{scenario.seed}/{script.relay}/air").random
@@ -51,6 +52,9 @@ class Transmitter:
             address.post((earliest + jitter_s * random(), next(self._tiebreaks), address.index, datagram))
             if random() < control.duplicate:
                 address.post((earliest + jitter_s * random(), next(self._tiebreaks), address.index, datagram))
+            if self._replayed and random() < self._replayed:
+                late = earliest + jitter_s + LATEST_REPLAY_S * random() ** 2
+                address.post((late, next(self._tiebreaks), address.index, datagram))
 
     def _lost(self, now: float, to: str) -> bool:
         return any(
