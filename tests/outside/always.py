@@ -1,0 +1,166 @@
+"""The promises that no fault and no slow machine excuses."""
+
+import math
+from collections.abc import Iterator
+from itertools import pairwise
+
+from .history import Case, History, Story
+from .record import FINAL, Exchange, Grant
+
+REMEMBERED_S = 600
+
+
+def base(history: History) -> Iterator[Case]:
+    """An active stream is on a layer of its ladder, along a path to its destination. Any other has nothing."""
+    for name, story in history.stories.items():
+        stream = story.stream
+        for sighting in story.sightings:
+            grant = sighting.grant
+            kept = grant.kbps == 0
+            if grant.state == "active":
+                kept = grant.kbps in dict(stream.ladder) and grant.path[:1] + grant.path[-1:] == (
+                    stream.home,
+                    stream.to,
+                )
+            yield Case(sighting.t, kept, f"{name} got {grant}")
+
+
+def versions(history: History) -> Iterator[Case]:
+    """Versions rise on a connection and from one to the next, and each names one grant."""
+    for name, story in history.stories.items():
+        for following in story.followings:
+            versions = [_newest_by(story, following.opened), *(grant.version for _, grant in following.grants)]
+            for (t, _), (old, new) in zip(following.grants, pairwise(versions), strict=True):
+                ended = any(s.grant.version == new and s.grant.state in FINAL for s in story.sightings)
+                yield Case(t, new > old or (new == old and ended), f"a follower of {name} got {new} after {old}")
+        named: dict[tuple[int, int], Grant] = {}
+        for sighting in story.sightings:
+            grant, newest = sighting.grant, _newest_by(story, sighting.asked)
+            twin = named.setdefault(grant.version, grant)
+            yield Case(sighting.t, grant.version >= newest, f"{name} showed {grant.version} after {newest}")
+            yield Case(sighting.t, (twin.state, twin.kbps) == (grant.state, grant.kbps), f"{name}: {twin} and {grant}")
+
+
+def _newest_by(story: Story, t: float) -> tuple[int, int]:
+    return max((sighting.grant.version for sighting in story.sightings if sighting.t < t), default=(0, 0))
+
+
+def finality(history: History) -> Iterator[Case]:
+    """A stream stops if and only if it was told to, and never leaves a final state."""
+    for name, story in history.stories.items():
+        final, stopped = None, story.first_ok("stop")
+        for sighting in sorted(story.sightings, key=lambda sighting: sighting.grant.version):
+            state = sighting.grant.state
+            if final:
+                yield Case(sighting.t, state == final, f"{name} was {final}, and then {state}")
+            if sighting.asked > stopped:
+                yield Case(sighting.t, state in FINAL, f"{name} was {state} after its stop's ok at {stopped:.2f}")
+            if state == "stopped":
+                yield Case(sighting.t, story.stopping < sighting.t, f"{name} stopped unasked: {sighting.grant.cause}")
+            final = final or (state if state in FINAL else None)
+
+
+def durability(history: History) -> Iterator[Case]:
+    """A home knows every stream that it acknowledged, with its terms and its cap, and none that it refused."""
+    for listing in history.looks("list"):
+        listed = {session["stream"]["name"]: session for session in listing.answer}
+        for name, story in history.stories.items():
+            if story.stream.home == listing.relay and listing.ended < story.over + REMEMBERED_S - 60:
+                yield from _listed_rightly(story, listing, listed.get(name))
+    for name, story in history.stories.items():
+        for request in story.requests:
+            if request.sent > story.admitted and request.definite:
+                kept = request.result in ("ok", "gone")
+                yield Case(request.ended, kept, f"{name} was acknowledged, yet a {request.verb} got {request.answer}")
+        for following in story.followings:
+            yield Case(following.closed, following.status != 404, f"{name} was unknown to its follower")
+
+
+def _listed_rightly(story: Story, listing: Exchange, session: dict | None) -> Iterator[Case]:
+    stream, t = story.stream, listing.ended
+    if story.admitted < listing.sent:
+        yield Case(t, session is not None, f"{stream.home} lost {stream.name}, acknowledged at {story.admitted:.2f}")
+    if session is None:
+        return
+    refused = any(request.result == "refused" and request.ended < listing.sent for request in story.requests)
+    yield Case(t, not refused or session["grant"]["state"] in FINAL, f"{stream.name} was refused, yet is {session}")
+    saved = session["stream"] | {"ladder": [tuple(layer) for layer in session["stream"]["ladder"]]}
+    same = all(saved[key] == getattr(stream, key) for key in ("to", "ladder", "priority", "weight", "asked_at"))
+    yield Case(t, same, f"{stream} is listed as {saved}")
+    if session["grant"]["state"] not in FINAL:
+        caps = story.caps_between(listing.sent, t)
+        yield Case(t, session["cap"] in caps, f"{stream.name} has the cap {session['cap']}, not one of {caps}")
+
+
+def caps(history: History) -> Iterator[Case]:
+    """From a cap's `ok` on, no grant passes it."""
+    for name, story in history.stories.items():
+        oks = [request for request in story.asked("cap") if request.result == "ok"]
+        for sighting in story.sightings:
+            if earlier := [ok for ok in oks if tuple(ok.answer["grant"]["version"]) <= sighting.grant.version]:
+                since = max((ok.ended for ok in earlier if ok.ended <= sighting.t), default=0)
+                cap = max(cap or math.inf for cap in story.caps_between(since, sighting.t))
+                if cap < math.inf:
+                    yield Case(sighting.t, sighting.grant.kbps <= cap, f"{name}, capped at {cap}, got {sighting.grant}")
+
+
+def no_false_ok(history: History) -> Iterator[Case]:
+    """A home whose disk fails, or which is cut off from all, acknowledges no change."""
+    for fault in history.record.faults:
+        if fault.harm not in ("failing disk", "partition", "wrong key") or len(fault.relays) > 1:
+            continue
+        mended = fault.ended - (1 if fault.harm == "wrong key" else 0)
+        for name, story in history.stories.items():
+            for request in _changes(story) if story.stream.home in fault.relays else ():
+                if fault.began + 0.5 < request.sent < mended:
+                    oks = [r for r in story.requests if r.errand == request.errand and r.result == "ok"]
+                    kept = not any(ok.ended < mended - 0.1 for ok in oks)
+                    yield Case(request.sent, kept, f"a {request.verb} of {name} got an ok during {fault}")
+
+
+def _changes(story: Story) -> Iterator[Exchange]:
+    """The first try of each request that asks for something new."""
+    errands = set()
+    for request in story.requests:
+        new = request.verb in ("cap", "stop") or request is story.requests[0]
+        if new and request.errand not in errands and request.sent < story.over:
+            yield request
+        errands.add(request.errand)
+
+
+def prices(history: History) -> Iterator[Case]:
+    """A relay whose prices were steady comes back with about those, before it can have learnt them anew."""
+    statuses = history.looks("status")
+    for fault in history.record.faults:
+        for relay in fault.relays[fault.disk != "kept" :] if fault.harm == "crash" else ():
+            own = [status for status in statuses if status.relay == relay]
+            before = [s.answer["price_total"] for s in own if fault.began - 8 < s.ended < fault.began]
+            after = next((s for s in own if s.ended > fault.began + 0.1), None)
+            failed = history.disk_failed({relay}, fault.began - 8, fault.began)
+            if after and len(before) >= 6 and min(before) > 1 and not failed:
+                price = after.answer["price_total"]
+                kept = min(before) / 2 <= price <= max(before) * 2
+                yield Case(after.ended, kept, f"{relay} had the prices {before}, and came back with {price}")
+
+
+def soundness(history: History) -> Iterator[Case]:
+    """No relay dies or raises an exception, gives an undocumented status, or takes noise without counting it."""
+    for traceback in history.record.tracebacks:
+        yield Case(0, False, traceback)
+    yield from (Case(t, False, f"{relay} had ended by itself") for t, relay in history.record.deaths)
+    for exchange in history.record.exchanges:
+        yield Case(
+            exchange.ended, exchange.status in (0, 200, 404, 409, 410, 503), f"{exchange.verb}: {exchange.status}"
+        )
+    statuses = history.looks("status")
+    for fault in history.record.faults:
+        if fault.harm == "noise":
+            during = [status for status in statuses if fault.began < status.sent < fault.ended]
+            dropped = [
+                [sum(s.answer["dropped"].values()) for s in during if s.relay == relay] for relay in fault.relays
+            ]
+            counted = sum(counts[-1] - counts[0] for counts in dropped if counts)
+            yield Case(fault.ended, counted > 1000, f"of 4,000 bad datagrams, {counted} were counted")
+
+
+PROMISES = (base, versions, finality, durability, caps, no_false_ok, prices, soundness)

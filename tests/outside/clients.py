@@ -1,0 +1,133 @@
+"""Senders that keep the rules of docs/api.md, and write down all that they send and get."""
+
+import asyncio
+import itertools
+import json
+import random
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Any
+
+import msgspec
+
+from . import web
+from .record import FINAL, Clock, Exchange, Following, Grant, Record, Stream, Verb
+
+QUIET_S = 1.25
+ROUTES = {
+    "start": ("PUT", "/v1/streams/{}"),
+    "cap": ("PUT", "/v1/streams/{}/cap"),
+    "stop": ("DELETE", "/v1/streams/{}"),
+    "why": ("GET", "/v1/streams/{}/why"),
+    "list": ("GET", "/v1/streams"),
+    "status": ("GET", "/v1/status"),
+}
+
+
+class Clients:
+    def __init__(self, record: Record, ports: dict[str, int], clock: Clock) -> None:
+        self.record = record
+        self.ports = ports
+        self.clock = clock
+        self.busy = asyncio.Event()
+        """While this is clear, senders only follow."""
+        self.on_ok: Callable[[Exchange], None] = lambda exchange: None
+        self._errands = itertools.count()
+
+    async def ask_once(self, exchange: Exchange, patience_s: float) -> Exchange:
+        self.record.exchanges.append(exchange)
+        method, path = ROUTES[exchange.verb]
+        with suppress(*web.BROKEN):
+            async with asyncio.timeout(patience_s):
+                port = self.ports[exchange.relay]
+                exchange.status, exchange.answer = await web.fetch(
+                    port, method, path.format(exchange.stream), exchange.body
+                )
+        exchange.ended = self.clock()
+        if exchange.result == "ok":
+            self.on_ok(exchange)
+        return exchange
+
+    async def look(self, relay: str, verb: Verb) -> Exchange:
+        return await self.ask_once(Exchange(next(self._errands), relay, verb, None, None, self.clock()), 2)
+
+    async def ask(self, rng: random.Random, stream: Stream, verb: Verb, body: Any = None) -> Exchange:
+        """Asks until the answer is definite. Some tries hang up early, and some `ok`s are ignored, as if lost."""
+        errand = next(self._errands)
+        while True:
+            patience_s = rng.uniform(0, 0.5) if rng.random() < 0.2 else 12
+            exchange = Exchange(errand, stream.home, verb, stream.name, body, self.clock())
+            await self.ask_once(exchange, patience_s)
+            if not exchange.definite:
+                await asyncio.sleep(0.2)
+            elif exchange.result != "ok" or rng.random() > 0.15:
+                return exchange
+
+    async def watch(self, relay: str) -> None:
+        while True:
+            await self.look(relay, "list")
+            await self.look(relay, "status")
+            await asyncio.sleep(1)
+
+    async def follow(self, stream: Stream) -> None:
+        while True:
+            following = Following(stream.name, self.clock())
+            self.record.followings.append(following)
+            with suppress(*web.BROKEN):
+                await self._listen(stream, following)
+            following.closed = self.clock()
+            if following.status == 404 or any(grant.state in FINAL for _, grant in following.grants):
+                return
+            await asyncio.sleep(0.2)
+
+    async def _listen(self, stream: Stream, following: Following) -> None:
+        path = f"/v1/streams/{stream.name}/grants"
+        async with asyncio.timeout(QUIET_S) as quiet, web.opened(self.ports[stream.home], "GET", path) as response:
+            following.status, reader = response
+            while True:
+                line = await reader.readuntil(b"\n")
+                quiet.reschedule(asyncio.get_running_loop().time() + QUIET_S)
+                if line.startswith(b"data:"):
+                    following.grants.append((self.clock(), msgspec.convert(json.loads(line[5:]), Grant)))
+
+    async def household(self, name: str, rng: random.Random) -> None:
+        """Watches one stream after another, for ever."""
+        for count in itertools.count():
+            await asyncio.sleep(rng.uniform(0, 4))
+            await self.busy.wait()
+            stream = self._draw_stream(f"{name}-{count}", rng)
+            self.record.streams[stream.name] = stream
+            body = {key: getattr(stream, key) for key in ("to", "ladder", "priority", "weight", "asked_at")}
+            if (await self.ask(rng, stream, "start", body)).result == "ok":
+                await self._use(stream, body, rng)
+
+    async def _use(self, stream: Stream, body: dict, rng: random.Random) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            follower = tasks.create_task(self.follow(stream))
+            if rng.random() < 0.1:
+                tasks.create_task(self.follow(stream))
+            cap = None
+            while not follower.done():
+                await asyncio.wait([follower], timeout=rng.expovariate(1 / 5))
+                await self.busy.wait()
+                verb = rng.choices(["cap", "why", "start", "stop"], [6, 1, 1, 1.5])[0]
+                if verb == "cap":
+                    caps = [None, *(kbps + extra for kbps, _ in stream.ladder for extra in (0, 99))]
+                    cap = rng.choice([other for other in caps if other != cap])
+                await self.ask(rng, stream, verb, {"cap": {"kbps": cap}, "start": body}.get(verb))
+                if verb == "stop":
+                    await follower
+        if rng.random() < 0.3:
+            await self.busy.wait()
+            await self.ask(rng, stream, "start", body)
+
+    def _draw_stream(self, name: str, rng: random.Random) -> Stream:
+        valley = self.record.valley
+        home = rng.choice(valley.relays)
+        to = rng.choice([to for to, route in sorted(valley.routes[home].items()) if 1 <= len(route) - 1 <= 7])
+        base = rng.choice([500, 500, 1000, 1500])
+        rates = [base, *sorted(rng.sample(range(base + 250, 8001, 250), rng.randint(0, 5)))]
+        half = rng.uniform(200, 900)
+        ladder = [(kbps, round(100 * kbps / (kbps + half), 2)) for kbps in rates]
+        return Stream(name, home, to, ladder, rng.choice([0, 0, 0, 1, 2]), rng.choice([1, 1, 2]), time.time())

@@ -1,0 +1,228 @@
+"""Faults, each of which mends itself before it returns."""
+
+import asyncio
+import random
+import signal
+import socket
+import subprocess
+from collections import Counter
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager, suppress
+from functools import partial
+
+from .clients import Clients
+from .mesh import Mesh
+from .record import Exchange, Fault, Harm
+from .valley import Pair, hops
+
+BETWEEN_LOST_DISKS_S = 16
+
+
+class Saboteur:
+    def __init__(self, mesh: Mesh, clients: Clients, rng: random.Random) -> None:
+        self.mesh = mesh
+        self.clients = clients
+        self.record = clients.record
+        self.valley = clients.record.valley
+        self.rng = rng
+        self.overheard: list[tuple[str, bytes]] = []
+
+    def repertoire(self) -> dict[str, Callable[[], Awaitable[None]]]:
+        return {
+            "crash": self.crash_busy_relay,
+            "crash-after-ok": partial(self.crash_after_ok, 0, "kept"),
+            "empty-disk": partial(self.crash_after_ok, 0, "empty"),
+            "old-disk": partial(self.crash_after_ok, 1, "old"),
+            "damaged-disk": partial(self.crash_after_ok, 0, "damaged"),
+            "power-cut": partial(self.crash_after_ok, len(self.valley.relays), "kept"),
+            "power-cut-empty-disk": partial(self.crash_after_ok, len(self.valley.relays), "empty"),
+            "crash-loop": self.crash_loop,
+            "blink": partial(self.pause, 0.2, 1.6),
+            "pause": partial(self.pause, 3.5, 12),
+            "partition": self.partition,
+            "island": self.island,
+            "fade": partial(self.fade, 0.4, 0.7),
+            "deep-fade": partial(self.fade, 0.05, 0.3),
+            "link-down": partial(self.fade, 0, 0),
+            "failing-disk": self.failing_disk,
+            "storm": self.storm,
+            "noise": self.noise,
+            "new-key": self.new_key,
+            "wrong-key": self.wrong_key,
+        }
+
+    async def run(self, names: list[str], until: float) -> None:
+        """Deals the faults like a deck of cards. The rest after one may or may not let the mesh recover."""
+        deck: list[str] = []
+        while self.clients.clock() < until:
+            await self.revive()
+            deck = deck or self.rng.sample(names, len(names))
+            before = len(self.record.faults)
+            await self.repertoire()[deck.pop()]()
+            lost_a_disk = any(fault.disk != "kept" for fault in self.record.faults[before:])
+            await asyncio.sleep(BETWEEN_LOST_DISKS_S if lost_a_disk else self.rng.choice([0.5, 3, 7, 12]))
+
+    async def revive(self) -> None:
+        """Notes any relay that ended by itself, and restarts it as a supervisor would."""
+        if dead := [relay for relay in self.valley.relays if not self.mesh.running(relay)]:
+            self.record.deaths += [(self.clients.clock(), relay) for relay in dead]
+            await self.crash(dead, down_s=0)
+
+    @contextmanager
+    def _noted(self, harm: Harm, relays: list[str], **details) -> Iterator[None]:
+        fault = Fault(harm, relays, self.clients.clock(), **details)
+        self.record.faults.append(fault)
+        yield
+        fault.ended = self.clients.clock()
+
+    def _busy_link(self) -> Pair:
+        paths = [f.grants[-1][1].path for f in self.record.followings if f.grants and f.closed > self.clients.clock()]
+        counts = Counter([link.ends for link in self.valley.links] + [hop for path in paths for hop in hops(path)])
+        return self.rng.choices(list(counts), [count**2 for count in counts.values()])[0]
+
+    def _busy_relay(self) -> str:
+        return self.rng.choice(sorted(self._busy_link()))
+
+    async def _wait(self, least_s: float, most_s: float) -> None:
+        await asyncio.sleep(self.rng.uniform(least_s, most_s))
+
+    async def crash(self, relays: list[str], down_s: float, disk: str = "kept") -> None:
+        """Only the first relay's disk may be lost."""
+        with self._noted("crash", relays, disk=disk):
+            self.mesh.signal(relays, signal.SIGSTOP)
+            for relay in relays:
+                await self.mesh.order("/faults", do="crash", relay=relay)
+            await self._eavesdrop(relays[0], down_s)
+            if disk == "damaged":
+                self._damage(relays[0])
+            for relay in self.rng.sample(relays, len(relays)):
+                lost = {"disk": disk} if relay == relays[0] and disk in ("empty", "old") else {}
+                await self.mesh.order("/faults", do="restart", relay=relay, **lost)
+        await asyncio.gather(*map(self._first_status, relays))
+        await self.mesh.refresh()
+
+    async def _first_status(self, relay: str) -> None:
+        for _ in range(200):
+            if (await self.clients.look(relay, "status")).status:
+                return
+            await asyncio.sleep(0.05)
+
+    async def _eavesdrop(self, relay: str, seconds: float) -> None:
+        """Takes over a dead relay's port, to collect real datagrams for `noise`."""
+        await asyncio.sleep(0.1)
+        with socket.socket(type=socket.SOCK_DGRAM) as ear:
+            ear.setblocking(False)
+            with suppress(OSError):
+                ear.bind(("127.0.0.1", self.mesh.ports[relay]))
+            await asyncio.sleep(seconds)
+            with suppress(BlockingIOError):
+                while True:
+                    self.overheard.append((relay, ear.recv(2000)))
+
+    def _damage(self, relay: str) -> None:
+        for path in sorted(self.mesh.disk(relay).glob("airfare.db*")):
+            content = bytearray(path.read_bytes())
+            for _ in range(self.rng.choice([1, 30, 1000]) if content else 0):
+                content[self.rng.randrange(len(content))] ^= 1 << self.rng.randrange(8)
+            path.write_bytes(content[: self.rng.choice([len(content), len(content), len(content) // 2])])
+
+    async def crash_busy_relay(self) -> None:
+        await self.crash([self._busy_relay()], self.rng.uniform(3.5, 6))
+
+    async def crash_loop(self) -> None:
+        relay = self._busy_relay()
+        for _ in range(4):
+            await self.crash([relay], 0)
+            await self._wait(0, 1.5)
+
+    async def _freeze_after_ok(self, reach: int) -> list[str]:
+        """Freezes the home that next says `ok`, and all within `reach` of it, before any other client runs."""
+        frozen = asyncio.get_running_loop().create_future()
+        verb = self.rng.choice(["start", "cap", "stop"])
+
+        def strike(exchange: Exchange) -> None:
+            if exchange.verb == verb and not frozen.done():
+                relays = [exchange.relay, *sorted(self.valley.near(exchange.relay, reach) - {exchange.relay})]
+                self.mesh.signal(relays, signal.SIGSTOP)
+                frozen.set_result(relays)
+
+        self.clients.on_ok = strike
+        return await asyncio.wait_for(frozen, 120)
+
+    async def crash_after_ok(self, reach: int, disk: str) -> None:
+        await self.crash(await self._freeze_after_ok(reach), self.rng.choice([0, 1, 4]), disk)
+
+    async def pause(self, least_s: float, most_s: float) -> None:
+        relay = self._busy_relay()
+        with self._noted("pause", [relay]):
+            await self.mesh.order("/faults", do="pause", relay=relay)
+            await self._wait(least_s, most_s)
+            await self.mesh.order("/faults", do="resume", relay=relay)
+
+    async def _split(self, side: list[str]) -> None:
+        with self._noted("partition", side):
+            await self.mesh.order("/faults", do="partition", side=side)
+            await self._wait(4, 12)
+            await self.mesh.order("/faults", do="heal")
+
+    async def partition(self) -> None:
+        await self._split(self.valley.relays[: self.rng.randrange(2, len(self.valley.relays) - 1)])
+
+    async def island(self) -> None:
+        await self._split([self._busy_relay()])
+
+    async def fade(self, least: float, most: float) -> None:
+        """Up to three links, one soon after another."""
+
+        async def one(a: str, b: str, factor: float, delay_s: float) -> None:
+            await asyncio.sleep(delay_s)
+            with self._noted("fade", [a, b], factor=factor):
+                await self.mesh.order("/fades", a=a, b=b, factor=factor)
+                await self._wait(4, 8)
+                await self.mesh.order("/fades", a=a, b=b, factor=1)
+
+        links = sorted({tuple(sorted(self._busy_link())) for _ in range(3 if most else 1)})
+        await asyncio.gather(*(one(*link, self.rng.uniform(least, most), self.rng.uniform(0, 2)) for link in links))
+
+    async def failing_disk(self) -> None:
+        """The store's files turn immutable. Links fade meanwhile, since cuts must not wait for any disk."""
+        relay = self._busy_relay()
+        files = list(self.mesh.disk(relay).glob("airfare.db*"))
+        if subprocess.run(["chattr", "+i", *files]).returncode:
+            print("No disk was made to fail. That needs root, and a file system such as ext4.")
+            return
+        with self._noted("failing disk", [relay]):
+            try:
+                await asyncio.sleep(2)
+                await self.fade(0.3, 0.6)
+            finally:
+                subprocess.run(["chattr", "-i", *files], check=True)
+
+    async def storm(self) -> None:
+        await asyncio.gather(self.fade(0.2, 0.6), self.crash_busy_relay())
+
+    async def noise(self) -> None:
+        """Garbage, and overheard datagrams whole, cut short and altered. None of it is an excuse for anything."""
+        with self._noted("noise", self.valley.relays), socket.socket(type=socket.SOCK_DGRAM) as mouth:
+            for _ in range(500):
+                relay, real = self.rng.choice(self.overheard or [(self._busy_relay(), bytes(60))])
+                cut = self.rng.randrange(len(real))
+                altered = real[:cut] + self.rng.randbytes(1) + real[cut + 1 :]
+                for datagram in (real, real[:cut], altered, self.rng.randbytes(self.rng.randrange(1500))):
+                    for target in (relay, self.rng.choice(self.valley.relays)):
+                        mouth.sendto(datagram, ("127.0.0.1", self.mesh.ports[target]))
+                await asyncio.sleep(0.01)
+
+    async def new_key(self) -> None:
+        old, new = self.mesh.key_file.read_text().strip(), self.rng.randbytes(32).hex()
+        with self._noted("new key", self.valley.relays):
+            for keys in ((old, new), (new, old), (new,)):
+                await self.mesh.give_keys(self.valley.relays[::2], *keys)
+                await self.mesh.give_keys(self.valley.relays[1::2], *keys)
+
+    async def wrong_key(self) -> None:
+        relay, key = self._busy_relay(), self.mesh.key_file.read_text().strip()
+        with self._noted("wrong key", [relay]):
+            await self.mesh.give_keys([relay], self.rng.randbytes(32).hex())
+            await self._wait(3, 7)
+            await self.mesh.give_keys([relay], key)

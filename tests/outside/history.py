@@ -1,0 +1,159 @@
+"""A record, sorted for judging: each stream's story, and what was broken when."""
+
+import math
+from bisect import bisect_right
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass, field
+from functools import cached_property
+
+import msgspec
+
+from .record import FINAL, Exchange, Fault, Following, Grant, Record, Stream
+from .valley import REROUTE_S, Pair, hops
+
+LEVER_S = 0.1
+"""docs/emulator.md: a fade, a partition or a heal takes effect this much later."""
+
+
+@dataclass(frozen=True)
+class Case:
+    """One occasion on which a promise fell due."""
+
+    t: float
+    kept: bool
+    what: str
+
+
+@dataclass(frozen=True)
+class Sighting:
+    """A grant, which the home gave out at some time between `asked` and `t`."""
+
+    asked: float
+    t: float
+    grant: Grant
+
+
+@dataclass
+class Story:
+    stream: Stream
+    requests: list[Exchange] = field(default_factory=list)
+    followings: list[Following] = field(default_factory=list)
+    sightings: list[Sighting] = field(default_factory=list)
+
+    def asked(self, verb: str) -> list[Exchange]:
+        return [request for request in self.requests if request.verb == verb]
+
+    def first_ok(self, verb: str) -> float:
+        return min((request.ended for request in self.asked(verb) if request.result == "ok"), default=math.inf)
+
+    @cached_property
+    def admitted(self) -> float:
+        return self.first_ok("start")
+
+    @cached_property
+    def stopping(self) -> float:
+        return min((request.sent for request in self.asked("stop")), default=math.inf)
+
+    @cached_property
+    def over(self) -> float:
+        """When the client learnt that the stream had been refused, or had ended."""
+        refusals = [request.ended for request in self.requests if request.result == "refused"]
+        return min(refusals + [s.t for s in self.sightings if s.grant.state in FINAL], default=math.inf)
+
+    @cached_property
+    def applied(self) -> list[tuple[float, Grant | None]]:
+        """What a follower that keeps the three rules has in force, from each time on. None is a broken connection."""
+        events = [(t, grant, following) for following in self.followings for t, grant in following.grants]
+        events += [(following.closed, None, following) for following in self.followings]
+        steps, version, connected = [(0.0, None)], (0, 0), set()
+        for t, grant, following in sorted(events, key=lambda event: event[0]):
+            if grant is None:
+                connected.discard(following.opened)
+                if not connected and steps[-1][1]:
+                    steps.append((t, None))
+            else:
+                connected.add(following.opened)
+                if grant.version > version:
+                    version = grant.version
+                    steps.append((t, grant))
+        return steps
+
+    def active_at(self, t: float) -> Grant | None:
+        grant = self.applied[bisect_right(self.applied, t, key=lambda step: step[0]) - 1][1]
+        return grant if grant and grant.state == "active" else None
+
+    def caps_between(self, since: float, until: float) -> list[float | None]:
+        """The cap that was last acknowledged by `since`, and any that may have replaced it by `until`."""
+        caps: list[float | None] = [None]
+        for request in self.asked("cap"):
+            if request.result == "ok" and request.ended <= since:
+                caps = [request.body["kbps"]]
+            elif request.sent <= until:
+                caps.append(request.body["kbps"])
+        return caps
+
+
+class History:
+    def __init__(self, record: Record) -> None:
+        self.record = record
+        self.valley = record.valley
+        self.stories = {name: Story(stream) for name, stream in record.streams.items()}
+        for exchange in record.exchanges:
+            if exchange.stream:
+                self.stories[exchange.stream].requests.append(exchange)
+            for grant in _grants_in(exchange):
+                sighting = Sighting(exchange.sent, exchange.ended, msgspec.convert(grant, Grant))
+                self.stories[grant["stream"]].sightings.append(sighting)
+        for following in record.followings:
+            story = self.stories[following.stream]
+            story.followings.append(following)
+            story.sightings += [Sighting(following.opened, t, grant) for t, grant in following.grants]
+        for story in self.stories.values():
+            story.sightings.sort(key=lambda sighting: sighting.t)
+
+    def looks(self, verb: str) -> list[Exchange]:
+        return [exchange for exchange in self.record.exchanges if exchange.verb == verb and exchange.status == 200]
+
+    def faults(self, since: float, until: float) -> Iterator[Fault]:
+        return (fault for fault in self.record.faults if fault.began <= until and since <= fault.ended + LEVER_S)
+
+    def broken(self, relays: Iterable[str], since: float, until: float) -> bool:
+        """Whether any of these relays, or a link among them, was out of order at some moment."""
+        relays = set(relays)
+        return any(breaks(fault, relays) for fault in self.faults(since, until))
+
+    def route(self, stream: Stream) -> list[str]:
+        return self.valley.routes[stream.home][stream.to]
+
+    def route_in_doubt(self, since: float, until: float) -> bool:
+        return self.valley.reroutes and self.broken(self.valley.relays, since - REROUTE_S, until)
+
+    def disk_failed(self, relays: set[str], since: float, until: float) -> bool:
+        return any(f.harm == "failing disk" and relays & set(f.relays) for f in self.faults(since, until))
+
+    def capacities(self, link: Pair, since: float, until: float) -> list[float]:
+        """Every capacity that the link may have had in that time."""
+        fades = [f for f in self.faults(since, until) if f.harm == "fade" and link == set(f.relays)]
+        throughout = any(fade.began + LEVER_S <= since and until <= fade.ended for fade in fades)
+        return [factor * self.valley.kbps(link) for factor in [fade.factor for fade in fades] + [1] * (not throughout)]
+
+    def groups_on(self, path: Sequence[str]) -> list[frozenset[Pair]]:
+        return [group for group in self.valley.groups if group.intersection(hops(path))]
+
+
+def breaks(fault: Fault, relays: set[str]) -> bool:
+    victims = set(fault.relays)
+    match fault.harm:
+        case "crash" | "pause":
+            return bool(relays & victims)
+        case "partition" | "wrong key":
+            return bool(relays & victims and relays - victims)
+        case "fade":
+            return fault.factor == 0 and victims <= relays
+    return False
+
+
+def _grants_in(exchange: Exchange) -> list[dict]:
+    if exchange.verb == "list" and exchange.status == 200:
+        return [session["grant"] for session in exchange.answer]
+    return [exchange.answer["grant"]] if exchange.result and exchange.answer["grant"] else []

@@ -1,0 +1,90 @@
+"""`airfare up`, and the levers that an operator has on it."""
+
+import asyncio
+import json
+import os
+import random
+import re
+import signal
+import socket
+import sys
+from collections.abc import AsyncIterator, Iterable
+from contextlib import asynccontextmanager, suppress
+from pathlib import Path
+
+from . import web
+
+
+class Mesh:
+    def __init__(self, folder: Path, control_port: int) -> None:
+        self.folder = folder
+        self.ports: dict[str, int] = {}
+        self.pids: dict[str, int] = {}
+        self._control_port = control_port
+
+    async def refresh(self) -> None:
+        _, mesh = await web.fetch(self._control_port, "GET", "/mesh")
+        self.ports = {relay["id"]: int(relay["url"].rpartition(":")[2]) for relay in mesh["relays"]}
+        self.pids = {relay["id"]: relay["pid"] for relay in mesh["relays"]}
+
+    async def order(self, path: str, **body: object) -> None:
+        status, answer = await web.fetch(self._control_port, "POST", path, body)
+        assert status == 200, answer
+
+    def signal(self, relays: Iterable[str], number: int) -> None:
+        for relay in relays:
+            with suppress(ProcessLookupError):
+                os.kill(self.pids[relay], number)
+
+    def running(self, relay: str) -> bool:
+        with suppress(OSError):
+            return bool(Path(f"/proc/{self.pids[relay]}/cmdline").read_bytes())
+        return False
+
+    def disk(self, relay: str) -> Path:
+        return self.folder / f"relay-{relay}"
+
+    @property
+    def key_file(self) -> Path:
+        return self.folder / "mesh.key"
+
+    async def give_keys(self, relays: Iterable[str], *keys: str) -> None:
+        self.key_file.write_text("".join(f"{key}\n" for key in keys))
+        self.signal(relays, signal.SIGHUP)
+        await asyncio.sleep(1)
+
+    def tracebacks(self) -> list[str]:
+        logs = {relay: (self.disk(relay) / "relay.log").read_text(errors="replace") for relay in self.ports}
+        return [f"{relay}: {log[log.index('Traceback') :][:3000]}" for relay, log in logs.items() if "Traceback" in log]
+
+
+def free_ports(count: int) -> int:
+    """The first of a free run, below those that the kernel hands to our thousands of connections."""
+    while True:
+        first = random.randrange(10_000, 30_000)
+        with suppress(OSError):
+            for port in range(first, first + count):
+                socket.create_server(("127.0.0.1", port)).close()
+            return first
+
+
+@asynccontextmanager
+async def up(scenario: dict, folder: Path) -> AsyncIterator[Mesh]:
+    (folder / "scenario.json").write_text(json.dumps(scenario))
+    output = folder / "up.log"
+    options = ["--data-dir", folder / "disks", "--base-port", str(free_ports(len(scenario["relays"])))]
+    with output.open("w") as log:
+        process = await asyncio.create_subprocess_exec(
+            sys.executable, "-m", "airfare", "up", folder / "scenario.json", *options, stdout=log, stderr=log
+        )
+    try:
+        while "The mesh is up" not in output.read_text():
+            assert process.returncode is None, output.read_text()
+            await asyncio.sleep(0.1)
+        mesh = Mesh(folder / "disks", int(re.findall(r":(\d+)/mesh", output.read_text())[0]))
+        await mesh.refresh()
+        yield mesh
+    finally:
+        if process.returncode is None:
+            process.terminate()
+        await process.wait()
