@@ -29,7 +29,7 @@ class Crowd:
         self.members, self.links, self.price, self.name = members, links, price, digest(members)
         self.seated = self.kept = self.asked = self.wanted = self.claimed = 0.0
         self.limit = c.LIMIT  # for new layers
-        self.calm = False
+        self._bonus = c.HELD_BONUS
 
     @property
     def overloaded(self) -> bool:
@@ -47,8 +47,9 @@ class Crowd:
             claimed += (link.budget or 0) * airtime
             variance += share * share * link.variance
         self.seated, self.kept, self.asked, self.wanted, self.claimed = seated, kept, asked, wanted, claimed
-        self.calm = all(link.stirred_at + c.CALM_S <= now for link in self.links)
-        self.limit = c.LIMIT - (0 if self.calm else c.FADE_MARGIN * math.sqrt(variance) / max(asked, c.LIMIT))
+        quiet = now - max([link.stirred_at for link in self.links])
+        self._bonus = c.CALM_BONUS if c.CALM_S <= quiet < c.SETTLED_S else c.HELD_BONUS
+        self.limit = c.LIMIT - (0 if quiet >= c.CALM_S else c.FADE_MARGIN * math.sqrt(variance) / max(asked, c.LIMIT))
 
     def costs(self, capacity: Callable[[BusyLink], float]) -> Costs:
         costs: Costs = {}
@@ -101,7 +102,7 @@ class Crowd:
         asked_limit = self.limit + c.ASKED_SLACK * margin
         offered = {bidder: 1 for bidder in costs if bidder not in shares.offers}
         taken = offered.copy()
-        for _, number, _, bidder in market.order(c.CALM_BONUS if self.calm else c.HELD_BONUS):
+        for _, number, _, bidder in market.order(self._bonus):
             if offered.get(bidder, number) >= number:
                 continue
             rates, cost, asked = bidder.terms.rates, costs[bidder], max(bidder.kept, bidder.ask, 1)
