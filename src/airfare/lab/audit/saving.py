@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from math import inf
 
 from airfare.lab.audit.run import Breach, Run
+from airfare.lab.audit.signal import Signal
 from airfare.lab.audit.streams import History
 from airfare.lab.record import Listing, Prices
 from airfare.lab.scenario import Crash, Restart
@@ -70,9 +71,12 @@ def answer(run: Run) -> Iterator[Breach]:
     for stream in run.streams.values():
         for exchange in stream.exchanges:
             due, end = exchange.sent + ANSWER_S, min(exchange.answered, run.duration_s)
-            if due < end and run.air.sound_around(stream.start.home).lowest(ANSWER_S).ever(due, end):
+            if due >= end:
+                continue
+            overdue = run.air.sound_around(stream.start.home).lowest(ANSWER_S) & Signal.during(due, end)
+            for t, _ in list(overdue.spans())[:1]:
                 kind = type(exchange.event).__name__.lower()
-                yield Breach(due, f"the {kind} of {stream.name} had no answer for {end - exchange.sent:.1f} s")
+                yield Breach(t, f"the {kind} of {stream.name} had no answer for {end - exchange.sent:.1f} s")
 
 
 @dataclass(frozen=True)
