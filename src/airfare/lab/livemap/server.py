@@ -92,7 +92,7 @@ class Server:
             reply = await home.client.why(session.stream.name)
             grant, explanation = reply.grant or grant, reply.explanation
         sentences = explanation_words(grant, explanation)
-        return json_response(" ".join(sentences[1:] or sentences))  # The page shows the grant itself.
+        return json_response(sentences[1:] or sentences)  # The page shows the grant itself.
 
     async def _stop(self, request: web.Request) -> web.Response:
         stream = await read_body(request, StreamName)

@@ -7,7 +7,7 @@ import { MeshMap } from "./map.js";
 import { Player } from "./player.js";
 import { showStreams } from "./streams.js";
 import { Valley, ask, hops, tell } from "./valley.js";
-import { LIMIT, address, button, mbps, percent } from "./words.js";
+import { LIMIT, address, band, button, mbps, percent } from "./words.js";
 
 const EVERY_MS = 1000;
 const NOTICE_MS = 5000;
@@ -84,7 +84,7 @@ function showTiles() {
     tile("Stalled", inState("stalled"), inState("stalled") > 0),
     tile("Video granted", mbps(streams.reduce((sum, { kbps }) => sum + kbps, 0))),
     tile("Of the optimum", latest?.optimum ? percent(latest.utility / latest.optimum) : "–"),
-    tile("Fullest group", percent(fullest), fullest > LIMIT),
+    tile("Fullest group", percent(fullest), band(fullest) === "over"),
   ]);
   show($("#controls"), [
     button("viewer", "Start a viewer"),

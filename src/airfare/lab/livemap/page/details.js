@@ -41,7 +41,8 @@ class Overview {
     const troubled = [...this.valley.relays.values()].filter(({ trouble }) => trouble);
     show($("#details"), html`<h2>Choose a link, a relay or a stream</h2>
       <p class="soft">Links that interfere share the air as a <b>group</b>. A group's <b>price</b> rises when it is in demand,
-        and each stream takes the layers of video that are worth the prices on its path.</p>
+        and each stream takes the layers of video that are worth the prices on its path.
+        A fade can push a group over 95%; cuts bring it back within 2 s.</p>
       ${troubled.length > 0 && html`<h3>Relays in trouble</h3>
         ${table(["relay", "state"], troubled.map(({ id, trouble }) => [relayLink(id), trouble]), 5)}`}
       <h3>Fullest links</h3>
@@ -101,7 +102,7 @@ class RelayPanel {
     const streams = this.valley.view.streams.filter(({ home, to, path }) => [home, to, ...path].includes(id));
     const fullestFirst = links.toSorted((a, b) => (b.load ?? -1) - (a.load ?? -1));
     show($("#details"), html`${heading(`Relay ${id}`)}
-      <p>${trouble ? html`<b class="bad">It is ${trouble}.</b>` : "It is running."} Its API is at <code>${url}</code></p>
+      <p>${trouble ? html`<b class="bad">It ${trouble === "killed" ? "was" : "is"} ${trouble}.</b>` : "It is running."} Its API is at <code>${url}</code></p>
       <div class="row">
         ${trouble === "killed" ? button("restart", "Restart", given, "main") : button("kill", "Kill", given)}
         ${button("viewer", "Start a viewer here", given)}
@@ -154,9 +155,9 @@ class StreamPanel {
       <div class="row"><span><b>${stateOf(stream)}</b>${stream.layer > 0 && `, layer ${stream.layer} of ${stream.layers}`},
         ${relayLink(stream.home)} → ${relayLink(stream.to)}</span>
         ${running && button("stop", "Stop", { home: stream.home, name: stream.name }, "last")}</div>
-      <p class="why">${this.why ?? "Asking its path why…"}</p>
+      <div class="why">${(this.why ?? ["Asking its path why…"]).map((text) => html`<p>${text.replaceAll(" > ", "→")}</p>`)}</div>
       <h3>Layer over time, in Mbps</h3><div class="chart" id="layers"></div>
-      <h3>Path</h3>${table(["hop", "load"], hops(stream.path).map(hopRow))}`);
+      ${stream.path.length > 1 && html`<h3>Path</h3>${table(["hop", "load"], hops(stream.path).map(hopRow))}`}`);
     if (!facts) return;
     plot($("#layers"), {
       lines: [{ kind: "actual", points: facts.history, steps: true }],

@@ -127,8 +127,9 @@ export class MeshMap {
     this.#pen.scale(devicePixelRatio, devicePixelRatio);
     Object.assign(this.#pen, { lineCap: "round", lineJoin: "round", textAlign: "center", font: `11px ${style.fontFamily}` });
     this.#drawLinks(look);
-    this.#drawRelays(crowd, look);
     this.#drawNames(crowd, look);
+    this.#drawRelays(crowd, look);
+    this.#drawFades(look);
   }
 
   #stroke(links, colour, width, dash = []) {
@@ -155,9 +156,19 @@ export class MeshMap {
     this.#stroke(marked, colour("ink"), 11 * size);
     this.#stroke(marked, colour("card"), 8 * size);
     byLoad(marked, size);
-    for (const link of all.filter(({ fade }) => fade > 0 && fade < 1)) {
+  }
+
+  #drawFades({ colour }) {
+    const pen = this.#pen;
+    for (const link of [...this.valley.links.values()].filter(({ fade }) => fade > 0 && fade < 1)) {
       const [a, b] = this.#ends(link);
-      this.#write(`▼ ${percent(1 - link.fade)}`, (a.x + b.x) / 2, (a.y + b.y) / 2 + 4, colour("ink"), colour("card"));
+      const [x, y] = [(a.x + b.x) / 2, (a.y + b.y) / 2];
+      pen.beginPath();
+      pen.roundRect(x - 23, y - 8, 46, 16, 8);
+      pen.fillStyle = colour("ink");
+      pen.fill();
+      pen.fillStyle = colour("card");
+      pen.fillText(`▼ ${percent(1 - link.fade)}`, x, y + 4);
     }
   }
 
@@ -176,22 +187,20 @@ export class MeshMap {
     }
   }
 
-  /** The chosen relays' names come first, and a name that would cover another is left out. */
+  /** The chosen relays' names come first, and a name that would cover another, or a relay, is left out. */
   #drawNames(crowd, { colour }) {
     const chosen = crowd.filter((relay) => this.#marked.relays.includes(relay.id));
     const written = [];
     for (const relay of new Set([...chosen, ...(crowd.length <= MOST_LABELS ? crowd : [])])) {
       const box = { x: relay.x, y: relay.y - 11, half: this.#pen.measureText(relay.id).width / 2 };
-      if (written.some((other) => Math.abs(other.y - box.y) < 12 && Math.abs(other.x - box.x) < other.half + box.half + 3)) continue;
+      const covers = ({ x, y, half = 0 }) => Math.abs(y - box.y) < 12 && Math.abs(x - box.x) < half + box.half + 3;
+      const hides = (other) => other !== relay && covers({ x: other.x, y: other.y + 4 });
+      if (written.some(covers) || (!chosen.includes(relay) && crowd.some(hides))) continue;
       written.push(box);
-      this.#write(relay.id, box.x, box.y, colour(chosen.includes(relay) ? "ink" : "soft"), colour("card"));
+      Object.assign(this.#pen, { strokeStyle: colour("card"), fillStyle: colour(chosen.includes(relay) ? "ink" : "soft"), lineWidth: 4 });
+      this.#pen.strokeText(relay.id, box.x, box.y);
+      this.#pen.fillText(relay.id, box.x, box.y);
     }
-  }
-
-  #write(text, x, y, ink, paper) {
-    Object.assign(this.#pen, { strokeStyle: paper, fillStyle: ink, lineWidth: 4 });
-    this.#pen.strokeText(text, x, y);
-    this.#pen.fillText(text, x, y);
   }
 }
 

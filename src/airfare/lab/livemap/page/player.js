@@ -9,8 +9,13 @@ const OUTAGES = { 503: "Refused", 409: "Preempted", 504: "Stalled", 410: "Stoppe
 const settings = (sessionId, failureCallback) => ({
   cmcd: { enabled: true, sessionId },
   manifest: { defaultPresentationDelay: DELAY_S, dash: { ignoreSuggestedPresentationDelay: true } },
-  // Shaka throws if the suggested bitrate leaves only renditions that it has disabled, so it may disable none.
-  streaming: { rebufferingGoal: 3, maxDisabledTime: 0, retryParameters: { maxAttempts: 4, baseDelay: 300 }, failureCallback },
+  streaming: {
+    rebufferingGoal: 3,
+    updateIntervalSeconds: 0.1, // time spent idle is air that a paced viewer never gets back
+    maxDisabledTime: 0, // Shaka throws if it has disabled every rendition under the suggested bitrate
+    retryParameters: { maxAttempts: 4, baseDelay: 300 },
+    failureCallback,
+  },
   // A paced delivery is steady, so a short memory of it is enough, and a cut is seen within a segment.
   abr: {
     droppedFrames: false,
@@ -126,7 +131,7 @@ export class Player {
   #viewing() {
     const { stream } = this;
     const faded = [...this.valley.links.values()].some(({ fade }) => fade < 1);
-    return html`<p>At ${relayLink(this.to)}${stream?.kbps > 0 && html`, granted <b>${mbps(stream.kbps)}</b>.
+    return html`<p>At ${relayLink(this.to)}${stream && html`, ${stream.kbps > 0 ? html`granted <b>${mbps(stream.kbps)}</b>` : stream.state}.
       <a href="${address("stream", stream.home, stream.name)}">Why?</a>`}</p>
       <div class="row">${stream?.kbps > 0 && button("fadeVideo", "Fade its link by 60%")}
         ${faded && button("mendAll", "Mend")}${button("stopVideo", "Stop", {}, "last")}</div>`;

@@ -16,7 +16,7 @@ export const streamLink = ({ home, name }) => html`<a href="${address("stream", 
 
 export function band(load) {
   if (load === null) return "idle";
-  return load < 0.5 ? "light" : load < 0.8 ? "busy" : load <= LIMIT ? "full" : "over";
+  return load < 0.5 ? "light" : load < 0.8 ? "busy" : load < LIMIT + 0.005 ? "full" : "over";
 }
 
 export const meter = (share, kind = "") =>
