@@ -1,10 +1,12 @@
 """The commands that make video and serve it."""
 
+import shlex
 from collections.abc import Iterator
 from contextlib import contextmanager
 from ipaddress import IPv4Network, IPv6Network, ip_network
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Literal
+from urllib.parse import quote
 
 import typer
 
@@ -35,7 +37,7 @@ def ladder(
     typer.echo("   kbps   VMAF")
     for kbps, quality in layers:
         typer.echo(f"{kbps:7g} {quality:6.1f}  {'#' * round(quality / 2.5)}")
-    typer.echo(f"Wrote the renditions, and {folder / LADDER}. To serve them:\n  airfare origin {folder}")
+    typer.echo(f"Wrote the renditions, and {folder / LADDER}. To serve them:\n  airfare origin {shlex.quote(str(folder))}")
 
 
 @app.command()
@@ -106,7 +108,7 @@ def _list_titles(library: "Library", url: str) -> None:
     if not manifests:
         typer.echo("  There is no .mpd manifest yet. `airfare ladder` makes one.")
     for manifest in manifests:
-        typer.echo(f"  {url}/{manifest.relative_to(library.folder)}")
+        typer.echo(f"  {url}/{quote(str(manifest.relative_to(library.folder)))}")
         try:
             if not read_title(manifest).manifest.has_audio:
                 typer.echo("    It has no audio, so dash.js will ignore the suggested bitrate. It is still paced.")

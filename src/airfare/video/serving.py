@@ -20,7 +20,7 @@ async def serve(app: web.Application, host: str, port: int, on_listening: Callab
         try:
             await web.TCPSite(runner, host, port).start()
         except OSError as error:
-            raise VideoError(f"cannot listen at {host}:{port}: {error.strerror}") from None
+            raise VideoError(f"cannot listen: {error.strerror}") from None
         on_listening(str(URL.build(scheme="http", host=host, port=runner.addresses[0][1])))
         await stop.wait()
     finally:

@@ -49,7 +49,7 @@ def test_each_control_works_the_mesh_and_the_page_shows_what_follows(page):
     expect(row).to_contain_text("stalled")
     page.get_by_role("button", name="active 0").click()
     expect(page.locator("#list")).to_have_text("No stream matches.")
-    page.get_by_role("button", name="all 1").click()
+    page.get_by_role("button", name="active 0").click()
     press(page, "Restart")
     expect(row).to_contain_text("Mbps")
 

@@ -156,8 +156,11 @@ class Mesh:
             raise ValueError("no old copy of that relay's disk has been kept")
         if isinstance(fault, Pause | Resume) and fault.relay in self.conditions.crashed:
             raise ValueError(f"relay {fault.relay!r} has crashed")
-        if isinstance(fault, Partition | Heal) or self.scenario.reroute_s is not None:
-            self._change(msgspec.structs.replace(fault, t=self._soon()), self.relays)
+        soon = msgspec.structs.replace(fault, t=self._soon())
+        if self.scenario.reroute_s is not None:
+            self._change(soon, self.relays)
+        elif isinstance(fault, Partition | Heal):
+            self._change(soon, self._border(named) | self._border(self.conditions.side))
         await self.strike(fault)
 
     def fade(self, a: str, b: str, factor: float) -> None:
@@ -251,6 +254,11 @@ class Mesh:
             self.conditions.crashed.add(name)
             self.conditions.paused.discard(name)
             relay.old_disk = relay.history.old(self.now()) if relay.history else {}
+
+    def _border(self, side: Iterable[str]) -> set[str]:
+        """Those that a partition touches. Waking a whole valley at once would starve it, and stall every stream."""
+        inside, scripts = set(side), self.world.scripts
+        return {a for a in self.relays if any((a in inside) != (b in inside) for b in scripts[a].reach)}
 
     def _soon(self) -> float:
         return max(0, self.now()) + NOTICE_S

@@ -19,7 +19,7 @@ from airfare.model.stream import State
 CEILING = 0.95
 SAMPLE_S = 1.0
 KEPT_SAMPLES = 4 * 3600
-SOLVING_SHARE = 0.3
+SOLVING_SHARE = 0.5
 """Of a core. The optimum of a large mesh takes seconds, so it is found less often."""
 
 

@@ -7,7 +7,7 @@ import { MeshMap } from "./map.js";
 import { Player } from "./player.js";
 import { showStreams } from "./streams.js";
 import { Valley, ask, hops, tell } from "./valley.js";
-import { LIMIT, address, band, button, mbps, percent } from "./words.js";
+import { LIMIT, address, button, mbps, percent } from "./words.js";
 
 const EVERY_MS = 1000;
 const NOTICE_MS = 5000;
@@ -29,7 +29,7 @@ const actions = {
   theme: () => setTheme((localStorage.theme = document.documentElement.dataset.theme === "dark" ? "light" : "dark")),
   zoom: ({ factor }) => map.zoom(Number(factor)),
   fit: () => map.fit(),
-  filter: ({ state }) => (wantedState = state),
+  filter: ({ state }) => (wantedState = state === wantedState ? "" : state),
   group: ({ index }) => (panel.pointedAt = Number(index)),
   fade: (ends) => fade(ends, FADE * valley.link(ends.a, ends.b).fade),
   break: (ends) => fade(ends, 0),
@@ -77,14 +77,15 @@ function showTiles() {
   const inState = (wanted) => streams.filter(({ state }) => state === wanted).length;
   const up = [...valley.relays.values()].filter(({ down }) => !down).length;
   const { fullest = 0, latest } = samples.at(-1) ?? {};
+  const age_s = latest && Math.round(valley.view.t - latest.t);
   const tile = (name, value, bad) => html`<div><dt>${name}</dt><dd class="${bad && "bad"}">${value}</dd></div>`;
   show($("#tiles"), [
     tile("Relays up", `${up} of ${valley.relays.size}`, up < valley.relays.size),
     tile("Active streams", inState("active")),
     tile("Stalled", inState("stalled"), inState("stalled") > 0),
     tile("Video granted", mbps(streams.reduce((sum, { kbps }) => sum + kbps, 0))),
-    tile("Of the optimum", latest?.optimum ? percent(latest.utility / latest.optimum) : "–"),
-    tile("Fullest group", percent(fullest), band(fullest) === "over"),
+    tile(age_s > 5 ? `Of the optimum, ${age_s} s ago` : "Of the optimum", latest?.optimum ? percent(latest.utility / latest.optimum) : "–"),
+    tile("Fullest group", percent(fullest), fullest > 1),
   ]);
   show($("#controls"), [
     button("viewer", "Start a viewer"),
@@ -156,5 +157,5 @@ document.title = `${valley.layout.name} · airfare`;
 await choose();
 for (;;) {
   await new Promise((wake) => setTimeout(wake, EVERY_MS));
-  if (!document.hidden) await refresh();
+  if (!document.hidden) await refresh().catch(reportError);
 }

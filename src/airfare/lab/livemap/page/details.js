@@ -37,7 +37,7 @@ class Overview {
   }
 
   show() {
-    const links = [...this.valley.links.values()].filter(({ load }) => load !== null).sort((a, b) => b.load - a.load);
+    const links = [...this.valley.links.values()].filter(({ load, broken }) => load !== null && !broken).sort((a, b) => b.load - a.load);
     const troubled = [...this.valley.relays.values()].filter(({ trouble }) => trouble);
     show($("#details"), html`<h2>Choose a link, a relay or a stream</h2>
       <p class="soft">Links that interfere share the air as a <b>group</b>. A group's <b>price</b> rises when it is in demand,
@@ -59,8 +59,13 @@ class LinkPanel {
   }
 
   get marked() {
-    const shared = (this.facts.groups[this.pointedAt]?.links ?? []).map((ends) => this.valley.link(...ends)).filter(Boolean);
-    return { relays: [this.link.a, this.link.b], links: [this.link], group: shared };
+    const group = this.facts.groups[this.pointedAt];
+    return { relays: [this.link.a, this.link.b], links: [this.link], group: group && this.#members(group) };
+  }
+
+  /** A guard lists each direction of a link by itself. */
+  #members({ links }) {
+    return [...new Set(links.map((ends) => this.valley.link(...ends)))].filter(Boolean);
   }
 
   async fetch() {
@@ -72,10 +77,10 @@ class LinkPanel {
     const { capacity_kbps, groups } = this.facts;
     const streams = this.valley.crossing(this.link);
     const carried = streams.reduce((sum, { kbps }) => sum + kbps, 0);
-    const groupRow = ({ links, load, price }, index) => [
-      html`<button data-do="group" data-index="${index}" aria-pressed="${String(index === this.pointedAt)}">${count(links.length, "link")}</button>`,
-      loadMeter(load),
-      price.toFixed(2),
+    const groupRow = (group, index) => [
+      html`<button data-do="group" data-index="${index}" aria-pressed="${String(index === this.pointedAt)}">${count(this.#members(group).length, "link")}</button>`,
+      loadMeter(group.load),
+      group.price.toFixed(2),
     ];
     show($("#details"), html`${heading(html`Link ${relayLink(a)} – ${relayLink(b)}`)}
       <p>Channel ${channel}. ${capacity_kbps ? `Carries ${mbps(carried)}; alone in the air it could carry ${mbps(capacity_kbps)}.` : "Idle."}
@@ -84,7 +89,7 @@ class LinkPanel {
       <div class="row">${fade > 0 && [button("fade", "Fade by 60%", { a, b }), button("break", "Take down", { a, b })]}
         ${fade < 1 && button("mend", "Mend", { a, b }, "main")}</div>
       <h3>Its groups</h3>
-      ${groups.length ? table(["shaded on the map", "load", "price"], groups.map(groupRow), 8)
+      ${groups.length ? table(["shaded on the map", "load", "price of airtime"], groups.map(groupRow), 8)
         : html`<p class="soft">A link joins groups only while it carries a stream.</p>`}
       <h3>Streams on it</h3>${streamTable(streams)}`);
   }
@@ -93,7 +98,7 @@ class LinkPanel {
 class RelayPanel {
   constructor(valley, relay) {
     Object.assign(this, { valley, relay });
-    this.marked = { relays: [relay.id], links: [] };
+    this.marked = { relays: [relay.id], links: relay.links };
   }
 
   show() {

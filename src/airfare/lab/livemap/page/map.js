@@ -123,7 +123,7 @@ export class MeshMap {
     }
     const style = getComputedStyle(this.#canvas);
     const crowd = this.#crowd();
-    const look = { colour: (name) => style.getPropertyValue(`--${name}`), size: Math.max(0.45, Math.min(1, 13 / Math.sqrt(crowd.length))) };
+    const look = { colour: (name) => style.getPropertyValue(`--${name}`), size: Math.max(0.4, Math.min(1, 13 / Math.sqrt(crowd.length))) };
     this.#pen.scale(devicePixelRatio, devicePixelRatio);
     Object.assign(this.#pen, { lineCap: "round", lineJoin: "round", textAlign: "center", font: `11px ${style.fontFamily}` });
     this.#drawLinks(look);
@@ -145,7 +145,7 @@ export class MeshMap {
     const byLoad = (links, scale) => {
       for (const [name, width] of Object.entries(WIDTHS))
         this.#stroke(links.filter((link) => !link.broken && band(link.load) === name), colour(name), width * scale);
-      this.#stroke(links.filter((link) => link.broken), colour("bad"), 2 * scale, [1, 5]);
+      this.#stroke(links.filter((link) => link.broken), colour("bad"), 2, [1, 4]);
     };
     const [all, marked] = [[...this.valley.links.values()], this.#marked.links];
     this.#pen.globalAlpha = 0.25;
@@ -176,12 +176,13 @@ export class MeshMap {
     const pen = this.#pen;
     const [soft, ink, bad, card] = ["soft", "ink", "bad", "card"].map(colour);
     for (const { id, x, y, down, sends } of crowd) {
-      const radius = this.#marked.relays.includes(id) ? 6 : 4 * size;
+      const chosen = this.#marked.relays.includes(id);
+      const radius = chosen ? 6 : (sends ? 5 : 4) * size;
       pen.beginPath();
       if (down) for (const lean of [-6, 6]) pen.moveTo(x - lean, y - 6), pen.lineTo(x + lean, y + 6);
-      else if (sends) pen.rect(x - radius - 1.5, y - radius - 1.5, 2 * radius + 3, 2 * radius + 3);
+      else if (sends) pen.rect(x - radius, y - radius, 2 * radius, 2 * radius);
       else pen.arc(x, y, radius, 0, 2 * Math.PI);
-      Object.assign(pen, { fillStyle: sends || radius === 6 ? ink : soft, strokeStyle: down ? bad : card, lineWidth: down ? 3 : 2 * size });
+      Object.assign(pen, { fillStyle: chosen || (sends && size === 1) ? ink : soft, strokeStyle: down ? bad : card, lineWidth: down ? 3 : 2 * size });
       pen.stroke();
       pen.fill();
     }

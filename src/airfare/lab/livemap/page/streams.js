@@ -16,9 +16,9 @@ export function showStreams(valley, wantedState) {
     .filter(({ state }) => !wantedState || state === wantedState)
     .sort((a, b) => ORDER.indexOf(a.state) - ORDER.indexOf(b.state) || byName(a.name, b.name));
   const relays = search ? [...valley.relays.values()].filter(({ id }) => matches(id)).sort((a, b) => a.id.length - b.id.length) : [];
-  const chip = (state, label) => html`<button data-do="filter" data-state="${state}" aria-pressed="${String(state === wantedState)}">
-    ${label} ${found.filter((stream) => !state || stream.state === state).length}</button>`;
-  show($("#states"), [chip("", "all"), Object.entries(MARKS).map(([state, mark]) => chip(state, `${mark} ${state}`))]);
+  const chip = ([state, mark]) => html`<button data-do="filter" data-state="${state}" aria-pressed="${String(state === wantedState)}">
+    ${mark} ${state} <b>${found.filter((stream) => stream.state === state).length}</b></button>`;
+  show($("#states"), Object.entries(MARKS).map(chip));
   show($("#list"), [
     relays.slice(0, MOST_RELAYS).map(relayRow),
     listed.slice(0, MOST_ROWS).map(streamRow),
