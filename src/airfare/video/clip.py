@@ -14,7 +14,7 @@ CLIP_S = 6
 SEGMENT_S = 1.0
 LAYERS = {500: 144, 1000: 216, 2000: 288, 4000: 432, 8000: 540}
 """Smaller pictures than the rates would allow, so that each step shows in a small player."""
-EDITION = 1
+EDITION = 2
 """Raise it when the clip changes, so that no cache keeps the old one."""
 
 PICTURE = (

@@ -103,6 +103,7 @@ class Encoder:
             *("-aspect", f"{self.source.width}:{self.source.height}", "-c:v", "libx264", "-preset", self.preset),
             *("-b:v", f"{rate}k", "-maxrate", f"{rate}k", "-bufsize", f"{round(rate * self.segment_s / 2)}k"),
             *("-force_key_frames", f"expr:gte(t,n_forced*{self.segment_s})", "-sc_threshold", "0", "-g", "100000"),
+            *("-x264-params", "repeat-headers=1"),  # dash.js may append a segment after another rendition's header
             str(path),
         ]
 
