@@ -136,6 +136,7 @@ def demo(scenario_file: MaybeScenario = None, map_port: MapPort = None) -> None:
     from airfare.lab.emulator import Driver, Layout
     from airfare.lab.emulator.terminal import show_live
     from airfare.lab.livemap.launch import LiveMap
+    from airfare.lab.livemap.viewers import without_viewers
 
     async def run(mesh: "Mesh") -> None:
         driver = Driver(mesh)
@@ -145,7 +146,7 @@ def demo(scenario_file: MaybeScenario = None, map_port: MapPort = None) -> None:
             async with show_live(driver):
                 await driver.play()
         mesh.check_alive()
-        lines.extend(driver.lines)
+        lines.extend(without_viewers(driver.lines, plan))
 
     plan = _scenario(scenario_file)
     live_map = LiveMap(plan, map_port)

@@ -37,7 +37,9 @@ def ladder(
     typer.echo("   kbps   VMAF")
     for kbps, quality in layers:
         typer.echo(f"{kbps:7g} {quality:6.1f}  {'#' * round(quality / 2.5)}")
-    typer.echo(f"Wrote the renditions, and {folder / LADDER}. To serve them:\n  airfare origin {shlex.quote(str(folder))}")
+    typer.echo(
+        f"Wrote the renditions, and {folder / LADDER}. To serve them:\n  airfare origin {shlex.quote(str(folder))}"
+    )
 
 
 @app.command()

@@ -14,8 +14,10 @@ from airfare.lab.emulator.conditions import Fade, amended_script
 from airfare.lab.emulator.disks import DiskHistory, restore
 from airfare.lab.emulator.layout import EmulatorError, check_room, find_ports, place
 from airfare.lab.emulator.parts import add_faults, join
+from airfare.lab.emulator.process import ThinNoter, World
 from airfare.lab.generate import generate
 from airfare.lab.scenario import Crash, Heal, Partition, Start, Stop
+from airfare.protocol.ports import Thin
 from tests.lab.simulator.probe import chain
 
 
@@ -72,3 +74,10 @@ def test_faults_that_happened_are_written_into_the_scenario_and_the_record():
     scenario, lines = add_faults(chain(start, stop), lines, [Crash(5, "b")])
     assert scenario.events == (start, Crash(5, "b"), stop)
     assert lines == [record.Request(1, 0), record.Fault(5, 1), record.Request(9, 2), record.End(30.1)]
+
+
+def test_only_the_scenarios_own_streams_are_noted_as_thinned(tmp_path):
+    with closing(World(chain(Start(1, "s1", "a", "c", "news")), {}, tmp_path, False)) as world:
+        for stream in ("s1", "a viewer of the map"):
+            ThinNoter(world, "b").thin(Thin("a", stream, "c", None, "c", 1, 500))
+        assert [line.stream for line in world.notes()] == ["s1"]

@@ -21,7 +21,7 @@ from airfare.daemon.shell import Shell, Tally
 from airfare.lab import record
 from airfare.lab.air import scripts
 from airfare.lab.emulator.conditions import Change, amended_script
-from airfare.lab.scenario import Crash, Scenario
+from airfare.lab.scenario import Crash, Scenario, Start
 from airfare.protocol.ports import Survey, Thin
 from airfare.radio.base import Enforcer
 from airfare.radio.emulated import Address, EmulatedRadio
@@ -43,6 +43,7 @@ class World:
         self.scenario, self.addresses = scenario, addresses
         self.scripts = scripts(scenario)
         self.doomed = frozenset(addresses if exposed else (e.relay for e in scenario.events if isinstance(e, Crash)))
+        self.streams = frozenset(event.stream for event in scenario.events if isinstance(event, Start))
         self.changes_file = folder / "changes.json"
         self.index = {site.id: i for i, site in enumerate(scenario.relays)}
         self.tallies = RawArray(Tally, len(self.index))
@@ -116,7 +117,8 @@ class ThinNoter(Enforcer):
     relay: str
 
     def thin(self, thin: Thin) -> None:
-        self.world.note(record.Thin(self.world.stamp(), thin.stream, self.relay, thin.kbps))
+        if thin.stream in self.world.streams:  # People's own streams have no place in the record.
+            self.world.note(record.Thin(self.world.stamp(), thin.stream, self.relay, thin.kbps))
 
 
 def live(world: World, config: Config, *, founding: bool) -> None:

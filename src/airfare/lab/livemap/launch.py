@@ -22,7 +22,8 @@ from airfare.daemon.main import serving
 from airfare.lab.emulator import EmulatorError, Mesh, control_app
 from airfare.lab.emulator.nursery import PR_SET_PDEATHSIG, RELAY_NICENESS
 from airfare.lab.livemap.brief import PLAYER, Brief, Layout, Link, Relay, Video
-from airfare.lab.livemap.viewers import Places, Viewers
+from airfare.lab.livemap.places import Places
+from airfare.lab.livemap.viewers import Viewers
 from airfare.lab.scenario import Scenario
 from airfare.video.clip import cached_clip, channel
 from airfare.video.errors import VideoError
@@ -68,7 +69,7 @@ class LiveMap:
             control_url = f"http://{HOST}:{control.addresses[0][1]}"
             video = await stack.enter_async_context(self._video(mesh))
             with _listen(self._port) as listener:
-                brief = Brief(_layout(mesh, video), control_url, mesh.token, listener.fileno())
+                brief = Brief(_layout(mesh, self._places, video), control_url, mesh.token, listener.fileno())
                 command = [sys.executable, "-m", "airfare.lab.livemap"]
                 options = {"stdin": subprocess.PIPE, "pass_fds": [listener.fileno()]}
                 server = stack.enter_context(_child(command, mesh.folder / "map.log", RELAY_NICENESS, **options))
@@ -100,9 +101,9 @@ class LiveMap:
                     yield Video(missing=f"The origin did not start: see {log}")
 
 
-def _layout(mesh: Mesh, video: Video) -> Layout:
+def _layout(mesh: Mesh, places: Places, video: Video) -> Layout:
     scenario = mesh.scenario
-    relays = [Relay(site.id, site.x_m, site.y_m, mesh.url(site.id)) for site in scenario.relays]
+    relays = [Relay(name, x_m, y_m, mesh.url(name)) for name, (x_m, y_m) in places.positions().items()]
     links = [Link(link.a, link.b, link.channel) for link in scenario.links]
     return Layout(secrets.token_hex(8), scenario.name, relays, links, video)
 

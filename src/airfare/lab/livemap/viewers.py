@@ -4,52 +4,25 @@ import asyncio
 import itertools
 import random
 import time
-from collections import Counter
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 
-import networkx as nx
 from aiohttp import web
 from msgspec import Struct
+from msgspec.structs import replace
 
 from airfare.client import Client, ClientError, Sender
 from airfare.daemon.api import BadRequest, json_response, read_body
+from airfare.lab import record
 from airfare.lab.emulator import Mesh
+from airfare.lab.livemap.places import Places
 from airfare.lab.scenario import Scenario, Start
 from airfare.model.ladder import Ladder
-from airfare.model.stream import MAX_HOPS, Result, Stream
+from airfare.model.stream import Result, Stream
 from airfare.model.words import reply_words
 
 PLAIN_LADDER: Ladder = ((500, 55), (1000, 70), (2000, 82), (4000, 91), (8000, 96))
-USUAL_HOPS = 3
 PATIENCE_S = 3
-
-
-class Places:
-    """Where video comes from, and where it can go."""
-
-    def __init__(self, scenario: Scenario) -> None:
-        graph = nx.Graph((link.a, link.b, {"weight": link.cost}) for link in scenario.links)
-        graph.add_nodes_from(site.id for site in scenario.relays)
-        senders = Counter(event.home for event in scenario.events if isinstance(event, Start))
-        homes = [home for home, _ in senders.most_common()] or [min(graph, key=graph.degree)]
-        self.busiest_home: str = homes[0]
-        self._hops: dict[str, dict[str, int]] = {
-            home: {to: len(path) - 1 for to, path in nx.shortest_path(graph, home, weight="weight").items()}
-            for home in homes
-        }
-
-    def reach(self, home: str) -> list[str]:
-        """Those at a usual distance first."""
-        hops = self._hops[home]
-        return sorted((to for to in hops if 0 < hops[to] <= MAX_HOPS), key=lambda to: abs(hops[to] - USUAL_HOPS))
-
-    def home_for(self, to: str) -> str:
-        """The nearest other one."""
-        return min(self._hops, key=lambda home: self._hops[home].get(to) or len(self._hops[home]) + MAX_HOPS)
-
-    def anywhere(self) -> str:
-        home = random.choice(list(self._hops))
-        return random.choice(self.reach(home) or [home])
 
 
 class NewViewer(Struct, forbid_unknown_fields=True):
@@ -97,3 +70,12 @@ class Viewers:
 
     def _client(self, home: str) -> Client:
         return Client(self._mesh.url(home), self._mesh.token, PATIENCE_S)
+
+
+def without_viewers(lines: Iterable[record.Line], scenario: Scenario) -> Iterator[record.Line]:
+    """A home lists the map's viewers too, and an audit would take them for streams that nobody started."""
+    own = {event.stream for event in scenario.events if isinstance(event, Start)}
+    for line in lines:
+        if isinstance(line, record.Listing):
+            line = replace(line, streams={name: cap for name, cap in line.streams.items() if name in own})
+        yield line

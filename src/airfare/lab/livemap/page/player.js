@@ -11,6 +11,7 @@ const settings = (sessionId, failureCallback) => ({
   manifest: { defaultPresentationDelay: DELAY_S, dash: { ignoreSuggestedPresentationDelay: true } },
   streaming: {
     rebufferingGoal: 3,
+    bufferingGoal: DELAY_S - 2,
     updateIntervalSeconds: 0.1, // time spent idle is air that a paced viewer never gets back
     maxDisabledTime: 0, // Shaka throws if it has disabled every rendition under the suggested bitrate
     retryParameters: { maxAttempts: 4, baseDelay: 300 },
