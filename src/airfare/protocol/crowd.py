@@ -29,6 +29,7 @@ class Crowd:
         self.members, self.links, self.price, self.name = members, links, price, digest(members)
         self.seated = self.kept = self.asked = self.wanted = self.claimed = 0.0
         self.limit = c.LIMIT  # for new layers
+        self.calm = False
         self._bonus = c.HELD_BONUS
 
     @property
@@ -48,8 +49,9 @@ class Crowd:
             variance += share * share * link.variance
         self.seated, self.kept, self.asked, self.wanted, self.claimed = seated, kept, asked, wanted, claimed
         quiet = now - max([link.stirred_at for link in self.links])
-        self._bonus = c.CALM_BONUS if c.CALM_S <= quiet < c.SETTLED_S else c.HELD_BONUS
-        self.limit = c.LIMIT - (0 if quiet >= c.CALM_S else c.FADE_MARGIN * math.sqrt(variance) / max(asked, c.LIMIT))
+        self.calm = quiet >= c.CALM_S
+        self._bonus = c.CALM_BONUS if self.calm and quiet < c.SETTLED_S else c.HELD_BONUS
+        self.limit = c.LIMIT - (0 if self.calm else c.FADE_MARGIN * math.sqrt(variance) / max(asked, c.LIMIT))
 
     def costs(self, capacity: Callable[[BusyLink], float]) -> Costs:
         costs: Costs = {}

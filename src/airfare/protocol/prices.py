@@ -23,7 +23,9 @@ def next_price(crowd: Crowd) -> float:
     for worth, number, _, bidder in sorted(layer for each in costs for layer in each.layers(0)):
         rates, cost = bidder.terms.rates, costs[bidder]
         hopeless = base + cost * (rates[number - 1] - rates[0]) > crowd.limit  # so no price would bring it in or out
-        if number > levels[bidder] and not hopeless:
+        # A blocker is old news in fading air, but in a calm it shows that this demand will never come.
+        elsewhere = crowd.calm and number > max(bidder.kept, bidder.ask) and not bidder.blockers & {0, crowd.name}
+        if number > levels[bidder] and not hopeless and not elsewhere:
             load += cost * (rates[number - 1] - rates[levels[bidder] - 1])
             levels[bidder], error = number, -worth / SCALE
             marginal = unscaled(bidder.terms.slopes[number - 2]) / (1000 * cost)
