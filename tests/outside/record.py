@@ -39,6 +39,10 @@ class Stream(Struct):
         """Less is better."""
         return -self.priority, self.asked_at, self.name
 
+    def utility(self, kbps: float) -> float:
+        quality = dict(self.ladder)
+        return self.weight * math.log(quality.get(kbps, quality[self.base]) / quality[self.base])
+
 
 class Exchange(Struct):
     """One HTTP request. Retries share an `errand`. `status` is 0 if nothing came back."""

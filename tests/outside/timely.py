@@ -145,27 +145,24 @@ def optimum(history: History) -> Iterator[Case]:
     stories = [story for story in history.stories.values() if story.admitted < settled < story.over]
     if not stories or settled >= ended:
         return
-    floor = sum(story.stream.weight * story.stream.ladder[0][1] for story in stories)
     best = _best_utility(history, stories, settled)
     for t in numpy.arange(settled, ended, 0.5):
-        grants = [(story.stream, story.active_at(t)) for story in stories]
-        utility = sum(stream.weight * dict(stream.ladder).get(grant.kbps, 0) for stream, grant in grants if grant)
-        what = f"utility is {utility / best:.1%} of the optimum; base layers alone give {floor / best:.1%}"
-        yield Case(t, utility >= 0.95 * best, what)
+        utility = sum(story.stream.utility(grant.kbps) for story in stories if (grant := story.active_at(t)))
+        yield Case(t, utility >= 0.95 * best, f"utility is {utility:.2f}, and the optimum {best:.2f}")
 
 
 def _best_utility(history: History, stories: list[Story], t: float) -> float:
     choices = [
-        (story, kbps, quality)
+        (story, kbps)
         for story in stories
-        for kbps, quality in story.stream.ladder
+        for kbps, _ in story.stream.ladder
         if kbps <= (story.caps_between(t, t)[-1] or math.inf)
     ]
     capacities = [{link: history.valley.kbps(link) for link in group} for group in history.valley.groups]
-    airtime = [[_load([(history.route(s.stream), kbps)], group) for s, kbps, _ in choices] for group in capacities]
-    one_each = [[chosen is story for chosen, _, _ in choices] for story in stories]
+    airtime = [[_load([(history.route(s.stream), kbps)], group) for s, kbps in choices] for group in capacities]
+    one_each = [[chosen is story for chosen, _ in choices] for story in stories]
     solution = milp(
-        [-story.stream.weight * quality for story, _, quality in choices],
+        [-story.stream.utility(kbps) for story, kbps in choices],
         constraints=[LinearConstraint(airtime, ub=LIMIT), LinearConstraint(one_each, 1, 1)],
         integrality=1,
         bounds=Bounds(0, 1),
