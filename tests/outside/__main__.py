@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import gc
 import os
 import signal
 import sys
@@ -35,6 +36,7 @@ def play(options: dict) -> Record:
     folder.mkdir(parents=True, exist_ok=True)
     plan = Plan(**options)
     print(f"{plan}\nin {folder}", flush=True)
+    gc.disable()  # Going through a long record takes a second, in which followers would time out.
     record = asyncio.run(run(plan, folder))
     (folder / "record.json").write_bytes(msgspec.json.encode(record))
     print(f"The machine's load: {os.getloadavg()[1]:.0f}, on {os.cpu_count()} cores.")
