@@ -4,41 +4,12 @@ from msgspec.structs import replace
 
 from airfare.lab import record
 from airfare.lab.audit import check
-from airfare.lab.scenario import Control, Crash, Heal, Link, Partition, Pause, Restart, Resume, Scenario, Site, Start
+from airfare.lab.scenario import Crash, Heal, Partition, Pause, Restart, Resume
 from airfare.lab.simulator import Simulation
 from airfare.model import stream
 from airfare.model.stream import Result, State, Stream
 from airfare.protocol.ports import Answer
-
-LADDERS = {"news": ((500, 55.0), (1000, 70.0), (2000, 82.0), (4000, 91.0)), "flat": ((500, 50.0),)}
-
-
-def link(ends, mbps=40, cost=1):
-    return Link(ends[0], ends[1], 1, cost, mbps if isinstance(mbps, tuple) else ((0, mbps),))
-
-
-def start(t, ends, name="s", ladder="flat", priority=0):
-    return Start(t, name, ends[0], ends[1], ladder, priority)
-
-
-def mesh(links, *events, duration_s=40, **more):
-    links = tuple(link(each) if isinstance(each, str) else each for each in links)
-    relays = tuple(map(Site, sorted({end for each in links for end in (each.a, each.b)})))
-    control = Control(150, 20)
-    return Scenario(
-        duration_s=duration_s, control=control, relays=relays, links=links, ladders=LADDERS, events=events, **more
-    )
-
-
-def kept_promises(scenario):
-    simulation = Simulation(scenario)
-    lines = simulation.finish()
-    assert check(scenario, lines) == {}
-    return simulation, lines
-
-
-def replies(lines):
-    return [line for line in lines if isinstance(line, record.Reply)]
+from tests.protocol.meshes import kept_promises, link, mesh, replies, start
 
 
 def test_a_start_of_high_priority_evicts_nobody_while_only_its_first_hop_is_held():

@@ -1,6 +1,7 @@
 """The relay's disk, as the protocol sees it: an image in memory, and one transaction at a time behind it."""
 
 from collections.abc import Callable, Mapping
+from typing import TypeAlias
 
 from msgspec import DecodeError, msgpack
 
@@ -12,14 +13,16 @@ from airfare.protocol.wire import Manifest, Saved
 
 _decode_ledger = msgpack.Decoder(Manifest | Saved).decode
 
+Waiting: TypeAlias = dict[object, Callable[[], None]]
+
 
 class Disk:
     def __init__(self, clock: Clock, saved: Mapping[str, bytes]) -> None:
         self.image = dict(saved)
         self.failing = False
         self._dirty: dict[str, bytes | None] = {}
-        self._waiting: list[Callable[[], None]] = []
-        self._flight: tuple[Write, list[Callable[[], None]]] | None = None
+        self._waiting: Waiting = {}
+        self._flight: tuple[Write, Waiting] | None = None
         self.rewind(clock)
 
     def rewind(self, clock: Clock) -> None:
@@ -38,11 +41,16 @@ class Disk:
         else:
             self.image[key] = data
 
-    def when_synced(self, action: Callable[[], None]) -> None:
+    @property
+    def synced(self) -> bool:
+        return not (self._dirty or self._flight)
+
+    def when_synced(self, who: object, action: Callable[[], None]) -> None:
+        """Replaces what `who` was waiting to do after the same write, so nothing piles up behind a failing disk."""
         if self._dirty:
-            self._waiting.append(action)
+            self._waiting[who] = action
         elif self._flight:
-            self._flight[1].append(action)
+            self._flight[1][who] = action
         else:
             action()
 
@@ -50,17 +58,17 @@ class Disk:
         if self._flight or self._resting or not self._dirty:
             return None
         self._flight = Write(self._dirty), self._waiting
-        self._dirty, self._waiting = {}, []
+        self._dirty, self._waiting = {}, {}
         return self._flight[0]
 
     def written(self, ok: bool) -> None:
         assert self._flight, "nothing was being written"
         (write, waiting), self._flight, self.failing = self._flight, None, not ok
         if ok:
-            for action in waiting:
+            for action in waiting.values():
                 action()
         else:
-            self._dirty, self._waiting = write.changes | self._dirty, waiting + self._waiting
+            self._dirty, self._waiting = write.changes | self._dirty, waiting | self._waiting
             self._resting = True
             self._rest.within(DISK_RETRY_S)
 

@@ -115,7 +115,7 @@ class Ledger:
             if lane := peer.lanes.get((Topic.LEDGER, 0)):
                 lane.feed.drop(RECALL, Haste.LAZY)
         self.sessions = dict(sessions)
-        self.manifest = replace(newest, fence=max(copy.fence for copy in copies), full=False)
+        self.manifest = replace(newest, fence=max(copy.fence for copy in copies), full=False, unsynced=False)
         if newest.version > (0, 0):
             self._fence(replace(self.manifest, witnesses=(), former=()) if self._trust_disk else self.manifest)
         else:
@@ -167,7 +167,7 @@ class Ledger:
             self._synced = written
             self.wake()
 
-        self._disk.when_synced(synced)
+        self._disk.when_synced(self, synced)
 
     def _enlist(self, peers: Iterable[Peer]) -> None:
         for peer in peers:
@@ -218,6 +218,7 @@ class Ledger:
     def _agreed(self, witnesses: tuple[str, ...]) -> Manifest:
         """The fence and the version that a write quorum has reached."""
         copies = [_testimony(peer) or Manifest() for peer in self._named(witnesses)]
+        copies = [Manifest() if copy.unsynced else copy for copy in copies]
         quorum = write_quorum(len(copies))
         return Manifest(
             sorted(copy.fence for copy in copies)[-quorum], sorted(copy.version for copy in copies)[-quorum]

@@ -278,6 +278,7 @@ class Manifest(Value, frozen=True, tag=int(Kind.MANIFEST)):
     witnesses: Path = ()
     former: Path = ()  # while witnesses change, both lists need a quorum
     full: bool = False  # the sessions of this version come with it
+    unsynced: bool = False  # a witness's copy will do for a recall, but is not yet on its disk
 
     @property
     def key(self) -> Key:

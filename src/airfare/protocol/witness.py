@@ -46,11 +46,13 @@ class Witness:
         manifest = replace(shelf.manifest if shelf else Manifest(), full=recalled)
         sessions = list(shelf.sessions.values()) if shelf and recalled else []
 
-        def tell() -> None:
+        def tell(unsynced: bool = False) -> None:
             for key in feed.entries.keys() - {MANIFEST} - {saved.key for saved in sessions}:
                 feed.drop(key, Haste.LAZY)
             for saved in sessions:
                 feed.put(saved, Haste.PROMPT)
-            feed.put(manifest, Haste.PROMPT)
+            feed.put(replace(manifest, unsynced=unsynced), Haste.PROMPT)
 
-        self._disk.when_synced(tell)
+        if not self._disk.synced and (recalled or MANIFEST not in feed.entries):
+            tell(unsynced=True)  # a recall does not wait for our disk, which may be full
+        self._disk.when_synced(home, tell)

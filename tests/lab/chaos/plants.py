@@ -19,7 +19,7 @@ def ok_before_any_save(patch):
 
 
 def ok_before_the_sync(patch):
-    patch.setattr(Disk, "when_synced", lambda disk, action: action())
+    patch.setattr(Disk, "when_synced", lambda disk, who, action: action())
 
 
 def ok_before_the_witnesses(patch):

@@ -1,0 +1,61 @@
+"""Small meshes of real relays in the simulator. With one-letter relays, "ab" names a link or a stream's ends."""
+
+from itertools import pairwise
+
+from airfare.lab import record
+from airfare.lab.audit import check
+from airfare.lab.scenario import Control, Link, Scenario, Site, Start
+from airfare.lab.simulator import Simulation
+
+LADDERS = {"news": ((500, 55.0), (1000, 70.0), (2000, 82.0), (4000, 91.0)), "flat": ((500, 50.0),)}
+
+
+def link(ends, mbps=40, cost=1, channel=1):
+    return Link(ends[0], ends[1], channel, cost, mbps if isinstance(mbps, tuple) else ((0, mbps),))
+
+
+def chain(relays, mbps=40):
+    return [link(ends, mbps) for ends in pairwise(relays)]
+
+
+def start(t, ends, name="s", ladder="flat", priority=0, weight=1.0):
+    return Start(t, name, ends[0], ends[1], ladder, priority, weight)
+
+
+def mesh(links, *events, **more):
+    links = tuple(link(each) if isinstance(each, str) else each for each in links)
+    relays = tuple(map(Site, sorted({end for each in links for end in (each.a, each.b)})))
+    usual = {"duration_s": 40, "control": Control(150, 20), "ladders": LADDERS}
+    return Scenario(relays=relays, links=links, events=tuple(sorted(events, key=lambda event: event.t)), **usual | more)
+
+
+def kept_promises(scenario, **options):
+    simulation = Simulation(scenario, **options)
+    lines = simulation.finish()
+    broken = check(scenario, lines)
+    assert not broken, broken
+    return simulation, lines
+
+
+def replies(lines):
+    return [line for line in lines if isinstance(line, record.Reply)]
+
+
+def rates(lines, stream):
+    return [line for line in lines if isinstance(line, record.Rate) and line.stream == stream]
+
+
+def wait(simulation, seconds):
+    simulation.run_until(simulation.now + seconds)
+
+
+def ask(simulation, relay, *requests):
+    """Sends requests together, past the scenario's senders, and runs until all are answered. Returns the last reply."""
+    answers = {}
+    for index, request in enumerate(requests):
+        simulation.hosts[relay].ask(request, lambda reply, index=index: answers.setdefault(index, reply))
+    give_up_at = simulation.now + 10
+    while len(answers) < len(requests):
+        assert simulation.now < give_up_at, "every request is answered within 10 s"
+        wait(simulation, 0.01)
+    return answers[len(requests) - 1]
