@@ -92,19 +92,21 @@ class Ledger:
     def _advance(self) -> None:
         if self.phase is Phase.RECALLING:
             self._recall()
+        if self.phase is Phase.WRITING:
+            self._outbid()
         if self.phase is Phase.FENCING:
             self._await_fence()
         if self.phase is Phase.WRITING:
             self._commit()
             self._review()
             self._enlist(peer for peer in self._peers if (copy := _testimony(peer)) and copy.version > (0, 0))
+            self._signpost()
 
     def _recall(self) -> None:
-        linked = [peer for peer in self._peers if peer.link]
         answers = {peer: copy for peer in self._peers if peer.alive and (copy := _testimony(peer))}
         copies = [self._shelf.manifest, *answers.values()]
         newest = max(copies, key=lambda copy: copy.version)
-        if not self._heard_enough(newest, linked, {peer.name for peer in answers}):
+        if not self._heard_enough(newest, answers):
             return
         sessions: dict[int, Saved] | None = self._shelf.sessions
         if newest.version > self._shelf.manifest.version:
@@ -122,13 +124,15 @@ class Ledger:
             self.phase, self.ready = Phase.BLANK, True
             self._on_progress()
 
-    def _heard_enough(self, newest: Manifest, linked: list[Peer], answered: set[str]) -> bool:
+    def _heard_enough(self, newest: Manifest, answers: dict[Peer, Manifest]) -> bool:
         """Silence never means that nothing was saved."""
+        linked, answered = [peer for peer in self._peers if peer.link], {peer.name for peer in answers}
         waiting = {peer.name for peer in linked if peer.alive} - answered
         if self._trust_disk:
             return not waiting
         if not newest.witnesses:
-            return bool(linked) and all(peer.name in answered for peer in linked)
+            signposted = [name for copy in answers.values() for name in copy.witnesses]
+            return bool(linked) and answered.issuperset([*signposted, *(peer.name for peer in linked)])
         return waiting.isdisjoint(newest.witnesses) and all(
             len(answered.intersection(names)) >= read_quorum(len(names)) for names in _lists(newest)
         )
@@ -143,6 +147,13 @@ class Ledger:
 
     def _fence(self, manifest: Manifest) -> None:
         self.phase, self.manifest = Phase.FENCING, replace(manifest, fence=manifest.fence + 1)
+
+    def _outbid(self) -> None:
+        """Neighbours that were given up for lost may come back with a higher version, which a recall would prefer."""
+        copies = [copy for peer in self._peers if (copy := _testimony(peer)) and copy.version > self.manifest.version]
+        if copies:
+            self._holders.clear()
+            self._fence(replace(self.manifest, fence=max(self.incarnation, *(copy.fence for copy in copies))))
 
     def _await_fence(self) -> None:
         if self.manifest.version == (0, 0) or self._trust_disk:
@@ -177,6 +188,13 @@ class Ledger:
                 for saved in self.sessions.values():
                     feed.put(saved, Haste.PROMPT)
                 feed.put(replace(self.manifest, full=True), Haste.PROMPT)
+
+    def _signpost(self) -> None:
+        """Other neighbours keep our witnesses' names: a radio that has just started knows of none that are off."""
+        signpost = Manifest(witnesses=self.manifest.witnesses)
+        for peer in self._peers:
+            if peer.link and peer not in self._holders:
+                peer.lane(Topic.LEDGER).feed.put(signpost, Haste.LAZY)
 
     def _commit(self) -> None:
         version = min(self._synced.version, *(self._agreed(names).version for names in _lists(self.manifest)))

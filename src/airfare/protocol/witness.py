@@ -37,6 +37,8 @@ class Witness:
             if offered.full and offered.version > stored.version:
                 shelf.set_sessions(sessions_in(mirror))
                 stored = replace(offered, full=False)
+            elif offered.witnesses and stored.version == (0, 0):
+                stored = Manifest(witnesses=offered.witnesses)
             shelf.set_manifest(replace(stored, fence=max(shelf.manifest.fence, offered.fence)))
         self.testify(home)
 

@@ -1,0 +1,139 @@
+"""Sessions outlive disks, and `ok` is never said too soon."""
+
+import math
+
+import pytest
+from msgspec.structs import replace
+
+from airfare.lab.scenario import Cap, Crash, Pause, Restart, Resume, Stop
+from airfare.lab.simulator import Simulation
+from airfare.lab.simulator.hazards import DiskState, DiskTrouble, Hazards
+from airfare.model import stream
+from airfare.model.stream import Result, State
+from airfare.protocol.constants import DISMISS_S
+from airfare.protocol.relay import Relay
+from tests.protocol.meshes import ask, kept_promises, link, mesh, start
+
+STAR = [link("hx", 90), link("hy", 80), link("hz", 70), link("hd", 20)]
+"""Home h chooses x, y and z as its witnesses, and its streams go to d."""
+STARTS = start(1, "hd", "capped", "news"), start(1, "hd", "stopped", "news")
+CHANGES = Cap(14, "capped", 1000), Stop(14, "stopped")
+
+
+def listing(simulation):
+    sessions = simulation.relay("h").sessions()
+    return sessions and {each.stream.name: each.cap for each in sessions if not each.grant.state.final}
+
+
+def full_disk(relays, begin, end=math.inf):
+    return Hazards(disks=tuple(DiskTrouble(relay, begin, end, DiskState.FULL) for relay in relays))
+
+
+@pytest.mark.parametrize("disk", ["kept", "old", "empty"])
+@pytest.mark.parametrize("links", [STAR[3:], STAR[2:], STAR], ids=["one witness", "two", "three"])
+def test_a_cap_and_a_stop_survive_a_power_cut_whatever_becomes_of_the_homes_disk(links, disk):
+    relays = [each.b for each in links]
+    faults = [Crash(16, relay) for relay in ["h", *relays]] + [Restart(20, relay) for relay in relays]
+    simulation, _ = kept_promises(mesh(links, *STARTS, *CHANGES, *faults, Restart(17, "h", disk), duration_s=28))
+    assert (listing(simulation), simulation.grant("capped").kbps) == ({"capped": 1000}, 1000)
+
+
+def test_a_home_answers_nothing_until_a_quorum_of_its_witnesses_is_back():
+    faults = Crash(16, "h"), Crash(16, "x"), Crash(16, "y"), Restart(17, "h", "old"), Restart(30, "y")
+    simulation = Simulation(mesh(STAR, *STARTS, *CHANGES, *faults))
+    simulation.run_until(18)
+    assert ask(simulation, "h", stream.Refresh("stopped")).result is Result.UNAVAILABLE
+    simulation.run_until(34)
+    assert listing(simulation) == {"capped": 1000}
+
+
+def test_witnesses_that_were_replaced_do_not_bring_back_what_they_last_knew():
+    links = [*STAR, link("hv", 60), link("hw", 50)]
+    away = Crash(4, "x"), Cap(5, "capped", 4000), Crash(9, "y"), Cap(10, "capped", 2000)
+    back = Crash(18, "h"), Restart(18, "x"), Restart(18, "y"), Pause(18, "v"), Pause(18, "w"), Pause(18, "z")
+    late = Restart(19, "h", "empty"), Resume(26, "v"), Resume(26, "z")
+    simulation, _ = kept_promises(mesh(links, *STARTS, *CHANGES, *away, *back, *late))
+    assert listing(simulation) == {"capped": 1000}
+
+
+def test_a_witness_that_stays_away_is_dismissed_so_that_a_restart_does_not_wait_for_it():
+    faults = Crash(5, "z"), Crash(20 + DISMISS_S, "h"), Restart(21 + DISMISS_S, "h", "empty")
+    simulation, _ = kept_promises(mesh(STAR[2:], *STARTS, *CHANGES, *faults, duration_s=30 + DISMISS_S))
+    assert listing(simulation) == {"capped": 1000}
+
+
+def test_a_wiped_witness_is_filled_again():
+    faults = Crash(16, "d"), Restart(17, "d", "empty"), Crash(33, "h"), Restart(34, "h", "empty")
+    simulation, _ = kept_promises(mesh(STAR[3:], *STARTS, *CHANGES, *faults))
+    assert listing(simulation) == {"capped": 1000}
+
+
+@pytest.mark.parametrize("relays", ["h", "xyzd"], ids=["home", "witnesses"])
+def test_full_disks_give_no_ok_but_do_not_hold_up_a_cut(relays):
+    links = [*STAR[:3], link("hd", ((0, 20), (11, 2)))]
+    simulation = Simulation(mesh(links, STARTS[0]), full_disk(relays, 5, 22))
+    simulation.run_until(10)
+    assert ask(simulation, "h", stream.Cap("capped", 2000)).result is Result.UNAVAILABLE
+    simulation.run_until(21)
+    assert simulation.grant("capped").kbps == 1000
+    simulation.run_until(24)
+    assert ask(simulation, "h", stream.Cap("capped", 2000)).result is Result.OK
+
+
+@pytest.mark.parametrize("links", [STAR[2:], STAR], ids=["of two", "of three"])
+def test_one_witness_with_a_full_disk_does_not_keep_its_home_from_restarting(links):
+    scenario = mesh(links, *STARTS, *CHANGES, Crash(16, "h"), Restart(17, "h", "empty"))
+    simulation, _ = kept_promises(scenario, hazards=full_disk("z", 10))
+    assert listing(simulation) == {"capped": 1000}
+
+
+def test_nothing_piles_up_behind_a_full_disk():
+    caps = (Cap(6 + n / 2, "capped", 1000 + n) for n in range(50))
+    simulation, _ = kept_promises(mesh(STAR, STARTS[0], *caps), hazards=full_disk("z", 5))
+    assert len(simulation.relay("z")._disk._waiting) <= 1
+
+
+class Discovering(Relay):
+    """Like a real radio, its own knows no link to a neighbour that has been off since it started."""
+
+    off = frozenset()
+
+    def survey(self, now, survey):
+        links = {name: link for name, link in survey.links.items() if name not in self.off}
+        hears = frozenset(heard for heard in survey.hears if heard[0] not in self.off)
+        super().survey(now, replace(survey, links=links, hears=hears))
+
+
+def lose_disk_while_the_witnesses_are_off(trust_disk):
+    class Home(Discovering):
+        def __init__(self, name, **options):
+            if name == "h" and 16 < simulation.now < 20:
+                self.off, options["trust_disk"] = frozenset("xyz"), trust_disk
+            super().__init__(name, **options)
+
+    links = [link("hx", ((0, 90), (30, 91))), *STAR[1:]]
+    again = Crash(5, "h"), Restart(6, "h")
+    cut = [Crash(16, relay) for relay in "hxyz"] + [Restart(29, relay) for relay in "xyz"]
+    scenario = mesh(links, *STARTS, *again, *CHANGES, *cut, Restart(17, "h", "empty"), duration_s=60)
+    simulation = Simulation(scenario, make_relay=Home)
+    return simulation
+
+
+def test_a_home_that_finds_only_neighbours_without_a_copy_does_not_think_itself_new():
+    simulation = lose_disk_while_the_witnesses_are_off(trust_disk=False)
+    simulation.run_until(29)
+    assert listing(simulation) is None
+    simulation.relay("h").off = frozenset()
+    simulation.run_until(40)
+    assert listing(simulation) == {"capped": 1000}
+
+
+def test_witnesses_that_were_given_up_for_lost_do_not_undo_what_has_been_saved_since():
+    simulation = lose_disk_while_the_witnesses_are_off(trust_disk=True)
+    simulation.run_until(20)
+    simulation.add(start(20, "hd", "new"))
+    simulation.run_until(29)
+    simulation.relay("h").off = frozenset()
+    simulation.add(Crash(40, "h"), Restart(41, "h"))
+    simulation.run_until(50)
+    assert (listing(simulation), simulation.grant("new").state) == ({"new": None}, State.ACTIVE)
