@@ -107,7 +107,9 @@ class Life:
     # What `Peers` asks and tells.
 
     def heads(self, peer: Peer) -> Heads:
-        return tuple((guard.atlas.channel, guard.atlas.board.head) for guard in self._guards_with(peer))
+        atlases = [guard.atlas for guard in self._guards_with(peer)]
+        atlases.sort(key=lambda atlas: atlas.channel not in peer.channels)
+        return tuple((atlas.channel, atlas.board.head) for atlas in atlases)
 
     def beats(self, peer: Peer) -> bool:
         return any(guard.atlas.board.ties[peer].subscribed for guard in self._guards_with(peer))

@@ -31,7 +31,7 @@ MAX_LANES = 2 * MAX_HEADS + 3
 
 class Listener(Protocol):
     def heads(self, peer: "Peer") -> Heads:
-        """Where our boards stand, on the channels that we share with it."""
+        """Where our boards stand, on the channels that we share with it, and then on those that we once did."""
 
     def beats(self, peer: "Peer") -> bool:
         """Should it be sending to us unasked?"""
@@ -345,14 +345,13 @@ def _short(epoch: int) -> int:
 
 
 def _letters(to: int, heads: Heads, parts: list[Part]) -> Iterator[Letter]:
-    if len(parts) > 1:
-        room = ROOM - len(encode(Letter(to, heads, ()))) - 2
-        size = first = 0
-        for index, part in enumerate(parts):
-            more = len(encode(part))
-            if size + more > room and index > first:
-                yield Letter(to, heads, tuple(parts[first:index]))
-                size, first = 0, index
-            size += more
-        parts = parts[first:]
-    yield Letter(to, heads, tuple(parts))
+    """The very largest entries leave no room for the heads, which the next letter brings."""
+    room = ROOM - len(encode(Letter(to, heads, ()))) - 2
+    size = first = 0
+    for index, part in enumerate(parts):
+        more = len(encode(part))
+        if size + more > room and index > first:
+            yield Letter(to, heads if size <= room else (), tuple(parts[first:index]))
+            size, first = 0, index
+        size += more
+    yield Letter(to, heads if size <= room else (), tuple(parts[first:]))
