@@ -1,6 +1,7 @@
 """Groups: the maximal cliques of conflicting links."""
 
 from collections.abc import Collection, Iterator, Mapping
+from itertools import islice
 from typing import TypeAlias
 
 from airfare.protocol.wire import ends_of
@@ -8,9 +9,14 @@ from airfare.protocol.wire import ends_of
 Members: TypeAlias = tuple[int, ...]
 """A group's links, in order."""
 
+MAX_GROUPS = 2048  # around one link; their number can grow exponentially
+
 
 def groups_around(own: Collection[int], links: Collection[int], hears: Mapping[int, Collection[int]]) -> list[Members]:
-    """The groups among `links` that hold one of `own`. Either relay's word that two hear each other is enough."""
+    """The groups among `links` that hold one of `own`. Either relay's word that two hear each other is enough.
+
+    A link with too many gets one group of all that conflict with it, which is stricter than any of them.
+    """
     order = sorted(links)
     touching: dict[int, int] = {}  # sets of links are bit masks
     for bit, link in enumerate(order):
@@ -26,7 +32,9 @@ def groups_around(own: Collection[int], links: Collection[int], hears: Mapping[i
     found, done = [], 0
     for bit, link in enumerate(order):
         if link in own:
-            for clique in _cliques(conflicts, 1 << bit, conflicts[bit] & ~done, conflicts[bit] & done):
+            search = _cliques(conflicts, 1 << bit, conflicts[bit] & ~done, conflicts[bit] & done)
+            cliques = list(islice(search, MAX_GROUPS + 1))
+            for clique in cliques if len(cliques) <= MAX_GROUPS else [conflicts[bit] | 1 << bit]:
                 found.append(tuple(order[member] for member in _bits(clique)))
             done |= 1 << bit
     return found
@@ -38,15 +46,23 @@ def digest(members: Members) -> int:
 
 
 def _cliques(conflicts: list[int], clique: int, candidates: int, excluded: int) -> Iterator[int]:
-    """Bron and Kerbosch, with Tomita's pivot."""
-    if not candidates | excluded:
-        yield clique
-        return
-    pivot = max(_bits(candidates | excluded), key=lambda bit: (conflicts[bit] & candidates).bit_count())
-    for bit in _bits(candidates & ~conflicts[pivot]):
-        yield from _cliques(conflicts, clique | 1 << bit, candidates & conflicts[bit], excluded & conflicts[bit])
-        candidates ^= 1 << bit
-        excluded |= 1 << bit
+    """Bron and Kerbosch, with Tomita's pivot. Candidates that conflict with all others, as at a hub, join at once."""
+    stack = [(clique, candidates, excluded)]
+    while stack:
+        clique, candidates, excluded = stack.pop()
+        if any(not candidates & ~conflicts[bit] for bit in _bits(excluded)):
+            continue
+        for bit in _bits(candidates):
+            if candidates & ~conflicts[bit] == 1 << bit:
+                clique, candidates, excluded = clique | 1 << bit, candidates ^ 1 << bit, excluded & conflicts[bit]
+        if not candidates | excluded:
+            yield clique
+            continue
+        _, pivot = max(((conflicts[bit] & candidates).bit_count(), bit) for bit in _bits(candidates | excluded))
+        for bit in _bits(candidates & ~conflicts[pivot]):
+            stack.append((clique | 1 << bit, candidates & conflicts[bit], excluded & conflicts[bit]))
+            candidates ^= 1 << bit
+            excluded |= 1 << bit
 
 
 def _bits(mask: int) -> Iterator[int]:
