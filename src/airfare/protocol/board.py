@@ -4,6 +4,7 @@ A relay is busy on a channel while a stream's path uses one of its links there. 
 that turns busy reads every neighbour once, which tells them so, and from then on reads only the busy ones.
 """
 
+import math
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -15,6 +16,7 @@ from airfare.protocol.peers import Peer, Peers
 from airfare.protocol.wire import Kind, Part, Topic, link_of
 
 MAX_ANSWERS = 16  # from one neighbour, that wait for its board to arrive
+REPAIR_GAP_S = 0.002  # between repairs, for each subscriber: at a hub, nearly every datagram is missed by somebody
 
 
 class Tie:
@@ -52,6 +54,9 @@ class Board:
         self.busy = False
         self._reads: list[Read] = []
         self._to_poll: dict[Tie, None] = {}
+        self._gaps: dict[Peer, int] = {}  # how far each has the board, of those that wait for a repair
+        self._repair_at = -math.inf
+        self._repair_alarm = Alarm(peers.clock, self._repair)
         self._send_alarm = Alarm(peers.clock, self._send)
         self._beat_alarm = Alarm(peers.clock, self._beat)
         self._invite_alarm = Alarm(peers.clock, self._invite_again)
@@ -148,7 +153,15 @@ class Board:
         tie.lane.watch_gap()
 
     def on_gap(self, peer: Peer, have: int) -> None:
-        peer.post(self.feed.since(have), Haste.PROMPT)
+        self._gaps[peer] = have
+        self._repair_alarm.by(max(self.peers.clock.now, self._repair_at))
+
+    def _repair(self) -> None:
+        """One letter serves all who have asked since the last."""
+        gaps, self._gaps = self._gaps, {}
+        subscribers = sum(tie.subscribed for tie in self.ties.values())
+        self._repair_at = self.peers.clock.now + min(REPAIR_GAP_S * subscribers, ROUND_TRIP_S / 2)
+        self.peers.send(gaps, ((self.channel, self.head),), [*self.feed.since(min(gaps.values()))], Haste.PROMPT)
 
     def _reveal(self, tie: Tie) -> None:
         invitation = (Kind.BUDGET, link_of(tie.peer.tag, self.peers.tag), 0)
@@ -173,7 +186,10 @@ class Board:
     def _push(self, tie: Tie, haste: Haste) -> None:
         if tie.subscribed:
             tie.pushed_at = self.peers.clock.now
-            tie.peer.post(self.feed.since(0), haste)
+            if haste is Haste.URGENT or self.peers.clock.now >= self._repair_at:
+                tie.peer.post(self.feed.since(0), haste)
+            else:
+                self.on_gap(tie.peer, 0)
             self._invite_alarm.within(ROUND_TRIP_S)
 
     def _invite_again(self) -> None:

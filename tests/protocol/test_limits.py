@@ -1,0 +1,64 @@
+"""The largest things that the protocol allows. The simulator fails on any datagram of more than 1,400 bytes."""
+
+from itertools import pairwise
+
+from airfare.lab.scenario import Control, Crash, Hearing, Restart, Start
+from airfare.lab.simulator import Simulation
+from airfare.model import stream
+from airfare.model.ladder import MAX_LAYERS
+from airfare.model.stream import MAX_HOPS, MAX_NAME_BYTES, Result, State, Stream
+from airfare.protocol.constants import MAX_HEARD
+from tests.protocol.meshes import ask, kept_promises, link, mesh, start, wait
+
+LONGEST = tuple((500.5 + n, 20.5 + n) for n in range(MAX_LAYERS))
+CHANNELS = range(2**31 - 12, 2**31)
+
+
+def long(name):
+    return name.ljust(MAX_NAME_BYTES, "-")
+
+
+def test_the_longest_stream_on_the_longest_path_is_admitted_preempted_and_recalled():
+    relays = [long(str(n)) for n in range(MAX_HOPS + 1)]
+    home, before_last, to = relays[0], relays[-2], relays[-1]
+    links = [link(ends, channel=CHANNELS[0]) for ends in pairwise(relays[:-1])]
+    links.append(link((before_last, to), ((0, 40), (8, 0.3)), channel=CHANNELS[1]))
+    rivals = [(f"{n}a", f"{n}b") for n in range(20)]
+    links += [link(ends, channel=CHANNELS[1]) for ends in rivals]
+    hears = [Hearing(home, relays[1], channel) for channel in CHANNELS]
+    hears += [Hearing(a, b, CHANNELS[1]) for n, (a, _) in enumerate(rivals) for b in [to, *dict(rivals[:n])]]
+    starts = [Start(0, a, a, b, "flat", 2**31 - 1) for a, b in rivals]
+    simulation = Simulation(mesh(links, *starts, Crash(14, home), Restart(15, home, "empty"), hears=tuple(hears)))
+    simulation.run_until(2)
+    longest = Stream(long("s"), to, LONGEST, 1.5e9, -(2**31), 1.5, 65535)
+    assert ask(simulation, home, stream.Start(longest), stream.Cap(longest.name, 999.5)).result is Result.OK
+    simulation.run_until(19)
+    assert [session.grant.state for session in simulation.relay(home).sessions()] == [State.PREEMPTED]
+
+
+def test_a_relay_that_hears_all_it_can_list_carries_streams():
+    hub = long("hub")
+    hears = tuple(Hearing(hub, f"r{n}", 1) for n in range(MAX_HEARD))
+    links = [link((f"r{n}", f"r{n + 1}"), channel=2) for n in range(0, MAX_HEARD, 2)]
+    scenario = mesh([*links, link((hub, "x"))], start(0, (hub, "x")), hears=hears, duration_s=3)
+    assert kept_promises(scenario)[0].grant("s").state is State.ACTIVE
+
+
+def test_a_link_works_on_a_new_channel_after_its_ends_have_met_on_many_others():
+    hears = tuple(Hearing("a", "b", 100 + n, ((n / 4, n / 4 + 0.2),)) for n in range(30))
+    links = [link("ab", channel=1), link("bc", ((0, 0), (9, 40)), channel=2), link("ax", channel=3)]
+    late = Hearing("a", "b", 2, ((9, 99),))
+    simulation, _ = kept_promises(mesh(links, start(10, "bc"), hears=(*hears, late), duration_s=20))
+    assert simulation.grant("s").state is State.ACTIVE
+
+
+def test_a_hub_repairs_its_board_for_many_neighbours_at_once():
+    def sent_bytes(loss):
+        spokes = [f"r{n}" for n in range(40)]
+        starts = (start(n / 10, (spoke, "hub"), spoke, "news") for n, spoke in enumerate(spokes))
+        links = [link(("hub", spoke), 60) for spoke in spokes]
+        simulation = Simulation(mesh(links, *starts, control=Control(160, 20, loss)))
+        wait(simulation, 13)
+        return simulation.hosts["hub"].transmitter.sent_bytes
+
+    assert sent_bytes(0.05) < 2.5 * sent_bytes(0)
