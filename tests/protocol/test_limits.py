@@ -61,4 +61,4 @@ def test_a_hub_repairs_its_board_for_many_neighbours_at_once():
         wait(simulation, 13)
         return simulation.hosts["hub"].transmitter.sent_bytes
 
-    assert sent_bytes(0.05) < 2.5 * sent_bytes(0)
+    assert sent_bytes(0.05) < 1.6 * sent_bytes(0)
