@@ -7,9 +7,8 @@ from typing import TypeAlias
 from zlib import crc32
 
 from airfare.protocol.constants import FADE_CLIP, FADE_MEMORY_S, PRICE_PERIOD_S, SMOOTHING_S
-from airfare.protocol.wire import Row, Seat, Terms
+from airfare.protocol.wire import Rank, Row, Seat, Terms
 
-Rank: TypeAlias = tuple[int, float, str, str]
 Layer: TypeAlias = tuple[float, int, Rank, "Bidder"]
 """Its worth, negated so that the best sorts first; its number; its stream's rank; and whose it is."""
 

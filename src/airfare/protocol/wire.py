@@ -22,6 +22,7 @@ Name: TypeAlias = Annotated[str, Meta(max_length=64)]
 Path: TypeAlias = Annotated[tuple[Name, ...], Meta(max_length=MAX_HOPS + 1)]
 Key: TypeAlias = tuple[int, int, int]
 """Kind, subject (a relay, a link or nothing) and slot."""
+Rank: TypeAlias = tuple[int, float, str, str, tuple[Kbps, ...], tuple[int, ...]]
 
 
 def tag_of(name: str) -> int:
@@ -86,9 +87,9 @@ class Terms(Value, frozen=True):
         return self.rates[min(layers, len(self.rates)) - 1] if layers else 0
 
     @property
-    def rank(self) -> tuple[int, float, str, str]:
-        """The smallest is kept longest."""
-        return -self.priority, self.asked_at, self.name, self.home
+    def rank(self) -> Rank:
+        """The smallest is kept longest. The ladder tells a refused start from a humbler one that follows it."""
+        return -self.priority, self.asked_at, self.name, self.home, self.rates, self.slopes
 
 
 # Facts about one channel. They spread to every guard that they concern.
