@@ -19,6 +19,7 @@ PRICE_GAIN = 0.15  # per period; bounded by the delay of a round trip, and by no
 PRICE_CLIP = 3.0  # of ln(worth)
 PRICE_SEED = 0.15  # of the marginal layer's value: lets a multiplicative law leave zero, and come back to it
 PRICE_FLOOR = 0.005  # for any airtime, so that even free air goes first to the layers that need least of it
+MAX_TOLL = 1 / 256  # of a stream's best slope, for the floor on one link: else a light stream would shun free air
 PRICE_STEP = 4  # a path price is passed on when it has moved this far (6%)
 SMOOTHING_S = 3.0  # of capacities, for pricing only
 WANT_WORTH = -24  # a sender wants the layers down to this worth (0.7), so that freed air is taken before prices fall

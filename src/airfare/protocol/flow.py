@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from airfare.model.ladder import MAX_LAYERS
 from airfare.model.stream import Cause, Why
-from airfare.protocol.constants import PRICE_STEP, SPREAD_S
+from airfare.protocol.constants import MAX_TOLL, PRICE_STEP, SPREAD_S
 from airfare.protocol.feed import Haste
 from airfare.protocol.peers import Peer
 from airfare.protocol.ports import Thin
@@ -43,6 +43,7 @@ class Flow:
         self.below: Offer | None = None
         self.report: Offer | None = None
         self._vouched = True  # the destination has been heard from since the base layer was asked for
+        self._max_toll = MAX_TOLL * unscaled(max(self.terms.slopes, default=0))
         self._thinned: int | None = None
         self._rows: deque[tuple[float, Row]] = deque()  # that a rival may still believe, and when each came out
 
@@ -197,7 +198,7 @@ class Flow:
             if not (trouble or moved or old or (below and below.trouble)):
                 return None
             below = below or Offer(0, 0, 0, 0, MAX_LAYERS, 0, FREE, Trouble.NONE, False, None)
-        price = self.link.price if self.link else 0.0
+        price = self.link.price + min(self.link.toll, self._max_toll) if self.link else 0.0
         version, held = ask.version, self.hold if self._vouched else 0
         blocker = self.blocker
         if below:

@@ -45,14 +45,14 @@ class OwnLink:
         self.atlas, self.peer, self._numbers, self._on_echoed = atlas, peer, numbers, on_echoed
         self.id = link_of(atlas.tag, peer.tag)
         self.flows: dict[int, Flow] = {}  # by slot
-        self.price = 0.0  # utility per Mbps
+        self.price = self.toll = 0.0  # utility per Mbps: for its groups, and for any airtime at all
         self.crowds: list[Crowd] = []
         self.overloaded_at = math.inf
         self.held = 0.0
         self.budget = 0
         self.echoed = 0  # the part of the budget that may be used
         self.informed = False  # a round has ended, so its rivals are known
-        self._quoted = 0, False
+        self._quoted = 0, 0, False
         self._born_busy = atlas.board.busy and atlas.board.whole
         self._number = 0
         self._rounds: deque[Round] = deque()
@@ -70,7 +70,7 @@ class OwnLink:
     @property
     def sighted(self) -> bool:
         """Are its rivals known well enough for an offer?"""
-        return self.informed or (self._born_busy and bool(self.price))
+        return self.informed or (self._born_busy and bool(self.toll))
 
     @property
     def rounds(self) -> int:
@@ -96,8 +96,9 @@ class OwnLink:
         """Prices a Mbps on this link, and has its flows pass on what has changed."""
         old = self._quoted
         if self.crowds:
-            self.price = 1000 * (PRICE_FLOOR + sum(crowd.price for crowd in self.crowds)) / self.facts.smooth
-        self._quoted = scaled(self.price), self.sighted
+            self.price = 1000 * sum(crowd.price for crowd in self.crowds) / self.facts.smooth
+            self.toll = 1000 * PRICE_FLOOR / self.facts.smooth
+        self._quoted = scaled(self.price), scaled(self.toll), self.sighted
         for flow in self.flows.values():
             if flow.changed or old != self._quoted:
                 flow.update()

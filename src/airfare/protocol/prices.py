@@ -34,7 +34,7 @@ def next_price(crowd: Crowd) -> float:
     if not marginal:
         return 0.0
     if load <= crowd.limit:
-        error = min(error, WANT_WORTH / SCALE) + 2 * math.log(load / crowd.limit)
+        error = min(error, WANT_WORTH / SCALE) + 2 * math.log(max(load, 1e-9) / crowd.limit)
     seed = PRICE_SEED * marginal
     return max(0.0, (crowd.price + seed) * math.exp(PRICE_GAIN * max(-PRICE_CLIP, min(error, PRICE_CLIP))) - seed)
 

@@ -1,0 +1,59 @@
+"""Two examples with known optima, through real relays. Their capacity is 2 and their utility is ln(rate).
+
+Here 95% of the capacity is 2 Mbps, and quality is proportional to rate, on a ladder whose layers are 8% apart.
+"""
+
+from statistics import mean
+
+import pytest
+
+from airfare.lab.scenario import Stop
+from airfare.lab.simulator import Simulation
+from airfare.model.ladder import MAX_LAYERS
+from airfare.model.stream import Result, Start, Stream
+from tests.protocol.meshes import ask, kept_promises, link, mesh, start
+
+LADDERS = {"ln": tuple((kbps := round(90 * 1.08**n), kbps / 10) for n in range(MAX_LAYERS))}
+
+
+def settle(links, flows):
+    """Returns the flows' rates in Mbps, and each group's price for a Mbps as its guards hold it."""
+    starts = (start(0, flow, flow, "ln") for flow in flows)
+    links = [link(ends, 2 / 0.95) for ends in links]
+    simulation, _ = kept_promises(mesh(links, *starts, ladders=LADDERS, duration_s=90))
+    prices = {}
+    for relay in simulation.hosts:
+        for guarded in simulation.relay(relay).status().links:
+            for group in guarded.groups:
+                name = frozenset("".join(sorted(ends)) for ends in group.links)
+                prices.setdefault(name, []).append(group.price * 0.95 / 2)
+    return [simulation.grant(flow).kbps / 1000 for flow in flows], {name: mean(each) for name, each in prices.items()}
+
+
+def test_three_groups_of_which_one_is_priced():
+    rates, prices = settle(["12", "23", "34", "45", "36", "67"], ["15", "73", "61", "54"])
+    assert rates == pytest.approx([1 / 6, 1 / 2, 1 / 4, 1 / 2], rel=0.1)
+    expected = {frozenset(["23", "34", "36", other]): price for other, price in [("12", 0), ("45", 2), ("67", 0)]}
+    assert prices == pytest.approx(expected, abs=0.2)
+
+
+def test_a_chain_of_four_links_with_a_flow_on_each_and_one_on_all():
+    rates, prices = settle(["12", "23", "34", "45"], ["15", "12", "23", "34", "45"])
+    assert rates == pytest.approx([2 / 15, 0.8, 0.4, 0.4, 0.8], rel=0.1)
+    expected = {frozenset(["12", "23", "34"]): 1.25, frozenset(["23", "34", "45"]): 1.25}
+    assert prices == pytest.approx(expected, abs=0.2)
+
+
+@pytest.mark.parametrize("weight", [1e-5, 1e-3, 1, 1e6])
+def test_only_the_ratios_of_weights_matter(weight):
+    starts = start(0, "ac", "heavy", "news", weight=weight), start(0, "ac", "light", "news", weight=weight / 8)
+    simulation, _ = kept_promises(mesh([link("ab", 11), link("bc", 11)], *starts))
+    assert (simulation.grant("heavy").kbps, simulation.grant("light").kbps) == (4000, 1000)
+
+
+def test_a_vanishingly_thin_stream_may_be_left_alone_in_a_priced_group():
+    starts = (start(0, "ab", name, "news") for name in "st")
+    simulation = Simulation(mesh([link("ab", 2)], *starts, Stop(10, "s"), Stop(10, "t")))
+    simulation.run_until(5)
+    assert ask(simulation, "a", Start(Stream("thin", "b", ((5e-324, 1.0), (1e-323, 2.0)), 0))).result is Result.OK
+    simulation.finish()
