@@ -3,13 +3,14 @@
 import math
 from collections import deque
 from collections.abc import Callable
+from itertools import pairwise
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
 from airfare.model.ladder import MAX_LAYERS
 from airfare.model.stream import Cause, Why
-from airfare.protocol.constants import MAX_TOLL, PRICE_STEP, SPREAD_S
+from airfare.protocol.constants import BID_SPREAD_S, MAX_TOLL, PRICE_STEP, SPREAD_S
 from airfare.protocol.feed import Haste
 from airfare.protocol.peers import Peer
 from airfare.protocol.ports import Thin
@@ -168,12 +169,13 @@ class Flow:
     def doubt(self, layer: int, bid: int) -> float:
         """How much less than at `bid` a rival may believe a layer to be worth. It may not know of a new one at all."""
         self._expire_rows()
-        if any(row.kept < layer <= self.hold for _, row in self._rows):
+        spread_at = self.transit.clock.now - SPREAD_S
+        if any(row.kept < layer <= self.hold and until > spread_at for (_, row), (until, _) in pairwise(self._rows)):
             return math.inf
         return max(row.bid for _, row in self._rows) - bid
 
     def _expire_rows(self) -> None:
-        while len(self._rows) > 1 and self._rows[1][0] <= self.transit.clock.now - SPREAD_S:
+        while len(self._rows) > 1 and self._rows[1][0] <= self.transit.clock.now - BID_SPREAD_S:
             self._rows.popleft()
 
     def update(self) -> None:
