@@ -37,6 +37,11 @@ class Tie:
         self.answers: deque[tuple[int, int]] = deque(maxlen=MAX_ANSWERS)  # poll, and its board's head then
         self.linger = Alarm(peer.clock, lambda: expire(self))
 
+    @property
+    def matters(self) -> bool:
+        """It is busy, or may be without our knowing."""
+        return self.busy or self.read < self.told_at
+
 
 @dataclass
 class Read:
@@ -96,7 +101,7 @@ class Board:
 
     def read(self, done: Callable[[], None]) -> None:
         """Calls back once every neighbour's board is known as it was at some time after now."""
-        ties = [tie for tie in self.ties.values() if tie.near and (tie.busy or tie.read < tie.told_at)]
+        ties = [tie for tie in self.ties.values() if tie.near and tie.matters]
         self._reads.append(Read(self.peers.polls + 1, ties, done))
         self._to_poll.update(dict.fromkeys(ties))
         self._send_alarm.within(0)
@@ -117,11 +122,14 @@ class Board:
             if self.busy:
                 self._to_poll[tie] = None
                 self._send_alarm.within(0)
+            for read in self._reads:  # it may stand in for the other end of its link, which we have just lost
+                read.ties.append(tie)
         elif tie.near and not near:
             tie.linger.within(LINGER_S)
         tie.near = near
         self._subscribe(tie, Haste.URGENT)
-        self._finish_reads()
+        if self._reads and not near:
+            self._repoll_alarm.within(0)
 
     def on_restart(self, peer: Peer) -> None:
         tie = self.tie(peer)

@@ -52,6 +52,14 @@ class Guard:
             self._regroup = True
         self.rush()
 
+    def lose_hearing(self, peer: Peer) -> None:
+        """Our receivers pass on nothing that we say we hear, so what we have not read of it, nobody has told us."""
+        tie = self.atlas.board.tie(peer)
+        for link in self.links.values():
+            if tie.matters and (link.rounds or not tie.shown):
+                link.void_echoes()
+        self.rush()
+
     def rush(self) -> None:
         self._plan_after(c.RUSH_GAP_S)
 

@@ -119,7 +119,11 @@ class OwnLink:
 
     def distrust(self) -> None:
         """The receiver may have stopped showing the budget."""
-        self.echoed, self.informed = 0, False
+        self.informed = False
+        self.void_echoes()
+
+    def void_echoes(self) -> None:
+        self.echoed = 0
         self._rounds.clear()
 
     def advance(self) -> None:

@@ -70,6 +70,8 @@ class Life:
                     peer.lane(Topic.VIEW, channel).feed.put(hearing, Haste.SOON)
         changed = [peer for peer, now in channels.items() if now != peer.channels]
         for peer in changed:
+            for channel in sorted(peer.channels - channels[peer]):
+                self.guards[channel].lose_hearing(peer)
             for channel in sorted(channels[peer]):
                 self.guards[channel].atlas.board.tie(peer)
             peer.tune(frozenset(channels[peer]))

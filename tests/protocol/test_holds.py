@@ -1,0 +1,186 @@
+"""Guards race for the same air while an adversary chooses what becomes of each datagram."""
+
+import math
+from itertools import combinations, pairwise
+from random import Random
+
+import pytest
+from hypothesis import example, given, settings
+from hypothesis import strategies as st
+
+from airfare.lab.audit import check
+from airfare.lab.scenario import Control, Hearing, Stop
+from airfare.lab.simulator import Simulation
+from airfare.lab.simulator.host import KEYS
+from airfare.model.stream import State
+from airfare.protocol.atlas import Atlas
+from airfare.protocol.constants import SILENCE_S
+from airfare.protocol.envelope import Keyring
+from airfare.protocol.ports import Send
+from airfare.protocol.wire import Span
+from tests.protocol.meshes import link, mesh, start
+
+LADDERS = {
+    "trickle": ((10, 50.0),),
+    "half": ((500, 50.0),),
+    "steps": ((100, 20.0), (300, 50.0), (600, 70.0), (900, 90.0)),
+}
+SEEDS = st.integers(0, 2**32)
+
+
+class Adversary:
+    """Each way between two relays has moods: instant, slow, scrambled or deaf. It spares a neighbour that is late."""
+
+    def __init__(self, simulation, seed):
+        self._simulation, self._rng, self._moods = simulation, Random(seed), {}
+        for host in simulation.hosts.values():
+            host.transmitter.send = self._meddler(host, host.transmitter.send)
+
+    def _meddler(self, host, transmit):
+        def send(now, send):
+            for to in sorted(send.to):
+                for delay in self.delays(now, host.name, to, send.datagram):
+                    host.at(now + delay, lambda to=to: transmit(self._simulation.now, Send(send.datagram, (to,))))
+
+        return send
+
+    def delays(self, now, writer, reader, datagram):
+        rng, longest = self._rng, SILENCE_S * 0.6
+        until, mood = self._moods.get((writer, reader), (-1e9, None))
+        if now >= until:
+            mood = "instant" if mood == "deaf" else rng.choice(["instant", "instant", "slow", "scrambled", "deaf"])
+            self._moods[writer, reader] = now + rng.uniform(0.3, 1) * longest, mood
+        if self._overdue(writer, reader) or self._overdue(reader, writer):
+            mood = "instant"
+        copies = [rng.uniform(0, 2 * longest) for _ in range(rng.randrange(3))]
+        return {"instant": [0], "slow": [longest / 2], "scrambled": copies, "deaf": []}[mood]
+
+    def _overdue(self, neighbour, relay):
+        peer = self._simulation.relay(relay)._life.peers.by_name.get(neighbour)
+        since = peer and peer.expected_since
+        return bool(since) and self._simulation.hosts[relay].clock - since > SILENCE_S * 0.6
+
+
+class Trapper(Adversary):
+    """Holds up the budgets on their way to the receivers, and then keeps them from the guards that hear those."""
+
+    def delays(self, now, writer, reader, datagram):
+        if not 3 <= now < 3.8 or not any(isinstance(part, Span) for part in Keyring(KEYS).open(datagram).parts):
+            return [0]
+        if writer.isupper():
+            return [0] if reader == writer.lower() else []
+        return [0.3] if reader == writer.upper() else [0]
+
+
+def race(seed, links, hears, events, duration_s=14, adversary=Adversary):
+    """Capacities and conflicts never change, so any overload is the allocator's own doing."""
+    scenario = mesh(links, *events, hears=tuple(hears), ladders=LADDERS, control=Control(1), duration_s=duration_s)
+    simulation = Simulation(scenario)
+    simulation.run_until(0)
+    adversary(simulation, seed)
+    broken = check(scenario, simulation.finish())
+    assert broken.keys().isdisjoint({"overload", "squeezed", "base", "version"}), broken
+    return simulation
+
+
+def active(simulation, streams):
+    return sum(bool(grant := simulation.grant(stream)) and grant.state is State.ACTIVE for stream in streams)
+
+
+def three_links(seed, adversary=Adversary):
+    rng, pairs = Random(seed), ["aA", "bB", "cC"]
+    hears = [Hearing(*pair, 1) for pair in ("aB", "bC", "cA")]
+    starts = [start(3 + rng.uniform(0, 0.1), pair, pair, "half") for pair in pairs]
+    starts += [start(0, pair, f"{pair} first", "trickle") for pair in pairs if seed % 4]
+    return active(race(seed, [link(pair, 1.2) for pair in pairs], hears, starts, 11, adversary), pairs)
+
+
+def hidden_rivals(seed):
+    rng, pairs = Random(seed), ["aA", "bB"]
+    starts = [start(1 + rng.uniform(0, 1), pair, pair, "half") for pair in pairs]
+    return active(race(seed, [link(pair, 0.9) for pair in pairs], [Hearing("A", "B", 1)], starts), pairs)
+
+
+def flickers(rng):
+    times = sorted(rng.uniform(0, 14) for _ in range(6))
+    return tuple((t, t + rng.choice([0.1, 0.2, 0.4, 1])) for t in times)
+
+
+def flickering_rivals(seed):
+    """The receivers always hear each other. Who else does so changes all the time."""
+    rng, pairs = Random(seed), ["aA", "bB"]
+    hears = [Hearing("A", "B", 1), *(Hearing(*pair, 1, flickers(rng)) for pair in ("ab", "aB", "bA"))]
+    race(seed, [link(pair, 1) for pair in pairs], hears, comings_and_goings(rng, pairs, 8))
+
+
+def handed_over_rivals(seed):
+    """The links always conflict, but through another pair of relays every so often."""
+    rng, pairs = Random(seed), ["aA", "bB"]
+    spans = {pair: [] for pair in ("ab", "aB", "Ab", "AB")}
+    times = [0, *sorted(round(rng.uniform(0, 14), 1) for _ in range(12)), 14]
+    for begin, end in pairwise(times):
+        spans[rng.choice(list(spans))].append((begin, end))
+    hears = [Hearing(*pair, 1, tuple(each)) for pair, each in spans.items()]
+    race(seed, [link(pair, 1) for pair in pairs], hears, comings_and_goings(rng, pairs, 8))
+
+
+def comings_and_goings(rng, routes, streams):
+    for n in range(streams):
+        t = rng.uniform(0, 10)
+        yield start(t, rng.choice(routes), f"s{n}", rng.choice(["half", "steps"]), weight=rng.choice([1, 10]))
+        yield Stop(t + rng.uniform(1, 6), f"s{n}")
+
+
+def random_mesh(seed):
+    rng, relays = Random(seed), "abcdef"
+    tree = [rng.choice(relays[:n]) + relays[n] for n in range(1, len(relays))]
+    links = [link(ends, rng.uniform(0.8, 2.5), channel=rng.choice([1, 1, 2])) for ends in tree]
+    hears = [Hearing(a, b, channel) for a, b in combinations(relays, 2) for channel in (1, 2) if rng.random() < 0.25]
+    race(seed, links, hears, comings_and_goings(rng, [rng.sample(relays, 2) for _ in range(5)], 10))
+
+
+@given(SEEDS)
+@settings(max_examples=40, deadline=None)
+def test_three_links_that_each_hear_only_the_next_ones_receiver_do_not_all_commit(seed):
+    assert three_links(seed) == 2
+
+
+@given(SEEDS)
+@settings(max_examples=40, deadline=None)
+def test_one_of_two_guards_that_cannot_hear_each_other_gets_the_air(seed):
+    assert hidden_rivals(seed) == 1
+
+
+@given(SEEDS)
+@example(55)
+@example(641)
+@settings(max_examples=40, deadline=None)
+def test_a_rival_is_never_lost_from_sight_while_hearing_flickers(seed):
+    flickering_rivals(seed)
+
+
+@given(SEEDS)
+@example(30)
+@settings(max_examples=40, deadline=None)
+def test_a_rival_is_never_lost_from_sight_while_a_conflict_is_handed_over(seed):
+    handed_over_rivals(seed)
+
+
+@given(SEEDS)
+@settings(max_examples=40, deadline=None)
+def test_no_schedule_of_messages_overloads_a_random_mesh(seed):
+    random_mesh(seed)
+
+
+def test_the_trap_of_three_links_catches_only_guards_that_read_before_their_receivers_have_stored(monkeypatch):
+    assert three_links(1, Trapper) == 2
+    monkeypatch.setattr(Atlas, "stored_round", lambda *_: math.inf)
+    with pytest.raises(AssertionError, match="overload"):
+        three_links(1, Trapper)
+
+
+def test_the_adversary_catches_a_guard_that_does_not_wait_for_its_echo(monkeypatch):
+    monkeypatch.setattr(Atlas, "echoed_round", lambda *_: math.inf)
+    with pytest.raises(AssertionError, match="overload"):
+        for seed in range(500):
+            hidden_rivals(seed)
