@@ -34,6 +34,7 @@ def kept_promises(scenario, **options):
     lines = simulation.finish()
     broken = check(scenario, lines)
     assert not broken, broken
+    assert not any("malformed" in host.relay.status().dropped for host in simulation.hosts.values() if host.relay)
     return simulation, lines
 
 

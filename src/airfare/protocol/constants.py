@@ -81,4 +81,5 @@ MAX_ENDED = 1024  # of them
 MAX_REQUESTS = 8192  # waiting at one home
 MAX_ROUNDS = 8  # of echoes, under way on one link
 MAX_PRICES = 48  # announced for one link
-MAX_GROUP_BYTES = 300  # of the names that a cause lists
+MAX_GROUP_BYTES = 250  # of the names that a cause lists
+MAX_CAUSE_BYTES = MAX_GROUP_BYTES + 240  # with the rest of it, so that the largest session fits in a datagram

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING
 from msgspec.structs import replace
 
 from airfare.model.ladder import MAX_LAYERS
-from airfare.model.stream import Cause, Why
+from airfare.model.stream import MAX_HOPS, Cause, Why
 from airfare.protocol.constants import BID_SPREAD_S, MAX_TOLL, PRICE_STEP, SPREAD_S
 from airfare.protocol.feed import Haste
 from airfare.protocol.peers import Peer
@@ -122,7 +122,7 @@ class Flow:
         if offer and offer.flow != self.serial:
             offer = None
         if offer and route and route.flow == self.serial:
-            self._route(route.path)
+            self._route(route.path[:MAX_HOPS])
         elif offer and not (offer.trouble or offer.moved or self.below):
             offer = None
         if self.below and not offer:

@@ -56,7 +56,8 @@ class Lease:
         if offer:
             bid = offer.price
             want = min(top, max(self.rate, self._want(bid)))
-            ask = 0 if offer.trouble >= Trouble.BROKEN else min(want, max(offer.offer, admitted or self.confirmed > 0))
+            least = 1 if admitted or self.confirmed else 0
+            ask = 0 if offer.trouble >= Trouble.BROKEN else min(want, max(offer.offer, least))
         rate = min(ask, self.confirmed) if running else 0
         if rate < self.rate:
             self._sent_until = now + APPLY_S

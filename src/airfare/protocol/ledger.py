@@ -153,7 +153,7 @@ class Ledger:
         copies = [copy for peer in self._peers if (copy := _testimony(peer)) and copy.version > self.manifest.version]
         if copies:
             self._holders.clear()
-            self._fence(replace(self.manifest, fence=max(self.incarnation, *(copy.fence for copy in copies))))
+            self._fence(replace(self.manifest, fence=max(self.incarnation, *(copy.version[0] for copy in copies))))
 
     def _await_fence(self) -> None:
         if self.manifest.version == (0, 0) or self._trust_disk:

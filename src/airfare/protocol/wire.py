@@ -7,18 +7,20 @@ guard's tag followed by its receiver's.
 import math
 from enum import IntEnum
 from hashlib import blake2b
+from itertools import pairwise
 from typing import Annotated, TypeAlias
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, msgpack
 
 from airfare.model.ladder import MAX_KBPS, MAX_LAYERS, Kbps
-from airfare.model.stream import MAX_HOPS, Cause, State, Stream, Version
-from airfare.protocol.constants import MAX_HEARD, MAX_PRICES, SCALE
+from airfare.model.stream import MAX_HOPS, Cause, Name, State, Stream
+from airfare.protocol.constants import MAX_CAUSE_BYTES, MAX_HEARD, MAX_PRICES, SCALE
 
 Count: TypeAlias = Annotated[int, Meta(ge=0)]
+Serial: TypeAlias = Annotated[int, Meta(ge=0, lt=2**53)]
+"""A count that its reader may add to."""
 Layers: TypeAlias = Annotated[int, Meta(ge=0, le=MAX_LAYERS)]
 Scaled: TypeAlias = Annotated[int, Meta(ge=-100 * SCALE, le=100 * SCALE)]
-Name: TypeAlias = Annotated[str, Meta(max_length=64)]
 Path: TypeAlias = Annotated[tuple[Name, ...], Meta(max_length=MAX_HOPS + 1)]
 Key: TypeAlias = tuple[int, int, int]
 """Kind, subject (a relay, a link or nothing) and slot."""
@@ -43,6 +45,12 @@ def scaled(value: float) -> int:
 
 def unscaled(code: float) -> float:
     return math.exp(code / SCALE)
+
+
+def _check_size(cause: Cause | None) -> None:
+    """A cause is passed on and saved, so it has to leave room for what goes with it."""
+    if cause and len(msgpack.encode(cause)) > MAX_CAUSE_BYTES:
+        raise ValueError("too long a cause")
 
 
 class Kind(IntEnum):
@@ -75,12 +83,13 @@ class Terms(Value, frozen=True):
     to: Name
     port: int | None
     priority: int
-    asked_at: float
+    asked_at: Annotated[float, Meta(ge=-1e12, le=1e12)]
     rates: Annotated[tuple[Kbps, ...], Meta(min_length=1, max_length=MAX_LAYERS)]
     slopes: tuple[Scaled, ...]  # of each layer above the base, in utility per Mbps
 
     def __post_init__(self) -> None:
-        if len(self.slopes) != len(self.rates) - 1 or not all(0 < kbps <= MAX_KBPS for kbps in self.rates):
+        rising = all(low < high <= MAX_KBPS for low, high in pairwise((0, *self.rates)))
+        if not rising or len(self.slopes) != len(self.rates) - 1:
             raise ValueError("not a ladder")
 
     def kbps(self, layers: int) -> Kbps:
@@ -243,6 +252,9 @@ class Offer(Value, frozen=True, tag=int(Kind.OFFER)):
     moved: bool  # the route has left this path
     cause: Cause | None
 
+    def __post_init__(self) -> None:
+        _check_size(self.cause)
+
     @property
     def key(self) -> Key:
         return Kind.OFFER, 0, self.slot
@@ -268,14 +280,17 @@ class Saved(Value, frozen=True, tag=int(Kind.SAVED)):
     end: State | None = None
     cause: Cause | None = None
 
+    def __post_init__(self) -> None:
+        _check_size(self.cause)
+
     @property
     def key(self) -> Key:
         return Kind.SAVED, 0, self.slot
 
 
 class Manifest(Value, frozen=True, tag=int(Kind.MANIFEST)):
-    fence: Count = 0  # the highest incarnation that the home has claimed
-    version: Version = (0, 0)
+    fence: Serial = 0  # the highest incarnation that the home has claimed
+    version: tuple[Serial, Serial] = (0, 0)
     witnesses: Path = ()
     former: Path = ()  # while witnesses change, both lists need a quorum
     full: bool = False  # the sessions of this version come with it

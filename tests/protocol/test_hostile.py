@@ -1,0 +1,116 @@
+"""A member who holds the key may do harm, but may not end a relay, or make it send what no other can read."""
+
+import math
+from functools import partial
+from random import Random
+
+import msgspec
+import pytest
+from hypothesis import example, given, settings
+from hypothesis import strategies as st
+from msgspec.structs import replace
+
+from airfare.lab.scenario import Crash, Restart
+from airfare.lab.simulator import Simulation
+from airfare.lab.simulator.host import KEYS
+from airfare.model.stream import Cap, Explain, Start, Stop, Stream
+from airfare.protocol.envelope import HEADER, MAC_BYTES, Dropped, Keyring, encode, postmark
+from airfare.protocol.ports import Send
+from airfare.protocol.wire import Kind, Topic, link_of, tag_of
+from tests.protocol.meshes import LADDERS, link, mesh
+
+KEYRING = Keyring(KEYS)
+TAGS = [tag_of(name) for name in "abcm"]
+INTEGERS = [
+    *range(-1, max(Kind) + 2),
+    *(32, 33, 6400, -6400, 2**31, 2**32, 2**63 - 1, 2**64 - 1, -(2**63)),
+    *TAGS,
+    *(link_of(guard, receiver) for guard in TAGS for receiver in TAGS),
+]
+FLOATS = [0.0, -1.0, 5e-324, 1e-9, 1e7, 1e308, math.inf, -math.inf, math.nan]
+STRINGS = ["", *"abcm", "s", "stopped", "active", "x" * 64, "\N{GRINNING FACE}" * 64, "x" * 900]
+
+
+def mutate(rng, value):
+    """Changes one thing, most often deep inside and to another of its type, so that the letter can still be read."""
+    if isinstance(value, list | dict) and value and rng.random() < 0.93:
+        keys = list(value) if isinstance(value, dict) else range(len(value))
+        (key,) = rng.choices(keys, [len(encode(value[key])) ** 0.7 for key in keys])
+        value[key] = mutate(rng, value[key])
+        return value
+    if isinstance(value, list):
+        return rng.choice([[], value[1:], value[::-1], value * 2, value * 9])
+    if isinstance(value, bool):
+        return not value
+    if isinstance(value, int) and rng.random() < 0.9:
+        return rng.choice([rng.choice(INTEGERS), rng.randrange(5), min(value + 1, 2**63), value // 2])
+    return rng.choice({float: FLOATS, str: STRINGS}.get(type(value), [*FLOATS, None, 1, 2**64 - 1]))
+
+
+def turn_traitor(host, rng, share):
+    """Some of its letters are changed before they are sealed."""
+    transmit = host.transmitter.send
+
+    def send(now, send):
+        datagram = send.datagram
+        if rng.random() < share:
+            letter = msgspec.msgpack.decode(datagram[HEADER.size : -MAC_BYTES])
+            for _ in range(rng.randrange(1, 4)):
+                letter = mutate(rng, letter)
+            datagram = KEYRING.seal(*postmark(datagram), letter)
+        if len(datagram) <= 1400:
+            transmit(now, Send(datagram, send.to))
+
+    host.transmitter.send = send
+
+
+def betray(seed):
+    """The traitor, m, is a home, a hop, a destination, a rival and the only witness of a home that loses its disk."""
+    rng = Random(seed)
+    links = [link("am", 8), link("mb", ((0, 12), (5, 2), (7, 12))), link("bc", 8)]
+    faults = Crash(6, "a"), Restart(6.5, "a", "empty"), Crash(9, "b"), Restart(9.5, "b")
+    simulation = Simulation(mesh(links, *faults, duration_s=14, seed=seed))
+
+    for home, to in ("ac", "ca", "mc", "bm"):
+        host, stream = simulation.hosts[home], Stream(home + to, to, LADDERS["news"], 0)
+        later = [Explain(stream.name), Cap(stream.name, 1000), Start(replace(stream, name="t")), Stop(stream.name)]
+        for t, request in [(rng.uniform(0, 3), Start(stream)), *((rng.uniform(3, 14), each) for each in later)]:
+            host.at(t, partial(host.ask, request, msgspec.json.encode))
+
+    def readable(host, output):
+        if isinstance(output, Send) and host.name != "m":
+            KEYRING.open(output.datagram)
+
+    simulation.watch(readable)
+    simulation.run_until(rng.choice([-5, 0, 4, 6]))
+    turn_traitor(simulation.hosts["m"], rng, rng.choice([0.1, 0.3, 0.8]))
+    simulation.finish()
+    for name in "abc":
+        msgspec.json.encode([simulation.relay(name).status(), simulation.relay(name).sessions()])
+
+
+@given(st.integers(0, 2**32))
+@example(144)
+@settings(max_examples=60, deadline=None)
+def test_no_sealed_letter_ends_a_relay(seed):
+    betray(seed)
+
+
+@pytest.mark.parametrize(
+    "entry",
+    [
+        [Kind.MANIFEST, 2**64 - 1],
+        [Kind.SEAT, 1, 0, 0, ["a", "s", "b", None, 0, 0.0, [500, 100], [0]]],
+        [Kind.SEAT, 1, 0, 0, ["a", "s", "b", None, 0, math.nan, [500], []]],
+        [Kind.HEARING, 1, "\N{GRINNING FACE}" * 64, []],
+        [Kind.SAVED, 0, Stream("s", "b", LADDERS["flat"], 0), None, "preempted", {"why": "full", "relay": "x" * 900}],
+    ],
+    ids=["an incarnation with no next", "falling rates", "no rank", "a wide name", "a long cause"],
+)
+def test_an_entry_that_could_not_be_used_or_passed_on_is_malformed(entry):
+    def sealed(*entries):
+        return KEYRING.seal(1, 1, 1, [0, [], [[0, Topic.BOARD, 1, 0, 1, 1, entries]]])
+
+    KEYRING.open(sealed())
+    with pytest.raises(Dropped, match="malformed"):
+        KEYRING.open(sealed(entry))
