@@ -1,0 +1,28 @@
+import msgspec
+import pytest
+
+from airfare.model.stream import MAX_NAME_BYTES, Stream
+
+SOUND = {"name": "x" * MAX_NAME_BYTES, "to": "a b/c", "ladder": [[500, 50], [750.5, 60]], "asked_at": 0}
+
+
+def test_a_stream_keeps_its_rates_as_they_were_written():
+    stream = msgspec.convert(SOUND, Stream)
+    assert msgspec.json.encode([kbps for kbps, _ in stream.ladder]) == b"[500,750.5]"
+
+
+@pytest.mark.parametrize(
+    ("field", "value"),
+    [
+        *(("name", name) for name in ["", " x", "x ", "x\n", "\N{SNOWMAN}", "x" * (MAX_NAME_BYTES + 1)]),
+        ("to", ""),
+        ("asked_at", float("nan")),
+        ("priority", 2**31),
+        ("weight", 0),
+        ("port", 0),
+        ("ladder", [[500, 50], [400, 60]]),
+    ],
+)
+def test_a_stream_that_would_not_travel_is_refused_with_its_field(field, value):
+    with pytest.raises(msgspec.ValidationError, match=field):
+        msgspec.convert(SOUND | {field: value}, Stream)
