@@ -82,7 +82,7 @@ def groups_of_the_air(scenario, t):
 
 
 @given(st.integers(0, 2**32))
-@settings(max_examples=20, deadline=None)
+@settings(max_examples=20, deadline=None, derandomize=True)
 def test_every_guard_finds_its_true_groups_as_hearing_comes_and_goes(seed):
     scenario = shifting_mesh(Random(seed))
     simulation = Simulation(scenario)

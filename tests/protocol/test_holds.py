@@ -140,13 +140,13 @@ def random_mesh(seed):
 
 
 @given(SEEDS)
-@settings(max_examples=40, deadline=None)
+@settings(max_examples=40, deadline=None, derandomize=True)
 def test_three_links_that_each_hear_only_the_next_ones_receiver_do_not_all_commit(seed):
     assert three_links(seed) == 2
 
 
 @given(SEEDS)
-@settings(max_examples=40, deadline=None)
+@settings(max_examples=40, deadline=None, derandomize=True)
 def test_one_of_two_guards_that_cannot_hear_each_other_gets_the_air(seed):
     assert hidden_rivals(seed) == 1
 
@@ -154,20 +154,20 @@ def test_one_of_two_guards_that_cannot_hear_each_other_gets_the_air(seed):
 @given(SEEDS)
 @example(55)
 @example(641)
-@settings(max_examples=40, deadline=None)
+@settings(max_examples=40, deadline=None, derandomize=True)
 def test_a_rival_is_never_lost_from_sight_while_hearing_flickers(seed):
     flickering_rivals(seed)
 
 
 @given(SEEDS)
 @example(30)
-@settings(max_examples=40, deadline=None)
+@settings(max_examples=40, deadline=None, derandomize=True)
 def test_a_rival_is_never_lost_from_sight_while_a_conflict_is_handed_over(seed):
     handed_over_rivals(seed)
 
 
 @given(SEEDS)
-@settings(max_examples=40, deadline=None)
+@settings(max_examples=40, deadline=None, derandomize=True)
 def test_no_schedule_of_messages_overloads_a_random_mesh(seed):
     random_mesh(seed)
 

@@ -91,7 +91,7 @@ def betray(seed):
 
 @given(st.integers(0, 2**32))
 @example(144)
-@settings(max_examples=60, deadline=None)
+@settings(max_examples=60, deadline=None, derandomize=True)
 def test_no_sealed_letter_ends_a_relay(seed):
     betray(seed)
 

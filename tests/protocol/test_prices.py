@@ -3,7 +3,7 @@
 Here 95% of the capacity is 2 Mbps, and quality is proportional to rate, on a ladder whose layers are 8% apart.
 """
 
-from statistics import mean
+from statistics import geometric_mean, mean
 
 import pytest
 
@@ -30,16 +30,22 @@ def settle(links, flows):
     return [simulation.grant(flow).kbps / 1000 for flow in flows], {name: mean(each) for name, each in prices.items()}
 
 
+def assert_near(rates, optimum):
+    """Whole layers pack in several ways, so each rate may be two layers off; together, only a quarter of a layer."""
+    assert rates == pytest.approx(optimum, rel=0.16)
+    assert geometric_mean(rates) == pytest.approx(geometric_mean(optimum), rel=0.02)
+
+
 def test_three_groups_of_which_one_is_priced():
     rates, prices = settle(["12", "23", "34", "45", "36", "67"], ["15", "73", "61", "54"])
-    assert rates == pytest.approx([1 / 6, 1 / 2, 1 / 4, 1 / 2], rel=0.1)
+    assert_near(rates, [1 / 6, 1 / 2, 1 / 4, 1 / 2])
     expected = {frozenset(["23", "34", "36", other]): price for other, price in [("12", 0), ("45", 2), ("67", 0)]}
     assert prices == pytest.approx(expected, abs=0.2)
 
 
 def test_a_chain_of_four_links_with_a_flow_on_each_and_one_on_all():
     rates, prices = settle(["12", "23", "34", "45"], ["15", "12", "23", "34", "45"])
-    assert rates == pytest.approx([2 / 15, 0.8, 0.4, 0.4, 0.8], rel=0.1)
+    assert_near(rates, [2 / 15, 0.8, 0.4, 0.4, 0.8])
     expected = {frozenset(["12", "23", "34"]): 1.25, frozenset(["23", "34", "45"]): 1.25}
     assert prices == pytest.approx(expected, abs=0.2)
 

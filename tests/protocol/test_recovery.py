@@ -9,7 +9,7 @@ from airfare.lab.simulator import Simulation
 from airfare.model import stream
 from airfare.model.stream import Result, State, Stream
 from airfare.protocol.ports import Answer
-from tests.protocol.meshes import kept_promises, link, mesh, replies, start
+from tests.protocol.meshes import LADDERS, kept_promises, link, mesh, replies, start
 
 
 def test_a_start_of_high_priority_evicts_nobody_while_only_its_first_hop_is_held():
