@@ -25,8 +25,8 @@ The second run let the solver work half of the time, and the first 30%. The solv
 went from 230 to 400 MB, most of it in the first five. We have not run it for a whole evening.
 
 **What looking at it showed.**
-- Cutting the valley in two took the *whole* valley's utility from 380 to under 30. The allocator was not at fault: the emulator
-  woke all 1,000 relays to work out their new air at once, and starved them past their timeouts. Waking only those along the cut, it fell to 355.
+- Cutting the valley in two took the *whole* valley's utility from about 380 to under 30, by its chart. The allocator was not at fault: the emulator
+  woke all 1,000 relays to work out their new air at once, and starved them past their timeouts. Waking only those along the cut, it fell to about 355.
 - With 1,000 relays some group is nearly always within 2 s of a fade, so "fullest group" was always red. The tile now turns red only over
   100%, and the page says what the promise is.
 - An optimum that was 20 s old looked current. The tile now gives its age.

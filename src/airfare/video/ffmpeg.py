@@ -21,12 +21,16 @@ class Source:
     has_audio: bool
 
 
-def command(*arguments: str) -> list[str]:
+def executable() -> str:
     try:
         from imageio_ffmpeg import get_ffmpeg_exe
     except ImportError:
         raise VideoError("ffmpeg is missing: install airfare with its `video` extra") from None
-    return [get_ffmpeg_exe(), "-hide_banner", "-nostdin", "-nostats", "-y", *arguments]
+    return str(get_ffmpeg_exe())
+
+
+def command(*arguments: str) -> list[str]:
+    return [executable(), "-hide_banner", "-nostdin", "-nostats", "-y", *arguments]
 
 
 def run(arguments: Sequence[str], on_progress: Callable[[float], None] = lambda done_s: None) -> str:

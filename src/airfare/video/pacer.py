@@ -5,7 +5,7 @@ import time
 
 SLICE_S = 0.02
 """Bytes go out this much at a time, so a cut takes effect this soon."""
-CREDIT_S = 0.04
+CREDIT_S = 0.02
 """The most that idle time earns. It makes up for timers that wake late."""
 
 

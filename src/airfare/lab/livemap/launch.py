@@ -25,6 +25,7 @@ from airfare.lab.livemap.brief import PLAYER, Brief, Layout, Link, Relay, Video
 from airfare.lab.livemap.places import Places
 from airfare.lab.livemap.viewers import Viewers
 from airfare.lab.scenario import Scenario
+from airfare.video import ffmpeg
 from airfare.video.clip import cached_clip, channel
 from airfare.video.errors import VideoError
 from airfare.video.progress import progress_bar
@@ -53,6 +54,7 @@ class LiveMap:
         self._clip: Path | None = None
         self._missing = None if PLAYER.exists() else NO_PLAYER
         try:
+            ffmpeg.executable()
             with progress_bar() as on_progress:
                 self._clip = cached_clip(on_progress)
         except (VideoError, OSError) as error:
