@@ -1,7 +1,7 @@
 """Guards race for the same air while an adversary chooses what becomes of each datagram."""
 
 import math
-from itertools import combinations, pairwise
+from itertools import accumulate, combinations, pairwise
 from random import Random
 
 import pytest
@@ -18,7 +18,7 @@ from airfare.protocol.constants import SILENCE_S
 from airfare.protocol.envelope import Keyring
 from airfare.protocol.ports import Send
 from airfare.protocol.wire import Span
-from tests.protocol.meshes import link, mesh, start
+from tests.protocol.meshes import kept_promises, link, mesh, replies, start
 
 LADDERS = {
     "trickle": ((10, 50.0),),
@@ -161,6 +161,7 @@ def test_a_rival_is_never_lost_from_sight_while_hearing_flickers(seed):
 
 @given(SEEDS)
 @example(30)
+@example(546)
 @settings(max_examples=40, deadline=None, derandomize=True)
 def test_a_rival_is_never_lost_from_sight_while_a_conflict_is_handed_over(seed):
     handed_over_rivals(seed)
@@ -184,3 +185,14 @@ def test_the_adversary_catches_a_guard_that_does_not_wait_for_its_echo(monkeypat
     with pytest.raises(AssertionError, match="overload"):
         for seed in range(500):
             hidden_rivals(seed)
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_hearing_that_flickers_faster_than_a_round_of_echoes_does_not_hold_up_a_start(seed):
+    rng, hears = Random(seed), []
+    for pair in ("ax", "ay", "bx"):
+        times = list(accumulate(rng.uniform(0.1, 0.4) for _ in range(60)))
+        hears.append(Hearing(*pair, 1, tuple(zip(times[::2], times[1::2], strict=True))))
+    starts = start(0, "xy", "rival"), start(3, "ab")
+    _, lines = kept_promises(mesh(["ab", "xy"], *starts, hears=tuple(hears), duration_s=12))
+    assert [(reply.result, reply.t < 7) for reply in replies(lines)] == [("ok", True)] * 2

@@ -228,7 +228,7 @@ class Atlas:
         client = self._clients.get(tag) or Client(peer, peer.lane(Topic.VIEW, self.channel).feed)
         self._clients[tag] = client
         hearing = self._first_hand((Kind.HEARING, tag, 0))
-        heard = {tag, self.tag, *(hearing.hears if isinstance(hearing, Hearing) else ())}
+        heard = {tag, self.tag, *(hearing.hears[: hearing.steady] if isinstance(hearing, Hearing) else ())}
         hidden = [link for link in links if heard.isdisjoint(ends_of(link)) and self._overheard((Kind.BUDGET, link, 0))]
         before, client.subjects = client.subjects, {subject for link in hidden for subject in (link, *ends_of(link))}
         self._refeed(client.feed, before, client.subjects, self._overheard)

@@ -25,6 +25,7 @@ class Tie:
     def __init__(self, peer: Peer, channel: int, expire: Callable[["Tie"], None]) -> None:
         self.peer, self.lane = peer, peer.lane(Topic.BOARD, channel)
         self.near = False  # heard on this channel, and alive
+        self.lost_at = -math.inf  # when the radio last stopped hearing it
         self.busy = True  # until it says otherwise
         self.invited = False  # it receives a link that we guard, and has to turn busy
         self.subscribed = False  # it gets our board
@@ -101,7 +102,7 @@ class Board:
 
     def read(self, done: Callable[[], None]) -> None:
         """Calls back once every neighbour's board is known as it was at some time after now."""
-        ties = [tie for tie in self.ties.values() if tie.near and tie.matters]
+        ties = self._to_read()
         self._reads.append(Read(self.peers.polls + 1, ties, done))
         self._to_poll.update(dict.fromkeys(ties))
         self._send_alarm.within(0)
@@ -122,8 +123,6 @@ class Board:
             if self.busy:
                 self._to_poll[tie] = None
                 self._send_alarm.within(0)
-            for read in self._reads:  # it may stand in for the other end of its link, which we have just lost
-                read.ties.append(tie)
         elif tie.near and not near:
             tie.linger.within(LINGER_S)
         tie.near = near
@@ -243,10 +242,15 @@ class Board:
             self._send_alarm.within(0)
             self._repoll_alarm.within(ROUND_TRIP_S)
 
+    def _to_read(self) -> list[Tie]:
+        return [tie for tie in self.ties.values() if tie.near and tie.matters]
+
     def _finish_reads(self) -> None:
         while self._reads:
             read = self._reads[0]
-            read.ties = [tie for tie in read.ties if tie.near and tie.read < read.poll]
+            if not all(tie.near for tie in read.ties):  # another may have taken its place in a conflict
+                read.ties = self._to_read()
+            read.ties = [tie for tie in read.ties if tie.read < read.poll]
             if read.ties:
                 return
             del self._reads[0]

@@ -37,6 +37,7 @@ BEAT_S = 0.35  # busy neighbours hear from each other this often
 PROBE_S = 0.45  # a neighbour that is this late is asked for a sign of life
 SILENCE_S = 1.05  # and now it is gone. With 8 hops, that leaves 0.5 s of the 3 s in which a sender must stall
 LINGER_S = 2.0  # its air stays taken this much longer, until its senders must have stalled
+STEADY_S = 30.0  # after losing a neighbour from hearing, before a guard counts on hearing it again
 IDLE_PROBE_S = 15.0  # for a silent neighbour that nothing waits for
 ROUND_TRIP_S = 0.42  # to a neighbour, before asking again
 REORDER_S = 0.05  # a gap in a feed that lasts this long is a loss

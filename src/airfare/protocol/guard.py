@@ -53,10 +53,16 @@ class Guard:
         self.rush()
 
     def lose_hearing(self, peer: Peer) -> None:
-        """Our receivers pass on nothing that we say we hear, so what we have not read of it, nobody has told us."""
-        tie = self.atlas.board.tie(peer)
+        """A neighbour that we had yet to read may be a rival that no receiver has told us of.
+
+        Of one that is not steady they do tell, unless they have only just begun to hear it. That is worth one more
+        round, but no more, or hearing that flickers would let none end.
+        """
+        tie, hearing = self.atlas.board.tie(peer), self.atlas.hearing[self.atlas.tag]
+        tie.lost_at = self.clock.now
+        steady = peer.tag in hearing.hears[: hearing.steady]
         for link in self.links.values():
-            if tie.matters and (link.rounds or not tie.shown):
+            if tie.matters and (link.rounds or not tie.shown) and (steady or not link.voided):
                 link.void_echoes()
         self.rush()
 

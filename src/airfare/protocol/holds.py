@@ -52,6 +52,7 @@ class OwnLink:
         self.budget = 0
         self.echoed = 0  # the part of the budget that may be used
         self.informed = False  # a round has ended, so its rivals are known
+        self.voided = False  # its echoes were, and no round has ended since
         self._quoted = 0, 0, False
         self._born_busy = atlas.board.busy and atlas.board.whole
         self._number = 0
@@ -123,7 +124,7 @@ class OwnLink:
         self.void_echoes()
 
     def void_echoes(self) -> None:
-        self.echoed = 0
+        self.echoed, self.voided = 0, True
         self._rounds.clear()
 
     def advance(self) -> None:
@@ -134,7 +135,7 @@ class OwnLink:
             self._read(fresh)
         echoed = self.atlas.echoed_round(self.peer)
         while self._rounds and self._rounds[0].read and self._rounds[0].number <= echoed:
-            self.echoed, self.informed = self._rounds.popleft().kbps, True
+            self.echoed, self.informed, self.voided = self._rounds.popleft().kbps, True, False
             self._on_echoed()
 
     def _read(self, rounds: list[Round]) -> None:

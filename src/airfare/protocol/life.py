@@ -3,7 +3,7 @@
 from itertools import count
 
 from airfare.protocol.atlas import Atlas
-from airfare.protocol.constants import MAX_HEARD
+from airfare.protocol.constants import MAX_HEARD, STEADY_S
 from airfare.protocol.disk import Disk, Shelf, load_shelves
 from airfare.protocol.feed import Change, Haste
 from airfare.protocol.guard import Guard
@@ -55,27 +55,30 @@ class Life:
     def _tune(self, survey: Survey) -> list[Peer]:
         """Takes in whom the radio hears, and returns those for whom that has changed."""
         channels: dict[Peer, set[int]] = {peer: set() for peer in self.peers}
-        heard: dict[int, list[int]] = {channel: [] for channel in self.guards}
+        heard: dict[int, list[Peer]] = {channel: [] for channel in self.guards}
         heard |= {link.channel: [] for _, link in sorted(survey.links.items())}
         for name, channel in sorted(survey.hears):
             peer = self.peers.meet(name)
             channels.setdefault(peer, set()).add(channel)
-            heard.setdefault(channel, []).append(peer.tag)
-        for channel, tags in heard.items():
-            atlas = self._guard(channel).atlas
-            hearing = Hearing(self.peers.tag, self.peers.name, tuple(sorted(tags[:MAX_HEARD])))
-            atlas.publish(hearing)
-            for peer in self.peers:
-                if peer.link and peer.link.channel == channel:
-                    peer.lane(Topic.VIEW, channel).feed.put(hearing, Haste.SOON)
+            heard.setdefault(channel, []).append(peer)
         changed = [peer for peer, now in channels.items() if now != peer.channels]
         for peer in changed:
             for channel in sorted(peer.channels - channels[peer]):
                 self.guards[channel].lose_hearing(peer)
-            for channel in sorted(channels[peer]):
-                self.guards[channel].atlas.board.tie(peer)
+        for channel, peers in heard.items():
+            self._tell_hearing(self._guard(channel).atlas, peers)
+        for peer in changed:
             peer.tune(frozenset(channels[peer]))
         return changed
+
+    def _tell_hearing(self, atlas: Atlas, heard: list[Peer]) -> None:
+        steady = {peer.tag: atlas.board.tie(peer).lost_at + STEADY_S <= self.peers.clock.now for peer in heard}
+        tags = sorted(steady, key=lambda tag: (not steady[tag], tag))[:MAX_HEARD]
+        hearing = Hearing(self.peers.tag, self.peers.name, tuple(tags), sum(steady.values()))
+        atlas.publish(hearing)
+        for peer in self.peers:
+            if peer.link and peer.link.channel == atlas.channel:
+                peer.lane(Topic.VIEW, atlas.channel).feed.put(hearing, Haste.SOON)
 
     def _introduce(self, peer: Peer, old_channel: int | None) -> None:
         """A linked neighbour is always told whom we hear, and what we keep of its ledger."""
