@@ -3,9 +3,8 @@
 # Loads, as shares of a group's air
 LIMIT = 0.95 - 1e-6  # the promise, less rounding
 ADMIT_LIMIT = 0.92  # of base layers: a stream let in at the very limit would be preempted by the next ripple
-FADE_MARGIN = 1.3  # new layers stay this many standard deviations of a group's one-second fading under the limit
-ASKED_SLACK = 0.3  # of that margin, which a layer may use once it is asked for
-HELD_SLACK = 0.7  # and once it is held
+FADE_MARGIN = 3.0  # standard deviations of one-second fading that new layers leave free, in a group with no base load
+ASKED_SLACK = 0.7  # of that margin, which a layer may use once it is asked for
 FADE_CLIP = 0.1  # a larger step of ln(capacity) is an event, and says nothing of the next second
 FADE_MEMORY_S = 12.0
 SPARE_SHARE = 0.5  # of a group's free air that guards hold ahead of need; the rest is there for new links

@@ -51,7 +51,9 @@ class Crowd:
         quiet = now - max([link.stirred_at for link in self.links])
         self.calm = quiet >= c.CALM_S
         self._bonus = c.CALM_BONUS if self.calm and quiet < c.SETTLED_S else c.HELD_BONUS
-        self.limit = c.LIMIT - (0 if self.calm else c.FADE_MARGIN * math.sqrt(variance) / max(asked, c.LIMIT))
+        # The less air is left above the base layers, the more picture a margin costs.
+        margin = c.FADE_MARGIN * math.sqrt(variance) / max(asked, c.LIMIT) * max(0, 1 - seated / c.LIMIT) ** 2
+        self.limit = c.LIMIT if self.calm else c.LIMIT - margin
 
     def costs(self, capacity: Callable[[BusyLink], float]) -> Costs:
         costs: Costs = {}
@@ -100,7 +102,7 @@ class Crowd:
         shares, costs, margin = Shares(), self.costs(lambda link: link.capacity), c.LIMIT - self.limit
         used = _admit(costs, shares)
         held = sum([cost * bidder.terms.kbps(bidder.kept) for bidder, cost in costs.items()])
-        held_limit = max(self.limit + c.HELD_SLACK * margin, min(held, max(self.kept, c.LIMIT))) + 1e-9
+        held_limit = max(c.LIMIT, min(held, self.kept)) + 1e-9  # an overload is for `cuts` to end
         asked_limit = self.limit + c.ASKED_SLACK * margin
         offered = {bidder: 1 for bidder in costs if bidder not in shares.offers}
         taken = offered.copy()

@@ -1,0 +1,10 @@
+Designs that were built and measured, and lost. Each patch adds its design behind constants in `protocol/constants.py`.
+[closing-in-on-the-optimum.md](../closing-in-on-the-optimum.md) has their numbers.
+
+| patch | applies to | constants |
+| --- | --- | --- |
+| `friction-by-layer-size.patch` | `da2f611` | `SIZE_POW`; that commit itself has `REVERT`, `HOLD_OFF_S`, `BID_GAP_S` and `DOUBT` |
+| `best-fit-and-prefetch.patch` | `da2f611` | `CUT_POW`, `FIT`, `PREFETCH_S`, `RISE` |
+| `turns-and-claims.patch` | `f72f767` | `TURN` (kept), `CLAIM`, `ASK_GRIP` |
+
+    git worktree add ../trial da2f611 && git -C ../trial apply "$PWD/journal/experiments/best-fit-and-prefetch.patch"

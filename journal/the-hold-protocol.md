@@ -1,0 +1,35 @@
+# The hold protocol
+
+**The problem.** Two guards three hops apart must never take the same air, and no sender may pass what is held for it, over
+datagrams that are lost and reordered. A round of echoes takes four hops, 0.7 s, and asks every neighbour of both ends.
+
+**Budgets, not holds, are echoed.** The starting design echoes each stream's hold. We echo one number for each link, and draw
+holds from it locally. A stream can then take over the air of another on the same link with no round at all, and a link in a
+roomy group can keep spare air that it may give back at once, because no sender has heard of it. Holding air ahead for each
+*stream* would save the trip to the home too, but taking it back needs that same trip, at the worst moment.
+
+SPARE_TABLE
+
+**An echo is a read.** Write on both boards, then read all neighbours: the link written last sees all the others. This form
+made the design's traps fall out as one rule, and showed that idle neighbours need be read only once.
+
+**A wrong guess: one version.** At first the home believed only an offer that carried its latest version. In a busy group the
+ask changed faster than a round trip, so nothing was ever confirmed, and starts were refused after 7.5 s at a base load of
+0.36. Most reference scenarios had one, and the slowest 1% of starts took 4.5 to 6.2 s. An old offer is in fact good up to the
+lowest ceiling sent since. With that, those refusals were gone and the slowest 1% took 3.0 to 3.5 s.
+
+**Cuts without agreement.** Guards see each other's bids late, so each may think that the other's layer is the worst. Taking
+one's own layers at their most pessimistic makes the cuts add up whatever the views. We feared many double cuts. Across 125
+runs it cost under 0.1 point of picture and 0.1 switch a minute, which is within the noise, so it stays.
+
+**Waiting out an overload.** A guard near the home has time in hand. It waits while the load is at most 1.0, so that no queue
+grows. Waiting up to a load of 1.05 gained nothing measurable in picture, and took `overfull` on `hubs` from 0.0003 to 0.02.
+
+**A restart is a break.** The design has a restarted relay take running streams as facts. We stall them and hold them afresh:
+a crash shorter than a second then costs its streams a few seconds, but there is one path through the code instead of two,
+and nothing is ever believed that was not echoed.
+
+**How long a silence.** News of a break is carried by relays, and a second fault can catch it on the way, after which that
+silence has to be noticed in turn. Chaos found this once in 1,000 runs, with timeouts of 1.3 s between relays and 2 s at the
+sender. Only a heartbeat from end to end closes the gap, and eight hops of it at 5% loss do not fit in 3 s without false
+stalls. We cut the timeouts to 1.05 s and 1.25 s, which narrows it, and list it as a limit.
