@@ -19,7 +19,7 @@ change from one end of the range to the other.
 
 | design or constant | range | picture, points | switches | kept |
 | --- | --- | --- | --- | --- |
-| margin for fading | 0.3 to 1.8 deviations | -0.3 | -0.4 | 1.3 |
+| margin for fading | 0.3 to 1.8 deviations | -0.3 | -0.4 | see below |
 | bonus for held layers | 13% to 110% | -0.2 | -0.4 | 75% |
 | a start asks for the median layer of its home's other streams | off to on | +0.2 | 0 | yes |
 | more margin when capacity is above its mean | 0 to 0.6 | 0 | 0 | no |
@@ -39,6 +39,15 @@ The designs that lost are in [experiments/](experiments/).
 of them asked, most were turned down, and the winner changed with each ripple. A row now names the group that its stream is
 waiting for, and there its next layer takes room like one that is asked for. We expected a point from this, and got fewer
 switches and bytes.
+
+**A margin that leans.** Where base layers take most of a group, 1% of its air is several percent of what is left to
+allocate. The margin is now scaled by the square of the share that base layers leave. Picture and switches:
+
+| margin | `evening`, seeds 1 and 2 | 260 streams on 150 relays, seeds 1 and 2 |
+| --- | --- | --- |
+| none | 0.968, 2.1; 0.964, 2.6 | 0.850, 1.5; 0.830, 1.5 |
+| 1.3 deviations | 0.966, 1.8; 0.962, 2.1 | 0.831, 1.3; 0.807, 1.1 |
+| **3 deviations, leaning** | 0.966, 1.8; 0.963, 2.1 | 0.852, 1.5; 0.826, 1.4 |
 
 **What bounds it.** Everything that gained picture cost switches, at about 0.7 point for one switch a minute. The unused air is
 what it costs to follow a capacity that moves 4% a second with whole layers of 1 to 8% of a group, while never being over for

@@ -8,7 +8,14 @@ holds from it locally. A stream can then take over the air of another on the sam
 roomy group can keep spare air that it may give back at once, because no sender has heard of it. Holding air ahead for each
 *stream* would save the trip to the home too, but taking it back needs that same trip, at the worst moment.
 
-SPARE_TABLE
+Spare air gains less than we hoped. On 150 relays with 95 streams, three seeds:
+
+| | picture (LP bound) | busiest relay, kbps | slowest 1% of starts, s |
+| --- | --- | --- | --- |
+| no spare air | 0.954, 0.943, 0.952 | 185, 165, 172 | 3.0, 3.1, 3.2 |
+| **half the free air** | 0.954, 0.945, 0.953 | 171, 148, 147 | 2.9, 3.2, 3.1 |
+
+The group that limits a raise has none to spare, and a start's last link is usually idle. It stays for the bytes.
 
 **An echo is a read.** Write on both boards, then read all neighbours: the link written last sees all the others. This form
 made the design's traps fall out as one rule, and showed that idle neighbours need be read only once.
@@ -24,6 +31,13 @@ runs it cost under 0.1 point of picture and 0.1 switch a minute, which is within
 
 **Waiting out an overload.** A guard near the home has time in hand. It waits while the load is at most 1.0, so that no queue
 grows. Waiting up to a load of 1.05 gained nothing measurable in picture, and took `overfull` on `hubs` from 0.0003 to 0.02.
+
+**Starts that wait for each other.** At first a start that was held in a group kept its place there. Two starts in opposite
+directions then each held what the other waited for, let go together, and raced again, until they timed out: 22 of 4,715
+refusals in 60 bursts of 100 starts, and more on real processes. Starts now go in rank order whether held or not: 2 of 15,746
+in 200 bursts. That exposed a worse fault. Base layers now changed hands in full groups, a guard sometimes saw the new row
+before the old one went, and it evicted an admitted stream in 2 bursts of 60. Holds cannot overload a group, so a guard now
+evicts at once only if it has seen something that can: a lower capacity, a new conflict, or a stream coming back.
 
 **A restart is a break.** The design has a restarted relay take running streams as facts. We stall them and hold them afresh:
 a crash shorter than a second then costs its streams a few seconds, but there is one path through the code instead of two,

@@ -28,4 +28,13 @@ of its two witnesses was down. Memory cannot be old, so sessions now outlive a p
 meanwhile would bring the slowest 1% from about 3.3 s to about 3.0 s, but a home that crashed in between could not tell an
 admitted stream from one that it was about to refuse.
 
-WARM_TABLE
+**What saved prices gain.** The reference `faults` on 150 relays, which ends with a power cut of the whole valley, with the
+loaded prices used or thrown away. Three seeds, over the whole run:
+
+| | picture (LP bound) | switches |
+| --- | --- | --- |
+| cold | 0.822, 0.787, 0.825 | 7.4, 8.3, 6.8 |
+| **from saved prices** | 0.820, 0.795, 0.831 | 7.5, 7.8, 6.5 |
+
+That is 0.4 point on average, and on one seed nothing. The fill keeps a group full at any price, and within one group even
+the order is nearly right without one. A price matters only between streams whose paths differ.

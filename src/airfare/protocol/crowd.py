@@ -100,7 +100,7 @@ class Crowd:
         it would fit, but takes none: a stream that is blocked elsewhere wastes no air here.
         """
         shares, costs, margin = Shares(), self.costs(lambda link: link.capacity), c.LIMIT - self.limit
-        used = _admit(costs, shares)
+        used = self._admit(costs, shares)
         held = sum([cost * bidder.terms.kbps(bidder.kept) for bidder, cost in costs.items()])
         held_limit = max(c.LIMIT, min(held, self.kept)) + 1e-9  # an overload is for `cuts` to end
         asked_limit = self.limit + c.ASKED_SLACK * margin
@@ -119,23 +119,19 @@ class Crowd:
         shares.offers.update((bidder, layers) for bidder, layers in offered.items() if layers < bidder.want)
         return shares
 
+    def _admit(self, costs: Costs, shares: Shares) -> float:
+        """Seats starts after all admitted streams, and returns the base load.
 
-def _admit(costs: Costs, shares: Shares) -> float:
-    """Seats starts in rank order, and returns the base load. One that only other starts are blocking waits."""
-    seated = admitted = 0.0
-    starts = []
-    for bidder, cost in costs.items():
-        if bidder.seated:
-            seated += cost * bidder.terms.rates[0]
-            admitted += cost * bidder.terms.rates[0] * bidder.admitted
-        elif not bidder.admitted:
-            starts.append(bidder)
-    for bidder in sorted(starts, key=lambda bidder: bidder.rank):
-        base = costs[bidder] * bidder.terms.rates[0]
-        if seated + base <= c.ADMIT_LIMIT:
-            seated += base * (bidder.ask > 0)
-        else:
-            shares.offers[bidder] = 0
-            if admitted + base > c.ADMIT_LIMIT:
-                shares.refused.append(bidder)
-    return seated
+        They go in rank order whether they are held or not, so that two can never each hold what the other waits for.
+        One that only other starts are blocking waits, and is refused only when admitted streams leave it no room.
+        """
+        load = admitted = sum([cost * bidder.terms.rates[0] for bidder, cost in costs.items() if bidder.seated])
+        for bidder in sorted((bidder for bidder in costs if not bidder.admitted), key=lambda bidder: bidder.rank):
+            base = costs[bidder] * bidder.terms.rates[0]
+            if load + base > c.ADMIT_LIMIT:
+                shares.offers[bidder] = 0
+                if admitted + base > c.ADMIT_LIMIT:
+                    shares.refused.append(bidder)
+            elif bidder.ask or self.name in bidder.blockers:
+                load += base
+        return load

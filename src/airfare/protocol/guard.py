@@ -17,7 +17,7 @@ from airfare.protocol.holds import OwnLink, announce_budgets, raise_holds
 from airfare.protocol.market import Bidder
 from airfare.protocol.peers import Peer
 from airfare.protocol.prices import bequeath, next_price
-from airfare.protocol.wire import Budget, Capacity, Entry, Hearing, Prices, Trouble, ends_of, scaled, unscaled
+from airfare.protocol.wire import Budget, Capacity, Entry, Hearing, Prices, Row, Trouble, ends_of, scaled, unscaled
 
 
 class Guard:
@@ -29,7 +29,7 @@ class Guard:
         self.crowds: list[Crowd] = []
         self.saved = saved  # prices, until groups have formed again after a restart
         self._regroup = self._planning = False
-        self._planned_at = self._price_at = -math.inf
+        self._planned_at = self._price_at = self._squeezed_at = -math.inf
         self._plan_alarm = Alarm(self.clock, self._plan)
         self._check_alarm = Alarm(self.clock, self._check)
         atlas.on_news, atlas.on_echo = self._on_news, self._on_echo
@@ -83,6 +83,8 @@ class Guard:
         fact = new or old
         reshaped = isinstance(fact, Hearing) or (isinstance(fact, Budget | Capacity) and not (_up(old) and _up(new)))
         self._regroup |= reshaped
+        if _squeezes(old, new):
+            self._squeezed_at = self.clock.now
         if self.links and not self._planning:
             haste = haste_of(old, new)
             if reshaped or haste >= Haste.PROMPT:
@@ -147,7 +149,7 @@ class Guard:
         """Brings every group back under the limit."""
         now = self.clock.now
         for link in self.links.values():
-            overloaded = any(crowd.kept > c.LIMIT for crowd in link.crowds)
+            overloaded = any(max(crowd.kept, crowd.seated) > c.LIMIT for crowd in link.crowds)
             link.overloaded_at = min(now, link.overloaded_at) if overloaded else math.inf
 
         def doubt(bidder: Bidder, layer: int) -> float:
@@ -156,23 +158,34 @@ class Guard:
         for crowd in self.crowds:
             for bidder in crowd.evictions() if crowd.seated > c.LIMIT else ():
                 for flow in _among(flows, bidder, crowd):
-                    flow.suffer(Trouble.EVICTED, self._cause(Why.FULL, flow, crowd))
-                    flow.cut_to(0, thin=True)
+                    if self._due(self._eviction_time(flow, crowd)):
+                        flow.suffer(Trouble.EVICTED, self._cause(Why.FULL, flow, crowd))
+                        flow.cut_to(0, thin=True)
             for bidder, layer in crowd.cuts(doubt) if crowd.kept > c.LIMIT else ():
                 for flow in _among(flows, bidder, crowd):
-                    if (due := self._cut_due(flow, crowd)) <= now:
+                    if self._due(self._cut_time(flow, crowd.kept)):
                         flow.cut_to(layer - 1, thin=True)
-                    else:
-                        self._plan_alarm.by(due)
 
-    def _cut_due(self, flow: Flow, crowd: Crowd) -> float:
+    def _due(self, at: float) -> bool:
+        if at > self.clock.now:
+            self._plan_alarm.by(at)
+        return at <= self.clock.now
+
+    def _cut_time(self, flow: Flow, load: float) -> float:
         """A mild overload often passes, so it is waited out for as long as a cut would still arrive in time."""
         assert flow.link
-        if crowd.kept > c.MILD_LOAD:
+        if load > c.MILD_LOAD:
             return -math.inf
         measured = all(self.atlas.tag in ends_of(link) for other in flow.link.crowds for link in other.members)
         age = c.SURVEY_S if measured else c.SURVEY_S + 2 * c.HOP_S
         return flow.link.overloaded_at + c.REACTION_S - age - flow.hops * c.HOP_S
+
+    def _eviction_time(self, flow: Flow, crowd: Crowd) -> float:
+        """Holds never overload a group. If nothing else has, a new row has overtaken the one that made room for it."""
+        assert flow.link
+        if self._squeezed_at + c.SPREAD_S < flow.link.overloaded_at:
+            return flow.link.overloaded_at + c.BID_SPREAD_S
+        return self._cut_time(flow, crowd.seated)
 
     def _offer(self, flows: dict[Bidder, list[Flow]]) -> None:
         limits: dict[Flow, tuple[int, Crowd]] = {}
@@ -234,3 +247,10 @@ def _among(flows: dict[Bidder, list[Flow]], bidder: Bidder, crowd: Crowd) -> lis
 
 def _up(fact: Entry | None) -> bool:
     return isinstance(fact, Budget) or (isinstance(fact, Capacity) and fact.kbps > 0)
+
+
+def _squeezes(old: Entry | None, new: Entry | None) -> bool:
+    """Can this news mean that base layers no longer fit?"""
+    if isinstance(new, Row):
+        return new.admitted and new.seated and not (isinstance(old, Row) and old.seated)
+    return old is not None and haste_of(old, new) is Haste.URGENT

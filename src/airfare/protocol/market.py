@@ -31,7 +31,7 @@ class Bidder:
         self.kept, self.ask = max([row.kept for row in rows]), max([row.ask for row in rows])
         self.want = min(max(self.kept, self.ask, *[row.want for row in rows]), len(self.terms.rates))
         self.blockers = {row.blocker for row in rows}
-        self.seated = (any if self.admitted else all)(row.seated for row in rows)
+        self.seated = self.admitted and (self.kept > 0 or self.ask > 0)
         self._layers.clear()
 
     def layers(self, bonus: int) -> list[Layer]:
