@@ -58,3 +58,8 @@ stream, which would take the trip to the home out of a raise.
 **The bonus in a calm.** A bonus of 75% would let early streams keep air from better ones for ever. It falls after 6 s of
 calm, and returns after 20 s, because without it layers of equal worth kept trading places, and left holes as they did. On
 252 small calm meshes the mean share was 0.9785 with the bonus always on, and 0.980 to 0.981 with it falling to 5 to 17%.
+Allowing no trades at all after 20 s did a little better on 32 others (0.994 against 0.992). We did not take it: a group that
+is itself calm must still make room when a fade ends elsewhere on its streams' paths.
+
+The fill is greedy, so where one step of one stream is a large share of a group, it can be left out for several small ones
+that are worth less in all. About one small calm mesh in twenty ends under 95% for that reason, by less than that one step.
