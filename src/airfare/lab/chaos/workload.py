@@ -33,7 +33,20 @@ def draw_requests(
         ladder, priority = rng.choice(list(ladders)), rng.choice([0, 0, 0, 1, 5, -1])
         start = Start(round(t, 3), f"s{number}", home, to, ladder, priority, rng.choice([1.0, 1.0, 0.2, 5.0]))
         events += [start, *_changes(rng, start, ladders[ladder])]
+    if rng.random() < 0.25:
+        events += _races(rng, relays, timetable)
     return sorted((event for event in events if event.t <= timetable.calm_from), key=lambda event: event.t)
+
+
+def _races(rng: Random, relays: Sequence[str], timetable: Timetable) -> list[StreamEvent]:
+    """Short streams on a few routes, so that holds are always racing for air that has just been freed."""
+    routes = [rng.sample(relays, 2) for _ in range(rng.randint(2, 5))]
+    events: list[StreamEvent] = []
+    for number in range(30):
+        t, (home, to) = round(timetable.moment(rng), 1), rng.choice(routes)
+        start = Start(t, f"race{number}", home, to, "usual", weight=rng.choice([1.0, 10.0]))
+        events += [start, Stop(round(t + rng.uniform(1, 6), 1), start.stream)]
+    return events
 
 
 def _changes(rng: Random, start: Start, ladder: Ladder) -> Iterator[StreamEvent]:
