@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from airfare.lab import record
 from airfare.lab.audit import check
-from airfare.lab.scenario import Crash, Heal, Partition, Pause, Restart, Resume
+from airfare.lab.scenario import Control, Crash, Heal, Hearing, Partition, Pause, Restart, Resume, Stop
 from airfare.lab.simulator import Simulation
 from airfare.model import stream
 from airfare.model.stream import Result, State, Stream
@@ -97,3 +97,11 @@ def test_a_retry_that_arrives_just_after_the_refusal_is_refused_too_but_a_new_st
     ask(3.2, asked_at=2)
     simulation.run_until(9)
     assert results == [Result.REFUSED, Result.REFUSED, Result.OK]
+
+
+def test_a_relay_that_turns_busy_again_does_not_believe_what_it_knew_before_it_went_idle():
+    links, hears = [link("ab", 1), link("cd", 1), link("ce", 100)], (Hearing("a", "c", 1),)
+    events = start(0, "ce", "stays"), start(1, "cd", "goes"), start(3, "ab", "early"), Stop(5, "early"), Stop(8, "goes")
+    for seed in range(100):
+        more = {"hears": hears, "control": Control(20, 160, 0.05), "seed": seed, "duration_s": 19}
+        kept_promises(mesh(links, *events, start(16, "ab"), **more))

@@ -88,9 +88,9 @@ class Board:
         self._reads.clear()
         for tie in self.ties.values():
             tie.told_at = self.peers.polls + 1
-            if not busy:
-                self._hide(tie)
-            elif tie.peer.channels and not tie.peer.alive:
+            if not (busy and tie.shown):
+                self._hide(tie)  # while we were idle, nobody kept our copy of its board up to date
+            if busy and tie.peer.channels and not tie.peer.alive:
                 tie.peer.expect()
             self._subscribe(tie, Haste.PROMPT)
         self._send_alarm.within(0)
