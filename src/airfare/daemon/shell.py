@@ -22,6 +22,7 @@ from airfare.radio.base import Enforcer, Radio
 MAX_REQUESTS = 4096  # unanswered at once
 MAX_FOLLOWERS = 4096
 TIMER_GRAIN_S = 0.001  # the loop's timers may fire this early
+LATE_S = 0.25  # worth a warning: cuts have little more than this to spare
 BUSY = Reply(Result.UNAVAILABLE, cause=Cause(Why.BUSY))
 
 log = logging.getLogger(__name__)
@@ -129,6 +130,8 @@ class Shell:
             return
         try:
             now = clock()
+            if now - self._timer_at > LATE_S:
+                log.warning("ran %.2f s late: it was paused, or is short of processor time", now - self._timer_at)
             if feed is not None:
                 feed(now)
             if self._started:
@@ -152,7 +155,7 @@ class Shell:
         self._wake_at(min(self.relay.deadline, self._keepalive_at), now)
 
     def _wake_at(self, deadline: float, now: float) -> None:
-        if deadline == self._timer_at:
+        if deadline == self._timer_at and self._timer is not None:
             return
         if self._timer is not None:
             self._timer.cancel()
@@ -161,7 +164,7 @@ class Shell:
             self._timer = self._loop.call_later(max(deadline - now, 0) + TIMER_GRAIN_S, self._wake)
 
     def _wake(self) -> None:
-        self._timer, self._timer_at = None, math.inf
+        self._timer = None
         self._step()
 
     def _carry_out(self, output: Output) -> None:
