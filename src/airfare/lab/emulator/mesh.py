@@ -22,7 +22,7 @@ from airfare.lab import record
 from airfare.lab.emulator.conditions import Change, Conditions, Fade
 from airfare.lab.emulator.disks import COPY_EVERY_S, DiskHistory, Image
 from airfare.lab.emulator.layout import EmulatorError, Layout, check_room, find_ports, place
-from airfare.lab.emulator.nursery import Nursery, Order
+from airfare.lab.emulator.nursery import Nursery, Order, head_start
 from airfare.lab.emulator.process import LOG_FILE, NEWS, World
 from airfare.lab.emulator.usage import cpu_s, has_exited, pss_mb
 from airfare.lab.scenario import WARM_UP_S, Crash, Fault, Heal, Partition, Pause, Restart, Resume, Scenario, Start
@@ -63,6 +63,7 @@ class Mesh:
             self.world = World(self.scenario, self._addresses, self.folder, self.layout.exposed)
             stack.callback(self.world.close)
             stack.callback(self._end_processes)
+            stack.enter_context(head_start())
             configs = {name: self._config(name) for name in names}
             self.fresh = not any(config.data_dir.exists() for config in configs.values())
             """No relay has run in this folder before."""

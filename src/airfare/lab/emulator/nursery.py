@@ -10,8 +10,8 @@ import os
 import signal
 import traceback
 from collections import deque
-from collections.abc import Callable, Mapping
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from multiprocessing import Pipe
 from multiprocessing.connection import Connection
@@ -21,7 +21,7 @@ from airfare.lab.emulator.disks import Image, restore
 from airfare.lab.emulator.layout import EmulatorError
 from airfare.lab.emulator.process import NEWS, World, live
 
-RELAY_NICENESS = 10  # a busy machine then delays a relay sooner than the senders, whose lines are the record's clock
+HEAD_START = 10  # in niceness, of the launcher over its relays
 PR_SET_PDEATHSIG = 1
 
 _prctl = ctypes.CDLL(None).prctl if os.uname().sysname == "Linux" else None
@@ -84,9 +84,25 @@ class Nursery:
             birth.set_exception(outcome)
 
 
+@contextmanager
+def head_start() -> Iterator[None]:
+    """The senders' lines are the record's clock, so a busy machine must delay a relay sooner than the launcher.
+
+    The launcher steps up if it may. Otherwise its relays have to step down, behind whatever else the machine runs.
+    """
+    before = os.getpriority(os.PRIO_PROCESS, 0)
+    with suppress(PermissionError):
+        os.setpriority(os.PRIO_PROCESS, 0, before - HEAD_START)
+        os.sched_setscheduler(0, os.SCHED_OTHER | os.SCHED_RESET_ON_FORK, os.sched_param(0))
+    try:
+        yield
+    finally:
+        os.setpriority(os.PRIO_PROCESS, 0, before)
+
+
 def _serve(pipe: Connection, world: World, configs: Mapping[str, Config]) -> None:
     os.setpgid(0, 0)  # Ctrl-C is for the launcher alone.
-    os.nice(RELAY_NICENESS)
+    os.setpriority(os.PRIO_PROCESS, 0, os.getpriority(os.PRIO_PROCESS, os.getppid()) + HEAD_START)
     os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))  # Waking one never takes the launcher's core.
     signal.signal(signal.SIGTERM, signal.SIG_DFL)
     signal.pthread_sigmask(signal.SIG_BLOCK, [NEWS])  # until a relay is ready for it
