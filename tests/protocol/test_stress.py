@@ -6,7 +6,7 @@ from random import Random
 import pytest
 
 from airfare.lab.audit import audit
-from airfare.lab.scenario import Control, Crash, Restart
+from airfare.lab.scenario import Control, Crash, Hearing, Restart
 from airfare.lab.simulator import Simulation
 from airfare.model.stream import State
 from tests.protocol.meshes import kept_promises, link, mesh, replies, start
@@ -25,7 +25,7 @@ ODD_LADDERS = {
 
 
 def far_drop(streams, seed):
-    """Eight hops on channels of their own. The last link loses 60% twice; by a channel, the one past it does too."""
+    """Eight hops, each on its own channel. The last loses 60% for a while, and then a rival two hops on loses 90%."""
     rng, relays = Random(seed), "abcdefghi"
     first, second, full = rng.uniform(14, 15), rng.uniform(30, 31), streams * 2.5
     links = [link(ends, streams * 8, channel=channel) for channel, ends in enumerate(pairwise(relays[:-1]))]
@@ -33,6 +33,21 @@ def far_drop(streams, seed):
     links += [link("ij", full, channel=9), link("jk", ((0, 20), (second, 2)), channel=9)]
     starts = [start(rng.uniform(0, 3), "ai", f"s{n}", "news") for n in range(streams)]
     return mesh(links, *starts, start(1, "kj", "rival", "news", weight=50), control=WORST_AIR, seed=seed, duration_s=36)
+
+
+def far_rivals(streams, seed):
+    """Two paths of eight hops end in links that conflict and fade, and whose guards cannot hear each other."""
+    rng, links, starts = Random(seed), [], []
+    for relays in ("abcdefghi", "ABCDEFGHI"):
+        full = streams * 3
+        capacity = [(0, full), *((t + rng.uniform(0, 1), full * rng.uniform(0.25, 1)) for t in range(10, 36, 4))]
+        links += [link(ends, streams * 8, channel=channel) for channel, ends in enumerate(pairwise(relays[:-1]))]
+        links.append(link(relays[-2:], tuple(capacity), channel=9))
+        starts += [
+            start(rng.uniform(0, 3), relays[::8], f"{relays[0]}{n}", "news", weight=rng.choice([1, 2]))
+            for n in range(streams // 2)
+        ]
+    return mesh(links, *starts, hears=(Hearing("i", "I", 9),), control=WORST_AIR, seed=seed)
 
 
 def hub(spokes, channels, seed=1):
@@ -68,6 +83,11 @@ def odd_streams(seed, weights):
 def test_cuts_cross_eight_lossy_hops_in_time(seed):
     _, lines = kept_promises(far_drop(8, seed))
     assert {reply.result for reply in replies(lines)} == {"ok"}
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_hidden_rivals_far_from_their_senders_share_their_cuts_in_time(seed):
+    kept_promises(far_rivals(12, seed))
 
 
 @pytest.mark.parametrize("channels", [1, 6])

@@ -66,6 +66,11 @@ class Flow:
     def goal(self) -> int:
         return 0 if self.trouble else min(self.ask.ask, self.offer, self.cut)
 
+    @property
+    def peak(self) -> int:
+        """The most that its sender may be at: it goes up as soon as it is confirmed, and says so later."""
+        return max(self.ask.rate, self.report.held if self.report else 0)
+
     def lay(self, guard: "Guard", peer: Peer, slot: int, serial: int) -> None:
         link = guard.link_to(peer)
         self.guard, self.link, self.slot, self.serial = guard, link, slot, serial
@@ -161,9 +166,10 @@ class Flow:
                 self.cut_to(layers, thin=False)
 
     def cut_to(self, layers: int, thin: bool) -> None:
+        """Only a stream that is known to be running is thinned to nothing."""
         if layers < self.hold or not layers:
             self.cut, self.changed = min(self.cut, layers), True
-            if thin and self.cut < self.ask.rate:
+            if thin and self.cut < (self.peak if self.cut else self.ask.rate):
                 self.thin(self.cut)
 
     def doubt(self, layer: int, bid: int) -> float:
@@ -215,7 +221,8 @@ class Flow:
 
     def _haste(self, new: Offer) -> Haste:
         old, rate = self.report, self.ask.rate
-        if rate and (new.offer < (min(rate, old.offer) if old else rate) or new.trouble > (old.trouble if old else 0)):
+        peak, offer, trouble = self.peak, old.offer if old else MAX_LAYERS, old.trouble if old else Trouble.NONE
+        if peak and (new.offer < min(peak, offer) or new.trouble > trouble):
             return Haste.URGENT
         if not old or not rate or (new.trouble, new.moved) != (old.trouble, old.moved):
             return Haste.PROMPT

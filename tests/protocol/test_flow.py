@@ -1,0 +1,33 @@
+"""A cut on its way home."""
+
+import pytest
+
+from airfare.lab.simulator import Simulation
+from airfare.lab.simulator.host import KEYS
+from airfare.protocol.envelope import Keyring
+from airfare.protocol.feed import COPIES, Haste
+from airfare.protocol.ports import Send, Thin
+from airfare.protocol.wire import Offer, Span
+from tests.protocol.meshes import link, mesh, start
+
+
+def offers_in(send):
+    spans = [part for part in Keyring(KEYS).open(send.datagram).parts if isinstance(part, Span)]
+    return [entry for span in spans for entry in span.entries if isinstance(entry, Offer)]
+
+
+def outputs_of_the_last_guard(capacity):
+    links = [link("ab"), link("bc", channel=2), link("cd", channel=3), link("de", capacity, channel=4)]
+    simulation, outputs = Simulation(mesh(links, start(0, "ae", "s", "news"), duration_s=10)), []
+    simulation.watch(lambda host, output: host.name == "d" and outputs.append((simulation.now, output)))
+    simulation.finish()
+    return outputs, [(t, offer) for t, output in outputs if isinstance(output, Send) for offer in offers_in(output)]
+
+
+@pytest.mark.parametrize("after_s", [0.1, 0.5, 3])
+def test_a_cut_is_urgent_and_thins_even_if_the_sender_has_yet_to_say_that_it_went_up(after_s):
+    confirmed_at = next(t for t, offer in outputs_of_the_last_guard(40)[1] if offer.held == 4)
+    outputs, offers = outputs_of_the_last_guard(((0, 40), (confirmed_at + after_s, 1.5)))
+    cuts = [t for t, offer in offers if offer.offer == 2]
+    assert cuts[COPIES[Haste.URGENT] - 1] < confirmed_at + after_s + 0.2
+    assert [output.kbps for _, output in outputs if isinstance(output, Thin)][-2:] == [1000, None]
