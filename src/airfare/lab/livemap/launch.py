@@ -20,7 +20,7 @@ import msgspec
 
 from airfare.daemon.main import serving
 from airfare.lab.emulator import EmulatorError, Mesh, control_app
-from airfare.lab.emulator.nursery import PR_SET_PDEATHSIG, RELAY_NICENESS
+from airfare.lab.emulator.nursery import PR_SET_PDEATHSIG
 from airfare.lab.livemap.brief import PLAYER, Brief, Layout, Link, Relay, Video
 from airfare.lab.livemap.places import Places
 from airfare.lab.livemap.viewers import Viewers
@@ -31,6 +31,7 @@ from airfare.video.errors import VideoError
 from airfare.video.progress import progress_bar
 
 HOST = "127.0.0.1"
+MAP_NICENESS = 10  # the map only watches, so it gives way to the relays
 USUAL_PORT = 7470
 NO_PLAYER = "Shaka Player is not installed. `make player` installs it, and needs npm."
 
@@ -74,7 +75,7 @@ class LiveMap:
                 brief = Brief(_layout(mesh, self._places, video), control_url, mesh.token, listener.fileno())
                 command = [sys.executable, "-m", "airfare.lab.livemap"]
                 options = {"stdin": subprocess.PIPE, "pass_fds": [listener.fileno()]}
-                server = stack.enter_context(_child(command, mesh.folder / "map.log", RELAY_NICENESS, **options))
+                server = stack.enter_context(_child(command, mesh.folder / "map.log", MAP_NICENESS, **options))
                 page = f"http://{HOST}:{listener.getsockname()[1]}"
             assert server.stdin is not None
             with server.stdin:
