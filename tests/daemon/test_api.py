@@ -138,6 +138,7 @@ def test_the_commands_work_a_stream(home):
     assert re.search(r"shell +active +500 +500", run("stream", "list")[1])
     assert run("stream", "stop", "shell") == (0, "shell is stopped\n")
     assert "shell is stopped" in run("stream", "watch", "shell")[1]
+    assert run("stream", "start", "shell", "--to", "c", "--ladder", "500:50,900:60,90000:99")[0] == 1
     assert run("stream", "stop", "nobody") == (1, "nobody is not a stream of this relay\n")
 
 

@@ -111,7 +111,7 @@ def up(
     from msgspec.structs import replace
 
     from airfare.lab.emulator import Driver, Layout
-    from airfare.lab.emulator.terminal import directions
+    from airfare.lab.emulator.terminal import directions, report_deaths
     from airfare.lab.livemap.launch import LiveMap
 
     async def run(mesh: "Mesh") -> None:
@@ -120,7 +120,9 @@ def up(
             await mesh.until(0)
             typer.echo(directions(mesh, addresses.control))
             typer.echo(f"{addresses}\nThe mesh is up. Ctrl-C stops it.")
-            await asyncio.gather(mesh.keep_old_disks(mesh.relays), *([Driver(mesh).play()] if play else []))
+            await asyncio.gather(
+                mesh.keep_old_disks(mesh.relays), report_deaths(mesh), *([Driver(mesh).play()] if play else [])
+            )
 
     plan = _scenario(scenario_file)
     live_map = LiveMap(plan, map_port)

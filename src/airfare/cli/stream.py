@@ -47,7 +47,11 @@ def start(
         stream = msgspec.convert(fields | {"ladder": _read_ladder(ladder), "asked_at": time.time()}, Stream)
     except msgspec.ValidationError as error:
         _fail(str(error).replace("`$.", "`"))
-    _show(name, _call(relay, token, lambda client: client.start(stream)), as_json)
+    reply = _call(relay, token, lambda client: client.start(stream))
+    _show(name, reply, as_json)
+    if reply.grant is not None and reply.grant.state.final:
+        typer.echo("airfare: a stream that has ended never runs again: choose a new name", err=True)
+        raise typer.Exit(1)
     if watch:
         watch_(name, relay, token, as_json)
 

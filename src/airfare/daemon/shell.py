@@ -63,7 +63,11 @@ class Shell:
     def trouble(self) -> str | None:
         if self._disk_failing:
             return "the disk refuses writes"
-        return None if self.relay.ready else "catching up with its witnesses"
+        if self.relay.ready:
+            return None
+        if not any(self.relay.status().neighbours.values()):
+            return "no neighbour answers, and it needs one to keep a copy of its streams"
+        return "catching up with its witnesses"
 
     def start(self) -> None:
         """Until now, it has only taken in surveys and datagrams."""

@@ -1,4 +1,5 @@
 import asyncio
+import os
 import re
 import signal
 import subprocess
@@ -69,3 +70,10 @@ def test_no_relay_outlives_the_launcher_even_a_paused_one(tmp_path, number):
         launcher.send_signal(number)
         assert launcher.wait(10) == (0 if number == signal.SIGINT else -number)
         wait_for(lambda: all(map(has_exited, pids)))
+
+
+def test_a_relay_that_ends_by_itself_is_reported(tmp_path, capfd):
+    with up(tmp_path) as (_, url):
+        os.kill(asyncio.run(control(url, "/mesh"))[1]["relays"][1]["pid"], signal.SIGKILL)
+        wait_for(lambda: "relay b ended by itself" in capfd.readouterr().err)
+        assert asyncio.run(control(url, "/mesh"))[1]["conditions"]["crashed"] == ["b"]

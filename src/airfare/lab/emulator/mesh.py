@@ -116,9 +116,10 @@ class Mesh:
             raise EmulatorError(f"--start-at must leave the relays {WARM_UP_S:g} s to meet, once they are up")
 
     def check_alive(self) -> None:
-        """Raises EmulatorError if a relay has ended by itself."""
+        """Raises EmulatorError if a relay has ended by itself. From then on it counts as crashed."""
         for name, relay in self._relays.items():
             if name not in self.conditions.crashed and has_exited(relay.pid):
+                self._crash(name)
                 last_words = (relay.config.data_dir / LOG_FILE).read_text().splitlines()[-12:]
                 raise EmulatorError("\n".join([f"relay {name} ended by itself. Its log ends:", *last_words]))
 

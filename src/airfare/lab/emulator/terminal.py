@@ -2,6 +2,7 @@
 
 import asyncio
 import shlex
+import sys
 from collections import Counter, deque
 from collections.abc import AsyncIterator, Coroutine, Iterable
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
@@ -17,6 +18,7 @@ from rich.text import Text
 from airfare.client import Client, ClientError
 from airfare.lab import record
 from airfare.lab.emulator.driver import Driver
+from airfare.lab.emulator.layout import EmulatorError
 from airfare.lab.emulator.mesh import Mesh
 from airfare.lab.scenario import WARM_UP_S, Heal, Partition, Scenario, Start, StreamEvent
 from airfare.model.ladder import layers_under
@@ -50,6 +52,17 @@ def directions(mesh: Mesh, control_url: str) -> str:
             f"  airfare why news {at}",
         ]
     )
+
+
+async def report_deaths(mesh: Mesh) -> None:
+    """Runs for ever, telling of each relay that ends although no fault was asked for."""
+    while True:
+        try:
+            mesh.check_alive()
+        except EmulatorError as error:
+            print(f"airfare: {error}", file=sys.stderr)
+        else:
+            await asyncio.sleep(2)
 
 
 @asynccontextmanager
