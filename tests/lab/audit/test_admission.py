@@ -75,6 +75,16 @@ def test_a_passing_route_that_a_stream_never_used_is_no_reason_to_preempt_it(sto
     assert story.broken() == {"preemption"}
 
 
+def test_a_route_that_changes_while_a_preemption_is_being_saved_still_counts(story):
+    story.reroute_s = 0
+    story.link("ab", (10, 0), (14, 10))
+    story.link("ac", channel=7, cost=5, mbps=0.4)
+    story.start(1, "s", "abc")
+    story.tell(10.5, "s", State.STALLED)
+    story.tell(14.3, "s", State.PREEMPTED)
+    assert story.broken() == set()
+
+
 @pytest.mark.parametrize(("heard", "broken"), [(True, set()), (False, {"preemption"})])
 def test_listed_hearing_counts_although_a_relay_has_stopped(story, heard, broken):
     story.link("ab", channel=9, mbps=1)

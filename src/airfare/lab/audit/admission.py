@@ -17,6 +17,7 @@ MEMORY_S = 6.0  # how far back "at the worst" looks
 ROOMY = 0.90
 EVICTION_CAUSE_S = 15.0
 RANK_TIE_S = 0.25
+SAVING_S = 0.5  # a verdict is saved before it is told, and the route that it was reached on may change meanwhile
 
 
 class Admissions:
@@ -50,7 +51,7 @@ class Admissions:
         """Of the base layers in the stream's fullest group, at the worst in a span."""
         air = self._run.air
         used = [path for path, when in stream.paths.items() if when.ever(begin, end)]
-        routes = [path for path, when in stream.route.paths.items() if when.at(begin) or when.at(end)]
+        routes = [path for path, when in stream.route.paths.items() if when.at(begin) or when.ever(end - SAVING_S, end)]
         mine = {link for path in (*used, *routes) for link in air.hops(path)}
         groups = self._run.conflicts.around(mine, begin, end)
         airtime = {}
