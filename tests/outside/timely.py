@@ -45,13 +45,17 @@ def overload(history: History) -> Iterator[Case]:
 
 
 def _base_load(history: History, story: Story, rivals: Iterable[Story], since: float, until: float) -> float:
-    """The most that the base layers of a stream and of its admitted rivals can have loaded one of its groups."""
-    present = [s for s in rivals if s.sightings and s.requests[0].sent <= until and since <= s.over and s is not story]
+    """The most that the base layers of a stream and of its rivals can have loaded one of its groups."""
+    present = [s for s in rivals if s.requests[0].sent <= until and since <= s.over and s is not story]
     rates = [(history.route(s.stream), s.stream.base) for s in (story, *present)]
     return max(
         _load(rates, {link: min(history.capacities(link, since, until)) or math.inf for link in group})
         for group in history.groups_on(history.route(story.stream))
     )
+
+
+def _admitted(stories: Iterable[Story]) -> Iterator[Story]:
+    return (story for story in stories if story.sightings)
 
 
 def admission(history: History) -> Iterator[Case]:
@@ -62,7 +66,7 @@ def admission(history: History) -> Iterator[Case]:
             if not history.broken(history.route(story.stream), since, until) and not history.route_in_doubt(
                 since, until
             ):
-                load = _base_load(history, story, history.stories.values(), since, until)
+                load = _base_load(history, story, _admitted(history.stories.values()), since, until)
                 kept = load > 0.9 and (cause["why"] == "busy" or bool(cause["group"]))
                 yield Case(until, kept, f"{name} was refused at a base load of at most {load:.1%}: {cause}")
 
@@ -81,8 +85,9 @@ def preemption(history: History) -> Iterator[Case]:
         yield Case(told.t, bool(faults), f"{name} was preempted though nothing had faded or failed: {cause}")
         if not history.route_in_doubt(since - RESUME_S, told.t):
             betters = [other for other in history.stories.values() if other.stream.rank < story.stream.rank]
-            load = _base_load(history, story, betters, since, told.t)
-            yield Case(told.t, load > LIMIT, f"{name} was preempted, yet fitted at {load:.1%} at most: {cause}")
+            load, crowded = (_base_load(history, story, each, since, told.t) for each in (_admitted(betters), betters))
+            what = f"{name} was preempted, yet fitted at {load:.1%}; with starts that were refused, {crowded:.1%}"
+            yield Case(told.t, load > LIMIT, what)
 
 
 def _cuts(fault: Fault, path: Sequence[str]) -> bool:
@@ -146,9 +151,12 @@ def optimum(history: History) -> Iterator[Case]:
     if not stories or settled >= ended:
         return
     best = _best_utility(history, stories, settled)
+    ladders = [[story.stream.utility(kbps) for kbps, _ in story.stream.ladder] for story in stories]
+    layer = max((high - low for ladder in ladders for low, high in pairwise(ladder)), default=0)
     for t in numpy.arange(settled, ended, 0.5):
         utility = sum(story.stream.utility(grant.kbps) for story in stories if (grant := story.active_at(t)))
-        yield Case(t, utility >= 0.95 * best, f"utility is {utility:.2f}, and the optimum {best:.2f}")
+        what = f"utility is {utility:.2f} of {best:.2f}; the largest single layer is worth {layer:.2f}"
+        yield Case(t, utility >= 0.95 * best, what)
 
 
 def _best_utility(history: History, stories: list[Story], t: float) -> float:
