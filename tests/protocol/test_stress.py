@@ -70,7 +70,7 @@ def one_link(streams, seed=1):
 
 def odd_streams(seed, weights):
     rng = Random(seed)
-    links = [link(ends, rng.uniform(40, 80)) for ends in pairwise("abcde")]
+    links = [link(ends, rng.uniform(15, 50)) for ends in pairwise("abcde")]
     starts = [
         start(rng.uniform(0, 2), rng.sample("abcde", 2), f"{ladder}{n}", ladder, weight=rng.choice(weights))
         for ladder in ODD_LADDERS
@@ -100,6 +100,14 @@ def test_a_crowded_link_preempts_by_rank_and_its_home_remembers_it_without_a_dis
     simulation, _ = kept_promises(one_link(60))
     ranked = sorted(range(60), key=lambda n: (-(n % 3), n))
     assert [simulation.grant(f"s{n:03}").state for n in ranked] == [State.ACTIVE] * 45 + [State.PREEMPTED] * 15
+
+
+def test_a_start_gets_the_last_of_the_air_although_rates_are_not_whole_kbps():
+    ladders = {"odd": ((10.25, 10.0), (100.25, 50.0)), "last": ((448.5, 50.0),)}
+    links = [link(("hub", spoke), 1) for spoke in "abcdef"]
+    starts = *(start(0, (spoke, "hub"), spoke, "odd") for spoke in "abcde"), start(8, ("f", "hub"), "f", "last")
+    simulation, _ = kept_promises(mesh(links, *starts, ladders=ladders, duration_s=20))
+    assert simulation.grant("f").state is State.ACTIVE
 
 
 @pytest.mark.parametrize("weights", [[1], [1e-6, 1, 1e6], [1e-6], [1e6]], ids=str)

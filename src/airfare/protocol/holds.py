@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
-from airfare.model.ladder import MAX_LAYERS
+from airfare.model.ladder import MAX_LAYERS, Kbps
 from airfare.protocol.atlas import Atlas
 from airfare.protocol.constants import (
     EAGER_ROUNDS,
@@ -33,7 +33,7 @@ if TYPE_CHECKING:
 @dataclass(eq=False, slots=True)
 class Round:
     number: int
-    kbps: int  # the least that has been announced since it began
+    kbps: Kbps  # the least that has been announced since it began
     asked: bool = False  # our own read has begun
     read: bool = False
 
@@ -49,8 +49,8 @@ class OwnLink:
         self.crowds: list[Crowd] = []
         self.overloaded_at = math.inf
         self.held = 0.0
-        self.budget = 0
-        self.echoed = 0  # the part of the budget that may be used
+        self.budget: Kbps = 0
+        self.echoed: Kbps = 0  # the part of the budget that may be used
         self.informed = False  # a round has ended, so its rivals are known
         self.voided = False  # its echoes were, and no round has ended since
         self._quoted = 0, 0, False
@@ -77,7 +77,7 @@ class OwnLink:
     def rounds(self) -> int:
         return len(self._rounds)
 
-    def needs(self) -> tuple[int, int]:
+    def needs(self) -> tuple[Kbps, Kbps]:
         """The budget for its holds and base layers; and the one it would like, with a share of the air that is free."""
         floor = need = self.held
         for flow in self.flows.values():
@@ -89,9 +89,9 @@ class OwnLink:
             share = min(((LIMIT - crowd.asked) / len(crowd.links) for crowd in self.crowds), default=0)
             spare = SPARE_SHARE * share * self.facts.capacity
         spare = spare if spare >= MIN_SPARE_KBPS else 0
-        floor, need = floor - 1e-6, need - 1e-6
-        steady = need + spare / 4 <= self.budget <= math.ceil(need + 1.6 * spare)
-        return math.ceil(floor), self.budget if steady else math.ceil(need + spare)
+        floor, need = _rounded(floor), _rounded(need)
+        steady = need + spare / 4 <= self.budget <= need + 1.6 * spare
+        return floor, self.budget if steady else need + math.ceil(spare)
 
     def quote(self) -> None:
         """Prices a Mbps on this link, and has its flows pass on what has changed."""
@@ -104,7 +104,7 @@ class OwnLink:
             if flow.changed or old != self._quoted:
                 flow.update()
 
-    def announce(self, kbps: int) -> None:
+    def announce(self, kbps: Kbps) -> None:
         self.echoed = min(self.echoed, kbps)
         for earlier in self._rounds:
             earlier.kbps = min(earlier.kbps, kbps)
@@ -152,6 +152,12 @@ class OwnLink:
         self._rounds.clear()
         self.atlas.board.invite(self.peer, False)
         self.atlas.withdraw([(Kind.PRICES, self.id, 0), (Kind.BUDGET, self.id, 0)])
+
+
+def _rounded(kbps: float) -> Kbps:
+    """Up, but barely: air that budgets claim and no layer uses is air that a start would wait for in vain."""
+    fine = math.ceil(kbps * 4096 - 1e-3) / 4096
+    return int(fine) if fine.is_integer() else fine
 
 
 def announce_budgets(links: list[OwnLink]) -> None:

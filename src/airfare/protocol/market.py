@@ -59,7 +59,7 @@ class BusyLink:
 
     id: int
     capacity: int = 0
-    budget: int | None = None  # None until it is announced
+    budget: float | None = None  # None until it is announced
     prices: dict[int, int] = field(default_factory=dict)
     seats: dict[int, Seat] = field(default_factory=dict)
     rows: dict[int, Row] = field(default_factory=dict)

@@ -128,7 +128,7 @@ class Budget(Value, frozen=True, tag=int(Kind.BUDGET)):
     """The most that a link's holds may add up to. Each raise starts a round of echoes."""
 
     link: Count
-    kbps: Count
+    kbps: Count | Annotated[float, Meta(ge=0, le=1e18)]
     round: Count
 
     @property
