@@ -1,0 +1,77 @@
+# What chaos found
+
+**The problem.** The first protocol kept every promise on a calm hamlet, which says little. Its weak moments are a few
+milliseconds wide (between a sync and an `ok`, between a hold and its echo), and a fault at a random time seldom lands in one.
+
+**The design.** A run is a small random mesh in the simulator, about half a CPU-second with its audit. Faults are aimed while it
+runs: a saboteur sees each output of each relay before it takes effect, and strikes on a cue. The alternative was to run once, find
+the moments, add a fault and run again, which costs a run for each fault; we did not build it.
+
+Outside the contract's bounds some promises cannot be kept. Each hazard therefore excuses named promises, where possible only for
+a span, and a `recovery` check catches whatever begins under an excuse and never ends. That check found the first deadlock.
+
+## Does it find bugs?
+
+Planted from the tests by monkeypatching. Runs that broke the expected promise, of seeds 1 to 200:
+
+| bug | promise | runs |
+| --- | --- | --- |
+| `ok` before anything is saved | `durability` | 32 |
+| `ok` before the witnesses have it | `durability` | 24 |
+| `ok` before the sync | `durability` | 8 |
+| answering before catching up | `durability` | 56 |
+| a hold without its echoes | `overload` | 9 |
+| a neighbour's silence goes unnoticed | `stale` | 16 |
+| prices are never saved | `prices` | 15 |
+
+`ok` before the sync is the hardest: every witness must lose the write, and then the home its disk. It was found in 4 of 200 at
+first. A strike made for it did worse (2), because any relay's write or `ok` could use up its cues. Tying them to one home gave 6.
+
+## The bugs
+
+In the order found. Most have a cut-down case in `tests/protocol/test_recovery.py`.
+
+| promise | cause | fix |
+| --- | --- | --- |
+| `stall`, `refusal` | A base layer held on one hop of a group counted as held on all. So on paper everything fitted, nobody was cut, and its other hop waited for ever. | Held layers may keep only the load that the group really has. |
+| `prices` | The total leapt fourfold, or to zero, for an instant as groups changed, and that instant was saved. | Save the median of five seconds. |
+| `refusal` | A route moved onto a relay that had only just come back, and the start was refused as unreachable. | Give it a second to mend. |
+| `preemption` | A start got its true rank once *any* hop held it, and evicted an admitted stream at the next hop. | Only once all its hops do. |
+| `stall` | A home that woke from a pause recalled its sessions as after a crash, so one dead witness stalled all its streams. | Memory cannot be old: keep the sessions. |
+| `stall` | A hop at a dead end sends no route, and an offer without a route was ignored, so the home never heard of the break. | Accept an offer that reports trouble. |
+| `stall` | **Our own fix above**: when the dead end mended, its next offer still had no route, and read as a new break that nothing cleared. Any change of price hid it; it showed once in 5,000. | Go on accepting its offers. |
+| `refusal` | The ask changed faster than a round trip, and only an offer for the latest ask confirmed anything. | An older offer confirms the least asked since. |
+| `refusal` | After a stall, a stream's old and new flows on one link were both counted. | Count it once. |
+| `preemption` | A stalled stream was evicted for good from a detour that lasted a second, or by its own old flow. | A path that has not carried it gets a second try. |
+| `stall` | **Our own fix above** also delayed a start that was rightly evicted before it was saved. | Not for the path that admitted it. |
+| `stale` | The last hop confirmed from spare budget, toward a destination that had just died. | Wait for a letter from it. |
+| `stall` | A start that was saved before a crash was answered `stalled` before its path had been tried. | Answer when the path is known. |
+| `durability` | A retry arrived just behind the refusal of the first attempt, and was admitted with no sender. | Remember a refusal for a second. |
+| `optimum` | A layer that could never fit set a group's price: 17, at 40% load. | Skip such layers. |
+| `refusal` | A relay that turned busy again believed, for 50 ms, a neighbour's board from before its idle spell. | Wait for a fresh one. |
+
+The code and the generator both changed between batches, so these are not one experiment. Failed runs, in order: 6 of 1,000
+(and 57 that were the simulator's fault), 32 of 4,000, 7 of 5,000, 15 of 5,000, 13 of 7,000, 1 of 8,000, 2 of 5,000, 2 of 6,000,
+1 of 5,000, 1 of 5,000, and then none of 5,000 at 32b77aa.
+
+## Where the test was wrong
+
+- The simulator gave no listing after a restart of a home whose first start was still to come.
+- That listing was demanded of a home whose witnesses could not save or be heard. It is now excused with `answer`.
+- Some faults were never mended. A stream that is silenced for preemption just before its home stops for good can never be
+  told, and the contract excuses that only by the later final state. Such faults now last as long as before, and are then mended.
+- Both drivers logged each new version of a stall as a new stall. They now log it once.
+- The audit dated an overdue answer from before its neighbourhood had been sound for 10 s. It dropped a listed conflict while one
+  of its relays was down. And it did not allow for a route that changes while a preemption is being saved; it now allows 0.5 s.
+
+## What is still open
+
+- **Two faults within 3 s can break `stale`.** Each relay vouches for the next, so a relay that dies with the news of a break in its
+  hands starts the wait again. Only a heartbeat from end to end would close that. Shorter timeouts made it rare: 5 of the first 10,000
+  runs broke `stale`, and 1 of the 46,000 since, by another cause. Chaos still judges it.
+- **`optimum` fails in one or two runs of 10,000**, on ladders far from concave: two streams trade a large layer back and forth, or swap
+  once after the 30 s. In one case a group's price fell to zero in a single step, because the seed dwarfed it. Bounding that fall changed
+  nothing over 260 calms (3 late switches either way), so we left it out. Later tuning moved the failing seeds, which is not a cure.
+- **Chaos missed some overloads** that tests with an adversarial schedule of messages found: holds that race while hearing flickers, and
+  cuts over 8 hops at 5% loss. In all these batches it found no `overload` and no `version` breach. Racing streams were added because
+  of that. A clean batch bounds how common a bug is among these runs, and no more.
