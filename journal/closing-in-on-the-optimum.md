@@ -49,6 +49,8 @@ allocate. The margin is now scaled by the square of the share that base layers l
 | 1.3 deviations | 0.966, 1.8; 0.962, 2.1 | 0.831, 1.3; 0.807, 1.1 |
 | **3 deviations, leaning** | 0.966, 1.8; 0.963, 2.1 | 0.852, 1.5; 0.826, 1.4 |
 
+It went up to 4 deviations when guards stopped [waiting out overloads](the-hold-protocol.md).
+
 **What bounds it.** Everything that gained picture cost switches, at about 0.7 point for one switch a minute. The unused air is
 what it costs to follow a capacity that moves 4% a second with whole layers of 1 to 8% of a group, while never being over for
 2 s and changing each stream about twice a minute. Claiming ahead reached 0.969 on seed 1 at 2.25 switches, and on seed 2 it passed the

@@ -29,8 +29,19 @@ lowest ceiling sent since. With that, those refusals were gone and the slowest 1
 one's own layers at their most pessimistic makes the cuts add up whatever the views. We feared many double cuts. Across 125
 runs it cost under 0.1 point of picture and 0.1 switch a minute, which is within the noise, so it stays.
 
-**Waiting out an overload.** A guard near the home has time in hand. It waits while the load is at most 1.0, so that no queue
-grows. Waiting up to a load of 1.05 gained nothing measurable in picture, and took `overfull` on `hubs` from 0.0003 to 0.02.
+**Waiting out an overload: built, and removed.** A guard near the home has time in hand, so for a while it waited out loads
+of up to 1.0, for as long as each stream's cut would still arrive by 1.5 s. (Up to 1.05 gained nothing, and took `overfull` on
+`hubs` from 0.0003 to 0.02.) Then one run reacted in 1.75 s: bids had drifted during the wait, and a stream from further away had
+become the one to cut, with its time already spent. On a long path that would break the promise. Waiting only as long as the
+group's furthest stream allows is safe, and worth nothing:
+
+| | `evening`, seed 2: picture, switches, reaction | `hubs`, seed 1 |
+| --- | --- | --- |
+| wait by each stream's distance | 0.961, 2.24, 1.2 s | 0.969, 1.92, 1.75 s |
+| wait by the furthest stream's | 0.960, 2.42, 1.0 s | 0.970, 2.03, 1.4 s |
+| **cut at once** | 0.960, 2.40, 0.65 s | 0.968, 2.06, 1.0 s |
+
+A wider margin for fading buys the switches back.
 
 **Starts that wait for each other.** At first a start that was held in a group kept its place there. Two starts in opposite
 directions then each held what the other waited for, let go together, and raced again, until they timed out: 22 of 4,715

@@ -3,8 +3,8 @@
 # Loads, as shares of a group's air
 LIMIT = 0.95 - 1e-6  # the promise, less rounding
 ADMIT_LIMIT = 0.92  # of base layers: a stream let in at the very limit would be preempted by the next ripple
-FADE_MARGIN = 3.0  # standard deviations of one-second fading that new layers leave free, in a group with no base load
-ASKED_SLACK = 0.7  # of that margin, which a layer may use once it is asked for
+FADE_MARGIN = 4.0  # standard deviations of one-second fading that new layers leave free, in a group with no base load
+ASKED_SLACK = 0.6  # of that margin, which a layer may use once it is asked for
 FADE_CLIP = 0.1  # a larger step of ln(capacity) is an event, and says nothing of the next second
 FADE_MEMORY_S = 12.0
 SPARE_SHARE = 0.5  # of a group's free air that guards hold ahead of need; the rest is there for new links
@@ -49,12 +49,9 @@ RUSH_GAP_S = 0.015  # between plans, for a guard's own streams
 IDLE_GAP_S = 0.5  # between plans, for new bids and capacities
 EAGER_ROUNDS = 2  # with this many under way, only a base layer starts another
 PLAN_GAP_PER_STREAM_S = 0.0002  # so that planning for many streams never takes most of a core
-SURVEY_S = 0.1  # between measurements
 SPREAD_S = 1.0  # for a new layer to reach every rival
 BID_SPREAD_S = 2.5  # for a new bid, which waits for company at each of three hops, and may be lost at one
 HOP_S = 0.18
-REACTION_S = 1.5  # a mild overload may be waited out until a cut would only just arrive by then
-MILD_LOAD = 1.0  # up to here no queue grows
 
 # Homes
 APPLY_S = 0.15  # for a sender to apply a lower grant, before its air is given up

@@ -30,6 +30,7 @@ class Guard:
         self.saved = saved  # prices, until groups have formed again after a restart
         self._regroup = self._planning = False
         self._planned_at = self._price_at = self._squeezed_at = -math.inf
+        self._crowded_at = math.inf  # since when base layers have not fitted
         self._plan_alarm = Alarm(self.clock, self._plan)
         self._check_alarm = Alarm(self.clock, self._check)
         atlas.on_news, atlas.on_echo = self._on_news, self._on_echo
@@ -130,7 +131,8 @@ class Guard:
         for link in self.links.values():
             for slot, (bidder, _) in self.atlas.links[link.id].entered.items() if link.crowds else ():
                 flows.setdefault(bidder, []).append(link.flows[slot])
-        self._relieve(flows)
+        self._evict(flows)
+        self._cut(flows)
         self._offer(flows)
         announce_budgets(list(self.links.values()))
         if self.atlas.board.whole:
@@ -145,47 +147,27 @@ class Guard:
         if self.links:
             self._plan_alarm.by(self._price_at)
 
-    def _relieve(self, flows: dict[Bidder, list[Flow]]) -> None:
-        """Brings every group back under the limit."""
-        now = self.clock.now
-        for link in self.links.values():
-            overloaded = any(max(crowd.kept, crowd.seated) > c.LIMIT for crowd in link.crowds)
-            link.overloaded_at = min(now, link.overloaded_at) if overloaded else math.inf
+    def _evict(self, flows: dict[Bidder, list[Flow]]) -> None:
+        """Holds never overload a group. If nothing else has, a new row has overtaken the one that made room for it."""
+        now, crowded = self.clock.now, [crowd for crowd in self.crowds if crowd.seated > c.LIMIT]
+        self._crowded_at = min(now, self._crowded_at) if crowded else math.inf
+        if self._squeezed_at + c.SPREAD_S < self._crowded_at and now < self._crowded_at + c.BID_SPREAD_S:
+            self._plan_alarm.by(self._crowded_at + c.BID_SPREAD_S)
+            return
+        for crowd in crowded:
+            for bidder in crowd.evictions():
+                for flow in _among(flows, bidder, crowd):
+                    flow.suffer(Trouble.EVICTED, self._cause(Why.FULL, flow, crowd))
+                    flow.cut_to(0, thin=True)
 
+    def _cut(self, flows: dict[Bidder, list[Flow]]) -> None:
         def doubt(bidder: Bidder, layer: int) -> float:
             return max((flow.doubt(layer, bidder.bid) for flow in flows.get(bidder, ())), default=0)
 
         for crowd in self.crowds:
-            for bidder in crowd.evictions() if crowd.seated > c.LIMIT else ():
-                for flow in _among(flows, bidder, crowd):
-                    if self._due(self._eviction_time(flow, crowd)):
-                        flow.suffer(Trouble.EVICTED, self._cause(Why.FULL, flow, crowd))
-                        flow.cut_to(0, thin=True)
             for bidder, layer in crowd.cuts(doubt) if crowd.kept > c.LIMIT else ():
                 for flow in _among(flows, bidder, crowd):
-                    if self._due(self._cut_time(flow, crowd.kept)):
-                        flow.cut_to(layer - 1, thin=True)
-
-    def _due(self, at: float) -> bool:
-        if at > self.clock.now:
-            self._plan_alarm.by(at)
-        return at <= self.clock.now
-
-    def _cut_time(self, flow: Flow, load: float) -> float:
-        """A mild overload often passes, so it is waited out for as long as a cut would still arrive in time."""
-        assert flow.link
-        if load > c.MILD_LOAD:
-            return -math.inf
-        measured = all(self.atlas.tag in ends_of(link) for other in flow.link.crowds for link in other.members)
-        age = c.SURVEY_S if measured else c.SURVEY_S + 2 * c.HOP_S
-        return flow.link.overloaded_at + c.REACTION_S - age - flow.hops * c.HOP_S
-
-    def _eviction_time(self, flow: Flow, crowd: Crowd) -> float:
-        """Holds never overload a group. If nothing else has, a new row has overtaken the one that made room for it."""
-        assert flow.link
-        if self._squeezed_at + c.SPREAD_S < flow.link.overloaded_at:
-            return flow.link.overloaded_at + c.BID_SPREAD_S
-        return self._cut_time(flow, crowd.seated)
+                    flow.cut_to(layer - 1, thin=True)
 
     def _offer(self, flows: dict[Bidder, list[Flow]]) -> None:
         limits: dict[Flow, tuple[int, Crowd]] = {}

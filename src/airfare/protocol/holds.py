@@ -47,7 +47,6 @@ class OwnLink:
         self.flows: dict[int, Flow] = {}  # by slot
         self.price = self.toll = 0.0  # utility per Mbps: for its groups, and for any airtime at all
         self.crowds: list[Crowd] = []
-        self.overloaded_at = math.inf
         self.held = 0.0
         self.budget: Kbps = 0
         self.echoed: Kbps = 0  # the part of the budget that may be used
