@@ -30,6 +30,9 @@ cores, beside three busy loops, two runs each:
 | relays step down | 6, 12 | 5 or more, 4 |
 | the launcher steps up (chosen) | 0, 0 | 0, 0 |
 
+`thousand` then broke no promise, in one run: starts were at most 29 ms late, and relays' timers were over 0.25 s late 14 times, by 0.62 s at worst. So the
+opening burst still leaves little slack. The mean relay took 1.8% of a core and 16 MB.
+
 Without root it falls back to the old way. A relay now logs a warning whenever it runs late, which would have saved us the search. One thing is unexplained: in the starved
 runs, single senders took up to 7 s to reconnect to a relay that was never 0.5 s late. We suspect that the event loop accepts only one connection a turn.
 
@@ -39,3 +42,14 @@ the full collections of longer runs.
 
 Alone, a relay took 57 MB, against a limit of 50, although its imports came to 47. Typer loads pydantic only once it parses a command line, and aiohttp reads the system's
 certificates when it is imported. `airfare relay` now replaces itself with a fresh interpreter that does neither: 44.5 MB. Idle, it woke at most once in 20 s.
+
+Under churn it grows for ten minutes, which is how long a home remembers a stream that has ended. The home of a chain of three relays, resident:
+
+| starts a minute | 2 min | 10 min | 20 min | last |
+| --- | --- | --- | --- | --- |
+| 57 | 45.3 MB | 47.1 | 48.1 | 48.2 at 48 min |
+| 380 | 50.9 | 59.5 | 60.8 | 60.8 at 36 min |
+| 380, once at most 1,024 ended streams are kept | 51.5 | 57.9 | | not run longer |
+
+So it levels off, but a very busy home passes 50 MB. The bound on ended streams stopped the store's growth at 4 minutes and not the memory's, so something else
+is kept for those ten minutes. We have not found it.
