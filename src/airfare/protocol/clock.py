@@ -9,7 +9,7 @@ class Clock:
     def __init__(self, now: float) -> None:
         self.now = now
         self._due: list[tuple[float, int, Alarm]] = []
-        self._count = 0
+        self._count = self._swept = 0
 
     def ring(self) -> None:
         """Runs what is due, and whatever that makes due."""
@@ -28,7 +28,11 @@ class Clock:
 
     def add(self, alarm: "Alarm") -> None:
         self._count += 1
-        heapq.heappush(self._due, (alarm.at, self._count, alarm))
+        due = self._due
+        heapq.heappush(due, (alarm.at, self._count, alarm))
+        if len(due) > 2 * self._swept + 256:  # or a cancelled alarm would keep all that it refers to until its time
+            due[:] = sorted(entry for entry in due if entry[0] == entry[2].at)
+            self._swept = len(due)
 
 
 class Alarm:
