@@ -49,10 +49,12 @@ In the order found. Most have a cut-down case in `tests/protocol/test_recovery.p
 | `durability` | A retry arrived just behind the refusal of the first attempt, and was admitted with no sender. | Remember a refusal for a second. |
 | `optimum` | A layer that could never fit set a group's price: 17, at 40% load. | Skip such layers. |
 | `refusal` | A relay that turned busy again believed, for 50 ms, a neighbour's board from before its idle spell. | Wait for a fresh one. |
+| `preemption` | When a link came back, its receiver took up the flows that it remembered, one of which had been stopped meanwhile and evicted a live stream. | Give the neighbour two round trips to say what has ended. |
 
 The code and the generator both changed between batches, so these are not one experiment. Failed runs, in order: 6 of 1,000
 (and 57 that were the simulator's fault), 32 of 4,000, 7 of 5,000, 15 of 5,000, 13 of 7,000, 1 of 8,000, 2 of 5,000, 2 of 6,000,
-1 of 5,000, 1 of 5,000, and then none of 5,000 at 32b77aa.
+1 of 5,000, 1 of 5,000, and then none of seeds 1 to 5,000 at 32b77aa. Those seeds had been run before. Fresh ones, 20,001 to 25,000,
+then gave 2 failures: the last bug above, and the second open point below.
 
 ## Where the test was wrong
 
@@ -68,7 +70,9 @@ The code and the generator both changed between batches, so these are not one ex
 
 - **Two faults within 3 s can break `stale`.** Each relay vouches for the next, so a relay that dies with the news of a break in its
   hands starts the wait again. Only a heartbeat from end to end would close that. Shorter timeouts made it rare: 5 of the first 10,000
-  runs broke `stale`, and 1 of the 46,000 since, by another cause. Chaos still judges it.
+  runs broke `stale`, and 1 of the 51,000 since, by another cause. Chaos still judges it.
+- **A preemption that a crash forestalls breaks `stall`**, for 50 ms in the one case seen. The stream is silenced at once, its home
+  crashes before saving the end, and it later resumes. The contract excuses such a stall only by a final state.
 - **`optimum` fails in one or two runs of 10,000**, on ladders far from concave: two streams trade a large layer back and forth, or swap
   once after the 30 s. In one case a group's price fell to zero in a single step, because the seed dwarfed it. Bounding that fall changed
   nothing over 260 calms (3 late switches either way), so we left it out. Later tuning moved the failing seeds, which is not a cure.

@@ -105,3 +105,12 @@ def test_a_relay_that_turns_busy_again_does_not_believe_what_it_knew_before_it_w
     for seed in range(100):
         more = {"hears": hears, "control": Control(20, 160, 0.05), "seed": seed, "duration_s": 19}
         kept_promises(mesh(links, *events, start(16, "ab"), **more))
+
+
+def test_a_stream_that_ended_during_an_outage_evicts_nobody_when_the_link_returns():
+    links = [link("ab", ((0, 40), (10, 0), (20, 40)), channel=6), link("bc", 1), "aw"]
+    events = start(1, "ac", "gone", priority=5), Stop(14, "gone"), start(15, "bc")
+    for t in (7.9, 8.1, 8.3, 8.5, 8.7):  # so that the outage finds it asking for its base layer again
+        faults = Crash(t, "a"), Restart(t + 0.1, "a")
+        simulation, _ = kept_promises(mesh(links, *events, *faults, duration_s=25))
+        assert simulation.grant("s").state is State.ACTIVE

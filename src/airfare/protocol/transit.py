@@ -4,7 +4,8 @@ from collections.abc import Callable
 from itertools import count
 
 from airfare.model.stream import MAX_HOPS
-from airfare.protocol.constants import MAX_FLOWS
+from airfare.protocol.clock import Alarm
+from airfare.protocol.constants import MAX_FLOWS, ROUND_TRIP_S
 from airfare.protocol.feed import Change, Haste, free_slot
 from airfare.protocol.flow import Flow, Upstream
 from airfare.protocol.guard import Guard
@@ -72,9 +73,10 @@ class Transit:
             else:
                 flow.check()
             flow.update()
-        if lane := peer.lanes.get((Topic.FLOWS, 0)):
-            for slot in [slot for kind, _, slot in lane.mirror.entries if kind == Kind.OPEN]:
-                self._follow(peer, slot)
+        if peer.forgotten:
+            self._follow_all(peer)
+        elif (Topic.FLOWS, 0) in peer.lanes:  # once it has had time to say which of its old flows have ended
+            Alarm(self.clock, lambda: self._follow_all(peer)).within(2 * ROUND_TRIP_S)
 
     def on_restart(self, peer: Peer) -> None:
         for flow in self._to.get(peer, {}).values():
@@ -94,6 +96,11 @@ class Transit:
         """Is there now a link to its next hop, other than the one that it was laid on?"""
         peer = self.peers.by_name.get(flow.next_hop or "")
         return bool(peer and peer.link and not (flow.guard and flow.guard.atlas.channel == peer.link.channel))
+
+    def _follow_all(self, peer: Peer) -> None:
+        if lane := peer.lanes.get((Topic.FLOWS, 0)):
+            for slot in [slot for kind, _, slot in lane.mirror.entries if kind == Kind.OPEN]:
+                self._follow(peer, slot)
 
     def _follow(self, peer: Peer, slot: int) -> None:
         """Brings one flow into line with what its upstream hop says."""
