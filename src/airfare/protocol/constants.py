@@ -55,6 +55,7 @@ HOP_S = 0.18
 
 # Homes
 APPLY_S = 0.15  # for a sender to apply a lower grant, before its air is given up
+SYNC_WAIT_S = 0.05  # at most, between an eviction and silencing its sender
 ADMISSION_S = 7.5  # leaves time, within 10 s, to catch up before it and to save after it
 MENDING_S = 1.0  # before a start is refused as unreachable: a new route may lead to a relay that is only just back
 MOVE_S = 4.0  # for a new path to be held while the old one still carries the stream

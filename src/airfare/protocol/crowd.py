@@ -122,11 +122,13 @@ class Crowd:
     def _admit(self, costs: Costs, shares: Shares) -> float:
         """Seats starts after all admitted streams, and returns the base load.
 
-        They go in rank order whether they are held or not, so that two can never each hold what the other waits for.
+        They go in one order whether they are held or not, so that two can never each hold what the other waits for:
+        by the second in which they were asked for, so that later ones cannot starve them, and then by rank.
         One that only other starts are blocking waits, and is refused only when admitted streams leave it no room.
         """
         load = admitted = sum([cost * bidder.terms.rates[0] for bidder, cost in costs.items() if bidder.seated])
-        for bidder in sorted((bidder for bidder in costs if not bidder.admitted), key=lambda bidder: bidder.rank):
+        starts = [bidder for bidder in costs if not bidder.admitted]
+        for bidder in sorted(starts, key=lambda bidder: (bidder.terms.asked_at // 1, bidder.rank)):
             base = costs[bidder] * bidder.terms.rates[0]
             if load + base > c.ADMIT_LIMIT:
                 shares.offers[bidder] = 0

@@ -1,5 +1,6 @@
 """One stream at its home, from its start to its end: what is saved of it, its path, and its grant."""
 
+import math
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
@@ -7,7 +8,7 @@ from msgspec.structs import replace
 from airfare.model.ladder import layers_under, slopes
 from airfare.model.stream import Cause, Explanation, Grant, State, Version, Why
 from airfare.protocol.clock import Alarm
-from airfare.protocol.constants import ADMISSION_S, MENDING_S, MOVE_S, SECOND_TRY_S
+from airfare.protocol.constants import ADMISSION_S, MENDING_S, MOVE_S, SECOND_TRY_S, SYNC_WAIT_S
 from airfare.protocol.lease import Lease
 from airfare.protocol.wire import Saved, Terms, Trouble, scaled, unscaled
 
@@ -23,6 +24,7 @@ class Session:
         self.written: Version = (0, 0)  # of `record`
         self.admitted = saved
         self.evicted = False
+        self._silence_at = -math.inf  # of an evicted stream
         self.refusal: Cause | None = None
         self.grant: Grant | None = None
         self.curious = False
@@ -67,7 +69,9 @@ class Session:
         self.step()
 
     def step(self) -> None:
-        if self.refusal or self.evicted or (self.saved and self.saved.end):
+        if self.home.clock.now < self._silence_at:
+            self.alarm.by(self._silence_at)
+        elif self.refusal or self.evicted or (self.saved and self.saved.end):
             self._drop(self.lease, self._next)
         else:
             self._tend()
@@ -114,7 +118,7 @@ class Session:
             self._apply(self.lease)
         caps = (self.record.cap, self.saved.cap if self.saved else None)
         top = min(layers_under(self.stream.ladder, cap) for cap in caps)
-        if self.lease:
+        if self.lease and not self.evicted:
             self.lease.steer(top, self.admitted, self.saved is not None, self.curious)
         if self._next:
             self._next.steer(top, admitted=False, running=False, curious=False)
@@ -158,11 +162,21 @@ class Session:
         elif first_try:
             self.alarm.by(due)
         else:
-            self._cause, self.evicted = lease.cause or Cause(Why.FULL), True
-            self._drop(lease, self._next)
-            if not self.record.end:
-                self.record = replace(self.record, end=State.PREEMPTED, cause=self._cause)
-                self.home.save(self)
+            self._preempt(lease.cause or Cause(Why.FULL))
+
+    def _preempt(self, cause: Cause) -> None:
+        """The sender is silenced once our own disk has it, so that a crash cannot undo it. A slow disk is let be."""
+
+        def silence() -> None:
+            self._silence_at = -math.inf
+            self.alarm.within(0)
+
+        self._cause, self.evicted, self._silence_at = cause, True, self.home.clock.now + SYNC_WAIT_S
+        if not self.record.end:
+            self.record = replace(self.record, end=State.PREEMPTED, cause=cause)
+            self.home.save(self)
+        self.alarm.by(self._silence_at)
+        self.home.disk.when_synced(self, silence)
 
     def _move(self, lease: Lease) -> None:
         """The old path carries it until the new one is held. If that needs air of others, it stalls and takes it."""

@@ -14,7 +14,7 @@ def first_failure(promise):
     return next((outcome for outcome in map(run, range(1, 400)) if promise in outcome.broken), None)
 
 
-@pytest.mark.parametrize("seed", range(1, 121))
+@pytest.mark.parametrize("seed", [*range(1, 121), 201215, 204242])  # the last two once failed
 def test_a_fixed_batch_keeps_its_promises(seed):
     outcome = run(seed)
     scenario.check(outcome.scenario)
