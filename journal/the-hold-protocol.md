@@ -45,10 +45,11 @@ A wider margin for fading buys the switches back.
 
 **Starts that wait for each other.** At first a start that was held in a group kept its place there. Two starts in opposite
 directions then each held what the other waited for, let go together, and raced again, until they timed out: 22 of 4,715
-refusals in 60 bursts of 100 starts, and more on real processes. Starts now go in rank order whether held or not: 2 of 15,746
+refusals in 60 bursts of 100 starts, and more on real processes. Starts now go in one order whether held or not: 2 of 15,746
 in 200 bursts. That exposed a worse fault. Base layers now changed hands in full groups, a guard sometimes saw the new row
 before the old one went, and it evicted an admitted stream in 2 bursts of 60. Holds cannot overload a group, so a guard now
 evicts at once only if it has seen something that can: a lower capacity, a new conflict, or a stream coming back.
+That order was at first by rank alone, which let later starts starve one of low priority; it now goes by the second first.
 
 **A restart is a break.** The design has a restarted relay take running streams as facts. We stall them and hold them afresh:
 a crash shorter than a second then costs its streams a few seconds, but there is one path through the code instead of two,

@@ -66,6 +66,9 @@ then gave 2 failures: the last bug above, and the second open point below.
 - The audit dated an overdue answer from before its neighbourhood had been sound for 10 s. It dropped a listed conflict while one
   of its relays was down. And it did not allow for a route that changes while a preemption is being saved; it now allows 0.5 s.
 
+A second person read the changes to the listing, to mended faults, to the logging of stalls and to the audit, and found them in
+keeping with the contract. [results.md](results.md) has the latest batches.
+
 ## What is still open
 
 - **Two faults within 3 s can break `stale`.** Each relay vouches for the next, so a relay that dies with the news of a break in its
