@@ -39,7 +39,19 @@ No promise was broken. Tuning used these seeds of `evening`.
 
 ## On real processes, seed 1
 
-EMULATED
+One process a relay (30 for `hamlet`, 1,000 for `thousand`, otherwise 600) on one machine of 32 cores. No promise was broken.
+
+| scenario | picture | served | switches | reaction_s | start_p99_s | cpu_percent | cpu_percent_max | pss_mb |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| hamlet | 0.997 | 1.000 | 0.39 | 0.00 | 2.75 | 0.73 | 2.03 | 11.43 |
+| calm | 0.991 | 1.000 | 0.61 | 0.00 | 3.07 | 0.51 | 3.77 | 10.64 |
+| drop | 0.987 | 1.000 | 0.75 | 0.70 | 3.24 | 0.49 | 4.46 | 10.75 |
+| evening | 0.966 | 1.000 | 1.69 | 1.00 | 3.32 | 0.88 | 6.04 | 13.92 |
+| storm | 0.930 | 0.930 | 3.32 | 0.70 | 3.49 | 0.86 | 7.24 | 13.37 |
+| crowd | 0.966 | 0.839 | 1.29 | 0.70 | 3.34 | 0.85 | 8.44 | 13.05 |
+| thousand | 0.916 | 0.970 | 1.63 | 0.70 | 4.51 | 1.82 | 11.53 | 15.80 |
+| faults | 0.914 | 0.907 | 4.55 | 0.70 | 3.24 | 0.91 | 6.84 | 12.88 |
+| reroute | 0.911 | 0.880 | 4.81 | 0.85 | 3.33 | 0.89 | 6.72 | 12.98 |
 
 ## The higher targets
 
@@ -49,6 +61,8 @@ EMULATED
 | `evening`: reaction 1.5 s; 12 kbps and 10 syncs a minute at the mean relay | 1.0 s; 9.0 kbps; 3.1 | met |
 | `hubs`: picture 0.96 | 0.967 | met |
 | `faults`: served 0.87 | 0.907 or more | met |
+| `evening`, real: 1% of a core (10% at most), 15 MB | 0.88% (6.0%), 13.9 MB | met |
+| `thousand`, real: 1.5% of a core | 1.82% | **missed** |
 | `evening`: picture 0.975, with 1.8 switches | 0.957 to 0.967, with 1.67 to 2.15 | **missed**: [what bounds it](closing-in-on-the-optimum.md) |
 | `thousand`: picture 0.94 | 0.913 to 0.918 | **missed**: the same unused air, of which base layers leave less |
 | `storm`: picture 0.93 | 0.922 to 0.930 | **missed** |
