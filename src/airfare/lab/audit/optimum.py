@@ -11,7 +11,9 @@ from scipy.sparse import csr_array, vstack
 from airfare.lab.audit.signal import Array
 
 GAP = 1e-3  # the solver stops when its answer is this close to its bound
-NODES = 50  # or after this many branches. A limit in time would make the audit depend on the machine.
+NODES = 50  # or after this many branches, which is the same on every machine
+PATIENCE_S = 10.0  # or, on a crowded mesh where the first branch alone takes minutes, after this long
+OUT_OF_TIME = 1  # the status that scipy then gives
 
 
 @dataclass(frozen=True)
@@ -40,16 +42,15 @@ def solve(problem: Problem) -> Solution:
     extra = csr_array((np.concatenate(problem.kbps) - base[owner], (owner, columns)))
     choices = csr_array((np.ones(len(owner)), (owner, columns)))
     ones = np.ones(len(base))
-    result = milp(
-        -np.concatenate(problem.utility),
-        constraints=LinearConstraint(
-            vstack([tight @ extra, choices]), np.append(0 * room, ones), np.append(room, ones)
-        ),
-        integrality=1,
-        bounds=Bounds(0, 1),
-        options={"mip_rel_gap": GAP, "node_limit": NODES},
-    )
-    assert result.x is not None, result.message  # base layers are always a solution
+    utility = np.concatenate(problem.utility)
+    limits = LinearConstraint(vstack([tight @ extra, choices]), np.append(0 * room, ones), np.append(room, ones))
+    options = {"mip_rel_gap": GAP, "node_limit": NODES, "time_limit": PATIENCE_S}
+    result = milp(-utility, constraints=limits, integrality=1, bounds=Bounds(0, 1), options=options)
+    if result.status == OUT_OF_TIME:  # fractions of layers still bound it, and base layers are always a solution
+        bound = max(0.0, -milp(-utility, constraints=limits, bounds=Bounds(0, 1)).fun)
+        if result.x is None:
+            return Solution([0] * len(base), bound)
+        result.mip_dual_bound = max(result.mip_dual_bound, -bound)
     chosen = np.flatnonzero(result.x > 0.5)
     return Solution((chosen - owner.searchsorted(owner[chosen])).tolist(), max(0.0, -result.mip_dual_bound))
 
