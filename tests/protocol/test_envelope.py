@@ -14,7 +14,7 @@ from airfare.lab.scenario import Cap, Crash, Pause, Restart, Resume, Stop
 from airfare.lab.simulator import Simulation
 from airfare.lab.simulator.host import KEYS
 from airfare.model.stream import State
-from airfare.protocol.envelope import FORMAT, HEADER, MAC_BYTES, WINDOW, Dropped, Keyring, Window, postmark
+from airfare.protocol.letters.envelope import FORMAT, HEADER, MAC_BYTES, WINDOW, Dropped, Keyring, Window, postmark
 from airfare.protocol.ports import Send
 from tests.protocol.meshes import mesh, rates, start, wait
 

@@ -4,9 +4,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from hypothesis.stateful import RuleBasedStateMachine, invariant, precondition, rule
 
-from airfare.protocol import feed
-from airfare.protocol.envelope import encode
-from airfare.protocol.feed import SPAN_ROOM, Feed, Haste, Mirror
+from airfare.protocol.letters import feed
+from airfare.protocol.letters.envelope import encode
+from airfare.protocol.letters.feed import SPAN_ROOM, Feed, Haste, Mirror
 from airfare.protocol.wire import Hearing, Kind, Topic
 
 RELAYS = st.integers(0, 4)

@@ -4,8 +4,8 @@ import pytest
 
 from airfare.lab.simulator import Simulation
 from airfare.lab.simulator.host import KEYS
-from airfare.protocol.envelope import Keyring
-from airfare.protocol.feed import COPIES, Haste
+from airfare.protocol.letters.envelope import Keyring
+from airfare.protocol.letters.feed import COPIES, Haste
 from airfare.protocol.ports import Send, Thin
 from airfare.protocol.wire import Offer, Span
 from tests.protocol.meshes import link, mesh, start

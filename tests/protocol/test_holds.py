@@ -13,9 +13,9 @@ from airfare.lab.scenario import Control, Hearing, Stop
 from airfare.lab.simulator import Simulation
 from airfare.lab.simulator.host import KEYS
 from airfare.model.stream import State
-from airfare.protocol.atlas import Atlas
 from airfare.protocol.constants import SILENCE_S
-from airfare.protocol.envelope import Keyring
+from airfare.protocol.letters.envelope import Keyring
+from airfare.protocol.neighbourhood.atlas import Atlas
 from airfare.protocol.ports import Send
 from airfare.protocol.wire import Span
 from tests.protocol.meshes import kept_promises, link, mesh, replies, start

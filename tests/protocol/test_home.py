@@ -6,8 +6,8 @@ from msgspec.structs import replace
 from airfare.lab import scenario
 from airfare.lab.simulator import Simulation
 from airfare.model.stream import MAX_HOPS, Cap, Explain, Refresh, Result, Start, State, Stop, Stream, Why
-from airfare.protocol import home
 from airfare.protocol.constants import REMEMBER_S
+from airfare.protocol.sessions import home
 from tests.protocol.meshes import LADDERS, ask, chain, kept_promises, link, mesh, rates, replies, start, wait
 
 NEWS = Stream("s", "c", LADDERS["news"], asked_at=1)

@@ -2,18 +2,18 @@
 
 from itertools import count
 
-from airfare.protocol.atlas import Atlas
 from airfare.protocol.constants import MAX_HEARD, STEADY_S
 from airfare.protocol.disk import Disk, Shelf, load_shelves
-from airfare.protocol.feed import Change, Haste
-from airfare.protocol.guard import Guard
-from airfare.protocol.home import Home
-from airfare.protocol.peers import Heads, Lane, Peer, Peers
+from airfare.protocol.guarding.guard import Guard
+from airfare.protocol.guarding.pricebook import PriceBook
+from airfare.protocol.guarding.transit import Transit
+from airfare.protocol.letters.feed import Change, Haste
+from airfare.protocol.letters.peers import Heads, Lane, Peer, Peers
+from airfare.protocol.neighbourhood.atlas import Atlas
 from airfare.protocol.ports import NextHop, Output, Survey
-from airfare.protocol.pricebook import PriceBook
-from airfare.protocol.transit import Transit
+from airfare.protocol.sessions.home import Home
+from airfare.protocol.sessions.witness import Witness
 from airfare.protocol.wire import Ack, Hearing, Kind, Topic
-from airfare.protocol.witness import Witness
 
 
 class Life:

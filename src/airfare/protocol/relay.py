@@ -9,9 +9,9 @@ from airfare.model.stream import Request
 from airfare.protocol.clock import Clock
 from airfare.protocol.constants import HOP_S, MAX_PEERS, SILENCE_S
 from airfare.protocol.disk import Disk
-from airfare.protocol.envelope import MAX_COUNTER, Keyring
+from airfare.protocol.letters.envelope import MAX_COUNTER, Keyring
+from airfare.protocol.letters.peers import Peers
 from airfare.protocol.life import Life
-from airfare.protocol.peers import Peers
 from airfare.protocol.ports import NextHop, Output, Survey
 
 

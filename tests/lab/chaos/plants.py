@@ -1,11 +1,11 @@
 """Bugs to plant in the protocol, each with the promise that it should break."""
 
 from airfare.protocol.disk import Disk
-from airfare.protocol.holds import OwnLink
-from airfare.protocol.home import Home
-from airfare.protocol.ledger import Ledger
-from airfare.protocol.peers import Peer
-from airfare.protocol.pricebook import PriceBook
+from airfare.protocol.guarding.holds import OwnLink
+from airfare.protocol.guarding.pricebook import PriceBook
+from airfare.protocol.letters.peers import Peer
+from airfare.protocol.sessions.home import Home
+from airfare.protocol.sessions.ledger import Ledger
 
 
 def ok_before_any_save(patch):

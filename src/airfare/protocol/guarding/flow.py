@@ -11,15 +11,15 @@ from msgspec.structs import replace
 from airfare.model.ladder import MAX_LAYERS
 from airfare.model.stream import MAX_HOPS, Cause, Why
 from airfare.protocol.constants import BID_SPREAD_S, MAX_TOLL, PRICE_STEP, SPREAD_S
-from airfare.protocol.feed import Haste
-from airfare.protocol.peers import Peer
+from airfare.protocol.letters.feed import Haste
+from airfare.protocol.letters.peers import Peer
 from airfare.protocol.ports import Thin
 from airfare.protocol.wire import Ask, Kind, Offer, Open, Route, Row, Seat, Topic, Trouble, scaled, unscaled
 
 if TYPE_CHECKING:
-    from airfare.protocol.guard import Guard
-    from airfare.protocol.holds import OwnLink
-    from airfare.protocol.transit import Transit
+    from airfare.protocol.guarding.guard import Guard
+    from airfare.protocol.guarding.holds import OwnLink
+    from airfare.protocol.guarding.transit import Transit
 
 Upstream = Callable[[Offer | Route, Haste], None]
 

@@ -10,8 +10,8 @@ from dataclasses import dataclass, field
 from itertools import pairwise
 
 from airfare.protocol import constants as c
-from airfare.protocol.groups import Members, digest
-from airfare.protocol.market import Bidder, BusyLink, Costs, Market
+from airfare.protocol.neighbourhood.groups import Members, digest
+from airfare.protocol.neighbourhood.market import Bidder, BusyLink, Costs, Market
 
 
 @dataclass(slots=True)

@@ -11,7 +11,6 @@ from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
 from airfare.model.ladder import MAX_LAYERS, Kbps
-from airfare.protocol.atlas import Atlas
 from airfare.protocol.constants import (
     EAGER_ROUNDS,
     LIMIT,
@@ -21,13 +20,14 @@ from airfare.protocol.constants import (
     PRICE_FLOOR,
     SPARE_SHARE,
 )
-from airfare.protocol.crowd import Crowd
-from airfare.protocol.market import BusyLink
-from airfare.protocol.peers import Peer
+from airfare.protocol.guarding.crowd import Crowd
+from airfare.protocol.letters.peers import Peer
+from airfare.protocol.neighbourhood.atlas import Atlas
+from airfare.protocol.neighbourhood.market import BusyLink
 from airfare.protocol.wire import Budget, Kind, link_of, scaled
 
 if TYPE_CHECKING:
-    from airfare.protocol.flow import Flow
+    from airfare.protocol.guarding.flow import Flow
 
 
 @dataclass(eq=False, slots=True)

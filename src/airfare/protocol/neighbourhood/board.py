@@ -11,8 +11,8 @@ from dataclasses import dataclass
 
 from airfare.protocol.clock import Alarm
 from airfare.protocol.constants import BEAT_S, LINGER_S, ROUND_TRIP_S
-from airfare.protocol.feed import DELAY_S, Feed, Haste
-from airfare.protocol.peers import Peer, Peers
+from airfare.protocol.letters.feed import DELAY_S, Feed, Haste
+from airfare.protocol.letters.peers import Peer, Peers
 from airfare.protocol.wire import Kind, Part, Topic, link_of
 
 MAX_ANSWERS = 16  # from one neighbour, that wait for its board to arrive

@@ -14,10 +14,10 @@ from airfare.model.stream import Version
 from airfare.protocol.clock import Alarm
 from airfare.protocol.constants import DISMISS_S, WITNESSES
 from airfare.protocol.disk import Disk, Shelf
-from airfare.protocol.feed import Haste
-from airfare.protocol.peers import Peer, Peers
+from airfare.protocol.letters.feed import Haste
+from airfare.protocol.letters.peers import Peer, Peers
+from airfare.protocol.sessions.witness import RECALL, manifest_in, sessions_in
 from airfare.protocol.wire import Kind, Manifest, Recall, Saved, Topic
-from airfare.protocol.witness import RECALL, manifest_in, sessions_in
 
 
 class Phase(Enum):

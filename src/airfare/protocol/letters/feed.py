@@ -10,7 +10,7 @@ from itertools import count
 from typing import TypeAlias
 
 from airfare.protocol.constants import MAX_KEYS
-from airfare.protocol.envelope import ROOM, encode
+from airfare.protocol.letters.envelope import ROOM, encode
 from airfare.protocol.wire import Entry, Gone, Key, Span, Topic
 
 SPAN_ROOM = ROOM - 160  # leaves room for the letter around it

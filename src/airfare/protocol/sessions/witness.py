@@ -3,8 +3,8 @@
 from msgspec.structs import replace
 
 from airfare.protocol.disk import Disk, Shelf
-from airfare.protocol.feed import Haste, Mirror
-from airfare.protocol.peers import Peer
+from airfare.protocol.letters.feed import Haste, Mirror
+from airfare.protocol.letters.peers import Peer
 from airfare.protocol.wire import Kind, Manifest, Saved, Topic
 
 MANIFEST = (Kind.MANIFEST, 0, 0)

@@ -6,10 +6,10 @@ from itertools import count
 from airfare.model.stream import MAX_HOPS
 from airfare.protocol.clock import Alarm
 from airfare.protocol.constants import MAX_FLOWS, ROUND_TRIP_S
-from airfare.protocol.feed import Change, Haste, free_slot
-from airfare.protocol.flow import Flow, Upstream
-from airfare.protocol.guard import Guard
-from airfare.protocol.peers import Peer, Peers
+from airfare.protocol.guarding.flow import Flow, Upstream
+from airfare.protocol.guarding.guard import Guard
+from airfare.protocol.letters.feed import Change, Haste, free_slot
+from airfare.protocol.letters.peers import Peer, Peers
 from airfare.protocol.ports import NextHop, Output
 from airfare.protocol.wire import Ask, Kind, Offer, Open, Route, Topic
 

@@ -33,11 +33,11 @@ from airfare.protocol.constants import (
     REQUEST_S,
 )
 from airfare.protocol.disk import Disk, Shelf
-from airfare.protocol.feed import free_slot
-from airfare.protocol.ledger import Ledger
+from airfare.protocol.guarding.transit import Transit
+from airfare.protocol.letters.feed import free_slot
 from airfare.protocol.ports import Answer
-from airfare.protocol.session import Session
-from airfare.protocol.transit import Transit
+from airfare.protocol.sessions.ledger import Ledger
+from airfare.protocol.sessions.session import Session
 from airfare.protocol.wire import Saved
 
 

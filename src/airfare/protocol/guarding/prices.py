@@ -4,8 +4,8 @@ import math
 from collections.abc import Collection, Iterable
 
 from airfare.protocol.constants import PRICE_CLIP, PRICE_GAIN, PRICE_SEED, SCALE, WANT_WORTH
-from airfare.protocol.crowd import Crowd
-from airfare.protocol.groups import Members
+from airfare.protocol.guarding.crowd import Crowd
+from airfare.protocol.neighbourhood.groups import Members
 from airfare.protocol.wire import unscaled
 
 

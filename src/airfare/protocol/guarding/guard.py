@@ -7,16 +7,16 @@ from airfare.model.ladder import MAX_LAYERS
 from airfare.model.status import LinkStatus
 from airfare.model.stream import Cause, Group, Why
 from airfare.protocol import constants as c
-from airfare.protocol.atlas import Atlas, haste_of
 from airfare.protocol.clock import Alarm
-from airfare.protocol.crowd import Crowd
-from airfare.protocol.feed import Haste
-from airfare.protocol.flow import Flow
-from airfare.protocol.groups import Members, groups_around
-from airfare.protocol.holds import OwnLink, announce_budgets, raise_holds
-from airfare.protocol.market import Bidder
-from airfare.protocol.peers import Peer
-from airfare.protocol.prices import bequeath, next_price
+from airfare.protocol.guarding.crowd import Crowd
+from airfare.protocol.guarding.flow import Flow
+from airfare.protocol.guarding.holds import OwnLink, announce_budgets, raise_holds
+from airfare.protocol.guarding.prices import bequeath, next_price
+from airfare.protocol.letters.feed import Haste
+from airfare.protocol.letters.peers import Peer
+from airfare.protocol.neighbourhood.atlas import Atlas, haste_of
+from airfare.protocol.neighbourhood.groups import Members, groups_around
+from airfare.protocol.neighbourhood.market import Bidder
 from airfare.protocol.wire import Budget, Capacity, Entry, Hearing, Prices, Row, Trouble, ends_of, scaled, unscaled
 
 

@@ -8,11 +8,11 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from typing import TypeAlias
 
-from airfare.protocol.board import Board, Tie
 from airfare.protocol.constants import MAX_HEARD
-from airfare.protocol.feed import Change, Feed, Haste
-from airfare.protocol.market import BusyLink, Market
-from airfare.protocol.peers import Peer, Peers
+from airfare.protocol.letters.feed import Change, Feed, Haste
+from airfare.protocol.letters.peers import Peer, Peers
+from airfare.protocol.neighbourhood.board import Board, Tie
+from airfare.protocol.neighbourhood.market import BusyLink, Market
 from airfare.protocol.wire import (
     Budget,
     Capacity,

@@ -6,8 +6,8 @@ from collections import deque
 from airfare.model.stream import Cause
 from airfare.protocol.clock import Alarm
 from airfare.protocol.constants import APPLY_S, WANT_WORTH
-from airfare.protocol.feed import Haste
-from airfare.protocol.transit import Transit
+from airfare.protocol.guarding.transit import Transit
+from airfare.protocol.letters.feed import Haste
 from airfare.protocol.wire import Ask, Offer, Open, Route, Terms, Trouble
 
 

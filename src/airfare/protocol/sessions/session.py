@@ -9,11 +9,11 @@ from airfare.model.ladder import layers_under, slopes
 from airfare.model.stream import Cause, Explanation, Grant, State, Version, Why
 from airfare.protocol.clock import Alarm
 from airfare.protocol.constants import ADMISSION_S, MENDING_S, MOVE_S, SECOND_TRY_S, SYNC_WAIT_S
-from airfare.protocol.lease import Lease
+from airfare.protocol.sessions.lease import Lease
 from airfare.protocol.wire import Saved, Terms, Trouble, scaled, unscaled
 
 if TYPE_CHECKING:
-    from airfare.protocol.home import Home
+    from airfare.protocol.sessions.home import Home
 
 
 class Session:

@@ -1,0 +1,1 @@
+"""The streams that cross a relay: their cuts, offers, holds and prices."""

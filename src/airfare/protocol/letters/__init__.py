@@ -1,0 +1,1 @@
+"""Authentic datagrams, liveness, and tables mirrored between neighbours."""
