@@ -5,9 +5,8 @@ from hypothesis import strategies as st
 from hypothesis.stateful import RuleBasedStateMachine, invariant, precondition, rule
 
 from airfare.protocol.letters import feed
-from airfare.protocol.letters.envelope import encode
 from airfare.protocol.letters.feed import SPAN_ROOM, Feed, Haste, Mirror
-from airfare.protocol.wire import Hearing, Kind, Topic
+from airfare.protocol.wire import Hearing, Kind, Topic, encode
 
 RELAYS = st.integers(0, 4)
 

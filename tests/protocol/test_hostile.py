@@ -14,9 +14,9 @@ from airfare.lab.scenario import Crash, Restart
 from airfare.lab.simulator import Simulation
 from airfare.lab.simulator.host import KEYS
 from airfare.model.stream import Cap, Explain, Start, Stop, Stream
-from airfare.protocol.letters.envelope import HEADER, MAC_BYTES, Dropped, Keyring, encode, postmark
+from airfare.protocol.letters.envelope import HEADER, MAC_BYTES, Dropped, Keyring, postmark
 from airfare.protocol.ports import Send
-from airfare.protocol.wire import Kind, Topic, link_of, tag_of
+from airfare.protocol.wire import Kind, Topic, encode, link_of, tag_of
 from tests.protocol.meshes import LADDERS, link, mesh
 
 KEYRING = Keyring(KEYS)

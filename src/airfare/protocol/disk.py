@@ -7,9 +7,8 @@ from msgspec import DecodeError, msgpack
 
 from airfare.protocol.clock import Alarm, Clock
 from airfare.protocol.constants import DISK_RETRY_S
-from airfare.protocol.letters.envelope import encode
 from airfare.protocol.ports import Write
-from airfare.protocol.wire import Manifest, Saved
+from airfare.protocol.wire import Manifest, Saved, encode
 
 _decode_ledger = msgpack.Decoder(Manifest | Saved).decode
 

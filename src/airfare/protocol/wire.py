@@ -26,6 +26,8 @@ Key: TypeAlias = tuple[int, int, int]
 """Kind, subject (a relay, a link or nothing) and slot."""
 Rank: TypeAlias = tuple[int, float, str, str, tuple[Kbps, ...], tuple[int, ...]]
 
+encode = msgpack.Encoder().encode
+
 
 def tag_of(name: str) -> int:
     return int.from_bytes(blake2b(name.encode(), digest_size=4).digest()) or 1
@@ -49,7 +51,7 @@ def unscaled(code: float) -> float:
 
 def _check_size(cause: Cause | None) -> None:
     """A cause is passed on and saved, so it has to leave room for what goes with it."""
-    if cause and len(msgpack.encode(cause)) > MAX_CAUSE_BYTES:
+    if cause and len(encode(cause)) > MAX_CAUSE_BYTES:
         raise ValueError("too long a cause")
 
 

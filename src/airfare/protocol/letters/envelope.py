@@ -8,7 +8,7 @@ from hmac import compare_digest
 from msgspec import DecodeError, msgpack
 
 from airfare.protocol.constants import MAX_DATAGRAM
-from airfare.protocol.wire import Letter
+from airfare.protocol.wire import Letter, encode
 
 FORMAT = 1
 HEADER = struct.Struct("!BIQI")  # format, writer's tag, epoch, counter
@@ -17,7 +17,6 @@ MAX_COUNTER = (1 << 32) - (1 << 20)
 ROOM = MAX_DATAGRAM - HEADER.size - MAC_BYTES
 WINDOW = 4096  # counters
 
-encode = msgpack.Encoder().encode
 _decode = msgpack.Decoder(Letter).decode
 
 

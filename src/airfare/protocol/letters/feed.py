@@ -10,8 +10,8 @@ from itertools import count
 from typing import TypeAlias
 
 from airfare.protocol.constants import MAX_KEYS
-from airfare.protocol.letters.envelope import ROOM, encode
-from airfare.protocol.wire import Entry, Gone, Key, Span, Topic
+from airfare.protocol.letters.envelope import ROOM
+from airfare.protocol.wire import Entry, Gone, Key, Span, Topic, encode
 
 SPAN_ROOM = ROOM - 160  # leaves room for the letter around it
 MAX_EARLY = 512  # spans that came ahead of a gap

@@ -17,10 +17,10 @@ from airfare.protocol.constants import (
     ROUND_TRIP_S,
     SILENCE_S,
 )
-from airfare.protocol.letters.envelope import ROOM, Dropped, Keyring, Window, encode, postmark
+from airfare.protocol.letters.envelope import ROOM, Dropped, Keyring, Window, postmark
 from airfare.protocol.letters.feed import COPIES, DELAY_S, Change, Feed, Haste, Mirror
 from airfare.protocol.ports import Link, Output, Send
-from airfare.protocol.wire import Ack, Letter, Part, Poll, Pong, Span, Topic, tag_of
+from airfare.protocol.wire import Ack, Letter, Part, Poll, Pong, Span, Topic, encode, tag_of
 
 Heads = tuple[tuple[int, int], ...]
 
