@@ -1,5 +1,6 @@
 """Cases that chaos once found, each cut down to its cause."""
 
+import pytest
 from msgspec.structs import replace
 
 from airfare.lab import record
@@ -9,7 +10,7 @@ from airfare.lab.simulator import Simulation
 from airfare.model import stream
 from airfare.model.stream import Result, State, Stream
 from airfare.protocol.ports import Answer
-from tests.protocol.meshes import LADDERS, kept_promises, link, mesh, replies, start
+from tests.protocol.meshes import LADDERS, kept_promises, link, mesh, rates, replies, start
 
 
 def test_a_start_of_high_priority_evicts_nobody_while_only_its_first_hop_is_held():
@@ -114,3 +115,17 @@ def test_a_stream_that_ended_during_an_outage_evicts_nobody_when_the_link_return
         faults = Crash(t, "a"), Restart(t + 0.1, "a")
         simulation, _ = kept_promises(mesh(links, *events, *faults, duration_s=25))
         assert simulation.grant("s").state is State.ACTIVE
+
+
+@pytest.mark.parametrize("after_s", [0.05, 0.15, 0.25, 0.35, 0.5])
+def test_a_sender_is_not_silenced_for_an_eviction_that_a_lost_disk_can_still_undo(after_s):
+    fade, t = ((0, 9), (15, 0.3), (16, 9)), 15 + after_s
+    faults = Crash(t, "a"), Crash(t, "b"), Restart(t + 0.01, "a", "empty"), Restart(t + 1, "b")
+    kept_promises(mesh([link("ab", fade)], start(1, "ab"), *faults, duration_s=25))
+
+
+def test_an_eviction_that_cannot_be_saved_still_silences_its_sender_in_time():
+    links = [link("ab", ((0, 9), (15, 0.3))), "aw", "ax"]
+    faults = Crash(14, "w"), Crash(14, "x"), Restart(20, "w")
+    _, lines = kept_promises(mesh(links, start(1, "ab"), *faults, duration_s=25))
+    assert [rate.state for rate in rates(lines, "s")] == [State.ACTIVE, State.STALLED, State.PREEMPTED]

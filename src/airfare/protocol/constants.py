@@ -33,7 +33,7 @@ WARM_S = 10.0  # after a restart, for groups to form again and take up their sav
 
 # Neighbours
 BEAT_S = 0.35  # busy neighbours hear from each other this often
-PROBE_S = 0.45  # a neighbour that is this late is asked for a sign of life
+PROBE_S = 0.45  # a neighbour that is this late is asked for a sign of life, and homes are told to doubt it
 SILENCE_S = 1.05  # and now it is gone. With 8 hops, that leaves 0.5 s of the 3 s in which a sender must stall
 LINGER_S = 2.0  # its air stays taken this much longer, until its senders must have stalled
 STEADY_S = 30.0  # after losing a neighbour from hearing, before a guard counts on hearing it again
@@ -54,8 +54,9 @@ BID_SPREAD_S = 2.5  # for a new bid, which waits for company at each of three ho
 HOP_S = 0.18
 
 # Homes
+DOUBT_S = 0.62  # for an all-clear. A little past the silence, and two doubts in a row still fit 8 hops into 3 s
 APPLY_S = 0.15  # for a sender to apply a lower grant, before its air is given up
-SYNC_WAIT_S = 0.05  # at most, between an eviction and silencing its sender
+SYNC_WAIT_S = 0.05  # for an eviction to be saved before its sender is silenced, on the longest path
 ADMISSION_S = 7.5  # leaves time, within 10 s, to catch up before it and to save after it
 MENDING_S = 1.0  # before a start is refused as unreachable: a new route may lead to a relay that is only just back
 MOVE_S = 4.0  # for a new path to be held while the old one still carries the stream

@@ -150,6 +150,9 @@ class Life:
             guard.atlas.board.on_restart(peer)
             guard.rush()
 
+    def on_late(self, peer: Peer) -> None:
+        self.transit.on_late(peer)
+
     def on_reach(self, peer: Peer) -> None:
         for guard in self._guards_with(peer):
             guard.atlas.on_reach(peer)

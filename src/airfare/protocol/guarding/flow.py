@@ -217,14 +217,23 @@ class Flow:
             price, trouble, moved = price + unscaled(below.price), max(trouble, below.trouble), moved or below.moved
         code = old.price if old and abs(scaled(price) - old.price) < PRICE_STEP else scaled(price)
         cause = cause if trouble or ask.curious else None
-        return Offer(self.opened.slot, self.opened.flow, version, held, offer, blocker, code, trouble, moved, cause)
+        slot, flow = self.opened.slot, self.opened.flow
+        return Offer(slot, flow, version, held, offer, blocker, code, trouble, moved, cause, self._doubts())
+
+    def _doubts(self) -> int:
+        """They go home ahead of a break, so that a relay that dies with that news in hand delays it but little."""
+        if not (self.link and self.ask.ceiling):
+            return 0
+        return ((self.below.doubts << 1 if self.below else 0) | self.link.peer.late) % (1 << MAX_HOPS)
 
     def _haste(self, new: Offer) -> Haste:
         old, rate = self.report, self.ask.rate
         peak, offer, trouble = self.peak, old.offer if old else MAX_LAYERS, old.trouble if old else Trouble.NONE
+        if old and old.doubts & ~new.doubts:
+            return Haste.SURE
         if peak and (new.offer < min(peak, offer) or new.trouble > trouble):
             return Haste.URGENT
-        if not old or not rate or (new.trouble, new.moved) != (old.trouble, old.moved):
+        if not old or not rate or (new.trouble, new.moved, new.doubts) != (old.trouble, old.moved, old.doubts):
             return Haste.PROMPT
         confirms = new.held > rate and (new.held, new.version) != (old.held, old.version)
         return Haste.SOON if confirms or new.offer != old.offer or new.cause != old.cause else Haste.LAZY

@@ -78,6 +78,10 @@ class Transit:
         elif (Topic.FLOWS, 0) in peer.lanes:  # once it has had time to say which of its old flows have ended
             Alarm(self.clock, lambda: self._follow_all(peer)).within(2 * ROUND_TRIP_S)
 
+    def on_late(self, peer: Peer) -> None:
+        for flow in self._to.get(peer, {}).values():
+            flow.update()
+
     def on_restart(self, peer: Peer) -> None:
         for flow in self._to.get(peer, {}).values():
             if flow.link:

@@ -24,10 +24,11 @@ class Haste(IntEnum):
     SOON = 1  # a step toward a better layer
     PROMPT = 2  # someone is waiting for it
     URGENT = 3  # a promise depends on it, and there is no time to send it again
+    SURE = 4  # the same, of news so common that four copies would all be lost within hours
 
 
-DELAY_S = (0.3, 0.02, 0.0, 0.0)
-COPIES = (1, 1, 2, 4)
+DELAY_S = (0.3, 0.02, 0.0, 0.0, 0.0)
+COPIES = (1, 1, 2, 4, 6)
 
 
 def free_slot(taken: Container[int]) -> int:

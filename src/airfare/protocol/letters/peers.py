@@ -48,6 +48,9 @@ class Listener(Protocol):
     def on_reach(self, peer: "Peer") -> None:
         """Its `alive` or `forgotten` has changed."""
 
+    def on_late(self, peer: "Peer") -> None:
+        """Its `late` has changed."""
+
 
 class Lane:
     """One topic with one neighbour: our feed to it, and our mirror of its feed. A board's feed is shared instead."""
@@ -124,6 +127,7 @@ class Peer:
         self.channels: frozenset[int] = frozenset()  # on which the radio hears it
         self.link: Link | None = None
         self.alive = False  # the radio hears it, and it has not gone silent
+        self.late = False  # it has had to be asked for a sign of life
         self.forgotten = True  # not alive for so long that its senders must have stalled
         self.epoch = 0  # its present life, once verified
         self.window = Window(0)
@@ -173,6 +177,7 @@ class Peer:
 
     def heard(self) -> None:
         self.expected_since = None
+        self._set_late(False)
         if self.peers.listener.beats(self):
             self.expect()
         if self.channels:
@@ -188,6 +193,11 @@ class Peer:
             self.expect()
         elif not channels:
             self._set_alive(False)
+
+    def _set_late(self, late: bool) -> None:
+        if late != self.late:
+            self.late = late
+            self.peers.listener.on_late(self)
 
     def _set_alive(self, alive: bool) -> None:
         if alive == self.alive:
@@ -216,6 +226,7 @@ class Peer:
             self.post([self.peers.poll()], Haste.LAZY)
             self._watch_alarm.within(BEAT_S if self.peers.listener.needs(self) else IDLE_PROBE_S)
         elif late >= PROBE_S:
+            self._set_late(True)
             self.challenge()
             self._watch_alarm.within(min(SILENCE_S - late + 1e-6, ROUND_TRIP_S * 0.55))
         else:
@@ -235,6 +246,7 @@ class Peers:
         self.waiting: dict[Peer, None] = {}  # have something in their outbox
         self.dropped: Counter[str] = Counter()
         self.counter = self.polls = 0
+        self.excused_s = 0.0  # in all
 
     def __iter__(self) -> Iterator[Peer]:
         return iter(self.by_name.values())
@@ -251,6 +263,7 @@ class Peers:
 
     def excuse(self, seconds: float) -> None:
         """We were not listening for this long, so it does not count toward anyone's silence."""
+        self.excused_s += seconds
         for peer in self:
             if peer.expected_since is not None:
                 peer.expected_since += seconds

@@ -51,7 +51,7 @@ class Waiter:
 
 class Home:
     def __init__(self, transit: Transit, disk: Disk, shelf: Shelf, trust_disk: bool) -> None:
-        self.transit, self.name, self.clock, self.disk = transit, transit.name, transit.clock, disk
+        self.transit, self.name, self.clock = transit, transit.name, transit.clock
         self.ledger = Ledger(transit.peers, disk, shelf, trust_disk, self._on_progress)
         self.ready = False
         self._sessions: dict[str, Session] = {}

@@ -2,10 +2,11 @@
 
 import math
 from collections import deque
+from itertools import pairwise
 
-from airfare.model.stream import Cause
+from airfare.model.stream import Cause, Why
 from airfare.protocol.clock import Alarm
-from airfare.protocol.constants import APPLY_S, WANT_WORTH
+from airfare.protocol.constants import APPLY_S, DOUBT_S, WANT_WORTH
 from airfare.protocol.guarding.transit import Transit
 from airfare.protocol.letters.feed import Haste
 from airfare.protocol.wire import Ask, Offer, Open, Route, Terms, Trouble
@@ -22,6 +23,7 @@ class Lease:
         self.rate = 0
         self._sent_until = -math.inf  # the sender may be above `rate` until then
         self._falls: deque[tuple[int, int]] = deque()  # versions yet to be answered, and their ceilings
+        self._doubts: dict[tuple[str, str], float] = {}  # hops, and when each must have been cleared
         want = self._want(guess) if guess is not None else 1
         self._ask = Ask(0, 0, 1, admitted, 0, want, want, guess or 0, 0)
         self._flow = transit.open(Open(0, 0, terms, ()), self._ask, self._on_report)
@@ -40,6 +42,7 @@ class Lease:
 
     def take_stock(self) -> None:
         """Takes in what the last offer confirms."""
+        self._weigh_doubts()
         offer = self.offer
         if self.trouble >= Trouble.BROKEN:
             self.confirmed = 0
@@ -78,6 +81,19 @@ class Lease:
     def close(self) -> None:
         """Its air is freed once the sender has had time to fall silent."""
         Alarm(self._transit.clock, lambda: self._transit.close(self._flow)).within(APPLY_S if self._ask.rate else 0)
+
+    def _weigh_doubts(self) -> None:
+        """A doubt that is not cleared in time is a break. Each hop's is timed apart, for they often overlap."""
+        doubts, excused_s = self.offer.doubts if self.offer else 0, self._transit.peers.excused_s
+        now = self._transit.clock.now - excused_s
+        hops = [hop for n, hop in enumerate(pairwise(self.path)) if doubts >> n & 1] if doubts else []
+        self._doubts = {hop: self._doubts.get(hop, now + DOUBT_S) for hop in hops}
+        for hop, due in self._doubts.items():
+            if now + 1e-9 < due:
+                self._wake.by(due + excused_s)
+            else:
+                self._flow.suffer(Trouble.BROKEN, Cause(Why.UNREACHABLE, *hop))
+                self._flow.update()
 
     def _want(self, bid: int) -> int:
         return max((n for n, slope in enumerate(self._terms.slopes, 2) if slope - bid >= WANT_WORTH), default=1)

@@ -6,9 +6,9 @@ from typing import TYPE_CHECKING
 from msgspec.structs import replace
 
 from airfare.model.ladder import layers_under, slopes
-from airfare.model.stream import Cause, Explanation, Grant, State, Version, Why
+from airfare.model.stream import MAX_HOPS, Cause, Explanation, Grant, State, Version, Why
 from airfare.protocol.clock import Alarm
-from airfare.protocol.constants import ADMISSION_S, MENDING_S, MOVE_S, SECOND_TRY_S, SYNC_WAIT_S
+from airfare.protocol.constants import ADMISSION_S, HOP_S, MENDING_S, MOVE_S, SECOND_TRY_S, SYNC_WAIT_S
 from airfare.protocol.sessions.lease import Lease
 from airfare.protocol.wire import Saved, Terms, Trouble, scaled, unscaled
 
@@ -69,7 +69,7 @@ class Session:
         self.step()
 
     def step(self) -> None:
-        if self.home.clock.now < self._silence_at:
+        if self.home.clock.now < self._silence_at and not self.settled:
             self.alarm.by(self._silence_at)
         elif self.refusal or self.evicted or (self.saved and self.saved.end):
             self._drop(self.lease, self._next)
@@ -162,21 +162,17 @@ class Session:
         elif first_try:
             self.alarm.by(due)
         else:
-            self._preempt(lease.cause or Cause(Why.FULL))
+            self._preempt(lease)
 
-    def _preempt(self, cause: Cause) -> None:
-        """The sender is silenced once our own disk has it, so that a crash cannot undo it. A slow disk is let be."""
-
-        def silence() -> None:
-            self._silence_at = -math.inf
-            self.alarm.within(0)
-
-        self._cause, self.evicted, self._silence_at = cause, True, self.home.clock.now + SYNC_WAIT_S
+    def _preempt(self, lease: Lease) -> None:
+        """The sender goes on until that is saved, so that nothing can undo it; but no longer than on 8 hops."""
+        spare_hops = MAX_HOPS + 1 - len(lease.path) if lease.rate else 0
+        self._cause, self.evicted = lease.cause or Cause(Why.FULL), True
+        self._silence_at = self.home.clock.now + SYNC_WAIT_S + spare_hops * HOP_S
         if not self.record.end:
-            self.record = replace(self.record, end=State.PREEMPTED, cause=cause)
+            self.record = replace(self.record, end=State.PREEMPTED, cause=self._cause)
             self.home.save(self)
         self.alarm.by(self._silence_at)
-        self.home.disk.when_synced(self, silence)
 
     def _move(self, lease: Lease) -> None:
         """The old path carries it until the new one is held. If that needs air of others, it stalls and takes it."""

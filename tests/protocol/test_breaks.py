@@ -1,0 +1,69 @@
+"""Relays of one path that die one after another, each with the news of the last in its hands."""
+
+from itertools import combinations, pairwise, product
+
+import pytest
+
+from airfare.lab.scenario import Control, Crash
+from airfare.lab.simulator import Simulation
+from airfare.model.stream import State
+from airfare.protocol.constants import DOUBT_S, HOP_S, PROBE_S, SILENCE_S
+from airfare.protocol.ports import Send
+from tests.protocol.meshes import kept_promises, link, mesh, rates, start
+
+RELAYS = "abcdefghi"
+
+
+def path(hops, *events, **more):
+    links = [link(ends, channel=n) for n, ends in enumerate(pairwise(RELAYS[: hops + 1]))]
+    return mesh(links, start(0, "a" + RELAYS[hops]), *events, **{"control": Control(180, 0), "duration_s": 12} | more)
+
+
+def seconds_to_stall(hops, victims, delays):
+    """The first dies just after a beat. Each of the others dies `delay` later than the bare news could reach it."""
+    simulation, beats = Simulation(path(hops)), []
+    simulation.watch(lambda host, output: host.name == RELAYS[victims[0]] and note(output))
+
+    def note(output):
+        if isinstance(output, Send) and simulation.now > 6:
+            beats.append(simulation.now)
+
+    while not beats:
+        simulation.run_until(simulation.now + 0.005)
+    t = broken_at = simulation.now
+    simulation.add(Crash(t, RELAYS[victims[0]]))
+    for (before, victim), delay in zip(pairwise(victims), delays, strict=True):
+        t += (before - victim) * HOP_S + delay
+        simulation.add(Crash(t, RELAYS[victim]))
+    active, stalled = rates(simulation.finish(), "s")
+    assert (active.state, stalled.state) == (State.ACTIVE, State.STALLED)
+    return stalled.t - broken_at
+
+
+def slowest_stall(hops, faults, delays):
+    return max(
+        seconds_to_stall(hops, (hops, *others), each)
+        for others in combinations(range(hops - 1, 0, -1), faults - 1)
+        for each in product(delays, repeat=faults - 1)
+    )
+
+
+WORST_DELAYS = PROBE_S - 0.01, SILENCE_S - 0.01
+
+
+def test_two_crashes_in_a_row_on_eight_hops_stall_the_stream_within_3_s():
+    assert slowest_stall(8, 2, (*WORST_DELAYS, 0, 0.2, 0.37, 0.55, 0.72, 0.9, 1.2)) < 3
+
+
+def test_three_crashes_in_a_row_on_five_hops_stall_the_stream_within_3_s():
+    assert slowest_stall(5, 3, (*WORST_DELAYS, 0.2, 0.72)) < 3
+
+
+def test_each_further_crash_on_eight_hops_adds_only_the_time_to_doubt():
+    assert slowest_stall(8, 3, WORST_DELAYS) < 8 * HOP_S + 3 * PROBE_S + DOUBT_S
+
+
+@pytest.mark.parametrize("control", [Control(180, 0, 0.05), Control(160, 20, 0.05), Control(20, 160, 0.05)])
+def test_doubts_stall_nothing_on_eight_lossy_hops(control):
+    _, lines = kept_promises(path(8, control=control, duration_s=600))
+    assert [rate.state for rate in rates(lines, "s")] == [State.ACTIVE]
