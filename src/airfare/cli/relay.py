@@ -7,6 +7,12 @@ from typing import Annotated
 
 import typer
 
+FRUGAL = {
+    "SSL_CERT_FILE": os.devnull,  # a relay speaks no TLS, and aiohttp would read 2 MB of certificates
+    "MALLOC_ARENA_MAX": "1",  # or each thread keeps a heap of its own
+    "MALLOC_MMAP_THRESHOLD_": "65536",  # so that the memory of a long answer goes back to the system
+}
+
 
 def relay(
     config: Annotated[Path, typer.Option(help="The relay's TOML file.")],
@@ -20,7 +26,6 @@ def relay(
     ] = False,
 ) -> None:
     """Run one relay. SIGTERM stops it, and SIGHUP rereads its keys."""
-    # A fresh interpreter sheds the 10 MB that parsing a command line has loaded. A relay speaks no TLS, so it can
-    # also do without the 2 MB of certificates that aiohttp would read.
+    # A fresh interpreter sheds the 10 MB that parsing a command line has loaded.
     command = [sys.executable, "-P", "-m", "airfare.daemon", str(config), *(["--trust-disk"] if trust_disk else [])]
-    os.execve(sys.executable, command, os.environ | {"SSL_CERT_FILE": os.devnull})
+    os.execve(sys.executable, command, os.environ | FRUGAL)

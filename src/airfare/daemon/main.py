@@ -1,6 +1,7 @@
 """One relay's process, from its start to SIGTERM."""
 
 import asyncio
+import gc
 import logging
 import resource
 import signal
@@ -36,6 +37,9 @@ def run_relay(config: Config, *, trust_disk: bool = False) -> None:
 
     start_logging(config)
     raise_file_limit()
+    # The collector leaves cycles, such as forgotten sessions, until they are a quarter of all that it tracks.
+    gc.collect()
+    gc.freeze()
     uvloop.run(run())
 
 

@@ -11,6 +11,7 @@ from pathlib import Path
 
 FILES = ("airfare.db", "airfare.db-wal")
 CHECKPOINT_PAGES = 256  # keeps the write-ahead log to about 1 MB
+CACHE_PAGES = 32  # it is read only once, and the relay keeps all of it in memory anyway
 
 log = logging.getLogger(__name__)
 
@@ -90,6 +91,7 @@ def _read(db: sqlite3.Connection) -> dict[str, bytes]:
         PRAGMA journal_mode = WAL;
         PRAGMA synchronous = FULL;
         PRAGMA wal_autocheckpoint = {CHECKPOINT_PAGES};
+        PRAGMA cache_size = {CACHE_PAGES};
         CREATE TABLE IF NOT EXISTS saved (key TEXT PRIMARY KEY, value BLOB, checksum INTEGER);
         DELETE FROM saved WHERE 0;  -- Writes nothing, but fails if nothing can be written.
     """)

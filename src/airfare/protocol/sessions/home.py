@@ -56,7 +56,8 @@ class Home:
         self.ready = False
         self._sessions: dict[str, Session] = {}
         self._unsaved: dict[Session, None] = {}
-        self._ended: dict[Session, Alarm] = {}  # oldest first
+        self._ended: dict[Session, float] = {}  # until when, oldest first
+        self._expiry = Alarm(self.clock, self._expire)
         self._waiters: dict[str, deque[Waiter]] = {}  # by stream
         self._waiting = self._grants = 0
 
@@ -126,8 +127,8 @@ class Home:
         if session.refusal:
             Alarm(self.clock, lambda: self._forget_refusal(session)).within(REFUSAL_S)
         elif session.saved and session.saved.end and session not in self._ended:
-            self._ended[session] = Alarm(self.clock, lambda: self._forget(session))
-            self._ended[session].within(REMEMBER_S)
+            self._ended[session] = self.clock.now + REMEMBER_S
+            self._expiry.within(REMEMBER_S)
         for waiter in list(self._waiters.get(name, ())):
             if waiter.session is session and (reply := _reply(waiter.request, session)):
                 self._answer(waiter, reply)
@@ -183,9 +184,15 @@ class Home:
         if self._sessions.get(session.stream.name) is session:
             del self._sessions[session.stream.name]
 
+    def _expire(self) -> None:
+        for session, until in list(self._ended.items()):
+            if until > self.clock.now:
+                self._expiry.by(until)
+                return
+            self._forget(session)
+
     def _forget(self, session: Session) -> None:
-        self._ended.pop(session).cancel()
-        del self._sessions[session.stream.name]
+        del self._ended[session], self._sessions[session.stream.name]
         self.ledger.put(session.record.slot, None)
 
     def _give_up(self, waiter: Waiter) -> None:
