@@ -163,6 +163,7 @@ class Row(Value, frozen=True, tag=int(Kind.ROW)):
     want: Layers
     bid: Scaled
     blocker: Count  # the group that keeps it from what it wants, or 0
+    pledged: bool = False  # a start whose home has been told that it is held from here on, and so may have admitted it
 
     @property
     def key(self) -> Key:
@@ -170,7 +171,7 @@ class Row(Value, frozen=True, tag=int(Kind.ROW)):
 
     @property
     def seated(self) -> bool:
-        """Its base layer has its true rank. Until then it ranks below all that have."""
+        """Its base layer is held, or is owed to it."""
         return self.kept > 0 or (self.admitted and self.ask > 0)
 
 

@@ -12,6 +12,7 @@ from itertools import pairwise
 from airfare.protocol import constants as c
 from airfare.protocol.neighbourhood.groups import Members, digest
 from airfare.protocol.neighbourhood.market import Bidder, BusyLink, Costs, Market
+from airfare.protocol.wire import Row
 
 
 @dataclass(slots=True)
@@ -64,10 +65,18 @@ class Crowd:
         return costs
 
     def evictions(self) -> Iterator[Bidder]:
-        """Base layers are kept in rank order while they fit."""
+        """Base layers are kept in rank order while they fit.
+
+        A start counts only once it is too late to stop it, and only in an overload, which cannot wait for its fate.
+        """
+        unsure = {bidder for link in self.links for bidder in link.unpledged() if not bidder.admitted}
+        yield from self._overflow(lambda bidder, row: bidder.admitted and row.seated)
+        yield from self._overflow(lambda bidder, row: row.kept > 0 and bidder not in unsure)
+
+    def _overflow(self, counts: Callable[[Bidder, Row], bool]) -> Iterator[Bidder]:
         bases: Costs = {}
         for link in self.links:
-            for bidder in {bidder for bidder, row in link.entered.values() if row.seated}:
+            for bidder in {bidder for bidder, row in link.entered.values() if counts(bidder, row)}:
                 bases[bidder] = bases.get(bidder, 0) + bidder.terms.rates[0] / link.capacity
         load = 0.0
         for bidder in sorted(bases, key=lambda bidder: bidder.rank):

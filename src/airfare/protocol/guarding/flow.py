@@ -44,6 +44,7 @@ class Flow:
         self.below: Offer | None = None
         self.report: Offer | None = None
         self._vouched = True  # the destination has been heard from since the base layer was asked for
+        self._pledged = False
         self._max_toll = MAX_TOLL * unscaled(max(self.terms.slopes, default=0))
         self._thinned: int | None = None
         self._rows: deque[tuple[float, Row]] = deque()  # that a rival may still believe, and when each came out
@@ -189,7 +190,9 @@ class Flow:
         ask, self.changed = self.ask, False
         if self.guard and self.link:
             kept, asked = min(self.hold, self.cut), min(ask.ask, self.cut) if not self.trouble else 0
-            row = Row(self.link.id, self.slot, self.serial, ask.admitted, kept, asked, ask.want, ask.bid, ask.blocker)
+            self._pledged = self.hold > 0 and (self._pledged or self._can_pledge(self.link))
+            demand = kept, asked, ask.want, ask.bid, ask.blocker
+            row = Row(self.link.id, self.slot, self.serial, ask.admitted, *demand, self._pledged)
             if not self._rows or row != self._rows[-1][1]:
                 self._rows.append((self.transit.clock.now, row))
                 self._expire_rows()
@@ -199,6 +202,11 @@ class Flow:
             haste, self.report = self._haste(report), report
             self._upstream(report, haste)
 
+    def _can_pledge(self, link: "OwnLink") -> bool:
+        """A start's hold is not confirmed where base layers have ceased to fit, so nobody has to go for its sake."""
+        held_on = self._vouched if self.last else bool(self.below and self.below.held)
+        return held_on and not (self.ask.admitted or link.crowded)
+
     def _sum_up(self) -> Offer | None:
         ask, below, old = self.ask, self.below, self.report
         offer, trouble, moved, cause = min(self.offer, self.cut), self.trouble, self.moved, self.cause
@@ -207,7 +215,8 @@ class Flow:
                 return None
             below = below or Offer(0, 0, 0, 0, MAX_LAYERS, 0, FREE, Trouble.NONE, False, None)
         price = self.link.price + min(self.link.toll, self._max_toll) if self.link else 0.0
-        version, held = ask.version, self.hold if self._vouched else 0
+        sure = self._pledged or self.arrived or (ask.admitted and self._vouched)
+        version, held = ask.version, self.hold if sure else 0
         blocker = self.blocker
         if below:
             blocker = below.blocker if below.offer <= offer else blocker

@@ -52,7 +52,8 @@ class OwnLink:
         self.echoed: Kbps = 0  # the part of the budget that may be used
         self.informed = False  # a round has ended, so its rivals are known
         self.voided = False  # its echoes were, and no round has ended since
-        self._quoted = 0, 0, False
+        self.crowded = False  # base layers do not fit in one of its groups
+        self._quoted = 0, 0, False, False
         self._born_busy = atlas.board.busy and atlas.board.whole
         self._number = 0
         self._rounds: deque[Round] = deque()
@@ -98,7 +99,8 @@ class OwnLink:
         if self.crowds:
             self.price = 1000 * sum(crowd.price for crowd in self.crowds) / self.facts.smooth
             self.toll = 1000 * PRICE_FLOOR / self.facts.smooth
-        self._quoted = scaled(self.price), scaled(self.toll), self.sighted
+        self.crowded = any(crowd.seated > LIMIT for crowd in self.crowds)
+        self._quoted = scaled(self.price), scaled(self.toll), self.sighted, self.crowded
         for flow in self.flows.values():
             if flow.changed or old != self._quoted:
                 flow.update()

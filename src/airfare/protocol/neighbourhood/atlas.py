@@ -283,7 +283,7 @@ def _update(feed: Feed, key: Key, fact: Fact | None) -> None:
 def haste_of(old: Entry | None, new: Entry | None) -> Haste:
     """How much a change of fact matters: most of all when it may have overloaded a group."""
     if isinstance(new, Row) and isinstance(old, Row):
-        if (new.kept and not old.kept) or (new.ask and not old.ask):
+        if (new.kept and not old.kept) or (new.ask and not old.ask) or new.pledged > old.pledged:
             return Haste.PROMPT
         return Haste.LAZY if (new.kept, new.ask, new.admitted) == (old.kept, old.ask, old.admitted) else Haste.SOON
     if isinstance(new, Capacity):

@@ -79,6 +79,10 @@ class BusyLink:
         self.asked += sign * terms.kbps(max(row.kept, row.ask))
         self.wanted += sign * terms.kbps(max(row.kept, row.ask, row.want))
 
+    def unpledged(self) -> set[Bidder]:
+        rows = self.entered.values()
+        return {bidder for bidder, _ in rows} - {bidder for bidder, row in rows if row.pledged}
+
     def sample(self) -> None:
         """Once a price period, notes how its capacity is behaving."""
         step = min(abs(math.log(self.capacity / self.sampled)), FADE_CLIP)

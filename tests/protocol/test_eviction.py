@@ -1,0 +1,39 @@
+"""Base layers cease to fit while a start of high priority holds air."""
+
+import pytest
+
+from airfare.lab.scenario import Crash, Restart
+from airfare.model.stream import State
+from tests.protocol.meshes import kept_promises, link, mesh, replies, start
+
+INSTANTS = [n / 10 for n in range(1, 30, 2)]
+
+
+def outcome(links, *events):
+    """What became of the start that comes at 15 s, and of the stream that was there first."""
+    simulation, lines = kept_promises(mesh(links, *events, duration_s=30))
+    return replies(lines)[-1].result, simulation.grant("old").state
+
+
+def onward(last_mbps):
+    return [link("bc", channel=2), link("cd", channel=3), link("de", last_mbps, channel=4)]
+
+
+@pytest.mark.parametrize("after_s", INSTANTS)
+def test_a_fade_evicts_nobody_for_a_start_that_is_refused_further_on(after_s):
+    links = [link("ab", ((0, 40), (15 + after_s, 0.8))), *onward(0.3)]
+    assert outcome(links, start(1, "ab", "old"), start(15, "ae", priority=1)) == ("refused", State.ACTIVE)
+
+
+@pytest.mark.parametrize("after_s", INSTANTS)
+def test_a_fade_leaves_either_the_stream_or_the_start_that_outranks_it(after_s):
+    links = [link("ab", ((0, 40), (15 + after_s, 0.8))), *onward(40)]
+    result = outcome(links, start(1, "ab", "old"), start(15, "ae", priority=1))
+    assert result in {("refused", State.ACTIVE), ("ok", State.PREEMPTED)}
+
+
+@pytest.mark.parametrize("after_s", INSTANTS)
+def test_a_stream_that_comes_back_is_not_evicted_for_a_start_that_is_then_refused(after_s):
+    links = [link("xa", channel=5), link("ab", 0.8), *onward(40)]
+    faults = Crash(8, "x"), Crash(14, "e"), Restart(14 + after_s, "x")
+    assert outcome(links, start(1, "xb", "old"), start(15, "ae", priority=1), *faults) == ("refused", State.ACTIVE)
