@@ -33,7 +33,8 @@ def test_a_fade_leaves_either_the_stream_or_the_start_that_outranks_it(after_s):
 
 
 @pytest.mark.parametrize("after_s", INSTANTS)
-def test_a_stream_that_comes_back_is_not_evicted_for_a_start_that_is_then_refused(after_s):
-    links = [link("xa", channel=5), link("ab", 0.8), *onward(40)]
+def test_a_stream_that_comes_back_evicts_nobody_in_place_of_a_start_that_is_then_refused(after_s):
+    links = [link("xa", channel=5), link("ab", 1.2), *onward(40)]
+    starts = start(1, "xb", "first"), start(4, "ab", "old"), start(15, "ae", priority=1)
     faults = Crash(8, "x"), Crash(14, "e"), Restart(14 + after_s, "x")
-    assert outcome(links, start(1, "xb", "old"), start(15, "ae", priority=1), *faults) == ("refused", State.ACTIVE)
+    assert outcome(links, *starts, *faults) == ("refused", State.ACTIVE)
