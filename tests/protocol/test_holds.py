@@ -17,7 +17,7 @@ from airfare.protocol.constants import SILENCE_S
 from airfare.protocol.letters.envelope import Keyring
 from airfare.protocol.neighbourhood.atlas import Atlas
 from airfare.protocol.ports import Send
-from airfare.protocol.wire import Span
+from airfare.protocol.wire import Pong, Span
 from tests.protocol.meshes import kept_promises, link, mesh, replies, start
 
 LADDERS = {
@@ -70,6 +70,15 @@ class Trapper(Adversary):
         if writer.isupper():
             return [0] if reader == writer.lower() else []
         return [0.3] if reader == writer.upper() else [0]
+
+
+class Hider(Adversary):
+    """For most of a silence, loses each letter in which n tells a unasked that it is busy on channel 1."""
+
+    def delays(self, now, writer, reader, datagram):
+        letter = Keyring(KEYS).open(datagram)
+        telling = dict(letter.heads).get(1) and not any(isinstance(part, Pong) for part in letter.parts)
+        return [] if (writer, reader) == ("n", "a") and 9 <= now < 9.8 and telling else [0.02]
 
 
 def race(seed, links, hears, events, duration_s=14, adversary=Adversary):
@@ -185,6 +194,15 @@ def test_the_adversary_catches_a_guard_that_does_not_wait_for_its_echo(monkeypat
     with pytest.raises(AssertionError, match="overload"):
         for seed in range(500):
             hidden_rivals(seed)
+
+
+@pytest.mark.parametrize("after_s", [0.1, 0.3, 0.5])
+def test_an_answer_to_a_poll_on_one_channel_does_not_pass_for_having_been_heard_on_another(after_s):
+    links = [link("aA", 0.9), link("nN", 0.9), link("aB", channel=2), link("nM", channel=2)]
+    before = start(0, "aA", "a1", "trickle"), start(0, "aB", "a2", "trickle"), start(1, "nN", "n1", "trickle")
+    rivals = start(9, "nN", "n", "half"), start(9.05, "nM", "n2", "half"), start(9 + after_s, "aA", "a", "half")
+    hears = [Hearing("a", "n", channel) for channel in (1, 2)]
+    assert active(race(0, links, hears, (*before, Stop(5, "n1"), *rivals), adversary=Hider), "an") == 1
 
 
 @pytest.mark.parametrize("seed", range(5))

@@ -116,6 +116,9 @@ class Life:
         atlases.sort(key=lambda atlas: atlas.channel not in peer.channels)
         return tuple((atlas.channel, atlas.board.head) for atlas in atlases)
 
+    def busy_heads(self) -> Heads:
+        return tuple((channel, head) for channel, guard in self.guards.items() if (head := guard.atlas.board.head))
+
     def beats(self, peer: Peer) -> bool:
         return any(guard.atlas.board.ties[peer].subscribed for guard in self._guards_with(peer))
 
@@ -136,7 +139,7 @@ class Life:
 
     def on_heads(self, peer: Peer, heads: Heads, counter: int, answered: int) -> None:
         for channel, head in heads:
-            if guard := self.guards.get(channel):
+            if (guard := self.guards.get(channel)) and peer in guard.atlas.board.ties:
                 guard.atlas.board.on_head(peer, head, counter, answered)
 
     def on_gap(self, peer: Peer, ack: Ack) -> None:

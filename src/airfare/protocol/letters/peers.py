@@ -33,6 +33,9 @@ class Listener(Protocol):
     def heads(self, peer: "Peer") -> Heads:
         """Where our boards stand, on the channels that we share with it, and then on those that we once did."""
 
+    def busy_heads(self) -> Heads:
+        """Where our boards stand, on every channel on which we are busy."""
+
     def beats(self, peer: "Peer") -> bool:
         """Should it be sending to us unasked?"""
 

@@ -219,7 +219,9 @@ class Board:
             self._multicast([*spans], haste)
         self._beat_alarm.within(BEAT_S)
         if ties := [tie for tie in self._to_poll if tie.near]:
-            self.peers.send([tie.peer for tie in ties], ((self.channel, self.head),), [self.peers.poll()], Haste.PROMPT)
+            # An answer counts as a read on every channel, so a poll tells of all on which we are busy.
+            heads = self.peers.listener.busy_heads()
+            self.peers.send([tie.peer for tie in ties], heads, [self.peers.poll()], Haste.PROMPT)
             for tie in ties:
                 tie.peer.expect()
         self._to_poll.clear()
