@@ -51,5 +51,11 @@ class Alarm:
     def within(self, seconds: float) -> None:
         self.by(self.clock.now + seconds)
 
+    def move(self, at: float) -> None:
+        """Later too. Waking a relay for nothing costs far more than this."""
+        if at != self.at:
+            self.at = math.inf
+            self.by(at)
+
     def cancel(self) -> None:
         self.at = math.inf

@@ -66,7 +66,7 @@ class Lane:
         self.followed = topic is not Topic.BOARD  # gaps are worth repairing
         self._acked = 0
         self._unacked: deque[tuple[float, int]] = deque()  # when to send again, unless acknowledged this far
-        self._resend_alarm = Alarm(peer.clock, self._resend)
+        self._resend_alarm = Alarm(peer.clock, lambda: self.rewind(Haste.PROMPT))
         self._gap_alarm = Alarm(peer.clock, self._report_gap)
         self._gap_at = 0
 
@@ -79,6 +79,7 @@ class Lane:
     def rewind(self, haste: Haste) -> None:
         """Sends again all that is not acknowledged."""
         self._unacked.clear()
+        self._resend_alarm.cancel()
         if self._acked < self.feed.head:
             self.feed.sent, self.feed.haste = self._acked, max(self.feed.haste, haste)
             self._send_alarm.within(0)
@@ -92,11 +93,16 @@ class Lane:
 
     def on_ack(self, ack: Ack) -> None:
         self._acked = max(self._acked, min(ack.have, self.feed.head))
+        while self._unacked and self._unacked[0][1] <= self._acked:
+            self._unacked.popleft()
         if ack.missing:
             self.rewind(Haste.PROMPT)
+        self._await_ack()
 
     def watch_gap(self) -> None:
-        if self.followed and not self.mirror.exact and self._gap_alarm.at == math.inf:
+        if self.mirror.exact:
+            self._gap_alarm.cancel()
+        elif self.followed and self._gap_alarm.at == math.inf:
             self._gap_at = self.mirror.head
             self._gap_alarm.within(REORDER_S)
 
@@ -113,15 +119,10 @@ class Lane:
             self.peer.post(*self.feed.news())
             self.peer.expect()
             self._unacked.append((self.peer.clock.now + ROUND_TRIP_S + ACK_DELAY_S, self.feed.head))
-            self._resend_alarm.by(self._unacked[0][0])
+            self._await_ack()
 
-    def _resend(self) -> None:
-        while self._unacked and self._unacked[0][1] <= self._acked:
-            self._unacked.popleft()
-        if self._unacked and self._unacked[0][0] <= self.peer.clock.now:
-            self.rewind(Haste.PROMPT)
-        elif self._unacked:
-            self._resend_alarm.by(self._unacked[0][0])
+    def _await_ack(self) -> None:
+        self._resend_alarm.move(self._unacked[0][0] if self._unacked else math.inf)
 
 
 class Peer:
@@ -137,14 +138,14 @@ class Peer:
         self.verified_at = 0  # our last poll before that
         self.stash: deque[tuple[int, int, Letter]] = deque(maxlen=MAX_STASH)
         self.lanes: dict[tuple[Topic, int], Lane] = {}
-        self.outbox: list[Part] = []
-        self.haste = Haste.LAZY
-        self.owed: dict[Lane, None] = {}  # acks
+        self._outbox: list[Part] = []
+        self._haste = Haste.LAZY
+        self._owed: dict[Lane, None] = {}  # acks
         self.on_word: dict[Callable[[], None], None] = {}  # called once, at its next letter
         self.expected_since: float | None = None
         self._watch_alarm = Alarm(self.clock, self._watch)
         self._forget_alarm = Alarm(self.clock, self._forget)
-        self._ack_alarm = Alarm(self.clock, lambda: self.post([], Haste.LAZY) if self.owed else None)
+        self._ack_alarm = Alarm(self.clock, lambda: self.post([], Haste.LAZY))
         self._challenged_at = -math.inf
 
     @property
@@ -159,13 +160,21 @@ class Peer:
         return lane
 
     def post(self, parts: Iterable[Part], haste: Haste) -> None:
-        self.outbox += parts
-        self.haste = max(self.haste, haste)
+        self._outbox += parts
+        self._haste = max(self._haste, haste)
         self.peers.waiting[self] = None
 
     def owe_ack(self, lane: Lane) -> None:
-        self.owed[lane] = None
+        self._owed[lane] = None
         self._ack_alarm.within(ACK_DELAY_S)
+
+    def take_post(self) -> tuple[list[Part], Haste]:
+        """Empties its outbox. The acks that we owe it ride along."""
+        acks = [Ack(lane.topic, lane.channel, lane.mirror.have, False) for lane in self._owed]
+        post = self._outbox + acks, self._haste
+        self._outbox, self._haste, self._owed = [], Haste.LAZY, {}
+        self._ack_alarm.cancel()
+        return post
 
     def challenge(self) -> None:
         if self.clock.now >= self._challenged_at + ROUND_TRIP_S / 2:
@@ -181,6 +190,7 @@ class Peer:
     def heard(self) -> None:
         self.expected_since = None
         self._set_late(False)
+        self._watch_alarm.cancel()
         if self.peers.listener.beats(self):
             self.expect()
         if self.channels:
@@ -273,11 +283,10 @@ class Peers:
 
     def flush(self) -> None:
         for peer in self.waiting:
-            acks = [Ack(lane.topic, lane.channel, lane.mirror.have, False) for lane in peer.owed]
+            parts, haste = peer.take_post()
             if peer.channels:
                 heads = self.listener.heads(peer)[:MAX_HEADS]
-                self.send((peer,), heads, peer.outbox + acks, peer.haste, _short(peer.epoch))
-            peer.outbox, peer.haste, peer.owed = [], Haste.LAZY, {}
+                self.send((peer,), heads, parts, haste, _short(peer.epoch))
         self.waiting.clear()
 
     def send(self, to: Iterable[Peer], heads: Heads, parts: list[Part], haste: Haste, epoch: int = 0) -> None:
