@@ -38,6 +38,10 @@ def kept_promises(scenario, **options):
     return simulation, lines
 
 
+def epoch_of(host):
+    return host.relay._life.peers.epoch
+
+
 def replies(lines):
     return [line for line in lines if isinstance(line, record.Reply)]
 

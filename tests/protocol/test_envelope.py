@@ -14,9 +14,10 @@ from airfare.lab.scenario import Cap, Crash, Pause, Restart, Resume, Stop
 from airfare.lab.simulator import Simulation
 from airfare.lab.simulator.host import KEYS
 from airfare.model.stream import State
-from airfare.protocol.letters.envelope import FORMAT, HEADER, MAC_BYTES, WINDOW, Dropped, Keyring, Window, postmark
+from airfare.protocol.letters.envelope import FORMAT, ROOM, WINDOW, Dropped, Keyring, Window, letter_in, postmark
 from airfare.protocol.ports import Send
-from tests.protocol.meshes import mesh, rates, start, wait
+from airfare.protocol.wire import Letter, Poll, encode, tag_of
+from tests.protocol.meshes import epoch_of, mesh, rates, start, wait
 
 NEW_KEY = b"another key"
 
@@ -48,10 +49,10 @@ def play(simulation, datagrams):
     return Counter(simulation.relay("b").status().dropped) - before
 
 
-def damage(rng, datagram):
+def damage(rng, datagram, epoch):
     at = rng.randrange(len(datagram))
     flipped = datagram[:at] + bytes([datagram[at] ^ 1 << rng.randrange(8)]) + datagram[at + 1 :]
-    forged = Keyring([NEW_KEY]).seal(*postmark(datagram)[:2], 2**32 - 1, Keyring(KEYS).open(datagram))
+    forged = Keyring([NEW_KEY]).seal(postmark(datagram)[0], epoch, 2**32 - 1, letter_in(datagram), rng.random() < 0.5)
     return [flipped, datagram[:at], datagram + b"\0", forged, rng.randbytes(at), bytes([FORMAT]) + rng.randbytes(2000)]
 
 
@@ -60,26 +61,56 @@ def test_damaged_forged_and_repeated_datagrams_are_counted_and_change_nothing():
     for t in (2, 5, 9):
         simulation.run_until(t)
         arrived = tape[: len(tape) // 2]
-        bad = [each for datagram in tape for each in damage(rng, datagram)] + arrived
+        epochs = {tag_of(name): epoch_of(host) for name, host in simulation.hosts.items()}
+        bad = [each for datagram in tape for each in damage(rng, datagram, epochs[postmark(datagram)[0]])] + arrived
         dropped = play(simulation, bad)
-        assert (dropped.total(), dropped.keys()) == (len(bad), {"malformed", "forged", "repeated"})
+        assert (dropped.total(), dropped.keys()) == (len(bad), {"malformed", "forged", "repeated", "stranger"})
     assert simulation.finish() == undisturbed.finish()
 
 
 @given(st.data())
 @settings(max_examples=500, deadline=None)
 def test_whatever_is_sealed_is_either_read_or_dropped(tape, data):
-    body = data.draw(st.sampled_from(tape))[HEADER.size : -MAC_BYTES]
+    body = encode(letter_in(data.draw(st.sampled_from(tape))))
     at = data.draw(st.integers(0, len(body)))
     body = body[:at] + data.draw(st.binary(max_size=12)) + body[at + data.draw(st.integers(0, 12)) :]
     with suppress(Dropped):
-        Keyring(KEYS).open(Keyring(KEYS).seal(1, 1, 1, Raw(body)))
+        Keyring(KEYS).open(Keyring(KEYS).seal(1, 1, 1, Raw(body)), 1)
+
+
+@given(st.data())
+@settings(max_examples=500, deadline=None)
+def test_whatever_is_inflated_is_either_read_or_dropped(data):
+    datagram = Keyring(KEYS).seal(1, 1, 1, Letter(0, (), tuple(map(Poll, range(100)))))
+    at = data.draw(st.integers(1, len(datagram)))
+    with suppress(Dropped):
+        letter_in(datagram[:at] + data.draw(st.binary(max_size=12)) + datagram[at + data.draw(st.integers(0, 12)) :])
+
+
+def test_a_long_letter_is_deflated_but_may_be_no_longer_for_it():
+    fits, bomb = (Letter(0, (), (Poll(1),) * polls) for polls in (ROOM // 4, ROOM))
+    assert Keyring(KEYS).open(sealed := Keyring(KEYS).seal(1, 1, 1, fits), 1) == fits
+    assert len(sealed) < 100
+    with pytest.raises(Dropped, match="malformed"):
+        Keyring(KEYS).open(Keyring(KEYS).seal(1, 1, 1, bomb), 1)
+
+
+@given(st.integers(0, 63))
+def test_every_bit_of_an_epoch_is_proved_even_when_it_is_left_out(bit):
+    datagram = Keyring(KEYS).seal(1, 7, 1, Letter(0, (), ()), introduce=False)
+    assert (postmark(datagram), Keyring(KEYS).open(datagram, 7)) == ((1, 0, 1), Letter(0, (), ()))
+    with pytest.raises(Dropped, match="forged"):
+        Keyring(KEYS).open(datagram, 7 ^ 1 << bit)
+
+
+def test_the_epoch_is_left_out_once_neighbours_know_it(tape):
+    assert (bool(postmark(tape[0])[1]), bool(postmark(tape[-1])[1])) == (True, False)
 
 
 @pytest.mark.parametrize("body", [b"\x91" * 1300, b"\x94\x00\x90\x90" + b"\x91" * 1300, b"\xdd\xff\xff\xff\xff"])
 def test_a_bottomless_letter_is_malformed(body):
     with pytest.raises(Dropped, match="malformed"):
-        Keyring(KEYS).open(Keyring(KEYS).seal(1, 1, 1, Raw(body)))
+        Keyring(KEYS).open(Keyring(KEYS).seal(1, 1, 1, Raw(body)), 1)
 
 
 @given(st.lists(st.integers(0, 20) | st.integers(WINDOW - 5, WINDOW + 20) | st.integers(0, 2**32)))
@@ -121,7 +152,7 @@ def test_a_recording_does_not_keep_a_dead_neighbour_alive():
 def test_the_key_is_rotated_one_relay_at_a_time_without_a_stream_noticing():
     simulation, tape = recorded()
     simulation.run_until(5)
-    old = Keyring(KEYS).seal(*postmark(tape[-1])[:2], 10**6, Keyring(KEYS).open(tape[-1]))
+    old = Keyring(KEYS).seal(tag_of("a"), epoch_of(simulation.hosts["a"]), 10**6, letter_in(tape[-1]))
     for keys in ([*KEYS, NEW_KEY], [NEW_KEY, *KEYS], [NEW_KEY]):
         for relay in "abc":
             simulation.relay(relay).rekey(keys)

@@ -3,8 +3,7 @@
 import pytest
 
 from airfare.lab.simulator import Simulation
-from airfare.lab.simulator.host import KEYS
-from airfare.protocol.letters.envelope import Keyring
+from airfare.protocol.letters.envelope import letter_in
 from airfare.protocol.letters.feed import COPIES, Haste
 from airfare.protocol.ports import Send, Thin
 from airfare.protocol.wire import Offer, Span
@@ -12,7 +11,7 @@ from tests.protocol.meshes import link, mesh, start
 
 
 def offers_in(send):
-    spans = [part for part in Keyring(KEYS).open(send.datagram).parts if isinstance(part, Span)]
+    spans = [part for part in letter_in(send.datagram).parts if isinstance(part, Span)]
     return [entry for span in spans for entry in span.entries if isinstance(entry, Offer)]
 
 

@@ -11,10 +11,9 @@ from hypothesis import strategies as st
 from airfare.lab.audit import check
 from airfare.lab.scenario import Control, Hearing, Stop
 from airfare.lab.simulator import Simulation
-from airfare.lab.simulator.host import KEYS
 from airfare.model.stream import State
 from airfare.protocol.constants import SILENCE_S
-from airfare.protocol.letters.envelope import Keyring
+from airfare.protocol.letters.envelope import letter_in
 from airfare.protocol.neighbourhood.atlas import Atlas
 from airfare.protocol.ports import Send
 from airfare.protocol.wire import Pong, Span
@@ -65,7 +64,7 @@ class Trapper(Adversary):
     """Holds up the budgets on their way to the receivers, and then keeps them from the guards that hear those."""
 
     def delays(self, now, writer, reader, datagram):
-        if not 3 <= now < 3.8 or not any(isinstance(part, Span) for part in Keyring(KEYS).open(datagram).parts):
+        if not 3 <= now < 3.8 or not any(isinstance(part, Span) for part in letter_in(datagram).parts):
             return [0]
         if writer.isupper():
             return [0] if reader == writer.lower() else []

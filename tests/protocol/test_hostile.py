@@ -14,10 +14,10 @@ from airfare.lab.scenario import Crash, Restart
 from airfare.lab.simulator import Simulation
 from airfare.lab.simulator.host import KEYS
 from airfare.model.stream import Cap, Explain, Start, Stop, Stream
-from airfare.protocol.letters.envelope import HEADER, MAC_BYTES, Dropped, Keyring, postmark
+from airfare.protocol.letters.envelope import Dropped, Keyring, letter_in, postmark
 from airfare.protocol.ports import Send
 from airfare.protocol.wire import Kind, Topic, encode, link_of, tag_of
-from tests.protocol.meshes import LADDERS, link, mesh
+from tests.protocol.meshes import LADDERS, epoch_of, link, mesh
 
 KEYRING = Keyring(KEYS)
 TAGS = [tag_of(name) for name in "abcm"]
@@ -54,10 +54,11 @@ def turn_traitor(host, rng, share):
     def send(now, send):
         datagram = send.datagram
         if rng.random() < share:
-            letter = msgspec.msgpack.decode(datagram[HEADER.size : -MAC_BYTES])
+            letter = msgspec.msgpack.decode(encode(letter_in(datagram)))
             for _ in range(rng.randrange(1, 4)):
                 letter = mutate(rng, letter)
-            datagram = KEYRING.seal(*postmark(datagram), letter)
+            tag, _, counter = postmark(datagram)
+            datagram = KEYRING.seal(tag, epoch_of(host), counter, letter)
         if len(datagram) <= 1400:
             transmit(now, Send(datagram, send.to))
 
@@ -79,7 +80,7 @@ def betray(seed):
 
     def readable(host, output):
         if isinstance(output, Send) and host.name != "m":
-            KEYRING.open(output.datagram)
+            KEYRING.open(output.datagram, epoch_of(host))
 
     simulation.watch(readable)
     simulation.run_until(rng.choice([-5, 0, 4, 6]))
@@ -109,8 +110,8 @@ def test_no_sealed_letter_ends_a_relay(seed):
 )
 def test_an_entry_that_could_not_be_used_or_passed_on_is_malformed(entry):
     def sealed(*entries):
-        return KEYRING.seal(1, 1, 1, [0, [], [[0, Topic.BOARD, 1, 0, 1, 1, entries]]])
+        return KEYRING.seal(1, 1, 1, [0, [], [[0, Topic.BOARD, 1, 0, 1, 0, entries]]])
 
-    KEYRING.open(sealed())
+    KEYRING.open(sealed(), 1)
     with pytest.raises(Dropped, match="malformed"):
-        KEYRING.open(sealed(entry))
+        KEYRING.open(sealed(entry), 1)

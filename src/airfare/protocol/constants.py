@@ -42,6 +42,7 @@ ROUND_TRIP_S = 0.42  # to a neighbour, before asking again
 REORDER_S = 0.05  # a gap in a feed that lasts this long is a loss
 ACK_DELAY_S = 0.15  # in the hope of riding with something else
 COPY_GAP_S = 0.015  # between the copies of a hasty datagram
+DEFLATE_BYTES = 100  # a longer letter repeats its links and groups enough to be worth the 20 microseconds
 
 # Guards
 PLAN_GAP_S = 0.15  # between plans, for news of other links

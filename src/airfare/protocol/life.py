@@ -8,7 +8,9 @@ from airfare.protocol.guarding.guard import Guard
 from airfare.protocol.guarding.pricebook import PriceBook
 from airfare.protocol.guarding.transit import Transit
 from airfare.protocol.letters.feed import Change, Haste
-from airfare.protocol.letters.peers import Heads, Lane, Peer, Peers
+from airfare.protocol.letters.lane import Lane
+from airfare.protocol.letters.peers import Peer, Peers
+from airfare.protocol.letters.post import Heads
 from airfare.protocol.neighbourhood.atlas import Atlas
 from airfare.protocol.ports import NextHop, Output, Survey
 from airfare.protocol.sessions.home import Home

@@ -334,13 +334,13 @@ class Topic(IntEnum):
 
 
 class Span(Value, frozen=True, tag=0):
-    """The entries of a feed that last changed in (low, high], when the feed stood at `head`."""
+    """The entries of a feed that last changed in the `length` positions after `low`. It had got `further` by then."""
 
     topic: Topic
     channel: int
-    low: Count
-    high: Count
-    head: Count
+    low: Serial
+    length: Serial
+    further: Serial
     entries: tuple[Entry | Gone, ...]
 
 
@@ -362,7 +362,16 @@ class Pong(Value, frozen=True, tag=3):
     number: Count
 
 
-Part: TypeAlias = Span | Ack | Poll | Pong
+class Circular(Value, frozen=True, tag=4):
+    """Spans for several readers, with the same entries."""
+
+    topic: Topic
+    channel: int
+    readers: tuple[tuple[Count, Serial, Serial, Serial], ...]  # each one's epoch, and its span's three numbers
+    entries: tuple[Entry | Gone, ...]
+
+
+Part: TypeAlias = Span | Ack | Poll | Pong | Circular
 
 
 class Letter(Value, frozen=True):

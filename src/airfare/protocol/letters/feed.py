@@ -6,6 +6,7 @@ later news, and knows separately up to where it has missed nothing.
 
 from collections.abc import Callable, Container, Iterator
 from enum import IntEnum
+from heapq import heappop, heappush
 from itertools import count
 from typing import TypeAlias
 
@@ -80,12 +81,12 @@ class Feed:
         for position, entry in reversed(changes):
             more = len(encode(entry))
             if entries and size + more > SPAN_ROOM:
-                yield Span(self.topic, self.channel, low, high, self.head, tuple(entries))
+                yield Span(self.topic, self.channel, low, high - low, self.head - high, tuple(entries))
                 entries, size, low = [], 0, high
             entries.append(entry)
             size, high = size + more, position
         if entries:
-            yield Span(self.topic, self.channel, low, high, self.head, tuple(entries))
+            yield Span(self.topic, self.channel, low, high - low, self.head - high, tuple(entries))
 
 
 class Mirror:
@@ -96,7 +97,7 @@ class Mirror:
         self.solid = 0  # nothing here is older than the feed was at this position
         self._owed = 0  # the spans up to `have` left out keys that had changed again, up to here
         self._stamps: dict[Key, int] = {}
-        self._early: set[tuple[int, int, int]] = set()
+        self._early: list[tuple[int, int, int]] = []  # a heap
 
     @property
     def exact(self) -> bool:
@@ -109,30 +110,30 @@ class Mirror:
 
     def apply(self, span: Span) -> list[Change]:
         changes: list[Change] = []
-        if span.high <= self.have or len(self._stamps) >= MAX_KEYS:
+        high = span.low + span.length
+        head = high + span.further
+        if high <= self.have or len(self._stamps) >= MAX_KEYS:
             return changes
         for entry in span.entries:
             key = entry.key
-            if self._stamps.get(key, 0) < span.high:
-                self._stamps[key] = span.high
+            if self._stamps.get(key, 0) < high:
+                self._stamps[key] = high
                 if not isinstance(entry, Gone):
                     self.entries[key] = entry
                     changes.append((key, entry))
                 elif self.entries.pop(key, None) is not None:
                     changes.append((key, None))
-        self.head = max(self.head, span.head)
-        if span.low <= self.have or len(self._early) < MAX_EARLY:
-            self._early.add((span.low, span.high, span.head))
-            self._join()
+        self.head = max(self.head, head)
+        if span.low <= self.have:
+            self._join(high, head)
+            while self._early and self._early[0][0] <= self.have:
+                self._join(*heappop(self._early)[1:])
+        elif len(self._early) < MAX_EARLY:
+            heappush(self._early, (span.low, high, head))
         return changes
 
-    def _join(self) -> None:
-        for early in sorted(self._early):
-            low, high, head = early
-            if low > self.have:
-                break
-            self._early.remove(early)
-            if high > self.have:
-                self.have, self._owed = high, max(self._owed, head)
-            if self.have >= self._owed:
-                self.solid = self.have
+    def _join(self, high: int, head: int) -> None:
+        if high > self.have:
+            self.have, self._owed = high, max(self._owed, head)
+            if high >= self._owed:
+                self.solid = high

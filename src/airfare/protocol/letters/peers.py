@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter, deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from typing import Protocol
 
 from airfare.protocol.clock import Alarm, Clock
@@ -13,17 +13,17 @@ from airfare.protocol.constants import (
     IDLE_PROBE_S,
     LINGER_S,
     PROBE_S,
-    REORDER_S,
     ROUND_TRIP_S,
     SILENCE_S,
 )
-from airfare.protocol.letters.envelope import ROOM, Dropped, Keyring, Window, postmark
-from airfare.protocol.letters.feed import COPIES, DELAY_S, Change, Feed, Haste, Mirror
+from airfare.protocol.letters.envelope import Dropped, Keyring, Window, postmark
+from airfare.protocol.letters.feed import COPIES, Change, Haste
+from airfare.protocol.letters.lane import Lane
+from airfare.protocol.letters.post import Heads, circulars, letters, span_for
 from airfare.protocol.ports import Link, Output, Send
-from airfare.protocol.wire import Ack, Letter, Part, Poll, Pong, Span, Topic, encode, tag_of
+from airfare.protocol.wire import Ack, Circular, Letter, Part, Poll, Pong, Span, Topic, encode, tag_of
 
-Heads = tuple[tuple[int, int], ...]
-
+SHORT = 0xFFFFFFFF  # the part of an epoch that addresses a letter
 MAX_STASH = 64  # letters from an epoch that is not verified yet
 MAX_HEADS = 12  # channels shared with one neighbour
 MAX_LANES = 2 * MAX_HEADS + 3
@@ -42,7 +42,7 @@ class Listener(Protocol):
     def needs(self, peer: "Peer") -> bool:
         """Would we act on its coming back?"""
 
-    def on_changes(self, lane: "Lane", changes: list[Change]) -> None: ...
+    def on_changes(self, lane: Lane, changes: list[Change]) -> None: ...
     def on_heads(self, peer: "Peer", heads: Heads, counter: int, answered: int) -> None: ...
     def on_gap(self, peer: "Peer", ack: Ack) -> None:
         """It has missed part of a board."""
@@ -55,76 +55,6 @@ class Listener(Protocol):
         """Its `late` has changed."""
 
 
-class Lane:
-    """One topic with one neighbour: our feed to it, and our mirror of its feed. A board's feed is shared instead."""
-
-    def __init__(self, peer: "Peer", topic: Topic, channel: int) -> None:
-        self.peer, self.topic, self.channel = peer, topic, channel
-        self._send_alarm = Alarm(peer.clock, self._send)
-        self.feed = Feed(topic, channel, lambda haste: self._send_alarm.within(DELAY_S[haste]))
-        self.mirror = Mirror()
-        self.followed = topic is not Topic.BOARD  # gaps are worth repairing
-        self._acked = 0
-        self._unacked: deque[tuple[float, int]] = deque()  # when to send again, unless acknowledged this far
-        self._resend_alarm = Alarm(peer.clock, lambda: self.rewind(Haste.PROMPT))
-        self._gap_alarm = Alarm(peer.clock, self._report_gap)
-        self._gap_at = 0
-
-    def restart(self) -> list[Change]:
-        """The neighbour has lost all that we told it, and all that it told us is void."""
-        void, self.mirror = self.mirror, Mirror()
-        self._acked = 0
-        return [(key, None) for key in void.entries]
-
-    def rewind(self, haste: Haste) -> None:
-        """Sends again all that is not acknowledged."""
-        self._unacked.clear()
-        self._resend_alarm.cancel()
-        if self._acked < self.feed.head:
-            self.feed.sent, self.feed.haste = self._acked, max(self.feed.haste, haste)
-            self._send_alarm.within(0)
-
-    def on_span(self, span: Span) -> list[Change]:
-        changes = self.mirror.apply(span)
-        if self.topic is not Topic.BOARD:
-            self.peer.owe_ack(self)
-        self.watch_gap()
-        return changes
-
-    def on_ack(self, ack: Ack) -> None:
-        self._acked = max(self._acked, min(ack.have, self.feed.head))
-        while self._unacked and self._unacked[0][1] <= self._acked:
-            self._unacked.popleft()
-        if ack.missing:
-            self.rewind(Haste.PROMPT)
-        self._await_ack()
-
-    def watch_gap(self) -> None:
-        if self.mirror.exact:
-            self._gap_alarm.cancel()
-        elif self.followed and self._gap_alarm.at == math.inf:
-            self._gap_at = self.mirror.head
-            self._gap_alarm.within(REORDER_S)
-
-    def _report_gap(self) -> None:
-        if self.followed and self.peer.alive and self.mirror.have < self._gap_at:
-            self.peer.post([Ack(self.topic, self.channel, self.mirror.have, True)], Haste.PROMPT)
-            self._gap_at = self.mirror.head
-            self._gap_alarm.within(ROUND_TRIP_S)
-        elif self.peer.alive:
-            self.watch_gap()
-
-    def _send(self) -> None:
-        if self.peer.epoch and self.peer.alive and self.feed.sent < self.feed.head:
-            self.peer.post(*self.feed.news())
-            self.peer.expect()
-            self._unacked.append((self.peer.clock.now + ROUND_TRIP_S + ACK_DELAY_S, self.feed.head))
-            self._await_ack()
-
-    def _await_ack(self) -> None:
-        self._resend_alarm.move(self._unacked[0][0] if self._unacked else math.inf)
-
-
 class Peer:
     def __init__(self, peers: "Peers", name: str) -> None:
         self.peers, self.clock, self.name, self.tag = peers, peers.clock, name, tag_of(name)
@@ -134,12 +64,13 @@ class Peer:
         self.late = False  # it has had to be asked for a sign of life
         self.forgotten = True  # not alive for so long that its senders must have stalled
         self.epoch = 0  # its present life, once verified
+        self.knows_us = False  # it has verified ours
         self.window = Window(0)
         self.verified_at = 0  # our last poll before that
         self.stash: deque[tuple[int, int, Letter]] = deque(maxlen=MAX_STASH)
         self.lanes: dict[tuple[Topic, int], Lane] = {}
-        self._outbox: list[Part] = []
-        self._haste = Haste.LAZY
+        self.outbox: list[Part] = []
+        self.haste = Haste.LAZY
         self._owed: dict[Lane, None] = {}  # acks
         self.on_word: dict[Callable[[], None], None] = {}  # called once, at its next letter
         self.expected_since: float | None = None
@@ -160,21 +91,18 @@ class Peer:
         return lane
 
     def post(self, parts: Iterable[Part], haste: Haste) -> None:
-        self._outbox += parts
-        self._haste = max(self._haste, haste)
+        self.outbox += parts
+        self.haste = max(self.haste, haste)
         self.peers.waiting[self] = None
 
     def owe_ack(self, lane: Lane) -> None:
         self._owed[lane] = None
         self._ack_alarm.within(ACK_DELAY_S)
 
-    def take_post(self) -> tuple[list[Part], Haste]:
-        """Empties its outbox. The acks that we owe it ride along."""
-        acks = [Ack(lane.topic, lane.channel, lane.mirror.have, False) for lane in self._owed]
-        post = self._outbox + acks, self._haste
-        self._outbox, self._haste, self._owed = [], Haste.LAZY, {}
+    def take_acks(self) -> list[Part]:
+        owed, self._owed = self._owed, {}
         self._ack_alarm.cancel()
-        return post
+        return [Ack(lane.topic, lane.channel, lane.mirror.have, False) for lane in owed]
 
     def challenge(self) -> None:
         if self.clock.now >= self._challenged_at + ROUND_TRIP_S / 2:
@@ -282,19 +210,38 @@ class Peers:
                 peer.expected_since += seconds
 
     def flush(self) -> None:
+        if len(self.waiting) > 1:
+            self._circulate()
         for peer in self.waiting:
-            parts, haste = peer.take_post()
+            parts = peer.outbox + peer.take_acks()
             if peer.channels:
-                heads = self.listener.heads(peer)[:MAX_HEADS]
-                self.send((peer,), heads, parts, haste, _short(peer.epoch))
+                self.send((peer,), self.listener.heads(peer)[:MAX_HEADS], parts, peer.haste, peer.epoch & SHORT)
+            peer.outbox, peer.haste = [], Haste.LAZY
         self.waiting.clear()
 
-    def send(self, to: Iterable[Peer], heads: Heads, parts: list[Part], haste: Haste, epoch: int = 0) -> None:
-        names = tuple(peer.name for peer in to)
+    def _circulate(self) -> None:
+        """News that is the same for several neighbours, as most of a hub's is, goes in one letter."""
+        alike: dict[object, list[tuple[Peer, Span]]] = {}
+        for peer in self.waiting:
+            match peer.outbox:
+                case [Span() as span] if span.topic is not Topic.BOARD and peer.channels:
+                    news = peer.channels, peer.haste, span.topic, span.channel, encode(span.entries)
+                    alike.setdefault(news, []).append((peer, span))
+        for spans in alike.values():
+            if len(spans) > 1:
+                readers = [peer for peer, _ in spans]
+                parts = list(circulars([(peer.epoch & SHORT, span) for peer, span in spans]))
+                self.send(readers, (), parts, readers[0].haste)
+                for peer in readers:
+                    peer.outbox, peer.haste = [], Haste.LAZY
+                    del self.waiting[peer]
+
+    def send(self, to: Collection[Peer], heads: Heads, parts: Sequence[Part], haste: Haste, epoch: int = 0) -> None:
+        names, introduce = tuple([peer.name for peer in to]), not all(peer.knows_us for peer in to)
         sends = []
-        for letter in _letters(epoch, heads, parts):
+        for letter in letters(epoch, heads, parts):
             self.counter += 1
-            sends.append(Send(self.keyring.seal(self.tag, self.epoch, self.counter, letter), names))
+            sends.append(Send(self.keyring.seal(self.tag, self.epoch, self.counter, letter, introduce), names))
         self._outputs += sends
         for copy in range(1, COPIES[haste]):
             Alarm(self.clock, lambda: self._outputs.extend(sends)).within(copy * COPY_GAP_S)
@@ -303,24 +250,33 @@ class Peers:
         try:
             tag, epoch, counter = postmark(datagram)
             peer = self.by_tag.get(tag)
-            if peer is not None and epoch == peer.epoch and peer.window.seen(counter):
-                raise Dropped("repeated")
-            letter = self.keyring.open(datagram)
-            if peer is None:
-                raise Dropped("stranger")
-            if epoch == peer.epoch:
+            if not peer or not peer.epoch or epoch not in (0, peer.epoch):
+                self._vet(peer, epoch, counter, datagram)
+            elif peer.window.seen(counter):
+                self.dropped["repeated"] += 1  # every other datagram, so not worth an exception
+            else:
+                letter = self.keyring.open(datagram, peer.epoch)
                 peer.window.add(counter)
                 self._read(peer, counter, letter)
-            else:
-                self._vet(peer, epoch, counter, letter)
         except Dropped as reason:
             self.dropped[reason.args[0]] += 1
 
     def _answered(self, letter: Letter) -> int:
-        pongs = [part.number for part in letter.parts if isinstance(part, Pong) and part.epoch == self.epoch]
-        return max(pongs, default=0)
+        answered = 0
+        for part in letter.parts:
+            if isinstance(part, Pong) and part.epoch == self.epoch:
+                answered = max(answered, part.number)
+        return answered
 
-    def _vet(self, peer: Peer, epoch: int, counter: int, letter: Letter) -> None:
+    def _vet(self, peer: Peer | None, epoch: int, counter: int, datagram: bytes) -> None:
+        """Takes a datagram from a life that we have not verified."""
+        letter = self.keyring.open(datagram, epoch) if epoch else None
+        if peer is None:
+            raise Dropped("stranger")
+        if letter is None:  # it was written for our last life
+            peer.challenge()
+            raise Dropped("unverified")
+        peer.knows_us = False
         if self._answered(letter) <= peer.verified_at:
             if not any(stashed[:2] == (epoch, counter) for stashed in peer.stash):
                 peer.stash.append((epoch, counter, letter))
@@ -343,13 +299,15 @@ class Peers:
             self._read(peer, number, early)
 
     def _read(self, peer: Peer, counter: int, letter: Letter) -> None:
-        ours = letter.to == _short(self.epoch)
+        ours = letter.to == self.epoch & SHORT
+        peer.knows_us |= ours
         for part in letter.parts:
             if isinstance(part, Span):
-                known = (part.topic, part.channel) in peer.lanes or len(peer.lanes) < MAX_LANES
-                if known and (ours or part.topic is Topic.BOARD):
-                    lane = peer.lane(part.topic, part.channel)
-                    self.listener.on_changes(lane, lane.on_span(part))
+                if ours or part.topic is Topic.BOARD:
+                    self._take(peer, part)
+            elif isinstance(part, Circular):
+                if span := span_for(self.epoch & SHORT, part):
+                    self._take(peer, span)
             elif isinstance(part, Poll):
                 peer.post([Pong(peer.epoch, part.number)], Haste.PROMPT)
             elif isinstance(part, Ack) and ours:
@@ -364,19 +322,7 @@ class Peers:
             while peer.on_word:
                 peer.on_word.popitem()[0]()
 
-
-def _short(epoch: int) -> int:
-    return epoch & 0xFFFFFFFF
-
-
-def _letters(to: int, heads: Heads, parts: list[Part]) -> Iterator[Letter]:
-    """The very largest entries leave no room for the heads, which the next letter brings."""
-    room = ROOM - len(encode(Letter(to, heads, ()))) - 2
-    size = first = 0
-    for index, part in enumerate(parts):
-        more = len(encode(part))
-        if size + more > room and index > first:
-            yield Letter(to, heads if size <= room else (), tuple(parts[first:index]))
-            size, first = 0, index
-        size += more
-    yield Letter(to, heads if size <= room else (), tuple(parts[first:]))
+    def _take(self, peer: Peer, span: Span) -> None:
+        if len(peer.lanes) < MAX_LANES or (span.topic, span.channel) in peer.lanes:
+            lane = peer.lane(span.topic, span.channel)
+            self.listener.on_changes(lane, lane.on_span(span))

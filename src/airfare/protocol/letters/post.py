@@ -1,0 +1,45 @@
+"""What is to be sent, packed into letters that each fit a datagram."""
+
+from collections.abc import Iterator, Sequence
+from typing import TypeAlias
+
+from airfare.protocol.letters.envelope import ROOM
+from airfare.protocol.wire import Circular, Letter, Part, Span, encode
+
+Heads: TypeAlias = tuple[tuple[int, int], ...]
+
+READER_BYTES = 33  # at most, in a circular
+CIRCULAR_BYTES = 32  # at most, around its readers and entries
+
+
+def letters(to: int, heads: Heads, parts: Sequence[Part]) -> Iterator[Letter]:
+    """The very largest entries leave no room for the heads, which the next letter brings."""
+    whole = Letter(to, heads, tuple(parts))
+    if len(encode(whole)) <= ROOM:
+        yield whole
+        return
+    room = ROOM - len(encode(Letter(to, heads, ()))) - 2
+    size = first = 0
+    for index, part in enumerate(parts):
+        more = len(encode(part))
+        if size + more > room and index > first:
+            yield Letter(to, heads if size <= room else (), tuple(parts[first:index]))
+            size, first = 0, index
+        size += more
+    yield Letter(to, heads if size <= room else (), tuple(parts[first:]))
+
+
+def circulars(spans: Sequence[tuple[int, Span]]) -> Iterator[Circular]:
+    """For spans with the same entries, each with its reader's epoch."""
+    first = spans[0][1]
+    readers = tuple((to, span.low, span.length, span.further) for to, span in spans)
+    most = max(1, (ROOM - CIRCULAR_BYTES - len(encode(first.entries))) // READER_BYTES)
+    for start in range(0, len(readers), most):
+        yield Circular(first.topic, first.channel, readers[start : start + most], first.entries)
+
+
+def span_for(to: int, circular: Circular) -> Span | None:
+    for epoch, low, length, further in circular.readers:
+        if epoch == to:
+            return Span(circular.topic, circular.channel, low, length, further, circular.entries)
+    return None
