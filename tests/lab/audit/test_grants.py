@@ -1,5 +1,6 @@
 import pytest
 
+from airfare.lab import record
 from airfare.lab.scenario import Heal, Partition, Pause, Resume
 from airfare.model.stream import State
 
@@ -106,3 +107,9 @@ def test_a_final_state_is_never_left(story):
     story.stop(2, "s")
     story.rate(4, "s", 500)
     assert story.broken() == {"version", "durability"}
+
+
+def test_an_active_stream_cannot_escape_the_audit_by_naming_no_path(story):
+    story.start(1, "s", "ab")
+    story.lines.append(record.Rate(5, "s", (2, 1), State.ACTIVE, 4000, ()))
+    assert story.broken() == {"base"}

@@ -1,6 +1,13 @@
 import pytest
 
 from airfare.lab.scenario import Pause, Resume
+from airfare.model.stream import State
+
+
+def test_a_stream_must_not_be_stopped_unasked(story):
+    story.start(1, "s", "ab")
+    story.tell(5, "s", State.STOPPED)
+    assert story.broken() == {"durability"}
 
 
 def test_a_stopped_stream_must_not_run(story):

@@ -25,6 +25,8 @@ def base(run: Run) -> Iterator[Breach]:
         for rate in stream.rates:
             if rate.kbps not in (layers if rate.state is State.ACTIVE else {0}):
                 yield Breach(rate.t, f"{stream.name} is {rate.state} at {rate.kbps} kbps")
+            if rate.state is State.ACTIVE and not rate.path:
+                yield Breach(rate.t, f"{stream.name} is active on no path")
         for path, on in stream.paths.items():
             for t, _ in run.spans(on & ~stream.route.paths.get(path, NEVER).highest(MOVE_S)):
                 yield Breach(t, f"{stream.name} is active on {'>'.join(path)}, which is not its route")

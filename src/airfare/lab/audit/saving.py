@@ -20,7 +20,7 @@ def durability(run: Run) -> Iterator[Breach]:
     at_home = defaultdict(list)
     for stream in run.streams.values():
         at_home[stream.start.home].append(stream)
-        yield from _outlives_its_end(stream)
+        yield from _ends_wrongly(stream)
         yield from _passes_its_cap(stream)
     for listing in run.each(Listing):
         for name in sorted(listing.streams.keys() - {stream.name for stream in at_home[listing.relay]}):
@@ -30,9 +30,11 @@ def durability(run: Run) -> Iterator[Breach]:
                 yield Breach(listing.t, f"{listing.relay} {wrong}")
 
 
-def _outlives_its_end(stream: History) -> Iterator[Breach]:
+def _ends_wrongly(stream: History) -> Iterator[Breach]:
     if (t := stream.stop.acknowledged) < inf and stream.active.ever(t):
         yield Breach(t, f"{stream.name} runs after its stop was acknowledged")
+    if (t := stream.first(State.STOPPED)) < stream.stop.sent:
+        yield Breach(t, f"{stream.name} was stopped although nobody asked")
     if stream.refused and stream.active.ever(stream.opening.answered):
         yield Breach(stream.opening.answered, f"{stream.name} runs although it was refused")
     for exchange in stream.exchanges:
