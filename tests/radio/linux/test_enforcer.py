@@ -129,6 +129,7 @@ def test_stalled_and_preempted_streams_are_silenced_until_their_port_is_granted_
             (State.STOPPED, 0, 4),
             (State.PREEMPTED, 0, 0),
             (State.ACTIVE, 500, 1),
+            (State.STOPPED, 0, 4),
         ]:
             grant(enforcer, kbps, state)
             await comes_to_pass(traffic, layers)

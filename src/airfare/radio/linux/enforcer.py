@@ -40,6 +40,7 @@ class Limits:
             if flow and grant.state is State.PREEMPTED:
                 self._preempted[flow] = now + SILENCE_PREEMPTED_S
         else:
+            self._preempted = {other: until for other, until in self._preempted.items() if other != flow}
             self._grants[stream.name] = flow, Limit(layers_under(stream.ladder, grant.kbps), grant.kbps)
         metrics.UNENFORCED_STREAMS.set(sum(flow is None for flow, _ in self._grants.values()))
 

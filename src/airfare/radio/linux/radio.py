@@ -118,7 +118,8 @@ class LinuxRadio:
         metrics.UNMEASURED_LINKS.labels(name).set(interface.unmeasured())
 
     def _take_survey(self, now: float) -> None:
-        if self._routes_moved or self._routing.overgrown:
+        self._routing.forget(now)
+        if self._routes_moved:
             self._routes_moved = False
             self._routing.refresh()
         last = self._survey

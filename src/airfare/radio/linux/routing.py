@@ -9,6 +9,7 @@ from airfare.radio.linux.interface import Interface
 from airfare.radio.linux.kernel import Address, Kernel
 
 MAX_DESTINATIONS = 4096
+FORGET_S = 30.0
 
 
 class Hop(Struct, frozen=True):
@@ -32,12 +33,11 @@ class Routing:
         self._kernel = kernel
         self._interfaces = interfaces
         self._hops: dict[str, Hop | None] = {}
-
-    @property
-    def overgrown(self) -> bool:
-        return len(self._hops) > MAX_DESTINATIONS
+        self._asked: set[str] = set()
+        self._forget_at = 0.0
 
     def next_hop(self, destination: str) -> str | None:
+        self._asked.add(destination)
         if destination not in self._hops:
             self._hops[destination] = self._find(destination)
         hop = self._hops[destination]
@@ -47,10 +47,16 @@ class Routing:
         return {hop for hop in self._hops.values() if hop}
 
     def refresh(self) -> None:
-        """Forgetting counts as a change, so the relay asks again about the destinations that it still needs."""
-        hops = {} if self.overgrown else {destination: self._find(destination) for destination in self._hops}
+        hops = {destination: self._find(destination) for destination in self._hops}
         if hops != self._hops:
             self._hops = hops
+            self.version += 1
+
+    def forget(self, now: float) -> None:
+        """Keeps `refresh` short. It counts as a change, so the relay asks again about all that it still needs."""
+        if self._hops and (now >= self._forget_at or len(self._hops) > MAX_DESTINATIONS):
+            self._hops = {destination: self._hops[destination] for destination in self._asked}
+            self._asked, self._forget_at = set(), now + FORGET_S
             self.version += 1
 
     def _find(self, destination: str) -> Hop | None:
