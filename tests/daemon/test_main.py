@@ -1,10 +1,15 @@
+import fcntl
 import resource
 import signal
+import socket
+import subprocess
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
 
-from tests.daemon.rooftops import KEY, airfare, chain, wait_for
+from airfare.daemon.main import raise_file_limit
+from tests.daemon.rooftops import AIRFARE, KEY, airfare, chain, wait_for
 
 pytestmark = pytest.mark.realtime
 
@@ -85,3 +90,51 @@ def test_a_token_guards_all_but_the_health_check(tmp_path):
 def test_a_relay_sheds_what_its_command_line_loaded(tmp_path):
     with chain(tmp_path) as (home, *_):
         assert "pydantic" not in Path(f"/proc/{home.process.pid}/maps").read_text()
+
+
+def test_a_log_that_nobody_reads_holds_up_nothing(tmp_path):
+    with chain(tmp_path, names="ab") as (home, _):
+        home.stop()
+        command = [AIRFARE, "relay", "--config", home.folder / "relay.toml"]
+        with subprocess.Popen(command, stderr=subprocess.PIPE) as home.process:
+            try:
+                fcntl.fcntl(home.process.stderr, fcntl.F_SETPIPE_SZ, 4096)
+                home.wait_until_ready()
+                for number in range(40):
+                    assert home.start_stream(f"{number:064}", to="b")[0] == 200
+                assert home.stop(signal.SIGTERM) == 0
+            finally:
+                home.stop()
+
+
+def test_strangers_who_hold_connections_open_take_little_memory_and_shut_nobody_out(tmp_path):
+    def resident_mb():
+        return int(Path(f"/proc/{home.process.pid}/statm").read_text().split()[1]) * resource.getpagesize() / 1e6
+
+    raise_file_limit()
+    (tmp_path / "token").write_text("a long enough secret")
+    token = {"Authorization": "Bearer a long enough secret"}
+    with chain(tmp_path, names="ab", api='token_file = "../token"') as (home, _), ExitStack() as stack:
+        home.call("PUT", "/v1/streams/news", {"to": "b", "ladder": [[500, 55]]}, token)
+        events = stack.enter_context(home.open("GET", "/v1/streams/news/grants", headers=token))
+        before = resident_mb()
+        for headers in [3] * 2500 + [12] * 2500 + [120] * 200:
+            stranger = stack.enter_context(socket.create_connection(("127.0.0.1", home.port)))
+            with suppress(ConnectionError):
+                stranger.sendall(b"GET / HTTP/1.1\r\n" + (b"X: %b\r\n" % (b"x" * 4000)) * headers)
+        assert home.call("DELETE", "/v1/streams/news", headers=token)[0] == 200
+        assert b"stopped" in events.read()
+        assert resident_mb() - before < 60
+
+
+def test_a_relay_whose_store_is_removed_under_it_ends_and_then_recovers(tmp_path):
+    with chain(tmp_path) as (home, *_):
+        home.start_stream("kept")
+        (home.folder / "disk").rename(home.folder / "elsewhere")
+        with suppress(ConnectionError):
+            assert home.call("PUT", "/v1/streams/kept/cap", {"kbps": 1000})[0] != 200
+        assert home.process.wait(10) == 2
+        home.start()
+        home.wait_until_ready()
+        assert "kept" in home.live_streams()
+        assert "Traceback" not in home.log

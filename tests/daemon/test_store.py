@@ -1,10 +1,10 @@
 import asyncio
-from contextlib import closing
+from contextlib import closing, suppress
 from random import Random
 
 import pytest
 
-from airfare.daemon.store import Store
+from airfare.daemon.store import FILES, Store, StoreError
 
 SAVED = {f"key {i}": bytes([i]) * 200 for i in range(40)}
 
@@ -60,3 +60,42 @@ def test_a_damaged_store_is_kept_aside_and_an_empty_one_takes_its_place(tmp_path
         store.set_aside()
         assert store.load() == {}
     assert (tmp_path / "damaged-airfare.db").read_bytes() == b"x" * 5000
+
+
+def test_a_page_that_the_disk_never_wrote_is_noticed(tmp_path):
+    """A memory card can do that. Each row is then sound, but together they are a state that never was."""
+    write(tmp_path, SAVED)
+    old = (tmp_path / "airfare.db").read_bytes()
+    newer = dict.fromkeys(SAVED, b"n" * 200)
+    write(tmp_path, newer)
+    new = (tmp_path / "airfare.db").read_bytes()
+    for at in range(0, len(old), 4096):
+        (tmp_path / "airfare.db").write_bytes(new[:at] + old[at : at + 4096] + new[at + 4096 :])
+        with suppress(ValueError):
+            assert load(tmp_path) in (SAVED, newer)
+
+
+@pytest.mark.parametrize("name", FILES)
+def test_a_write_to_a_file_that_was_removed_is_not_called_saved(tmp_path, name):
+    async def commit():
+        assert await store.write({"a": b"1"})
+        (tmp_path / name).unlink()
+        await store.write({"a": b"2"})
+
+    with closing(Store(tmp_path)) as store, pytest.raises(StoreError, match="removed"):
+        store.load()
+        asyncio.run(commit())
+
+
+def test_damage_that_a_write_runs_into_ends_the_run_so_that_the_next_recovers(tmp_path):
+    async def commit():
+        await store.write(dict.fromkeys(many, b"new"))
+
+    many = {f"key {i}": bytes(200) for i in range(3000)}
+    write(tmp_path, many)
+    with closing(Store(tmp_path)) as store, pytest.raises(StoreError, match="damaged"):
+        store.load()
+        with (tmp_path / "airfare.db").open("r+b") as file:
+            file.seek(8192)
+            file.write(b"lightning" * 50_000)
+        asyncio.run(commit())

@@ -2,8 +2,8 @@
 
 import hmac
 import re
+import socket
 import time
-from collections.abc import Awaitable, Callable
 from typing import Annotated, TypeVar
 
 import msgspec
@@ -14,12 +14,14 @@ from prometheus_client import CONTENT_TYPE_LATEST
 from airfare.daemon.config import is_loopback
 from airfare.daemon.metrics import render_metrics
 from airfare.daemon.openapi import Route, document
+from airfare.daemon.server import Handler
 from airfare.daemon.shell import BUSY, MAX_FOLLOWERS, Shell
 from airfare.model.ladder import MAX_KBPS, Ladder, check_ladder
 from airfare.model.status import Problem, RelayStatus, Session
 from airfare.model.stream import Cap, Explain, Grant, Name, Refresh, Reply, Result, Start, Stop, Stream
 
 MAX_BODY_BYTES = 16_384
+VANISHED_MS = 10_000  # a follower that acknowledges nothing for this long; by itself, TCP would wait 15 minutes
 STATUS = {
     Result.OK: 200,
     Result.UNKNOWN: 404,
@@ -32,7 +34,6 @@ STATUS = {
 SHELL = web.AppKey("shell", Shell)
 
 Body = TypeVar("Body")
-Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 
 
 class StartBody(Struct, forbid_unknown_fields=True):
@@ -106,12 +107,14 @@ async def follow(request: web.Request) -> web.StreamResponse:
         response = web.StreamResponse(headers={"Content-Type": "text/event-stream", "Cache-Control": "no-store"})
         try:
             await response.prepare(request)
+            if tcp := request.get_extra_info("socket"):
+                tcp.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, VANISHED_MS)
             while True:
                 grant = await mailbox.next()
                 await response.write(b"data: %b\n\n" % msgspec.json.encode(grant) if grant else b":\n\n")
                 if grant and grant.state.final:
                     return response
-        except ConnectionError:
+        except OSError:
             return response
 
 
@@ -123,11 +126,10 @@ async def sessions(request: web.Request) -> web.Response:
 
 async def session(request: web.Request) -> web.Response:
     """Show one stream."""
-    name, found = _name(request), request.app[SHELL].relay.sessions()
-    if found is None:
-        return _reply(Reply(Result.UNAVAILABLE))
-    match = next((session for session in found if session.stream.name == name), None)
-    return _reply(Reply(Result.UNKNOWN)) if match is None else json_response(match)
+    relay = request.app[SHELL].relay
+    if found := relay.session(_name(request)):
+        return json_response(found)
+    return _reply(Reply(Result.UNKNOWN if relay.ready else Result.UNAVAILABLE))
 
 
 async def status(request: web.Request) -> web.Response:
@@ -138,7 +140,7 @@ async def status(request: web.Request) -> web.Response:
 async def health(request: web.Request) -> web.Response:
     """200 once the relay has caught up, while its disk works; otherwise 503."""
     trouble = request.app[SHELL].trouble
-    return web.Response(text=f"{trouble or 'ok'}\n", status=503 if trouble else 200)
+    return _last(web.Response(text=f"{trouble or 'ok'}\n", status=503 if trouble else 200))
 
 
 async def metrics(request: web.Request) -> web.Response:
@@ -170,7 +172,7 @@ ROUTES = (
 def api_app(shell: Shell, token: str | None) -> web.Application:
     @web.middleware
     async def admit(request: web.Request, handler: Handler) -> web.StreamResponse:
-        if request.path != "/healthz":
+        if request.path != "/healthz" or request.method != "GET":
             check_access(request, token)
         return await handler(request)
 
@@ -186,7 +188,7 @@ async def report_problems(request: web.Request, handler: Handler) -> web.StreamR
     try:
         return await handler(request)
     except BadRequest as bad:
-        return json_response(bad.problem, bad.status)
+        return _last(json_response(bad.problem, bad.status))
 
 
 def check_access(request: web.Request, token: str | None) -> None:
@@ -214,6 +216,12 @@ def json_response(value: object, status: int = 200) -> web.Response:
     headers = {503: {"Retry-After": "1"}, 401: {"WWW-Authenticate": "Bearer"}}.get(status)
     body = msgspec.json.encode(value) + b"\n"
     return web.Response(body=body, status=status, headers=headers, content_type="application/json")
+
+
+def _last(response: web.Response) -> web.Response:
+    """Whoever gets this answer may be a stranger, and so does not keep the connection."""
+    response.force_close()
+    return response
 
 
 def _reply(reply: Reply) -> web.Response:

@@ -10,47 +10,36 @@ from contextlib import AsyncExitStack, asynccontextmanager
 from traceback import walk_tb
 
 import uvloop
-from aiohttp import web
-from aiohttp.http import HttpProcessingError
 
 from airfare.daemon.api import api_app
 from airfare.daemon.config import Config, ConfigError, read_keys, read_token
-from airfare.daemon.shell import MAX_FOLLOWERS, Shell, Tally
+from airfare.daemon.logs import logging_at
+from airfare.daemon.server import serving
+from airfare.daemon.shell import Shell, Tally
 from airfare.daemon.store import Store
 from airfare.radio.base import Enforcer, Radio
 from airfare.radio.emulated import EmulatedRadio, FixedAir
 from airfare.radio.settings import EmulatedSettings
 
 MAX_FILES = 65_536
-IDLE_CONNECTION_S = 30
 SLOW_START_S = 30
 
 log = logging.getLogger(__name__)
 
 
 def run_relay(config: Config, *, trust_disk: bool = False) -> None:
-    """Raises ConfigError, RadioError or StoreError if it cannot start."""
+    """Raises ConfigError, RadioError or StoreError if it cannot start; and StoreError if it loses its store."""
 
     async def run() -> None:
         async with running(config, *build_radio(config), Tally(), trust_disk=trust_disk) as shell:
             await shell.ended
 
-    start_logging(config)
     raise_file_limit()
     # The collector leaves cycles, such as forgotten sessions, until they are a quarter of all that it tracks.
     gc.collect()
     gc.freeze()
-    uvloop.run(run())
-
-
-def start_logging(config: Config) -> None:
-    logging.basicConfig(level=config.log_level.upper(), format="%(asctime)s %(levelname)s %(message)s")
-    logging.getLogger("aiohttp.server").addFilter(_is_our_fault)
-
-
-def _is_our_fault(record: logging.LogRecord) -> bool:
-    """Malformed HTTP gets its 400, but no traceback, or anyone could fill the log."""
-    return not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError | web.RequestPayloadError))
+    with logging_at(config.log_level):
+        uvloop.run(run())
 
 
 def build_radio(config: Config) -> tuple[Radio, Enforcer]:
@@ -98,22 +87,6 @@ async def running(
         stack.callback(asyncio.get_running_loop().call_later(SLOW_START_S, _explain_slow_start, shell).cancel)
         yield shell
     log.info("%s has stopped", config.name)
-
-
-@asynccontextmanager
-async def serving(app: web.Application, host: str, port: int) -> AsyncIterator[web.AppRunner]:
-    runner = web.AppRunner(
-        app, access_log=None, handler_cancellation=True, shutdown_timeout=0.05, keepalive_timeout=IDLE_CONNECTION_S
-    )
-    await runner.setup()
-    try:
-        try:
-            await web.TCPSite(runner, host, port, backlog=MAX_FOLLOWERS).start()
-        except OSError as error:
-            raise ConfigError(f"api: cannot listen on {host} port {port}: {error.strerror}") from error
-        yield runner
-    finally:
-        await runner.cleanup()
 
 
 def _explain_slow_start(shell: Shell) -> None:

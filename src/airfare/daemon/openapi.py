@@ -1,13 +1,13 @@
 """The API's OpenAPI document, made from the types that it really decodes and encodes."""
 
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
 
 import msgspec
-from aiohttp import web
 
 from airfare import __version__
+from airfare.daemon.server import Handler
 from airfare.model.status import Problem
 from airfare.model.stream import Name, Reply
 
@@ -25,7 +25,7 @@ MEANINGS = {
 class Route:
     method: str
     path: str
-    handler: Callable[[web.Request], Awaitable[web.StreamResponse]]
+    handler: Handler
     answer: object
     failures: tuple[int, ...] = ()
     body: type | None = None

@@ -13,7 +13,7 @@ from random import Random
 
 from airfare.daemon.followers import Followers, Mailbox
 from airfare.daemon.store import Store
-from airfare.model.stream import KEEPALIVE_S, Cause, Grant, Reply, Request, Result, Start, State, Stop, Stream, Why
+from airfare.model.stream import KEEPALIVE_S, Cause, Grant, Reply, Request, Result, Start, State, Stop, Why
 from airfare.model.words import grant_words, reply_words
 from airfare.protocol.ports import Answer, Output, Send, Survey, Thin, Write
 from airfare.protocol.relay import Relay
@@ -23,6 +23,7 @@ MAX_REQUESTS = 4096  # unanswered at once
 MAX_FOLLOWERS = 4096
 TIMER_GRAIN_S = 0.001  # the loop's timers may fire this early
 LATE_S = 0.25  # worth a warning: cuts have little more than this to spare
+HUNG_S = 5.0  # for one write
 BUSY = Reply(Result.UNAVAILABLE, cause=Cause(Why.BUSY))
 
 log = logging.getLogger(__name__)
@@ -54,15 +55,16 @@ class Shell:
         self._started = self._resumed = self._disk_failing = False
         self._tickets = itertools.count()
         self._waiting: dict[int, asyncio.Future[Reply]] = {}
-        self._streams: dict[str, Stream] = {}
         self._followed_at: dict[str, float] = {}
         self._timer: asyncio.TimerHandle | None = None
-        self._timer_at = self._keepalive_at = math.inf
+        self._timer_at = self._keepalive_at = self._writing_since = math.inf
 
     @property
     def trouble(self) -> str | None:
         if self._disk_failing:
             return "the disk refuses writes"
+        if clock() - self._writing_since > HUNG_S:
+            return "the disk does not finish a write"
         if self.relay.ready:
             return None
         if not any(self.relay.status().neighbours.values()):
@@ -183,6 +185,7 @@ class Shell:
                 log.debug("%s of %s: thinned to %s kbps", output.stream, output.home, output.kbps)
                 self._enforcer.thin(output)
             case Write():
+                self._writing_since = clock()
                 self._store.write(output.changes).add_done_callback(self._written)
             case Answer():
                 self.replies[output.reply.result] += 1
@@ -195,21 +198,13 @@ class Shell:
         level = logging.DEBUG if grant.state is State.ACTIVE else logging.INFO
         if log.isEnabledFor(level):
             log.log(level, "%s is %s", grant.stream, grant_words(grant))
-        if grant.stream not in self._streams:
-            self._streams = {
-                session.stream.name: session.stream
-                for session in self.relay.sessions() or ()
-                if not session.grant.state.final or session.stream.name == grant.stream
-            }
-        if stream := self._streams.get(grant.stream):
-            self._enforcer.grant(stream, grant)
-        if grant.state.final:
-            self._streams.pop(grant.stream, None)
+        if session := self.relay.session(grant.stream):
+            self._enforcer.grant(session.stream, grant)
 
     def _written(self, write: "asyncio.Future[bool]") -> None:
         def finish(now: float) -> None:
             ok = write.result()
-            self._disk_failing = not ok
+            self._disk_failing, self._writing_since = not ok, math.inf
             self.tally.syncs += ok
             self.tally.failed_syncs += not ok
             self.relay.written(now, ok)

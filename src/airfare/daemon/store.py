@@ -12,18 +12,20 @@ from pathlib import Path
 FILES = ("airfare.db", "airfare.db-wal")
 CHECKPOINT_PAGES = 256  # keeps the write-ahead log to about 1 MB
 CACHE_PAGES = 32  # it is read only once, and the relay keeps all of it in memory anyway
+DAMAGE = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
 
 log = logging.getLogger(__name__)
 
 
 class StoreError(Exception):
-    """The store cannot be used, and setting it aside would not help."""
+    """The store cannot be used, and the relay must end."""
 
 
 class Store:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
         self._db: sqlite3.Connection | None = None
+        self._opened: list[int] = []
         self._writer = ThreadPoolExecutor(1, "store")
 
     def load(self) -> dict[str, bytes]:
@@ -31,14 +33,15 @@ class Store:
         try:
             self.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
             self._db = sqlite3.connect(self.folder / FILES[0], timeout=0, check_same_thread=False)
-            return _read(self._db)
+            saved, self._opened = _read(self._db), self._inodes()
+            return saved
         except OSError as error:
             raise StoreError(f"cannot make {self.folder}: {error.strerror}") from error
         except sqlite3.Error as error:
-            code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT) & 0xFF
+            code = _code(error)
             writable = all(os.access(path, os.W_OK) for path in (self.folder, *self._files()))
             bad_header = code == sqlite3.SQLITE_READONLY and writable
-            if bad_header or code in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR):
+            if bad_header or code in DAMAGE:
                 raise ValueError(str(error)) from error
             reason = "another relay is using it" if code == sqlite3.SQLITE_BUSY else str(error)
             raise StoreError(f"cannot open the store in {self.folder}: {reason}") from error
@@ -55,7 +58,7 @@ class Store:
             raise StoreError(f"cannot set aside the damaged store in {self.folder}: {error.strerror}") from error
 
     def write(self, changes: Mapping[str, bytes | None]) -> "asyncio.Future[bool]":
-        """True once all of it is synced. False if none of it can be relied on."""
+        """True once all of it is synced. False if none of it can be relied on. StoreError if only a restart helps."""
         return asyncio.get_running_loop().run_in_executor(self._writer, self._commit, changes)
 
     def close(self) -> None:
@@ -72,9 +75,19 @@ class Store:
                     else:
                         self._db.execute("REPLACE INTO saved VALUES (?, ?, ?)", (key, value, _checksum(key, value)))
         except sqlite3.Error as error:
+            if _code(error) in DAMAGE:
+                raise StoreError(f"the store in {self.folder} is damaged ({error}): a restart recovers it") from error
             log.error("cannot write to the store in %s: %s", self.folder, error)
             return False
+        if self._inodes() != self._opened:  # SQLite would go on writing where no restart looks
+            raise StoreError(f"the store in {self.folder} was removed or replaced: a restart recovers it")
         return True
+
+    def _inodes(self) -> list[int]:
+        try:
+            return [(self.folder / name).stat().st_ino for name in FILES]
+        except OSError:
+            return []
 
     def _files(self) -> list[Path]:
         return [self.folder / name for name in FILES if (self.folder / name).exists()]
@@ -104,6 +117,10 @@ def _read(db: sqlite3.Connection) -> dict[str, bytes]:
             raise ValueError(f"{key!r} fails its checksum")
         saved[key] = value
     return saved
+
+
+def _code(error: sqlite3.Error) -> int:
+    return getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT) & 0xFF
 
 
 def _checksum(key: str, value: bytes) -> int:

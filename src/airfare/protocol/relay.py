@@ -88,6 +88,9 @@ class Relay:
         """Those that ended lately too. None until it is ready."""
         return self._life.home.listing() if self.ready else None
 
+    def session(self, name: str) -> Session | None:
+        return self._life.home.describe(name)
+
     def status(self) -> RelayStatus:
         life = self._life
         return RelayStatus(

@@ -6,7 +6,8 @@ import msgspec
 from aiohttp import web
 from msgspec import Meta, Struct
 
-from airfare.daemon.api import BadRequest, Handler, check_access, json_response, read_body, report_problems
+from airfare.daemon.api import BadRequest, check_access, json_response, read_body, report_problems
+from airfare.daemon.server import Handler
 from airfare.lab.emulator.mesh import Mesh
 from airfare.lab.scenario import Fault
 

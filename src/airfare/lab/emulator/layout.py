@@ -14,7 +14,7 @@ from airfare.lab.scenario import Scenario, Start
 PORTS = range(10_000, 32_000)  # below those that Linux gives to outgoing connections
 PORT_TRIES = 20
 RELAY_MB = 16
-RELAY_THREADS = 2
+RELAY_THREADS = 3
 SPARE_FILES = 200
 
 

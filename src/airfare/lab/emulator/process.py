@@ -3,7 +3,6 @@
 import asyncio
 import ctypes
 import fcntl
-import logging
 import os
 import signal
 import time
@@ -16,7 +15,8 @@ import msgspec
 import uvloop
 
 from airfare.daemon.config import Config
-from airfare.daemon.main import running, start_logging
+from airfare.daemon.logs import logging_at
+from airfare.daemon.main import running
 from airfare.daemon.shell import Shell, Tally
 from airfare.lab import record
 from airfare.lab.air import scripts
@@ -126,9 +126,8 @@ def live(world: World, config: Config, *, founding: bool) -> None:
     with (config.data_dir / LOG_FILE).open("a") as log_file:
         os.dup2(log_file.fileno(), 1)
         os.dup2(log_file.fileno(), 2)
-    logging.root.handlers.clear()
-    start_logging(config)
-    uvloop.run(_run(world, config, founding))
+    with logging_at(config.log_level):
+        uvloop.run(_run(world, config, founding))
 
 
 async def _run(world: World, config: Config, founding: bool) -> None:

@@ -18,7 +18,7 @@ from typing import Any
 
 import msgspec
 
-from airfare.daemon.main import serving
+from airfare.daemon.server import serving
 from airfare.lab.emulator import EmulatorError, Mesh, control_app
 from airfare.lab.emulator.nursery import PR_SET_PDEATHSIG
 from airfare.lab.livemap.brief import PLAYER, Brief, Layout, Link, Relay, Video
@@ -68,8 +68,8 @@ class LiveMap:
         app.router.add_post("/viewers", viewers.start)
         app.on_cleanup.append(viewers.close)
         async with AsyncExitStack() as stack:
-            control = await stack.enter_async_context(serving(app, HOST, control_port))
-            control_url = f"http://{HOST}:{control.addresses[0][1]}"
+            port = await stack.enter_async_context(serving(app, HOST, control_port))
+            control_url = f"http://{HOST}:{port}"
             video = await stack.enter_async_context(self._video(mesh))
             with _listen(self._port) as listener:
                 brief = Brief(_layout(mesh, self._places, video), control_url, mesh.token, listener.fileno())

@@ -12,7 +12,8 @@ from aiohttp import web
 from msgspec import Struct
 
 from airfare.client import ClientError
-from airfare.daemon.api import BadRequest, Handler, json_response, read_body, report_problems
+from airfare.daemon.api import BadRequest, json_response, read_body, report_problems
+from airfare.daemon.server import Handler
 from airfare.lab.emulator.conditions import Conditions
 from airfare.lab.emulator.control import admit
 from airfare.lab.livemap.brief import PLAYER, Brief

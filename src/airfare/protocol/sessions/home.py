@@ -73,11 +73,13 @@ class Home:
             self._take_up(waiter)
 
     def listing(self) -> list[status.Session]:
-        return [
-            status.Session(session.stream, session.saved.cap, session.grant)
-            for session in self._sessions.values()
-            if session.saved and session.grant
-        ]
+        return [described for name in self._sessions if (described := self.describe(name))]
+
+    def describe(self, name: str) -> status.Session | None:
+        session = self._sessions.get(name)
+        if session and session.saved and session.grant:
+            return status.Session(session.stream, session.saved.cap, session.grant)
+        return None
 
     def fail_writes(self) -> None:
         for session in self._unsaved:

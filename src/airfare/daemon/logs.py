@@ -1,0 +1,55 @@
+"""The relay's log. A thread writes it, since a journal on a failing disk must not hold up a cut."""
+
+import logging
+import os
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from queue import Full, Queue
+
+from aiohttp import web
+from aiohttp.http import HttpProcessingError
+
+MAX_UNWRITTEN = 4096  # lines; later ones are dropped
+PARTING_S = 1.0  # for the last lines
+STDERR = 2
+
+
+class _Scribe(logging.Handler):
+    def __init__(self) -> None:
+        super().__init__()
+        self._lines: Queue[str | None] = Queue(MAX_UNWRITTEN)
+        self._thread = threading.Thread(target=self._write, name="log", daemon=True)
+        self._thread.start()
+
+    def emit(self, record: logging.LogRecord) -> None:
+        with suppress(Full):
+            self._lines.put_nowait(f"{self.format(record)}\n")
+
+    def finish(self) -> None:
+        with suppress(Full):
+            self._lines.put(None, timeout=PARTING_S)
+        self._thread.join(PARTING_S)
+
+    def _write(self) -> None:
+        while line := self._lines.get():
+            with suppress(OSError):
+                os.write(STDERR, line.encode(errors="replace"))
+
+
+@contextmanager
+def logging_at(level: str) -> Iterator[None]:
+    scribe = _Scribe()
+    logging.basicConfig(
+        level=level.upper(), format="%(asctime)s %(levelname)s %(message)s", handlers=[scribe], force=True
+    )
+    logging.getLogger("aiohttp.server").addFilter(_is_our_fault)
+    try:
+        yield
+    finally:
+        scribe.finish()
+
+
+def _is_our_fault(record: logging.LogRecord) -> bool:
+    """Malformed HTTP gets its 400, but no traceback, or anyone could fill the log."""
+    return not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError | web.RequestPayloadError))
