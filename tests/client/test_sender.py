@@ -9,7 +9,8 @@ from aiohttp import web
 
 from airfare.client import Client, Refused, Rejected, Sender, Unreachable, send
 from airfare.daemon.api import STATUS, json_response
-from airfare.daemon.main import serving
+from airfare.daemon.server import serving
+from airfare.model.status import Problem
 from airfare.model.stream import Cause, Grant, Reply, Result, State, Stream, Why
 
 pytestmark = pytest.mark.realtime
@@ -33,7 +34,8 @@ async def scripted_home(replies, connections=(), patience_s=5):
 
     async def answer(request):
         asked.append((request.method, request.match_info["name"]))
-        reply = next(replies)
+        if isinstance(reply := next(replies), Problem):
+            return json_response(reply, 400)
         return json_response(reply, STATUS[reply.result])
 
     async def follow(request):
@@ -45,14 +47,14 @@ async def scripted_home(replies, connections=(), patience_s=5):
         for event in events:
             if event is SILENCE:
                 await asyncio.Event().wait()
-            await response.write(b"data: %b\n\n" % msgspec.json.encode(event))
+            await response.write(event if isinstance(event, bytes) else b"data: %b\n\n" % msgspec.json.encode(event))
         return response
 
     app = web.Application()
     app.add_routes([web.get("/v1/streams/{name}/grants", follow), web.route("*", "/v1/streams/{name}", answer)])
     async with (
-        serving(app, "127.0.0.1", 0) as runner,
-        Client(f"http://127.0.0.1:{runner.addresses[0][1]}", patience_s=patience_s) as client,
+        serving(app, "127.0.0.1", 0) as port,
+        Client(f"http://127.0.0.1:{port}", patience_s=patience_s) as client,
     ):
         yield client, asked
 
@@ -122,3 +124,36 @@ def test_patience_runs_out():
 
     with pytest.raises(Unreachable):
         asyncio.run(run())
+
+
+@pytest.mark.parametrize("noise", [b"x" * 2**21, b'data: {"stream": "\xff"}\n'], ids=["endless-line", "not-utf-8"])
+def test_a_garbled_connection_is_a_broken_one(noise):
+    grants, _ = seen([ok(1)], [[noise], [grant(2, state=State.STOPPED)]])
+    assert [state for _, state, _ in grants] == ["active", "stalled", "stopped"]
+
+
+def test_a_sender_whose_callback_fails_does_not_go_on_sending_unheard():
+    def on_grant(grant):
+        assert grant.kbps != 1000
+
+    async def run():
+        async with (
+            scripted_home([ok(1)], [[grant(2, 1000), SILENCE]]) as (client, _),
+            Sender(client, "news", on_grant) as sender,
+        ):
+            await sender.start(NEWS)
+            with pytest.raises(AssertionError):
+                [_ async for _ in sender]
+            return sender.grant.state
+
+    assert asyncio.run(run()) is State.STALLED
+
+
+def test_a_start_that_is_rejected_does_not_stop_the_stream_that_has_its_name():
+    async def run():
+        async with scripted_home([Problem("too large", "priority"), ok(1)]) as (client, asked):
+            with pytest.raises(Rejected):
+                await anext(send(client, NEWS))
+            return asked
+
+    assert asyncio.run(run()) == [("PUT", "news")]

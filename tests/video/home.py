@@ -20,6 +20,7 @@ from airfare.video.viewer import Terms
 class Home:
     def __init__(self) -> None:
         self.kbps: float | None = 4000  # for a new stream; None refuses it
+        self.amnesic = False
         self.starts: dict[str, dict] = {}
         self.grants: dict[str, Grant] = {}
         self._counter = itertools.count()
@@ -50,10 +51,12 @@ class Home:
         return _reply(Reply(Result.OK, self._set(name, State.STOPPED)))
 
     async def _follow(self, request: web.Request) -> web.StreamResponse:
+        if self.amnesic:
+            return _reply(Reply(Result.UNKNOWN), 404)
         response = web.StreamResponse()
         with suppress(ConnectionError):
             await response.prepare(request)
-            while True:
+            while not self.amnesic:
                 await response.write(b"data: %b\n\n" % msgspec.json.encode(self.grants[request.match_info["name"]]))
                 await asyncio.sleep(0.02)
         return response

@@ -183,3 +183,12 @@ async def test_one_address_cannot_collect_streams_without_end(title):
         for sid in range(MAX_VIEWERS_AN_ADDRESS + 1):
             response = await player.head("/small.m4s", params={"CMCD": f'sid="{sid}"'})
         assert (response.status, len(home.starts)) == (429, MAX_VIEWERS_AN_ADDRESS)
+
+
+@in_a_loop
+async def test_a_viewer_whose_stream_the_relay_has_forgotten_gets_a_new_one(title):
+    async with origin(title, home := Home()) as player:
+        await player.head("/small.m4s")
+        home.amnesic = True
+        while len(home.starts) < 2:
+            await player.head("/small.m4s")

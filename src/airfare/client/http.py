@@ -9,6 +9,7 @@ from urllib.parse import quote
 
 import aiohttp
 import msgspec
+from aiohttp.http import HttpProcessingError
 from yarl import URL
 
 from airfare.model.ladder import Kbps
@@ -88,7 +89,7 @@ class Client:
                         yield msgspec.json.decode(line.removeprefix(b"data:"), type=Grant)
                     elif line.startswith(b":"):
                         yield None
-        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+        except (aiohttp.ClientError, HttpProcessingError, OSError, ValueError) as error:
             raise Unreachable(f"no answer from {self.url}: {error}") from error
 
     async def _ask(self, method: str, path: str, shape: type[Answer], body: object = None) -> Answer:
@@ -108,7 +109,7 @@ class Client:
             async with asyncio.timeout(ATTEMPT_S), self._http.request(method, self._at(path), data=data) as response:
                 answer = await response.read()
         except (aiohttp.ClientError, OSError) as error:
-            raise Unreachable(f"no answer from {self.url}: {error or 'it timed out'}") from error
+            raise Unreachable(f"no answer from {self.url}: {str(error) or 'it timed out'}") from error
         if response.status not in REPLY_STATUSES:
             raise self._failure(response.status, answer)
         try:

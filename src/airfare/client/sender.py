@@ -88,7 +88,7 @@ class Sender:
                 await self._listen()
             except (Unreachable, TimeoutError):
                 pass
-            except Rejected:
+            except Exception:
                 self._report(self._follower.lose())
                 raise
             # No cut can reach a sender that has no connection, so it does not wait to stall.
@@ -134,16 +134,19 @@ async def send(client: Client, stream: Stream, *, retry: bool = False) -> AsyncG
     backoff_s, attempt = FIRST_BACKOFF_S, stream
     for number in itertools.count(2):
         async with Sender(client, attempt.name) as sender:
-            reply = None
+            in_doubt = True  # of a start that has had no answer
             try:
-                reply = await sender.start(attempt)
+                reply, in_doubt = await sender.start(attempt), False
                 if reply.result is not Result.OK and not (retry and reply.result in (Result.REFUSED, Result.GONE)):
                     raise Refused(reply)
                 async for grant in sender:
                     backoff_s = FIRST_BACKOFF_S
                     yield grant
+            except Rejected:
+                in_doubt = False
+                raise
             finally:
-                if reply is None or (sender.grant and not sender.grant.state.final):
+                if in_doubt or (sender.grant and not sender.grant.state.final):
                     await _part(sender)
         if not retry or (sender.grant and sender.grant.state is State.STOPPED):
             return

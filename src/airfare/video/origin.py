@@ -31,6 +31,8 @@ MAX_VIEWERS_AN_ADDRESS = 16
 """A household has a few screens. One that invents session ids must not collect streams without end."""
 UNSENT_BYTES = 16_384
 """The most that waits for a slow reader, so that it cannot save up a burst."""
+UNREAD_MS = 30_000
+"""A reader that takes nothing for this long loses its connection, or it would hold a file open for ever."""
 GOODBYE_S = 5.0
 """How long an origin that is closing waits for its streams to stop."""
 
@@ -189,7 +191,9 @@ async def _deliver(request: web.Request, response: web.StreamResponse, file: Bin
     if not (transport := request.transport):
         return
     try:
-        transport.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, UNSENT_BYTES)
+        tcp = transport.get_extra_info("socket")
+        tcp.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, UNSENT_BYTES)
+        tcp.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, UNREAD_MS)
         transport.set_write_buffer_limits(UNSENT_BYTES)
         await response.prepare(request)
         while left and await viewer.admitted():

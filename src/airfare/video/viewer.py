@@ -98,12 +98,13 @@ class Viewer:
     async def _start(self, sender: Sender) -> None:
         try:
             reply = await sender.start(self.stream)
-        except (Unreachable, Rejected) as error:
-            log.warning("%s: the relay did not take the start: %s", self.stream.name, error)
-            self._end(Outage.STALLED, None)
-        else:
             if reply.result is not Result.OK:
                 self._end(Outage.REFUSED, reply.cause)
+            async for _ in sender:  # to learn if the relay no longer knows the stream
+                pass
+        except (Unreachable, Rejected) as error:
+            log.warning("%s: the relay does not carry it: %s", self.stream.name, error)
+            self._end(Outage.STALLED, None)
 
     async def _stay(self) -> None:
         while self._ended_at is None:
