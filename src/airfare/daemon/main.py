@@ -35,9 +35,10 @@ def run_relay(config: Config, *, trust_disk: bool = False) -> None:
             await shell.ended
 
     raise_file_limit()
-    # The collector leaves cycles, such as forgotten sessions, until they are a quarter of all that it tracks.
+    # With the modules out of its way a full collection is quick, so forgotten sessions need not pile up for it.
     gc.collect()
     gc.freeze()
+    gc.set_threshold(700, 5, 1)
     with logging_at(config.log_level):
         uvloop.run(run())
 
