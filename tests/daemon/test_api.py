@@ -135,6 +135,7 @@ def test_the_commands_work_a_stream(home):
     assert "active" in run("stream", "start", "shell", "--to", "c", "--ladder", "500:50,900:60,90000:99")[1]
     assert "shell is active" in run("why", "shell")[1]
     assert run("stream", "cap", "shell", 500) == (0, "shell is active at 500 kbps, on a > b > c\n")
+    assert run("stream", "cap", "shell", "nan")[0] == 2
     assert re.search(r"shell +active +500 +500", run("stream", "list")[1])
     assert run("stream", "stop", "shell") == (0, "shell is stopped\n")
     assert "shell is stopped" in run("stream", "watch", "shell")[1]

@@ -1,17 +1,33 @@
+import asyncio
 import fcntl
 import resource
 import signal
 import socket
 import subprocess
+import threading
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
-from airfare.daemon.main import raise_file_limit
+from airfare.daemon.config import load_config
+from airfare.daemon.main import raise_file_limit, running
+from airfare.daemon.shell import Tally
+from airfare.daemon.store import Store
+from airfare.model.stream import Cap, Result, Start, Stream
+from airfare.protocol.ports import Link
+from airfare.radio.base import Enforcer
+from airfare.radio.emulated import EmulatedRadio, FixedAir
 from tests.daemon.rooftops import AIRFARE, KEY, airfare, chain, wait_for
 
 pytestmark = pytest.mark.realtime
+
+
+async def until(condition):
+    async with asyncio.timeout(20):
+        while not condition():
+            await asyncio.sleep(0.05)
 
 
 def test_sigterm_ends_it_cleanly_and_its_streams_come_back(tmp_path):
@@ -138,3 +154,54 @@ def test_a_relay_whose_store_is_removed_under_it_ends_and_then_recovers(tmp_path
         home.wait_until_ready()
         assert "kept" in home.live_streams()
         assert "Traceback" not in home.log
+
+
+def test_datagrams_that_are_played_again_after_a_restart_are_counted_and_dropped(tmp_path):
+    def dropped():
+        return sum(home.call("GET", "/v1/status")[1]["dropped"].values())
+
+    with chain(tmp_path, names="ab") as (home, witness), socket.socket(type=socket.SOCK_DGRAM) as eavesdropper:
+        witness.start_stream("theirs", to="a")
+        home.stop()
+        eavesdropper.bind(("127.0.0.1", home.port))
+        eavesdropper.settimeout(10)
+        recorded = [eavesdropper.recv(2048) for _ in range(3)]
+        eavesdropper.close()
+        home.start()
+        home.wait_until_ready()
+        before = dropped()
+        with socket.socket(type=socket.SOCK_DGRAM) as player:
+            for frame in recorded:
+                for copy in (frame, frame[:-1], frame[:-1] + bytes([frame[-1] ^ 1])):
+                    player.sendto(copy, ("127.0.0.1", home.port))
+        wait_for(lambda: dropped() >= before + 3 * len(recorded))
+
+
+def test_a_disk_that_hangs_gives_no_ok_and_holds_up_no_cut(tmp_path, monkeypatch):
+    def commit_when_mended(store, changes):
+        mended.wait()
+        return commit(store, changes)
+
+    async def story(config):
+        radio = EmulatedRadio(config.radio, air := FixedAir("a", config.radio.peers))
+        async with running(config, radio, Enforcer(), Tally(), trust_disk=False) as shell:
+            await shell.ask(Start(Stream("news", "b", ((500, 55), (4000, 90)), 0)))
+            await until(lambda: shell.relay.session("news").grant.kbps == 4000)
+            mended.clear()
+            try:
+                capping = asyncio.create_task(shell.ask(Cap("news", 5000)))
+                await until(lambda: shell.trouble)
+                shell.surveyed(replace(air.read()[0], links={"b": Link(0, 1000)}))
+                await until(lambda: shell.relay.session("news").grant.kbps == 500)
+                assert not capping.done() or capping.result().result is Result.UNAVAILABLE
+            finally:
+                mended.set()
+            await until(lambda: not shell.trouble)
+
+    commit, mended = Store._commit, threading.Event()
+    mended.set()
+    monkeypatch.setattr(Store, "_commit", commit_when_mended)
+    monkeypatch.setattr("airfare.daemon.shell.HUNG_S", 1)
+    with chain(tmp_path, names="ab") as (home, _):
+        home.stop()
+        asyncio.run(story(load_config(home.folder / "relay.toml")))

@@ -62,6 +62,8 @@ class Client:
         return await self._ask("PUT", _stream_path(body.pop("name")), Reply, body)
 
     async def cap(self, name: str, kbps: Kbps | None) -> Reply:
+        if kbps is not None and not math.isfinite(kbps):  # JSON would make it null, which lifts the cap
+            raise Rejected("kbps: expected a finite number")
         return await self._ask("PUT", f"{_stream_path(name)}/cap", Reply, {"kbps": kbps})
 
     async def stop(self, name: str) -> Reply:
