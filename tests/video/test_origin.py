@@ -1,5 +1,6 @@
 import asyncio
 import functools
+import socket
 import time
 from contextlib import suppress
 from ipaddress import ip_network
@@ -192,3 +193,17 @@ async def test_a_viewer_whose_stream_the_relay_has_forgotten_gets_a_new_one(titl
         home.amnesic = True
         while len(home.starts) < 2:
             await player.head("/small.m4s")
+
+
+@in_a_loop
+async def test_a_player_that_never_reads_loses_its_connection(title, monkeypatch):
+    monkeypatch.setattr("airfare.video.origin.UNREAD_MS", 500)
+    (title / "long.m4s").write_bytes(bytes(10**7))
+    async with origin(title, Home()) as player:
+        server = player.server.runner.server
+        with socket.socket() as deaf:
+            deaf.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+            deaf.connect((player.host, player.port))
+            deaf.sendall(b"GET /long.m4s HTTP/1.1\r\nHost: x\r\n\r\n")
+            await until(lambda: server.connections)
+            await until(lambda: not server.connections)

@@ -83,12 +83,13 @@ def list_(relay: Home = HOME, token: Token = None, as_json: AsJson = False) -> N
 
     sessions = _call(relay, token, lambda client: client.sessions())
     if as_json:
-        _print_json(sessions)
+        typer.echo(msgspec.json.encode(sessions))
         return
     table = Table("stream", "state", "kbps", "cap", "priority", "to", "path", box=None)
     for session in sessions:
         stream, grant = session.stream, session.grant
-        cells = (stream.name, grant.state, grant.kbps, session.cap or "", stream.priority, stream.to)
+        capped = f"{session.cap:.10g}" if session.cap else ""
+        cells = (stream.name, grant.state, grant.kbps, capped, stream.priority, stream.to)
         table.add_row(*(Text(str(cell)) for cell in (*cells, " > ".join(grant.path))))
     rich.print(table if sessions else "No streams.")
 
@@ -126,7 +127,7 @@ def _call(url: str, token: str | None, ask: Callable[["Client"], Awaitable[Answe
     from airfare.client import Client, ClientError
 
     async def call() -> Answer:
-        async with Client(url if "://" in url else f"http://{url}", token, PATIENCE_S) as client:
+        async with Client(url, token, PATIENCE_S) as client:
             return await ask(client)
 
     try:
@@ -150,10 +151,6 @@ def _show(name: str, reply: Reply, as_json: bool) -> None:
     typer.echo(msgspec.json.encode(reply) if as_json else reply_words(name, reply))
     if reply.result is not Result.OK:
         raise typer.Exit(1)
-
-
-def _print_json(value: object) -> None:
-    typer.echo(msgspec.json.encode(value))
 
 
 def _fail(message: str) -> NoReturn:

@@ -73,7 +73,7 @@ def origin(
     async def run() -> None:
         from airfare.client import Client
 
-        async with Client(relay if "://" in relay else f"http://{relay}", token) as client:
+        async with Client(relay, token) as client:
             await serve(Origin(library, client, audience, Terms(priority, weight, idle_s)).app(), host, port, announce)
 
     library, audience = Library(folder), Audience(dict(map(_read_subnet, subnet or ())), any_relay)

@@ -39,11 +39,11 @@ class Client:
     """Talks to one relay, the home of its streams. It retries for `patience_s`, or for ever if that is None."""
 
     def __init__(self, url: str, token: str | None = None, patience_s: float | None = 30) -> None:
-        self.url = url.rstrip("/")
+        self.url = (url if "://" in url else f"http://{url}").rstrip("/")
         self._patience_s = math.inf if patience_s is None else patience_s
         self._http = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0),
-            headers={"Authorization": f"Bearer {token}"} if token else None,
+            headers={"Authorization": f"Bearer {token.strip()}"} if token else None,
             timeout=aiohttp.ClientTimeout(),
             cookie_jar=aiohttp.DummyCookieJar(),
         )

@@ -17,11 +17,10 @@ from airfare.model.stream import KEEPALIVE_S, Cause, Grant, Reply, Request, Resu
 from airfare.model.words import grant_words, reply_words
 from airfare.protocol.ports import Answer, Output, Send, Survey, Thin, Write
 from airfare.protocol.relay import Relay
-from airfare.radio.base import Enforcer, Radio
+from airfare.radio.base import TIMER_GRAIN_S, Enforcer, Radio
 
 MAX_REQUESTS = 4096  # unanswered at once
 MAX_FOLLOWERS = 4096
-TIMER_GRAIN_S = 0.001  # the loop's timers may fire this early
 LATE_S = 0.25  # worth a warning: cuts have little more than this to spare
 HUNG_S = 5.0  # for one write
 BUSY = Reply(Result.UNAVAILABLE, cause=Cause(Why.BUSY))

@@ -7,9 +7,10 @@ from typing import Literal, TypeAlias
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from airfare.lab.files import BadFile, read_bytes, write_bytes
-from airfare.lab.scenario import Scenario, Start, StreamEvent
+from airfare.lab.scenario import Event, Scenario, Start, StreamEvent
 from airfare.model.ladder import Kbps
 from airfare.model.stream import State, Version
 
@@ -82,6 +83,15 @@ class End(_Line, frozen=True):
 Line: TypeAlias = Request | Reply | Rate | Thin | Fault | Prices | Listing | Cost | End
 
 _decoder = msgspec.json.Decoder(Line)
+
+
+def renumbered(lines: Iterable[Line], events: Sequence[Event]) -> list[Line]:
+    """Lines that number these events as they stand, made to number them as they are once sorted by time."""
+    order = sorted(range(len(events)), key=lambda index: events[index].t)
+    places = {index: place for place, index in enumerate(order)}
+    return [
+        replace(line, event=places[line.event]) if isinstance(line, Request | Reply | Fault) else line for line in lines
+    ]
 
 
 def encode(lines: Iterable[Line]) -> bytes:

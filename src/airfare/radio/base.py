@@ -7,6 +7,8 @@ from airfare.model.status import Session
 from airfare.model.stream import Grant, Stream
 from airfare.protocol.ports import Send, Survey, Thin
 
+TIMER_GRAIN_S = 0.001  # the loop's timers may fire this early
+
 
 class RadioError(Exception):
     """A radio or an enforcer cannot open. The message is for the operator."""

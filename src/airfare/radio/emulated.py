@@ -16,7 +16,7 @@ from random import random
 from typing import Protocol, TypeAlias
 
 from airfare.protocol.ports import Link, Send, Survey
-from airfare.radio.base import Listener, RadioError
+from airfare.radio.base import TIMER_GRAIN_S, Listener, RadioError
 from airfare.radio.settings import EmulatedSettings, Peer
 
 Address: TypeAlias = tuple[str, int]
@@ -25,7 +25,6 @@ STAMP = struct.Struct("!d")  # wall time, which is the only time that several ma
 MAX_FRAME_BYTES = 2048
 MAX_IN_FLIGHT = 4096
 SOCKET_BUFFER_BYTES = 2**21
-TIMER_GRAIN_S = 0.001  # the loop's timers may fire this early
 
 
 class Air(Protocol):

@@ -34,13 +34,6 @@ def add_faults(
 ) -> tuple[Scenario, list[record.Line]]:
     """The scenario and the record as they would be had these faults been planned, so that an audit knows of them."""
     events = [*scenario.events, *faults]
-    order = sorted(range(len(events)), key=lambda i: events[i].t)
-    moved = {old: new for new, old in enumerate(order)}
     struck = [record.Fault(fault.t, i) for i, fault in enumerate(faults, len(scenario.events))]
-    renumbered = [
-        replace(line, event=moved[line.event])
-        if isinstance(line, record.Request | record.Reply | record.Fault)
-        else line
-        for line in sorted([*struck, *lines], key=lambda line: line.t)
-    ]
-    return replace(scenario, events=tuple(events[i] for i in order)), renumbered
+    amended = replace(scenario, events=tuple(sorted(events, key=lambda event: event.t)))
+    return amended, record.renumbered(sorted([*struck, *lines], key=lambda line: line.t), events)

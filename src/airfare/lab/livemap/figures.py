@@ -11,12 +11,12 @@ from msgspec import Struct
 from scipy.sparse import dok_array
 
 from airfare.lab.audit.optimum import Problem, solve
+from airfare.lab.audit.run import CEILING
 from airfare.lab.livemap.watcher import Ends, Watcher, hops
 from airfare.model.ladder import Kbps, layers_under
 from airfare.model.status import LinkStatus, Session
 from airfare.model.stream import State
 
-CEILING = 0.95
 SAMPLE_S = 1.0
 KEPT_SAMPLES = 4 * 3600
 SOLVING_SHARE = 0.5

@@ -14,7 +14,7 @@ from airfare.lab.audit.run import CEILING, Run
 from airfare.lab.audit.signal import Array, Signal, greatest, total
 from airfare.model.stream import State
 
-BLUE, ORANGE, GREEN, RED, PINK, SKY, GREY = "#0072b2", "#e69f00", "#009e73", "#d55e00", "#cc79a7", "#56b4e9", "#777777"
+BLUE, ORANGE, RED, SKY, GREY = "#0072b2", "#e69f00", "#d55e00", "#56b4e9", "#777777"
 POINTS = 900  # along a time axis
 WIDE = (10.0, 2.8)  # inches
 

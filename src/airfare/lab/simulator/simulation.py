@@ -69,11 +69,4 @@ class Simulation:
     def finish(self) -> list[record.Line]:
         """Runs to the scenario's end, and returns the record."""
         self.run_until(self.scenario.duration_s)
-        order = sorted(range(len(self._events)), key=lambda index: self._events[index].t)
-        places = {index: place for place, index in enumerate(order)}
-        return [
-            replace(line, event=places[line.event])
-            if isinstance(line, record.Request | record.Reply | record.Fault)
-            else line
-            for line in merge(self._events, self._shard.finish(), self.now)
-        ]
+        return record.renumbered(merge(self._events, self._shard.finish(), self.now), self._events)
