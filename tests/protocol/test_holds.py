@@ -75,7 +75,7 @@ class Hider(Adversary):
     """For most of a silence, loses each letter in which n tells a unasked that it is busy on channel 1."""
 
     def delays(self, now, writer, reader, datagram):
-        letter = Keyring(KEYS).open(datagram)
+        letter = letter_in(datagram)
         telling = dict(letter.heads).get(1) and not any(isinstance(part, Pong) for part in letter.parts)
         return [] if (writer, reader) == ("n", "a") and 9 <= now < 9.8 and telling else [0.02]
 
