@@ -1,6 +1,7 @@
 """The library against a home that does as each test tells it."""
 
 import asyncio
+import socket
 from contextlib import aclosing, asynccontextmanager
 
 import msgspec
@@ -157,3 +158,17 @@ def test_a_start_that_is_rejected_does_not_stop_the_stream_that_has_its_name():
             return asked
 
     assert asyncio.run(run()) == [("PUT", "news")]
+
+
+def test_an_attempt_that_is_given_up_is_reset_so_that_it_cannot_arrive_after_a_later_request(monkeypatch):
+    async def run(port):
+        async with Client(f"127.0.0.1:{port}", patience_s=0) as client:
+            await client.cap("news", None)
+
+    monkeypatch.setattr("airfare.client.http.ATTEMPT_S", 0.5)
+    with socket.create_server(("127.0.0.1", 0)) as deaf:
+        with pytest.raises(Unreachable, match="timed out"):
+            asyncio.run(run(deaf.getsockname()[1]))
+        with deaf.accept()[0] as connection, pytest.raises(ConnectionResetError):
+            while connection.recv(4096):
+                pass

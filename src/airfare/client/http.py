@@ -2,6 +2,8 @@
 
 import asyncio
 import math
+import socket
+import struct
 from collections.abc import AsyncGenerator
 from random import uniform
 from typing import Self, TypeVar
@@ -42,7 +44,7 @@ class Client:
         self.url = (url if "://" in url else f"http://{url}").rstrip("/")
         self._patience_s = math.inf if patience_s is None else patience_s
         self._http = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(limit=0),
+            connector=aiohttp.TCPConnector(limit=0, socket_factory=_abrupt_socket),
             headers={"Authorization": f"Bearer {token.strip()}"} if token else None,
             timeout=aiohttp.ClientTimeout(),
             cookie_jar=aiohttp.DummyCookieJar(),
@@ -138,6 +140,13 @@ class Client:
 async def pause() -> None:
     """Between two tries; jittered, so that the senders of a restarted relay do not come back as one."""
     await asyncio.sleep(RETRY_S * uniform(0.5, 1.5))
+
+
+def _abrupt_socket(address: aiohttp.AddrInfoType) -> socket.socket:
+    """Closing it drops what is unsent, or TCP could deliver an attempt that was given up after a later request."""
+    tcp = socket.socket(*address[:3])
+    tcp.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    return tcp
 
 
 def _stream_path(name: str) -> str:
