@@ -121,9 +121,6 @@ class Life:
     def busy_heads(self) -> Heads:
         return tuple((channel, head) for channel, guard in self.guards.items() if (head := guard.atlas.board.head))
 
-    def beats(self, peer: Peer) -> bool:
-        return any(guard.atlas.board.ties[peer].subscribed for guard in self._guards_with(peer))
-
     def needs(self, peer: Peer) -> bool:
         home = self.home
         witness = peer.name in home.ledger.manifest.witnesses or (peer.link is not None and not home.ready)

@@ -10,7 +10,6 @@ import socket
 import struct
 import time
 from collections.abc import Mapping, Sequence
-from contextlib import suppress
 from heapq import heappop, heappush
 from random import random
 from typing import Protocol, TypeAlias
@@ -70,6 +69,7 @@ class EmulatedRadio:
         self._settings, self._air = settings, air
         self._delay_s, self._jitter_s = settings.hop_delay_ms / 1000, settings.jitter_ms / 1000
         self._in_flight: list[tuple[float, bytes]] = []
+        self._known_until = -math.inf  # whatever is due by then has been taken in, even from a sender that was slow
         self._watching = False
         self._delivery: asyncio.TimerHandle | None = None
         self._reading: asyncio.TimerHandle | None = None
@@ -98,13 +98,16 @@ class EmulatedRadio:
             self._listener.surveyed(survey)
 
     def send(self, send: Send) -> None:
-        earliest = time.time() + self._delay_s
+        earliest, settings = time.time() + self._delay_s, self._settings
         for neighbour in send.to:
-            if (address := self._air.address(neighbour)) is None or random() < self._settings.loss:
+            if random() < settings.loss or (address := self._air.address(neighbour)) is None:
                 continue
-            for _ in range(1 + (random() < self._settings.duplicate)):
-                with suppress(OSError):
+            try:
+                self._socket.sendto(STAMP.pack(earliest + random() * self._jitter_s) + send.datagram, address)
+                if random() < settings.duplicate:
                     self._socket.sendto(STAMP.pack(earliest + random() * self._jitter_s) + send.datagram, address)
+            except OSError:
+                continue
 
     def next_hop(self, destination: str) -> str | None:
         return self._air.next_hop(destination)
@@ -121,24 +124,30 @@ class EmulatedRadio:
 
     def _deliver(self) -> None:
         """While a datagram waits, the socket is not watched: whatever is sent after it can wait until it is due."""
-        now = time.monotonic()
-        self._take_in(now)
-        due = []
-        while self._in_flight and self._in_flight[0][0] <= now:
-            due.append(heappop(self._in_flight)[1])
-        self._watch(not self._in_flight)
-        if self._in_flight:
-            self._delivery = self._loop.call_later(self._in_flight[0][0] - now + TIMER_GRAIN_S, self._deliver)
+        now, in_flight, due = time.monotonic(), self._in_flight, []
+        if self._watching or now >= self._known_until:
+            self._take_in(now)
+        while in_flight and in_flight[0][0] <= now:
+            due.append(heappop(in_flight)[1])
+        if due and self._delay_s and (not in_flight or in_flight[0][0] > self._known_until):
+            self._take_in(now)
+        if self._watching == bool(in_flight):
+            self._watch(not in_flight)
+        if in_flight:
+            self._delivery = self._loop.call_later(in_flight[0][0] - now + TIMER_GRAIN_S, self._deliver)
         if due:
             self._listener.received(due)
 
     def _take_in(self, now: float) -> None:
         wall, longest_s = time.time(), self._delay_s + self._jitter_s
-        with suppress(OSError):
+        self._known_until = now + self._delay_s / 2
+        try:
             while len(self._in_flight) < MAX_IN_FLIGHT:
                 frame = self._socket.recv(MAX_FRAME_BYTES)
                 wait_s = STAMP.unpack_from(frame)[0] - wall if len(frame) >= STAMP.size else 0
                 heappush(self._in_flight, (now + min(wait_s, longest_s) if wait_s > 0 else now, frame[STAMP.size :]))
+        except OSError:
+            return
 
     def _watch(self, watching: bool) -> None:
         if watching and not self._watching:

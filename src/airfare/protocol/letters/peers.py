@@ -36,9 +36,6 @@ class Listener(Protocol):
     def busy_heads(self) -> Heads:
         """Where our boards stand, on every channel on which we are busy."""
 
-    def beats(self, peer: "Peer") -> bool:
-        """Should it be sending to us unasked?"""
-
     def needs(self, peer: "Peer") -> bool:
         """Would we act on its coming back?"""
 
@@ -68,6 +65,7 @@ class Peer:
         self.window = Window(0)
         self.verified_at = 0  # our last poll before that
         self.stash: deque[tuple[int, int, Letter]] = deque(maxlen=MAX_STASH)
+        self.subscriptions = 0  # to our boards; with any, it should be sending to us unasked
         self.lanes: dict[tuple[Topic, int], Lane] = {}
         self.outbox: list[Part] = []
         self.haste = Haste.LAZY
@@ -119,7 +117,7 @@ class Peer:
         self.expected_since = None
         self._set_late(False)
         self._watch_alarm.cancel()
-        if self.peers.listener.beats(self):
+        if self.subscriptions:
             self.expect()
         if self.channels:
             self._set_alive(True)

@@ -13,7 +13,7 @@ from airfare.protocol.clock import Alarm
 from airfare.protocol.constants import BEAT_S, LINGER_S, ROUND_TRIP_S
 from airfare.protocol.letters.feed import DELAY_S, Feed, Haste
 from airfare.protocol.letters.peers import Peer, Peers
-from airfare.protocol.wire import Kind, Part, Topic, link_of
+from airfare.protocol.wire import Kind, Topic, link_of
 
 MAX_ANSWERS = 16  # from one neighbour, that wait for its board to arrive
 REPAIR_GAP_S = 0.002  # between repairs, for each subscriber: at a hub, nearly every datagram is missed by somebody
@@ -43,6 +43,10 @@ class Tie:
         """It is busy, or may be without our knowing."""
         return self.busy or self.read < self.told_at
 
+    def subscribe(self, subscribed: bool) -> None:
+        self.peer.subscriptions += subscribed - self.subscribed
+        self.subscribed = subscribed
+
 
 @dataclass
 class Read:
@@ -64,7 +68,7 @@ class Board:
         self._repair_at = -math.inf
         self._repair_alarm = Alarm(peers.clock, self._repair)
         self._send_alarm = Alarm(peers.clock, self._send)
-        self._beat_alarm = Alarm(peers.clock, self._beat)
+        self._beat_alarm = Alarm(peers.clock, lambda: self._send(beat=True))
         self._invite_alarm = Alarm(peers.clock, self._invite_again)
         self._repoll_alarm = Alarm(peers.clock, self._repoll)
 
@@ -82,8 +86,7 @@ class Board:
         if busy == self.busy:
             return
         self.busy = busy
-        subscribers = [tie.peer for tie in self.ties.values() if tie.subscribed]
-        if subscribers:
+        if subscribers := self._subscribers():
             self.peers.send(subscribers, ((self.channel, 0),), [], Haste.LAZY)
         self._reads.clear()
         for tie in self.ties.values():
@@ -118,7 +121,8 @@ class Board:
         tie = self.tie(peer)
         near = peer.alive and self.channel in peer.channels
         if near and (anew or not tie.near):
-            tie.busy, tie.subscribed, tie.told_at = True, False, self.peers.polls + 1
+            tie.busy, tie.told_at = True, self.peers.polls + 1
+            tie.subscribe(False)
             tie.linger.cancel()
             if self.busy:
                 self._to_poll[tie] = None
@@ -166,8 +170,7 @@ class Board:
     def _repair(self) -> None:
         """One letter serves all who have asked since the last."""
         gaps, self._gaps = self._gaps, {}
-        subscribers = sum(tie.subscribed for tie in self.ties.values())
-        self._repair_at = self.peers.clock.now + min(REPAIR_GAP_S * subscribers, ROUND_TRIP_S / 2)
+        self._repair_at = self.peers.clock.now + min(REPAIR_GAP_S * len(self._subscribers()), ROUND_TRIP_S / 2)
         self.peers.send(gaps, ((self.channel, self.head),), [*self.feed.since(min(gaps.values()))], Haste.PROMPT)
 
     def _reveal(self, tie: Tie) -> None:
@@ -188,7 +191,7 @@ class Board:
         if subscribed and not tie.subscribed:
             tie.peer.expect()
             Alarm(self.peers.clock, lambda: self._push(tie, haste)).within(0)
-        tie.subscribed = subscribed
+        tie.subscribe(subscribed)
 
     def _push(self, tie: Tie, haste: Haste) -> None:
         if tie.subscribed:
@@ -210,32 +213,25 @@ class Board:
     def _changed(self, haste: Haste) -> None:
         self._send_alarm.within(DELAY_S[haste])
 
-    def _send(self) -> None:
+    def _send(self, beat: bool = False) -> None:
+        self._send_alarm.cancel()
         spans, haste = self.feed.news()
+        polled, self._to_poll = [tie.peer for tie in self._to_poll if tie.near], {}
         if not self.busy:
-            self._to_poll.clear()
             return
-        if spans:
-            self._multicast([*spans], haste)
+        if spans or beat:
+            self._beat_alarm.cancel()
+            if subscribers := self._subscribers():
+                self.peers.send(subscribers, ((self.channel, self.head),), spans, haste)
         self._beat_alarm.within(BEAT_S)
-        if ties := [tie for tie in self._to_poll if tie.near]:
+        if polled:
             # An answer counts as a read on every channel, so a poll tells of all on which we are busy.
-            heads = self.peers.listener.busy_heads()
-            self.peers.send([tie.peer for tie in ties], heads, [self.peers.poll()], Haste.PROMPT)
-            for tie in ties:
-                tie.peer.expect()
-        self._to_poll.clear()
+            self.peers.send(polled, self.peers.listener.busy_heads(), [self.peers.poll()], Haste.PROMPT)
+            for peer in polled:
+                peer.expect()
 
-    def _multicast(self, parts: list[Part], haste: Haste) -> None:
-        if subscribers := [tie.peer for tie in self.ties.values() if tie.subscribed]:
-            self.peers.send(subscribers, ((self.channel, self.head),), parts, haste)
-        self._beat_alarm.cancel()
-        self._beat_alarm.within(BEAT_S)
-
-    def _beat(self) -> None:
-        if self.busy:
-            spans, haste = self.feed.news()
-            self._multicast([*spans], haste)
+    def _subscribers(self) -> list[Peer]:
+        return [tie.peer for tie in self.ties.values() if tie.subscribed]
 
     def _repoll(self) -> None:
         self._finish_reads()
