@@ -3,8 +3,8 @@
 # Loads, as shares of a group's air
 LIMIT = 0.95 - 1e-6  # the promise, less rounding
 ADMIT_LIMIT = 0.92  # of base layers: a stream let in at the very limit would be preempted by the next ripple
-FADE_MARGIN = 4.0  # standard deviations of one-second fading that new layers leave free, in a group with no base load
-ASKED_SLACK = 0.6  # of that margin, which a layer may use once it is asked for
+FADE_MARGIN = 5.5  # standard deviations of one-second fading that new layers leave free, in a group with no base load
+ASKED_SLACK = 0.3  # of that margin, which a layer may use once it is asked for
 FADE_CLIP = 0.1  # a larger step of ln(capacity) is an event, and says nothing of the next second
 FADE_MEMORY_S = 12.0
 SPARE_SHARE = 0.5  # of a group's free air that guards hold ahead of need; the rest is there for new links

@@ -210,27 +210,31 @@ class Open(Value, frozen=True, tag=int(Kind.OPEN)):
         return Kind.OPEN, 0, self.slot
 
 
+class Wish(Value, frozen=True):
+    """What a home tells every hop."""
+
+    admitted: bool
+    waits: bool  # needs no air for now
+    rate: Layers
+    want: Layers
+    bid: Scaled
+    curious: bool = False  # wants the cause with its offer
+
+
 class Ask(Value, frozen=True, tag=int(Kind.ASK)):
-    """The sender is at or under `rate`, and will pass it only on offers that carry this version."""
+    """The sender is at or under `ceiling`, and will pass it only for what is held under this version or a later one."""
 
     slot: Count
     flow: Count
-    version: Count  # rises whenever the ceiling falls
-    admitted: bool
-    rate: Layers
-    ask: Layers
-    want: Layers
-    bid: Scaled
-    blocker: Count  # the group that keeps it from what it wants, or 0
-    curious: bool = False  # wants the cause with its offer
+    version: Serial  # of the last offer seen
+    ceiling: Layers
+    offer: Layers  # the least on the path up to here
+    blocker: Count  # the group that makes it, or 0
+    wish: Wish
 
     @property
     def key(self) -> Key:
         return Kind.ASK, 0, self.slot
-
-    @property
-    def ceiling(self) -> int:
-        return max(self.rate, self.ask)
 
 
 class Trouble(IntEnum):
@@ -247,7 +251,7 @@ class Offer(Value, frozen=True, tag=int(Kind.OFFER)):
 
     slot: Count
     flow: Count
-    version: Count
+    version: Serial  # rises whenever `held` falls
     held: Layers
     offer: Layers
     blocker: Count  # the group that offers least, or 0

@@ -1,4 +1,4 @@
-"""One stream at one relay: asks pass downstream, offers come back, and the hold in between only falls when told to."""
+"""One stream at one relay: asks pass downstream, offers come back, and a hold that was reported falls only when told to."""
 
 import math
 from collections import deque
@@ -6,7 +6,6 @@ from collections.abc import Callable
 from itertools import pairwise
 from typing import TYPE_CHECKING
 
-from msgspec.structs import replace
 
 from airfare.model.ladder import MAX_LAYERS
 from airfare.model.stream import MAX_HOPS, Cause, Why
@@ -34,6 +33,7 @@ class Flow:
         self.link: OwnLink | None = None
         self.slot = self.serial = 0  # on that link
         self.hold = 0
+        self.promised = 0  # the most that the hop upstream may be counting on
         self.offer = MAX_LAYERS
         self.cut = MAX_LAYERS  # the offer stays at or under this until the sender is known to be there
         self.trouble = Trouble.NONE
@@ -43,6 +43,8 @@ class Flow:
         self.changed = False  # since its last update
         self.below: Offer | None = None
         self.report: Offer | None = None
+        self._version = ask.version + 1  # so that no ask made of an earlier flow answers it
+        self._onward: Ask | None = None
         self._vouched = True  # the destination has been heard from since the base layer was asked for
         self._pledged = False
         self._max_toll = MAX_TOLL * unscaled(max(self.terms.slopes, default=0))
@@ -64,13 +66,20 @@ class Flow:
         return self.link is None or self.next_hop == self.terms.to
 
     @property
-    def goal(self) -> int:
-        return 0 if self.trouble else min(self.ask.ask, self.offer, self.cut)
+    def least(self) -> tuple[int, int]:
+        """The least offer on the whole path, and the group that makes it."""
+        before, below = self._least_so_far(), self.below
+        return (below.offer, below.blocker) if below and below.offer <= before[0] else before
 
     @property
-    def peak(self) -> int:
-        """The most that its sender may be at: it goes up as soon as it is confirmed, and says so later."""
-        return max(self.ask.rate, self.report.held if self.report else 0)
+    def asked(self) -> int:
+        """Only its home gives up a base layer."""
+        wish = self.ask.wish
+        return 0 if self.trouble or wish.waits else min(wish.want, max(self.least[0], 1))
+
+    @property
+    def goal(self) -> int:
+        return min(self.asked, self.offer)
 
     def lay(self, guard: "Guard", peer: Peer, slot: int, serial: int) -> None:
         link = guard.link_to(peer)
@@ -88,7 +97,8 @@ class Flow:
         elif self.link and self.last:
             self._route((self.terms.to,))
             self._await_word()
-        self.on_ask(self.ask, Haste.PROMPT)
+        self.check()
+        self.update()
 
     def close(self) -> None:
         self.thin(None)
@@ -101,26 +111,18 @@ class Flow:
             self.guard.atlas.withdraw((kind, self.link.id, self.slot) for kind in (Kind.ROW, Kind.SEAT))
             self.guard.release(self.link)
 
-    def on_ask(self, ask: Ask, haste: Haste | None = None) -> None:
-        old, self.ask = self.ask, ask
-        if self.link and ask.ceiling < self.hold:
-            self.set_hold(ask.ceiling)
-        if ask.ceiling and not old.ceiling:
+    def on_ask(self, ask: Ask) -> None:
+        old, wish, self.ask = self.ask.wish, ask.wish, ask
+        if old.waits and not wish.waits:
             self._await_word()
-        if not (ask.curious or self.trouble):
+        if not (wish.curious or self.trouble):
             self.cause = None
-        if ask.ceiling <= self.cut < MAX_LAYERS:
-            self.offer, self.cut = min(self.offer, self.cut), MAX_LAYERS
-            self.thin(None)
-        if ask.admitted and self.trouble is Trouble.FULL:
+        if wish.admitted and self.trouble is Trouble.FULL:
             self.trouble, self.cause = Trouble.NONE, None
-        self.check()
-        if haste is None:
-            haste = _haste_of(old, ask)
-        if self.link and not self.last:
-            self.link.peer.lane(Topic.FLOWS).feed.put(replace(ask, slot=self.slot, flow=self.serial), haste)
-        if self.guard and haste > Haste.LAZY:
+        if self.guard and wish.curious != old.curious:
             self.guard.rush()
+        self._release()
+        self.check()
         self.update()
 
     def on_below(self, offer: Offer | None, route: Route | None) -> None:
@@ -139,9 +141,9 @@ class Flow:
 
     def check(self) -> None:
         """A break voids every confirmation, so it is reported until the sender is known to be silent."""
-        if not (self.arrived or (self.link and self.link.works)) or self.ask.rate > self.hold:
+        if not (self.arrived or (self.link and self.link.works)) or self.ask.ceiling > self.hold:
             self.fail()
-        elif self.trouble is Trouble.BROKEN and not self.ask.ceiling:
+        elif self.trouble is Trouble.BROKEN and self.ask.wish.waits and not self.promised:
             self.trouble, self.cause = Trouble.NONE, None
 
     def fail(self) -> None:
@@ -170,7 +172,7 @@ class Flow:
         """Only a stream that is known to be running is thinned to nothing."""
         if layers < self.hold or not layers:
             self.cut, self.changed = min(self.cut, layers), True
-            if thin and self.cut < (self.peak if self.cut else self.ask.rate):
+            if thin and self.cut < (self.promised if self.cut else self.ask.wish.rate):
                 self.thin(self.cut)
 
     def doubt(self, layer: int, bid: int) -> float:
@@ -186,66 +188,100 @@ class Flow:
             self._rows.popleft()
 
     def update(self) -> None:
-        """Tells rivals and the hop upstream whatever has changed."""
-        ask, self.changed = self.ask, False
-        if self.guard and self.link:
-            kept, asked = min(self.hold, self.cut), min(ask.ask, self.cut) if not self.trouble else 0
-            self._pledged = self.hold > 0 and (self._pledged or self._can_pledge(self.link))
-            demand = kept, asked, ask.want, ask.bid, ask.blocker
-            row = Row(self.link.id, self.slot, self.serial, ask.admitted, *demand, self._pledged)
-            if not self._rows or row != self._rows[-1][1]:
-                self._rows.append((self.transit.clock.now, row))
-                self._expire_rows()
-                self.guard.atlas.publish(row)
+        """Tells rivals and the hops on either side whatever has changed."""
+        self._release()
+        self._pledged = self.hold > 0 and (self._pledged or self._can_pledge())
+        self._report()
+        self._publish()
+        if self.link and not self.last:
+            self._pass_on(self.link.peer)
+        self.changed = False
+
+    def _release(self) -> None:
+        """Lets go of what the hop upstream is known not to count on."""
+        if self.ask.version == self._version:
+            self.promised = max(self.ask.ceiling, self.report.held if self.report else 0)
+        if self.guard and (needed := max(self.promised, self.asked)) < self.hold:
+            self.set_hold(needed)
+            self.guard.rush()
+        if self.promised <= self.cut < MAX_LAYERS:
+            self.offer, self.cut = min(self.offer, self.cut), MAX_LAYERS
+            self.thin(None)
+
+    def _least_so_far(self) -> tuple[int, int]:
+        own = min(self.offer, self.cut)
+        return (own, self.blocker) if own <= self.ask.offer else (self.ask.offer, self.ask.blocker)
+
+    def _publish(self) -> None:
+        if not (self.guard and self.link):
+            return
+        wish, old = self.ask.wish, self._rows[-1][1] if self._rows else None
+        demand = min(self.hold, self.cut), self.asked, wish.want, wish.bid, self.least[1]
+        row = Row(self.link.id, self.slot, self.serial, wish.admitted, *demand, self._pledged)
+        if row != old:
+            self._rows.append((self.transit.clock.now, row))
+            self._expire_rows()
+            self.guard.atlas.publish(row)
+        if not old or (old.ask, old.admitted) != (row.ask, row.admitted):
+            self.guard.rush()
+
+    def _pass_on(self, peer: Peer) -> None:
+        version = self.below.version if self.below else 0
+        ask = Ask(self.slot, self.serial, version, self.promised, *self._least_so_far(), self.ask.wish)
+        if ask != self._onward:
+            haste, self._onward = _haste_of(self._onward, ask, self.below.offer if self.below else MAX_LAYERS), ask
+            peer.lane(Topic.FLOWS).feed.put(ask, haste)
+
+    def _report(self) -> None:
         report = self._sum_up()
         if report and report != self.report:
             haste, self.report = self._haste(report), report
+            self._version, self.promised = report.version, max(self.promised, report.held)
             self._upstream(report, haste)
 
-    def _can_pledge(self, link: "OwnLink") -> bool:
+    def _can_pledge(self) -> bool:
         """A start's hold is not confirmed where base layers have ceased to fit, so nobody has to go for its sake."""
         held_on = self._vouched if self.last else bool(self.below and self.below.held)
-        return held_on and not (self.ask.admitted or link.crowded)
+        return held_on and not (self.ask.wish.admitted or (self.link and self.link.crowded))
 
     def _sum_up(self) -> Offer | None:
-        ask, below, old = self.ask, self.below, self.report
+        below, old = self.below, self.report
         offer, trouble, moved, cause = min(self.offer, self.cut), self.trouble, self.moved, self.cause
         if not (self.last or below) or (self.link and not self.link.sighted):
             if not (trouble or moved or old or (below and below.trouble)):
                 return None
             below = below or Offer(0, 0, 0, 0, MAX_LAYERS, 0, FREE, Trouble.NONE, False, None)
         price = self.link.price + min(self.link.toll, self._max_toll) if self.link else 0.0
-        sure = self._pledged or self.arrived or (ask.admitted and self._vouched)
-        version, held = ask.version, self.hold if sure else 0
-        blocker = self.blocker
+        sure = self._pledged or (self.ask.wish.admitted and self._vouched)
+        held, blocker = min(self.hold, self.asked) if sure else 0, self.blocker
         if below:
             blocker = below.blocker if below.offer <= offer else blocker
             if below.trouble > trouble or (not trouble and _tighter(below, offer, cause)):
                 cause = below.cause
-            version, held, offer = below.version, min(held, below.held), min(offer, below.offer)
+            held, offer = min(held, below.held), min(offer, below.offer)
             price, trouble, moved = price + unscaled(below.price), max(trouble, below.trouble), moved or below.moved
+        version = self._version + bool(old and held < old.held)
         code = old.price if old and abs(scaled(price) - old.price) < PRICE_STEP else scaled(price)
-        cause = cause if trouble or ask.curious else None
+        cause = cause if trouble or self.ask.wish.curious else None
         slot, flow = self.opened.slot, self.opened.flow
         return Offer(slot, flow, version, held, offer, blocker, code, trouble, moved, cause, self._doubts())
 
     def _doubts(self) -> int:
         """They go home ahead of a break, so that a relay that dies with that news in hand delays it but little."""
-        if not (self.link and self.ask.ceiling):
+        if not self.link or self.ask.wish.waits:
             return 0
         return ((self.below.doubts << 1 if self.below else 0) | self.link.peer.late) % (1 << MAX_HOPS)
 
     def _haste(self, new: Offer) -> Haste:
-        old, rate = self.report, self.ask.rate
-        peak, offer, trouble = self.peak, old.offer if old else MAX_LAYERS, old.trouble if old else Trouble.NONE
+        old = self.report
+        offer, trouble = (old.offer, old.trouble) if old else (MAX_LAYERS, Trouble.NONE)
         if old and old.doubts & ~new.doubts:
             return Haste.SURE
-        if peak and (new.offer < min(peak, offer) or new.trouble > trouble):
+        if self.promised and (new.offer < min(self.promised, offer) or new.trouble > trouble):
             return Haste.URGENT
-        if not old or not rate or (new.trouble, new.moved, new.doubts) != (old.trouble, old.moved, old.doubts):
+        if not (old and self.ask.wish.rate) or (new.trouble, new.moved, new.doubts) != (trouble, old.moved, old.doubts):
             return Haste.PROMPT
-        confirms = new.held > rate and (new.held, new.version) != (old.held, old.version)
-        return Haste.SOON if confirms or new.offer != old.offer or new.cause != old.cause else Haste.LAZY
+        return Haste.LAZY if (new.held, new.offer, new.cause) == (old.held, old.offer, old.cause) else Haste.SOON
 
     def _await_word(self) -> None:
         """The last hop can hold air without asking the destination, which may have just died."""
@@ -266,10 +302,13 @@ class Flow:
             self.transit.outputs.append(Thin(terms.home, terms.name, terms.to, terms.port, self.next_hop, layers, kbps))
 
 
-def _haste_of(old: Ask, new: Ask) -> Haste:
-    if (not new.rate and new.ask != old.ask) or new.admitted != old.admitted:
+def _haste_of(old: Ask | None, new: Ask, below: int) -> Haste:
+    if not old or (new.wish.admitted, new.wish.waits) != (old.wish.admitted, old.wish.waits):
         return Haste.PROMPT
-    return Haste.LAZY if (new.ask, new.ceiling, new.curious) == (old.ask, old.ceiling, old.curious) else Haste.SOON
+    if min(new.wish.want, new.offer, below) != min(old.wish.want, old.offer, below):
+        return Haste.SOON if new.wish.rate else Haste.PROMPT
+    frees = new.version != old.version or new.ceiling < old.ceiling
+    return Haste.SOON if frees or new.wish.curious != old.wish.curious else Haste.LAZY
 
 
 def _tighter(below: Offer, offer: int, cause: Cause | None) -> bool:

@@ -186,7 +186,7 @@ class Guard:
             for flow in link.flows.values() if link.crowds else ():
                 layers, tightest = limits.get(flow, (MAX_LAYERS, None))
                 flow.limit_to(layers, tightest.name if tightest else 0)
-                if flow.ask.curious and not flow.cause:
+                if flow.ask.wish.curious and not flow.cause:
                     crowd = tightest or max(link.crowds, key=lambda crowd: (crowd.price, crowd.kept))
                     flow.explain(self._cause(Why.LIMITED, flow, crowd))
 

@@ -186,7 +186,7 @@ def raise_holds(links: list[OwnLink]) -> None:
     for link in links:
         for crowd in link.crowds:
             free[crowd] += (link.budget - link.held) / link.facts.capacity
-    waiting.sort(key=lambda item: (not item[0].ask.admitted, item[0].terms.rank))
+    waiting.sort(key=lambda item: (not item[0].ask.wish.admitted, item[0].terms.rank))
     for most in (1, MAX_LAYERS):
         for flow, link in waiting:
             capacity, layers, old = link.facts.capacity, flow.hold, flow.terms.kbps(flow.hold)

@@ -1,15 +1,15 @@
 """A home's end of one path for one stream: it bids, asks, and says how many layers may be sent."""
 
 import math
-from collections import deque
 from itertools import pairwise
 
+from airfare.model.ladder import MAX_LAYERS
 from airfare.model.stream import Cause, Why
 from airfare.protocol.clock import Alarm
 from airfare.protocol.constants import APPLY_S, DOUBT_S, WANT_WORTH
 from airfare.protocol.guarding.transit import Transit
 from airfare.protocol.letters.feed import Haste
-from airfare.protocol.wire import Ask, Offer, Open, Route, Terms, Trouble
+from airfare.protocol.wire import Ask, Offer, Open, Route, Terms, Trouble, Wish
 
 
 class Lease:
@@ -22,10 +22,9 @@ class Lease:
         self.confirmed = 0  # layers held on every hop
         self.rate = 0
         self._sent_until = -math.inf  # the sender may be above `rate` until then
-        self._falls: deque[tuple[int, int]] = deque()  # versions yet to be answered, and their ceilings
         self._doubts: dict[tuple[str, str], float] = {}  # hops, and when each must have been cleared
-        want = self._want(guess) if guess is not None else 1
-        self._ask = Ask(0, 0, 1, admitted, 0, want, want, guess or 0, 0)
+        wish = Wish(admitted, False, 0, self._want(guess) if guess is not None else 1, guess or 0)
+        self._ask = Ask(0, 0, 0, 0, MAX_LAYERS, 0, wish)
         self._flow = transit.open(Open(0, 0, terms, ()), self._ask, self._on_report)
 
     @property
@@ -47,40 +46,33 @@ class Lease:
         if self.trouble >= Trouble.BROKEN:
             self.confirmed = 0
         elif offer and self.path and (self.confirmed or not offer.moved):
-            while self._falls and self._falls[0][0] <= offer.version:
-                self._falls.popleft()
-            still = min((ceiling for _, ceiling in self._falls), default=self._ask.ceiling)
-            self.confirmed = max(self.confirmed, min(offer.held, still))
+            self.confirmed = max(self.confirmed, offer.held)
 
     def steer(self, top: int, admitted: bool, running: bool, curious: bool) -> None:
         """Sets `rate`, to at most `top` layers, and tells the path."""
         old, offer, now = self._ask, self.offer, self._transit.clock.now
-        bid, want, ask = old.bid, min(top, old.want), min(top, old.ask)
+        bid, want, waits = old.wish.bid, min(top, old.wish.want), False
         if offer:
             bid = offer.price
             want = min(top, max(self.rate, self._want(bid)))
-            least = 1 if admitted or self.confirmed else 0
-            ask = 0 if offer.trouble >= Trouble.BROKEN else min(want, max(offer.offer, least))
-        rate = min(ask, self.confirmed) if running else 0
+            waits = offer.trouble >= Trouble.BROKEN or not (offer.offer or admitted or self.confirmed)
+            self.confirmed = min(self.confirmed, want, max(offer.offer, 1))
+        rate = self.confirmed if running else 0
         if rate < self.rate:
             self._sent_until = now + APPLY_S
-        self.rate = rate
+        self.rate, ceiling = rate, self.confirmed
         if now < self._sent_until:
-            rate = max(rate, old.rate)
+            rate, ceiling = max(rate, old.wish.rate), max(ceiling, old.ceiling)
             self._wake.by(self._sent_until)
-        version = old.version + (max(rate, ask) < old.ceiling)
-        self._ask = Ask(0, 0, version, admitted, rate, ask, want, bid, offer.blocker if offer else 0, curious)
-        if version > old.version:
-            while self._falls and self._falls[-1][1] >= self._ask.ceiling:
-                self._falls.pop()
-            self._falls.append((version, self._ask.ceiling))
-            self.confirmed = min(self.confirmed, self._ask.ceiling)
+        wish = Wish(admitted, waits, rate, want, bid, curious)
+        self._ask = Ask(0, 0, offer.version if offer else 0, ceiling, MAX_LAYERS, 0, wish)
         if self._ask != old:
             self._flow.on_ask(self._ask)
 
     def close(self) -> None:
         """Its air is freed once the sender has had time to fall silent."""
-        Alarm(self._transit.clock, lambda: self._transit.close(self._flow)).within(APPLY_S if self._ask.rate else 0)
+        delay = APPLY_S if self._ask.wish.rate else 0
+        Alarm(self._transit.clock, lambda: self._transit.close(self._flow)).within(delay)
 
     def _weigh_doubts(self) -> None:
         """A doubt that is not cleared in time is a break. Each hop's is timed apart, for they often overlap."""
