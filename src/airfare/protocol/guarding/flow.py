@@ -1,11 +1,10 @@
-"""One stream at one relay: asks pass downstream, offers come back, and a hold that was reported falls only when told to."""
+"""One stream at one relay: asks go downstream, offers come back, and a reported hold falls only when told to."""
 
 import math
 from collections import deque
 from collections.abc import Callable
 from itertools import pairwise
 from typing import TYPE_CHECKING
-
 
 from airfare.model.ladder import MAX_LAYERS
 from airfare.model.stream import MAX_HOPS, Cause, Why
