@@ -29,6 +29,7 @@ SETTLED_S = 20.0  # of calm: the full bonus returns, so that layers of equal wor
 SAVE_PERIOD_S = 5.0  # between writes of prices, which wear flash
 SAVE_CHANGE = 1.3  # prices are written when their sum has moved by this factor
 SAVE_SAMPLES = 5  # one a period; their median is what is saved
+DORMANT_S = 20.0  # the price of a group that has gone is kept for its streams, which come back all at once
 WARM_S = 10.0  # after a restart, for groups to form again and take up their saved prices
 
 # Neighbours

@@ -11,7 +11,7 @@ from airfare.protocol.clock import Alarm
 from airfare.protocol.guarding.crowd import Crowd
 from airfare.protocol.guarding.flow import Flow
 from airfare.protocol.guarding.holds import OwnLink, announce_budgets, raise_holds
-from airfare.protocol.guarding.prices import bequeath, next_price
+from airfare.protocol.guarding.prices import Estate, next_price
 from airfare.protocol.letters.feed import Haste
 from airfare.protocol.letters.peers import Peer
 from airfare.protocol.neighbourhood.atlas import Atlas, haste_of
@@ -28,6 +28,7 @@ class Guard:
         self.links: dict[int, OwnLink] = {}
         self.crowds: list[Crowd] = []
         self.saved = saved  # prices, until groups have formed again after a restart
+        self._estate = Estate()
         self._regroup = self._planning = False
         self._planned_at = self._price_at = self._squeezed_at = -math.inf
         self._crowded_at = math.inf  # since when base layers have not fitted
@@ -112,7 +113,7 @@ class Guard:
         groups = groups_around(self.links, links, {tag: fact.hears for tag, fact in self.atlas.hearing.items()})
         prices = self.prices
         if groups != list(prices):
-            prices = bequeath(self.saved or prices, groups, self.links)
+            prices = self._estate.bequeath(self.clock.now, self.saved or prices, groups, self.links)
         self.crowds = [Crowd(group, [links[id_] for id_ in group], price) for group, price in prices.items()]
         for own in self.links.values():
             own.crowds = [crowd for crowd in self.crowds if own.id in crowd.members]
@@ -191,13 +192,16 @@ class Guard:
                     flow.explain(self._cause(Why.LIMITED, flow, crowd))
 
     def _reprice(self) -> None:
-        """A group's price is kept by its link with the most streams. The others follow it, or else do the same sums."""
+        """A group's price is kept by its link with the most streams. The others follow it, or else do the same sums.
+
+        A link that keeps none yet comes last, or a guard that is just back would wipe out what the others remember.
+        """
         self._price_at = self.clock.now + c.PRICE_PERIOD_S
         for link in {link for crowd in self.crowds for link in crowd.links}:
             link.sample()
         kept: dict[int, list[tuple[int, int]]] = {id_: [] for id_ in self.links}
         for crowd in self.crowds:
-            keeper = max(crowd.links, key=lambda link: len(link.entered))
+            keeper = max(crowd.links, key=lambda link: (bool(link.prices), len(link.entered)))
             if keeper.id not in kept and crowd.name in keeper.prices:
                 crowd.price = unscaled(keeper.prices[crowd.name])
             else:

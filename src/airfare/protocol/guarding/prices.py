@@ -3,7 +3,7 @@
 import math
 from collections.abc import Collection, Iterable
 
-from airfare.protocol.constants import PRICE_CLIP, PRICE_GAIN, PRICE_SEED, SCALE, WANT_WORTH
+from airfare.protocol.constants import DORMANT_S, PRICE_CLIP, PRICE_GAIN, PRICE_SEED, SCALE, WANT_WORTH
 from airfare.protocol.guarding.crowd import Crowd
 from airfare.protocol.neighbourhood.groups import Members
 from airfare.protocol.wire import unscaled
@@ -39,14 +39,28 @@ def next_price(crowd: Crowd) -> float:
     return max(0.0, (crowd.price + seed) * math.exp(PRICE_GAIN * max(-PRICE_CLIP, min(error, PRICE_CLIP))) - seed)
 
 
-def bequeath(prices: dict[Members, float], groups: Iterable[Members], own: Collection[int]) -> dict[Members, float]:
-    """The price of a group that has gone passes to the most similar one that shares one of our links with it."""
-    heirs = {group: prices.get(group, 0.0) for group in groups}
-    for gone, price in prices.items():
-        if price and gone not in heirs:
-            members = set(gone)
-            ours = members.intersection(own)
-            if kin := [group for group in heirs if not ours.isdisjoint(group)]:
-                heir = max(kin, key=lambda group: len(members.intersection(group)) / len(members.union(group)))
-                heirs[heir] += price
-    return heirs
+class Estate:
+    """The price of a group that has gone passes to the most similar one that shares one of our links with it.
+
+    With no such heir it lies dormant for a while, in case one turns up.
+    """
+
+    def __init__(self) -> None:
+        self._dormant: dict[Members, tuple[float, float]] = {}  # a price, and when it lapses
+
+    def bequeath(
+        self, now: float, prices: dict[Members, float], groups: Iterable[Members], own: Collection[int]
+    ) -> dict[Members, float]:
+        dormant, self._dormant = {group: it for group, it in self._dormant.items() if now < it[1]}, {}
+        prices = {group: price for group, (price, _) in dormant.items()} | prices
+        heirs = {group: prices.get(group, 0.0) for group in groups}
+        for gone, price in prices.items():
+            if price and gone not in heirs:
+                members = set(gone)
+                ours = members.intersection(own)
+                if kin := [group for group in heirs if not ours.isdisjoint(group)]:
+                    heir = max(kin, key=lambda group: len(members.intersection(group)) / len(members.union(group)))
+                    heirs[heir] += price
+                else:
+                    self._dormant[gone] = dormant.get(gone, (price, now + DORMANT_S))
+        return heirs

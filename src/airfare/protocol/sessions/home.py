@@ -38,7 +38,7 @@ from airfare.protocol.letters.feed import free_slot
 from airfare.protocol.ports import Answer
 from airfare.protocol.sessions.ledger import Ledger
 from airfare.protocol.sessions.session import Session
-from airfare.protocol.wire import Saved
+from airfare.protocol.wire import Saved, Terms
 
 
 @dataclass(eq=False)
@@ -109,12 +109,12 @@ class Home:
         session.written = self.ledger.put(session.record.slot, session.record)
         self._unsaved[session] = None
 
-    def guess(self, to: str) -> int | None:
-        """What a path will cost, from those of our streams that set out the same way."""
-        hop = self.transit.next_hop(to)
+    def guess(self, terms: Terms) -> int:
+        """What a path will cost: what our streams pay that set out the same way, or else a middle layer's worth."""
+        hop = self.transit.next_hop(terms.to)
         leases = [s.lease for s in self._sessions.values() if s.lease and s.lease.rate and s.lease.path[1] == hop]
-        bids = sorted(lease.offer.price for lease in leases if lease.offer)
-        return bids[len(bids) // 2] if bids else None
+        bids = sorted(lease.offer.price for lease in leases if lease.offer) or terms.slopes or (0,)
+        return bids[len(bids) // 2]
 
     def issue(self, grant: Grant) -> Grant:
         self._grants += 1

@@ -13,7 +13,7 @@ from airfare.protocol.wire import Ask, Offer, Open, Route, Terms, Trouble, Wish
 
 
 class Lease:
-    def __init__(self, transit: Transit, terms: Terms, admitted: bool, wake: Alarm, guess: int | None) -> None:
+    def __init__(self, transit: Transit, terms: Terms, admitted: bool, wake: Alarm, guess: int) -> None:
         """`wake` rings when it needs to be steered. A `guess` at the price lets it ask for its layer at once."""
         self._transit, self._terms, self._wake = transit, terms, wake
         self.opened_at = transit.clock.now
@@ -23,8 +23,7 @@ class Lease:
         self.rate = 0
         self._sent_until = -math.inf  # the sender may be above `rate` until then
         self._doubts: dict[tuple[str, str], float] = {}  # hops, and when each must have been cleared
-        wish = Wish(admitted, False, 0, self._want(guess) if guess is not None else 1, guess or 0)
-        self._ask = Ask(0, 0, 0, 0, MAX_LAYERS, 0, wish)
+        self._ask = Ask(0, 0, 0, 0, MAX_LAYERS, 0, Wish(admitted, False, 0, self._want(guess), guess))
         self._flow = transit.open(Open(0, 0, terms, ()), self._ask, self._on_report)
 
     @property

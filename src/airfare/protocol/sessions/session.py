@@ -190,7 +190,7 @@ class Session:
             self.alarm.by(due)
 
     def _open(self, admitted: bool) -> Lease:
-        return Lease(self.home.transit, self._terms, admitted, self.alarm, self.home.guess(self.stream.to))
+        return Lease(self.home.transit, self._terms, admitted, self.alarm, self.home.guess(self._terms))
 
     def _reopen(self) -> None:
         self._drop(self.lease, self._next)
