@@ -7,7 +7,7 @@ from statistics import geometric_mean, mean
 
 import pytest
 
-from airfare.lab.scenario import Stop
+from airfare.lab.scenario import Crash, Restart, Stop
 from airfare.lab.simulator import Simulation
 from airfare.model.ladder import MAX_LAYERS
 from airfare.model.stream import Result, Start, Stream
@@ -63,3 +63,13 @@ def test_a_vanishingly_thin_stream_may_be_left_alone_in_a_priced_group():
     simulation.run_until(5)
     assert ask(simulation, "a", Start(Stream("thin", "b", ((5e-324, 1.0), (1e-323, 2.0)), 0))).result is Result.OK
     simulation.finish()
+
+
+def test_a_price_lies_dormant_while_all_its_streams_are_stalled():
+    starts = [start(0, "ac", f"s{n}", "news") for n in range(6)]
+    faults = Crash(25, "a"), Restart(29, "a", "empty")
+    simulation = Simulation(mesh([link("ab", channel=2), link("bc", 8)], *starts, *faults))
+    simulation.run_until(25)
+    before = simulation.relay("b").price_total
+    simulation.run_until(31)
+    assert simulation.relay("b").price_total > before / 2
