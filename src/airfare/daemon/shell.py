@@ -87,10 +87,12 @@ class Shell:
         self._step(lambda now: self.relay.survey(now, survey))
 
     def received(self, datagrams: Sequence[bytes]) -> None:
-        def receive(now: float) -> None:
+        def receive(now: float) -> bool:
+            news = False
             for datagram in datagrams:
                 self.tally.received_bytes += len(datagram)
-                self.relay.receive(now, datagram)
+                news |= self.relay.receive(now, datagram)
+            return news
 
         self._step(receive)
 
@@ -129,17 +131,18 @@ class Shell:
             abandoned = [name for name, at in self._followed_at.items() if now - at >= after_s]
             await asyncio.gather(*(self.ask(Stop(name, Why.ABANDONED)) for name in abandoned))
 
-    def _step(self, feed: Callable[[float], None] | None = None) -> None:
-        """The only way in to the relay. After an exception its state is unknown, so it is never run again."""
+    def _step(self, feed: Callable[[float], bool | None] | None = None) -> None:
+        """The only way in to the relay. After an exception its state is unknown, so it is never run again.
+
+        A `feed` returns False if it has given the relay nothing to do.
+        """
         if self.ended.done():
             return
         try:
             now = clock()
             if now - self._timer_at > LATE_S:
                 log.warning("ran %.2f s late: it was paused, or is short of processor time", now - self._timer_at)
-            if feed is not None:
-                feed(now)
-            if self._started:
+            if (feed is None or feed(now) is not False) and self._started:
                 self._poll(now)
         except Exception as error:
             self.end(error)

@@ -47,9 +47,10 @@ class Relay:
         self._survey = survey
         self._life.survey(survey)
 
-    def receive(self, now: float, datagram: bytes) -> None:
+    def receive(self, now: float, datagram: bytes) -> bool:
+        """False for a copy of one that it has had, after which it needs no poll."""
         self._wake(now)
-        self._life.peers.receive(datagram)
+        return self._life.peers.receive(datagram)
 
     def request(self, now: float, ticket: int, request: Request) -> None:
         """Answered within 10 s, with `unavailable` if need be."""

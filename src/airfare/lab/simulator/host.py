@@ -98,8 +98,7 @@ class Host:
     def receive(self, datagram: bytes) -> None:
         if self.paused:
             self._held_datagrams.append(partial(self.receive, datagram))
-        elif (relay := self.relay) is not None:
-            relay.receive(self._agenda.now + self._clock_offset, datagram)
+        elif (relay := self.relay) is not None and relay.receive(self._agenda.now + self._clock_offset, datagram):
             self._poll(relay)
 
     def ask(self, request: Request, answered: Callable[[Reply], None]) -> None:

@@ -64,6 +64,14 @@ class Crowd:
                 costs[bidder] = costs.get(bidder, 0) + airtime
         return costs
 
+    def has_room(self, bidder: Bidder, layers: int) -> bool:
+        """Beside all that others have asked for."""
+        if layers <= bidder.kept:
+            return self.asked <= c.LIMIT
+        on, kbps = {link: row for (link, _), row in bidder.rows.items()}, bidder.terms.kbps
+        more = [max(kbps(layers) - kbps(on[link.id].kept), 0) / link.capacity for link in self.links if link.id in on]
+        return self.asked + sum(more) <= self.limit
+
     def evictions(self) -> Iterator[Bidder]:
         """Base layers are kept in rank order while they fit.
 

@@ -172,8 +172,11 @@ class Guard:
 
     def _offer(self, flows: dict[Bidder, list[Flow]]) -> None:
         limits: dict[Flow, tuple[int, Crowd]] = {}
+        blockers = self.atlas.market.blockers()
         for crowd in sorted(self.crowds, key=lambda crowd: -crowd.price):
             if crowd.wanted <= min(crowd.limit, c.ADMIT_LIMIT):
+                continue
+            if crowd.name not in blockers and self._has_room(crowd, limits):
                 continue
             shares = crowd.share_out(self.atlas.market)
             for bidder in flows.keys() & shares.offers.keys():
@@ -190,6 +193,15 @@ class Guard:
                 if flow.ask.wish.curious and not flow.cause:
                     crowd = tightest or max(link.crowds, key=lambda crowd: (crowd.price, crowd.kept))
                     flow.explain(self._cause(Why.LIMITED, flow, crowd))
+
+    def _has_room(self, crowd: Crowd, limits: dict[Flow, tuple[int, Crowd]]) -> bool:
+        """For all that dearer groups leave our streams. Most groups have, and need not be shared out."""
+        for link in self.links.values():
+            for slot, (bidder, _) in link.facts.entered.items() if link.id in crowd.members else ():
+                limit = limits.get(link.flows[slot])
+                if not (bidder.admitted and crowd.has_room(bidder, limit[0] if limit else bidder.want)):
+                    return False
+        return True
 
     def _reprice(self) -> None:
         """A group's price is kept by its link with the most streams. The others follow it, or else do the same sums.

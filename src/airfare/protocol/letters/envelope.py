@@ -21,6 +21,7 @@ MAC_BYTES = 12
 MAX_COUNTER = (1 << 32) - (1 << 20)
 ROOM = MAX_DATAGRAM - HEADER.size - EPOCH.size - MAC_BYTES
 WINDOW = 4096  # counters
+WINDOW_MASK = (1 << WINDOW) - 1
 RAW_2_KB = -11  # zlib's name for no header, and a window that holds any letter
 
 _decode = msgpack.Decoder(Letter).decode
@@ -89,7 +90,7 @@ class Window:
     def add(self, counter: int) -> None:
         if counter > self.top:
             skipped = min(counter - self.top, WINDOW)
-            self._unseen = (self._unseen << skipped | (1 << skipped) - 2) & (1 << WINDOW) - 1
+            self._unseen = (self._unseen << skipped | (1 << skipped) - 2) & WINDOW_MASK
             self.top = counter
         else:
             self._unseen &= ~(1 << self.top - counter)

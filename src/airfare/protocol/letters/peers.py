@@ -244,7 +244,7 @@ class Peers:
         for copy in range(1, COPIES[haste]):
             Alarm(self.clock, lambda: self._outputs.extend(sends)).within(copy * COPY_GAP_S)
 
-    def receive(self, datagram: bytes) -> None:
+    def receive(self, datagram: bytes) -> bool:
         try:
             tag, epoch, counter = postmark(datagram)
             peer = self.by_tag.get(tag)
@@ -252,12 +252,14 @@ class Peers:
                 self._vet(peer, epoch, counter, datagram)
             elif peer.window.seen(counter):
                 self.dropped["repeated"] += 1  # every other datagram, so not worth an exception
+                return False
             else:
                 letter = self.keyring.open(datagram, peer.epoch)
                 peer.window.add(counter)
                 self._read(peer, counter, letter)
         except Dropped as reason:
             self.dropped[reason.args[0]] += 1
+        return True
 
     def _answered(self, letter: Letter) -> int:
         answered = 0

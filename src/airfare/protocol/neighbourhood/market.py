@@ -116,6 +116,10 @@ class Market:
             if bidder:
                 self._refresh(bidder)
 
+    def blockers(self) -> set[int]:
+        """The groups that some stream waits for."""
+        return set[int]().union(*[bidder.blockers for bidder in self.bidders.values()])
+
     def order(self, bonus: int) -> list[Layer]:
         """All wanted layers, best first, with a bonus for those that are held."""
         if bonus not in self._orders:
