@@ -1,0 +1,39 @@
+"""The quick look that spares a guard most of its sharing out."""
+
+from random import Random
+
+from airfare.protocol.guarding.crowd import Crowd
+from airfare.protocol.neighbourhood.market import BusyLink, Market
+from airfare.protocol.wire import Row, Seat, Terms
+
+RATES = (500, 1000, 2000, 4000)
+ELSEWHERE = 1
+
+
+def group_that_nobody_waits_for(rng):
+    market = Market()
+    links = [BusyLink(n, rng.randrange(10_000, 40_000), variance=0.002, stirred_at=0) for n in (1, 2, 3)]
+    for slot in range(rng.randrange(1, 12)):
+        terms = Terms("a", str(slot), "b", None, 0, 0, RATES, tuple(rng.sample(range(-200, 0), 3)))
+        kept, ask, want = sorted(rng.choices(range(1, 5), k=3))
+        for link in rng.sample(links, rng.randrange(1, 4)):
+            link.seats[slot] = Seat(link.id, slot, 0, terms)
+            link.rows[slot] = Row(link.id, slot, 0, True, kept, ask, want, -100, ELSEWHERE)
+            market.touch(link, slot)
+    market.settle()
+    crowd = Crowd((1, 2, 3), links, 0)
+    crowd.weigh(rng.choice([0, 10, 100]))
+    return crowd, market
+
+
+def test_a_group_offers_whatever_it_says_that_it_has_room_for():
+    spared = 0
+    for seed in range(2000):
+        crowd, market = group_that_nobody_waits_for(Random(seed))
+        offers = crowd.share_out(market).offers
+        for bidder in market.bidders.values():
+            for layers in range(1, bidder.want + 1):
+                if crowd.has_room(bidder, layers):
+                    assert offers.get(bidder, layers) >= layers, seed
+                    spared += crowd.wanted > crowd.limit
+    assert spared > 100
