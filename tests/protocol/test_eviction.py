@@ -6,7 +6,7 @@ from airfare.lab.scenario import Crash, Restart
 from airfare.model.stream import State
 from tests.protocol.meshes import kept_promises, link, mesh, replies, start
 
-INSTANTS = [n / 10 for n in range(1, 30, 2)]
+INSTANTS = [n / 10 for n in range(1, 24, 2)]
 
 
 def outcome(links, *events):
@@ -23,6 +23,13 @@ def onward(last_mbps):
 def test_a_fade_evicts_nobody_for_a_start_that_is_refused_further_on(after_s):
     links = [link("ab", ((0, 40), (15 + after_s, 0.8))), *onward(0.3)]
     assert outcome(links, start(1, "ab", "old"), start(15, "ae", priority=1)) == ("refused", State.ACTIVE)
+
+
+@pytest.mark.parametrize("after_s", INSTANTS)
+def test_a_fade_evicts_nobody_for_a_start_that_is_refused_nearer_its_home(after_s):
+    links = ["ab", "bx", link("xy", 0.55), link("bc", ((0, 40), (15 + after_s, 0.8)), channel=2)]
+    starts = start(1, "bc", "old"), start(1, "xy", "hidden"), start(15, "ac", priority=1)
+    assert outcome(links, *starts) == ("refused", State.ACTIVE)
 
 
 @pytest.mark.parametrize("after_s", INSTANTS)

@@ -3,6 +3,7 @@
 # Loads, as shares of a group's air
 LIMIT = 0.95 - 1e-6  # the promise, less rounding
 ADMIT_LIMIT = 0.92  # of base layers: a stream let in at the very limit would be preempted by the next ripple
+REFUSE_LIMIT = 0.902  # past the 0.90 that is promised, a start does not wait for other starts to be decided
 FADE_MARGIN = 5.5  # standard deviations of one-second fading that new layers leave free, in a group with no base load
 ASKED_SLACK = 0.3  # of that margin, which a layer may use once it is asked for
 FADE_CLIP = 0.1  # a larger step of ln(capacity) is an event, and says nothing of the next second

@@ -231,6 +231,7 @@ class Ask(Value, frozen=True, tag=int(Kind.ASK)):
     offer: Layers  # the least on the path up to here
     blocker: Count  # the group that makes it, or 0
     wish: Wish
+    backed: bool = True  # admitted, or held on every hop up to here
 
     @property
     def key(self) -> Key:

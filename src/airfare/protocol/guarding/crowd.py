@@ -12,7 +12,7 @@ from itertools import pairwise
 from airfare.protocol import constants as c
 from airfare.protocol.neighbourhood.groups import Members, digest
 from airfare.protocol.neighbourhood.market import Bidder, BusyLink, Costs, Market
-from airfare.protocol.wire import Row
+from airfare.protocol.wire import Rank, Row
 
 
 @dataclass(slots=True)
@@ -81,6 +81,10 @@ class Crowd:
         yield from self._overflow(lambda bidder, row: bidder.admitted and row.seated)
         yield from self._overflow(lambda bidder, row: row.kept > 0 and bidder not in unsure)
 
+    def has_below(self, rank: Rank) -> bool:
+        """Is there an admitted stream that would go first?"""
+        return any(each.admitted and each.rank > rank for link in self.links for each, _ in link.entered.values())
+
     def _overflow(self, counts: Callable[[Bidder, Row], bool]) -> Iterator[Bidder]:
         bases: Costs = {}
         for link in self.links:
@@ -141,7 +145,7 @@ class Crowd:
 
         They go in one order whether they are held or not, so that two can never each hold what the other waits for:
         by the second in which they were asked for, so that later ones cannot starve them, and then by rank.
-        One that only other starts are blocking waits, and is refused only when admitted streams leave it no room.
+        One that other starts are blocking waits, unless admitted streams alone leave it next to no room.
         """
         load = admitted = sum([cost * bidder.terms.rates[0] for bidder, cost in costs.items() if bidder.seated])
         starts = [bidder for bidder in costs if not bidder.admitted]
@@ -149,7 +153,7 @@ class Crowd:
             base = costs[bidder] * bidder.terms.rates[0]
             if load + base > c.ADMIT_LIMIT:
                 shares.offers[bidder] = 0
-                if admitted + base > c.ADMIT_LIMIT:
+                if admitted + base > c.REFUSE_LIMIT:
                     shares.refused.append(bidder)
             elif bidder.ask or self.name in bidder.blockers:
                 load += base

@@ -225,8 +225,9 @@ class Flow:
             self.guard.rush()
 
     def _pass_on(self, peer: Peer) -> None:
-        version = self.below.version if self.below else 0
-        ask = Ask(self.slot, self.serial, version, self.promised, *self._least_so_far(), self.ask.wish)
+        version, wish = self.below.version if self.below else 0, self.ask.wish
+        backed = wish.admitted or (self.ask.backed and min(self.hold, self.asked) > 0)
+        ask = Ask(self.slot, self.serial, version, self.promised, *self._least_so_far(), wish, backed)
         if ask != self._onward:
             haste, self._onward = _haste_of(self._onward, ask, self.below.offer if self.below else MAX_LAYERS), ask
             peer.lane(Topic.FLOWS).feed.put(ask, haste)
@@ -239,9 +240,11 @@ class Flow:
             self._upstream(report, haste)
 
     def _can_pledge(self) -> bool:
-        """A start's hold is not confirmed where base layers have ceased to fit, so nobody has to go for its sake."""
-        held_on = self._vouched if self.last else bool(self.below and self.below.held)
-        return held_on and not (self.ask.wish.admitted or (self.link and self.link.crowded))
+        """Once confirmed, a start may be admitted at any moment, so in a fade others would have to go for its sake."""
+        link, held_on = self.link, self._vouched if self.last else self.below and self.below.held
+        if self.ask.wish.admitted or not held_on or (link and link.crowded):
+            return False
+        return self.ask.backed or not (link and any(crowd.has_below(self.terms.rank) for crowd in link.crowds))
 
     def _sum_up(self) -> Offer | None:
         below, old = self.below, self.report
@@ -302,7 +305,7 @@ class Flow:
 
 
 def _haste_of(old: Ask | None, new: Ask, below: int) -> Haste:
-    if not old or (new.wish.admitted, new.wish.waits) != (old.wish.admitted, old.wish.waits):
+    if not old or (new.wish.admitted, new.wish.waits, new.backed) != (old.wish.admitted, old.wish.waits, old.backed):
         return Haste.PROMPT
     if min(new.wish.want, new.offer, below) != min(old.wish.want, old.offer, below):
         return Haste.SOON if new.wish.rate else Haste.PROMPT
