@@ -113,8 +113,9 @@ class Life:
 
     # What `Peers` asks and tells.
 
-    def heads(self, peer: Peer) -> Heads:
+    def heads(self, peer: Peer, in_full: bool) -> Heads:
         atlases = [guard.atlas for guard in self._guards_with(peer)]
+        atlases = [atlas for atlas in atlases if in_full or not atlas.board.ties[peer].subscribed]
         atlases.sort(key=lambda atlas: atlas.channel not in peer.channels)
         return tuple((atlas.channel, atlas.board.head) for atlas in atlases)
 

@@ -19,7 +19,7 @@ from airfare.protocol.constants import (
 from airfare.protocol.letters.envelope import Dropped, Keyring, Window, postmark
 from airfare.protocol.letters.feed import COPIES, Change, Haste
 from airfare.protocol.letters.lane import Lane
-from airfare.protocol.letters.post import Heads, circulars, letters, span_for
+from airfare.protocol.letters.post import Heads, circulars, concerns_boards, implied_heads, letters, span_for
 from airfare.protocol.ports import Link, Output, Send
 from airfare.protocol.wire import Ack, Circular, Letter, Part, Poll, Pong, Span, Topic, encode, tag_of
 
@@ -30,8 +30,11 @@ MAX_LANES = 2 * MAX_HEADS + 3
 
 
 class Listener(Protocol):
-    def heads(self, peer: "Peer") -> Heads:
-        """Where our boards stand, on the channels that we share with it, and then on those that we once did."""
+    def heads(self, peer: "Peer", in_full: bool) -> Heads:
+        """Where our boards stand, on the channels that we share with it, and then on those that we once did.
+
+        Unless `in_full`, only those whose beats it does not get.
+        """
 
     def busy_heads(self) -> Heads:
         """Where our boards stand, on every channel on which we are busy."""
@@ -213,7 +216,8 @@ class Peers:
         for peer in self.waiting:
             parts = peer.outbox + peer.take_acks()
             if peer.channels:
-                self.send((peer,), self.listener.heads(peer)[:MAX_HEADS], parts, peer.haste, peer.epoch & SHORT)
+                heads = self.listener.heads(peer, in_full=any(map(concerns_boards, parts)))[:MAX_HEADS]
+                self.send((peer,), heads, parts, peer.haste, peer.epoch & SHORT)
             peer.outbox, peer.haste = [], Haste.LAZY
         self.waiting.clear()
 
@@ -316,7 +320,9 @@ class Peers:
                 elif (part.topic, part.channel) in peer.lanes:
                     peer.lanes[part.topic, part.channel].on_ack(part)
         # A pong is a read only if its writer had verified us, and so took note that we are busy.
-        self.listener.on_heads(peer, letter.heads, counter, self._answered(letter) if ours else 0)
+        self.listener.on_heads(
+            peer, letter.heads or implied_heads(letter), counter, self._answered(letter) if ours else 0
+        )
         if counter >= peer.window.top:
             peer.heard()
             while peer.on_word:

@@ -4,7 +4,7 @@ from collections.abc import Iterator, Sequence
 from typing import TypeAlias
 
 from airfare.protocol.letters.envelope import ROOM
-from airfare.protocol.wire import Circular, Letter, Part, Span, encode
+from airfare.protocol.wire import Circular, Letter, Part, Poll, Pong, Span, Topic, encode
 
 Heads: TypeAlias = tuple[tuple[int, int], ...]
 
@@ -27,6 +27,18 @@ def letters(to: int, heads: Heads, parts: Sequence[Part]) -> Iterator[Letter]:
             size, first = 0, index
         size += more
     yield Letter(to, heads if size <= room else (), tuple(parts[first:]))
+
+
+def concerns_boards(part: Part) -> bool:
+    return isinstance(part, Poll | Pong) or part.topic is Topic.BOARD
+
+
+def implied_heads(letter: Letter) -> Heads:
+    """A letter to many that begins with a board's news says by that where the board stands."""
+    match letter:
+        case Letter(0, _, [Span(Topic.BOARD) as span, *_]):
+            return ((span.channel, span.low + span.length + span.further),)
+    return ()
 
 
 def circulars(spans: Sequence[tuple[int, Span]]) -> Iterator[Circular]:

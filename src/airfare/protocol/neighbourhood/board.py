@@ -222,7 +222,7 @@ class Board:
         if spans or beat:
             self._beat_alarm.cancel()
             if subscribers := self._subscribers():
-                self.peers.send(subscribers, ((self.channel, self.head),), spans, haste)
+                self.peers.send(subscribers, () if spans else ((self.channel, self.head),), spans, haste)
         self._beat_alarm.within(BEAT_S)
         if polled:
             # An answer counts as a read on every channel, so a poll tells of all on which we are busy.
