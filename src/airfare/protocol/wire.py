@@ -260,6 +260,7 @@ class Offer(Value, frozen=True, tag=int(Kind.OFFER)):
     trouble: Trouble
     moved: bool  # the route has left this path
     cause: Cause | None
+    calm: bool = False  # every group from here on is
     doubts: Annotated[int, Meta(ge=0, lt=1 << MAX_HOPS)] = 0  # a bit for each hop whose receiver is late, ours lowest
 
     def __post_init__(self) -> None:

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from itertools import pairwise
 
 from airfare.protocol import constants as c
+from airfare.protocol.guarding.trades import Step, Trades
 from airfare.protocol.neighbourhood.groups import Members, digest
 from airfare.protocol.neighbourhood.market import Bidder, BusyLink, Costs, Market
 from airfare.protocol.wire import Rank, Row
@@ -30,8 +31,13 @@ class Crowd:
         self.members, self.links, self.price, self.name = members, links, price, digest(members)
         self.seated = self.kept = self.asked = self.wanted = self.claimed = 0.0
         self.limit = c.LIMIT  # for new layers
-        self.calm = False
-        self._bonus = c.HELD_BONUS
+        self.calm = self.settled = False
+        self._trading = False
+        self._declined: set[Bidder] = set()  # while trading. To invite them again would start a cycle
+
+    @property
+    def _bonus(self) -> int:
+        return c.CALM_BONUS if self._trading else c.HELD_BONUS
 
     @property
     def overloaded(self) -> bool:
@@ -51,7 +57,11 @@ class Crowd:
         self.seated, self.kept, self.asked, self.wanted, self.claimed = seated, kept, asked, wanted, claimed
         quiet = now - max([link.stirred_at for link in self.links])
         self.calm = quiet >= c.CALM_S
-        self._bonus = c.CALM_BONUS if self.calm and quiet < c.SETTLED_S else c.HELD_BONUS
+        steady = min(quiet, now - max([link.wished_at for link in self.links]))
+        self.settled = steady >= c.SETTLED_S
+        self._trading = self.calm and c.TRADING_S <= steady < c.SETTLED_S
+        if not self._trading:
+            self._declined.clear()
         # The less air is left above the base layers, the more picture a margin costs.
         margin = c.FADE_MARGIN * math.sqrt(variance) / max(asked, c.LIMIT) * max(0, 1 - seated / c.LIMIT) ** 2
         self.limit = c.LIMIT if self.calm else c.LIMIT - margin
@@ -115,30 +125,52 @@ class Crowd:
             yield layer
 
     def share_out(self, market: Market) -> Shares:
-        """Fills the group in order, skipping what does not fit. A held layer stays unless better ones need its place.
-
-        A layer takes room if it is asked for, or if this is the group that it is waiting for. Any other is offered if
-        it would fit, but takes none: a stream that is blocked elsewhere wastes no air here.
-        """
-        shares, costs, margin = Shares(), self.costs(lambda link: link.capacity), c.LIMIT - self.limit
+        """Fills the group in order, skipping what does not fit. A held layer stays unless better ones need its place."""
+        shares, costs = Shares(), self.costs(lambda link: link.capacity)
         used = self._admit(costs, shares)
-        held = sum([cost * bidder.terms.kbps(bidder.kept) for bidder, cost in costs.items()])
-        held_limit = max(c.LIMIT, min(held, self.kept)) + 1e-9  # an overload is for `cuts` to end
-        asked_limit = self.limit + c.ASKED_SLACK * margin
-        offered = {bidder: 1 for bidder in costs if bidder not in shares.offers}
-        taken = offered.copy()
-        for _, number, _, bidder in market.order(self._bonus):
-            if offered.get(bidder, number) >= number:
-                continue
-            rates, cost, asked = bidder.terms.rates, costs[bidder], max(bidder.kept, bidder.ask, 1)
-            others = used - cost * rates[taken[bidder] - 1]
-            limit = held_limit if number <= bidder.kept else asked_limit if number <= asked else self.limit
-            if others + cost * rates[number - 1] <= limit:
-                offered[bidder] = number
-                taken[bidder] = number if number <= asked or self.name in bidder.blockers else asked
-                used = others + cost * rates[taken[bidder] - 1]
+        costs = {bidder: cost for bidder, cost in costs.items() if bidder not in shares.offers}
+        order = [(bidder, number) for _, number, _, bidder in market.order(self._bonus) if bidder in costs]
+        first, invited = self._trade(order, costs, used)
+        offered = self._fill(first + order, costs, used)
+        if self._trading:
+            self._declined.update(bidder for bidder, layers in offered.items() if layers < bidder.asked)
+        for bidder, number in invited:
+            if bidder not in self._declined:
+                offered[bidder] = max(offered[bidder], number)
         shares.offers.update((bidder, layers) for bidder, layers in offered.items() if layers < bidder.want)
         return shares
+
+    def _counts(self, bidder: Bidder, layers: int) -> bool:
+        """A layer takes room if it is asked for, or if this is the group that it is waiting for."""
+        return layers <= bidder.asked or self.name in bidder.blockers
+
+    def _fill(self, order: list[Step], costs: Costs, used: float) -> dict[Bidder, int]:
+        """A layer that does not count is offered if it would fit, so a stream blocked elsewhere wastes no air."""
+        held = sum([cost * bidder.terms.kbps(bidder.kept) for bidder, cost in costs.items()])
+        held_limit = max(c.LIMIT, min(held, self.kept)) + 1e-9  # an overload is for `cuts` to end
+        asked_limit = self.limit + c.ASKED_SLACK * (c.LIMIT - self.limit)
+        offered, taken = dict.fromkeys(costs, 1), dict.fromkeys(costs, 1)
+        for bidder, number in order:
+            if offered[bidder] >= number:
+                continue
+            rates, cost = bidder.terms.rates, costs[bidder]
+            others = used - cost * rates[taken[bidder] - 1]
+            limit = held_limit if number <= bidder.kept else asked_limit if number <= bidder.asked else self.limit
+            if others + cost * rates[number - 1] <= limit:
+                offered[bidder] = number
+                taken[bidder] = number if self._counts(bidder, number) else bidder.asked
+                used = others + cost * rates[taken[bidder] - 1]
+        return offered
+
+    def _trade(self, order: list[Step], costs: Costs, used: float) -> tuple[list[Step], list[Step]]:
+        """The step that is to come first, if any; and others that would if they were asked for."""
+        if not self.calm or len(costs) > c.MAX_TRADERS:
+            return [], []
+        trades = Trades([step for step in order if self._counts(*step)], costs, c.LIMIT - used, self._bonus)
+        asked = trades.pay([(bidder, number) for bidder, number in order if number <= bidder.asked])
+        others = trades.pay([(b, n) for b, n in order if n > b.asked]) if self._trading else {}
+        bar = max(asked.values(), default=0) * c.TRADE_GAIN
+        return sorted(asked, key=asked.__getitem__)[-1:], [step for step, value in others.items() if value > bar]
 
     def _admit(self, costs: Costs, shares: Shares) -> float:
         """Seats starts after all admitted streams, and returns the base load.

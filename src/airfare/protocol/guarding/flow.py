@@ -265,8 +265,9 @@ class Flow:
         version = self._version + bool(old and held < old.held)
         code = old.price if old and abs(scaled(price) - old.price) < PRICE_STEP else scaled(price)
         cause = cause if trouble or self.ask.wish.curious else None
+        calm = (not self.link or self.link.calm) and (not below or below.calm)
         slot, flow = self.opened.slot, self.opened.flow
-        return Offer(slot, flow, version, held, offer, blocker, code, trouble, moved, cause, self._doubts())
+        return Offer(slot, flow, version, held, offer, blocker, code, trouble, moved, cause, calm, self._doubts())
 
     def _doubts(self) -> int:
         """They go home ahead of a break, so that a relay that dies with that news in hand delays it but little."""

@@ -53,7 +53,8 @@ class OwnLink:
         self.informed = False  # a round has ended, so its rivals are known
         self.voided = False  # its echoes were, and no round has ended since
         self.crowded = False  # base layers do not fit in one of its groups
-        self._quoted = 0, 0, False, False
+        self.calm = False  # all its groups are
+        self._quoted = 0, 0, False, False, False
         self._born_busy = atlas.board.busy and atlas.board.whole
         self._number = 0
         self._rounds: deque[Round] = deque()
@@ -100,7 +101,8 @@ class OwnLink:
             self.price = 1000 * sum(crowd.price for crowd in self.crowds) / self.facts.smooth
             self.toll = 1000 * PRICE_FLOOR / self.facts.smooth
         self.crowded = any(crowd.seated > LIMIT for crowd in self.crowds)
-        self._quoted = scaled(self.price), scaled(self.toll), self.sighted, self.crowded
+        self.calm = all(crowd.calm for crowd in self.crowds)
+        self._quoted = scaled(self.price), scaled(self.toll), self.sighted, self.crowded, self.calm
         for flow in self.flows.values():
             if flow.changed or old != self._quoted:
                 flow.update()

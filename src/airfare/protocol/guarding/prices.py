@@ -16,6 +16,8 @@ def next_price(crowd: Crowd) -> float:
     """
     if not crowd.price and sum([link.wanted / link.smooth for link in crowd.links]) <= crowd.limit:
         return 0.0
+    if crowd.settled:
+        return crowd.price
     costs = crowd.costs(lambda link: link.smooth)
     load = base = sum([cost * bidder.terms.rates[0] for bidder, cost in costs.items() if bidder.seated])
     levels = dict.fromkeys(costs, 1)

@@ -7,7 +7,7 @@ from typing import TypeAlias
 from zlib import crc32
 
 from airfare.protocol.constants import FADE_CLIP, FADE_MEMORY_S, PRICE_PERIOD_S, SMOOTHING_S
-from airfare.protocol.wire import Rank, Row, Seat, Terms
+from airfare.protocol.wire import Rank, Row, Seat, Terms, unscaled
 
 Layer: TypeAlias = tuple[float, int, Rank, "Bidder"]
 """Its worth, negated so that the best sorts first; its number; its stream's rank; and whose it is."""
@@ -21,7 +21,7 @@ class Bidder:
         self.tiebreak = crc32(terms.name.encode()) / 2**32  # so that equal streams do not move together
         self.rows: dict[tuple[int, int], Row] = {}
         self.admitted = self.seated = False
-        self.kept = self.ask = self.want = self.bid = 0
+        self.kept = self.ask = self.asked = self.want = self.bid = 0
         self.blockers: set[int] = set()
         self._layers: dict[int, list[Layer]] = {}
 
@@ -30,6 +30,7 @@ class Bidder:
         self.admitted, self.bid = any(row.admitted for row in rows), min([row.bid for row in rows])
         self.kept, self.ask = max([row.kept for row in rows]), max([row.ask for row in rows])
         self.want = min(max(self.kept, self.ask, *[row.want for row in rows]), len(self.terms.rates))
+        self.asked = max(self.kept, self.ask, 1)
         self.blockers = {row.blocker for row in rows}
         self.seated = self.admitted and (self.kept > 0 or self.ask > 0)
         self._layers.clear()
@@ -43,6 +44,15 @@ class Bidder:
                 for number, slope in enumerate(self.terms.slopes[: max(self.want - 1, 0)], 2)
             ]
         return self._layers[bonus]
+
+    def values(self, bonus: int) -> list[float]:
+        """The utility of each number of layers, over the bid, with a bonus for what is held."""
+        rates, utilities = self.terms.rates, [0.0]
+        for kbps, slope in zip(rates[1:], self.terms.slopes, strict=True):
+            worth = unscaled(slope - self.bid - self.tiebreak)
+            utilities.append(max(low + worth * (kbps - rates[n]) for n, low in enumerate(utilities)))
+        held = utilities[min(max(self.kept, 1), len(rates)) - 1]
+        return [utility + (unscaled(bonus) - 1) * min(utility, held) for utility in utilities]
 
     def step_worth(self, layer: int) -> float:
         """A layer is worth at least as much as those that need it."""
@@ -69,6 +79,7 @@ class BusyLink:
     asked: float = 0
     wanted: float = 0
     stirred_at: float = -math.inf  # when its capacity or its streams last changed
+    wished_at: float = -math.inf  # when one of them last came to want another layer
     smooth: float = 0  # capacity, for pricing
     sampled: float = 0
     variance: float = 0  # of a period's step in ln(capacity)

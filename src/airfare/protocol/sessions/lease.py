@@ -53,7 +53,7 @@ class Lease:
         bid, want, waits = old.wish.bid, min(top, old.wish.want), False
         if offer:
             bid = offer.price
-            want = min(top, max(self.rate, self._want(bid)))
+            want = top if offer.calm else min(top, max(self.rate, self._want(bid)))
             waits = offer.trouble >= Trouble.BROKEN or not (offer.offer or admitted or self.confirmed)
             self.confirmed = min(self.confirmed, want, max(offer.offer, 1))
         rate = self.confirmed if running else 0

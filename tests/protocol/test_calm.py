@@ -1,0 +1,36 @@
+"""A few streams whose layers are large beside the air that is left."""
+
+from airfare.lab.scenario import Partition
+from airfare.lab.simulator import Simulation
+from tests.protocol.meshes import LADDERS, kept_promises, link, mesh, rates, start
+
+LUMPY = LADDERS | {
+    "small": ((500, 50.0), (1000, 60.0)),
+    "large": ((500, 30.0), (3500, 70.0)),
+    "poor": ((500, 50.0), (900, 51.0)),
+    "huge": ((500, 10.0), (2500, 90.0)),
+}
+
+
+def settled_rates(mbps, *ladders):
+    starts = [start(n, "ac", f"s{n}", ladder) for n, ladder in enumerate(ladders)]
+    links = [link("ab", channel=2), link("bc", mbps)]
+    simulation, lines = kept_promises(mesh(links, *starts, ladders=LUMPY, duration_s=90))
+    assert max(line.t for each in starts for line in rates(lines, each.stream)) < 30
+    return [simulation.grant(each.stream).kbps for each in starts]
+
+
+def test_a_large_step_is_not_left_out_for_a_small_one_that_is_only_denser():
+    assert settled_rates(4.5, "small", "large") == [500, 3500]
+
+
+def test_air_that_nothing_better_fits_in_goes_to_a_layer_far_below_the_price():
+    assert sorted(settled_rates(4.3, "huge", "huge", "poor")) == [500, 900, 2500]
+
+
+def test_a_start_that_cannot_be_saved_holds_no_more_than_its_base_layer():
+    links = [link("ab", 5.5), link("ax", channel=2), link("ay", channel=3)]
+    events = start(0, "ab", "running", "news"), Partition(5, ("a", "b")), start(6, "ab", "unsaved", "news", weight=9)
+    simulation = Simulation(mesh(links, *events))
+    simulation.run_until(25)
+    assert simulation.grant("running").kbps == 4000
