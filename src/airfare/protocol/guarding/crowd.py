@@ -125,7 +125,7 @@ class Crowd:
             yield layer
 
     def share_out(self, market: Market) -> Shares:
-        """Fills the group in order, skipping what does not fit. A held layer stays unless better ones need its place."""
+        """Fills the group in order, skipping what does not fit. A held layer stays unless better ones need it."""
         shares, costs = Shares(), self.costs(lambda link: link.capacity)
         used = self._admit(costs, shares)
         costs = {bidder: cost for bidder, cost in costs.items() if bidder not in shares.offers}
