@@ -8,8 +8,8 @@ from airfare.lab.scenario import Control, Crash
 from airfare.lab.simulator import Simulation
 from airfare.model.stream import State
 from airfare.protocol.constants import DOUBT_S, HOP_S, PROBE_S, SILENCE_S
-from airfare.protocol.ports import Send
-from tests.protocol.meshes import kept_promises, link, mesh, rates, start
+from airfare.protocol.letters.feed import Haste
+from tests.protocol.meshes import kept_promises, link, mesh, rates, start, wait
 
 RELAYS = "abcdefghi"
 
@@ -19,25 +19,24 @@ def path(hops, *events, **more):
     return mesh(links, start(0, "a" + RELAYS[hops]), *events, **{"control": Control(180, 0), "duration_s": 12} | more)
 
 
+def crash_after_a_last_word(simulation, hop):
+    """So that its silence is noticed as late as can be."""
+    simulation.relay(RELAYS[hop])._life.peers.by_name[RELAYS[hop - 1]].post([], Haste.LAZY)
+    simulation.hosts[RELAYS[hop]]._wake()
+    simulation.add(Crash(simulation.now, RELAYS[hop]))
+
+
 def seconds_to_stall(hops, victims, delays):
-    """The first dies just after a beat. Each of the others dies `delay` later than the bare news could reach it."""
-    simulation, beats = Simulation(path(hops)), []
-    simulation.watch(lambda host, output: host.name == RELAYS[victims[0]] and note(output))
-
-    def note(output):
-        if isinstance(output, Send) and simulation.now > 6:
-            beats.append(simulation.now)
-
-    while not beats:
-        simulation.run_until(simulation.now + 0.005)
-    t = broken_at = simulation.now
-    simulation.add(Crash(t, RELAYS[victims[0]]))
+    """Each victim but the first dies `delay` later than the last word of the one before could have reached it."""
+    simulation = Simulation(path(hops))
+    simulation.run_until(6)
+    crash_after_a_last_word(simulation, victims[0])
     for (before, victim), delay in zip(pairwise(victims), delays, strict=True):
-        t += (before - victim) * HOP_S + delay
-        simulation.add(Crash(t, RELAYS[victim]))
+        wait(simulation, (before - victim) * HOP_S + delay)
+        crash_after_a_last_word(simulation, victim)
     active, stalled = rates(simulation.finish(), "s")
     assert (active.state, stalled.state) == (State.ACTIVE, State.STALLED)
-    return stalled.t - broken_at
+    return stalled.t - 6
 
 
 def slowest_stall(hops, faults, delays):
