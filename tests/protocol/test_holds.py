@@ -132,6 +132,18 @@ def handed_over_rivals(seed):
     race(seed, [link(pair, 1) for pair in pairs], hears, comings_and_goings(rng, pairs, 8))
 
 
+def juggled_rivals(seed):
+    """The same, but each pair hears the other for less time than a letter takes."""
+    rng, pairs = Random(seed), ["aA", "bB"]
+    spans, last = {pair: [] for pair in ("ab", "aB", "Ab", "AB")}, None
+    for span in pairwise(accumulate((rng.uniform(0.05, 0.2) for _ in range(200)), initial=0)):
+        last = rng.choice([pair for pair in spans if pair != last])
+        spans[last].append(span)
+    hears = tuple(Hearing(*pair, 1, tuple(each)) for pair, each in spans.items())
+    more = {"hears": hears, "ladders": LADDERS, "control": Control(160, 20, 0.05), "duration_s": 14, "seed": seed}
+    kept_promises(mesh([link(pair, 1) for pair in pairs], *comings_and_goings(rng, pairs, 8), **more))
+
+
 def comings_and_goings(rng, routes, streams):
     for n in range(streams):
         t = rng.uniform(0, 10)
@@ -173,6 +185,11 @@ def test_a_rival_is_never_lost_from_sight_while_hearing_flickers(seed):
 @settings(max_examples=40, deadline=None, derandomize=True)
 def test_a_rival_is_never_lost_from_sight_while_a_conflict_is_handed_over(seed):
     handed_over_rivals(seed)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_rival_is_seen_even_if_the_conflict_changes_hands_faster_than_letters_fly(seed):
+    juggled_rivals(seed)
 
 
 @given(SEEDS)

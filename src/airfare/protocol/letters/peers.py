@@ -215,7 +215,7 @@ class Peers:
             self._circulate()
         for peer in self.waiting:
             parts = peer.outbox + peer.take_acks()
-            if peer.channels:
+            if peer.channels or not peer.forgotten:  # the radio may not have noticed yet that it is back
                 heads = self.listener.heads(peer, in_full=any(map(concerns_boards, parts)))[:MAX_HEADS]
                 self.send((peer,), heads, parts, peer.haste, peer.epoch & SHORT)
             peer.outbox, peer.haste = [], Haste.LAZY

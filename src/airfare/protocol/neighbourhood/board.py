@@ -174,9 +174,12 @@ class Board:
         self.peers.send(gaps, ((self.channel, self.head),), [*self.feed.since(min(gaps.values()))], Haste.PROMPT)
 
     def _reveal(self, tie: Tie) -> None:
+        """One that was heard a moment ago counts too, for hearing may be briefer than a letter's flight."""
         invitation = (Kind.BUDGET, link_of(tie.peer.tag, self.peers.tag), 0)
-        if self.channel in tie.peer.channels and (self.busy or invitation in tie.lane.mirror.entries):
+        until = math.inf if self.channel in tie.peer.channels else tie.lost_at + LINGER_S
+        if self.peers.clock.now < until and (self.busy or invitation in tie.lane.mirror.entries):
             tie.shown = True
+            tie.linger.by(until)
             self._show(tie)
 
     def _hide(self, tie: Tie) -> None:
