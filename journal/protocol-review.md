@@ -41,7 +41,7 @@ seen that risk on paper and judged it unlikely.
 | only steady neighbours void it; receivers pass on the others | 0 of 1,000 | 3 of 1,000 | 5 of 5 admitted |
 | **that, and any other loss voids it once** | 0 of 400 | 0 of 1,500 | 200 of 200 admitted |
 
-What is left is a conflict that changes hands unread in two rounds running. It is listed among the known limits.
+What was left is a conflict that changes hands unread in two rounds running; see [the last section](#two-doubts-taken-up-later).
 
 The random adversary never sprang the trap of three links, in 1,100 runs with the bug planted. It needs polls to pass while
 the boards beside them are lost, on all three links at once. A scripted adversary does that, and catches the planted bug.
@@ -79,6 +79,29 @@ The fixes up to the first cure for flickering moved `picture` from 0.9683 to 0.9
 - A hub's cost is quadratic: each of 160 busy spokes mirrors the whole board, and plans for the whole group.
 - With every weight at 1e-6, odd ladders reach 0.88 of the optimum. By its size, the loss is one layer that is 670 times
   flatter than its stream's best, which the floor still prices out. The promise holds by its allowance of one layer.
-- A pong counts as a read on every channel, even if the poll told of only one. A neighbour could then be taken to know that
-  we are busy when it does not. It needs an unchanged board and several chosen losses, and no run showed it.
 - A neighbour that was off whenever the home named its witnesses has no names to give.
+
+## Two doubts, taken up later
+
+A third developer tried to make them fail. Both did.
+
+**A pong counted as a read on every channel, though the poll told of only one.** A relay could then take a neighbour to know that it
+was busy when it did not. An adversary that for up to a second loses just the letters that would tell it, and lets the other channel's
+polls through, overloaded a group in 121 of 200 runs. A poll now tells of every busy channel: 0 of 200. Counting only a board's own polls
+would do too, but one letter may answer several, and each that was overlooked would cost a round trip.
+
+**A conflict that keeps changing hands** needs no adversary. The old test changed hands about once a second, which is too slowly. Runs that
+overloaded a group, at 5% loss and 180 ms:
+
+| each pair hears the other for | as it was | believing one heard within 2 s | and answering it |
+| --- | --- | --- | --- |
+| 0.05 to 0.15 s | 55 of 200 | 1 of 200 | 0 of 1,000 |
+| 0.1 to 0.2 s | 18 of 200 | 5 of 200 | 2 of 1,000 |
+| 0.1 to 0.3 s | 0 of 200 | | 0 of 1,000 |
+
+The cause was not the one that we had written down. Letters did get through, but arrived after the radio had lost their writer, and were
+ignored. What is left cannot be closed by waiting, for a round that must outlast every change of hearing would never end.
+
+**Promises from hop to hop** (`6a1f57c`) were read for a way in which a sender could pass a hold: with offers that a feed merges or
+skips, a hop that restarts or reopens a flow, and a home that steers on an older offer. None was found. Within a version the reported hold only rises, a
+hop reports before it passes an ask on, and a reopened flow that is asked for more than it holds reports a break. No test was added.

@@ -58,4 +58,4 @@ and nothing is ever believed that was not echoed.
 **How long a silence.** News of a break is carried by relays, and a second fault can catch it on the way, after which that
 silence has to be noticed in turn. Chaos found this once in 1,000 runs, with timeouts of 1.3 s between relays and 2 s at the
 sender. Only a heartbeat from end to end closes the gap, and eight hops of it at 5% loss do not fit in 3 s without false
-stalls. We cut the timeouts to 1.05 s and 1.25 s, which narrows it, and list it as a limit.
+stalls. We cut the timeouts to 1.05 s and 1.25 s, which narrowed it. [Doubts](doubts-ahead-of-a-break.md) came later.

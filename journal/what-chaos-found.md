@@ -71,11 +71,10 @@ keeping with the contract. [results.md](results.md) has the latest batches.
 
 ## What is still open
 
-- **Two faults within 3 s can break `stale`.** Each relay vouches for the next, so a relay that dies with the news of a break in its
-  hands starts the wait again. Only a heartbeat from end to end would close that. Shorter timeouts made it rare: 5 of the first 10,000
-  runs broke `stale`, and 1 of the 51,000 since, by another cause. Chaos still judges it.
-- **A preemption that a crash forestalls breaks `stall`**, for 50 ms in the one case seen. The stream is silenced at once, its home
-  crashes before saving the end, and it later resumes. The contract excuses such a stall only by a final state.
+- **Three crashes within 3 s, or a crash and a pause, can break `stale`** on a long path. Two crashes could, until
+  [doubts](doubts-ahead-of-a-break.md): 5 of the first 10,000 runs broke it, and shorter timeouts had only made it rare. Chaos still judges it.
+- **A preemption that no witness can save in time, and that a lost disk then undoes, breaks `stall`.** The contract excuses such a stall only by
+  a final state. [The cases that were seen](evicting-nobody-for-a-start.md#an-eviction-that-was-undone) are mended.
 - **`optimum` fails in one or two runs of 10,000**, on ladders far from concave: two streams trade a large layer back and forth, or swap
   once after the 30 s. In one case a group's price fell to zero in a single step, because the seed dwarfed it. Bounding that fall changed
   nothing over 260 calms (3 late switches either way), so we left it out. Later tuning moved the failing seeds, which is not a cure.

@@ -25,7 +25,7 @@ class Haste(IntEnum):
     SOON = 1  # a step toward a better layer
     PROMPT = 2  # someone is waiting for it
     URGENT = 3  # a promise depends on it, and there is no time to send it again
-    SURE = 4  # the same, of news so common that four copies would all be lost within hours
+    SURE = 4  # the same, of news so common that four copies would all be lost within a day
 
 
 DELAY_S = (0.3, 0.02, 0.0, 0.0, 0.0)
