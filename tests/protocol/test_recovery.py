@@ -129,3 +129,10 @@ def test_an_eviction_that_cannot_be_saved_still_silences_its_sender_in_time():
     faults = Crash(14, "w"), Crash(14, "x"), Restart(20, "w")
     _, lines = kept_promises(mesh(links, start(1, "ab"), *faults, duration_s=25))
     assert [rate.state for rate in rates(lines, "s")] == [State.ACTIVE, State.STALLED, State.PREEMPTED]
+
+
+def test_a_dead_relays_air_is_freed_although_the_radio_keeps_losing_and_finding_it():
+    hears = (Hearing("a", "x", 1, ((0, 10), *((t, t + 0.8) for t in range(11, 40, 2)))),)
+    events = start(0, "ab"), start(0, "xy", "ghost", "news"), Crash(10, "x"), start(20, "ab", "late")
+    _, lines = kept_promises(mesh([link("ab", 5), link("xy", 5)], *events, hears=hears))
+    assert replies(lines)[-1].result == "ok"

@@ -123,7 +123,6 @@ class Board:
         if near and (anew or not tie.near):
             tie.busy, tie.told_at = True, self.peers.polls + 1
             tie.subscribe(False)
-            tie.linger.cancel()
             if self.busy:
                 self._to_poll[tie] = None
                 self._send_alarm.within(0)
@@ -148,6 +147,8 @@ class Board:
             tie.counter, tie.busy = counter, head > 0
             mirror.head = max(mirror.head, head)
             self._subscribe(tie, Haste.PROMPT)
+            if tie.near:  # only its own word keeps its board, for the radio also finds a relay that is dead
+                tie.linger.cancel()
             if not tie.busy:
                 self._hide(tie)
                 if tie.invited:
