@@ -23,6 +23,7 @@ Picture, against the LP bound, on 150 relays with the same faults, seeds 1 and 3
 | the first four, **guessing the middle layer** | 0.861, 0.876 | 5.9, 5.4 |
 
 At full size the three that stayed took seed 3 from 0.892 to 0.926 of that bound, and its switches from 5.1 to 4.1, with 0.92 served either way.
+With the other changes up to `f3aa68c`, seeds 1, 2 and 3 have a picture of 0.939, 0.937 and 0.941 of the optimum, and serve 0.906, 0.906 and 0.917.
 Overlapping the recall with laying paths was not tried: it would add to `served`, which meets its target, and not to the picture.
 
 ## The slowest starts
