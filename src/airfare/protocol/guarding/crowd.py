@@ -57,7 +57,7 @@ class Crowd:
         self.seated, self.kept, self.asked, self.wanted, self.claimed = seated, kept, asked, wanted, claimed
         quiet = now - max([link.stirred_at for link in self.links])
         self.calm = quiet >= c.CALM_S
-        steady = min(quiet, now - max([link.wished_at for link in self.links]))
+        steady = min(quiet, now - max([link.wished_at for link in self.links])) if self.calm else 0
         self.settled = steady >= c.SETTLED_S
         self._trading = self.calm and c.TRADING_S <= steady < c.SETTLED_S
         if not self._trading:
@@ -70,7 +70,7 @@ class Crowd:
         costs: Costs = {}
         for link in self.links:
             airtime = 1 / capacity(link)
-            for bidder in dict(link.entered.values()):  # once, though an old flow may linger beside a new one
+            for bidder in link.bidders:
                 costs[bidder] = costs.get(bidder, 0) + airtime
         return costs
 

@@ -3,6 +3,7 @@
 import math
 from dataclasses import dataclass, field
 from itertools import chain
+from operator import attrgetter
 from typing import TypeAlias
 from zlib import crc32
 
@@ -11,6 +12,8 @@ from airfare.protocol.wire import Rank, Row, Seat, Terms, unscaled
 
 Layer: TypeAlias = tuple[float, int, Rank, "Bidder"]
 """Its worth, negated so that the best sorts first; its number; its stream's rank; and whose it is."""
+
+_demand = attrgetter("admitted", "kept", "ask", "want", "bid", "blocker")
 
 
 class Bidder:
@@ -26,12 +29,11 @@ class Bidder:
         self._layers: dict[int, list[Layer]] = {}
 
     def refresh(self) -> None:
-        rows = self.rows.values()
-        self.admitted, self.bid = any(row.admitted for row in rows), min([row.bid for row in rows])
-        self.kept, self.ask = max([row.kept for row in rows]), max([row.ask for row in rows])
-        self.want = min(max(self.kept, self.ask, *[row.want for row in rows]), len(self.terms.rates))
+        admitted, kept, ask, want, bid, blockers = zip(*map(_demand, self.rows.values()), strict=True)
+        self.admitted, self.kept, self.ask, self.bid = any(admitted), max(kept), max(ask), min(bid)
+        self.want = min(max(self.kept, self.ask, *want), len(self.terms.rates))
         self.asked = max(self.kept, self.ask, 1)
-        self.blockers = {row.blocker for row in rows}
+        self.blockers = set(blockers)
         self.seated = self.admitted and (self.kept > 0 or self.ask > 0)
         self._layers.clear()
 
@@ -74,6 +76,7 @@ class BusyLink:
     seats: dict[int, Seat] = field(default_factory=dict)
     rows: dict[int, Row] = field(default_factory=dict)
     entered: dict[int, tuple[Bidder, Row]] = field(default_factory=dict)  # slots whose seat and row have both come
+    bidders: tuple[Bidder, ...] = ()  # each once, though an old flow may linger beside a new one
     seated: float = 0
     kept: float = 0
     asked: float = 0
@@ -115,6 +118,7 @@ class Market:
         for slot in self._changed.pop(link, ()):
             if bidder := self._leave(link, slot):
                 self._refresh(bidder)
+        link.bidders = ()
 
     def settle(self) -> None:
         """Takes in the rows that have changed."""
@@ -122,6 +126,7 @@ class Market:
         for link, slots in self._changed.items():
             for slot in slots:
                 bidders[self._leave(link, slot)] = bidders[self._enter(link, slot)] = None
+            link.bidders = tuple(dict(link.entered.values()))
         self._changed.clear()
         for bidder in bidders:
             if bidder:
