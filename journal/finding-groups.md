@@ -32,3 +32,4 @@ valley, and summed it again for every urgent capacity, 8% more. The table is now
 Where the bytes go, over a whole busy valley: about 70% is headers, since most datagrams carry one small fact, and about 40%
 is the four copies of urgent news, mostly falling capacities. Sending small falls twice instead would save an estimated fifth.
 We kept four: at 5% loss one pair in 400 is lost, and on a long path there is no time to send it again.
+[What control traffic costs](what-control-traffic-costs.md) has later measurements.

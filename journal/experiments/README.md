@@ -7,6 +7,7 @@ Designs that were built and measured, and lost. Each patch adds its design behin
 | `best-fit-and-prefetch.patch` | `da2f611` | `CUT_POW`, `FIT`, `PREFETCH_S`, `RISE` |
 | `turns-and-claims.patch` | `f72f767` | `TURN` (kept), `CLAIM`, `ASK_GRIP` |
 | `save-before-the-hold.patch` | `68ce288` | `EARLY_SAVE`; see [coming-back-together.md](../coming-back-together.md) |
+| `fewer-copies-and-letters.patch` | `34a7a3b` | `LAZY_RISE`, `LAZY_PREFIX`, `SMALL_FALL`; polls always ride; see [what-control-traffic-costs.md](../what-control-traffic-costs.md) |
 | `wait-for-the-furthest.patch` | `32b77aa` | none; see [the-hold-protocol.md](../the-hold-protocol.md) |
 
     git worktree add ../trial da2f611 && git -C ../trial apply "$PWD/journal/experiments/best-fit-and-prefetch.patch"
