@@ -51,11 +51,12 @@ In the order found. Most have a cut-down case in `tests/protocol/test_recovery.p
 | `refusal` | A relay that turned busy again believed, for 50 ms, a neighbour's board from before its idle spell. | Wait for a fresh one. |
 | `preemption` | When a link came back, its receiver took up the flows that it remembered, one of which had been stopped meanwhile and evicted a live stream. | Give the neighbour two round trips to say what has ended. |
 | `refusal` | The radio kept losing and finding a paused relay, and each find put off the end of its board. A start waited behind air that nobody used. | Only its own word keeps its board. |
+| `refusal` | In a burst, a start waited 6 s behind others, one of which kept coming and going, and timed out while its holds were being made. | One that has room everywhere gets 8.8 s, not 7.5. This only makes it rarer. |
 
 The code and the generator both changed between batches, so these are not one experiment. Failed runs, in order: 6 of 1,000
 (and 57 that were the simulator's fault), 32 of 4,000, 7 of 5,000, 15 of 5,000, 13 of 7,000, 1 of 8,000, 2 of 5,000, 2 of 6,000,
 1 of 5,000, 1 of 5,000, and then none of seeds 1 to 5,000 at 32b77aa. Those seeds had been run before. Fresh ones, 20,001 to 25,000,
-then gave 2 failures: the last bug but one above, and a preemption that a crash undid.
+then gave 2 failures: the last bug but two above, and a preemption that a crash undid.
 
 ## Where the test was wrong
 

@@ -136,3 +136,10 @@ def test_a_dead_relays_air_is_freed_although_the_radio_keeps_losing_and_finding_
     events = start(0, "ab"), start(0, "xy", "ghost", "news"), Crash(10, "x"), start(20, "ab", "late")
     _, lines = kept_promises(mesh([link("ab", 5), link("xy", 5)], *events, hears=hears))
     assert replies(lines)[-1].result == "ok"
+
+
+def test_a_start_that_has_room_when_its_wait_is_up_is_given_time_for_its_holds(monkeypatch):
+    simulation = Simulation(mesh([link("ab", 4.5)], start(0, "ab", "first", "news"), start(10, "ab"), duration_s=15))
+    simulation.run_until(9)
+    monkeypatch.setattr("airfare.protocol.sessions.session.ADMISSION_S", 0.1)  # less than a cut takes
+    assert [reply.result for reply in replies(simulation.finish())] == ["ok", "ok"]

@@ -25,6 +25,7 @@ from airfare.model.stream import (
 from airfare.protocol.clock import Alarm
 from airfare.protocol.constants import (
     EXPLAIN_S,
+    HOP_S,
     MAX_ENDED,
     MAX_REQUESTS,
     MAX_SESSIONS,
@@ -153,7 +154,7 @@ class Home:
         request = waiter.request
         session = self._sessions.get(_name(request))
         if isinstance(request, Start) and (not session or (session.refusal and request.stream != session.stream)):
-            session = self._start(request.stream)
+            session = self._start(request.stream, waiter.timeout.at)
         if objection := _objection(request, session):
             self._answer(waiter, objection)
             return
@@ -172,7 +173,7 @@ class Home:
             waiter.timeout.within(EXPLAIN_S)
         session.step()
 
-    def _start(self, stream: Stream) -> Session | None:
+    def _start(self, stream: Stream, answer_by: float) -> Session | None:
         if len(self._ended) >= MAX_ENDED or (len(self._sessions) >= MAX_SESSIONS and self._ended):
             self._forget(next(iter(self._ended)))
         if len(self._sessions) >= MAX_SESSIONS:
@@ -180,6 +181,7 @@ class Home:
         self.ledger.prepare()
         slot = free_slot({session.record.slot for session in self._sessions.values()})
         session = self._sessions[stream.name] = Session(self, Saved(slot, stream), saved=False)
+        session.last_call = answer_by - HOP_S
         return session
 
     def _forget_refusal(self, session: Session) -> None:

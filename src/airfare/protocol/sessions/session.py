@@ -45,6 +45,7 @@ class Session:
             tuple(scaled(1000 * slope) for slope in worths),
         )
         self._refuse_at = home.clock.now + ADMISSION_S
+        self.last_call = self._refuse_at  # for a start that has room everywhere, and lacks only its holds
         self.alarm = Alarm(home.clock, self.step)
 
     @property
@@ -129,7 +130,7 @@ class Session:
 
     def _apply(self, lease: Lease) -> None:
         """A start is admitted once its base layer is held on every hop."""
-        due = self._refuse_at
+        due = max(self._refuse_at, self.last_call) if lease.offer and lease.offer.offer else self._refuse_at
         if lease.trouble is Trouble.BROKEN:
             due = min(due, lease.opened_at + MENDING_S)
         if lease.moved or lease.trouble is Trouble.EVICTED:
