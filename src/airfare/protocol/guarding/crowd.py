@@ -13,7 +13,7 @@ from airfare.protocol import constants as c
 from airfare.protocol.guarding.trades import Step, Trades
 from airfare.protocol.neighbourhood.groups import Members, digest
 from airfare.protocol.neighbourhood.market import Bidder, BusyLink, Costs, Market
-from airfare.protocol.wire import Rank, Row
+from airfare.protocol.wire import Rank, Row, scaled
 
 
 @dataclass(slots=True)
@@ -130,6 +130,8 @@ class Crowd:
         used = self._admit(costs, shares)
         costs = {bidder: cost for bidder, cost in costs.items() if bidder not in shares.offers}
         order = [(bidder, number) for _, number, _, bidder in market.order(self._bonus) if bidder in costs]
+        if not self.calm:
+            order = _held_before_doubtful(order, costs)
         first, invited = self._trade(order, costs, used)
         offered = self._fill(first + order, costs, used)
         if self._trading:
@@ -190,3 +192,17 @@ class Crowd:
             elif bidder.ask or self.name in bidder.blockers:
                 load += base
         return load
+
+
+def _held_before_doubtful(order: list[Step], costs: Costs) -> list[Step]:
+    """A new layer pushes out held ones only if it would also make better use of this group's air.
+
+    Its worth alone may rest on a guessed bid, or on the price of a group that has only just filled.
+    """
+
+    def use(bidder: Bidder, number: int) -> float:
+        return bidder.terms.slopes[number - 2] - scaled(costs[bidder])
+
+    worst = [(bidder, number) for bidder, number in order if number <= bidder.kept][-c.PUSHED_LAYERS :]
+    bar = sum([use(*step) for step in worst]) / len(worst) + c.PUSH_WORTH if worst else -math.inf
+    return sorted(order, key=lambda step: step[1] > step[0].kept and use(*step) < bar)

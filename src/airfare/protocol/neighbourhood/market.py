@@ -30,7 +30,9 @@ class Bidder:
 
     def refresh(self) -> None:
         admitted, kept, ask, want, bid, blockers = zip(*map(_demand, self.rows.values()), strict=True)
-        self.admitted, self.kept, self.ask, self.bid = any(admitted), max(kept), max(ask), min(bid)
+        self.admitted, self.bid = any(admitted), min(bid)
+        self.ask = min(max(ask), max(min(ask), 1))  # a cut on one link is as good as made on all
+        self.kept = min(max(kept), max(self.ask, 1))
         self.want = min(max(self.kept, self.ask, *want), len(self.terms.rates))
         self.asked = max(self.kept, self.ask, 1)
         self.blockers = set(blockers)
