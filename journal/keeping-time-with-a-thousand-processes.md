@@ -52,4 +52,4 @@ Under churn it grows for ten minutes, which is how long a home remembers a strea
 | 380, once at most 1,024 ended streams are kept | 51.5 | 57.9 | | not run longer |
 
 So it levels off, but a very busy home passes 50 MB. The bound on ended streams stopped the store's growth at 4 minutes and not the memory's, so something else
-is kept for those ten minutes. Cancelled alarms were one such thing, and are now swept; the run has not been repeated since.
+is kept for those ten minutes. Cancelled alarms were one such thing, and are now swept; [an-hour-of-churn.md](an-hour-of-churn.md) goes on from here.
