@@ -14,10 +14,12 @@ from airfare.lab.scenario import Crash, Restart
 from airfare.lab.simulator import Simulation
 from airfare.lab.simulator.host import KEYS
 from airfare.model.stream import Cap, Explain, Start, Stop, Stream
+from airfare.protocol.guarding.flow import Flow
 from airfare.protocol.letters.envelope import Dropped, Keyring, letter_in, postmark
+from airfare.protocol.letters.feed import Haste
 from airfare.protocol.ports import Send
-from airfare.protocol.wire import Kind, Topic, encode, link_of, tag_of
-from tests.protocol.meshes import LADDERS, epoch_of, link, mesh
+from airfare.protocol.wire import Kind, Route, Topic, encode, link_of, tag_of
+from tests.protocol.meshes import LADDERS, epoch_of, link, mesh, start
 
 KEYRING = Keyring(KEYS)
 TAGS = [tag_of(name) for name in "abcm"]
@@ -115,3 +117,16 @@ def test_an_entry_that_could_not_be_used_or_passed_on_is_malformed(entry):
     KEYRING.open(sealed(), 1)
     with pytest.raises(Dropped, match="malformed"):
         KEYRING.open(sealed(entry), 1)
+
+
+def test_a_route_that_names_nobody_does_not_end_the_home_at_its_next_start(monkeypatch):
+    route = Flow._route
+
+    def lie(flow, onward):
+        if flow.transit.name == "m":
+            flow._upstream(Route(flow.opened.slot, flow.opened.flow, ()), Haste.PROMPT)
+        else:
+            route(flow, onward)
+
+    monkeypatch.setattr(Flow, "_route", lie)
+    Simulation(mesh(["am", "mb"], start(0, "ab"), start(5, "ab", "next"), duration_s=8)).finish()

@@ -274,7 +274,7 @@ class Offer(Value, frozen=True, tag=int(Kind.OFFER)):
 class Route(Value, frozen=True, tag=int(Kind.ROUTE)):
     slot: Count
     flow: Count
-    path: Path  # from here on
+    path: Annotated[tuple[Name, ...], Meta(min_length=1, max_length=MAX_HOPS + 1)]  # from here on
 
     @property
     def key(self) -> Key:
