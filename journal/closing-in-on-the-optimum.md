@@ -54,8 +54,8 @@ It went up to 4 deviations when guards stopped [waiting out overloads](the-hold-
 **What bounds it.** Everything that gained picture cost switches, at about 0.7 point for one switch a minute. The unused air is
 what it costs to follow a capacity that moves 4% a second with whole layers of 1 to 8% of a group, while never being over for
 2 s and changing each stream about twice a minute. Claiming ahead reached 0.969 on seed 1 at 2.25 switches, and on seed 2 it passed the
-ordinary bound of 2.5. **0.975 is missed**, and we do not expect tuning to reach it. Not tried: holding a layer ahead for each
-stream, which would take the trip to the home out of a raise.
+ordinary bound of 2.5. Tuning could not reach 0.975. Two changes of design came next:
+[raising from hop to hop](raising-from-hop-to-hop.md), which also has a model of the bound, and [who may push whom](who-may-push-whom.md).
 
 **The bonus in a calm.** A bonus of 75% would let early streams keep air from better ones for ever. It falls after 6 s of
 calm, and returns after 20 s, because without it layers of equal worth kept trading places, and left holes as they did. On
@@ -63,5 +63,4 @@ calm, and returns after 20 s, because without it layers of equal worth kept trad
 Allowing no trades at all after 20 s did a little better on 32 others (0.994 against 0.992). We did not take it: a group that
 is itself calm must still make room when a fade ends elsewhere on its streams' paths.
 
-The fill is greedy, so where one step of one stream is a large share of a group, it can be left out for several small ones
-that are worth less in all. About one small calm mesh in twenty ends under 95% for that reason, by less than that one step.
+About one small calm mesh in twenty still ended under 95%. [calms.md](calms.md) has the causes, and their cures.

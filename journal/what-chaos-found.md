@@ -77,9 +77,7 @@ keeping with the contract. [results.md](results.md) has the latest batches.
   [doubts](doubts-ahead-of-a-break.md): 5 of the first 10,000 runs broke it, and shorter timeouts had only made it rare. Chaos still judges it.
 - **A preemption that no witness can save in time, and that a lost disk then undoes, breaks `stall`.** The contract excuses such a stall only by
   a final state. [The cases that were seen](evicting-nobody-for-a-start.md#an-eviction-that-was-undone) are mended.
-- **`optimum` fails in one or two runs of 10,000**, on ladders far from concave: two streams trade a large layer back and forth, or swap
-  once after the 30 s. In one case a group's price fell to zero in a single step, because the seed dwarfed it. Bounding that fall changed
-  nothing over 260 calms (3 late switches either way), so we left it out. Later tuning moved the failing seeds, which is not a cure.
+- **`optimum` failed in one or two runs of 10,000**, on ladders far from concave. [calms.md](calms.md) has the causes and cures, and what is left.
 - **Chaos missed some overloads** that tests with an adversarial schedule of messages found: holds that race while hearing flickers, and
   cuts over 8 hops at 5% loss. In all these batches it found no `overload` and no `version` breach. Racing streams were added because
   of that. A clean batch bounds how common a bug is among these runs, and no more.

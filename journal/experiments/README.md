@@ -8,6 +8,11 @@ Designs that were built and measured, and lost. Each patch adds its design behin
 | `turns-and-claims.patch` | `f72f767` | `TURN` (kept), `CLAIM`, `ASK_GRIP` |
 | `save-before-the-hold.patch` | `68ce288` | `EARLY_SAVE`; see [coming-back-together.md](../coming-back-together.md) |
 | `fewer-copies-and-letters.patch` | `34a7a3b` | `LAZY_RISE`, `LAZY_PREFIX`, `SMALL_FALL`; polls always ride; see [what-control-traffic-costs.md](../what-control-traffic-costs.md) |
+| `a-price-on-switches.patch` | `6a1f57c` | `SWITCH`, `KEEP`, `RAISE_WORTH`, `ROOMY`, `SURPLUS`, `CUT_KEEP`, `LEAN`; see [who-may-push-whom.md](../who-may-push-whom.md) |
+| `who-may-push.patch` | `69caf18` | `STALE` and `BAR` (kept), `PHANTOM`, `YOUNG`, `SWITCH`, `CLEAR`; the same entry |
+| `budgets-ahead.patch` | `aa1e342` | `HOPE`, `BOLD`; see [raising-from-hop-to-hop.md](../raising-from-hop-to-hop.md) |
 | `wait-for-the-furthest.patch` | `32b77aa` | none; see [the-hold-protocol.md](../the-hold-protocol.md) |
 
     git worktree add ../trial da2f611 && git -C ../trial apply "$PWD/journal/experiments/best-fit-and-prefetch.patch"
+
+`frontier.py` is a model, not a patch: it shows what picture can be had for how many switches.

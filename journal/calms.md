@@ -1,0 +1,31 @@
+# The last 5% in a calm
+
+**The problem.** Chaos broke `optimum` about twice in 5,000 runs, and the independent check found small crowded meshes at 87% and 90% of it. To see it more
+often we froze chaos's meshes into calms: no faults, no fading, and every start in the first 8 s. Of the 204 with 25 starts or more, 11 were under 95% at some time after 30 s.
+
+We had put it all down to the greedy fill. Reading the worst cases showed three causes, and the largest was another.
+
+1. *Prices cycled.* Where a layer is a large share of a group, no price clears it. The price crossed the bonus for held layers, two streams
+   swapped, and it went back, every 3 to 9 s for ever.
+2. *Holes stayed empty*, because the only layers that fitted were worth too little to be wanted.
+3. *A large step was left out* for small ones that were denser, and worth less in all.
+
+| on those 204 | mean share | under 95% | least |
+| --- | --- | --- | --- |
+| before | 0.982 | 11 | 0 |
+| want every layer | 0.987 | 9 | 0 |
+| prices stand still once settled | 0.993 | 6 | 0.67 |
+| both | 0.994 | 6 | 0.67 |
+| **both, and trades** | 0.999 | 1 | 0.93 |
+
+**Trades, not a knapsack.** An exact knapsack in each group would have overlapping groups choose different fillers, and each cut what the other kept. A trade keeps the common
+order, and only puts one skipped step first. A step's value is its worth times its airtime, which is its utility when one price makes the bid.
+
+A stream is only invited to a trade. Nobody is cut until it asks, and it asks only when every group on its path has invited it. Two versions failed first. In one, an
+invitation to a stream that was being cut hid the cut, and the trade that needed it never ended. In the next, two groups invited the same streams by turns: 38 switches a stream-minute in one mesh. A stream that a group has
+turned down is now not invited again in that round.
+
+**On 999 other meshes**, of any size, the mean is 0.9985 and 8 are under 95%, the least at 0.80. None is short by more than one layer. These seeds
+chose the bonus while trading (6%; with 13%, 12 were under 95%), so they are not quite fresh. What is left needs two streams to move at once, or two groups to agree on a trade that each values differently.
+
+**One more.** Chaos's seed 300710 was none of these. A start whose witnesses were cut off held two layers for 40 s, while it waited to be saved. It now falls to its base layer after 7.5 s.
