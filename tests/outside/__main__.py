@@ -54,7 +54,7 @@ def report(record: Record) -> bool:
         cases = list(promise(history))
         breaches = sorted((case for case in cases if not case.kept), key=lambda case: case.t)
         verdict = f"BROKEN {len(breaches)} times" if breaches else "kept" if cases else "never fell due"
-        print(f"{promise.__name__:12} {len(cases):7} cases  {verdict}")
+        print(f"{promise.__name__:16} {len(cases):7} cases  {verdict}")
         for case in breaches[:: len(breaches) // 6 + 1]:
             print(f"    {case.t:7.2f}  {case.what}")
         all_kept &= not breaches

@@ -128,6 +128,10 @@ class History:
     def route_in_doubt(self, since: float, until: float) -> bool:
         return self.valley.reroutes and self.broken(self.valley.relays, since - REROUTE_S, until)
 
+    def route_steady(self, stream: Stream, since: float, until: float) -> bool:
+        """A cheapest route stays the cheapest whatever fails beside it."""
+        return not (self.valley.reroutes and self.broken(self.route(stream), since - REROUTE_S, until))
+
     def disk_failed(self, relays: set[str], since: float, until: float) -> bool:
         return any(f.harm == "failing disk" and relays & set(f.relays) for f in self.faults(since, until))
 

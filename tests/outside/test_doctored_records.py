@@ -35,7 +35,7 @@ def honest() -> Record:
     ask(record, 5, "cap", "ok", grant(4, 2000), body={"kbps": 2000})
     ask(record, 75, "stop", "ok", grant(9, state="stopped"))
     grants = [(1, grant(2, 1000)), (2, grant(3, 4000)), (5.2, grant(4, 2000)), (11, grant(5, 1000))]
-    grants += [(17, grant(6, 2000)), (22, grant(7, state="stalled")), (29, grant(8, 2000))]
+    grants += [(17, grant(6, 2000)), (21.4, grant(7, state="stalled")), (29, grant(8, 2000))]
     record.followings.append(Following("news", 0.6, 76, 200, [*grants, (75.2, grant(9, state="stopped"))]))
     listed = {"stream": to_builtins(record.streams["news"]), "cap": 2000}
     listed["grant"] = to_builtins(grant(8, 2000)) | {"stream": "news"}
@@ -63,6 +63,35 @@ def refused(record: Record) -> None:
     ask(record, 50, "start", "refused", stream="film", status=409)
 
 
+def refused_for(cause: dict) -> Callable[[Record], None]:
+    def doctor(record: Record) -> None:
+        refused(record)
+        record.exchanges[-1].answer["cause"] = cause
+
+    return doctor
+
+
+def late_after_two_faults(record: Record) -> None:
+    record.faults.append(Fault("crash", ["c"], 21, 26))
+    retold(5, 23.1, grant(7, state="stalled"))(record)
+
+
+def stalled_by_a_bystander(record: Record) -> None:
+    valley = record.valley
+    record.valley = Valley([*valley.relays, "d"], [*valley.links, Link("a", "d", 40, 10, 1)], [], reroutes=True)
+    record.faults.append(Fault("crash", ["d"], 50, 55))
+    record.followings[0].grants[7:7] = [(51, grant(9, state="stalled")), (53, grant(10, 2000))]
+
+
+def overloaded_before_a_break(record: Record) -> None:
+    record.faults[:] = [Fault("fade", ["a", "b"], 10, 15, factor=0.1), Fault("crash", ["c"], 10, 26)]
+
+
+def two_layers_short(record: Record) -> None:
+    record.exchanges[1].body = {"kbps": None}
+    retold(6, 29, grant(8, 1000))(record)
+
+
 def listing(record: Record) -> list[dict]:
     return record.exchanges[3].answer
 
@@ -83,9 +112,18 @@ LIES = {
     "a needless refusal": (timely.admission, refused),
     "a needless preemption": (timely.preemption, preempted(11.5, FULL)),
     "a late stall": (timely.stalls, retold(5, 23.1, grant(7, state="stalled"))),
+    "a late stall after two faults": (timely.stalls, late_after_two_faults),
+    "a slow stall on a short path": (timely.stall_bound, retold(5, 21.6, grant(7, state="stalled"))),
+    "a stall for a fault elsewhere": (timely.service, stalled_by_a_bystander),
+    "an overload before a break": (timely.overload, overloaded_before_a_break),
+    "a hasty busy": (timely.causes, refused_for({"why": "busy", "group": None})),
+    "a group that is none": (timely.causes, refused_for({"why": "full", "group": {"links": [["a", "c"]]}})),
+    "a path off the route": (timely.paths, retold(6, 29, Grant((1, 8), "active", 2000, ("a", "c")))),
+    "a home that says nothing": (timely.replies, lambda r: ask(r, 18, "why", "ok", ended=28.2)),
     "a late resumption": (timely.service, retold(6, 36.6, grant(8, 2000))),
     "a late answer": (timely.answers, lambda r: ask(r, 50, "why", "ok", ended=60.2)),
     "a poor picture": (timely.optimum, retold(6, 29, grant(8, 1000))),
+    "a picture that is two layers short": (timely.optimum_or_layer, two_layers_short),
 }
 
 

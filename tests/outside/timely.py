@@ -3,23 +3,31 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import pairwise
+from dataclasses import dataclass
+from itertools import pairwise, takewhile
 
 import numpy
 from scipy.optimize import Bounds, LinearConstraint, milp
 
 from .history import LEVER_S, Case, History, Story, breaks
-from .record import Exchange, Fault
+from .record import FINAL, Exchange, Fault
 from .valley import Pair, hops
 
 LIMIT = 0.95
 OVERLOAD_S = 2
 STALL_S = 3
-SECOND_FAULT_S = 1.25
+NOTICE_S = 1.07
+HOP_S = 0.18
+LOST_NEWS_S = 0.45
+FORGIVEN_S = 1.05
+FROZEN_HOME_S = 1.25
 RESUME_S = 10
 ANSWER_S = 10
 ADMISSION_S = 6
+UNDECIDED_S = 7.5
 OPTIMUM_S = 30
+UNNAMED = "?"
+"""Stands in a cause for a relay whose name the guard does not know."""
 
 
 def _load(rates: Iterable[tuple[Sequence[str], float]], capacity: dict[Pair, float]) -> float:
@@ -27,21 +35,30 @@ def _load(rates: Iterable[tuple[Sequence[str], float]], capacity: dict[Pair, flo
 
 
 def overload(history: History) -> Iterator[Case]:
-    """Every 50 ms, the rates in force fit the best capacities of the last 2 s. A broken path carries nothing."""
+    """Every 50 ms, the rates in force fit the best capacities of the last 2 s. A path is loaded up to its break."""
     for t in numpy.arange(0, history.record.ended, 0.05):
         since = t - OVERLOAD_S
+        faults = list(history.faults(since, t))
         grants = [s.active_at(t) for s in history.stories.values() if s.admitted <= t < s.over]
         carried: dict[Pair, float] = defaultdict(float)
-        for grant in grants:
-            if grant and not history.broken(grant.path, since, t):
-                for hop in hops(grant.path):
-                    carried[hop] += grant.kbps
+        for grant in filter(None, grants):
+            for hop in _before_break(grant.path, faults):
+                carried[hop] += grant.kbps
         airtime = {link: kbps / max(history.capacities(link, since, t)) for link, kbps in carried.items()}
-        splits = [fault for fault in history.faults(since, t) if fault.harm in ("partition", "wrong key")]
-        for group in history.valley.groups:
-            load = sum(airtime.get(link, 0) for link in group)
-            if load > 0.5 and not any(breaks(split, set().union(*group)) for split in splits):
+        for group in _parted(history.valley.groups, faults):
+            if (load := sum(airtime.get(link, 0) for link in group)) > 0.5:
                 yield Case(t, load <= LIMIT + 1e-6, f"{sorted(map(sorted, group))} is at {load:.1%}")
+
+
+def _before_break(path: Sequence[str], faults: list[Fault]) -> Iterator[Pair]:
+    return takewhile(lambda hop: not any(breaks(fault, set(hop)) for fault in faults), hops(path))
+
+
+def _parted(groups: list[frozenset[Pair]], faults: list[Fault]) -> list[frozenset[Pair]]:
+    """Links on one side of a partition still conflict."""
+    for side in (set(fault.relays) for fault in faults if fault.harm in ("partition", "wrong key")):
+        groups = [frozenset(link for link in group if len(link & side) == ends) for group in groups for ends in (0, 2)]
+    return groups
 
 
 def _base_load(history: History, story: Story, rivals: Iterable[Story], since: float, until: float) -> float:
@@ -71,6 +88,23 @@ def admission(history: History) -> Iterator[Case]:
                 yield Case(until, kept, f"{name} was refused at a base load of at most {load:.1%}: {cause}")
 
 
+def causes(history: History) -> Iterator[Case]:
+    """`full` and a preemption name links of one true group on the route. `busy` is said only after 7.5 s."""
+    for name, story in history.stories.items():
+        asked = story.requests[0].sent
+        told = [(request.ended, request.answer["cause"]) for request in story.requests if request.result == "refused"]
+        told += [(s.t, s.grant.cause) for s in story.sightings if s.grant.state == "preempted"][:1]
+        for t, cause in told:
+            if cause["why"] == "busy":
+                yield Case(t, t - asked >= UNDECIDED_S, f"{name} was refused as busy after {t - asked:.2f} s")
+            elif cause["why"] != "unreachable":
+                links = [set(link) - {UNNAMED} for link in (cause["group"] or {"links": []})["links"]]
+                steady = history.route_steady(story.stream, asked - RESUME_S, t)
+                groups = history.groups_on(history.route(story.stream)) if steady else history.valley.groups
+                true = any(all(any(ends <= link for link in group) for ends in links) for group in groups)
+                yield Case(t, any(links) and true, f"{name} was told {cause}")
+
+
 def preemption(history: History) -> Iterator[Case]:
     """A preempted stream did not fit beside its betters, is told where, and was not the victim of a mere start."""
     for name, story in history.stories.items():
@@ -94,33 +128,99 @@ def _cuts(fault: Fault, path: Sequence[str]) -> bool:
     return any(breaks(fault, set(hop)) for hop in hops(path))
 
 
-def stalls(history: History) -> Iterator[Case]:
-    """No stream is still active on a path that has been broken for 3 s, or for 4.25 s after two faults in a row."""
+@dataclass(frozen=True)
+class Outage:
+    """A stream that stayed active for `late_s` on a broken path. `further` faults cut it too, just before or after."""
+
+    t: float
+    late_s: float
+    path: tuple[str, ...]
+    fault: Fault
+    further: list[Fault]
+
+    @property
+    def reckoned_s(self) -> float:
+        """What promises.md reckons for this path and these faults."""
+        return NOTICE_S + HOP_S * (len(self.path) - 1) + sum(map(self._delay_s, self.further))
+
+    def _delay_s(self, fault: Fault) -> float:
+        if breaks(fault, {self.path[0]}):
+            return FROZEN_HOME_S
+        length_s = fault.ended - fault.began
+        return max(LOST_NEWS_S, length_s) if length_s <= FORGIVEN_S else LOST_NEWS_S
+
+    def within(self, limit_s: float) -> Case:
+        what = f"active on {self.path} {self.late_s:.2f} s into {self.fault}, with {len(self.further)} more faults"
+        return Case(self.t, self.late_s <= limit_s, f"{what}; the limit is {limit_s:.2f} s")
+
+
+def _outages(history: History) -> Iterator[Outage]:
     for fault in history.record.faults:
         began = fault.began + (LEVER_S if fault.harm in ("partition", "fade") else 0)
         mended = fault.ended - (1 if fault.harm == "wrong key" else 0)
-        others = [other for other in history.faults(began, began + STALL_S) if other is not fault]
-        for name, story in history.stories.items():
+        others = [other for other in history.faults(began - FORGIVEN_S, began + STALL_S) if other is not fault]
+        for story in history.stories.values():
             for (since, grant), (until, _) in pairwise(story.applied):
                 if grant and grant.state == "active" and since < mended and began < until and _cuts(fault, grant.path):
-                    twice = any(other.began > began and _cuts(other, grant.path) for other in others)
-                    late_s = min(until, mended) - began
-                    kept = late_s <= STALL_S + twice * SECOND_FAULT_S
-                    yield Case(until, kept, f"{name} was active on {grant.path} {late_s:.2f} s into {fault}")
+                    further = [other for other in others if _cuts(other, grant.path)]
+                    yield Outage(until, min(until, mended) - began, grant.path, fault, further)
+
+
+def stalls(history: History) -> Iterator[Case]:
+    """No stream is active 3 s after a break. Later faults add only what the known limits say, and 1.25 s at most."""
+    for outage in _outages(history):
+        twice = any(other.began > outage.fault.began + LEVER_S for other in outage.further)
+        yield outage.within(min(max(STALL_S, outage.reckoned_s), STALL_S + twice * FROZEN_HOME_S))
+
+
+def stall_bound(history: History) -> Iterator[Case]:
+    """A stall takes 1.07 s, 0.18 s a hop, and what further faults add. Doing the harm and hearing of it get 0.1 s."""
+    return (outage.within(outage.reckoned_s + LEVER_S) for outage in _outages(history))
 
 
 def service(history: History) -> Iterator[Case]:
-    """An admitted stream is active once its route, and its home's witnesses, have been whole for 10 s."""
+    """An admitted stream is active once its route has been whole for 10 s. Only a restart waits for witnesses."""
     for name, story in history.stories.items():
-        stream = story.stream
-        needed = {*history.route(stream), *history.valley.near(stream.home, 1)}
+        stream, route = story.stream, history.route(story.stream)
+        near = history.valley.near(stream.home, 1)
         preempted = any(sighting.grant.state == "preempted" for sighting in story.sightings)
         # An evicted stream is `stalled` until its preemption is saved.
         end = min(story.stopping, story.over - preempted * STALL_S, history.record.ended)
         for t in numpy.arange(min(story.admitted + 1, end), end, 0.25):
-            excused = history.broken(needed, t - RESUME_S, t) or history.route_in_doubt(t - RESUME_S, t)
-            if not excused and not (preempted and history.disk_failed(needed, t - RESUME_S, t)):
-                yield Case(t, story.active_at(t) is not None, f"{name} is not active on {history.route(stream)}")
+            since = t - RESUME_S
+            excused = history.broken(route, since, t) or not history.route_steady(stream, since, t)
+            if preempted or _catching_up(history, story, t):
+                excused |= history.broken({*route, *near}, since, t)
+            if not excused and not (preempted and history.disk_failed({*route, *near}, since, t)):
+                yield Case(t, story.active_at(t) is not None, f"{name} is not active on {route}")
+
+
+def _catching_up(history: History, story: Story, t: float) -> bool:
+    """Whether the home has granted this stream nothing since it last crashed or froze."""
+    heard = max((since for since, grant in story.applied if grant and grant.kbps and since <= t), default=0)
+    return history.broken([story.stream.home], heard, t)
+
+
+def paths(history: History) -> Iterator[Case]:
+    """A stream is held on its route, unless that has changed in the last 10 s; then at least on links that exist."""
+    for name, story in history.stories.items():
+        for sighting in (sighting for sighting in story.sightings if sighting.grant.state == "active"):
+            path = list(sighting.grant.path)
+            kept = path == history.route(story.stream)
+            if not history.route_steady(story.stream, sighting.asked - RESUME_S, sighting.t):
+                kept = all(history.valley.graph.has_edge(*hop) for hop in pairwise(path))
+            yield Case(sighting.t, kept, f"{name} is held on {path}, and routed on {history.route(story.stream)}")
+
+
+def replies(history: History) -> Iterator[Case]:
+    """Whatever fails around it, a running home says something within 10 s, and hangs up after a final grant."""
+    for name, story in history.stories.items():
+        spans = [(request.verb, request.sent, request.ended, ANSWER_S) for request in story.requests]
+        for following in story.followings:
+            spans += [("final grant", t, following.closed, 1) for t, grant in following.grants if grant.state in FINAL]
+        for what, since, until, limit_s in spans:
+            if not history.broken([story.stream.home], since, until):
+                yield Case(until, until - since <= limit_s, f"{until - since:.2f} s of waiting at a {what} of {name}")
 
 
 def answers(history: History) -> Iterator[Case]:
@@ -143,7 +243,19 @@ def answers(history: History) -> Iterator[Case]:
 
 
 def optimum(history: History) -> Iterator[Case]:
-    """From 30 s after the last request and the last fault, utility is within 5% of an integer program's bound."""
+    """The mission's terms: utility is within 5% of an integer program's bound."""
+    return (Case(t, utility >= 0.95 * best, what) for t, utility, best, _, what in _calm(history))
+
+
+def optimum_or_layer(history: History) -> Iterator[Case]:
+    """The terms of promises.md: within 5%, or short by no more than one layer of one stream."""
+    return (
+        Case(t, utility >= min(0.95 * best, best - layer), what) for t, utility, best, layer, what in _calm(history)
+    )
+
+
+def _calm(history: History) -> Iterator[tuple[float, float, float, float, str]]:
+    """From 30 s after the last request and the last fault: the time, utility, its bound, and the largest layer."""
     began, ended = history.record.calm
     requests = [r.ended for story in history.stories.values() for r in story.requests if r.sent < ended]
     settled = max([began, *requests]) + OPTIMUM_S
@@ -156,7 +268,7 @@ def optimum(history: History) -> Iterator[Case]:
     for t in numpy.arange(settled, ended, 0.5):
         utility = sum(story.stream.utility(grant.kbps) for story in stories if (grant := story.active_at(t)))
         what = f"utility is {utility:.2f} of {best:.2f}; the largest single layer is worth {layer:.2f}"
-        yield Case(t, utility >= 0.95 * best, what)
+        yield t, utility, best, layer, what
 
 
 def _best_utility(history: History, stories: list[Story], t: float) -> float:
@@ -179,4 +291,17 @@ def _best_utility(history: History, stories: list[Story], t: float) -> float:
     return -solution.mip_dual_bound if solution.x is not None else math.inf
 
 
-PROMISES = (overload, admission, preemption, stalls, service, answers, optimum)
+PROMISES = (
+    overload,
+    admission,
+    causes,
+    preemption,
+    stalls,
+    stall_bound,
+    service,
+    paths,
+    replies,
+    answers,
+    optimum,
+    optimum_or_layer,
+)
