@@ -28,6 +28,16 @@ def test_air_that_nothing_better_fits_in_goes_to_a_layer_far_below_the_price():
     assert sorted(settled_rates(4.3, "huge", "huge", "poor")) == [500, 900, 2500]
 
 
+def test_a_settled_group_takes_up_a_price_when_a_fade_ends_elsewhere_on_its_streams_paths():
+    ladders = {"keen": ((100, 30.0), (1100, 90.0)), "mild": ((100, 50.0), (1100, 60.0))}
+    links = [link("ab", 10.5), link("bc", 7.5, channel=2), link("bd", ((0, 2.2), (50, 40)), channel=3)]
+    keen, mild = (
+        [start(0, ends, f"{ends}{n}", ladder) for n in range(8)] for ends, ladder in (("ac", "keen"), ("ad", "mild"))
+    )
+    simulation, _ = kept_promises(mesh(links, *keen, *mild, ladders=ladders, duration_s=80))
+    assert [sum(simulation.grant(each.stream).kbps == 1100 for each in kind) for kind in (keen, mild)] == [6, 2]
+
+
 def test_a_start_that_cannot_be_saved_holds_no_more_than_its_base_layer():
     links = [link("ab", 5.5), link("ax", channel=2), link("ay", channel=3)]
     events = start(0, "ab", "running", "news"), Partition(5, ("a", "b")), start(6, "ab", "unsaved", "news", weight=9)

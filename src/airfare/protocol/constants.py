@@ -30,6 +30,7 @@ CALM_BONUS = 4  # the same (6%) in a calm, when a better split will last long en
 CALM_S = 6.0  # with no change of capacity or of streams in a group
 TRADING_S = 2.0  # with no change in what its streams want either: the bonus falls
 SETTLED_S = 14.0  # of that: the bonus returns and its price stands still, so that layers stop trading places
+SETTLED_ERROR = 18  # a standing price that is further off (32%) moves again: something has changed elsewhere
 TRADE_GAIN = 1.01  # of a group's value, for a step to be put ahead of its turn
 SAVE_PERIOD_S = 5.0  # between writes of prices, which wear flash
 SAVE_CHANGE = 1.3  # prices are written when their sum has moved by this factor

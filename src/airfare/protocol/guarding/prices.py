@@ -3,7 +3,15 @@
 import math
 from collections.abc import Collection, Iterable
 
-from airfare.protocol.constants import DORMANT_S, PRICE_CLIP, PRICE_GAIN, PRICE_SEED, SCALE, WANT_WORTH
+from airfare.protocol.constants import (
+    DORMANT_S,
+    PRICE_CLIP,
+    PRICE_GAIN,
+    PRICE_SEED,
+    SCALE,
+    SETTLED_ERROR,
+    WANT_WORTH,
+)
 from airfare.protocol.guarding.crowd import Crowd
 from airfare.protocol.neighbourhood.groups import Members
 from airfare.protocol.wire import unscaled
@@ -16,8 +24,6 @@ def next_price(crowd: Crowd) -> float:
     """
     if not crowd.price and sum([link.wanted / link.smooth for link in crowd.links]) <= crowd.limit:
         return 0.0
-    if crowd.settled:
-        return crowd.price
     costs = crowd.costs(lambda link: link.smooth)
     load = base = sum([cost * bidder.terms.rates[0] for bidder, cost in costs.items() if bidder.seated])
     levels = dict.fromkeys(costs, 1)
@@ -37,6 +43,8 @@ def next_price(crowd: Crowd) -> float:
         return 0.0
     if load <= crowd.limit:
         error = min(error, WANT_WORTH / SCALE) + 2 * math.log(max(load, 1e-9) / crowd.limit)
+    if crowd.settled and abs(error) * SCALE <= SETTLED_ERROR:
+        return crowd.price
     seed = PRICE_SEED * marginal
     return max(0.0, (crowd.price + seed) * math.exp(PRICE_GAIN * max(-PRICE_CLIP, min(error, PRICE_CLIP))) - seed)
 
