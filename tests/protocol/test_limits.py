@@ -62,3 +62,9 @@ def test_a_hub_repairs_its_board_for_many_neighbours_at_once():
         return simulation.hosts["hub"].transmitter.sent_bytes
 
     assert sent_bytes(0.05) < 1.6 * sent_bytes(0)
+
+
+def test_base_layers_that_load_a_group_to_exactly_the_limit_fit():
+    starts = [start(n / 10, "ab", f"s{n}") for n in range(19)]
+    simulation, _ = kept_promises(mesh([link("ab", ((0, 20), (10, 10)))], *starts))
+    assert [simulation.grant(each.stream).kbps for each in starts] == [500] * 19

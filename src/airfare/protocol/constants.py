@@ -1,7 +1,7 @@
 """Every number of the protocol, with its unit and its reason. A hop takes up to 0.18 s."""
 
 # Loads, as shares of a group's air
-LIMIT = 0.95 - 1e-6  # the promise, less rounding
+LIMIT = 0.95 + 1e-12  # the promise. A load of just that fits, however its sum is rounded
 ADMIT_LIMIT = 0.92  # of base layers: a stream let in at the very limit would be preempted by the next ripple
 REFUSE_LIMIT = 0.902  # past the 0.90 that is promised, a start does not wait for other starts to be decided
 FADE_MARGIN = 5.5  # standard deviations of one-second fading that new layers leave free, in a group with no base load

@@ -236,7 +236,8 @@ class Guard:
             room -= len(a) + len(b) + 5
             if room >= 0:
                 names.append((a, b))
-        return Group(self.atlas.channel, tuple(names), round(crowd.kept, 4), float(f"{crowd.price:.4g}"))
+        load = round(max(crowd.kept, crowd.seated), 4)
+        return Group(self.atlas.channel, tuple(names), load, float(f"{crowd.price:.4g}"))
 
 
 def _among(flows: dict[Bidder, list[Flow]], bidder: Bidder, crowd: Crowd) -> list[Flow]:
