@@ -34,6 +34,8 @@ class Crowd:
         self.calm = self.settled = False
         self._trading = False
         self._declined: set[Bidder] = set()  # while trading. To invite them again would start a cycle
+        self._standing_error: float | None = None  # of its price, when that stopped moving
+        self._thaw = 0  # periods for which it still moves
 
     @property
     def _bonus(self) -> int:
@@ -65,6 +67,17 @@ class Crowd:
         # The less air is left above the base layers, the more picture a margin costs.
         margin = c.FADE_MARGIN * math.sqrt(variance) / max(asked, c.LIMIT) * max(0, 1 - seated / c.LIMIT) ** 2
         self.limit = c.LIMIT if self.calm else c.LIMIT - margin
+
+    def price_stands(self, error: float) -> bool:
+        """Asked once a period. Whole layers may leave a large error for good, so only a shift in it thaws a price."""
+        if not self.settled or self._thaw:
+            self._standing_error, self._thaw = None, max(self._thaw - 1, 0)
+            return False
+        if self._standing_error is None:
+            self._standing_error = error
+        if abs(error - self._standing_error) * c.SCALE > c.THAW_SHIFT:
+            self._thaw = c.THAW_PERIODS
+        return not self._thaw
 
     def costs(self, capacity: Callable[[BusyLink], float]) -> Costs:
         costs: Costs = {}

@@ -3,15 +3,7 @@
 import math
 from collections.abc import Collection, Iterable
 
-from airfare.protocol.constants import (
-    DORMANT_S,
-    PRICE_CLIP,
-    PRICE_GAIN,
-    PRICE_SEED,
-    SCALE,
-    SETTLED_ERROR,
-    WANT_WORTH,
-)
+from airfare.protocol.constants import DORMANT_S, PRICE_CLIP, PRICE_GAIN, PRICE_SEED, SCALE, WANT_WORTH
 from airfare.protocol.guarding.crowd import Crowd
 from airfare.protocol.neighbourhood.groups import Members
 from airfare.protocol.wire import unscaled
@@ -39,12 +31,12 @@ def next_price(crowd: Crowd) -> float:
             marginal = unscaled(bidder.terms.slopes[number - 2]) / (1000 * cost)
             if load > crowd.limit:
                 break
-    if not marginal:
-        return 0.0
     if load <= crowd.limit:
         error = min(error, WANT_WORTH / SCALE) + 2 * math.log(max(load, 1e-9) / crowd.limit)
-    if crowd.settled and abs(error) * SCALE <= SETTLED_ERROR:
+    if crowd.price_stands(error):
         return crowd.price
+    if not marginal:
+        return 0.0
     seed = PRICE_SEED * marginal
     return max(0.0, (crowd.price + seed) * math.exp(PRICE_GAIN * max(-PRICE_CLIP, min(error, PRICE_CLIP))) - seed)
 
