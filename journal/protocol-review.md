@@ -105,3 +105,35 @@ ignored. What is left cannot be closed by waiting, for a round that must outlast
 **Promises from hop to hop** (`6a1f57c`) were read for a way in which a sender could pass a hold: with offers that a feed merges or
 skips, a hop that restarts or reopens a flow, and a home that steers on an older offer. None was found. Within a version the reported hold only rises, a
 hop reports before it passes an ask on, and a reopened flow that is asked for more than it holds reports a break. No test was added.
+
+## Calms, doubts and the new envelope
+
+A reviewer who wrote none of it attacked all that had changed since `d1f7166`. Two things broke.
+
+**A route that named nobody ended its home.** A member could report an empty path. The home accepted it, and raised an exception
+at its next start, when it looked for a sibling's first hop. Such a route is now malformed.
+
+**A settled group stayed wrong for good.** When a fade ended elsewhere on its streams' paths, and they already wanted all their layers,
+nothing stirred it. Its price stood at zero while it overflowed, and in the first example eight poor layers displaced six
+good ones. Two families of small meshes judged the cures: a fork made to provoke this, and random chains with large layers.
+Each has one change of capacity, after it has settled.
+
+| a settled price | forks that broke `optimum` | chains that broke it | chains still switching after 40 s |
+| --- | --- | --- | --- |
+| stands, as it did | 24 of 50 | 0 of 210 | 0 |
+| stands, but a bid that drifts by 45% stirs the group | 14 of 50 | | |
+| falls to zero once nothing is in demand | 9 of 90 | 0 of 130 | 0 |
+| and moves while it is more than 32% off | 0 of 50 | 2 of 80 | 1 |
+| **moves for 14 s when its error shifts by 32%** | 0 of 70 | 0 of 220 | 0 |
+
+The fourth was committed before the chains were tried, which was a mistake: whole layers can leave a large error that no price removes, and
+chasing it is the cycle that standing prices were meant to end. The last changed no share of the optimum, settling time or rate of switches on two calm
+valleys of 60 relays. Nothing proves that neighbours cannot thaw each other by turns, and a thaw does not reopen trading. Neither was seen to do harm.
+
+**What held.** In 407 runs of 38 s, long enough to trade and settle, a member sent well-formed entries with layer counts beyond the ladder,
+extreme slopes, bids, prices, capacities and versions, and vanishing rates. No relay raised an exception, or sent an honest neighbour a
+letter that it could not read. Promises from hop to hop, doubts, pledges, `has_room`, dormant prices, the bound on inflating, epochs
+that are left out, and circulars were only read, and no fault was found.
+
+**No older test is looser than it was.** One accepts a new reason for dropping a damaged datagram, "stranger", and still requires that every one be
+dropped and that the record be unchanged.

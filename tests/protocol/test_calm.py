@@ -2,6 +2,8 @@
 
 from airfare.lab.scenario import Partition
 from airfare.lab.simulator import Simulation
+from airfare.protocol.constants import THAW_PERIODS
+from airfare.protocol.guarding.crowd import Crowd
 from tests.protocol.meshes import LADDERS, kept_promises, link, mesh, rates, start
 
 LUMPY = LADDERS | {
@@ -36,6 +38,13 @@ def test_a_settled_group_takes_up_a_price_when_a_fade_ends_elsewhere_on_its_stre
     )
     simulation, _ = kept_promises(mesh(links, *keen, *mild, ladders=ladders, duration_s=80))
     assert [sum(simulation.grant(each.stream).kbps == 1100 for each in kind) for kind in (keen, mild)] == [6, 2]
+
+
+def test_a_price_stands_through_an_error_that_lasts_and_again_after_a_thaw():
+    crowd = Crowd((1,), [], 1.0)
+    crowd.settled = True
+    assert all(crowd.price_stands(2.0) for _ in range(30))
+    assert [crowd.price_stands(-2.0) for _ in range(30)].count(False) == 1 + THAW_PERIODS
 
 
 def test_a_start_that_cannot_be_saved_holds_no_more_than_its_base_layer():
