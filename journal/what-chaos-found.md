@@ -52,6 +52,8 @@ In the order found. Most have a cut-down case in `tests/protocol/test_recovery.p
 | `preemption` | When a link came back, its receiver took up the flows that it remembered, one of which had been stopped meanwhile and evicted a live stream. | Give the neighbour two round trips to say what has ended. |
 | `refusal` | The radio kept losing and finding a paused relay, and each find put off the end of its board. A start waited behind air that nobody used. | Only its own word keeps its board. |
 | `refusal` | In a burst, a start waited 6 s behind others, one of which kept coming and going, and timed out while its holds were being made. | One that has room everywhere gets 8.8 s, not 7.5. This only makes it rarer. |
+| `refusal` | A start was refused for one that was admitted but not yet saved. A crash then undid that one. | Only saved streams refuse a start; for others it waits. |
+| `base` | A stream had just moved to a new path when its old one faded, and a guard there thinned it to nothing. | The home tells the old path when it begins to move. |
 
 The code and the generator both changed between batches, so these are not one experiment. Failed runs, in order: 6 of 1,000
 (and 57 that were the simulator's fault), 32 of 4,000, 7 of 5,000, 15 of 5,000, 13 of 7,000, 1 of 8,000, 2 of 5,000, 2 of 6,000,

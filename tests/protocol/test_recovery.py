@@ -143,3 +143,20 @@ def test_a_start_that_has_room_when_its_wait_is_up_is_given_time_for_its_holds(m
     simulation.run_until(9)
     monkeypatch.setattr("airfare.protocol.sessions.session.ADMISSION_S", 0.1)  # less than a cut takes
     assert [reply.result for reply in replies(simulation.finish())] == ["ok", "ok"]
+
+
+def test_a_start_is_not_refused_for_one_that_a_crash_could_still_undo():
+    links = [link("ab", 3.42), link("ax", channel=2), link("ay", channel=3)]
+    saved = [start(0, "ab", f"s{n}") for n in range(5)]
+    events = Partition(5, ("a", "b")), start(6, "ab", "unsaved"), start(7, "ab", "waits"), Crash(9, "a")
+    lines = Simulation(mesh(links, *saved, *events, duration_s=10)).finish()
+    assert [reply.result for reply in replies(lines)] == ["ok"] * 5
+
+
+def test_a_stream_that_has_just_moved_is_not_silenced_for_a_fade_on_its_old_path():
+    def scenario(old_mbps):
+        links = [link("ab", ((0, 0), (10, 40))), link("bd", channel=2), link("ac", cost=5, channel=3)]
+        return mesh([*links, link("cd", old_mbps, channel=4)], start(5, "ad"), reroute_s=1, duration_s=25)
+
+    moved_at = next(rate.t for rate in rates(kept_promises(scenario(40))[1], "s") if "b" in rate.path)
+    kept_promises(scenario(((0, 40), (moved_at, 0.1))))

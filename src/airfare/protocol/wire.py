@@ -164,6 +164,7 @@ class Row(Value, frozen=True, tag=int(Kind.ROW)):
     bid: Scaled
     blocker: Count  # the group that keeps it from what it wants, or 0
     pledged: bool = False  # a start whose home has been told that it is held from here on, and so may have admitted it
+    saved: bool = False  # its admission, which no crash can now undo
 
     @property
     def key(self) -> Key:
@@ -215,10 +216,11 @@ class Wish(Value, frozen=True):
 
     admitted: bool
     waits: bool  # needs no air for now
-    rate: Layers
+    rate: Layers  # of its sender; 0 if that is about to leave this path
     want: Layers
     bid: Scaled
     curious: bool = False  # wants the cause with its offer
+    saved: bool = False
 
 
 class Ask(Value, frozen=True, tag=int(Kind.ASK)):

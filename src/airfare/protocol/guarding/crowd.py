@@ -192,15 +192,16 @@ class Crowd:
 
         They go in one order whether they are held or not, so that two can never each hold what the other waits for:
         by the second in which they were asked for, so that later ones cannot starve them, and then by rank.
-        One that other starts are blocking waits, unless admitted streams alone leave it next to no room.
+        One that other starts are blocking waits, unless streams that are saved already leave it next to no room.
         """
-        load = admitted = sum([cost * bidder.terms.rates[0] for bidder, cost in costs.items() if bidder.seated])
+        seated = {bidder: cost * bidder.terms.rates[0] for bidder, cost in costs.items() if bidder.seated}
+        load, saved = sum(seated.values()), sum([base for bidder, base in seated.items() if bidder.saved])
         starts = [bidder for bidder in costs if not bidder.admitted]
         for bidder in sorted(starts, key=lambda bidder: (bidder.terms.asked_at // 1, bidder.rank)):
             base = costs[bidder] * bidder.terms.rates[0]
             if load + base > c.ADMIT_LIMIT:
                 shares.offers[bidder] = 0
-                if admitted + base > c.REFUSE_LIMIT:
+                if saved + base > c.REFUSE_LIMIT:
                     shares.refused.append(bidder)
             elif bidder.ask or self.name in bidder.blockers:
                 load += base

@@ -168,11 +168,12 @@ class Flow:
                 self.cut_to(layers, thin=False)
 
     def cut_to(self, layers: int, thin: bool) -> None:
-        """Only a stream that is known to be running is thinned to nothing."""
+        """Only a stream that is known to be running on this path is thinned to nothing."""
         if layers < self.hold or not layers:
             self.cut, self.changed = min(self.cut, layers), True
-            if thin and self.cut < (self.promised if self.cut else self.ask.wish.rate):
-                self.thin(self.cut)
+            most = self.cut if self.ask.wish.rate else max(self.cut, 1)
+            if thin and most < self.promised:
+                self.thin(most)
 
     def doubt(self, layer: int, bid: int) -> float:
         """How much less than at `bid` a rival may believe a layer to be worth. It may not know of a new one at all."""
@@ -216,12 +217,12 @@ class Flow:
             return
         wish, old = self.ask.wish, self._rows[-1][1] if self._rows else None
         demand = min(self.hold, self.cut), self.asked, wish.want, wish.bid, self.least[1]
-        row = Row(self.link.id, self.slot, self.serial, wish.admitted, *demand, self._pledged)
+        row = Row(self.link.id, self.slot, self.serial, wish.admitted, *demand, self._pledged, wish.saved)
         if row != old:
             self._rows.append((self.transit.clock.now, row))
             self._expire_rows()
             self.guard.atlas.publish(row)
-        if not old or (old.ask, old.admitted) != (row.ask, row.admitted):
+        if not old or (old.ask, old.admitted, old.saved) != (row.ask, row.admitted, row.saved):
             self.guard.rush()
 
     def _pass_on(self, peer: Peer) -> None:
@@ -310,8 +311,10 @@ def _haste_of(old: Ask | None, new: Ask, below: int) -> Haste:
         return Haste.PROMPT
     if min(new.wish.want, new.offer, below) != min(old.wish.want, old.offer, below):
         return Haste.SOON if new.wish.rate else Haste.PROMPT
-    frees = new.version != old.version or new.ceiling < old.ceiling
-    return Haste.SOON if frees or new.wish.curious != old.wish.curious else Haste.LAZY
+    frees = new.version != old.version or new.ceiling < old.ceiling or new.wish.rate < old.wish.rate
+    return (
+        Haste.SOON if frees or (new.wish.curious, new.wish.saved) != (old.wish.curious, old.wish.saved) else Haste.LAZY
+    )
 
 
 def _tighter(below: Offer, offer: int, cause: Cause | None) -> bool:

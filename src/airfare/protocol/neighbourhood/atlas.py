@@ -287,7 +287,8 @@ def haste_of(old: Entry | None, new: Entry | None) -> Haste:
     if isinstance(new, Row) and isinstance(old, Row):
         if (new.kept and not old.kept) or (new.ask and not old.ask) or new.pledged > old.pledged:
             return Haste.PROMPT
-        return Haste.LAZY if (new.kept, new.ask, new.admitted) == (old.kept, old.ask, old.admitted) else Haste.SOON
+        same = (new.kept, new.ask, new.admitted, new.saved) == (old.kept, old.ask, old.admitted, old.saved)
+        return Haste.LAZY if same else Haste.SOON
     if isinstance(new, Capacity):
         return Haste.SOON if isinstance(old, Capacity) and 0 < old.kbps < new.kbps else Haste.URGENT
     if isinstance(new, Budget) and isinstance(old, Budget):

@@ -13,7 +13,7 @@ from airfare.protocol.wire import Rank, Row, Seat, Terms, unscaled
 Layer: TypeAlias = tuple[float, int, Rank, "Bidder"]
 """Its worth, negated so that the best sorts first; its number; its stream's rank; and whose it is."""
 
-_demand = attrgetter("admitted", "kept", "ask", "want", "bid", "blocker")
+_demand = attrgetter("admitted", "saved", "kept", "ask", "want", "bid", "blocker")
 
 
 class Bidder:
@@ -23,14 +23,14 @@ class Bidder:
         self.terms, self.rank = terms, terms.rank
         self.tiebreak = crc32(terms.name.encode()) / 2**32  # so that equal streams do not move together
         self.rows: dict[tuple[int, int], Row] = {}
-        self.admitted = self.seated = False
+        self.admitted = self.saved = self.seated = False
         self.kept = self.ask = self.asked = self.want = self.bid = 0
         self.blockers: set[int] = set()
         self._layers: dict[int, list[Layer]] = {}
 
     def refresh(self) -> None:
-        admitted, kept, ask, want, bid, blockers = zip(*map(_demand, self.rows.values()), strict=True)
-        self.admitted, self.bid = any(admitted), min(bid)
+        admitted, saved, kept, ask, want, bid, blockers = zip(*map(_demand, self.rows.values()), strict=True)
+        self.admitted, self.saved, self.bid = any(admitted), any(saved), min(bid)
         self.ask = min(max(ask), max(min(ask), 1))  # a cut on one link is as good as made on all
         self.kept = min(max(kept), max(self.ask, 1))
         self.want = min(max(self.kept, self.ask, *want), len(self.terms.rates))

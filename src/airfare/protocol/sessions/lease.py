@@ -47,7 +47,7 @@ class Lease:
         elif offer and self.path and (self.confirmed or not offer.moved):
             self.confirmed = max(self.confirmed, offer.held)
 
-    def steer(self, top: int, admitted: bool, running: bool, curious: bool) -> None:
+    def steer(self, top: int, admitted: bool, saved: bool, curious: bool = False, leaving: bool = False) -> None:
         """Sets `rate`, to at most `top` layers, and tells the path."""
         old, offer, now = self._ask, self.offer, self._transit.clock.now
         bid, want, waits = old.wish.bid, min(top, old.wish.want), False
@@ -56,21 +56,21 @@ class Lease:
             want = top if offer.calm else min(top, max(self.rate, self._want(bid)))
             waits = offer.trouble >= Trouble.BROKEN or not (offer.offer or admitted or self.confirmed)
             self.confirmed = min(self.confirmed, want, max(offer.offer, 1))
-        rate = self.confirmed if running else 0
+        rate = self.confirmed if saved else 0
         if rate < self.rate:
             self._sent_until = now + APPLY_S
         self.rate, ceiling = rate, self.confirmed
         if now < self._sent_until:
             rate, ceiling = max(rate, old.wish.rate), max(ceiling, old.ceiling)
             self._wake.by(self._sent_until)
-        wish = Wish(admitted, waits, rate, want, bid, curious)
+        wish = Wish(admitted, waits, 0 if leaving else rate, want, bid, curious, saved)
         self._ask = Ask(0, 0, offer.version if offer else 0, ceiling, MAX_LAYERS, 0, wish)
         if self._ask != old:
             self._flow.on_ask(self._ask)
 
     def close(self) -> None:
         """Its air is freed once the sender has had time to fall silent."""
-        delay = APPLY_S if self._ask.wish.rate else 0
+        delay = APPLY_S if self._ask.wish.saved and self._ask.ceiling else 0
         Alarm(self._transit.clock, lambda: self._transit.close(self._flow)).within(delay)
 
     def _weigh_doubts(self) -> None:

@@ -124,9 +124,9 @@ class Session:
         elif not self.saved:
             self.alarm.by(self._refuse_at)
         if self.lease and not self.evicted:
-            self.lease.steer(top, self.admitted, self.saved is not None, self.curious)
+            self.lease.steer(top, self.admitted, self.saved is not None, self.curious, leaving=bool(self._next))
         if self._next:
-            self._next.steer(top, admitted=False, running=False, curious=False)
+            self._next.steer(top, admitted=False, saved=False)
 
     def _apply(self, lease: Lease) -> None:
         """A start is admitted once its base layer is held on every hop."""
