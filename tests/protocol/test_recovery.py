@@ -155,8 +155,8 @@ def test_a_start_is_not_refused_for_one_that_a_crash_could_still_undo():
 
 def test_a_stream_that_has_just_moved_is_not_silenced_for_a_fade_on_its_old_path():
     def scenario(old_mbps):
-        links = [link("ab", ((0, 0), (10, 40))), link("bd", channel=2), link("ac", cost=5, channel=3)]
-        return mesh([*links, link("cd", old_mbps, channel=4)], start(5, "ad"), reroute_s=1, duration_s=25)
+        links = [link("ab", ((0, 0), (10, 40))), link("bd", channel=2), link("cd", cost=5, channel=3)]
+        return mesh([*links, link("ac", old_mbps, channel=4)], start(5, "ad"), reroute_s=1, duration_s=25)
 
     moved_at = next(rate.t for rate in rates(kept_promises(scenario(40))[1], "s") if "b" in rate.path)
     kept_promises(scenario(((0, 40), (moved_at, 0.1))))
