@@ -51,6 +51,10 @@ class Saboteur:
             "wrong-key": self.wrong_key,
         }
 
+    def extras(self) -> dict[str, Callable[[], Awaitable[None]]]:
+        """Dealt only when named, so that a seed's deck stays as it was."""
+        return {"two-in-a-row": partial(self.crash_in_a_row, 2), "three-in-a-row": partial(self.crash_in_a_row, 3)}
+
     async def run(self, names: list[str], until: float) -> None:
         """Deals the faults like a deck of cards. The rest after one may or may not let the mesh recover."""
         deck: list[str] = []
@@ -58,7 +62,7 @@ class Saboteur:
             await self.revive()
             deck = deck or self.rng.sample(names, len(names))
             before = len(self.record.faults)
-            await self.repertoire()[deck.pop()]()
+            await (self.repertoire() | self.extras())[deck.pop()]()
             lost_a_disk = any(fault.disk != "kept" for fault in self.record.faults[before:])
             await asyncio.sleep(BETWEEN_LOST_DISKS_S if lost_a_disk else self.rng.choice([0.5, 3, 7, 12]))
 
@@ -75,8 +79,11 @@ class Saboteur:
         yield
         fault.ended = self.clients.clock()
 
+    def _paths(self) -> list[tuple[str, ...]]:
+        return [f.grants[-1][1].path for f in self.record.followings if f.grants and f.closed > self.clients.clock()]
+
     def _busy_link(self) -> Pair:
-        paths = [f.grants[-1][1].path for f in self.record.followings if f.grants and f.closed > self.clients.clock()]
+        paths = self._paths()
         counts = Counter([link.ends for link in self.valley.links] + [hop for path in paths for hop in hops(path)])
         return self.rng.choices(list(counts), [count**2 for count in counts.values()])[0]
 
@@ -134,6 +141,13 @@ class Saboteur:
         for _ in range(4):
             await self.crash([relay], 0)
             await self._wait(0, 1.5)
+
+    async def crash_in_a_row(self, count: int) -> None:
+        """From the far end of the longest path in use, each relay dies about when it has the news of the last."""
+        async with asyncio.TaskGroup() as tasks:
+            for relay in max(self._paths(), key=len, default=())[::-1][:count]:
+                tasks.create_task(self.crash([relay], 5))
+                await self._wait(0.2, 1.1)
 
     async def _freeze_after_ok(self, reach: int) -> list[str]:
         """Freezes the home that next says `ok`, and all within `reach` of it, before any other client runs."""
