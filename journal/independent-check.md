@@ -1,13 +1,15 @@
 # An independent check of the promises
 
 This check was written by someone who had not written airfare and had read none of its code or tests: only the mission,
-the README, `docs/`, `--help` and the OpenAPI document. It is `tests/outside/`, and imports nothing of airfare.
+the README, `docs/`, `--help` and the OpenAPI document. It is `tests/outside/`, and imports nothing of airfare. In the second
+round the promises were listed afresh, on the same terms, and the check was made stricter.
 
 ```sh
 for seed in 11 13 15; do .venv/bin/python -m tests.outside --seed $seed; done     # 6 minutes each; exits 1 on a breach
 .venv/bin/python -m tests.outside --seed 12 --reroutes
 .venv/bin/python -m tests.outside --seed 14 --relays 8 --households 60 \
     --faults empty-disk old-disk damaged-disk power-cut-empty-disk crash-loop failing-disk
+.venv/bin/python -m tests.outside --seed 43 --seconds 180 --faults two-in-a-row three-in-a-row
 ```
 
 They can run side by side, on about a core each. Run them as root, or no disk is made to fail. A seed fixes the mesh and the
@@ -30,76 +32,92 @@ Meanwhile twenty kinds of fault are dealt like cards, with rests of 0.5 to 12 s 
 - a disk that refuses every write, during fades;
 - garbage, and real datagrams replayed whole, cut short and altered; a key rotation; a relay given the wrong key.
 
+Two more are dealt only when named: two or three relays of the longest path die in a row, 0.2 to 1.1 s apart, from its far end.
+
 A calm of 48 s follows, and last a power cut, after which each home must still list all that it acknowledged.
-`test_doctored_records.py` writes 18 lies into an honest record, at least one for each check, and each is caught.
+`test_doctored_records.py` writes 27 lies into an honest record, at least one for each check, and each is caught.
 
 ## The promises
 
 | promise | check | how, or why not |
 | --- | --- | --- |
 | Nothing runs below its base layer; a rate is a layer | `base` | every grant seen in an event, an answer or a listing |
-| An admitted stream gets its base whenever the bases fit; a stalled one resumes within 10 s, also on a new route | `service` | four times a second, once its route and its home's neighbours have been whole for 10 s |
-| Within 2 s every group is at or under 95%; no start, raise or reroute overloads one; no start is squeezed in | `overload` | every 50 ms, on the rates that followers have in force; only fades get the 2 s |
+| An admitted stream gets its base whenever the bases fit; a stalled one resumes within 10 s, also on a new route | `service` | four times a second, once its route has been whole for 10 s; a neighbour's fault excuses only a home that has restarted, or a preemption |
+| A stream is held on its route | `paths` | every active grant |
+| Within 2 s every group is at or under 95%; no start, raise or reroute overloads one; no start is squeezed in | `overload` | every 50 ms, on the rates that followers have in force; only fades get the 2 s; a path counts up to its break, and a group on each side of a partition |
 | A start is not refused with a whole route and bases at 90% or less; a refusal names the group | `admission` | every refusal, counting admitted streams only |
+| `full` and a preemption name a true group on the route; `busy` comes only after 7.5 s | `causes` | every refusal and preemption |
 | Preemption follows the rule, names the group, and is never caused by a start | `preemption` | every preemption |
-| A cut-off stream is reported stalled within 3 s (4.25 s after two faults) | `stalls` | every stream that a fault cuts |
+| A cut-off stream is reported stalled within 3 s, even if a second relay dies | `stalls` | every stream that a fault cuts; more only where the table of known limits says so |
+| A stall takes at most 1.07 s, 0.18 s a hop, and what further faults add | `stall_bound` | the same, with 0.1 s to do the harm and hear of it |
 | Answers come within 10 s; stops and caps work during a stall | `answers` | every request, across its retries |
-| Utility is within 5% of the optimum after 30 s | `optimum` | an integer program of its own, twice a second |
+| A running home says something within 10 s, whatever fails around it; a response ends at a final state | `replies` | every try, and every follower |
+| The mission's: utility is within 5% of the optimum after 30 s | `optimum` | an integer program of its own, twice a second |
+| That of promises.md: within 5%, or one layer of one stream | `optimum_or_layer` | the same |
 | An acknowledged start, stop or cap survives crashes, a power cut, and an empty, old or damaged disk; requests are idempotent | `durability`, `caps`, `finality` | every later listing, answer and grant |
 | Versions rise across restarts and lost disks; a follower's first is fresh; final states are final | `versions`, `finality` | every grant |
 | No false `ok` from a failing disk or without witnesses; cuts wait for no disk; the relay carries on afterwards | `no_false_ok`, `overload`, `answers` | every change asked of such a home |
 | A restarted relay resumes from its prices | `prices` | its first status is within half to twice its last 8 s |
 | Bad and replayed datagrams are counted and dropped; the key can be changed on a running mesh | `soundness` | they excuse no other check; a wrong key must stall streams |
-| A sign of life every 0.3 s; the response ends at a final state | `service` | followers give up after 1.25 s |
-| Status codes, names, limits on bodies, tokens, abandonment, a locked store, a really full disk, `--trust-disk`, the examples in api.md | by hand | two relays configured from configuration.md |
+| A sign of life every 0.3 s | `service` | followers give up after 1.25 s |
+| Status codes, names, limits on bodies, tokens, abandonment, a locked store, a really full disk, `--trust-disk`, the examples in api.md | by hand | first round only, on two relays configured from configuration.md |
 | Writes are synced before an `ok` | not checked | SIGKILL leaves the kernel's cache |
 | No backlog passes 0.5 s; relays thin; `tc` enforces | not checked | clients cannot see it in an emulated mesh |
 | The library drops older grants | not checked | these clients are their own; what they are sent is checked |
-| Changes of hearing, jumping clocks, over 5% loss, 1,000 relays, bounded tables, 4,096 followers, forgetting after ten minutes | not checked | left to chaos, the benchmarks and the other tests |
+| Changes of hearing, jumping clocks, over 5% loss, 1,000 relays, bounded tables, 4,096 followers, forgetting after ten minutes or 512 sessions | not checked | left to chaos, the benchmarks and the other tests |
 
-## Findings
+## The second round
 
-There were 27 runs of 8 to 40 relays: 100 minutes, 127,000 requests, 562 faults and 71 lost disks. The last 14 ran on
-`e83adee`, and include the five above. The machine was busy throughout, with a load of 24 to 110 on 32 cores; that
-can only make the promises about time harder to keep. The table leaves out what the check's own mistakes caused (see below).
+Eight runs on `9da1b6b`, each once: the six above, `--seed 41` and `--seed 42 --reroutes`. That is 47 minutes, 74,500 requests,
+298 faults and 37 lost disks, at a load of 6 to 14 on 32 cores. The clients were never 0.1 s late. Later commits are not covered.
 
-| check | first 13 runs | last 14 runs |
-| --- | --- | --- |
-| `base`, `versions`, `finality`, `durability`, `caps`, `no_false_ok`, `prices`, `soundness` | kept | kept |
-| `overload`, `stalls`, `service`, `answers` | kept | kept |
-| `admission` | 2 needless refusals | kept |
-| `preemption` | 1 breach | 4 breaches, of 1,140 preemptions in all |
-| `optimum` | 5 of 12 calms short | 5 of 14 calms short |
+| seed | lowest share of the optimum | slowest stall | breaches |
+| --- | --- | --- | --- |
+| 11 | 0.993 | 2.01 s | |
+| 12, reroutes | 0.983 | 1.98 s | |
+| 13 | 0.955 | 2.08 s | |
+| 14, lost disks | 0.986 | 1.54 s | |
+| 15 | 0.982 | 1.70 s | 1 `admission`: the check's mistake (2) |
+| 41 | 1.000 | 1.98 s | 2 `preemption`: the check's mistake (2) |
+| 42, reroutes | **0.927** | 1.94 s | `optimum`, in 17 of 31 samples (1) |
+| 43, crashes in a row | 0.993 | 2.44 s | |
 
-1. **Utility stays more than 5% short in about a third of calms. Open.** In 8 of the 26 it stayed at 90 to 95% for good.
-   In those that were looked into, one stream's large step would pay, but only if others stepped down. These meshes are hard: base
-   layers take about 90% of the busy groups, so the whole optimum is worth only some 3 to 8 large layers. The audit allowed a shortfall of
-   one layer, which promises.md did not say, and now does. All 8 are within that allowance. This check keeps the mission's plain 5%.
-2. **A calm does not always settle. Open.** In two runs streams were cut and raised again more than 30 s after the last
-   change, and utility dipped to 85% and 84% for 2 or 3 s. The second dip was deeper than one layer. The later runs
-   had only smaller flips, of 2 to 4% of the optimum.
-3. **Starts blocked each other in a burst. Mended** (`cb8ee50`). With 100 starts in 4 s, two were refused as `busy` after 7.5 s,
-   at base loads of 74% and 87%. No needless refusal has been seen since, but 4% of refusals are still `busy`, as before.
-4. **A stream can be preempted for a start that is then refused. Open, and now stated in promises.md.** Five streams
-   were preempted though they fitted beside every admitted stream that outranked them, one at a load of only 70%. Each time a link
-   had just faded or a relay had just come back, and the base layers pass 95% if better-ranked starts that were later refused are counted. This check
-   counts admitted streams only, since a start "never evicts anyone", and prints both figures.
-5. **`--trust-disk` did not start a relay that had no live neighbour at all**, though three documents said that it would.
-   That is safe, and promises.md now says so.
-6. **Gaps in the documents.** promises.md did not define load or utility. Starting a name that has been stopped gives
-   `ok` and no stream, which catches whoever runs the examples twice. `busy`, `cancelled` and the limit of 32 layers were not
-   explained. A relay with no store yet exits on a full disk. `airfare up` said nothing when a relay died.
+Every other check was kept in every run in which it fell due. **The mission's plain 5% was kept in 7 of 8 calms, and the
+documented promise, 5% or one layer, in all 8.** All 3,931 stalls came within what promises.md reckons, without the check's 0.1 s.
 
-So expect the commands above to exit 1 on `optimum`, and now and then on `preemption`. Any other breach is news.
+1. **A settled calm can be undone for the worse. Open.** Seed 42 stood at 98.0% for 19 s. Then, 37 s after the last request and 42 s
+   after the last fault, one stream was cut from 1,500 to 500 kbps, which lost 0.66. Three small raises took its air, and gained 0.24. Utility
+   fell to 92.7%, and stayed at 94.6% for the last 7 s of the calm. That fits a price that thaws, but the record cannot show it. Two other calms
+   had two or three changes of layer after their 30 s, and stayed above 98%.
+2. **The check gives no airtime to a link that has just come back.** `_base_load` leaves out a link that was down at any moment of its
+   window, though its streams may be running again. In seed 15 the link had been back for 3.9 s. The load with the refused start was
+   92.1%, as the refusal said, and not 84.1%; 3.9 points of that were a start whose `ok` came 0.16 s later. In seed 41 it had been back for 1.5 s, and the two streams would have made 97.1% and 98.8%.
+   The mend is to take the link's lowest capacity above 0. With it all eight records pass both checks, and the first round's three
+   needless preemptions in seed 11 are still caught. It makes a failing check pass, so someone else must check it before it lands.
+3. **A stream was preempted at exactly 95%. Open.** In a trial on `ecdfc3c` (`--seed 101 --seconds 110`), a stalled stream came back, and
+   a lesser one was preempted though its base layer and its betters' came to 95.00%. It may be rounding. It was not seen again.
+   The other trial (`--seed 102 --seconds 110 --reroutes`) had a calm at 94.9%, within one layer.
+4. **A cause may name a relay `?`.** No document said so, and api.md now does. `causes` lets `?` stand for any relay.
+5. **The deck hardly tested two faults in a row on one path**: in seven runs no stream that two faults touched was active for over 0.11 s.
+   Hence `two-in-a-row` and `three-in-a-row`. A forgiven outage, or a frozen home, with the news in hand is still not dealt on purpose.
+6. **Two runs that start together can pick the same ports**, and one then fails to start. Seed 42 did, and was started again by itself.
 
-### Mistakes in the check itself
+## The first round
 
-- It first took utility to be weight times quality. Base layers then make up over nine tenths of it, and calms passed that should not have.
-- The failing disk was at first a limit on file size. That also hit a file that the emulator keeps in memory, and killed relays.
-  Now the store's files are made immutable, which refuses the same writes and no others.
-- Python's garbage collector paused the clients for up to 1.1 s, so followers timed out and `service` complained. It is off now, and
-  each run says how late its clients were.
-- It first counted starts that were never admitted among the base layers, which excused nearly any refusal. Findings 3 and 4 appeared once it did not.
+There were 27 runs of 8 to 40 relays, the last 14 on `e83adee`: 100 minutes, 127,000 requests, 562 faults and 71 lost disks, at a load of 24 to 110.
+Stalls were allowed 4.25 s after two faults. All was kept but `optimum`, `admission` and `preemption`.
+
+| finding | since then |
+| --- | --- |
+| Utility was more than 5% short in 10 of 26 calms, and stayed at 90 to 95% in 8. One large step would have paid, had others stepped down. | 1 of 8 |
+| Calms did not always settle: two dips to 85% and 84%, one deeper than a layer. | One dip, to 92.7% |
+| In a burst of 100 starts, two were refused as `busy` at base loads of 74% and 87%. 4% of refusals were `busy`. | Mended (`cb8ee50`); 0.4% are `busy` |
+| Five of 1,140 preemptions were for a start that was then refused, one at a load of only 70%. | None of 514 |
+| `--trust-disk` did not start a relay with no live neighbour. The documents did not define load, utility, `busy` or `cancelled`. | The documents say so |
+
+The check made mistakes then too. It took utility to be weight times quality, so calms passed that should not have. It counted starts that were never admitted
+among the base layers, which excused nearly any refusal. Its failing disk was a limit on file size, which also killed relays; now the store's
+files are made immutable. Python's garbage collector paused its clients for up to 1.1 s, and is now off.
 
 ## The namespace test, after its edit
 
