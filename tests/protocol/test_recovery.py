@@ -9,7 +9,9 @@ from airfare.lab.scenario import Control, Crash, Heal, Hearing, Partition, Pause
 from airfare.lab.simulator import Simulation
 from airfare.model import stream
 from airfare.model.stream import Result, State, Stream
+from airfare.protocol.guarding.guard import _squeezes
 from airfare.protocol.ports import Answer
+from airfare.protocol.wire import Row
 from tests.protocol.meshes import LADDERS, kept_promises, link, mesh, rates, replies, start
 
 
@@ -106,6 +108,20 @@ def test_a_relay_that_turns_busy_again_does_not_believe_what_it_knew_before_it_w
     for seed in range(100):
         more = {"hears": hears, "control": Control(20, 160, 0.05), "seed": seed, "duration_s": 19}
         kept_promises(mesh(links, *events, start(16, "ab"), **more))
+
+
+def test_a_start_is_no_reason_to_evict_at_once_though_its_hold_and_its_admission_are_heard_together():
+    asking = Row(link=1, slot=0, flow=1, admitted=False, kept=0, ask=1, want=1, bid=0, blocker=0)
+    admitted, owed = replace(asking, admitted=True, kept=1, pledged=True), replace(asking, admitted=True)
+    assert not _squeezes(asking, admitted)
+    assert _squeezes(asking, owed)
+    assert _squeezes(None, admitted)
+
+
+def test_a_stream_that_just_fits_is_not_preempted_for_the_last_bit_of_a_float():
+    links = [link("ab", ((0, 9), (5, 4.06)))]  # 1000 * 4.06 is just under 4060
+    scenario = mesh(links, start(1, "ab"), ladders={"flat": ((3857, 50.0),)}, duration_s=10)
+    assert kept_promises(scenario)[0].grant("s").state is State.ACTIVE
 
 
 def test_a_stream_that_ended_during_an_outage_evicts_nobody_when_the_link_returns():

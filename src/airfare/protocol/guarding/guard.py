@@ -249,7 +249,7 @@ def _up(fact: Entry | None) -> bool:
 
 
 def _squeezes(old: Entry | None, new: Entry | None) -> bool:
-    """Can this news mean that base layers no longer fit?"""
+    """Can this news mean that base layers no longer fit? A start's cannot: it was held before it was admitted."""
     if isinstance(new, Row):
-        return new.admitted and new.seated and not (isinstance(old, Row) and old.seated)
+        return new.admitted and new.seated and not (isinstance(old, Row) and (old.seated or new.pledged))
     return old is not None and haste_of(old, new) is Haste.URGENT

@@ -103,7 +103,7 @@ class Atlas:
         self._ingest(source, [(key, entry if shown else None) for key, entry in entries.items()])
 
     def _capacity(self, peer: Peer) -> int:
-        return int(peer.link.kbps) if peer.link and peer.link.channel == self.channel else 0
+        return int(round(peer.link.kbps, 6)) if peer.link and peer.link.channel == self.channel else 0
 
     def _copies_of(self, key: Key) -> Copies:
         return self._copies.get(key[1], {}).get(key, {})
