@@ -56,6 +56,7 @@ In the order found. Most have a cut-down case in `tests/protocol/test_recovery.p
 | `base` | A stream had just moved to a new path when its old one faded, and a guard there thinned it to nothing. | The home tells the old path when it begins to move. |
 | `preemption` | A guard heard of a start's hold and of its admission in one letter, and took it for a stream that was owed air. So it did not wait for the late news of a stop, and evicted for an overload that existed only on paper (seed 735448). | A start's row is no reason to evict at once, however its changes are bunched. |
 | `preemption` | 1.021 Mbps is 1020.999... kbps as a float, and was announced as 1020. A load of 0.94994 became 0.95042 (seed 728842). | Drop the float's noise before rounding down. |
+| `refusal` | The second to mend ran from the start, so a break whose news came later had none. A relay that was down for 50 ms got a start refused (seeds 701355 and 713446). | It runs from the news, and allows for the round trip that clears the break. |
 
 The code and the generator both changed between batches, so these are not one experiment. Failed runs, in order: 6 of 1,000
 (and 57 that were the simulator's fault), 32 of 4,000, 7 of 5,000, 15 of 5,000, 13 of 7,000, 1 of 8,000, 2 of 5,000, 2 of 6,000,

@@ -12,7 +12,7 @@ from airfare.model.stream import Result, State, Stream
 from airfare.protocol.guarding.guard import _squeezes
 from airfare.protocol.ports import Answer
 from airfare.protocol.wire import Row
-from tests.protocol.meshes import LADDERS, kept_promises, link, mesh, rates, replies, start
+from tests.protocol.meshes import LADDERS, chain, kept_promises, link, mesh, rates, replies, start
 
 
 def test_a_start_of_high_priority_evicts_nobody_while_only_its_first_hop_is_held():
@@ -25,6 +25,12 @@ def test_a_start_of_high_priority_evicts_nobody_while_only_its_first_hop_is_held
 def test_a_start_toward_a_dead_end_is_refused_without_waiting_for_the_timeout():
     _, lines = kept_promises(mesh(["ab", "bc", "cd", "de"], Crash(0, "d"), start(1, "ae"), duration_s=12))
     assert [(reply.result, reply.t < 6) for reply in replies(lines)] == [("refused", True)]
+
+
+def test_a_start_outlasts_a_passing_break_however_late_and_far_it_comes():
+    events = start(5, "ah"), Crash(6.2, "f"), Restart(6.25, "f")
+    _, lines = kept_promises(mesh(chain("abcdefgh"), *events, duration_s=16))
+    assert [reply.result for reply in replies(lines)] == ["ok"]
 
 
 def test_a_paused_home_resumes_its_streams_while_its_witnesses_are_down():

@@ -6,7 +6,7 @@ from itertools import pairwise
 from airfare.model.ladder import MAX_LAYERS
 from airfare.model.stream import Cause, Why
 from airfare.protocol.clock import Alarm
-from airfare.protocol.constants import APPLY_S, DOUBT_S, WANT_WORTH
+from airfare.protocol.constants import APPLY_S, DOUBT_S, MENDING_S, WANT_WORTH
 from airfare.protocol.guarding.transit import Transit
 from airfare.protocol.letters.feed import Haste
 from airfare.protocol.wire import Ask, Offer, Open, Route, Terms, Trouble, Wish
@@ -17,6 +17,7 @@ class Lease:
         """`wake` rings when it needs to be steered. A `guess` at the price lets it ask for its layer at once."""
         self._transit, self._terms, self._wake = transit, terms, wake
         self.opened_at = transit.clock.now
+        self._broken_at = self.opened_at  # when the news of its latest break came
         self.offer: Offer | None = None
         self.path: tuple[str, ...] = ()
         self.confirmed = 0  # layers held on every hop
@@ -37,6 +38,11 @@ class Lease:
     @property
     def moved(self) -> bool:
         return bool(self.offer and self.offer.moved)
+
+    @property
+    def mended_by(self) -> float:
+        """A passing break is cleared by a round trip to it, which takes no longer than its news took to come."""
+        return self._broken_at + (self._broken_at - self.opened_at) + MENDING_S
 
     def take_stock(self) -> None:
         """Takes in what the last offer confirms."""
@@ -91,6 +97,8 @@ class Lease:
 
     def _on_report(self, report: Offer | Route, _: Haste) -> None:
         if isinstance(report, Offer):
+            if report.trouble is Trouble.BROKEN and self.trouble is not Trouble.BROKEN:
+                self._broken_at = self._transit.clock.now
             self.offer = report
         else:
             self.path = report.path

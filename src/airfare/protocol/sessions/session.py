@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from airfare.model.ladder import layers_under, slopes
 from airfare.model.stream import MAX_HOPS, Cause, Explanation, Grant, State, Version, Why
 from airfare.protocol.clock import Alarm
-from airfare.protocol.constants import ADMISSION_S, HOP_S, MENDING_S, MOVE_S, SECOND_TRY_S, SYNC_WAIT_S
+from airfare.protocol.constants import ADMISSION_S, HOP_S, MOVE_S, SECOND_TRY_S, SYNC_WAIT_S
 from airfare.protocol.sessions.lease import Lease
 from airfare.protocol.wire import Saved, Terms, Trouble, scaled, unscaled
 
@@ -132,7 +132,7 @@ class Session:
         """A start is admitted once its base layer is held on every hop."""
         due = max(self._refuse_at, self.last_call) if lease.offer and lease.offer.offer else self._refuse_at
         if lease.trouble is Trouble.BROKEN:
-            due = min(due, lease.opened_at + MENDING_S)
+            due = min(due, lease.mended_by)
         if lease.moved or lease.trouble is Trouble.EVICTED:
             self._reopen()
         elif lease.confirmed:
