@@ -57,6 +57,7 @@ In the order found. Most have a cut-down case in `tests/protocol/test_recovery.p
 | `preemption` | A guard heard of a start's hold and of its admission in one letter, and took it for a stream that was owed air. So it did not wait for the late news of a stop, and evicted for an overload that existed only on paper (seed 735448). | A start's row is no reason to evict at once, however its changes are bunched. |
 | `preemption` | 1.021 Mbps is 1020.999... kbps as a float, and was announced as 1020. A load of 0.94994 became 0.95042 (seed 728842). | Drop the float's noise before rounding down. |
 | `refusal` | The second to mend ran from the start, so a break whose news came later had none. A relay that was down for 50 ms got a start refused (seeds 701355 and 713446). | It runs from the news, and allows for the round trip that clears the break. |
+| `preemption` | A stream left a detour, and the air faded while a guard still had the old rows. It was counted on both paths, and preempted at a true load of 0.825 (seed 708544). | Number its leases. Against itself, each path counts alone. |
 
 The code and the generator both changed between batches, so these are not one experiment. Failed runs, in order: 6 of 1,000
 (and 57 that were the simulator's fault), 32 of 4,000, 7 of 5,000, 15 of 5,000, 13 of 7,000, 1 of 8,000, 2 of 5,000, 2 of 6,000,
@@ -82,9 +83,6 @@ keeping with the contract. [results.md](results.md) has the latest batches.
   [doubts](doubts-ahead-of-a-break.md): 5 of the first 10,000 runs broke it, and shorter timeouts had only made it rare. Chaos still judges it.
 - **A preemption that no witness can save in time, and that a lost disk then undoes, breaks `stall`.** The contract excuses such a stall only by
   a final state. [The cases that were seen](evicting-nobody-for-a-start.md#an-eviction-that-was-undone) are mended.
-- **A stream's own old path can count against it** (seed 708544, one of 40,000). A stream left a detour, and the air faded 0.6 s after the last hop of that
-  detour had let go. A guard two hops away still had the old rows, counted the stream on both paths, and preempted it at a true load of 0.825. Rows
-  do not say which of a stream's paths is the newer; the cure is to number them.
 - **The audit loses sight of a route on which a stream never ran** (seeds 738964 and 711364). It judges a preemption by the paths that carried the stream,
   and by its route at the two ends of the span. Both evictions were right when they were made, at loads of 0.9505 and 1.72, but dead or paused witnesses
   put off the saving by 3 s and 39 s, and by then the route had gone. The audit is unchanged, and still reports both.

@@ -130,6 +130,17 @@ def test_a_stream_that_just_fits_is_not_preempted_for_the_last_bit_of_a_float():
     assert kept_promises(scenario)[0].grant("s").state is State.ACTIVE
 
 
+@pytest.mark.parametrize("after_s", [-0.1, 0.1, 0.4])
+@pytest.mark.parametrize(("mbps", "state"), [(0.8, State.ACTIVE), (0.5, State.PREEMPTED)])
+def test_the_path_that_a_stream_is_leaving_does_not_count_against_it_in_a_fade(after_s, mbps, state):
+    def scenario(*fade):
+        links = [link("ab", ((0, 0), (10, 40))), link("bd", ((0, 40), *fade)), link("cd", 1.2, cost=5), "ac"]
+        return mesh(links, start(5, "ad"), reroute_s=1, duration_s=20)
+
+    moved_at = next(rate.t for rate in rates(kept_promises(scenario())[1], "s") if "b" in rate.path)
+    assert kept_promises(scenario((moved_at + after_s, mbps)))[0].grant("s").state is state
+
+
 def test_a_stream_that_ended_during_an_outage_evicts_nobody_when_the_link_returns():
     links = [link("ab", ((0, 40), (10, 0), (20, 40)), channel=6), link("bc", 1), "aw"]
     events = start(1, "ac", "gone", priority=5), Stop(14, "gone"), start(15, "bc")

@@ -88,6 +88,7 @@ class Terms(Value, frozen=True):
     asked_at: Annotated[float, Meta(ge=-1e12, le=1e12)]
     rates: Annotated[tuple[Kbps, ...], Meta(min_length=1, max_length=MAX_LAYERS)]
     slopes: tuple[Scaled, ...]  # of each layer above the base, in utility per Mbps
+    lease: Count = 0  # tells its paths apart, of which only one carries it at a time
 
     def __post_init__(self) -> None:
         rising = all(low < high <= MAX_KBPS for low, high in pairwise((0, *self.rates)))

@@ -5,6 +5,7 @@ rank, and the others by worth.
 """
 
 import math
+from collections import ChainMap
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from itertools import pairwise
@@ -95,8 +96,8 @@ class Crowd:
         more = [max(kbps(layers) - kbps(on[link.id].kept), 0) / link.capacity for link in self.links if link.id in on]
         return self.asked + sum(more) <= self.limit
 
-    def evictions(self) -> Iterator[Bidder]:
-        """Base layers are kept in rank order while they fit.
+    def evictions(self) -> Iterator[tuple[Bidder, int]]:
+        """Base layers are kept in rank order while they fit. Yields the others, with the lease that does not.
 
         A start counts only once it is too late to stop it, and only in an overload, which cannot wait for its fate.
         """
@@ -108,16 +109,19 @@ class Crowd:
         """Is there an admitted stream that would go first?"""
         return any(each.admitted and each.rank > rank for link in self.links for each, _ in link.entered.values())
 
-    def _overflow(self, counts: Callable[[Bidder, Row], bool]) -> Iterator[Bidder]:
-        bases: Costs = {}
+    def _overflow(self, counts: Callable[[Bidder, Row], bool]) -> Iterator[tuple[Bidder, int]]:
+        """A stream on the move counts on all its paths against lesser streams, but one at a time against itself."""
+        airtimes: dict[Bidder, dict[int, dict[BusyLink, float]]] = {}
         for link in self.links:
-            for bidder in {bidder for bidder, row in link.entered.values() if counts(bidder, row)}:
-                bases[bidder] = bases.get(bidder, 0) + bidder.terms.rates[0] / link.capacity
+            for slot, (bidder, row) in link.entered.items():
+                if counts(bidder, row):
+                    path = airtimes.setdefault(bidder, {}).setdefault(link.seats[slot].terms.lease, {})
+                    path[link] = bidder.terms.rates[0] / link.capacity
         load = 0.0
-        for bidder in sorted(bases, key=lambda bidder: bidder.rank):
-            load += bases[bidder]
-            if load > c.LIMIT:
-                yield bidder
+        for bidder in sorted(airtimes, key=lambda bidder: bidder.rank):
+            paths = airtimes[bidder]
+            yield from ((bidder, lease) for lease, path in paths.items() if load + sum(path.values()) > c.LIMIT)
+            load += sum(ChainMap(*paths.values()).values())
 
     def cuts(self, doubt: Callable[[Bidder, int], float]) -> Iterator[tuple[Bidder, int]]:
         """The layers to drop from an overloaded group, worst first.

@@ -156,10 +156,11 @@ class Guard:
             self._plan_alarm.by(self._crowded_at + c.BID_SPREAD_S)
             return
         for crowd in crowded:
-            for bidder in crowd.evictions():
+            for bidder, lease in crowd.evictions():
                 for flow in _among(flows, bidder, crowd):
-                    flow.suffer(Trouble.EVICTED, self._cause(Why.FULL, flow, crowd))
-                    flow.cut_to(0, thin=True)
+                    if flow.terms.lease == lease:
+                        flow.suffer(Trouble.EVICTED, self._cause(Why.FULL, flow, crowd))
+                        flow.cut_to(0, thin=True)
 
     def _cut(self, flows: dict[Bidder, list[Flow]]) -> None:
         def doubt(bidder: Bidder, layer: int) -> float:

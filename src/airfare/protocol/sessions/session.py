@@ -195,6 +195,7 @@ class Session:
             self.alarm.by(due)
 
     def _open(self, admitted: bool) -> Lease:
+        self._terms = replace(self._terms, lease=self._terms.lease + 1)
         return Lease(self.home.transit, self._terms, admitted, self.alarm, self.home.guess(self._terms))
 
     def _reopen(self) -> None:
