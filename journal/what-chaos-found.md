@@ -85,7 +85,7 @@ keeping with the contract. [results.md](results.md) has the latest batches.
   a final state. [The cases that were seen](evicting-nobody-for-a-start.md#an-eviction-that-was-undone) are mended.
 - **The audit loses sight of a route on which a stream never ran** (seeds 738964 and 711364). It judges a preemption by the paths that carried the stream,
   and by its route at the two ends of the span. Both evictions were right when they were made, at loads of 0.9505 and 1.72, but dead or paused witnesses
-  put off the saving by 3 s and 39 s, and by then the route had gone. The audit is unchanged, and still reports both.
+  put off the saving by 3 s and 39 s, and by then the route had gone. The audit is unchanged. It reports both at 1ea24ea; the first run has since taken another course, which mends nothing.
 - **A queue of starts on long paths can outlast the wait, and break `refusal`.** Seed 717803 has 95 starts in 8 s on 11 relays, at 5% loss,
   and 8 were refused as `busy` at loads of 0.60 to 0.71. The first waited its whole 7.5 s behind other starts, for which its group kept the room.
   Of the last five of those, four were refused as well. We traced three, of 4 to 7 hops: their turns came 2.2 to 2.5 s before their own last call, too late to hold every
@@ -93,6 +93,7 @@ keeping with the contract. [results.md](results.md) has the latest batches.
 - **Chaos dates a `prices` breach by the restart, and so can miss its own excuse.** In seed 712293 a relay's disk was full from 19.0 s until after its
   crash at 24.7 s, and all five tries to save newer prices failed. It restarted at 38 s, 1 s after the excuse for that disk had lapsed, and loaded
   the last that it could save. No relay could do better. The check is unchanged, so the seed still fails.
+- **Seed 820611 breaks `refusal`**, at a load of 0.755, just after a relay on its path came back from a crash of 20 ms. It has not been traced.
 - **`optimum` failed in one or two runs of 10,000**, on ladders far from concave. [calms.md](calms.md) has the causes and cures, and what is left.
 - **Chaos missed some overloads** that tests with an adversarial schedule of messages found: holds that race while hearing flickers, and
   cuts over 8 hops at 5% loss. In all these batches it found no `overload` and no `version` breach. Racing streams were added because
