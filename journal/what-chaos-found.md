@@ -58,6 +58,7 @@ In the order found. Most have a cut-down case in `tests/protocol/test_recovery.p
 | `preemption` | 1.021 Mbps is 1020.999... kbps as a float, and was announced as 1020. A load of 0.94994 became 0.95042 (seed 728842). | Drop the float's noise before rounding down. |
 | `refusal` | The second to mend ran from the start, so a break whose news came later had none. A relay that was down for 50 ms got a start refused (seeds 701355 and 713446). | It runs from the news, and allows for the round trip that clears the break. |
 | `preemption` | A stream left a detour, and the air faded while a guard still had the old rows. It was counted on both paths, and preempted at a true load of 0.825 (seed 708544). | Number its leases. Against itself, each path counts alone. |
+| `optimum` | A stalled stream still named the group that had limited it, where its layers took room on paper. | Only a stream that asks for air takes any. |
 
 The code and the generator both changed between batches, so these are not one experiment. Failed runs, in order: 6 of 1,000
 (and 57 that were the simulator's fault), 32 of 4,000, 7 of 5,000, 15 of 5,000, 13 of 7,000, 1 of 8,000, 2 of 5,000, 2 of 6,000,

@@ -1,6 +1,6 @@
 """A few streams whose layers are large beside the air that is left."""
 
-from airfare.lab.scenario import Partition
+from airfare.lab.scenario import Crash, Partition
 from airfare.lab.simulator import Simulation
 from airfare.protocol.constants import THAW_PERIODS
 from airfare.protocol.guarding.crowd import Crowd
@@ -53,3 +53,9 @@ def test_a_start_that_cannot_be_saved_holds_no_more_than_its_base_layer():
     simulation = Simulation(mesh(links, *events))
     simulation.run_until(25)
     assert simulation.grant("running").kbps == 4000
+
+
+def test_a_stalled_stream_takes_no_room_from_those_that_run():
+    events = start(0, "ac", "stalls", "news", weight=9), start(1, "ab", "runs", "news"), Crash(10, "c")
+    simulation, _ = kept_promises(mesh([link("ab", 3.5), link("bc", channel=2)], *events, duration_s=50))
+    assert simulation.grant("runs").kbps == 2000

@@ -160,8 +160,8 @@ class Crowd:
         return shares
 
     def _counts(self, bidder: Bidder, layers: int) -> bool:
-        """A layer takes room if it is asked for, or if this is the group that it is waiting for."""
-        return layers <= bidder.asked or self.name in bidder.blockers
+        """A layer takes room if it is asked for, or if this group is what it is waiting for, and not a broken path."""
+        return layers <= bidder.asked or (bidder.ask > 0 and self.name in bidder.blockers)
 
     def _fill(self, order: list[Step], costs: Costs, used: float) -> dict[Bidder, int]:
         """A layer that does not count is offered if it would fit, so a stream blocked elsewhere wastes no air."""
