@@ -61,12 +61,17 @@ def _parted(groups: list[frozenset[Pair]], faults: list[Fault]) -> list[frozense
     return groups
 
 
+def _worst_capacity(history: History, link: Pair, since: float, until: float) -> float:
+    """The lowest above 0. A link that was down throughout carries nothing, and so loads no group."""
+    return min(filter(None, history.capacities(link, since, until)), default=math.inf)
+
+
 def _base_load(history: History, story: Story, rivals: Iterable[Story], since: float, until: float) -> float:
     """The most that the base layers of a stream and of its rivals can have loaded one of its groups."""
     present = [s for s in rivals if s.requests[0].sent <= until and since <= s.over and s is not story]
     rates = [(history.route(s.stream), s.stream.base) for s in (story, *present)]
     return max(
-        _load(rates, {link: min(history.capacities(link, since, until)) or math.inf for link in group})
+        _load(rates, {link: _worst_capacity(history, link, since, until) for link in group})
         for group in history.groups_on(history.route(story.stream))
     )
 
