@@ -28,4 +28,16 @@ turned down is now not invited again in that round.
 **On 999 other meshes**, of any size, the mean is 0.9985 and 8 are under 95%, the least at 0.80. None is short by more than one layer. These seeds
 chose the bonus while trading (6%; with 13%, 12 were under 95%), so they are not quite fresh. What is left needs two streams to move at once, or two groups to agree on a trade that each values differently.
 
+**Thawing.** A price that stands still is wrong once something changes out of the group's sight, as [a review](protocol-review.md) showed. Its cure, to thaw on a shift
+in the price's error, brought the cycles back: the independent check saw a settled calm fall from 98% to 93% after 37 s. Groups settle at different times, and took each other's last moves for news.
+
+| on 715 meshes, and the review's 50 forks | under 95% | a switch after 30 s | forks that broke `optimum` |
+| --- | --- | --- | --- |
+| thaw on any shift | 16 | 14 | 0 |
+| no thaw, but rows tell when their path is disturbed | 7 | 0 | 24 |
+| **both, ignoring shifts in the first 6 s, and a bonus of 75% once settled** | 8 | 1 | 0 |
+
+Rows alone fail because the group that must give way is often one step further off. On 685 meshes that no choice had seen but that of the bonus, the mean is 0.996, 9 are
+under 95%, one of them by more than a layer, and 3 switch after 30 s.
+
 **One more.** Chaos's seed 300710 was none of these. A start whose witnesses were cut off held two layers for 40 s, while it waited to be saved. It now falls to its base layer after 7.5 s.

@@ -93,9 +93,9 @@ documented promise, 5% or one layer, in all 8.** All 3,931 stalls came within wh
    window, though its streams may be running again. In seed 15 the link had been back for 3.9 s. The load with the refused start was
    92.1%, as the refusal said, and not 84.1%; 3.9 points of that were a start whose `ok` came 0.16 s later. In seed 41 it had been back for 1.5 s, and the two streams would have made 97.1% and 98.8%.
    The mend is to take the link's lowest capacity above 0. With it all eight records pass both checks, and the first round's three
-   needless preemptions in seed 11 are still caught. It makes a failing check pass, so someone else must check it before it lands.
-3. **A stream was preempted at exactly 95%. Open.** In a trial on `ecdfc3c` (`--seed 101 --seconds 110`), a stalled stream came back, and
-   a lesser one was preempted though its base layer and its betters' came to 95.00%. It may be rounding. It was not seen again.
+   needless preemptions in seed 11 are still caught. It makes a failing check pass, so a second person compared it with the contract before it landed.
+3. **A stream was preempted at exactly 95%. Mended.** In a trial on `ecdfc3c` (`--seed 101 --seconds 110`), a stalled stream came back, and
+   a lesser one was preempted though its base layer and its betters' came to 95.00%. The limit was a millionth under 95%.
    The other trial (`--seed 102 --seconds 110 --reroutes`) had a calm at 94.9%, within one layer.
 4. **A cause may name a relay `?`.** No document said so, and api.md now does. `causes` lets `?` stand for any relay.
 5. **The deck hardly tested two faults in a row on one path**: in seven runs no stream that two faults touched was active for over 0.11 s.

@@ -128,7 +128,7 @@ Each has one change of capacity, after it has settled.
 
 The fourth was committed before the chains were tried, which was a mistake: whole layers can leave a large error that no price removes, and
 chasing it is the cycle that standing prices were meant to end. The last changed no share of the optimum, settling time or rate of switches on two calm
-valleys of 60 relays. Nothing proves that neighbours cannot thaw each other by turns, and a thaw does not reopen trading. Neither was seen to do harm.
+valleys of 60 relays. Nothing proves that neighbours cannot thaw each other by turns, and a thaw does not reopen trading. Thaws did do harm, and [were narrowed](calms.md).
 
 **What held.** In 407 runs of 38 s, long enough to trade and settle, a member sent well-formed entries with layer counts beyond the ladder,
 extreme slopes, bids, prices, capacities and versions, and vanishing rates. No relay raised an exception, or sent an honest neighbour a

@@ -166,6 +166,7 @@ class Row(Value, frozen=True, tag=int(Kind.ROW)):
     blocker: Count  # the group that keeps it from what it wants, or 0
     pledged: bool = False  # a start whose home has been told that it is held from here on, and so may have admitted it
     saved: bool = False  # its admission, which no crash can now undo
+    calm: bool = False  # its whole path is
 
     @property
     def key(self) -> Key:
@@ -222,6 +223,7 @@ class Wish(Value, frozen=True):
     bid: Scaled
     curious: bool = False  # wants the cause with its offer
     saved: bool = False
+    calm: bool = False  # its whole path is
 
 
 class Ask(Value, frozen=True, tag=int(Kind.ASK)):

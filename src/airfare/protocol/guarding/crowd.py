@@ -35,12 +35,12 @@ class Crowd:
         self.calm = self.settled = False
         self._trading = False
         self._declined: set[Bidder] = set()  # while trading. To invite them again would start a cycle
-        self._standing_error: float | None = None  # of its price, when that stopped moving
-        self._thaw = 0  # periods for which it still moves
+        self._stood = 0  # periods for which its price has stood still; below 0 during a thaw
+        self._standing_error = 0.0  # of that price
 
     @property
     def _bonus(self) -> int:
-        return c.CALM_BONUS if self._trading else c.HELD_BONUS
+        return c.SETTLED_BONUS if self.settled else c.CALM_BONUS if self._trading else c.HELD_BONUS
 
     @property
     def overloaded(self) -> bool:
@@ -71,14 +71,12 @@ class Crowd:
 
     def price_stands(self, error: float) -> bool:
         """Asked once a period. Whole layers may leave a large error for good, so only a shift in it thaws a price."""
-        if not self.settled or self._thaw:
-            self._standing_error, self._thaw = None, max(self._thaw - 1, 0)
-            return False
-        if self._standing_error is None:
+        self._stood = self._stood + 1 if self.settled else 0
+        if self._stood <= c.THAW_GRACE:
             self._standing_error = error
-        if abs(error - self._standing_error) * c.SCALE > c.THAW_SHIFT:
-            self._thaw = c.THAW_PERIODS
-        return not self._thaw
+        elif abs(error - self._standing_error) * c.SCALE > c.THAW_SHIFT:
+            self._stood = -c.THAW_PERIODS
+        return self._stood > 0
 
     def costs(self, capacity: Callable[[BusyLink], float]) -> Costs:
         costs: Costs = {}

@@ -217,7 +217,7 @@ class Flow:
             return
         wish, old = self.ask.wish, self._rows[-1][1] if self._rows else None
         demand = min(self.hold, self.cut), self.asked, wish.want, wish.bid, self.least[1]
-        row = Row(self.link.id, self.slot, self.serial, wish.admitted, *demand, self._pledged, wish.saved)
+        row = Row(self.link.id, self.slot, self.serial, wish.admitted, *demand, self._pledged, wish.saved, wish.calm)
         if row != old:
             self._rows.append((self.transit.clock.now, row))
             self._expire_rows()

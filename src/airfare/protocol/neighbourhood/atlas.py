@@ -162,7 +162,8 @@ class Atlas:
         kind, subject, slot = key
         link = self.links.get(subject) or self.links.setdefault(subject, BusyLink(subject))
         if isinstance(fact, Row):
-            if slot not in link.rows or link.rows[slot].want != fact.want:
+            old = link.rows.get(slot)
+            if not old or (old.want, old.calm) != (fact.want, fact.calm):
                 link.wished_at = self.peers.clock.now
             link.rows[slot] = fact
         elif isinstance(fact, Seat):

@@ -84,7 +84,7 @@ class BusyLink:
     asked: float = 0
     wanted: float = 0
     stirred_at: float = -math.inf  # when its capacity or its streams last changed
-    wished_at: float = -math.inf  # when one of them last came to want another layer
+    wished_at: float = -math.inf  # when a stream's want, or the calm of its whole path, last changed
     smooth: float = 0  # capacity, for pricing
     sampled: float = 0
     variance: float = 0  # of a period's step in ln(capacity)

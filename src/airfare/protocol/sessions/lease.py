@@ -69,7 +69,7 @@ class Lease:
         if now < self._sent_until:
             rate, ceiling = max(rate, old.wish.rate), max(ceiling, old.ceiling)
             self._wake.by(self._sent_until)
-        wish = Wish(admitted, waits, 0 if leaving else rate, want, bid, curious, saved)
+        wish = Wish(admitted, waits, 0 if leaving else rate, want, bid, curious, saved, bool(offer and offer.calm))
         self._ask = Ask(0, 0, offer.version if offer else 0, ceiling, MAX_LAYERS, 0, wish)
         if self._ask != old:
             self._flow.on_ask(self._ask)
