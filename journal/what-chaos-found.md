@@ -59,6 +59,7 @@ In the order found. Most have a cut-down case in `tests/protocol/test_recovery.p
 | `refusal` | The second to mend ran from the start, so a break whose news came later had none. A relay that was down for 50 ms got a start refused (seeds 701355 and 713446). | It runs from the news, and allows for the round trip that clears the break. |
 | `preemption` | A stream left a detour, and the air faded while a guard still had the old rows. It was counted on both paths, and preempted at a true load of 0.825 (seed 708544). | Number its leases. Against itself, each path counts alone. |
 | `optimum` | A stalled stream still named the group that had limited it, where its layers took room on paper. | Only a stream that asks for air takes any. |
+| `refusal` | A start's route changed twice in 0.2 s, and a guard counted the path that it had left together with the new one. | It waits until only one is in view. |
 
 The code and the generator both changed between batches, so these are not one experiment. Failed runs, in order: 6 of 1,000
 (and 57 that were the simulator's fault), 32 of 4,000, 7 of 5,000, 15 of 5,000, 13 of 7,000, 1 of 8,000, 2 of 5,000, 2 of 6,000,
@@ -94,7 +95,6 @@ keeping with the contract. [results.md](results.md) has the latest batches.
 - **Chaos dates a `prices` breach by the restart, and so can miss its own excuse.** In seed 712293 a relay's disk was full from 19.0 s until after its
   crash at 24.7 s, and all five tries to save newer prices failed. It restarted at 38 s, 1 s after the excuse for that disk had lapsed, and loaded
   the last that it could save. No relay could do better. The check is unchanged, so the seed still fails.
-- **Seed 820611 breaks `refusal`**, at a load of 0.755, just after a relay on its path came back from a crash of 20 ms. It has not been traced.
 - **`optimum` failed in one or two runs of 10,000**, on ladders far from concave. [calms.md](calms.md) has the causes and cures, and what is left.
 - **Chaos missed some overloads** that tests with an adversarial schedule of messages found: holds that race while hearing flickers, and
   cuts over 8 hops at 5% loss. In all these batches it found no `overload` and no `version` breach. Racing streams were added because

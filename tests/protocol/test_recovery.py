@@ -193,3 +193,10 @@ def test_a_stream_that_has_just_moved_is_not_silenced_for_a_fade_on_its_old_path
 
     moved_at = next(rate.t for rate in rates(kept_promises(scenario(40))[1], "s") if "b" in rate.path)
     kept_promises(scenario(((0, 40), (moved_at, 0.1))))
+
+
+@pytest.mark.parametrize("back_s", [0.1, 0.2, 0.3])
+def test_a_start_is_not_refused_for_the_air_of_its_own_abandoned_path(back_s):
+    links = [link("ab", ((0, 2.4), (5.05, 0), (5.05 + back_s, 2.4))), link("bd", 2), link("ac", 0.75, cost=2)]
+    _, lines = kept_promises(mesh([*links, link("cd", 5, cost=2)], start(5, "ad"), reroute_s=0, duration_s=15))
+    assert [reply.result for reply in replies(lines)] == ["ok"]

@@ -107,6 +107,10 @@ class Crowd:
         """Is there an admitted stream that would go first?"""
         return any(each.admitted and each.rank > rank for link in self.links for each, _ in link.entered.values())
 
+    def _changing_paths(self, bidder: Bidder) -> bool:
+        slots = [(link, slot) for link in self.links for slot, (each, _) in link.entered.items() if each is bidder]
+        return len({link.seats[slot].terms.lease for link, slot in slots}) > 1
+
     def _overflow(self, counts: Callable[[Bidder, Row], bool]) -> Iterator[tuple[Bidder, int]]:
         """A stream on the move counts on all its paths against lesser streams, but one at a time against itself."""
         airtimes: dict[Bidder, dict[int, dict[BusyLink, float]]] = {}
@@ -203,7 +207,7 @@ class Crowd:
             base = costs[bidder] * bidder.terms.rates[0]
             if load + base > c.ADMIT_LIMIT:
                 shares.offers[bidder] = 0
-                if saved + base > c.REFUSE_LIMIT:
+                if saved + base > c.REFUSE_LIMIT and not self._changing_paths(bidder):
                     shares.refused.append(bidder)
             elif bidder.ask or self.name in bidder.blockers:
                 load += base
