@@ -63,8 +63,39 @@ A calm of 48 s follows, and last a power cut, after which each home must still l
 | Status codes, names, limits on bodies, tokens, abandonment, a locked store, a really full disk, `--trust-disk`, the examples in api.md | by hand | first round only, on two relays configured from configuration.md |
 | Writes are synced before an `ok` | not checked | SIGKILL leaves the kernel's cache |
 | No backlog passes 0.5 s; relays thin; `tc` enforces | not checked | clients cannot see it in an emulated mesh |
+| A refused start that is sent again is judged again | not checked | no check asks whether a refusal was remembered |
 | The library drops older grants | not checked | these clients are their own; what they are sent is checked |
 | Changes of hearing, jumping clocks, over 5% loss, 1,000 relays, bounded tables, 4,096 followers, forgetting after ten minutes or 512 sessions | not checked | left to chaos, the benchmarks and the other tests |
+
+## The third round
+
+Nine runs on `53d1325`, each once and with no check changed: the second round's eight, and a fresh `--seed 51`. That is 54 minutes,
+83,850 requests, 333 faults and 46 lost disks, at a load of 11 to 14 on 32 cores. The clients were never 0.1 s late.
+
+| seed | lowest share of the optimum | slowest stall | breaches |
+| --- | --- | --- | --- |
+| 11 | 0.986 | 1.91 s | |
+| 12, reroutes | 0.985 | 1.98 s | |
+| 13 | **0.937** | 1.85 s | `optimum`, in all 31 samples (1) |
+| 14, lost disks | 1.000 | 1.53 s | |
+| 15 | 0.966 | 1.79 s | |
+| 41 | 1.000 | 1.86 s | |
+| 42, reroutes | 0.984 | 2.14 s | |
+| 43, crashes in a row | 1.000 | 2.60 s | |
+| 51 | 0.998 | 2.04 s | |
+
+Every other check was kept in every run in which it fell due. **The mission's plain 5% was kept in 8 of 9 calms, and the documented
+promise, 5% or one layer, in all 9.** No calm changed a layer after its 30 s. All 4,502 stalls came within what promises.md reckons.
+
+1. **A calm can settle on less than it has already had. Open; the system's fault.** Seed 13 was at 99.4% 15 s after the last request,
+   fell to 82.5% at 21 s, and stood still from 26 s on, at 12.96 where 13.81 fits. No single raise fits there; the optimum raises three
+   streams and cuts four. Two of the three had those very layers until 19 s, when they were cut from 3,750 to 500 kbps and from 6,750 to 2,500.
+   So the better layers were found and then given up. The times fit the 12 s of trading, but the record cannot show the cause.
+2. **"One layer" is a wide allowance.** The check takes the largest layer of any stream: here 1.45, or 10% of the optimum. The shortfall was 0.85.
+3. **`admission` and the ranking in `preemption` pass over the seconds in which routes are changing,** so they say little of streams that are changing paths.
+
+promises.md has gained limits since the second round, but no promise. None of those limits was needed to excuse a case. One line was
+missing from the list, and is now there as not checked: a refusal is not remembered.
 
 ## The second round
 
@@ -85,10 +116,12 @@ Eight runs on `9da1b6b`, each once: the six above, `--seed 41` and `--seed 42 --
 Every other check was kept in every run in which it fell due. **The mission's plain 5% was kept in 7 of 8 calms, and the
 documented promise, 5% or one layer, in all 8.** All 3,931 stalls came within what promises.md reckons, without the check's 0.1 s.
 
-1. **A settled calm can be undone for the worse. Open.** Seed 42 stood at 98.0% for 19 s. Then, 37 s after the last request and 42 s
+1. **A settled calm can be undone for the worse. Not seen in the third round.** Seed 42 stood at 98.0% for 19 s. Then, 37 s after the last request and 42 s
    after the last fault, one stream was cut from 1,500 to 500 kbps, which lost 0.66. Three small raises took its air, and gained 0.24. Utility
    fell to 92.7%, and stayed at 94.6% for the last 7 s of the calm. That fits a price that thaws, but the record cannot show it. Two other calms
    had two or three changes of layer after their 30 s, and stayed above 98%.
+   After `d6f7712`, seed 42 stayed at 98.4% or more, and none of nine calms changed a layer late. A seed does not fix the timing, and a calm is watched
+   for only 14 to 18 s after its 30, so that is no proof. Seed 13 lost as much, but earlier.
 2. **The check gives no airtime to a link that has just come back.** `_base_load` leaves out a link that was down at any moment of its
    window, though its streams may be running again. In seed 15 the link had been back for 3.9 s. The load with the refused start was
    92.1%, as the refusal said, and not 84.1%; 3.9 points of that were a start whose `ok` came 0.16 s later. In seed 41 it had been back for 1.5 s, and the two streams would have made 97.1% and 98.8%.
