@@ -41,3 +41,19 @@ Rows alone fail because the group that must give way is often one step further o
 under 95%, one of them by more than a layer, and 3 switch after 30 s.
 
 **One more.** Chaos's seed 300710 was none of these. A start whose witnesses were cut off held two layers for 40 s, while it waited to be saved. It now falls to its base layer after 7.5 s.
+
+## Still open: trading can make things worse
+
+In the independent check's third round one calm of nine had 99% of the optimum before it traded, 83% while it did, and 94% when it settled. Prices
+still move during trading, under a small bonus, and a stream that loses by that is not invited back. We froze six of that check's meshes, of up to about 90 streams,
+and ran each in 8 orders of starts ([the patch](experiments/trade-at-standing-prices.patch)).
+
+| prices move until; trading | mean of 48 | under 95% | least | of 704 small meshes, under 95% |
+| --- | --- | --- | --- | --- |
+| **14 s; from 2 to 14 s, as it is** | 0.973 | 4 | 0.82 | 6 |
+| 7 s; from 2 to 14 s | 0.965 | 3 | 0.49 | 5 |
+| 8 s; from 2 to 18 s | 0.975 | 3 | 0.81 | 5 |
+| 8 s; from 8 to 18 s | 0.975 | 1 | 0.81 | 4 |
+
+The last looks best, but the counts are small and its worst case is no better, so it is not in yet. A trade is judged by one group's view of the bids. A cure
+probably has to judge it by utility itself, over every group that it touches.

@@ -85,7 +85,7 @@ keeping with the contract. [results.md](results.md) has the latest batches.
   [doubts](doubts-ahead-of-a-break.md): 5 of the first 10,000 runs broke it, and shorter timeouts had only made it rare. Chaos still judges it.
 - **A preemption that no witness can save in time, and that a lost disk then undoes, breaks `stall`.** The contract excuses such a stall only by
   a final state. [The cases that were seen](evicting-nobody-for-a-start.md#an-eviction-that-was-undone) are mended.
-- **The audit loses sight of a route on which a stream never ran** (seeds 738964 and 711364). It judges a preemption by the paths that carried the stream,
+- **The audit loses sight of a route on which a stream never ran** (seeds 738964 and 711364; 907569 has the same signs, and was not traced). It judges a preemption by the paths that carried the stream,
   and by its route at the two ends of the span. Both evictions were right when they were made, at loads of 0.9505 and 1.72, but dead or paused witnesses
   put off the saving by 3 s and 39 s, and by then the route had gone. The audit is unchanged. It reports both at 1ea24ea; the first run has since taken another course, which mends nothing.
 - **A queue of starts on long paths can outlast the wait, and break `refusal`.** Seed 717803 has 95 starts in 8 s on 11 relays, at 5% loss,

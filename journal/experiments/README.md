@@ -11,6 +11,7 @@ Designs that were built and measured, and lost. Each patch adds its design behin
 | `a-price-on-switches.patch` | `6a1f57c` | `SWITCH`, `KEEP`, `RAISE_WORTH`, `ROOMY`, `SURPLUS`, `CUT_KEEP`, `LEAN`; see [who-may-push-whom.md](../who-may-push-whom.md) |
 | `who-may-push.patch` | `69caf18` | `STALE` and `BAR` (kept), `PHANTOM`, `YOUNG`, `SWITCH`, `CLEAR`; the same entry |
 | `budgets-ahead.patch` | `aa1e342` | `HOPE`, `BOLD`; see [raising-from-hop-to-hop.md](../raising-from-hop-to-hop.md) |
+| `trade-at-standing-prices.patch` | `53d1325` | `STAND_S`, `FORGIVE`; see [calms.md](../calms.md) |
 | `wait-for-the-furthest.patch` | `32b77aa` | none; see [the-hold-protocol.md](../the-hold-protocol.md) |
 
     git worktree add ../trial da2f611 && git -C ../trial apply "$PWD/journal/experiments/best-fit-and-prefetch.patch"
