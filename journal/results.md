@@ -62,7 +62,8 @@ One process a relay (1,000 for `thousand`, otherwise 600) on one machine of 32 c
 | evening, at `7c6dd14` | 0.968 | 1.000 | 1.45 | 1.00 | 3.46 | 0.82 | 5.78 | 14.21 |
 | thousand, at `7c6dd14` | 0.932 | 0.970 | 1.61 | 0.90 | 5.71 | 1.70 | 12.82 | 16.25 |
 
-CPUNOTE
+The processor time differs between the two commits because the machine did. Run alternately on a quiet one, on the first 50 s of `evening`,
+`7c6dd14` took 1.20, 1.06 and 1.07% of a core, and `53d1325` 1.04, 1.08 and 1.07%. Those seconds hold the opening burst, so they cost more than a whole run.
 
 ## The higher targets
 
@@ -75,8 +76,8 @@ CPUNOTE
 | `hubs`: picture 0.96 | 0.966 or more | 0.967 | met |
 | `faults`: picture 0.91, served 0.87 | 0.947 and 0.908, or more | 0.901, 0.907 | met |
 | `evening`, real: 15 MB, and 10% of a core at most | 14.3 MB, 7.7% | 13.9 MB, 6.0% | met |
-| `evening`, real: 1% of a core | 1.12% | 0.88% | **missed** in the last run; see above |
-| `thousand`, real: 1.5% of a core | 2.17% | 1.82% | **missed**: [what it is spent on](what-control-traffic-costs.md) |
+| `evening`, real: 1% of a core | 1.12%; 0.82% at `7c6dd14` | 0.88% | **missed** in the last run, met in the one before |
+| `thousand`, real: 1.5% of a core | 2.17%; 1.70% at `7c6dd14` | 1.82% | **missed**: [what it is spent on](what-control-traffic-costs.md) |
 | `evening`: picture 0.975 | 0.963 to 0.967 | 0.957 to 0.967 | **missed**: [a model](raising-from-hop-to-hop.md) gets there at 1.8 switches only if raises take almost no time |
 | `thousand`: picture 0.94 | 0.928 to 0.933 | 0.913 to 0.918 | **missed**: the same unused air, of which base layers leave less |
 | `storm`: picture 0.93 | 0.936, 0.937, 0.9298 | 0.922 to 0.930 | **missed** on one seed, by less than runs differ |
@@ -88,7 +89,7 @@ CPUNOTE
 | --- | --- | --- |
 | `d9aeb25` | 5,000 from 500,001 | none |
 | `9da1b6b` | 10,000 from 600,001 | 2, both mended |
-| `7c6dd14` | 40,000 from 700,001 | 13: 6 mended, 4 known limits, and 3 where the check is wrong |
+| `7c6dd14` | 40,000 from 700,001 | 12: 6 mended, 3 known limits, and 3 where the check is wrong |
 | `53d1325` | 10,000 from 900,001 | 1, seed 907569, which looks like one of those 3. The 7,568 before it pass |
 
 [what-chaos-found.md](what-chaos-found.md) has each.
