@@ -1,20 +1,20 @@
 """Who gets a group's air, worked out on paper.
 
-Every guard of a group sorts the same layers into the same order, and acts only on its own streams. Base layers go by
-rank, and the others by worth.
+Every guard of a group sorts the same layers into the same order, and acts only on its own streams. Base layers come
+first, and the others by worth.
 """
 
 import math
-from collections import ChainMap
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from itertools import pairwise
 
 from airfare.protocol import constants as c
+from airfare.protocol.guarding.admission import seat_starts
 from airfare.protocol.guarding.trades import Step, Trades
 from airfare.protocol.neighbourhood.groups import Members, digest
 from airfare.protocol.neighbourhood.market import Bidder, BusyLink, Costs, Market
-from airfare.protocol.wire import Rank, Row, scaled
+from airfare.protocol.wire import scaled
 
 
 @dataclass(slots=True)
@@ -94,37 +94,6 @@ class Crowd:
         more = [max(kbps(layers) - kbps(on[link.id].kept), 0) / link.capacity for link in self.links if link.id in on]
         return self.asked + sum(more) <= self.limit
 
-    def evictions(self) -> Iterator[tuple[Bidder, int]]:
-        """Base layers are kept in rank order while they fit. Yields the others, with the lease that does not.
-
-        A start counts only once it is too late to stop it, and only in an overload, which cannot wait for its fate.
-        """
-        unsure = {bidder for link in self.links for bidder in link.unpledged() if not bidder.admitted}
-        yield from self._overflow(lambda bidder, row: bidder.admitted and row.seated)
-        yield from self._overflow(lambda bidder, row: row.kept > 0 and bidder not in unsure)
-
-    def has_below(self, rank: Rank) -> bool:
-        """Is there an admitted stream that would go first?"""
-        return any(each.admitted and each.rank > rank for link in self.links for each, _ in link.entered.values())
-
-    def _changing_paths(self, bidder: Bidder) -> bool:
-        slots = [(link, slot) for link in self.links for slot, (each, _) in link.entered.items() if each is bidder]
-        return len({link.seats[slot].terms.lease for link, slot in slots}) > 1
-
-    def _overflow(self, counts: Callable[[Bidder, Row], bool]) -> Iterator[tuple[Bidder, int]]:
-        """A stream on the move counts on all its paths against lesser streams, but one at a time against itself."""
-        airtimes: dict[Bidder, dict[int, dict[BusyLink, float]]] = {}
-        for link in self.links:
-            for slot, (bidder, row) in link.entered.items():
-                if counts(bidder, row):
-                    path = airtimes.setdefault(bidder, {}).setdefault(link.seats[slot].terms.lease, {})
-                    path[link] = bidder.terms.rates[0] / link.capacity
-        load = 0.0
-        for bidder in sorted(airtimes, key=lambda bidder: bidder.rank):
-            paths = airtimes[bidder]
-            yield from ((bidder, lease) for lease, path in paths.items() if load + sum(path.values()) > c.LIMIT)
-            load += sum(ChainMap(*paths.values()).values())
-
     def cuts(self, doubt: Callable[[Bidder, int], float]) -> Iterator[tuple[Bidder, int]]:
         """The layers to drop from an overloaded group, worst first.
 
@@ -145,8 +114,9 @@ class Crowd:
 
     def share_out(self, market: Market) -> Shares:
         """Fills the group in order, skipping what does not fit. A held layer stays unless better ones need it."""
-        shares, costs = Shares(), self.costs(lambda link: link.capacity)
-        used = self._admit(costs, shares)
+        costs = self.costs(lambda link: link.capacity)
+        used, waiting, refused = seat_starts(self.name, self.links, costs)
+        shares = Shares(dict.fromkeys(waiting, 0), refused)
         costs = {bidder: cost for bidder, cost in costs.items() if bidder not in shares.offers}
         order = [(bidder, number) for _, number, _, bidder in market.order(self._bonus) if bidder in costs]
         if not self.calm:
@@ -192,26 +162,6 @@ class Crowd:
         others = trades.pay([(b, n) for b, n in order if n > b.asked]) if self._trading else {}
         bar = max(asked.values(), default=0) * c.TRADE_GAIN
         return sorted(asked, key=asked.__getitem__)[-1:], [step for step, value in others.items() if value > bar]
-
-    def _admit(self, costs: Costs, shares: Shares) -> float:
-        """Seats starts after all admitted streams, and returns the base load.
-
-        They go in one order whether they are held or not, so that two can never each hold what the other waits for:
-        by the second in which they were asked for, so that later ones cannot starve them, and then by rank.
-        One that other starts are blocking waits, unless streams that are saved already leave it next to no room.
-        """
-        seated = {bidder: cost * bidder.terms.rates[0] for bidder, cost in costs.items() if bidder.seated}
-        load, saved = sum(seated.values()), sum([base for bidder, base in seated.items() if bidder.saved])
-        starts = [bidder for bidder in costs if not bidder.admitted]
-        for bidder in sorted(starts, key=lambda bidder: (bidder.terms.asked_at // 1, bidder.rank)):
-            base = costs[bidder] * bidder.terms.rates[0]
-            if load + base > c.ADMIT_LIMIT:
-                shares.offers[bidder] = 0
-                if saved + base > c.REFUSE_LIMIT and not self._changing_paths(bidder):
-                    shares.refused.append(bidder)
-            elif bidder.ask or self.name in bidder.blockers:
-                load += base
-        return load
 
 
 def _held_before_doubtful(order: list[Step], costs: Costs) -> list[Step]:

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING
 from airfare.model.ladder import MAX_LAYERS
 from airfare.model.stream import MAX_HOPS, Cause, Why
 from airfare.protocol.constants import BID_SPREAD_S, MAX_TOLL, PRICE_STEP, SPREAD_S
+from airfare.protocol.guarding.admission import outranks_any
 from airfare.protocol.letters.feed import Haste
 from airfare.protocol.letters.peers import Peer
 from airfare.protocol.ports import Thin
@@ -245,7 +246,7 @@ class Flow:
         link, held_on = self.link, self._vouched if self.last else self.below and self.below.held
         if self.ask.wish.admitted or not held_on or (link and link.crowded):
             return False
-        return self.ask.backed or not (link and any(crowd.has_below(self.terms.rank) for crowd in link.crowds))
+        return self.ask.backed or not (link and any(outranks_any(each.links, self.terms.rank) for each in link.crowds))
 
     def _sum_up(self) -> Offer | None:
         below, old = self.below, self.report

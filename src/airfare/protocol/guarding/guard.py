@@ -8,6 +8,7 @@ from airfare.model.status import LinkStatus
 from airfare.model.stream import Cause, Group, Why
 from airfare.protocol import constants as c
 from airfare.protocol.clock import Alarm
+from airfare.protocol.guarding.admission import evictions
 from airfare.protocol.guarding.crowd import Crowd
 from airfare.protocol.guarding.flow import Flow
 from airfare.protocol.guarding.holds import OwnLink, announce_budgets, raise_holds
@@ -156,7 +157,7 @@ class Guard:
             self._plan_alarm.by(self._crowded_at + c.BID_SPREAD_S)
             return
         for crowd in crowded:
-            for bidder, lease in crowd.evictions():
+            for bidder, lease in evictions(crowd.links):
                 for flow in _among(flows, bidder, crowd):
                     if flow.terms.lease == lease:
                         flow.suffer(Trouble.EVICTED, self._cause(Why.FULL, flow, crowd))
