@@ -2,7 +2,7 @@
 
 import pytest
 
-from airfare.lab.scenario import Crash, Restart
+from airfare.lab.scenario import Cap, Crash, Restart, Stop
 from airfare.model.stream import State
 from tests.protocol.meshes import kept_promises, link, mesh, replies, start
 
@@ -45,3 +45,29 @@ def test_a_stream_that_comes_back_evicts_nobody_in_place_of_a_start_that_is_then
     starts = start(1, "xb", "first"), start(4, "ab", "old"), start(15, "ae", priority=1)
     faults = Crash(8, "x"), Crash(14, "e"), Restart(14 + after_s, "x")
     assert outcome(links, *starts, *faults) == ("refused", State.ACTIVE)
+
+
+def unwitnessed_detour(*events, until):
+    """From 10 s the route is a detour with no room, and nothing can be saved until 30 s."""
+    links = [link("ab", ((0, 40), (10, 0), (until, 40))), link("ac", 0.4, cost=2, channel=6), link("cb", cost=2)]
+    faults = Crash(11, "w"), Crash(11, "x"), Restart(30, "w"), Restart(30, "x")
+    simulation, lines = kept_promises(mesh([*links, "aw", "ax"], start(1, "ab"), *faults, *events, reroute_s=0))
+    return simulation.grant("s"), [reply.result for reply in replies(lines)]
+
+
+def test_a_preemption_that_is_not_saved_yet_falls_with_the_detour_that_it_was_for():
+    assert unwitnessed_detour(until=16)[0].state is State.ACTIVE
+
+
+def test_a_lasting_detour_preempts_however_long_that_takes_to_save():
+    assert unwitnessed_detour(until=39)[0].state is State.PREEMPTED
+
+
+def test_a_stop_is_not_lost_with_a_preemption_that_is_withdrawn():
+    grant, results = unwitnessed_detour(Stop(14, "s"), until=16)
+    assert (grant.state, results) == (State.STOPPED, ["ok", "ok"])
+
+
+def test_nor_is_a_cap():
+    grant, results = unwitnessed_detour(Cap(14, "s", 500), until=16)
+    assert (grant.state, results) == (State.ACTIVE, ["ok", "ok"])

@@ -72,6 +72,7 @@ ADMISSION_S = 7.5  # leaves time, within 10 s, to catch up before it and to save
 MENDING_S = 1.0  # from a break, before a start is refused as unreachable: the relay may be only just back
 MOVE_S = 4.0  # for a new path to be held while the old one still carries the stream
 SECOND_TRY_S = 2.5  # after eviction from a new path; two tries fit in the 10 s that a stall may last
+REPRIEVE_S = 6.0  # into that second try, an unsaved preemption still falls with its route; later it is no detour
 EXPLAIN_S = 4.0
 REQUEST_S = 9.0
 REMEMBER_S = 600.0  # a session that has ended, so that late retries find it

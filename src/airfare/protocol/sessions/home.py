@@ -162,9 +162,9 @@ class Home:
         waiter.session = session
         if isinstance(request, Stop) and not session.admitted:
             session.refuse(Cause(Why.CANCELLED))
-        elif isinstance(request, Stop) and not session.record.end:
+        elif isinstance(request, Stop) and not session.ending:
             session.amend(end=State.STOPPED, cause=Cause(request.why) if request.why else None)
-        elif isinstance(request, Cap) and not session.record.end:
+        elif isinstance(request, Cap) and not session.ending:
             session.amend(cap=request.kbps)
         elif isinstance(request, Refresh):
             session.announce(afresh=True)

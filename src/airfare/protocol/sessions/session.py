@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from airfare.model.ladder import layers_under, slopes
 from airfare.model.stream import MAX_HOPS, Cause, Explanation, Grant, State, Version, Why
 from airfare.protocol.clock import Alarm
-from airfare.protocol.constants import ADMISSION_S, HOP_S, MOVE_S, SECOND_TRY_S, SYNC_WAIT_S
+from airfare.protocol.constants import ADMISSION_S, HOP_S, MOVE_S, REPRIEVE_S, SECOND_TRY_S, SYNC_WAIT_S
 from airfare.protocol.sessions.lease import Lease
 from airfare.protocol.wire import Saved, Terms, Trouble, scaled, unscaled
 
@@ -30,6 +30,7 @@ class Session:
         self.curious = False
         self.lease: Lease | None = None
         self._next: Lease | None = None  # on its new route
+        self._held_on: tuple[str, ...] | None = None  # the last path on which it had its base layer
         self._last_try = False  # an eviction from this lease is final, even before it has carried anything
         self._cause = Cause(Why.RESTARTED, home.name)  # of a stall
         stream = record.stream
@@ -51,6 +52,11 @@ class Session:
     @property
     def settled(self) -> bool:
         return self.saved is self.record
+
+    @property
+    def ending(self) -> bool:
+        """Its end is decided. A preemption is not, while it is unsaved and can be withdrawn."""
+        return self.evicted or self.record.end is State.STOPPED or bool(self.saved and self.saved.end)
 
     @property
     def searching(self) -> bool:
@@ -125,6 +131,7 @@ class Session:
             self.alarm.by(self._refuse_at)
         if self.lease and not self.evicted:
             self.lease.steer(top, self.admitted, self.saved is not None, self.curious, leaving=bool(self._next))
+            self._held_on = self.lease.path if self.lease.confirmed else self._held_on
         if self._next:
             self._next.steer(top, admitted=False, saved=False)
 
@@ -145,6 +152,8 @@ class Session:
             self.alarm.by(due)
 
     def _keep_up(self, lease: Lease) -> None:
+        if self.record.end is State.PREEMPTED and (lease.moved or lease.trouble is not Trouble.EVICTED):
+            self._save_end(None, None)
         if lease.trouble is Trouble.EVICTED:
             self._yield(lease)
         elif lease.trouble is Trouble.BROKEN:
@@ -170,14 +179,23 @@ class Session:
             self._preempt(lease)
 
     def _preempt(self, lease: Lease) -> None:
-        """The sender goes on until that is saved, so that nothing can undo it; but no longer than on 8 hops."""
-        spare_hops = MAX_HOPS + 1 - len(lease.path) if lease.rate else 0
-        self._cause, self.evicted = lease.cause or Cause(Why.FULL), True
-        self._silence_at = self.home.clock.now + SYNC_WAIT_S + spare_hops * HOP_S
+        """The sender goes on until that is saved, so that nothing can undo it; but no longer than on 8 hops.
+
+        A path that never had it may yet prove a passing detour, so it is watched while the verdict is being saved.
+        """
+        self._cause, now = lease.cause or Cause(Why.FULL), self.home.clock.now
         if not self.record.end:
-            self.record = replace(self.record, end=State.PREEMPTED, cause=self._cause)
-            self.home.save(self)
+            self._save_end(State.PREEMPTED, self._cause)
+        if lease.path != self._held_on and now < lease.opened_at + REPRIEVE_S:
+            self.alarm.by(lease.opened_at + REPRIEVE_S)
+            return
+        spare_hops = MAX_HOPS + 1 - len(lease.path) if lease.rate else 0
+        self.evicted, self._silence_at = True, now + SYNC_WAIT_S + spare_hops * HOP_S
         self.alarm.by(self._silence_at)
+
+    def _save_end(self, end: State | None, cause: Cause | None) -> None:
+        self.record = replace(self.record, end=end, cause=cause)
+        self.home.save(self)
 
     def _move(self, lease: Lease) -> None:
         """The old path carries it until the new one is held. If that needs air of others, it stalls and takes it."""
