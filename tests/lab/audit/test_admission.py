@@ -96,3 +96,29 @@ def test_listed_hearing_counts_although_a_relay_has_stopped(story, heard, broken
     story.tell(11, "late", State.PREEMPTED)
     story.tell(12, "early", State.STALLED)
     assert story.broken() == broken
+
+
+def preempted_before_it_ran(story, asked, told):
+    story.reroute_s = 0
+    story.start(asked, "s", "abc", wait=told - asked)
+    story.lines.clear()
+    story.tell(told, "s", State.PREEMPTED)
+    return story.broken()
+
+
+@pytest.mark.parametrize(("mbps", "broken"), [(0.52, set()), (0.53, {"preemption"})])
+def test_a_start_that_is_preempted_before_it_runs_is_judged_on_the_route_that_it_asked_on(story, mbps, broken):
+    story.link("ab", (3, 0), (9, 10), (10.2, mbps), (11, 0))
+    assert preempted_before_it_ran(story, asked=10, told=14) == broken
+
+
+def test_a_route_that_had_gone_before_it_asked_is_no_reason_to_preempt_a_start(story):
+    story.link("ab", (3, 0), (9, 10))
+    story.link("ac", channel=7, cost=5, mbps=0.4)
+    assert preempted_before_it_ran(story, asked=10, told=14) == {"preemption"}
+
+
+def test_nor_is_a_detour_that_came_and_went_while_it_waited(story):
+    story.link("ab", (11, 0), (12, 10))
+    story.link("ac", channel=7, cost=5, mbps=0.4)
+    assert preempted_before_it_ran(story, asked=10, told=14) == {"preemption"}

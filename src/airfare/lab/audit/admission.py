@@ -28,7 +28,7 @@ class Admissions:
         for stream in self._run.streams.values():
             begin, end = stream.opening.sent - MEMORY_S, stream.opening.answered
             if stream.refused and stream.route.whole.always(begin, end):
-                load = self._worst_load(stream, begin, end, lambda other: not other.refused)
+                load = self._worst_load(stream, begin, end, begin, lambda other: not other.refused)
                 if load <= ROOMY:
                     yield Breach(
                         end, f"{stream.name} was refused, though base layers load its groups to {load:.3f} at most"
@@ -41,17 +41,25 @@ class Admissions:
 
     def _judge_preemption(self, stream: History, t: float) -> Iterator[Breach]:
         last_active = max((end for _, end in stream.active.spans() if end <= t), default=min(t, stream.opening.sent))
-        load = self._worst_load(stream, last_active - MEMORY_S, t, lambda other: _may_outrank(other, stream))
+        begin = last_active - MEMORY_S
+        routed_at = begin if stream.admitted < inf else last_active  # one that never ran has the route that it asked on
+        load = self._worst_load(stream, begin, t, routed_at, lambda other: _may_outrank(other, stream))
         if load <= CEILING - ROUNDING:
             yield Breach(t, f"{stream.name} was preempted, though it fits beside those that outrank it, at {load:.3f}")
         elif not np.any((self._changes >= last_active - EVICTION_CAUSE_S) & (self._changes <= t)):
             yield Breach(t, f"{stream.name} was preempted, though the mesh had not changed")
 
-    def _worst_load(self, stream: History, begin: float, end: float, counts: Callable[[History], bool]) -> float:
-        """Of the base layers in the stream's fullest group, at the worst in a span."""
+    def _worst_load(
+        self, stream: History, begin: float, end: float, routed_at: float, counts: Callable[[History], bool]
+    ) -> float:
+        """Of the base layers in the stream's fullest group, at the worst in a span.
+
+        Its groups are those of the paths that carried it, and of its routes at `routed_at` and at the end.
+        """
         air = self._run.air
         used = [path for path, when in stream.paths.items() if when.ever(begin, end)]
-        routes = [path for path, when in stream.route.paths.items() if when.at(begin) or when.ever(end - SAVING_S, end)]
+        routed = stream.route.paths.items()
+        routes = [path for path, when in routed if when.at(routed_at) or when.ever(end - SAVING_S, end)]
         mine = {link for path in (*used, *routes) for link in air.hops(path)}
         groups = self._run.conflicts.around(mine, begin, end)
         airtime = {}
