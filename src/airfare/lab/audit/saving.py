@@ -1,7 +1,7 @@
 """The promises about what relays save: `durability`, `answer` and `prices`."""
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from math import inf
 
@@ -86,6 +86,7 @@ class Comeback:
     """A restart, with the relay's price totals."""
 
     restart: Restart
+    crashed: float
     t: float
     before: list[float]  # in the 10 s before its crash; empty unless it ran for all of them
     loaded: float | None
@@ -110,11 +111,11 @@ def comebacks(run: Run) -> Iterator[Comeback]:
             loaded = next(
                 (line.total for line in totals[fault.relay] if line.t >= min(t, fault.t) and line.t > crash), None
             )
-            yield Comeback(fault, t, before, loaded)
+            yield Comeback(fault, crash, t, before, loaded)
 
 
-def prices(run: Run) -> Iterator[Breach]:
-    for back in comebacks(run):
+def prices(restarts: Iterable[Comeback]) -> Iterator[Breach]:
+    for back in restarts:
         if back.priced and not min(back.before) / 2 <= (back.loaded or 0) <= max(back.before) * 2:
             held = f"{min(back.before):.3g} to {max(back.before):.3g}"
             yield Breach(back.t, f"{back.restart.relay} loaded prices of {back.loaded:.3g} after holding {held}")

@@ -61,7 +61,7 @@ class Audit:
             "stall": grants.stall(run),
             "version": grants.version(run),
             "durability": saving.durability(run),
-            "prices": saving.prices(run),
+            "prices": saving.prices(saving.comebacks(run)),
             "answer": saving.answer(run),
             **({"optimum": self.utility.promise()} if self.utility else {}),
             "driver": driver(run),

@@ -4,6 +4,7 @@ from collections.abc import Iterator, Sequence
 
 from airfare.lab.audit import Audit
 from airfare.lab.audit.run import Breach, Run
+from airfare.lab.audit.saving import comebacks, prices
 from airfare.lab.chaos.timetable import CALM_S
 from airfare.lab.chaos.trial import AFTERMATH_S, Trial
 from airfare.lab.record import Line
@@ -18,6 +19,8 @@ def judge(trial: Trial, scenario: Scenario, lines: Sequence[Line]) -> dict[str, 
     audit = Audit(scenario, lines, optimum=ends_calm, cores=1)
     breaches = audit.judge(all_promises=True)
     broken = {name: [each for each in cases if not trial.excuses(name, each.t)] for name, cases in breaches.items()}
+    restarts = (back for back in comebacks(audit.run) if trial.could_save(back.restart.relay, back.crashed))
+    broken["prices"] = list(prices(restarts))
     if (trial.hazards.losses or trial.hazards.disks) and not trial.excuses("stall", end):
         broken["recovery"] = list(_left_hanging(audit.run))
     return {promise: cases for promise, cases in broken.items() if cases}

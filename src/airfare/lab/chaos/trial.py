@@ -33,7 +33,7 @@ _ODDS = {
 
 _ABOUT_HOLDS = frozenset({"overload", "queue", "squeezed"})
 _ABOUT_TIME = frozenset({"refusal", "preemption", "stale", "stall", "answer", "optimum"})
-_NEED_A_DISK = frozenset({"refusal", "stall", "answer", "prices"})
+_NEED_A_DISK = frozenset({"refusal", "stall", "answer"})
 _LISTING = frozenset({"driver"})
 """A restarted home owes its listing within 10 s, which it cannot give while its witnesses cannot save or be heard."""
 AFTERMATH_S = 12.0
@@ -54,6 +54,10 @@ class Trial(Struct, frozen=True):
 
     def excuses(self, promise: str, t: float) -> bool:
         return any(promise in excuse.promises and excuse.begin <= t <= excuse.end for excuse in self._excuses())
+
+    def could_save(self, relay: str, t: float) -> bool:
+        """What a relay loads depends on its own disk before it crashed, however much later it restarts."""
+        return not any(each.relay == relay and each.begin <= t <= each.end + AFTERMATH_S for each in self.hazards.disks)
 
     def _excuses(self) -> list[Excuse]:
         """Nothing excuses `base`, `version` or `durability`."""
