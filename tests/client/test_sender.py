@@ -79,6 +79,12 @@ def test_a_sender_stalls_itself_and_resumes_under_a_fresh_version(ending):
     assert grants[1:] == [(2, "active", 500), (2, "stalled", 0), (3, "active", 500), (4, "preempted", 0)]
 
 
+def test_a_sign_of_life_that_tells_of_a_doubt_is_that_much_older(monkeypatch):
+    monkeypatch.setattr("airfare.client.follower.QUIET_S", 3600)
+    grants, _ = seen([ok(1)], [[grant(2), b": 3599.900\n\n", SILENCE], [grant(3, state=State.STOPPED)]])
+    assert [state for _, state, _ in grants] == ["active", "active", "stalled", "stopped"]
+
+
 def test_a_request_is_repeated_until_its_answer_is_definite():
     _, asked = seen([Reply(Result.UNAVAILABLE), ok(1)], [[grant(2, state=State.STOPPED)]])
     assert asked == [("PUT", "news")] * 2

@@ -6,6 +6,7 @@ import socket
 import subprocess
 import threading
 from contextlib import ExitStack, suppress
+from itertools import takewhile
 from pathlib import Path
 
 import pytest
@@ -63,6 +64,15 @@ def test_a_full_disk_gives_an_error_until_there_is_room(tmp_path):
         resource.prlimit(home.process.pid, resource.RLIMIT_FSIZE, before)
         assert home.call("PUT", "/v1/streams/news/cap", {"kbps": 500})[0] == 200
         home.wait_until_ready()
+
+
+def test_a_follower_is_told_how_long_its_path_has_been_in_doubt_before_it_is_told_of_the_break(tmp_path):
+    with chain(tmp_path) as (home, _, last):
+        home.start_stream("news")
+        with home.open("GET", "/v1/streams/news/grants") as events:
+            last.stop()
+            lines = takewhile(lambda line: b"stalled" not in line, events)
+            assert any(line.startswith(b": ") and float(line[2:]) > 0 for line in lines)
 
 
 def test_a_stream_that_nobody_follows_is_ended(tmp_path):

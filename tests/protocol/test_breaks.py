@@ -4,8 +4,9 @@ from itertools import combinations, pairwise, product
 
 import pytest
 
-from airfare.lab.scenario import Control, Crash
+from airfare.lab.scenario import Control, Crash, Pause
 from airfare.lab.simulator import Simulation
+from airfare.lab.simulator.hazards import Hazards
 from airfare.model.stream import State
 from airfare.protocol.constants import DOUBT_S, HOP_S, PROBE_S, SILENCE_S
 from airfare.protocol.letters.feed import Haste
@@ -60,6 +61,19 @@ def test_three_crashes_in_a_row_on_five_hops_stall_the_stream_within_3_s():
 
 def test_each_further_crash_on_eight_hops_adds_only_the_time_to_doubt():
     assert slowest_stall(8, 3, WORST_DELAYS) < 8 * HOP_S + 3 * PROBE_S + DOUBT_S
+
+
+def seconds_to_stall_without_a_home(fault, after_s):
+    simulation = Simulation(path(8), Hazards(power_cuts=True))
+    simulation.run_until(6)
+    crash_after_a_last_word(simulation, 8)
+    simulation.add(fault(6 + after_s, "a"))
+    return rates(simulation.finish(), "s")[1].t - 6
+
+
+@pytest.mark.parametrize("fault", [Crash, Pause])
+def test_a_home_that_loses_power_or_freezes_with_the_news_in_hand_stalls_its_sender_within_3_s(fault):
+    assert max(seconds_to_stall_without_a_home(fault, n / 50) for n in range(80, 130)) < 3
 
 
 @pytest.mark.parametrize("control", [Control(180, 0, 0.05), Control(160, 20, 0.05), Control(20, 160, 0.05)])

@@ -28,9 +28,9 @@ class Follower:
     def ended(self) -> bool:
         return self.grant is not None and self.grant.state.final
 
-    def heard(self, now: float) -> None:
-        """The home showed a sign of life on the connection that carries the grants."""
-        self.deadline = now + QUIET_S
+    def heard(self, as_of: float) -> None:
+        """The home showed a sign of life on the connection that carries the grants. A doubt backdates it."""
+        self.deadline = as_of + QUIET_S
 
     def apply(self, grant: Grant) -> Grant | None:
         """Takes a grant, whether it was pushed or came with a reply."""

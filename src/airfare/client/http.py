@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import re
 import socket
 import struct
 from collections.abc import AsyncGenerator
@@ -80,8 +81,11 @@ class Client:
     async def status(self) -> RelayStatus:
         return await self._ask("GET", "/v1/status", RelayStatus)
 
-    async def events(self, name: str) -> AsyncGenerator[Grant | None, None]:
-        """One connection's grants, the first under a fresh version; None is a sign of life. Prefer a `Sender`."""
+    async def events(self, name: str) -> AsyncGenerator[Grant | float, None]:
+        """One connection's grants, the first under a fresh version. Prefer a `Sender`.
+
+        A number is a sign of life, as of that many seconds ago.
+        """
         try:
             async with self._http.get(self._at(f"{_stream_path(name)}/grants")) as response:
                 if response.status == 404:
@@ -92,7 +96,7 @@ class Client:
                     if line.startswith(b"data:"):
                         yield msgspec.json.decode(line.removeprefix(b"data:"), type=Grant)
                     elif line.startswith(b":"):
-                        yield None
+                        yield float(age[1]) if (age := re.fullmatch(rb": (\d+\.\d+)\s*", line)) else 0.0
         except (aiohttp.ClientError, HttpProcessingError, OSError, ValueError) as error:
             raise Unreachable(f"no answer from {self.url}: {error}") from error
 

@@ -102,14 +102,14 @@ class Sender:
             asyncio.timeout_at(min(follower.deadline, loop.time() + ATTEMPT_S)) as quiet,
             aclosing(self._client.events(self.name)) as events,
         ):
-            async for grant in events:
+            async for event in events:
                 if loop.time() > follower.deadline:
                     return  # This process was paused, and what it reads now is old.
-                follower.heard(loop.time())
+                follower.heard(loop.time() - (0 if isinstance(event, Grant) else event))
                 quiet.reschedule(follower.deadline)
-                if grant is not None:
+                if isinstance(event, Grant):
                     self._report(
-                        follower.refreshed(Reply(Result.OK, grant)) if follower.refresh() else follower.apply(grant)
+                        follower.refreshed(Reply(Result.OK, event)) if follower.refresh() else follower.apply(event)
                     )
 
     def _take(self, reply: Reply) -> Reply:

@@ -111,7 +111,7 @@ async def follow(request: web.Request) -> web.StreamResponse:
                 tcp.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, VANISHED_MS)
             while True:
                 grant = await mailbox.next()
-                await response.write(b"data: %b\n\n" % msgspec.json.encode(grant) if grant else b":\n\n")
+                await response.write(_events(grant, shell.doubted_s(name)))
                 if grant and grant.state.final:
                     return response
         except OSError:
@@ -216,6 +216,12 @@ def json_response(value: object, status: int = 200) -> web.Response:
     headers = {503: {"Retry-After": "1"}, 401: {"WWW-Authenticate": "Bearer"}}.get(status)
     body = msgspec.json.encode(value) + b"\n"
     return web.Response(body=body, status=status, headers=headers, content_type="application/json")
+
+
+def _events(grant: Grant | None, doubted_s: float) -> bytes:
+    """A grant is a sign of life too, so it needs another only to say that its path is in doubt."""
+    event = b"data: %b\n\n" % msgspec.json.encode(grant) if grant else b""
+    return event + b": %.3f\n\n" % doubted_s if doubted_s else event or b":\n\n"
 
 
 def _last(response: web.Response) -> web.Response:

@@ -119,6 +119,10 @@ class Shell:
                 if stream in self._followed_at:
                     self._followed_at[stream] = clock()
 
+    def doubted_s(self, stream: str) -> float:
+        """For how long its path has been in doubt."""
+        return max(0, clock() - self.relay.doubted_since(stream))
+
     async def end_abandoned(self, after_s: float) -> None:
         """Runs for ever, stopping each stream that no sender has followed for that long."""
         while True:

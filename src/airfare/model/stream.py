@@ -18,8 +18,8 @@ Version: TypeAlias = tuple[int, int]
 
 KEEPALIVE_S = 0.3
 """A home shows its senders a sign of life this often."""
-QUIET_S = 1.25
-"""A sender stalls itself after this long without one. The mesh keeps its air for longer."""
+QUIET_S = 1.05
+"""A sender stalls itself this long after the last was good: with a doubt's way over 8 hops, that is under 3 s."""
 
 
 class Stream(Struct, frozen=True):

@@ -92,6 +92,10 @@ class Relay:
     def session(self, name: str) -> Session | None:
         return self._life.home.describe(name)
 
+    def doubted_since(self, stream: str) -> float:
+        """A sign of life to its sender is good only as of then, so that the news of a break outlives this relay."""
+        return self._life.home.doubted_since(stream)
+
     def status(self) -> RelayStatus:
         life = self._life
         return RelayStatus(

@@ -1,5 +1,6 @@
 """A stand-in for a relay. It notes all that the simulator does to it, and grants whatever it has saved."""
 
+import math
 from itertools import pairwise
 
 from airfare.lab.scenario import Control, Link, Scenario, Site
@@ -47,6 +48,9 @@ class Probe:
             self._unsaved.append(Answer(ticket, Reply(Result.OK, grant)))
             if len(self._unsaved) == 1:
                 self._outputs.append(Write({"incarnation": b"%d" % self._incarnation, name: b"saved"}))
+
+    def doubted_since(self, stream):
+        return math.inf
 
     def written(self, now, ok):
         self.writes.append(ok)

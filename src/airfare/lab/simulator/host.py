@@ -256,13 +256,18 @@ class Host:
                 action()
 
     def _fall_silent(self) -> None:
+        """The last sign of life was good as of when it was sent, or of when a doubt came that it told of."""
+        assert self.relay
         last_keepalive = self._agenda.now - self._rng.uniform(0, KEEPALIVE_S)
         self.at(last_keepalive + QUIET_S, partial(self._lose_senders, self._silences))
+        for stream, sender in self.senders.items():
+            if (doubted := self.relay.doubted_since(stream) - self._clock_offset) < last_keepalive:
+                self.at(doubted + QUIET_S, partial(self._lose_senders, self._silences, sender))
 
-    def _lose_senders(self, silence: int) -> None:
+    def _lose_senders(self, silence: int, only: Sender | None = None) -> None:
         if silence == self._silences:
             self._senders_lost = True
-            for sender in self.senders.values():
+            for sender in [only] if only else self.senders.values():
                 sender.lose()
 
     def _find_senders(self) -> None:

@@ -1,5 +1,6 @@
 """The home of the streams that start at a relay: it answers their senders, and says `ok` only for what is saved."""
 
+import math
 from collections import deque
 from dataclasses import dataclass
 
@@ -81,6 +82,10 @@ class Home:
         if session and session.saved and session.grant:
             return status.Session(session.stream, session.saved.cap, session.grant)
         return None
+
+    def doubted_since(self, name: str) -> float:
+        session = self._sessions.get(name)
+        return session.lease.doubted_since if session and session.lease else math.inf
 
     def fail_writes(self) -> None:
         for session in self._unsaved:

@@ -44,6 +44,11 @@ class Lease:
         """A passing break is cleared by a round trip to it, which takes no longer than its news took to come."""
         return self._broken_at + (self._broken_at - self.opened_at) + MENDING_S
 
+    @property
+    def doubted_since(self) -> float:
+        """When the oldest doubt that still stands came; infinite if none does."""
+        return min(self._doubts.values(), default=math.inf) - DOUBT_S + self._transit.peers.excused_s
+
     def take_stock(self) -> None:
         """Takes in what the last offer confirms."""
         self._weigh_doubts()
