@@ -60,6 +60,7 @@ def origin(
 
     import uvloop
 
+    from airfare.daemon.logs import is_our_fault
     from airfare.daemon.main import raise_file_limit
     from airfare.video.library import Library
     from airfare.video.origin import Audience, Origin
@@ -78,6 +79,7 @@ def origin(
 
     library, audience = Library(folder), Audience(dict(map(_read_subnet, subnet or ())), any_relay)
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s", datefmt="%X")
+    logging.getLogger("aiohttp.server").addFilter(is_our_fault)
     raise_file_limit()
     with _one_line_errors():
         uvloop.run(run())

@@ -43,13 +43,13 @@ def logging_at(level: str) -> Iterator[None]:
     logging.basicConfig(
         level=level.upper(), format="%(asctime)s %(levelname)s %(message)s", handlers=[scribe], force=True
     )
-    logging.getLogger("aiohttp.server").addFilter(_is_our_fault)
+    logging.getLogger("aiohttp.server").addFilter(is_our_fault)
     try:
         yield
     finally:
         scribe.finish()
 
 
-def _is_our_fault(record: logging.LogRecord) -> bool:
+def is_our_fault(record: logging.LogRecord) -> bool:
     """Malformed HTTP gets its 400, but no traceback, or anyone could fill the log."""
     return not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError | web.RequestPayloadError))

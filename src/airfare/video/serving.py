@@ -1,8 +1,10 @@
-"""Runs a web application until it is told to stop."""
+"""Runs a web application that anyone may connect to, with bounds on what they can make it hold."""
 
 import asyncio
 import signal
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager, closing
+from typing import cast
 
 from aiohttp import web
 from yarl import URL
@@ -10,20 +12,93 @@ from yarl import URL
 from airfare.video.errors import VideoError
 
 IDLE_S = 60  # then a connection is closed; left to itself, aiohttp would wait an hour
+MAX_CONNECTIONS = 8192  # four for each viewer
+MAX_CONNECTIONS_AN_ADDRESS = 128  # a browser opens six
+MAX_HEADERS, MAX_LINE_BYTES = 40, 4096  # by default, one request could hold 1 MB
+
+
+class _Connections:
+    """At a bound, the address with the most gives up the one on which it has been silent longest."""
+
+    def __init__(self) -> None:
+        self._by_address: dict[str, dict[asyncio.Transport, None]] = {}
+        self._count = 0
+
+    def add(self, address: str, transport: asyncio.Transport) -> None:
+        self._by_address.setdefault(address, {})[transport] = None
+        self._count += 1
+        if len(self._by_address[address]) > MAX_CONNECTIONS_AN_ADDRESS:
+            self._hang_up_on(address)
+        elif self._count > MAX_CONNECTIONS:
+            self._hang_up_on(max(self._by_address, key=lambda each: len(self._by_address[each])))
+
+    def heard(self, address: str, transport: asyncio.Transport) -> None:
+        if transport in (its := self._by_address.get(address, {})):
+            its[transport] = its.pop(transport)
+
+    def discard(self, address: str, transport: asyncio.Transport) -> None:
+        if transport in (its := self._by_address.get(address, {})):
+            del its[transport]
+            self._count -= 1
+            if not its:
+                del self._by_address[address]
+
+    def _hang_up_on(self, address: str) -> None:
+        transport = next(iter(self._by_address[address]))
+        self.discard(address, transport)
+        transport.abort()
+
+
+class _Counted(web.RequestHandler):
+    def __init__(self, server: web.Server, connections: _Connections) -> None:
+        super().__init__(
+            server,
+            loop=asyncio.get_running_loop(),
+            access_log=None,  # type: ignore[arg-type]
+            keepalive_timeout=IDLE_S,
+            max_headers=MAX_HEADERS,
+            max_line_size=MAX_LINE_BYTES,
+            max_field_size=MAX_LINE_BYTES,
+            auto_decompress=False,
+        )
+        self._all = connections
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        self._entry = (transport.get_extra_info("peername") or ("",))[0], cast(asyncio.Transport, transport)
+        self._all.add(*self._entry)
+
+    def data_received(self, data: bytes) -> None:
+        self._all.heard(*self._entry)
+        super().data_received(data)
+
+    def connection_lost(self, exc: BaseException | None) -> None:
+        self._all.discard(*self._entry)
+        super().connection_lost(exc)
+
+
+@asynccontextmanager
+async def listening(app: web.Application, host: str, port: int) -> AsyncIterator[int]:
+    """Gives the port that it listens on."""
+    runner, connections = web.AppRunner(app, shutdown_timeout=0.5), _Connections()
+    await runner.setup()
+    server, loop = cast(web.Server, runner.server), asyncio.get_running_loop()
+    try:
+        try:
+            listener = await loop.create_server(lambda: _Counted(server, connections), host, port)
+        except OSError as error:
+            raise VideoError(f"cannot listen: {error.strerror}") from None
+        with closing(listener):
+            yield listener.sockets[0].getsockname()[1]
+    finally:
+        await runner.cleanup()
 
 
 async def serve(app: web.Application, host: str, port: int, on_listening: Callable[[str], None]) -> None:
+    """Until it is told to stop."""
     stop = asyncio.Event()
     for number in (signal.SIGINT, signal.SIGTERM):
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
-    runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.5, keepalive_timeout=IDLE_S)
-    await runner.setup()
-    try:
-        try:
-            await web.TCPSite(runner, host, port).start()
-        except OSError as error:
-            raise VideoError(f"cannot listen: {error.strerror}") from None
-        on_listening(str(URL.build(scheme="http", host=host, port=runner.addresses[0][1])))
+    async with listening(app, host, port) as chosen:
+        on_listening(str(URL.build(scheme="http", host=host, port=chosen)))
         await stop.wait()
-    finally:
-        await runner.cleanup()

@@ -1,0 +1,68 @@
+import asyncio
+from contextlib import AsyncExitStack, asynccontextmanager, closing, suppress
+
+import pytest
+from aiohttp import web
+
+from airfare.video.serving import listening
+
+
+@asynccontextmanager
+async def callers():
+    """Gives a way to connect from an address. A caller asks once, and gives the status or None if it was cut off."""
+
+    async def answer(_):
+        return web.Response(status=204)
+
+    async def connect(address):
+        reader, writer = await asyncio.open_connection("127.0.0.1", port, local_addr=(address, 0))
+        stack.enter_context(closing(writer))
+
+        async def ask(headers=b""):
+            with suppress(ConnectionError, asyncio.IncompleteReadError):
+                writer.write(b"GET / HTTP/1.1\r\nHost: origin\r\n%b\r\n" % headers)
+                return int((await reader.readuntil(b"\r\n\r\n")).split()[1])
+
+        assert await ask() == 204
+        return ask
+
+    app = web.Application()
+    app.router.add_get("/", answer)
+    async with asyncio.timeout(60), listening(app, "127.0.0.1", 0) as port, AsyncExitStack() as stack:
+        yield connect
+
+
+@pytest.fixture(autouse=True)
+def small_bounds(monkeypatch):
+    monkeypatch.setattr("airfare.video.serving.MAX_CONNECTIONS", 5)
+    monkeypatch.setattr("airfare.video.serving.MAX_CONNECTIONS_AN_ADDRESS", 3)
+
+
+def test_an_address_with_too_many_connections_loses_the_one_that_it_has_used_least_lately():
+    async def run():
+        async with callers() as connect:
+            asks = [await connect("127.0.0.2") for _ in range(3)]
+            await asks[0]()
+            asks.append(await connect("127.0.0.2"))
+            return [await ask() for ask in asks]
+
+    assert asyncio.run(run()) == [204, None, 204, 204]
+
+
+def test_a_full_origin_makes_room_at_the_cost_of_the_address_with_the_most():
+    async def run():
+        async with callers() as connect:
+            asks = [await connect(f"127.0.0.{host}") for host in (2, 3, 4, 4, 4, 5)]
+            return [await ask() for ask in asks]
+
+    assert asyncio.run(run()) == [204, 204, None, 204, 204, 204]
+
+
+@pytest.mark.parametrize("headers", [b"X: y\r\n" * 50, b"X: %b\r\n" % (b"y" * 5000)], ids=["many", "long"])
+def test_a_request_with_outsize_headers_is_turned_down_and_its_connection_no_longer_counts(headers):
+    async def run():
+        async with callers() as connect:
+            kept = await connect("127.0.0.2")
+            return {await (await connect("127.0.0.2"))(headers) for _ in range(6)}, await kept()
+
+    assert asyncio.run(run()) == ({400}, 204)
