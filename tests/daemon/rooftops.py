@@ -37,10 +37,10 @@ class Rooftop:
         (folder / "mesh.key").write_text(KEY)
         (folder / "relay.toml").write_text(config)
 
-    def start(self, *flags):
+    def start(self, *flags, **options):
         with (self.folder / "log").open("a") as log:
             self.process = subprocess.Popen(
-                [AIRFARE, "relay", "--config", self.folder / "relay.toml", *flags], stderr=log
+                [AIRFARE, "relay", "--config", self.folder / "relay.toml", *flags], stderr=log, **options
             )
 
     def stop(self, number=signal.SIGKILL):

@@ -66,6 +66,31 @@ def test_a_full_disk_gives_an_error_until_there_is_room(tmp_path):
         home.wait_until_ready()
 
 
+@pytest.mark.parametrize("store", ["kept", "lost"])
+def test_a_relay_that_starts_on_a_full_disk_carries_streams_and_takes_changes_once_there_is_room(tmp_path, store):
+    def fill_the_disk():
+        resource.setrlimit(resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+
+    def states(rooftop):
+        return [each["grant"]["state"] for each in rooftop.call("GET", "/v1/streams")[1]]
+
+    with chain(tmp_path) as (home, middle, _):
+        home.start_stream("across")
+        middle.start_stream("own")
+        middle.stop(signal.SIGTERM)
+        wait_for(lambda: states(home) == ["stalled"])
+        if store == "lost":
+            (middle.folder / "disk/airfare.db").unlink()
+        middle.start(preexec_fn=fill_the_disk)
+        wait_for(lambda: states(home) == ["active"])
+        wait_for(lambda: middle.call("GET", "/healthz") == (503, "the disk refuses writes\n"))
+        assert middle.call("PUT", "/v1/streams/own/cap", {"kbps": 500})[1]["result"] == "unavailable"
+        resource.prlimit(middle.process.pid, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
+        middle.wait_until_ready()
+        assert middle.call("PUT", "/v1/streams/own/cap", {"kbps": 1000})[0] == 200
+        assert middle.live_streams() == {"own": 1000}
+
+
 def test_a_follower_is_told_how_long_its_path_has_been_in_doubt_before_it_is_told_of_the_break(tmp_path):
     with chain(tmp_path) as (home, _, last):
         home.start_stream("news")

@@ -1,10 +1,16 @@
 import asyncio
-from contextlib import closing, suppress
+import os
+import resource
+import shutil
+import sqlite3
+import tempfile
+from contextlib import closing, contextmanager, suppress
+from pathlib import Path
 from random import Random
 
 import pytest
 
-from airfare.daemon.store import FILES, Store, StoreError
+from airfare.daemon.store import FILES, FORMAT, Store, StoreError
 
 SAVED = {f"key {i}": bytes([i]) * 200 for i in range(40)}
 
@@ -99,3 +105,116 @@ def test_damage_that_a_write_runs_into_ends_the_run_so_that_the_next_recovers(tm
             file.seek(8192)
             file.write(b"lightning" * 50_000)
         asyncio.run(commit())
+
+
+@pytest.fixture
+def folder():
+    """Unlike `tmp_path`, it is open to the user that root turns into."""
+    with tempfile.TemporaryDirectory() as name:
+        Path(name).chmod(0o755)
+        yield Path(name)
+
+
+@contextmanager
+def full(_):
+    before = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (0, before[1]))
+    try:
+        yield
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, before)
+
+
+@contextmanager
+def read_only(folder, mode=0o555):
+    paths, user = [*folder.iterdir(), folder], os.geteuid()
+    for path in paths:
+        path.chmod(0o555 if path == folder else mode)
+    os.seteuid(user or 65534)
+    try:
+        yield
+    finally:
+        os.seteuid(user)
+        for path in paths:
+            path.chmod(0o755)
+
+
+def commit(store, changes):
+    async def run():
+        return await store.write(changes)
+
+    return asyncio.run(run())
+
+
+def crashed(folder):
+    """Leaves all that was saved in the log."""
+    with closing(Store(folder / "running")) as store:
+        store.load()
+        commit(store, SAVED)
+        for name in FILES:
+            shutil.copy(store.folder / name, folder)
+
+
+@pytest.mark.parametrize("trouble", [full, read_only])
+@pytest.mark.parametrize(
+    ("before", "saved"),
+    [(crashed, SAVED), (lambda folder: write(folder, SAVED), SAVED), (lambda _: None, {})],
+    ids=["after a crash", "after a stop", "with no store"],
+)
+def test_a_disk_that_cannot_be_written_is_read_and_takes_writes_once_it_is_mended(folder, trouble, before, saved):
+    before(folder)
+    with closing(Store(folder)) as store:
+        with trouble(folder):
+            loaded, refused = store.load(), not commit(store, {"lost": b"1"})
+        assert (loaded, refused, commit(store, {"kept": b"2"})) == (saved, True, True)
+    assert load(folder) == saved | {"kept": b"2"}
+
+
+def test_a_store_that_cannot_be_read_does_not_pass_for_an_empty_one(folder):
+    write(folder, SAVED)
+    with read_only(folder, mode=0), pytest.raises(StoreError, match="cannot read"):
+        load(folder)
+
+
+def test_a_store_that_has_changed_by_the_time_it_can_be_written_ends_the_run(folder):
+    with closing(Store(folder)) as store:
+        with read_only(folder):
+            store.load()
+        write(folder, SAVED)
+        with pytest.raises(StoreError, match="changed"):
+            commit(store, {"a": b"1"})
+    assert load(folder) == SAVED
+
+
+def test_a_damaged_store_on_a_read_only_disk_counts_as_empty_and_is_set_aside_later(folder):
+    (folder / "airfare.db").write_bytes(b"x" * 5000)
+    with closing(Store(folder)) as store:
+        with read_only(folder):
+            with pytest.raises(ValueError, match="not a database"):
+                store.load()
+            store.set_aside()
+            assert (store.load(), commit(store, {"a": b"1"})) == ({}, False)
+        assert commit(store, {"a": b"1"})
+    assert (load(folder), (folder / "damaged-airfare.db").exists()) == ({"a": b"1"}, True)
+
+
+def renumber(folder, number):
+    with closing(sqlite3.connect(folder / "airfare.db")) as db:
+        (was,) = db.execute("PRAGMA user_version").fetchone()
+        db.execute(f"PRAGMA user_version = {number << 16 | number}")
+    return was >> 16
+
+
+def test_a_store_of_a_later_format_is_refused_and_left_as_it_is(tmp_path):
+    write(tmp_path, SAVED)
+    renumber(tmp_path, FORMAT + 1)
+    whole = (tmp_path / "airfare.db").read_bytes()
+    with pytest.raises(StoreError, match=f"format {FORMAT + 1}"):
+        load(tmp_path)
+    assert (tmp_path / "airfare.db").read_bytes() == whole
+
+
+def test_a_store_from_before_formats_had_numbers_is_read_and_numbered(tmp_path):
+    write(tmp_path, SAVED)
+    renumber(tmp_path, 0)
+    assert (load(tmp_path), renumber(tmp_path, 0)) == (SAVED, FORMAT)

@@ -84,6 +84,7 @@ async def running(
         stack.callback(shell.end)
         log.info("%s is up, with its API on %s port %d", config.name, config.api.host, config.api.port)
         shell.start()
+        stack.callback(asyncio.create_task(shell.await_disk()).cancel)
         stack.callback(asyncio.create_task(shell.end_abandoned(config.abandon_after_s)).cancel)
         stack.callback(asyncio.get_running_loop().call_later(SLOW_START_S, _explain_slow_start, shell).cancel)
         yield shell

@@ -12,9 +12,10 @@ from contextlib import contextmanager
 from random import Random
 
 from airfare.daemon.followers import Followers, Mailbox
-from airfare.daemon.store import Store
+from airfare.daemon.store import Store, StoreError
 from airfare.model.stream import KEEPALIVE_S, Cause, Grant, Reply, Request, Result, Start, State, Stop, Why
 from airfare.model.words import grant_words, reply_words
+from airfare.protocol.constants import DISK_RETRY_S
 from airfare.protocol.ports import Answer, Output, Send, Survey, Thin, Write
 from airfare.protocol.relay import Relay
 from airfare.radio.base import TIMER_GRAIN_S, Enforcer, Radio
@@ -60,7 +61,7 @@ class Shell:
 
     @property
     def trouble(self) -> str | None:
-        if self._disk_failing:
+        if self._disk_failing or not self._store.writable:
             return "the disk refuses writes"
         if clock() - self._writing_since > HUNG_S:
             return "the disk does not finish a write"
@@ -122,6 +123,15 @@ class Shell:
     def doubted_s(self, stream: str) -> float:
         """For how long its path has been in doubt."""
         return max(0, clock() - self.relay.doubted_since(stream))
+
+    async def await_disk(self) -> None:
+        """Finds out when a store that could only be read can be written, even if there is nothing to save."""
+        try:
+            while not self._store.writable:
+                await asyncio.sleep(DISK_RETRY_S)
+                await self._store.write({})
+        except StoreError as error:
+            self.end(error)
 
     async def end_abandoned(self, after_s: float) -> None:
         """Runs for ever, stopping each stream that no sender has followed for that long."""

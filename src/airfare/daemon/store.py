@@ -7,8 +7,10 @@ import sqlite3
 import zlib
 from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
+FORMAT = 1  # of the table and of what the protocol keeps in it. Written twice over, to tell another from a flipped bit
 FILES = ("airfare.db", "airfare.db-wal")
 CHECKPOINT_PAGES = 256  # keeps the write-ahead log to about 1 MB
 CACHE_PAGES = 32  # it is read only once, and the relay keeps all of it in memory anyway
@@ -21,41 +23,38 @@ class StoreError(Exception):
     """The store cannot be used, and the relay must end."""
 
 
+class _Unwritable(Exception):
+    """The disk is full, read-only or failing."""
+
+
 class Store:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
         self._db: sqlite3.Connection | None = None
         self._opened: list[int] = []
+        self._loaded: dict[str, bytes] = {}  # kept only until it can be opened for writing
+        self._condemned = False
+        self._complaint = ""
         self._writer = ThreadPoolExecutor(1, "store")
 
+    @property
+    def writable(self) -> bool:
+        """It has been opened for writing. Until then, each write tries that again."""
+        return self._db is not None
+
     def load(self) -> dict[str, bytes]:
-        """Opens it and reads all of it. Raises ValueError if it is damaged."""
+        """Reads all of it, even from a disk that cannot be written. Raises ValueError if it is damaged."""
         try:
-            self.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-            self._db = sqlite3.connect(self.folder / FILES[0], timeout=0, check_same_thread=False)
-            saved, self._opened = _read(self._db), self._inodes()
-            return saved
-        except OSError as error:
-            raise StoreError(f"cannot make {self.folder}: {error.strerror}") from error
-        except sqlite3.Error as error:
-            code = _code(error)
-            writable = all(os.access(path, os.W_OK) for path in (self.folder, *self._files()))
-            bad_header = code == sqlite3.SQLITE_READONLY and writable
-            if bad_header or code in DAMAGE:
-                raise ValueError(str(error)) from error
-            reason = "another relay is using it" if code == sqlite3.SQLITE_BUSY else str(error)
-            raise StoreError(f"cannot open the store in {self.folder}: {reason}") from error
+            return self._open()
+        except _Unwritable as error:
+            self._complain(error)
+        self._loaded = {} if self._condemned else self._peek()
+        return self._loaded
 
     def set_aside(self) -> None:
-        """Keeps the damaged files, in place of the last such, for whoever wants to look."""
+        """It is empty from now on. The damaged files are kept, in place of the last such, for whoever wants to look."""
         self._disconnect()
-        try:
-            for name in FILES:
-                (self.folder / f"damaged-{name}").unlink(missing_ok=True)
-            for path in reversed(self._files()):
-                path.replace(path.with_name(f"damaged-{path.name}"))
-        except OSError as error:
-            raise StoreError(f"cannot set aside the damaged store in {self.folder}: {error.strerror}") from error
+        self._condemned = True
 
     def write(self, changes: Mapping[str, bytes | None]) -> "asyncio.Future[bool]":
         """True once all of it is synced. False if none of it can be relied on. StoreError if only a restart helps."""
@@ -65,23 +64,96 @@ class Store:
         self._writer.shutdown()
         self._disconnect()
 
-    def _commit(self, changes: Mapping[str, bytes | None]) -> bool:
-        assert self._db is not None
+    def _open(self) -> dict[str, bytes]:
         try:
+            self.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+            if self._condemned:
+                self._move_aside()
+            self._sync_the_log()
+            with ExitStack() as on_failure:
+                db = on_failure.enter_context(closing(_connect(self.folder / FILES[0])))
+                _prepare(db, numbered=_check_format(db, self.folder) > 0)
+                saved, self._opened, self._db = _read(db), self._inodes(), db
+                on_failure.pop_all()
+            return saved
+        except (FileExistsError, NotADirectoryError) as error:
+            raise StoreError(f"cannot use {self.folder}: {error.strerror}") from error
+        except OSError as error:
+            raise _Unwritable(error.strerror) from error
+        except sqlite3.Error as error:
+            if (code := _code(error)) == sqlite3.SQLITE_BUSY:
+                raise StoreError(f"cannot open the store in {self.folder}: another relay is using it") from error
+            if code in DAMAGE or (code == sqlite3.SQLITE_READONLY and self._permitted()):  # then its header forbids it
+                raise ValueError(str(error)) from error
+            raise _Unwritable(error) from error
+
+    def _peek(self) -> dict[str, bytes]:
+        """Reads it with no lock, and makes no log. One that is there but cannot be read must not pass for empty."""
+        try:
+            files = self._files()
+            if self.folder / FILES[0] not in files:
+                return {}
+            options = "mode=ro&vfs=unix-none" if len(files) == len(FILES) else "immutable=1"
+            with closing(_connect(files[0], options)) as db:
+                _check_format(db, self.folder)
+                return _read(db) if db.execute("SELECT 1 FROM sqlite_master").fetchall() else {}
+        except (OSError, sqlite3.Error) as error:
+            if isinstance(error, sqlite3.Error) and _code(error) in DAMAGE:
+                raise ValueError(str(error)) from error
+            raise StoreError(f"cannot read the store in {self.folder}: {error}") from error
+
+    def _open_late(self) -> None:
+        try:
+            if self._open() != self._loaded:
+                raise ValueError("it has changed since it was read")
+        except ValueError as error:
+            self._disconnect()
+            raise StoreError(f"the store in {self.folder} cannot be used ({error}): a restart recovers it") from error
+        self._loaded = {}
+
+    def _sync_the_log(self) -> None:
+        """A relay that was killed between a write and its sync would otherwise vouch for what is only in memory."""
+        with suppress(FileNotFoundError), (self.folder / FILES[1]).open("rb") as file:
+            os.fsync(file)
+
+    def _move_aside(self) -> None:
+        if files := self._files():
+            for name in FILES:
+                (self.folder / f"damaged-{name}").unlink(missing_ok=True)
+            for path in reversed(files):
+                path.replace(path.with_name(f"damaged-{path.name}"))
+        self._condemned = False
+
+    def _commit(self, changes: Mapping[str, bytes | None]) -> bool:
+        try:
+            if not self.writable:
+                self._open_late()
+            assert self._db
             with self._db:
                 for key, value in changes.items():
                     if value is None:
                         self._db.execute("DELETE FROM saved WHERE key = ?", (key,))
                     else:
                         self._db.execute("REPLACE INTO saved VALUES (?, ?, ?)", (key, value, _checksum(key, value)))
-        except sqlite3.Error as error:
-            if _code(error) in DAMAGE:
+        except (sqlite3.Error, _Unwritable) as error:
+            if isinstance(error, sqlite3.Error) and _code(error) in DAMAGE:
                 raise StoreError(f"the store in {self.folder} is damaged ({error}): a restart recovers it") from error
-            log.error("cannot write to the store in %s: %s", self.folder, error)
+            self._complain(error)
             return False
         if self._inodes() != self._opened:  # SQLite would go on writing where no restart looks
             raise StoreError(f"the store in {self.folder} was removed or replaced: a restart recovers it")
+        if self._complaint:
+            log.info("the store in %s can be written again", self.folder)
+            self._complaint = ""
         return True
+
+    def _complain(self, error: Exception) -> None:
+        if str(error) != self._complaint:
+            self._complaint = str(error)
+            log.error("cannot write to the store in %s: %s", self.folder, error)
+
+    def _permitted(self) -> bool:
+        return all(os.access(path, os.W_OK, effective_ids=True) for path in (self.folder, *self._files()))
 
     def _inodes(self) -> list[int]:
         try:
@@ -98,16 +170,40 @@ class Store:
             self._db = None
 
 
-def _read(db: sqlite3.Connection) -> dict[str, bytes]:
+def _connect(path: Path, options: str = "") -> sqlite3.Connection:
+    db = sqlite3.connect(f"{path.absolute().as_uri()}?{options}", uri=True, timeout=0, check_same_thread=False)
+    db.execute("PRAGMA locking_mode = EXCLUSIVE")
+    return db
+
+
+def _check_format(db: sqlite3.Connection, folder: Path) -> int:
+    """A store of another version is not damage: a mesh that was downgraded would then lose every copy at once."""
+    number, again = divmod(db.execute("PRAGMA user_version").fetchone()[0], 1 << 16)
+    if number != again:
+        raise ValueError("its format's number is garbled")
+    if number > FORMAT:
+        raise StoreError(
+            f"the store in {folder} has format {number}, and this airfare knows only {FORMAT}."
+            " Upgrade airfare; or move the store away, to have it recovered from witnesses"
+        )
+    return int(number)
+
+
+def _prepare(db: sqlite3.Connection, numbered: bool) -> None:
     db.executescript(f"""
-        PRAGMA locking_mode = EXCLUSIVE;
         PRAGMA journal_mode = WAL;
         PRAGMA synchronous = FULL;
         PRAGMA wal_autocheckpoint = {CHECKPOINT_PAGES};
         PRAGMA cache_size = {CACHE_PAGES};
+        BEGIN;
         CREATE TABLE IF NOT EXISTS saved (key TEXT PRIMARY KEY, value BLOB, checksum INTEGER);
         DELETE FROM saved WHERE 0;  -- Writes nothing, but fails if nothing can be written.
+        {"" if numbered else f"PRAGMA user_version = {FORMAT << 16 | FORMAT};"}
+        COMMIT;
     """)
+
+
+def _read(db: sqlite3.Connection) -> dict[str, bytes]:
     (verdict,) = db.execute("PRAGMA integrity_check(1)").fetchone()
     if verdict != "ok":
         raise ValueError(verdict)
