@@ -37,5 +37,24 @@ whatever point of their beat they had reached, so they were missed early. Each n
 
 **What is left** is in [promises.md](../docs/promises.md). An outage of 0.7 s looks like one lost beat, so it must be forgiven; a crash
 far away just after one of up to a second took 3.39 s on 8 hops. A relay that naps with the doubt in hand took 3.53 s. Taking any doubt for a break just after a nap would
-mend that one, but a machine that makes many relays late at once would then stall their streams. A home that freezes with the doubt in hand took 3.72 s; senders
-would have to be told of doubts too.
+mend that one, but a machine that makes many relays late at once would then stall their streams.
+
+## Telling the sender
+
+A home that lost power with the doubt in hand left its sender to wait out 1.25 s of silence. Chaos seed 731097 was 0.12 s late that way. On 8 hops of 180 ms,
+with the power cut swept in steps of 20 ms:
+
+| | seconds to a stall |
+| --- | --- |
+| before | 3.73 |
+| a quiet time of 1.05 s | 3.53 |
+| each sign of life is dated by the oldest doubt | 3.14 |
+| **both** | **2.94** |
+
+A quiet time alone would have to be under 0.5 s, and relays of a `thousand` have run 0.62 s late. Holding back signs of life during a doubt needs no change to the
+API, but doubts of different hops overlap, so it would stall sound streams. The date costs no extra event: `:` becomes `: 0.250`. What is left is a home that dies just
+before the doubt reaches it, which is why the quiet time fell too. A home may now be 0.75 s late before its senders stall, where it had 0.95 s; its neighbours give it 0.7 s.
+
+We looked for false stalls with 60 real relays at 5% loss on two cores, beside three busy loops, for two runs of 90 s. Of 32,556 events 397 told of a doubt. The
+longest that a sender counted was 0.73 s of its 1.05 s, and none stalled. With the same faults as before, the stream of 731097 stalls 2.56 s after its break.
+If a relay also dies with the news in hand, it takes 2.84 s on 5 hops, 3.02 s on 6 and 3.38 s on 8.

@@ -79,22 +79,26 @@ then gave 2 failures: the last bug but two above, and a preemption that a crash 
 A second person read the changes to the listing, to mended faults, to the logging of stalls and to the audit, and found them in
 keeping with the contract. [results.md](results.md) has the latest batches.
 
+Two more were found later, and each was replaced by a check that has tests on both sides of its line:
+
+- The audit judged a start that was preempted before it ever ran by its route of 6 s before it was sent. [Three seeds](verdicts-that-come-late.md)
+  were blamed on the audit, and one of them wrongly.
+- Chaos excused `prices` by the time of the restart, and for trouble with any relay's disk. In seed 712293 a relay's disk was full from 19.0 s until after its
+  crash at 24.7 s, and all five tries to save newer prices failed. It restarted at 38 s, 1 s after the excuse had lapsed. No relay could do better, and a full disk
+  is not among the contract's faults. Now only its own disk excuses it, by the time of the crash. Of four cases made by hand, the old check let two wrong ones pass.
+
 ## What is still open
 
 - **Three crashes within 3 s, or a crash and a pause, can break `stale`** on a long path. Two crashes could, until
   [doubts](doubts-ahead-of-a-break.md): 5 of the first 10,000 runs broke it, and shorter timeouts had only made it rare. Chaos still judges it.
 - **A preemption that no witness can save in time, and that a lost disk then undoes, breaks `stall`.** The contract excuses such a stall only by
   a final state. [The cases that were seen](evicting-nobody-for-a-start.md#an-eviction-that-was-undone) are mended.
-- **The audit loses sight of a route on which a stream never ran** (seeds 738964 and 711364; 907569 has the same signs, and was not traced). It judges a preemption by the paths that carried the stream,
-  and by its route at the two ends of the span. Both evictions were right when they were made, at loads of 0.9505 and 1.72, but dead or paused witnesses
-  put off the saving by 3 s and 39 s, and by then the route had gone. The audit is unchanged. It reports both at 1ea24ea; the first run has since taken another course, which mends nothing.
+- **A preemption on a detour can still be told after the detour has gone,** if its home restarts before it is saved, or if the detour lasted over 8.5 s.
+  [The cases that were seen](verdicts-that-come-late.md) are mended.
 - **A queue of starts on long paths can outlast the wait, and break `refusal`.** Seed 717803 has 95 starts in 8 s on 11 relays, at 5% loss,
   and 8 were refused as `busy` at loads of 0.60 to 0.71. The first waited its whole 7.5 s behind other starts, for which its group kept the room.
   Of the last five of those, four were refused as well. We traced three, of 4 to 7 hops: their turns came 2.2 to 2.5 s before their own last call, too late to hold every
   hop and hear of it. Nothing was deadlocked. A longer wait would only make it rarer; a cure must pass over starts that can no longer make it, and is not built.
-- **Chaos dates a `prices` breach by the restart, and so can miss its own excuse.** In seed 712293 a relay's disk was full from 19.0 s until after its
-  crash at 24.7 s, and all five tries to save newer prices failed. It restarted at 38 s, 1 s after the excuse for that disk had lapsed, and loaded
-  the last that it could save. No relay could do better. The check is unchanged, so the seed still fails.
 - **`optimum` failed in one or two runs of 10,000**, on ladders far from concave. [calms.md](calms.md) has the causes and cures, and what is left.
 - **Chaos missed some overloads** that tests with an adversarial schedule of messages found: holds that race while hearing flickers, and
   cuts over 8 hops at 5% loss. In all these batches it found no `overload` and no `version` breach. Racing streams were added because
