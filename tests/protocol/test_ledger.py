@@ -12,7 +12,7 @@ from airfare.model import stream
 from airfare.model.stream import Result, State
 from airfare.protocol.constants import DISMISS_S
 from airfare.protocol.relay import Relay
-from tests.protocol.meshes import ask, kept_promises, link, mesh, start
+from tests.protocol.meshes import LADDERS, ask, kept_promises, link, mesh, start
 
 STAR = [link("hx", 90), link("hy", 80), link("hz", 70), link("hd", 20)]
 """Home h chooses x, y and z as its witnesses, and its streams go to d."""
@@ -137,3 +137,23 @@ def test_witnesses_that_were_given_up_for_lost_do_not_undo_what_has_been_saved_s
     simulation.add(Crash(40, "h"), Restart(41, "h"))
     simulation.run_until(50)
     assert (listing(simulation), simulation.grant("new").state) == ({"new": None}, State.ACTIVE)
+
+
+@pytest.mark.parametrize("remember_s", [5 + n / 5 for n in range(10)])
+def test_a_session_that_is_forgotten_while_its_home_fences_again_is_forgotten_everywhere(remember_s, monkeypatch):
+    monkeypatch.setattr("airfare.protocol.sessions.home.REMEMBER_S", remember_s)
+    simulation = lose_disk_while_the_witnesses_are_off(trust_disk=True)
+    simulation.run_until(20)
+    simulation.add(start(20, "hd", "new"), Stop(24, "new"))
+    simulation.run_until(29)
+    simulation.relay("h").off = frozenset()
+    simulation.run_until(40)
+    assert not simulation.relay("d")._life.witness._shelves["h"].sessions
+
+
+def test_a_witness_keeps_only_so_many_ledgers_and_vouches_for_no_more(monkeypatch):
+    monkeypatch.setattr("airfare.protocol.sessions.witness.MAX_SHELVES", 1)
+    simulation = Simulation(mesh(["aw", "bw"], start(1, "aw")))
+    simulation.run_until(5)
+    late = stream.Start(stream.Stream("late", "w", LADDERS["flat"], 5))
+    assert (ask(simulation, "b", late).result, simulation.grant("s").state) == (Result.UNAVAILABLE, State.ACTIVE)

@@ -84,6 +84,7 @@ DISK_RETRY_S = 1.0
 # Bounds
 MAX_DATAGRAM = 1400
 MAX_PEERS = 1024  # ever heard; a relay that passes this starts afresh
+MAX_SHELVES = 1024  # ledgers of others on one disk, which outlive every start
 MAX_HEARD = 224  # on one channel, so that the list fits in a datagram
 MAX_KEYS = 1 << 16  # in one feed
 MAX_FLOWS = 4096  # across one relay

@@ -185,6 +185,9 @@ class Ledger:
             if peer not in self._holders:
                 self._holders[peer] = None
                 feed = peer.lane(Topic.LEDGER).feed
+                for slot in [slot for kind, _, slot in feed.entries if kind == Kind.SAVED]:
+                    if slot not in self.sessions:  # forgotten during a second fence
+                        feed.drop((Kind.SAVED, 0, slot), Haste.PROMPT)
                 for saved in self.sessions.values():
                     feed.put(saved, Haste.PROMPT)
                 feed.put(replace(self.manifest, full=True), Haste.PROMPT)

@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from airfare.protocol.constants import MAX_SHELVES
 from airfare.protocol.disk import Disk, Shelf
 from airfare.protocol.letters.feed import Haste, Mirror
 from airfare.protocol.letters.peers import Peer
@@ -31,7 +32,8 @@ class Witness:
 
     def on_ledger(self, home: Peer) -> None:
         mirror = home.lane(Topic.LEDGER).mirror
-        if mirror.exact and (offered := manifest_in(mirror)):
+        has_room = home.name in self._shelves or len(self._shelves) < MAX_SHELVES
+        if has_room and mirror.exact and (offered := manifest_in(mirror)):
             shelf = self._shelves.setdefault(home.name, Shelf(self._disk, home.name))
             stored = shelf.manifest
             if offered.full and offered.version > stored.version:
