@@ -13,6 +13,9 @@ SQLite wants a lock and a log even to read. A store that was left by a crash has
 With no lock held, somebody may change it meanwhile, so it is compared with what was read before the first write. We tried a real file system, remounted read-only and
 filled up, with a store left by a crash, by a stop, and none: all six read what was there, refused a write, and took the next once mended. The protocol needed no change.
 
+Such a relay stays its neighbours' witness, though it counts toward no write. Dismissing it would give them back their slack. But it would be left, within reach and for
+good, with an old copy that names the old witnesses, and a recall is safe only because such copies are kept up to date. We chose that on paper.
+
 **The format's number.** A store of a later format could be set aside like a damaged one. But a bad release is rolled back on every relay at once, and all
 copies would go together. So the relay exits and says why. One flipped bit in the number would then keep a relay down until someone climbed to it, so the number
 is written twice, and two that differ are damage.

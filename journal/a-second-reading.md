@@ -33,3 +33,12 @@ take 100 MB, so the first request is now gathered before aiohttp sees it.
 
 **Left.** A relay that starts on a read-only disk exits, and so carries nobody's streams. The store has no format number: a release that could not
 read the old one would take it for damage, so such a release must bring one. The origin does not bound its connections.
+All three were mended later: see [a disk that cannot be written](a-disk-that-cannot-be-written.md).
+
+## A later reading of the letters, the boards and the ledger
+
+We found no fault in the letters or the boards, and two small ones in the ledger. Each has a test.
+
+- A session that was forgotten while its home fenced for a second time, as it may after `--trust-disk`, stayed on its witnesses' disks, from
+  where a recall could bring it back. Of ten instants 0.2 s apart, one showed it.
+- A witness kept the ledger of every name that it had ever heard, across restarts. It now takes 1,024.

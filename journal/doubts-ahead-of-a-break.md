@@ -52,7 +52,8 @@ with the power cut swept in steps of 20 ms:
 | **both** | **2.94** |
 
 A quiet time alone would have to be under 0.5 s, and relays of a `thousand` have run 0.62 s late. Holding back signs of life during a doubt needs no change to the
-API, but doubts of different hops overlap, so it would stall sound streams. The date costs no extra event: `:` becomes `: 0.250`. What is left is a home that dies just
+API, but doubts of different hops overlap, so it would stall sound streams. The date costs no extra event: `:` becomes `: 0.250`.
+The answer to a start carries it too, for a home may die before its sender has begun to follow. What is left is a home that dies just
 before the doubt reaches it, which is why the quiet time fell too. A home may now be 0.75 s late before its senders stall, where it had 0.95 s; its neighbours give it 0.7 s.
 
 We looked for false stalls with 60 real relays at 5% loss on two cores, beside three busy loops, for two runs of 90 s. Of 32,556 events 397 told of a doubt. The

@@ -85,6 +85,14 @@ def test_a_sign_of_life_that_tells_of_a_doubt_is_that_much_older(monkeypatch):
     assert [state for _, state, _ in grants] == ["active", "active", "stalled", "stopped"]
 
 
+def test_so_is_the_answer_to_a_start(monkeypatch):
+    monkeypatch.setattr("airfare.client.follower.QUIET_S", 3600)
+    monkeypatch.setattr("airfare.client.sender.ATTEMPT_S", 3600)
+    doubted = Reply(Result.OK, grant(1), doubted_s=3599)
+    grants, _ = seen([doubted], [[SILENCE], [grant(2, state=State.STOPPED)]])
+    assert [state for _, state, _ in grants] == ["active", "stalled", "stopped"]
+
+
 def test_a_request_is_repeated_until_its_answer_is_definite():
     _, asked = seen([Reply(Result.UNAVAILABLE), ok(1)], [[grant(2, state=State.STOPPED)]])
     assert asked == [("PUT", "news")] * 2

@@ -66,7 +66,7 @@ class Sender:
     async def start(self, stream: Stream) -> Reply:
         reply = self._take(await self._client.start(stream))
         if self.grant is not None:
-            self.follow()
+            self.follow(reply.doubted_s)
         return reply
 
     async def cap(self, kbps: Kbps | None) -> Reply:
@@ -75,10 +75,10 @@ class Sender:
     async def stop(self) -> Reply:
         return self._take(await self._client.stop(self.name))
 
-    def follow(self) -> None:
+    def follow(self, doubted_s: float = 0.0) -> None:
         """Begins to follow a stream that has been started already."""
         if self._following is None:
-            self._follower.heard(asyncio.get_running_loop().time())
+            self._follower.heard(asyncio.get_running_loop().time() - doubted_s)
             self._following = asyncio.create_task(self._follow())
             self._following.add_done_callback(lambda _: self._changed.set())
 

@@ -71,7 +71,9 @@ async def start(request: web.Request) -> web.Response:
         stream = msgspec.convert(msgspec.structs.asdict(body) | {"name": name, "asked_at": asked_at}, Stream)
     except msgspec.ValidationError as error:
         raise BadRequest.naming_the_field(error) from error
-    return _reply(await request.app[SHELL].ask(Start(stream)))
+    shell = request.app[SHELL]
+    reply = await shell.ask(Start(stream))
+    return _reply(msgspec.structs.replace(reply, doubted_s=shell.doubted_s(name)))
 
 
 async def cap(request: web.Request) -> web.Response:

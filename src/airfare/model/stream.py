@@ -141,3 +141,4 @@ class Reply(Struct, frozen=True):
     grant: Grant | None = None
     cause: Cause | None = None
     explanation: Explanation | None = None
+    doubted_s: float = 0.0  # with a start's grant: for how long its path has been in doubt
