@@ -7,10 +7,11 @@ import pytest
 from msgspec.structs import replace
 
 from airfare.lab.audit import check
+from airfare.lab.scenario import Control, Heal, Partition
 from airfare.lab.simulator import Simulation
 from airfare.model.stream import Result, Why
 from airfare.protocol.ports import Answer
-from tests.protocol.meshes import link, mesh, start
+from tests.protocol.meshes import kept_promises, link, mesh, start
 
 RELAYS = "abcdefgh"
 
@@ -38,3 +39,37 @@ def burst(seed):
 def test_starts_that_block_each_other_are_all_decided_on_their_merits(seed):
     reasons, broken = burst(seed)
     assert (set(reasons), broken) == ({Why.FULL}, {})
+
+
+def scramble(seed, rough):
+    """80 starts within seconds, on up to 8 slow and lossy hops. A rough one also has fades, and loses a relay."""
+    rng, relays = Random(seed), "abcdefghijk"
+    channels = rng.choice([(1,), (1,), (1, 6), (1, 6, 11)])
+    usual_mbps, links = rng.choice([8, 12, 18, 25]) / len(channels) ** 0.7, []
+    for ends in pairwise(relays):
+        mbps = round(usual_mbps * rng.lognormvariate(0, 0.5), 2)
+        steps = [(0, mbps)]
+        if rough and rng.random() < 0.25:
+            steps.append((round(rng.uniform(1, 9), 2), round(mbps * rng.uniform(0.2, 0.7), 2)))
+        links.append(link(ends, tuple(steps), channel=rng.choice(channels)))
+    ladders = {"big": ((500, 55.0), (1000, 70.0), (2000, 82.0)), "small": ((300, 12.0), (900, 30.0))}
+    span_s, events = rng.choice([1, 4, 8]), []
+    while len(events) < 80:
+        a, b = rng.sample(range(len(relays)), 2)
+        if abs(a - b) <= 8 and (abs(a - b) > 2 or rng.random() < 0.4):
+            t, ladder = round(rng.uniform(0, span_s), 3), rng.choice(list(ladders))
+            events.append(start(t, relays[a] + relays[b], f"s{len(events)}", ladder, rng.choice([0, 0, 0, 1, 5, -1])))
+    if rough:
+        t = round(rng.uniform(2, 8), 2)
+        events += [Partition(t, (rng.choice(relays),)), Heal(t + rng.uniform(0.5, 2))]
+    return mesh(links, *events, seed=seed, duration_s=span_s + 10, control=Control(180, 0, 0.05), ladders=ladders)
+
+
+@pytest.mark.parametrize("seed", [55, 66, 70])
+def test_a_long_queue_is_worked_off_before_a_start_that_fits_times_out(seed):
+    kept_promises(scramble(seed, rough=False))
+
+
+@pytest.mark.parametrize("seed", [14, 95])
+def test_a_start_that_is_too_late_for_a_turn_keeps_no_air_from_those_behind_it(seed):
+    kept_promises(scramble(seed, rough=True))

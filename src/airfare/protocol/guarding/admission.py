@@ -2,38 +2,45 @@
 
 from collections import ChainMap
 from collections.abc import Callable, Iterator
-from typing import NamedTuple
+from typing import NamedTuple, TypeAlias
 
 from airfare.protocol import constants as c
 from airfare.protocol.neighbourhood.market import Bidder, BusyLink, Costs
 from airfare.protocol.wire import Rank, Row
 
+Paths: TypeAlias = dict[int, dict[BusyLink, float]]
+"""The airtime of a stream's base layer on each of a group's links, by lease.
+
+A stream that is changing paths counts on all of them against others, but on one at a time against itself.
+"""
+
 
 class Seating(NamedTuple):
     load: float  # of base layers, with the starts whose turn it is
-    waiting: list[Bidder]  # the other starts
-    refused: list[Bidder]  # of those
+    waiting: list[Bidder]  # the starts that have no room
+    refused: list[tuple[Bidder, int]]  # of those, with the lease
 
 
-def seat_starts(group: int, links: list[BusyLink], costs: Costs) -> Seating:
+def seat_starts(links: list[BusyLink], costs: Costs) -> Seating:
     """Seats starts after all admitted streams.
 
     They go in one order whether they are held or not, so that two can never each hold what the other waits for:
     by the second in which they were asked for, so that later ones cannot starve them, and then by rank.
     One that other starts are blocking waits, unless streams that are saved already leave it next to no room.
+    It takes no room until it asks again, for another group may be blocking it too.
     """
     seated = {bidder: cost * bidder.terms.rates[0] for bidder, cost in costs.items() if bidder.seated}
     load, saved = sum(seated.values()), sum([base for bidder, base in seated.items() if bidder.saved])
-    starts = [bidder for bidder in costs if not bidder.admitted]
-    waiting, refused = [], []
+    if len(seated) == len(costs):
+        return Seating(load, [], [])
+    starts, waiting, refused = _paths(links, lambda bidder, _: not bidder.admitted), [], []
     for bidder in sorted(starts, key=lambda bidder: (bidder.terms.asked_at // 1, bidder.rank)):
-        base = costs[bidder] * bidder.terms.rates[0]
-        if load + base > c.ADMIT_LIMIT:
+        paths = starts[bidder]
+        if blocked := _too_large(paths, c.ADMIT_LIMIT - load):
             waiting.append(bidder)
-            if saved + base > c.REFUSE_LIMIT and not _changing_paths(links, bidder):
-                refused.append(bidder)
-        elif bidder.ask or group in bidder.blockers:
-            load += base
+            refused += [(bidder, lease) for lease in _too_large(paths, c.REFUSE_LIMIT - saved) if lease in blocked]
+        elif bidder.ask:
+            load += _airtime(paths)
     return Seating(load, waiting, refused)
 
 
@@ -52,21 +59,26 @@ def outranks_any(links: list[BusyLink], rank: Rank) -> bool:
     return any(each.admitted and each.rank > rank for link in links for each, _ in link.entered.values())
 
 
-def _changing_paths(links: list[BusyLink], bidder: Bidder) -> bool:
-    slots = [(link, slot) for link in links for slot, (each, _) in link.entered.items() if each is bidder]
-    return len({link.seats[slot].terms.lease for link, slot in slots}) > 1
-
-
 def _overflow(links: list[BusyLink], counts: Callable[[Bidder, Row], bool]) -> Iterator[tuple[Bidder, int]]:
-    """A stream on the move counts on all its paths against lesser streams, but one at a time against itself."""
-    airtimes: dict[Bidder, dict[int, dict[BusyLink, float]]] = {}
+    streams, load = _paths(links, counts), 0.0
+    for bidder in sorted(streams, key=lambda bidder: bidder.rank):
+        yield from ((bidder, lease) for lease in _too_large(streams[bidder], c.LIMIT - load))
+        load += _airtime(streams[bidder])
+
+
+def _paths(links: list[BusyLink], counts: Callable[[Bidder, Row], bool]) -> dict[Bidder, Paths]:
+    streams: dict[Bidder, Paths] = {}
     for link in links:
         for slot, (bidder, row) in link.entered.items():
             if counts(bidder, row):
-                path = airtimes.setdefault(bidder, {}).setdefault(link.seats[slot].terms.lease, {})
+                path = streams.setdefault(bidder, {}).setdefault(link.seats[slot].terms.lease, {})
                 path[link] = bidder.terms.rates[0] / link.capacity
-    load = 0.0
-    for bidder in sorted(airtimes, key=lambda bidder: bidder.rank):
-        paths = airtimes[bidder]
-        yield from ((bidder, lease) for lease, path in paths.items() if load + sum(path.values()) > c.LIMIT)
-        load += sum(ChainMap(*paths.values()).values())
+    return streams
+
+
+def _too_large(paths: Paths, room: float) -> list[int]:
+    return [lease for lease, path in paths.items() if sum(path.values()) > room]
+
+
+def _airtime(paths: Paths) -> float:
+    return sum(ChainMap(*paths.values()).values())

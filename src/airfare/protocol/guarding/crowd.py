@@ -22,7 +22,7 @@ class Shares:
     """What a group can give to the streams that it limits."""
 
     offers: dict[Bidder, int] = field(default_factory=dict)
-    refused: list[Bidder] = field(default_factory=list)
+    refused: list[tuple[Bidder, int]] = field(default_factory=list)
 
 
 class Crowd:
@@ -115,7 +115,7 @@ class Crowd:
     def share_out(self, market: Market) -> Shares:
         """Fills the group in order, skipping what does not fit. A held layer stays unless better ones need it."""
         costs = self.costs(lambda link: link.capacity)
-        used, waiting, refused = seat_starts(self.name, self.links, costs)
+        used, waiting, refused = seat_starts(self.links, costs)
         shares = Shares(dict.fromkeys(waiting, 0), refused)
         costs = {bidder: cost for bidder, cost in costs.items() if bidder not in shares.offers}
         order = [(bidder, number) for _, number, _, bidder in market.order(self._bonus) if bidder in costs]

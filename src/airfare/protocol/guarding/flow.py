@@ -73,9 +73,11 @@ class Flow:
 
     @property
     def asked(self) -> int:
-        """Only its home gives up a base layer."""
-        wish = self.ask.wish
-        return 0 if self.trouble or wish.waits else min(wish.want, max(self.least[0], 1))
+        """A start waits for its turn at every hop that knows it has none, unless all of them hold it already."""
+        wish, least = self.ask.wish, self.least[0]
+        if wish.admitted or (self._pledged and self.ask.backed):
+            least = max(least, 1)
+        return 0 if self.trouble or wish.waits else min(wish.want, least)
 
     @property
     def goal(self) -> int:

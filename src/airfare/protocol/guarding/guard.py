@@ -158,10 +158,9 @@ class Guard:
             return
         for crowd in crowded:
             for bidder, lease in evictions(crowd.links):
-                for flow in _among(flows, bidder, crowd):
-                    if flow.terms.lease == lease:
-                        flow.suffer(Trouble.EVICTED, self._cause(Why.FULL, flow, crowd))
-                        flow.cut_to(0, thin=True)
+                for flow in _among(flows, bidder, crowd, lease):
+                    flow.suffer(Trouble.EVICTED, self._cause(Why.FULL, flow, crowd))
+                    flow.cut_to(0, thin=True)
 
     def _cut(self, flows: dict[Bidder, list[Flow]]) -> None:
         def doubt(bidder: Bidder, layer: int) -> float:
@@ -185,8 +184,8 @@ class Guard:
                 for flow in _among(flows, bidder, crowd):
                     if flow not in limits or shares.offers[bidder] < limits[flow][0]:
                         limits[flow] = shares.offers[bidder], crowd
-            for bidder in shares.refused:
-                for flow in _among(flows, bidder, crowd):
+            for bidder, lease in shares.refused:
+                for flow in _among(flows, bidder, crowd, lease):
                     flow.suffer(Trouble.FULL, self._cause(Why.FULL, flow, crowd))
         for link in self.links.values():
             for flow in link.flows.values() if link.crowds else ():
@@ -242,8 +241,9 @@ class Guard:
         return Group(self.atlas.channel, tuple(names), load, float(f"{crowd.price:.4g}"))
 
 
-def _among(flows: dict[Bidder, list[Flow]], bidder: Bidder, crowd: Crowd) -> list[Flow]:
-    return [flow for flow in flows.get(bidder, ()) if flow.link and flow.link.id in crowd.members]
+def _among(flows: dict[Bidder, list[Flow]], bidder: Bidder, crowd: Crowd, lease: int | None = None) -> list[Flow]:
+    inside = [flow for flow in flows.get(bidder, ()) if flow.link and flow.link.id in crowd.members]
+    return inside if lease is None else [flow for flow in inside if flow.terms.lease == lease]
 
 
 def _up(fact: Entry | None) -> bool:

@@ -6,7 +6,7 @@ from itertools import pairwise
 from airfare.model.ladder import MAX_LAYERS
 from airfare.model.stream import Cause, Why
 from airfare.protocol.clock import Alarm
-from airfare.protocol.constants import APPLY_S, DOUBT_S, MENDING_S, WANT_WORTH
+from airfare.protocol.constants import APPLY_S, DOUBT_S, HOP_S, MENDING_S, TURN_TRIPS, WANT_WORTH
 from airfare.protocol.guarding.transit import Transit
 from airfare.protocol.letters.feed import Haste
 from airfare.protocol.wire import Ask, Offer, Open, Route, Terms, Trouble, Wish
@@ -23,6 +23,8 @@ class Lease:
         self.confirmed = 0  # layers held on every hop
         self.rate = 0
         self._sent_until = -math.inf  # the sender may be above `rate` until then
+        self._turn_s = 0.0  # for a start to hold the whole path, and hear of it
+        self._too_late = False  # for that
         self._doubts: dict[tuple[str, str], float] = {}  # hops, and when each must have been cleared
         self._ask = Ask(0, 0, 0, 0, MAX_LAYERS, 0, Wish(admitted, False, 0, self._want(guess), guess))
         self._flow = transit.open(Open(0, 0, terms, ()), self._ask, self._on_report)
@@ -49,6 +51,19 @@ class Lease:
         """When the oldest doubt that still stands came; infinite if none does."""
         return min(self._doubts.values(), default=math.inf) - DOUBT_S + self._transit.peers.excused_s
 
+    def has_turn(self, by: float) -> bool:
+        """A start that is still waiting when it could no longer be held `by` then stops asking.
+
+        A turn that came so late would only keep the air from all that wait behind it.
+        """
+        if not (self.offer and self.offer.offer) or self.trouble:
+            if self._transit.clock.now >= by - self._turn_s:
+                self._too_late = True
+            else:
+                self._wake.by(by - self._turn_s)
+            return False
+        return not self._too_late
+
     def take_stock(self) -> None:
         """Takes in what the last offer confirms."""
         self._weigh_doubts()
@@ -65,7 +80,7 @@ class Lease:
         if offer:
             bid = offer.price
             want = top if offer.calm else min(top, max(self.rate, self._want(bid)))
-            waits = offer.trouble >= Trouble.BROKEN or not (offer.offer or admitted or self.confirmed)
+            waits = offer.trouble >= Trouble.BROKEN or (self._too_late and not admitted)
             self.confirmed = min(self.confirmed, want, max(offer.offer, 1))
         rate = self.confirmed if saved else 0
         if rate < self.rate:
@@ -105,6 +120,8 @@ class Lease:
             if report.trouble is Trouble.BROKEN and self.trouble is not Trouble.BROKEN:
                 self._broken_at = self._transit.clock.now
             self.offer = report
-        else:
-            self.path = report.path
+        elif report.path != self.path:
+            self.path, hops = report.path, max(len(report.path) - 1, 1)
+            trip_s = min((self._transit.clock.now - self.opened_at) / hops, 2 * HOP_S)
+            self._turn_s = (hops + TURN_TRIPS) * trip_s
         self._wake.within(0)

@@ -137,7 +137,8 @@ class Session:
 
     def _apply(self, lease: Lease) -> None:
         """A start is admitted once its base layer is held on every hop."""
-        due = max(self._refuse_at, self.last_call) if lease.offer and lease.offer.offer else self._refuse_at
+        last_call = max(self._refuse_at, self.last_call)
+        due = last_call if lease.has_turn(by=last_call) else self._refuse_at
         if lease.trouble is Trouble.BROKEN:
             due = min(due, lease.mended_by)
         if lease.moved or lease.trouble is Trouble.EVICTED:
