@@ -1,9 +1,12 @@
 """A few streams whose layers are large beside the air that is left."""
 
-from airfare.lab.scenario import Crash, Partition
+import pytest
+
+from airfare.lab.scenario import Cap, Crash, Partition, Restart, Stop
 from airfare.lab.simulator import Simulation
-from airfare.protocol.constants import THAW_PERIODS
-from airfare.protocol.guarding.crowd import Crowd
+from airfare.protocol.constants import KEEP_CLAIM_S
+from airfare.protocol.deals import register
+from airfare.protocol.wire import Topic
 from tests.protocol.meshes import LADDERS, kept_promises, link, mesh, rates, start
 
 LUMPY = LADDERS | {
@@ -11,6 +14,8 @@ LUMPY = LADDERS | {
     "large": ((500, 30.0), (3500, 70.0)),
     "poor": ((500, 50.0), (900, 51.0)),
     "huge": ((500, 10.0), (2500, 90.0)),
+    "fine": ((500, 50.0), (2000, 80.0)),
+    "short": ((500, 50.0), (1500, 70.0)),
 }
 
 
@@ -22,6 +27,28 @@ def settled_rates(mbps, *ladders):
     return [simulation.grant(each.stream).kbps for each in starts]
 
 
+def chain(*events, duration_s):
+    """Each stream shares a link with the next, and only one of two can have its second layer there.
+
+    Every other stream is denser and is worth less, so it takes five moves at once to get from them to the best.
+    """
+    links = [link(ends, 3, channel=n) for n, ends in enumerate(["bc", "cd", "de", "ef"], 1)]
+    links += [link("ab", channel=5), link("fg", channel=6), link("ag", channel=7)]
+    ladders = ["fine", "short", "fine", "short", "fine"]
+    routes = ["bc", "bd", "ce", "df", "ef"]
+    starts = [start(n, ends, ends, ladder) for n, (ends, ladder) in enumerate(zip(routes, ladders, strict=True))]
+    return mesh(links, *starts, *events, ladders=LUMPY, duration_s=duration_s)
+
+
+def raised(simulation):
+    return [name for name in ("bc", "bd", "ce", "df", "ef") if simulation.grant(name).kbps > 500]
+
+
+def claim_feeds(simulation):
+    peers = [peer for host in simulation.hosts.values() for peer in host.relay._life.peers]
+    return [peer.lanes[Topic.CLAIMS, 0].feed for peer in peers if (Topic.CLAIMS, 0) in peer.lanes]
+
+
 def test_a_large_step_is_not_left_out_for_a_small_one_that_is_only_denser():
     assert settled_rates(4.5, "small", "large") == [500, 3500]
 
@@ -30,7 +57,51 @@ def test_air_that_nothing_better_fits_in_goes_to_a_layer_far_below_the_price():
     assert sorted(settled_rates(4.3, "huge", "huge", "poor")) == [500, 900, 2500]
 
 
-def test_a_settled_group_takes_up_a_price_when_a_fade_ends_elsewhere_on_its_streams_paths():
+def test_a_deal_can_fill_a_group_to_exactly_its_limit():
+    assert settled_rates(10, "small", "large", "large", "fine") == [500, 3500, 3500, 2000]
+
+
+def test_streams_that_share_no_group_trade_together():
+    simulation, _ = kept_promises(chain(duration_s=36))
+    assert raised(simulation) == ["bc", "ce", "ef"]
+
+
+@pytest.mark.parametrize(
+    ("events", "best"),
+    [
+        ([Stop(30, "bc"), Stop(30, "ef")], ["bd", "df"]),
+        ([Cap(30, "ce", 500), Cap(30, "ef", 500)], ["bc", "df"]),
+        ([Cap(25, "ce", 500), Cap(40, "ce", None)], ["bc", "ce", "ef"]),
+        ([Crash(30, "c"), Restart(35, "c", "empty")], ["bc", "ce", "ef"]),
+    ],
+)
+def test_a_new_deal_follows_a_change(events, best):
+    simulation, _ = kept_promises(chain(*events, duration_s=events[-1].t + 31))
+    assert raised(simulation) == best
+
+
+def test_claims_stop_travelling_in_a_calm_and_are_forgotten_after_their_streams():
+    simulation = Simulation(chain(*[Stop(60, name) for name in ("bc", "ce", "ef")], duration_s=200))
+    simulation.run_until(30)
+    heads = [feed.head for feed in claim_feeds(simulation)]
+    simulation.run_until(59)
+    assert any(heads) and heads == [feed.head for feed in claim_feeds(simulation)]
+    simulation.run_until(80 + KEEP_CLAIM_S)
+    assert {len(host.relay._life.dealer.register._latest) for host in simulation.hosts.values()} == {0, 2}
+
+
+def test_a_cluster_that_is_too_large_is_left_to_prices_and_falls_silent(monkeypatch):
+    monkeypatch.setattr(register, "MAX_CLAIMS", 3)
+    simulation = Simulation(chain(duration_s=60))
+    simulation.run_until(30)
+    heads = [feed.head for feed in claim_feeds(simulation)]
+    simulation.run_until(59)
+    assert heads == [feed.head for feed in claim_feeds(simulation)]
+    assert max(len(feed.entries) for feed in claim_feeds(simulation)) <= 3
+    assert len(raised(simulation)) >= 2
+
+
+def test_a_calm_group_is_shared_anew_when_a_fade_ends_elsewhere_on_its_streams_paths():
     ladders = {"keen": ((100, 30.0), (1100, 90.0)), "mild": ((100, 50.0), (1100, 60.0))}
     links = [link("ab", 10.5), link("bc", 7.5, channel=2), link("bd", ((0, 2.2), (50, 40)), channel=3)]
     keen, mild = (
@@ -38,13 +109,6 @@ def test_a_settled_group_takes_up_a_price_when_a_fade_ends_elsewhere_on_its_stre
     )
     simulation, _ = kept_promises(mesh(links, *keen, *mild, ladders=ladders, duration_s=80))
     assert [sum(simulation.grant(each.stream).kbps == 1100 for each in kind) for kind in (keen, mild)] == [6, 2]
-
-
-def test_a_price_stands_through_an_error_that_lasts_and_again_after_a_thaw():
-    crowd = Crowd((1,), [], 1.0)
-    crowd.settled = True
-    assert all(crowd.price_stands(2.0) for _ in range(30))
-    assert [crowd.price_stands(-2.0) for _ in range(30)].count(False) == 1 + THAW_PERIODS
 
 
 def test_a_start_that_cannot_be_saved_holds_no_more_than_its_base_layer():

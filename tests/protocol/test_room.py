@@ -21,7 +21,7 @@ def group_that_nobody_waits_for(rng):
             link.rows[slot] = Row(link.id, slot, 0, True, kept, ask, want, -100, ELSEWHERE)
             market.touch(link, slot)
     market.settle()
-    crowd = Crowd((1, 2, 3), links, 0)
+    crowd = Crowd((1, 2, 3), links, 0, formed_at=0)
     crowd.weigh(rng.choice([0, 10, 100]))
     return crowd, market
 

@@ -27,6 +27,10 @@ def layers_under(ladder: Ladder, cap: Kbps | None) -> int:
     return sum(cap is None or kbps <= cap for kbps, _ in ladder)
 
 
+def utilities(ladder: Ladder, weight: float) -> list[float]:
+    return [weight * math.log(quality / ladder[0][1]) for _, quality in ladder]
+
+
 def slopes(ladder: Ladder, weight: float) -> list[float]:
     """For each layer above the base, the least utility per kbps that it adds to any layer below it.
 

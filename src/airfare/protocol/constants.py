@@ -26,20 +26,22 @@ WANT_WORTH = -24  # a sender wants the layers down to this worth (0.7), so that 
 HELD_BONUS = 18  # extra worth (32%) of a layer that is held, against flapping
 PUSH_WORTH = 24  # more utility for a group's airtime (45%) that a layer needs to push out held ones
 PUSHED_LAYERS = 3  # the last in the order, whose mean it is compared with
-CALM_BONUS = 4  # the same (6%) in a calm, when a better split will last long enough to pay for the switches
-SETTLED_BONUS = 36  # the same (75%) once that is over, when only a change elsewhere should move a layer
-CALM_S = 6.0  # with no change of capacity or of streams in a group
-TRADING_S = 2.0  # with no change in what its streams want either: the bonus falls
-SETTLED_S = 14.0  # of that: the bonus returns and its price stands still, so that layers stop trading places
-THAW_SHIFT = 18  # in the error of a standing price (32%): something has changed elsewhere on its streams' paths
-THAW_GRACE = 6  # periods after it has stopped, in which a shift is only its neighbours settling too
-THAW_PERIODS = 14  # for which that price then moves again
-TRADE_GAIN = 1.01  # of a group's value, for a step to be put ahead of its turn
 SAVE_PERIOD_S = 5.0  # between writes of prices, which wear flash
 SAVE_CHANGE = 1.3  # prices are written when their sum has moved by this factor
 SAVE_SAMPLES = 5  # one a period; their median is what is saved
 DORMANT_S = 20.0  # the price of a group that has gone is kept for its streams, which come back all at once
 WARM_S = 10.0  # after a restart, for groups to form again and take up their saved prices
+
+# Deals
+CALM_S = 6.0  # with no change of capacity, of streams or of caps in a group
+CLAIM_BONUS = 0.01  # of the utility that a stream holds; a deal can be this far from the best
+FLOOD_GAP_S = 0.1  # for claims that come together to go on together
+REVIEW_S = 0.5  # between looks at which streams we carry, while there are claims about
+KEEP_CLAIM_S = 60.0  # after its cluster has fallen apart, as it does for a while at every change
+PRICING_STEPS = 40  # on paper, before a search
+SEARCH_WORK = 30_000  # layers tried in one search: about 0.15 s of a core
+MAX_BEAM = 256  # partial choices that a search keeps; a small cluster gains nothing from more
+SEARCH_GAP_S = 0.008  # between a search's steps, of which there is one for each stream
 
 # Neighbours
 BEAT_S = 0.35  # busy neighbours hear from each other this often
@@ -93,8 +95,8 @@ MAX_SESSIONS = 4096  # at one home, with those that have ended
 MAX_ENDED = 512  # of them; each takes about 4 kB
 MAX_REQUESTS = 8192  # waiting at one home
 MAX_ROUNDS = 8  # of echoes, under way on one link
-MAX_TRADERS = 64  # streams in a group; with more, no one step is large enough to be worth a trade
-MAX_TRADES = 32  # tried in one plan
+MAX_CLAIMS = 320  # at one relay. In a larger cluster no one layer is large, and prices do well enough
+MAX_STAKES = 48  # of one stream; so that a claim fits in a datagram, each layer counts as one too
 MAX_PRICES = 48  # announced for one link
 MAX_GROUP_BYTES = 250  # of the names that a cause lists
 MAX_CAUSE_BYTES = MAX_GROUP_BYTES + 240  # with the rest of it, so that the largest session fits in a datagram

@@ -3,6 +3,7 @@
 from itertools import count
 
 from airfare.protocol.constants import MAX_HEARD, STEADY_S
+from airfare.protocol.deals.dealer import Dealer
 from airfare.protocol.disk import Disk, Shelf, load_shelves
 from airfare.protocol.guarding.guard import Guard
 from airfare.protocol.guarding.pricebook import PriceBook
@@ -15,7 +16,7 @@ from airfare.protocol.neighbourhood.atlas import Atlas
 from airfare.protocol.ports import NextHop, Output, Survey
 from airfare.protocol.sessions.home import Home
 from airfare.protocol.sessions.witness import Witness
-from airfare.protocol.wire import Ack, Hearing, Kind, Topic
+from airfare.protocol.wire import Ack, Filed, Hearing, Kind, Topic
 
 
 class Life:
@@ -25,7 +26,9 @@ class Life:
         self.book = PriceBook(peers.clock, disk, self.guards)
         shelves = load_shelves(disk)
         self.transit = Transit(peers, self._guard, next_hop, outputs)
-        self.home = Home(self.transit, disk, shelves.pop(peers.name, Shelf(disk, peers.name)), trust_disk)
+        self.dealer = Dealer(peers, self._calm_streams)
+        shelf = shelves.pop(peers.name, Shelf(disk, peers.name))
+        self.home = Home(self.transit, self.dealer, disk, shelf, trust_disk)
         self.witness = Witness(disk, shelves)
         self._rounds = count(1)
         self._survey = Survey({}, frozenset(), routing=-1)
@@ -111,6 +114,9 @@ class Life:
     def _guards_with(self, peer: Peer) -> list[Guard]:
         return [guard for guard in self.guards.values() if peer in guard.atlas.board.ties]
 
+    def _calm_streams(self) -> set[int]:
+        return {tag for guard in self.guards.values() for tag in guard.atlas.calm_streams()}
+
     # What `Peers` asks and tells.
 
     def heads(self, peer: Peer, in_full: bool) -> Heads:
@@ -134,6 +140,8 @@ class Life:
             self.witness.on_ledger(lane.peer)
         elif lane.topic is Topic.COPY:
             self.home.ledger.wake()
+        elif lane.topic is Topic.CLAIMS:
+            self.dealer.register.file(entry.claim for _, entry in changes if isinstance(entry, Filed))
         elif guard := self.guards.get(lane.channel):
             guard.atlas.on_changes(lane.peer, lane.topic, changes)
 

@@ -14,13 +14,14 @@ from msgspec import Meta, Struct, msgpack
 
 from airfare.model.ladder import MAX_KBPS, MAX_LAYERS, Kbps
 from airfare.model.stream import MAX_HOPS, Cause, Name, State, Stream
-from airfare.protocol.constants import MAX_CAUSE_BYTES, MAX_HEARD, MAX_PRICES, SCALE
+from airfare.protocol.constants import MAX_CAUSE_BYTES, MAX_HEARD, MAX_PRICES, MAX_STAKES, SCALE
 
 Count: TypeAlias = Annotated[int, Meta(ge=0)]
 Serial: TypeAlias = Annotated[int, Meta(ge=0, lt=2**53)]
 """A count that its reader may add to."""
 Layers: TypeAlias = Annotated[int, Meta(ge=0, le=MAX_LAYERS)]
 Scaled: TypeAlias = Annotated[int, Meta(ge=-100 * SCALE, le=100 * SCALE)]
+Extra: TypeAlias = Annotated[int, Meta(ge=0, le=MAX_KBPS)] | Annotated[float, Meta(ge=0, le=1e18)]
 Path: TypeAlias = Annotated[tuple[Name, ...], Meta(max_length=MAX_HOPS + 1)]
 Key: TypeAlias = tuple[int, int, int]
 """Kind, subject (a relay, a link or nothing) and slot."""
@@ -31,6 +32,10 @@ encode = msgpack.Encoder().encode
 
 def tag_of(name: str) -> int:
     return int.from_bytes(blake2b(name.encode(), digest_size=4).digest()) or 1
+
+
+def stream_tag(home: str, name: str) -> int:
+    return tag_of(f"{home}/{name}")
 
 
 def link_of(guard: int, receiver: int) -> int:
@@ -71,6 +76,8 @@ class Kind(IntEnum):
     SAVED = 12
     MANIFEST = 13
     RECALL = 14
+    STAKES = 15
+    FILED = 16
 
 
 class Value(Struct, frozen=True, array_like=True, gc=False):
@@ -166,7 +173,7 @@ class Row(Value, frozen=True, tag=int(Kind.ROW)):
     blocker: Count  # the group that keeps it from what it wants, or 0
     pledged: bool = False  # a start whose home has been told that it is held from here on, and so may have admitted it
     saved: bool = False  # its admission, which no crash can now undo
-    calm: bool = False  # its whole path is
+    dealt: Layers = 0
 
     @property
     def key(self) -> Key:
@@ -223,7 +230,7 @@ class Wish(Value, frozen=True):
     bid: Scaled
     curious: bool = False  # wants the cause with its offer
     saved: bool = False
-    calm: bool = False  # its whole path is
+    dealt: Layers = 0  # come before all others: 0 unless its whole path is calm, and then 1 until there is a deal
 
 
 class Ask(Value, frozen=True, tag=int(Kind.ASK)):
@@ -265,7 +272,7 @@ class Offer(Value, frozen=True, tag=int(Kind.OFFER)):
     trouble: Trouble
     moved: bool  # the route has left this path
     cause: Cause | None
-    calm: bool = False  # every group from here on is
+    reach: Layers = 0  # would fit beside base layers alone; 0 unless every group from here on is calm
     doubts: Annotated[int, Meta(ge=0, lt=1 << MAX_HOPS)] = 0  # a bit for each hop whose receiver is late, ours lowest
 
     def __post_init__(self) -> None:
@@ -284,6 +291,57 @@ class Route(Value, frozen=True, tag=int(Kind.ROUTE)):
     @property
     def key(self) -> Key:
         return Kind.ROUTE, 0, self.slot
+
+
+class Stake(Value, frozen=True):
+    """A stream's part in a calm group whose streams want more than fits."""
+
+    group: Count
+    roll: Annotated[int, Meta(ge=0, lt=2**48)]  # the sum of those streams' tags
+    room: Annotated[float, Meta(gt=1e-30, lt=1e30)]  # kbps above its base layer that would take all the air there is
+
+    @property
+    def key(self) -> tuple[int, int]:
+        return self.group, self.roll
+
+
+class Stakes(Value, frozen=True, tag=int(Kind.STAKES)):
+    slot: Count
+    flow: Count
+    stakes: Annotated[tuple[Stake, ...], Meta(max_length=MAX_STAKES)] | None  # from here on, if all are known
+
+    @property
+    def key(self) -> Key:
+        return Kind.STAKES, 0, self.slot
+
+
+# Claims spread to every relay that carries a stream of their cluster.
+
+
+class Claim(Value, frozen=True):
+    """All that a deal needs to know of a stream."""
+
+    stream: Count
+    version: tuple[Serial, Serial]
+    layers: tuple[tuple[Extra, Extra], ...]  # kbps and utility, above the base layer's
+    stakes: tuple[Stake, ...]
+
+    def __post_init__(self) -> None:
+        rising = all(low < high for (low, _), (high, _) in pairwise(self.layers))
+        groups, size = {stake.key for stake in self.stakes}, len(self.layers) + len(self.stakes)
+        if not (rising and len(self.layers) > 1 and self.layers[0] == (0, 0)):
+            raise ValueError("not a ladder")
+        if not (0 < len(groups) == len(self.stakes) and size <= MAX_STAKES):
+            raise ValueError("not a stream's stakes")
+
+
+class Filed(Value, frozen=True, tag=int(Kind.FILED)):
+    slot: Count
+    claim: Claim
+
+    @property
+    def key(self) -> Key:
+        return Kind.FILED, 0, self.slot
 
 
 # A home's ledger, as sent to a witness and as sent back.
@@ -330,7 +388,7 @@ class Gone(Value, frozen=True, tag=int(Kind.GONE)):
 
 
 Fact: TypeAlias = Hearing | Capacity | Budget | Seat | Row | Prices
-Entry: TypeAlias = Fact | Echo | Open | Ask | Offer | Route | Saved | Manifest | Recall
+Entry: TypeAlias = Fact | Echo | Open | Ask | Offer | Route | Stakes | Filed | Saved | Manifest | Recall
 
 
 # Letters carry entries.
@@ -342,6 +400,7 @@ class Topic(IntEnum):
     FLOWS = 2
     LEDGER = 3  # to a witness
     COPY = 4  # from a witness
+    CLAIMS = 5  # to busy neighbours
 
 
 class Span(Value, frozen=True, tag=0):

@@ -8,13 +8,17 @@ import math
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from itertools import pairwise
+from typing import TypeAlias
 
 from airfare.protocol import constants as c
 from airfare.protocol.guarding.admission import seat_starts
-from airfare.protocol.guarding.trades import Step, Trades
+from airfare.protocol.guarding.calm import Calm
 from airfare.protocol.neighbourhood.groups import Members, digest
 from airfare.protocol.neighbourhood.market import Bidder, BusyLink, Costs, Market
 from airfare.protocol.wire import scaled
+
+Step: TypeAlias = tuple[Bidder, int]
+"""A stream and a number of layers."""
 
 
 @dataclass(slots=True)
@@ -28,19 +32,12 @@ class Shares:
 class Crowd:
     """A group and the streams in it. Loads are shares of its air, as of the last `weigh`."""
 
-    def __init__(self, members: Members, links: list[BusyLink], price: float) -> None:
+    def __init__(self, members: Members, links: list[BusyLink], price: float, formed_at: float) -> None:
         self.members, self.links, self.price, self.name = members, links, price, digest(members)
         self.seated = self.kept = self.asked = self.wanted = self.claimed = 0.0
         self.limit = c.LIMIT  # for new layers
-        self.calm = self.settled = False
-        self._trading = False
-        self._declined: set[Bidder] = set()  # while trading. To invite them again would start a cycle
-        self._stood = 0  # periods for which its price has stood still; below 0 during a thaw
-        self._standing_error = 0.0  # of that price
-
-    @property
-    def _bonus(self) -> int:
-        return c.SETTLED_BONUS if self.settled else c.CALM_BONUS if self._trading else c.HELD_BONUS
+        self.formed_at = formed_at
+        self.calm: Calm | None = None
 
     @property
     def overloaded(self) -> bool:
@@ -58,25 +55,14 @@ class Crowd:
             claimed += (link.budget or 0) * airtime
             variance += share * share * link.variance
         self.seated, self.kept, self.asked, self.wanted, self.claimed = seated, kept, asked, wanted, claimed
-        quiet = now - max([link.stirred_at for link in self.links])
-        self.calm = quiet >= c.CALM_S
-        steady = min(quiet, now - max([link.wished_at for link in self.links])) if self.calm else 0
-        self.settled = steady >= c.SETTLED_S
-        self._trading = self.calm and c.TRADING_S <= steady < c.SETTLED_S
-        if not self._trading:
-            self._declined.clear()
+        if now < max([self.formed_at, *[link.stirred_at for link in self.links]]) + c.CALM_S:
+            self.calm = None
+        else:
+            self.calm = self.calm or Calm(self.name, self.costs(lambda link: link.capacity), seated)
+            self.calm.weigh()
         # The less air is left above the base layers, the more picture a margin costs.
         margin = c.FADE_MARGIN * math.sqrt(variance) / max(asked, c.LIMIT) * max(0, 1 - seated / c.LIMIT) ** 2
         self.limit = c.LIMIT if self.calm else c.LIMIT - margin
-
-    def price_stands(self, error: float) -> bool:
-        """Asked once a period. Whole layers may leave a large error for good, so only a shift in it thaws a price."""
-        self._stood = self._stood + 1 if self.settled else 0
-        if self._stood <= c.THAW_GRACE:
-            self._standing_error = error
-        elif abs(error - self._standing_error) * c.SCALE > c.THAW_SHIFT:
-            self._stood = -c.THAW_PERIODS
-        return self._stood > 0
 
     def costs(self, capacity: Callable[[BusyLink], float]) -> Costs:
         costs: Costs = {}
@@ -118,22 +104,16 @@ class Crowd:
         used, waiting, refused = seat_starts(self.links, costs)
         shares = Shares(dict.fromkeys(waiting, 0), refused)
         costs = {bidder: cost for bidder, cost in costs.items() if bidder not in shares.offers}
-        order = [(bidder, number) for _, number, _, bidder in market.order(self._bonus) if bidder in costs]
+        order = [(bidder, number) for _, number, _, bidder in market.order() if bidder in costs]
         if not self.calm:
             order = _held_before_doubtful(order, costs)
-        first, invited = self._trade(order, costs, used)
-        offered = self._fill(first + order, costs, used)
-        if self._trading:
-            self._declined.update(bidder for bidder, layers in offered.items() if layers < bidder.asked)
-        for bidder, number in invited:
-            if bidder not in self._declined:
-                offered[bidder] = max(offered[bidder], number)
+        offered = self._fill(order, costs, used)
         shares.offers.update((bidder, layers) for bidder, layers in offered.items() if layers < bidder.want)
         return shares
 
     def _counts(self, bidder: Bidder, layers: int) -> bool:
-        """A layer takes room if it is asked for, or if this group is what it is waiting for, and not a broken path."""
-        return layers <= bidder.asked or (bidder.ask > 0 and self.name in bidder.blockers)
+        """A layer takes room once it is asked for. Unless its path is broken, also if it is dealt, or waits for us."""
+        return layers <= bidder.asked or (bidder.ask > 0 and (layers <= bidder.dealt or self.name in bidder.blockers))
 
     def _fill(self, order: list[Step], costs: Costs, used: float) -> dict[Bidder, int]:
         """A layer that does not count is offered if it would fit, so a stream blocked elsewhere wastes no air."""
@@ -152,16 +132,6 @@ class Crowd:
                 taken[bidder] = number if self._counts(bidder, number) else bidder.asked
                 used = others + cost * rates[taken[bidder] - 1]
         return offered
-
-    def _trade(self, order: list[Step], costs: Costs, used: float) -> tuple[list[Step], list[Step]]:
-        """The step that is to come first, if any; and others that would if they were asked for."""
-        if not self.calm or len(costs) > c.MAX_TRADERS:
-            return [], []
-        trades = Trades([step for step in order if self._counts(*step)], costs, c.LIMIT - used, self._bonus)
-        asked = trades.pay([(bidder, number) for bidder, number in order if number <= bidder.asked])
-        others = trades.pay([(b, n) for b, n in order if n > b.asked]) if self._trading else {}
-        bar = max(asked.values(), default=0) * c.TRADE_GAIN
-        return sorted(asked, key=asked.__getitem__)[-1:], [step for step, value in others.items() if value > bar]
 
 
 def _held_before_doubtful(order: list[Step], costs: Costs) -> list[Step]:

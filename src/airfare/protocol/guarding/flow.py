@@ -10,17 +10,32 @@ from airfare.model.ladder import MAX_LAYERS
 from airfare.model.stream import MAX_HOPS, Cause, Why
 from airfare.protocol.constants import BID_SPREAD_S, MAX_TOLL, PRICE_STEP, SPREAD_S
 from airfare.protocol.guarding.admission import outranks_any
+from airfare.protocol.guarding.calm import join
 from airfare.protocol.letters.feed import Haste
 from airfare.protocol.letters.peers import Peer
 from airfare.protocol.ports import Thin
-from airfare.protocol.wire import Ask, Kind, Offer, Open, Route, Row, Seat, Topic, Trouble, scaled, unscaled
+from airfare.protocol.wire import (
+    Ask,
+    Kind,
+    Offer,
+    Open,
+    Route,
+    Row,
+    Seat,
+    Stake,
+    Stakes,
+    Topic,
+    Trouble,
+    scaled,
+    unscaled,
+)
 
 if TYPE_CHECKING:
     from airfare.protocol.guarding.guard import Guard
     from airfare.protocol.guarding.holds import OwnLink
     from airfare.protocol.guarding.transit import Transit
 
-Upstream = Callable[[Offer | Route, Haste], None]
+Upstream = Callable[[Offer | Route | Stakes, Haste], None]
 
 FREE = scaled(0)
 
@@ -40,6 +55,10 @@ class Flow:
         self.cause: Cause | None = None  # of the trouble, or for a curious home
         self.moved = False
         self.blocker = 0  # the group that limits the offer
+        self.reach = 0
+        self.stakes: tuple[Stake, ...] | None = None  # in this link's groups
+        self._stakes_below: tuple[Stake, ...] | None = None
+        self._stakes_reported: tuple[Stake, ...] | None = None
         self.changed = False  # since its last update
         self.below: Offer | None = None
         self.report: Offer | None = None
@@ -127,7 +146,7 @@ class Flow:
         self.check()
         self.update()
 
-    def on_below(self, offer: Offer | None, route: Route | None) -> None:
+    def on_below(self, offer: Offer | None, route: Route | None, stakes: Stakes | None) -> None:
         """A dead end sends no route, so an offer that tells of one counts without it, as do those that follow."""
         if offer and offer.flow != self.serial:
             offer = None
@@ -138,7 +157,7 @@ class Flow:
         if self.below and not offer:
             self.fail()
             self.check()
-        self.below = offer
+        self.below, self._stakes_below = offer, stakes.stakes if stakes and stakes.flow == self.serial else None
         self.update()
 
     def check(self) -> None:
@@ -162,6 +181,10 @@ class Flow:
         assert self.link
         self.link.held += self.terms.kbps(layers) - self.terms.kbps(self.hold)
         self.hold, self.changed = layers, True
+
+    def stand(self, reach: int, stakes: tuple[Stake, ...] | None) -> None:
+        if (reach, stakes) != (self.reach, self.stakes):
+            self.reach, self.stakes, self.changed = reach, stakes, True
 
     def limit_to(self, layers: int, blocker: int) -> None:
         """An offer of nothing tells a start to wait, and takes back no base layer."""
@@ -220,7 +243,7 @@ class Flow:
             return
         wish, old = self.ask.wish, self._rows[-1][1] if self._rows else None
         demand = min(self.hold, self.cut), self.asked, wish.want, wish.bid, self.least[1]
-        row = Row(self.link.id, self.slot, self.serial, wish.admitted, *demand, self._pledged, wish.saved, wish.calm)
+        row = Row(self.link.id, self.slot, self.serial, wish.admitted, *demand, self._pledged, wish.saved, wish.dealt)
         if row != old:
             self._rows.append((self.transit.clock.now, row))
             self._expire_rows()
@@ -242,6 +265,10 @@ class Flow:
             haste, self.report = self._haste(report), report
             self._version, self.promised = report.version, max(self.promised, report.held)
             self._upstream(report, haste)
+        stakes = join(self.stakes, () if self.last else self._stakes_below)
+        if stakes != self._stakes_reported:
+            self._stakes_reported = stakes
+            self._upstream(Stakes(self.opened.slot, self.opened.flow, stakes), Haste.SOON)
 
     def _can_pledge(self) -> bool:
         """Once confirmed, a start may be admitted at any moment, so in a fade others would have to go for its sake."""
@@ -269,9 +296,9 @@ class Flow:
         version = self._version + bool(old and held < old.held)
         code = old.price if old and abs(scaled(price) - old.price) < PRICE_STEP else scaled(price)
         cause = cause if trouble or self.ask.wish.curious else None
-        calm = (not self.link or self.link.calm) and (not below or below.calm)
+        reach = min(self.reach, below.reach) if below else self.reach
         slot, flow = self.opened.slot, self.opened.flow
-        return Offer(slot, flow, version, held, offer, blocker, code, trouble, moved, cause, calm, self._doubts())
+        return Offer(slot, flow, version, held, offer, blocker, code, trouble, moved, cause, reach, self._doubts())
 
     def _doubts(self) -> int:
         """They go home ahead of a break, so that a relay that dies with that news in hand delays it but little."""
@@ -288,7 +315,8 @@ class Flow:
             return Haste.URGENT
         if not (old and self.ask.wish.rate) or (new.trouble, new.moved, new.doubts) != (trouble, old.moved, old.doubts):
             return Haste.PROMPT
-        return Haste.LAZY if (new.held, new.offer, new.cause) == (old.held, old.offer, old.cause) else Haste.SOON
+        same = (new.held, new.offer, new.cause, new.reach) == (old.held, old.offer, old.cause, old.reach)
+        return Haste.LAZY if same else Haste.SOON
 
     def _await_word(self) -> None:
         """The last hop can hold air without asking the destination, which may have just died."""
@@ -315,9 +343,8 @@ def _haste_of(old: Ask | None, new: Ask, below: int) -> Haste:
     if min(new.wish.want, new.offer, below) != min(old.wish.want, old.offer, below):
         return Haste.SOON if new.wish.rate else Haste.PROMPT
     frees = new.version != old.version or new.ceiling < old.ceiling or new.wish.rate < old.wish.rate
-    return (
-        Haste.SOON if frees or (new.wish.curious, new.wish.saved) != (old.wish.curious, old.wish.saved) else Haste.LAZY
-    )
+    same = (new.wish.curious, new.wish.saved, new.wish.dealt) == (old.wish.curious, old.wish.saved, old.wish.dealt)
+    return Haste.LAZY if same and not frees else Haste.SOON
 
 
 def _tighter(below: Offer, offer: int, cause: Cause | None) -> bool:

@@ -115,7 +115,11 @@ class Guard:
         prices = self.prices
         if groups != list(prices):
             prices = self._estate.bequeath(self.clock.now, self.saved or prices, groups, self.links)
-        self.crowds = [Crowd(group, [links[id_] for id_ in group], price) for group, price in prices.items()]
+        ages = {crowd.members: crowd.formed_at for crowd in self.crowds}
+        self.crowds = [
+            Crowd(group, [links[id_] for id_ in group], price, ages.get(group, self.clock.now))
+            for group, price in prices.items()
+        ]
         for own in self.links.values():
             own.crowds = [crowd for crowd in self.crowds if own.id in crowd.members]
         known = [link.variance for link in links.values() if link.sampled]

@@ -20,6 +20,7 @@ from airfare.protocol.constants import (
     PRICE_FLOOR,
     SPARE_SHARE,
 )
+from airfare.protocol.guarding.calm import standing
 from airfare.protocol.guarding.crowd import Crowd
 from airfare.protocol.letters.peers import Peer
 from airfare.protocol.neighbourhood.atlas import Atlas
@@ -53,8 +54,7 @@ class OwnLink:
         self.informed = False  # a round has ended, so its rivals are known
         self.voided = False  # its echoes were, and no round has ended since
         self.crowded = False  # base layers do not fit in one of its groups
-        self.calm = False  # all its groups are
-        self._quoted = 0, 0, False, False, False
+        self._quoted = 0, 0, False, False
         self._born_busy = atlas.board.busy and atlas.board.whole
         self._number = 0
         self._rounds: deque[Round] = deque()
@@ -101,9 +101,11 @@ class OwnLink:
             self.price = 1000 * sum(crowd.price for crowd in self.crowds) / self.facts.smooth
             self.toll = 1000 * PRICE_FLOOR / self.facts.smooth
         self.crowded = any(crowd.seated > LIMIT for crowd in self.crowds)
-        self.calm = all(crowd.calm for crowd in self.crowds)
-        self._quoted = scaled(self.price), scaled(self.toll), self.sighted, self.crowded, self.calm
-        for flow in self.flows.values():
+        self._quoted = scaled(self.price), scaled(self.toll), self.sighted, self.crowded
+        calms, entered = [crowd.calm for crowd in self.crowds if crowd.calm], self.facts.entered
+        for slot, flow in self.flows.items():
+            calm = calms and len(calms) == len(self.crowds) and slot in entered
+            flow.stand(*standing(calms, entered[slot][0]) if calm else (0, None))
             if flow.changed or old != self._quoted:
                 flow.update()
 

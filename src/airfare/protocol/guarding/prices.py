@@ -20,7 +20,7 @@ def next_price(crowd: Crowd) -> float:
     load = base = sum([cost * bidder.terms.rates[0] for bidder, cost in costs.items() if bidder.seated])
     levels = dict.fromkeys(costs, 1)
     error = marginal = 0.0
-    for worth, number, _, bidder in sorted(layer for each in costs for layer in each.layers(0)):
+    for worth, number, _, bidder in sorted(layer for each in costs for layer in each.layers(favoured=False)):
         rates, cost = bidder.terms.rates, costs[bidder]
         hopeless = base + cost * (rates[number - 1] - rates[0]) > crowd.limit  # so no price would bring it in or out
         # A blocker is old news in fading air, but in a calm it shows that this demand will never come.
@@ -33,8 +33,6 @@ def next_price(crowd: Crowd) -> float:
                 break
     if load <= crowd.limit:
         error = min(error, WANT_WORTH / SCALE) + 2 * math.log(max(load, 1e-9) / crowd.limit)
-    if crowd.price_stands(error):
-        return crowd.price
     if not marginal:
         return 0.0
     seed = PRICE_SEED * marginal

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from itertools import count
+from typing import TypeVar
 
 from airfare.model.stream import MAX_HOPS
 from airfare.protocol.clock import Alarm
@@ -11,7 +12,11 @@ from airfare.protocol.guarding.guard import Guard
 from airfare.protocol.letters.feed import Change, Haste, free_slot
 from airfare.protocol.letters.peers import Peer, Peers
 from airfare.protocol.ports import NextHop, Output
-from airfare.protocol.wire import Ask, Kind, Offer, Open, Route, Topic
+from airfare.protocol.wire import Ask, Kind, Offer, Open, Route, Stakes, Topic
+
+REPORTS = (Kind.OFFER, Kind.ROUTE, Kind.STAKES)
+
+_Report = TypeVar("_Report")
 
 
 class Transit:
@@ -57,8 +62,8 @@ class Transit:
             if kind in (Kind.OPEN, Kind.ASK):
                 self._follow(peer, slot)
             elif flow := self._to.get(peer, {}).get(slot):
-                offer, route = entries.get((Kind.OFFER, 0, slot)), entries.get((Kind.ROUTE, 0, slot))
-                flow.on_below(offer if isinstance(offer, Offer) else None, route if isinstance(route, Route) else None)
+                offer, route, stakes = (entries.get((each, 0, slot)) for each in REPORTS)
+                flow.on_below(_only(Offer, offer), _only(Route, route), _only(Stakes, stakes))
 
     def on_reach(self, peer: Peer) -> None:
         """A neighbour, or the link to it, has come or gone."""
@@ -113,7 +118,7 @@ class Transit:
         flow = flows.get(slot)
         if flow and (peer.forgotten or opened != flow.opened):
             self.close(flows.pop(slot))
-            for kind in (Kind.OFFER, Kind.ROUTE):
+            for kind in REPORTS:
                 lane.feed.drop((kind, 0, slot), Haste.LAZY)
             flow = None
         if isinstance(opened, Open) and isinstance(ask, Ask) and opened.flow == ask.flow and not peer.forgotten:
@@ -121,3 +126,7 @@ class Transit:
                 flows[slot] = self.open(opened, ask, lane.feed.put)
             elif ask != flow.ask:
                 flow.on_ask(ask)
+
+
+def _only(kind: type[_Report], entry: object) -> _Report | None:
+    return entry if isinstance(entry, kind) else None

@@ -26,7 +26,7 @@ from airfare.protocol.wire import Ack, Circular, Letter, Part, Poll, Pong, Span,
 SHORT = 0xFFFFFFFF  # the part of an epoch that addresses a letter
 MAX_STASH = 64  # letters from an epoch that is not verified yet
 MAX_HEADS = 12  # channels shared with one neighbour
-MAX_LANES = 2 * MAX_HEADS + 3
+MAX_LANES = 2 * MAX_HEADS + 4
 
 
 class Listener(Protocol):

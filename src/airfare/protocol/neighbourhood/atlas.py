@@ -6,6 +6,7 @@ a fact comes by several ways, none with a version: where copies differ, the caut
 
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
+from operator import attrgetter
 from typing import TypeAlias
 
 from airfare.protocol.constants import MAX_HEARD
@@ -36,6 +37,8 @@ Copies: TypeAlias = dict[Source, Fact]
 
 FACTS = (Hearing, Capacity, Budget, Seat, Row, Prices)
 ECHO: Key = (Kind.ECHO, 0, 0)
+
+_standing = attrgetter("kept", "ask", "admitted", "saved", "dealt")
 
 
 @dataclass(eq=False)
@@ -74,6 +77,12 @@ class Atlas:
         for link in (link_of(self.tag, peer.tag), link_of(peer.tag, self.tag)):
             if link in self._incident:
                 self.publish(Capacity(link, self._capacity(peer)))
+
+    def calm_streams(self) -> set[int]:
+        """The tags of those on our links, in either direction, whose whole paths are calm."""
+        self.market.settle()
+        links = [self.links[subject] for subject in self._incident & self.links.keys()]
+        return {bidder.tag for link in links for bidder, row in link.entered.values() if row.dealt}
 
     def stored_round(self, peer: Peer) -> int:
         """The round of our budget that the link's receiver shows on its board."""
@@ -161,10 +170,9 @@ class Atlas:
     def _file(self, key: Key, fact: Fact | None) -> None:
         kind, subject, slot = key
         link = self.links.get(subject) or self.links.setdefault(subject, BusyLink(subject))
+        if kind in (Kind.CAPACITY, Kind.SEAT) or (kind == Kind.ROW and _stirs(link.rows.get(slot), fact)):
+            link.stirred_at = self.peers.clock.now
         if isinstance(fact, Row):
-            old = link.rows.get(slot)
-            if not old or (old.want, old.calm) != (fact.want, fact.calm):
-                link.wished_at = self.peers.clock.now
             link.rows[slot] = fact
         elif isinstance(fact, Seat):
             link.seats[slot] = fact
@@ -178,8 +186,6 @@ class Atlas:
             link.budget = fact.kbps if isinstance(fact, Budget) else None
         else:
             link.prices = dict(fact.prices) if isinstance(fact, Prices) else {}
-        if kind in (Kind.CAPACITY, Kind.SEAT):
-            link.stirred_at = self.peers.clock.now
         if kind in (Kind.ROW, Kind.SEAT):
             self.market.touch(link, slot)
         if link.budget is None and not (link.capacity or link.seats or link.rows or link.prices):
@@ -276,6 +282,13 @@ def _cautious(key: Key, copies: Copies) -> Fact | None:
     return copies.get((Topic.BOARD, subject >> 32)) or copies[min(copies)]
 
 
+def _stirs(old: Row | None, new: Fact | None) -> bool:
+    """Does it end a calm? On a calm path, only a cap changes what is wanted."""
+    if not (old and isinstance(new, Row)) or (old.admitted, old.seated) != (new.admitted, new.seated):
+        return True
+    return bool(old.dealt and new.dealt and old.want != new.want)
+
+
 def _update(feed: Feed, key: Key, fact: Fact | None) -> None:
     if fact is None:
         feed.drop(key, Haste.SOON)
@@ -288,8 +301,7 @@ def haste_of(old: Entry | None, new: Entry | None) -> Haste:
     if isinstance(new, Row) and isinstance(old, Row):
         if (new.kept and not old.kept) or (new.ask and not old.ask) or new.pledged > old.pledged:
             return Haste.PROMPT
-        same = (new.kept, new.ask, new.admitted, new.saved) == (old.kept, old.ask, old.admitted, old.saved)
-        return Haste.LAZY if same else Haste.SOON
+        return Haste.LAZY if _standing(new) == _standing(old) else Haste.SOON
     if isinstance(new, Capacity):
         return Haste.SOON if isinstance(old, Capacity) and 0 < old.kbps < new.kbps else Haste.URGENT
     if isinstance(new, Budget) and isinstance(old, Budget):

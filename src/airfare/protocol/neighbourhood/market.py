@@ -7,30 +7,30 @@ from operator import attrgetter
 from typing import TypeAlias
 from zlib import crc32
 
-from airfare.protocol.constants import FADE_CLIP, FADE_MEMORY_S, PRICE_PERIOD_S, SMOOTHING_S
-from airfare.protocol.wire import Rank, Row, Seat, Terms, unscaled
+from airfare.protocol.constants import FADE_CLIP, FADE_MEMORY_S, HELD_BONUS, PRICE_PERIOD_S, SMOOTHING_S
+from airfare.protocol.wire import Rank, Row, Seat, Terms, stream_tag
 
 Layer: TypeAlias = tuple[float, int, Rank, "Bidder"]
 """Its worth, negated so that the best sorts first; its number; its stream's rank; and whose it is."""
 
-_demand = attrgetter("admitted", "saved", "kept", "ask", "want", "bid", "blocker")
+_demand = attrgetter("admitted", "saved", "kept", "ask", "want", "dealt", "bid", "blocker")
 
 
 class Bidder:
     """A stream, as the rows on all its links show it."""
 
     def __init__(self, terms: Terms) -> None:
-        self.terms, self.rank = terms, terms.rank
+        self.terms, self.rank, self.tag = terms, terms.rank, stream_tag(terms.home, terms.name)
         self.tiebreak = crc32(terms.name.encode()) / 2**32  # so that equal streams do not move together
         self.rows: dict[tuple[int, int], Row] = {}
         self.admitted = self.saved = self.seated = False
-        self.kept = self.ask = self.asked = self.want = self.bid = 0
+        self.kept = self.ask = self.asked = self.want = self.dealt = self.bid = 0
         self.blockers: set[int] = set()
-        self._layers: dict[int, list[Layer]] = {}
+        self._layers: dict[bool, list[Layer]] = {}
 
     def refresh(self) -> None:
-        admitted, saved, kept, ask, want, bid, blockers = zip(*map(_demand, self.rows.values()), strict=True)
-        self.admitted, self.saved, self.bid = any(admitted), any(saved), min(bid)
+        admitted, saved, kept, ask, want, dealt, bid, blockers = zip(*map(_demand, self.rows.values()), strict=True)
+        self.admitted, self.saved, self.dealt, self.bid = any(admitted), any(saved), min(dealt), min(bid)
         self.ask = min(max(ask), max(min(ask), 1))  # a cut on one link is as good as made on all
         self.kept = min(max(kept), max(self.ask, 1))
         self.want = min(max(self.kept, self.ask, *want), len(self.terms.rates))
@@ -39,24 +39,18 @@ class Bidder:
         self.seated = self.admitted and (self.kept > 0 or self.ask > 0)
         self._layers.clear()
 
-    def layers(self, bonus: int) -> list[Layer]:
-        """The wanted layers above the base. A layer's worth is its slope over the bid, the same at every guard."""
-        if bonus not in self._layers:
-            price = self.bid + self.tiebreak
-            self._layers[bonus] = [
-                (price - slope - bonus * (number <= self.kept), number, self.rank, self)
-                for number, slope in enumerate(self.terms.slopes[: max(self.want - 1, 0)], 2)
-            ]
-        return self._layers[bonus]
+    def layers(self, favoured: bool) -> list[Layer]:
+        """The wanted layers above the base. A layer's worth is its slope over the bid, the same at every guard.
 
-    def values(self, bonus: int) -> list[float]:
-        """The utility of each number of layers, over the bid, with a bonus for what is held."""
-        rates, utilities = self.terms.rates, [0.0]
-        for kbps, slope in zip(rates[1:], self.terms.slopes, strict=True):
-            worth = unscaled(slope - self.bid - self.tiebreak)
-            utilities.append(max(low + worth * (kbps - rates[n]) for n, low in enumerate(utilities)))
-        held = utilities[min(max(self.kept, 1), len(rates)) - 1]
-        return [utility + (unscaled(bonus) - 1) * min(utility, held) for utility in utilities]
+        If `favoured`, those that are held have a bonus, and those that were dealt come before all.
+        """
+        if favoured not in self._layers:
+            price, (dealt, kept) = self.bid + self.tiebreak, (self.dealt, self.kept) if favoured else (0, 0)
+            self._layers[favoured] = [
+                (-math.inf if n <= dealt else price - slope - HELD_BONUS * (n <= kept), n, self.rank, self)
+                for n, slope in enumerate(self.terms.slopes[: max(self.want - 1, 0)], 2)
+            ]
+        return self._layers[favoured]
 
     def step_worth(self, layer: int) -> float:
         """A layer is worth at least as much as those that need it."""
@@ -84,7 +78,6 @@ class BusyLink:
     asked: float = 0
     wanted: float = 0
     stirred_at: float = -math.inf  # when its capacity or its streams last changed
-    wished_at: float = -math.inf  # when a stream's want, or the calm of its whole path, last changed
     smooth: float = 0  # capacity, for pricing
     sampled: float = 0
     variance: float = 0  # of a period's step in ln(capacity)
@@ -111,7 +104,7 @@ class Market:
     def __init__(self) -> None:
         self.bidders: dict[Rank, Bidder] = {}
         self._changed: dict[BusyLink, set[int]] = {}  # slots
-        self._orders: dict[int, list[Layer]] = {}
+        self._order: list[Layer] | None = None
 
     def touch(self, link: BusyLink, slot: int) -> None:
         self._changed.setdefault(link, set()).add(slot)
@@ -138,14 +131,14 @@ class Market:
         """The groups that some stream waits for."""
         return set[int]().union(*[bidder.blockers for bidder in self.bidders.values()])
 
-    def order(self, bonus: int) -> list[Layer]:
-        """All wanted layers, best first, with a bonus for those that are held."""
-        if bonus not in self._orders:
-            self._orders[bonus] = sorted(chain.from_iterable([each.layers(bonus) for each in self.bidders.values()]))
-        return self._orders[bonus]
+    def order(self) -> list[Layer]:
+        """All wanted layers, in the order in which they get air."""
+        if self._order is None:
+            self._order = sorted(chain.from_iterable([each.layers(favoured=True) for each in self.bidders.values()]))
+        return self._order
 
     def _refresh(self, bidder: Bidder) -> None:
-        self._orders.clear()
+        self._order = None
         if bidder.rows:
             bidder.refresh()
         else:

@@ -21,6 +21,7 @@ from airfare.model.stream import (
     State,
     Stop,
     Stream,
+    Version,
     Why,
 )
 from airfare.protocol.clock import Alarm
@@ -34,6 +35,7 @@ from airfare.protocol.constants import (
     REMEMBER_S,
     REQUEST_S,
 )
+from airfare.protocol.deals.dealer import Dealer
 from airfare.protocol.disk import Disk, Shelf
 from airfare.protocol.guarding.transit import Transit
 from airfare.protocol.letters.feed import free_slot
@@ -52,8 +54,8 @@ class Waiter:
 
 
 class Home:
-    def __init__(self, transit: Transit, disk: Disk, shelf: Shelf, trust_disk: bool) -> None:
-        self.transit, self.name, self.clock = transit, transit.name, transit.clock
+    def __init__(self, transit: Transit, dealer: Dealer, disk: Disk, shelf: Shelf, trust_disk: bool) -> None:
+        self.transit, self.dealer, self.name, self.clock = transit, dealer, transit.name, transit.clock
         self.ledger = Ledger(transit.peers, disk, shelf, trust_disk, self._on_progress)
         self.ready = False
         self._sessions: dict[str, Session] = {}
@@ -61,7 +63,7 @@ class Home:
         self._ended: dict[Session, float] = {}  # until when, oldest first
         self._expiry = Alarm(self.clock, self._expire)
         self._waiters: dict[str, deque[Waiter]] = {}  # by stream
-        self._waiting = self._grants = 0
+        self._waiting = self._versions = 0
 
     def request(self, ticket: int, request: Request) -> None:
         waiter = Waiter(ticket, request, Alarm(self.clock, lambda: self._give_up(waiter)))
@@ -100,7 +102,7 @@ class Home:
 
     def resume(self, old: "Home") -> None:
         """Takes over the sessions of a life that was paused, and finds their paths again."""
-        self.ready, self._grants = True, old._grants
+        self.ready, self._versions = True, old._versions
         self.ledger.resume(old.ledger)
         for name, was in old._sessions.items():
             if was.admitted:
@@ -122,9 +124,12 @@ class Home:
         bids = sorted(lease.offer.price for lease in leases if lease.offer) or terms.slopes or (0,)
         return bids[len(bids) // 2]
 
+    def next_version(self) -> Version:
+        self._versions += 1
+        return self.ledger.incarnation, self._versions
+
     def issue(self, grant: Grant) -> Grant:
-        self._grants += 1
-        grant = replace(grant, version=(self.ledger.incarnation, self._grants))
+        grant = replace(grant, version=self.next_version())
         self.transit.outputs.append(grant)
         return grant
 

@@ -7,19 +7,23 @@ from airfare.model.ladder import MAX_LAYERS
 from airfare.model.stream import Cause, Why
 from airfare.protocol.clock import Alarm
 from airfare.protocol.constants import APPLY_S, DOUBT_S, HOP_S, MENDING_S, TURN_TRIPS, WANT_WORTH
+from airfare.protocol.deals.dealer import Claimant
 from airfare.protocol.guarding.transit import Transit
 from airfare.protocol.letters.feed import Haste
-from airfare.protocol.wire import Ask, Offer, Open, Route, Terms, Trouble, Wish
+from airfare.protocol.wire import Ask, Offer, Open, Route, Stake, Stakes, Terms, Trouble, Wish
 
 
 class Lease:
-    def __init__(self, transit: Transit, terms: Terms, admitted: bool, wake: Alarm, guess: int) -> None:
+    def __init__(
+        self, transit: Transit, terms: Terms, admitted: bool, wake: Alarm, guess: int, claimant: Claimant
+    ) -> None:
         """`wake` rings when it needs to be steered. A `guess` at the price lets it ask for its layer at once."""
-        self._transit, self._terms, self._wake = transit, terms, wake
+        self._transit, self._terms, self._wake, self._claimant = transit, terms, wake, claimant
         self.opened_at = transit.clock.now
         self._broken_at = self.opened_at  # when the news of its latest break came
         self.offer: Offer | None = None
         self.path: tuple[str, ...] = ()
+        self._stakes: tuple[Stake, ...] = ()
         self.confirmed = 0  # layers held on every hop
         self.rate = 0
         self._sent_until = -math.inf  # the sender may be above `rate` until then
@@ -79,7 +83,7 @@ class Lease:
         bid, want, waits = old.wish.bid, min(top, old.wish.want), False
         if offer:
             bid = offer.price
-            want = top if offer.calm else min(top, max(self.rate, self._want(bid)))
+            want = min(top, offer.reach or max(self.rate, self._want(bid)))
             waits = offer.trouble >= Trouble.BROKEN or (self._too_late and not admitted)
             self.confirmed = min(self.confirmed, want, max(offer.offer, 1))
         rate = self.confirmed if saved else 0
@@ -89,13 +93,17 @@ class Lease:
         if now < self._sent_until:
             rate, ceiling = max(rate, old.wish.rate), max(ceiling, old.ceiling)
             self._wake.by(self._sent_until)
-        wish = Wish(admitted, waits, 0 if leaving else rate, want, bid, curious, saved, bool(offer and offer.calm))
+        calm = offer and offer.reach
+        self._claimant.claim(self._stakes if calm else (), want, self.rate)
+        dealt = self._claimant.dealt if calm else 0
+        wish = Wish(admitted, waits, 0 if leaving else rate, want, bid, curious, saved, dealt)
         self._ask = Ask(0, 0, offer.version if offer else 0, ceiling, MAX_LAYERS, 0, wish)
         if self._ask != old:
             self._flow.on_ask(self._ask)
 
     def close(self) -> None:
         """Its air is freed once the sender has had time to fall silent."""
+        self._claimant.withdraw()
         delay = APPLY_S if self._ask.wish.saved and self._ask.ceiling else 0
         Alarm(self._transit.clock, lambda: self._transit.close(self._flow)).within(delay)
 
@@ -115,11 +123,13 @@ class Lease:
     def _want(self, bid: int) -> int:
         return max((n for n, slope in enumerate(self._terms.slopes, 2) if slope - bid >= WANT_WORTH), default=1)
 
-    def _on_report(self, report: Offer | Route, _: Haste) -> None:
+    def _on_report(self, report: Offer | Route | Stakes, _: Haste) -> None:
         if isinstance(report, Offer):
             if report.trouble is Trouble.BROKEN and self.trouble is not Trouble.BROKEN:
                 self._broken_at = self._transit.clock.now
             self.offer = report
+        elif isinstance(report, Stakes):
+            self._stakes = report.stakes or ()
         elif report.path != self.path:
             self.path, hops = report.path, max(len(report.path) - 1, 1)
             trip_s = min((self._transit.clock.now - self.opened_at) / hops, 2 * HOP_S)

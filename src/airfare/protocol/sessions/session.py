@@ -9,8 +9,9 @@ from airfare.model.ladder import layers_under, slopes
 from airfare.model.stream import MAX_HOPS, Cause, Explanation, Grant, State, Version, Why
 from airfare.protocol.clock import Alarm
 from airfare.protocol.constants import ADMISSION_S, HOP_S, MOVE_S, REPRIEVE_S, SECOND_TRY_S, SYNC_WAIT_S
+from airfare.protocol.deals.dealer import Claimant
 from airfare.protocol.sessions.lease import Lease
-from airfare.protocol.wire import Saved, Terms, Trouble, scaled, unscaled
+from airfare.protocol.wire import Saved, Terms, Trouble, scaled, stream_tag, unscaled
 
 if TYPE_CHECKING:
     from airfare.protocol.sessions.home import Home
@@ -215,7 +216,9 @@ class Session:
 
     def _open(self, admitted: bool) -> Lease:
         self._terms = replace(self._terms, lease=self._terms.lease + 1)
-        return Lease(self.home.transit, self._terms, admitted, self.alarm, self.home.guess(self._terms))
+        home, tag = self.home, stream_tag(self.home.name, self.stream.name)
+        claimant = Claimant(home.dealer, tag, self.stream, home.next_version, self.alarm)
+        return Lease(home.transit, self._terms, admitted, self.alarm, home.guess(self._terms), claimant)
 
     def _reopen(self) -> None:
         self._drop(self.lease, self._next)

@@ -1,0 +1,108 @@
+"""The claims of every cluster that a relay's streams are in, flooded between busy neighbours.
+
+A claim is never withdrawn. It is replaced by a later one, or else forgotten when nothing leads to it: a stake names
+its group's members, so the claims of streams that have left soon share no group with those of streams that run.
+"""
+
+from collections.abc import Callable, Iterable, Iterator
+from itertools import chain, islice
+from typing import TypeAlias
+
+from airfare.protocol.clock import Alarm
+from airfare.protocol.constants import FLOOD_GAP_S, KEEP_CLAIM_S, MAX_CLAIMS, REVIEW_S
+from airfare.protocol.letters.feed import Haste, free_slot
+from airfare.protocol.letters.peers import Peer, Peers
+from airfare.protocol.wire import Claim, Filed, Topic
+
+Cluster: TypeAlias = dict[int, Claim]
+"""By stream: claims that are joined by the groups that they share."""
+
+
+class Register:
+    def __init__(self, peers: Peers, carried: Callable[[], set[int]], on_change: Callable[[], None]) -> None:
+        """`carried` gives the streams on our links whose paths are calm."""
+        self._peers, self._carried, self._on_change = peers, carried, on_change
+        self.clusters: list[Cluster] = []
+        self._latest: dict[int, Claim] = {}  # of each stream that we or a neighbour have on file
+        self._slots: dict[int, int] = {}  # of those that we have
+        self._spare: dict[int, float] = {}  # of those, the ones that are in none of our clusters, and until when
+        self._interests: tuple[set[int], list[Peer]] | None = None  # as last reviewed; None after news
+        self._alarm = Alarm(peers.clock, self._review)
+
+    def file(self, claims: Iterable[Claim]) -> None:
+        for claim in claims:
+            old = self._latest.get(claim.stream)
+            if not old or old.version < claim.version:
+                self._latest[claim.stream] = claim
+        self._interests = None
+        self._alarm.within(FLOOD_GAP_S)
+
+    def _review(self) -> None:
+        carried, readers = interests = self._carried(), [peer for peer in self._peers if peer.subscriptions]
+        lapsed = [stream for stream, until in self._spare.items() if until <= self._peers.clock.now]
+        self._forget(lapsed)
+        if lapsed or interests != self._interests:
+            self._interests = interests
+            self._gather(carried)
+            shown = {peer: _shown(peer) for peer in self._peers if peer in readers or (Topic.CLAIMS, 0) in peer.lanes}
+            for peer, theirs in shown.items():
+                self._tell(peer, self._due(theirs, carried) if peer.subscriptions else None)
+            alive = set(self._slots).union(*shown.values())
+            self._latest = {stream: claim for stream, claim in self._latest.items() if stream in alive}
+            self._on_change()
+        if self._latest:
+            self._alarm.within(REVIEW_S)
+
+    def _gather(self, carried: set[int]) -> None:
+        """A full register takes in no more, so a cluster that is too large is simply never whole."""
+        found = [*chain.from_iterable(_clusters(self._latest, sorted(carried)))]
+        spare = sorted(self._slots.keys() - found)
+        self._spare = {stream: self._spare.get(stream, self._peers.clock.now + KEEP_CLAIM_S) for stream in spare}
+        self._forget(spare[: max(0, len(found) + len(spare) - MAX_CLAIMS)])
+        taken = set(self._slots.values())
+        for stream in [stream for stream in found if stream not in self._slots][: MAX_CLAIMS - len(taken)]:
+            self._slots[stream] = free_slot(taken)
+            taken.add(self._slots[stream])
+        self.clusters = list(_clusters({stream: self._latest[stream] for stream in self._slots}, sorted(carried)))
+
+    def _forget(self, streams: list[int]) -> None:
+        for stream in streams:
+            del self._slots[stream], self._spare[stream]
+
+    def _due(self, theirs: Cluster, carried: set[int]) -> set[int]:
+        """A neighbour sees the claims of our own streams, and all that it lacks of any cluster that it is in."""
+        shared = chain.from_iterable(each.items() for each in self.clusters if not each.keys().isdisjoint(theirs))
+        return carried | {stream for stream, claim in shared if theirs.get(stream) != claim}
+
+    def _tell(self, peer: Peer, due: set[int] | None) -> None:
+        """What has been sent stays while we have it, or two that had crossed would each be taken back."""
+        feed = peer.lane(Topic.CLAIMS).feed
+        for key, filed in list(feed.entries.items()):
+            if due is None or not isinstance(filed, Filed) or self._slots.get(filed.claim.stream) != filed.slot:
+                feed.drop(key, Haste.LAZY)
+        for stream in sorted(self._slots.keys() & (due or ())):
+            feed.put(Filed(self._slots[stream], self._latest[stream]), Haste.SOON)
+
+
+def _shown(peer: Peer) -> Cluster:
+    entries = peer.lane(Topic.CLAIMS).mirror.entries.values()
+    return {entry.claim.stream: entry.claim for entry in islice(entries, MAX_CLAIMS) if isinstance(entry, Filed)}
+
+
+def _clusters(claims: dict[int, Claim], streams: Iterable[int]) -> Iterator[Cluster]:
+    """Those that any of the `streams` is in, each with its nearest claims first."""
+    members: dict[tuple[int, int], list[Claim]] = {}
+    for claim in claims.values():
+        for stake in claim.stakes:
+            members.setdefault(stake.key, []).append(claim)
+    seen: set[int] = set()
+    for stream in streams:
+        if stream in claims and stream not in seen:
+            found = [claims[stream]]
+            seen.add(stream)
+            for claim in found:
+                for other in chain.from_iterable([members.pop(stake.key, ()) for stake in claim.stakes]):
+                    if other.stream not in seen:
+                        seen.add(other.stream)
+                        found.append(other)
+            yield {claim.stream: claim for claim in found}

@@ -1,0 +1,46 @@
+"""A group in which nothing has changed for a while, and its streams' stakes in the air above their base layers."""
+
+from airfare.protocol.constants import LIMIT, MAX_STAKES
+from airfare.protocol.neighbourhood.market import Bidder, Costs
+from airfare.protocol.wire import Stake
+
+
+class Calm:
+    """It ends as soon as any of what it is made from changes."""
+
+    def __init__(self, name: int, costs: Costs, seated: float) -> None:
+        self._name = name
+        self._rooms = {bidder: max(LIMIT - seated, 1e-12) / cost for bidder, cost in costs.items()}
+        self.reaches = {bidder: _reach(bidder, room) for bidder, room in self._rooms.items()}
+        self.stakes: dict[Bidder, Stake] | None = None  # known while all its streams' paths are calm
+
+    def weigh(self) -> None:
+        """A group in which all that is wanted fits is nobody's concern, and so joins no streams into a cluster."""
+        if not all(bidder.dealt for bidder in self._rooms if bidder.seated):
+            self.stakes = None
+        elif self.stakes is None:
+            rooms = {bidder: room for bidder, room in self._rooms.items() if bidder.seated and bidder.want > 1}
+            wanted = sum([(each.terms.kbps(each.want) - each.terms.rates[0]) / room for each, room in rooms.items()])
+            roll = sum([bidder.tag for bidder in rooms])
+            self.stakes = {bidder: Stake(self._name, roll, room) for bidder, room in rooms.items() if wanted > 1}
+
+
+def standing(calms: list[Calm], bidder: Bidder) -> tuple[int, tuple[Stake, ...] | None]:
+    """A stream's reach in all these groups, and its stakes, if they are known."""
+    known = [calm.stakes for calm in calms if calm.stakes is not None]
+    stakes = tuple([each[bidder] for each in known if bidder in each]) if len(known) == len(calms) else None
+    return min([calm.reaches.get(bidder, 0) for calm in calms], default=0), stakes
+
+
+def join(ours: tuple[Stake, ...] | None, onward: tuple[Stake, ...] | None) -> tuple[Stake, ...] | None:
+    """Two hops in one group both have a stake in it, and the same."""
+    if ours is None or onward is None:
+        return None
+    stakes = {stake.group: stake for stake in (*onward, *ours)}
+    return tuple([stakes[group] for group in sorted(stakes)]) if len(stakes) <= MAX_STAKES else None
+
+
+def _reach(bidder: Bidder, room: float) -> int:
+    """The layers that would fit if no other stream had more than its base."""
+    rates = bidder.terms.rates
+    return sum([kbps - rates[0] <= room for kbps in rates])

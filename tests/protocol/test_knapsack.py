@@ -1,0 +1,75 @@
+"""The search for a deal, against an exact solver."""
+
+from itertools import accumulate
+from random import Random
+
+import numpy as np
+import pytest
+from scipy.sparse import csr_array
+
+from airfare.lab.audit.optimum import Problem, solve
+from airfare.protocol.constants import MAX_STAKES
+from airfare.protocol.deals.knapsack import search
+from airfare.protocol.letters.feed import SPAN_ROOM
+from airfare.protocol.wire import Claim, Filed, Stake, encode
+
+
+def draw_claims(rng, streams, groups):
+    """Ladders of any shape, with weights far apart, and some streams alike."""
+    claims, rooms = [], [rng.uniform(2_000, 2_000 + 6_000 * streams / groups) for _ in range(groups)]
+    for stream in range(streams):
+        first, weight = rng.randrange(groups), rng.choice([0.1, 1, 1, 1, 10])
+        steps = [(rng.randrange(100, 3000), weight * rng.random() ** 2) for _ in range(rng.choice([1, 2, 4, 4, 12]))]
+        layers = ((0, 0.0), *accumulate(steps, lambda low, step: (low[0] + step[0], low[1] + step[1])))
+        stakes = tuple(
+            Stake(n, 0, rooms[n] * rng.uniform(0.3, 1)) for n in range(groups)[first : first + rng.randint(1, 5)]
+        )
+        if claims and rng.random() < 0.2:
+            layers, stakes = claims[-1].layers, claims[-1].stakes
+        claims.append(Claim(stream, (0, 0), layers, stakes))
+    return claims
+
+
+def dealt(claims):
+    steps = search(claims)
+    while True:
+        try:
+            next(steps)
+        except StopIteration as done:
+            return done.value
+
+
+def share_of_optimum(claims):
+    cells = [(1 / stake.room, stake.group, claim.stream) for claim in claims for stake in claim.stakes]
+    shares, rows, columns = zip(*cells, strict=True)
+    airtime = csr_array((shares, (np.int32(rows), np.int32(columns))))
+    ladders = [np.array(claim.layers) for claim in claims]
+    best = solve(Problem([each[:, 0] for each in ladders], [each[:, 1] for each in ladders], airtime, 1.0))
+    chosen = np.array([ladders[stream][layers - 1] for stream, layers in sorted(dealt(claims).items())])
+    assert (airtime @ chosen[:, 0]).max() <= 1 + 1e-12
+    return chosen[:, 1].sum() / best.bound if best.bound > 1e-9 else 1
+
+
+@pytest.mark.parametrize(("streams", "groups"), [(2, 1), (6, 3), (20, 1), (20, 12), (60, 20)])
+def test_a_deal_fits_and_is_close_to_the_optimum(streams, groups):
+    assert min(share_of_optimum(draw_claims(Random(seed), streams, groups)) for seed in range(10)) > 0.97
+
+
+def test_the_largest_claim_fits_in_a_datagram():
+    stakes = tuple(Stake(2**32 - 1 - n, 2**47, 0.1) for n in range(MAX_STAKES - 2))
+    assert len(encode(Filed(999, Claim(2**32 - 1, (2**52, 2**52), ((0.0, 0.0), (0.1, 0.1)), stakes)))) <= SPAN_ROOM
+
+
+@pytest.mark.parametrize(
+    ("layers", "groups"),
+    [
+        (((0, 0),), [1]),
+        (((1, 0), (2, 1)), [1]),
+        (((0, 0), (0, 1)), [1]),
+        (((0, 0), (1, 1)), [1, 1]),
+        (((0, 0), (1, 1)), []),
+    ],
+)
+def test_a_claim_that_could_not_be_dealt_is_no_claim(layers, groups):
+    with pytest.raises(ValueError, match="not a"):
+        Claim(1, (0, 0), layers, tuple(Stake(group, 0, 1.0) for group in groups))
