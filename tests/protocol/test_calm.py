@@ -6,7 +6,7 @@ from airfare.lab.scenario import Cap, Crash, Partition, Restart, Stop
 from airfare.lab.simulator import Simulation
 from airfare.protocol.constants import KEEP_CLAIM_S
 from airfare.protocol.deals import register
-from airfare.protocol.wire import Topic
+from airfare.protocol.wire import Topic, stream_tag
 from tests.protocol.meshes import LADDERS, kept_promises, link, mesh, rates, start
 
 LUMPY = LADDERS | {
@@ -27,11 +27,8 @@ def settled_rates(mbps, *ladders):
     return [simulation.grant(each.stream).kbps for each in starts]
 
 
-def chain(*events, duration_s):
-    """Each stream shares a link with the next, and only one of two can have its second layer there.
-
-    Every other stream is denser and is worth less, so it takes five moves at once to get from them to the best.
-    """
+def five_in_a_row(*events, duration_s):
+    """Each stream shares a link with the next, on which only one of the two can have its second layer."""
     links = [link(ends, 3, channel=n) for n, ends in enumerate(["bc", "cd", "de", "ef"], 1)]
     links += [link("ab", channel=5), link("fg", channel=6), link("ag", channel=7)]
     ladders = ["fine", "short", "fine", "short", "fine"]
@@ -62,7 +59,7 @@ def test_a_deal_can_fill_a_group_to_exactly_its_limit():
 
 
 def test_streams_that_share_no_group_trade_together():
-    simulation, _ = kept_promises(chain(duration_s=36))
+    simulation, _ = kept_promises(five_in_a_row(duration_s=36))
     assert raised(simulation) == ["bc", "ce", "ef"]
 
 
@@ -76,23 +73,24 @@ def test_streams_that_share_no_group_trade_together():
     ],
 )
 def test_a_new_deal_follows_a_change(events, best):
-    simulation, _ = kept_promises(chain(*events, duration_s=events[-1].t + 31))
+    simulation, _ = kept_promises(five_in_a_row(*events, duration_s=events[-1].t + 31))
     assert raised(simulation) == best
 
 
 def test_claims_stop_travelling_in_a_calm_and_are_forgotten_after_their_streams():
-    simulation = Simulation(chain(*[Stop(60, name) for name in ("bc", "ce", "ef")], duration_s=200))
+    simulation = Simulation(five_in_a_row(*[Stop(60, name) for name in ("bc", "ce", "ef")], duration_s=200))
     simulation.run_until(30)
     heads = [feed.head for feed in claim_feeds(simulation)]
     simulation.run_until(59)
     assert any(heads) and heads == [feed.head for feed in claim_feeds(simulation)]
     simulation.run_until(80 + KEEP_CLAIM_S)
-    assert {len(host.relay._life.dealer.register._latest) for host in simulation.hosts.values()} == {0, 2}
+    kept = {entry.claim.stream for feed in claim_feeds(simulation) for entry in feed.entries.values()}
+    assert kept == {stream_tag("b", "bd"), stream_tag("d", "df")}
 
 
 def test_a_cluster_that_is_too_large_is_left_to_prices_and_falls_silent(monkeypatch):
     monkeypatch.setattr(register, "MAX_CLAIMS", 3)
-    simulation = Simulation(chain(duration_s=60))
+    simulation = Simulation(five_in_a_row(duration_s=60))
     simulation.run_until(30)
     heads = [feed.head for feed in claim_feeds(simulation)]
     simulation.run_until(59)

@@ -67,7 +67,6 @@ def test_the_largest_claim_fits_in_a_datagram():
         (((1, 0), (2, 1)), [1]),
         (((0, 0), (0, 1)), [1]),
         (((0, 0), (1, 1)), [1, 1]),
-        (((0, 0), (1, 1)), []),
     ],
 )
 def test_a_claim_that_could_not_be_dealt_is_no_claim(layers, groups):

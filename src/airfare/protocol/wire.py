@@ -319,7 +319,7 @@ class Stakes(Value, frozen=True, tag=int(Kind.STAKES)):
 
 
 class Claim(Value, frozen=True):
-    """All that a deal needs to know of a stream."""
+    """All that a deal needs to know of a stream. One with no stakes only replaces an earlier one."""
 
     stream: Count
     version: tuple[Serial, Serial]
@@ -329,9 +329,9 @@ class Claim(Value, frozen=True):
     def __post_init__(self) -> None:
         rising = all(low < high for (low, _), (high, _) in pairwise(self.layers))
         groups, size = {stake.key for stake in self.stakes}, len(self.layers) + len(self.stakes)
-        if not (rising and len(self.layers) > 1 and self.layers[0] == (0, 0)):
+        if self.stakes and not (rising and len(self.layers) > 1 and self.layers[0] == (0, 0)):
             raise ValueError("not a ladder")
-        if not (0 < len(groups) == len(self.stakes) and size <= MAX_STAKES):
+        if len(groups) < len(self.stakes) or size > MAX_STAKES:
             raise ValueError("not a stream's stakes")
 
 

@@ -41,7 +41,7 @@ class Dealer:
         self._deals: list[Deal] = []
 
     def review(self) -> None:
-        ours = {claim.stream for claim in self.claimants.values()}
+        ours = {claim.stream for claim in self.claimants.values() if claim.stakes}
         whole = [each for each in self.register.clusters if not ours.isdisjoint(each) and _whole(each)]
         for deal in [deal for deal in self._deals if deal.cluster not in whole]:
             deal.alarm.cancel()
@@ -64,11 +64,13 @@ class Claimant:
         self._claim: Claim | None = None  # the latest
         self.dealt = 1
 
-    def claim(self, stakes: tuple[Stake, ...], want: int, held: int) -> None:
+    def claim(self, stakes: tuple[Stake, ...] | None, want: int, held: int) -> None:
         """One that is as it was before a disturbance stands again, for the cluster still has it."""
-        if not (stakes and 1 < want <= MAX_STAKES - len(stakes)):
+        if stakes is None:
             self.withdraw()
             return
+        if not (stakes and 1 < want <= MAX_STAKES - len(stakes)):
+            stakes, want = (), 0
         if not self._claim or (len(self._claim.layers), self._claim.stakes) != (want, stakes):
             self._claim = Claim(self._tag, self._versions(), _layers(self._stream, held)[:want], stakes)
         if self._dealer.claimants.get(self) is not self._claim:

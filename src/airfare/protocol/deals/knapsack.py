@@ -7,7 +7,7 @@ import math
 from collections.abc import Generator, Iterator, Sequence
 from typing import TypeAlias
 
-from airfare.protocol.constants import MAX_BEAM, PRICING_STEPS, SEARCH_WORK
+from airfare.protocol.constants import MAX_BEAM, PRICING_DECAY, PRICING_GAIN, PRICING_STEPS, SEARCH_WORK
 from airfare.protocol.wire import Claim, Stake
 
 Group: TypeAlias = tuple[int, int]
@@ -31,14 +31,13 @@ def search(claims: Sequence[Claim]) -> Generator[None, None, dict[int, int]]:
     prices = yield from _price(claims, members)
     shifts = {group: FIELD * n for n, group in enumerate(members)}
     overload = sum(1 << shift + FIELD - 1 for shift in shifts.values())
-    width = max(1, min(SEARCH_WORK // sum(len(claim.layers) for claim in claims), MAX_BEAM))
+    width = min(2 + SEARCH_WORK // sum(len(claim.layers) for claim in claims), MAX_BEAM)
     beam: Beam = {sum(EMPTY << shift for shift in shifts.values()): (0.0, 0.0, None)}
     order = list(_order(members, prices))
     for claim, closed in order:
         yield
         wasted = [(shifts[group], prices[group] / FULL) for group in closed]
-        beam = _extend(beam, list(_steps(claim, prices, shifts)), overload, wasted)
-        beam = dict(sorted(beam.items(), key=lambda item: -item[1][0])[:width])
+        beam = _prune(_extend(beam, list(_steps(claim, prices, shifts)), overload, wasted), width)
     (_, _, picks), layers = max(beam.values(), key=lambda state: state[1]), {}
     while picks:
         layers[order.pop()[0].stream], picks = picks
@@ -47,18 +46,26 @@ def search(claims: Sequence[Claim]) -> Generator[None, None, dict[int, int]]:
 
 def _price(claims: Sequence[Claim], members: dict[Group, list[Claim]]) -> Generator[None, None, dict[Group, float]]:
     """The mesh's own law, on paper and with no delay. A price is for all of a group's room."""
-    prices = {group: math.fsum(claim.layers[-1][1] for claim in its) / 8 for group, its in members.items()}
-    for step in range(PRICING_STEPS, 0, -1):
+    prices = {group: math.fsum(claim.layers[-1][1] for claim in its) / 4 for group, its in members.items()}
+    ladders, gain = [(claim, _fitting(claim)) for claim in claims], PRICING_GAIN
+    for _ in range(PRICING_STEPS):
         yield
         loads = dict.fromkeys(prices, 0.0)
-        for claim in claims:
+        for claim, layers in ladders:
             bid = _bid(claim, prices)
-            _, kbps = max([(utility - bid * kbps, kbps) for kbps, utility in claim.layers])
+            _, kbps = max([(utility - bid * kbps, kbps) for kbps, utility in layers])
             for stake in claim.stakes:
                 loads[stake.key] += kbps / stake.room
         for group, load in loads.items():
-            prices[group] *= 1 + 0.6 * step / PRICING_STEPS * max(-1, min(2 * (load - 1), 1))
+            step = gain * max(-0.5, min(load - 1, 0.5))
+            prices[group] *= (1 + step) / (1 - step)
+        gain *= PRICING_DECAY
     return prices
+
+
+def _fitting(claim: Claim) -> list[tuple[float, float]]:
+    room = min([stake.room for stake in claim.stakes])
+    return [(kbps, utility) for kbps, utility in claim.layers if kbps <= room]
 
 
 def _bid(claim: Claim, prices: dict[Group, float]) -> float:
@@ -86,10 +93,9 @@ def _stake(claim: Claim, group: Group) -> Stake:
 def _steps(claim: Claim, prices: dict[Group, float], shifts: dict[Group, int]) -> Iterator[tuple[int, float, float]]:
     """For each number of layers that could fit: its air, its utility less that air's price, and its utility."""
     bid = _bid(claim, prices)
-    for kbps, utility in claim.layers:
-        if all(kbps <= stake.room for stake in claim.stakes):
-            air = sum(int(kbps / stake.room * FULL) << shifts[stake.key] for stake in claim.stakes)
-            yield air, utility - bid * kbps, utility
+    for kbps, utility in _fitting(claim):
+        air = sum(int(kbps / stake.room * FULL) << shifts[stake.key] for stake in claim.stakes)
+        yield air, utility - bid * kbps, utility
 
 
 def _extend(beam: Beam, steps: list[tuple[int, float, float]], overload: int, wasted: list[tuple[int, float]]) -> Beam:
@@ -107,3 +113,14 @@ def _extend(beam: Beam, steps: list[tuple[int, float, float]], overload: int, wa
             if used not in extended or extended[used][0] < score:
                 extended[used] = score, utility + more, (layers, picks)
     return extended
+
+
+def _prune(beam: Beam, width: int) -> Beam:
+    """Half are the most promising. The rest are spread over all utilities, for one huge step can distort a price."""
+    if len(beam) <= width:
+        return beam
+    states, half = sorted(beam.items(), key=lambda item: -item[1][0]), width // 2
+    utilities = [utility for _, utility, _ in beam.values()]
+    low, band = min(utilities), (max(utilities) - min(utilities)) / half or 1
+    spread = {(item[1][1] - low) // band: item for item in reversed(states[half:])}
+    return dict([*states[:half], *spread.values()])

@@ -23,7 +23,7 @@ class Lease:
         self._broken_at = self.opened_at  # when the news of its latest break came
         self.offer: Offer | None = None
         self.path: tuple[str, ...] = ()
-        self._stakes: tuple[Stake, ...] = ()
+        self._stakes: tuple[Stake, ...] | None = None
         self.confirmed = 0  # layers held on every hop
         self.rate = 0
         self._sent_until = -math.inf  # the sender may be above `rate` until then
@@ -94,7 +94,7 @@ class Lease:
             rate, ceiling = max(rate, old.wish.rate), max(ceiling, old.ceiling)
             self._wake.by(self._sent_until)
         calm = offer and offer.reach
-        self._claimant.claim(self._stakes if calm else (), want, self.rate)
+        self._claimant.claim(self._stakes if calm else None, want, self.rate)
         dealt = self._claimant.dealt if calm else 0
         wish = Wish(admitted, waits, 0 if leaving else rate, want, bid, curious, saved, dealt)
         self._ask = Ask(0, 0, offer.version if offer else 0, ceiling, MAX_LAYERS, 0, wish)
@@ -129,7 +129,7 @@ class Lease:
                 self._broken_at = self._transit.clock.now
             self.offer = report
         elif isinstance(report, Stakes):
-            self._stakes = report.stakes or ()
+            self._stakes = report.stakes
         elif report.path != self.path:
             self.path, hops = report.path, max(len(report.path) - 1, 1)
             trip_s = min((self._transit.clock.now - self.opened_at) / hops, 2 * HOP_S)
