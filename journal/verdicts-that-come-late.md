@@ -25,5 +25,6 @@ which an earlier test forbids. The new check is stricter in one case: a route th
 Nobody has been told of an unsaved verdict, so a later write may replace it. The home keeps the path open, asking for nothing, to hear of the change.
 It does so for 6 s of the second try, for the reason in the third row. A stop or a cap that comes meanwhile used to be dropped, since the stream was ending anyway. It is now saved,
 or the withdrawal would have turned it into a false `ok`. With the same faults as before, the stream of 711364 resumes 0.7 s after its route is back.
+Of the 10,000 chaos runs from seed 1,200,001, at `85646ab`, three withdrew a verdict, and kept every promise. One other run failed: seed 1204785 broke `optimum`.
 
 **What is left.** A home that restarts and recalls the verdict cannot know whether it was told, so it stands.
