@@ -54,6 +54,11 @@ def evictions(links: list[BusyLink]) -> Iterator[tuple[Bidder, int]]:
     yield from _overflow(links, lambda bidder, row: row.kept > 0 and bidder not in unsure)
 
 
+def base_waits(links: list[BusyLink]) -> bool:
+    """Is a base layer asked for, and not yet held?"""
+    return any(row.ask and not row.kept for link in links for _, row in link.entered.values())
+
+
 def outranks_any(links: list[BusyLink], rank: Rank) -> bool:
     """Is there an admitted stream that would go first?"""
     return any(each.admitted and each.rank > rank for link in links for each, _ in link.entered.values())

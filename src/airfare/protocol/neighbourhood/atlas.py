@@ -38,7 +38,7 @@ Copies: TypeAlias = dict[Source, Fact]
 FACTS = (Hearing, Capacity, Budget, Seat, Row, Prices)
 ECHO: Key = (Kind.ECHO, 0, 0)
 
-_standing = attrgetter("kept", "ask", "admitted", "saved", "dealt")
+_standing = attrgetter("kept", "ask", "seated", "dealt")
 
 
 @dataclass(eq=False)
@@ -299,7 +299,8 @@ def _update(feed: Feed, key: Key, fact: Fact | None) -> None:
 def haste_of(old: Entry | None, new: Entry | None) -> Haste:
     """How much a change of fact matters: most of all when it may have overloaded a group."""
     if isinstance(new, Row) and isinstance(old, Row):
-        if (new.kept and not old.kept) or (new.ask and not old.ask) or new.pledged > old.pledged:
+        held = new.kept and not old.kept and new.admitted  # a start's hold matters once it is pledged
+        if held or (new.ask and not old.ask) or new.pledged > old.pledged:
             return Haste.PROMPT
         return Haste.LAZY if _standing(new) == _standing(old) else Haste.SOON
     if isinstance(new, Capacity):
