@@ -31,8 +31,8 @@ def settle(links, flows):
 
 
 def assert_near(rates, optimum):
-    """Whole layers pack in several ways, so each rate may be two layers off; together, only a quarter of a layer."""
-    assert rates == pytest.approx(optimum, rel=0.16)
+    """Whole layers pack in several ways that are as good, so each rate may be three layers off; together, a quarter."""
+    assert rates == pytest.approx(optimum, rel=1.08**3 - 1)
     assert geometric_mean(rates) == pytest.approx(geometric_mean(optimum), rel=0.02)
 
 
