@@ -12,7 +12,7 @@ from airfare.model import stream
 from airfare.model.stream import Result, State
 from airfare.protocol.constants import DISMISS_S
 from airfare.protocol.relay import Relay
-from tests.protocol.meshes import LADDERS, ask, kept_promises, link, mesh, start
+from tests.protocol.meshes import LADDERS, ask, kept_promises, link, mesh, replies, start
 
 STAR = [link("hx", 90), link("hy", 80), link("hz", 70), link("hd", 20)]
 """Home h chooses x, y and z as its witnesses, and its streams go to d."""
@@ -78,6 +78,33 @@ def test_full_disks_give_no_ok_but_do_not_hold_up_a_cut(relays):
     assert simulation.grant("capped").kbps == 1000
     simulation.run_until(24)
     assert ask(simulation, "h", stream.Cap("capped", 2000)).result is Result.OK
+
+
+def unsaved_start(relays, *events):
+    """Until 30 s, a start at h cannot be saved. From 12 s, another at d wants the only air that there is."""
+    links = [*STAR[:3], link("hd", 0.8), link("de"), link("df")]
+    starts = start(3, "hd", "unsaved", priority=1), start(12, "dh", "later"), start(0, "hx", "first"), Stop(2, "first")
+    scenario = mesh(links, *starts, *events)
+    simulation = Simulation(scenario, full_disk(relays, 2.9, 30))
+    results = {scenario.events[reply.event]: reply.result for reply in replies(simulation.finish())}
+    return [results[each] for each in starts[:2]], simulation
+
+
+@pytest.mark.parametrize("relays", ["h", "xyz"], ids=["home", "witnesses"])
+def test_a_start_that_cannot_be_saved_gives_up_its_air_and_is_judged_again_once_it_can(relays):
+    results, simulation = unsaved_start(relays)
+    assert (results, simulation.grant("later").state) == (["refused", "ok"], State.ACTIVE)
+    assert unsaved_start(relays, Stop(20, "later"))[0] == ["ok", "ok"]
+
+
+@pytest.mark.parametrize("disk", ["kept", "old", "empty"])
+def test_a_start_that_was_taken_back_and_then_refused_does_not_return_with_any_disk(disk):
+    results, simulation = unsaved_start("xyz", Crash(34, "h"), Restart(35, "h", disk))
+    assert (results, listing(simulation)) == (["refused", "ok"], {})
+
+
+def test_a_start_is_taken_back_across_a_pause_too():
+    assert unsaved_start("xyz", Pause(4.5, "h"), Resume(6, "h"))[0] == ["refused", "ok"]
 
 
 @pytest.mark.parametrize("links", [STAR[2:], STAR], ids=["of two", "of three"])

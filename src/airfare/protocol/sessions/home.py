@@ -34,6 +34,7 @@ from airfare.protocol.constants import (
     REFUSAL_S,
     REMEMBER_S,
     REQUEST_S,
+    SAVING_S,
 )
 from airfare.protocol.deals.dealer import Dealer
 from airfare.protocol.disk import Disk, Shelf
@@ -50,7 +51,7 @@ class Waiter:
     ticket: int
     request: Request
     timeout: Alarm
-    session: Session | None = None  # None until the home is ready
+    session: Session | None = None  # None until the home is ready for it
 
 
 class Home:
@@ -60,6 +61,7 @@ class Home:
         self.ready = False
         self._sessions: dict[str, Session] = {}
         self._unsaved: dict[Session, None] = {}
+        self._withdrawn: dict[str, Version] = {}  # starts that a crash may bring back, until this version is safe
         self._ended: dict[Session, float] = {}  # until when, oldest first
         self._expiry = Alarm(self.clock, self._expire)
         self._waiters: dict[str, deque[Waiter]] = {}  # by stream
@@ -90,8 +92,8 @@ class Home:
         return session.lease.doubted_since if session and session.lease else math.inf
 
     def fail_writes(self) -> None:
-        for session in self._unsaved:
-            for waiter in list(self._waiters.get(session.stream.name, ())):
+        for name in [*self._withdrawn, *(session.stream.name for session in self._unsaved)]:
+            for waiter in list(self._waiters.get(name, ())):
                 self._give_up(waiter)
 
     def abandon(self) -> None:
@@ -102,7 +104,7 @@ class Home:
 
     def resume(self, old: "Home") -> None:
         """Takes over the sessions of a life that was paused, and finds their paths again."""
-        self.ready, self._versions = True, old._versions
+        self.ready, self._versions, self._withdrawn = True, old._versions, old._withdrawn
         self.ledger.resume(old.ledger)
         for name, was in old._sessions.items():
             if was.admitted:
@@ -111,11 +113,11 @@ class Home:
                 session.evicted, session.grant = was.evicted, was.grant
                 session.alarm.within(0)
                 if was in old._unsaved:
-                    self._unsaved[session] = None
+                    self._await_save(session)
 
     def save(self, session: Session) -> None:
         session.written = self.ledger.put(session.record.slot, session.record)
-        self._unsaved[session] = None
+        self._await_save(session)
 
     def guess(self, terms: Terms) -> int:
         """What a path will cost: what our streams pay that set out the same way, or else a middle layer's worth."""
@@ -146,6 +148,22 @@ class Home:
             if waiter.session is session and (reply := _reply(waiter.request, session)):
                 self._answer(waiter, reply)
 
+    def _await_save(self, session: Session) -> None:
+        if not (session.saved or session in self._unsaved):
+            Alarm(self.clock, lambda: self._withdraw(session)).within(SAVING_S)
+        self._unsaved[session] = None
+
+    def _withdraw(self, session: Session) -> None:
+        """A start that cannot be saved gives up its air. It may be on a disk, so it is not refused, but taken back."""
+        if session.saved:
+            return
+        name = session.stream.name
+        del self._sessions[name], self._unsaved[session]
+        self._withdrawn[name] = self.ledger.put(session.record.slot, None)
+        for waiter in self._waiters.get(name, ()):
+            waiter.session = None
+        session.refuse(Cause(Why.CANCELLED))
+
     def _on_progress(self) -> None:
         if not self.ready:
             self.ready = True
@@ -159,9 +177,15 @@ class Home:
             del self._unsaved[session]
             session.saved = session.record
             session.step()
+        for name in [name for name, version in self._withdrawn.items() if version <= self.ledger.committed]:
+            del self._withdrawn[name]
+            for waiter in list(self._waiters.get(name, ())):
+                self._take_up(waiter)
 
     def _take_up(self, waiter: Waiter) -> None:
         request = waiter.request
+        if _name(request) in self._withdrawn:
+            return
         session = self._sessions.get(_name(request))
         if isinstance(request, Start) and (not session or (session.refusal and request.stream != session.stream)):
             session = self._start(request.stream, waiter.timeout.at)
@@ -186,7 +210,7 @@ class Home:
     def _start(self, stream: Stream, answer_by: float) -> Session | None:
         if len(self._ended) >= MAX_ENDED or (len(self._sessions) >= MAX_SESSIONS and self._ended):
             self._forget(next(iter(self._ended)))
-        if len(self._sessions) >= MAX_SESSIONS:
+        if len(self._sessions) + len(self._withdrawn) >= MAX_SESSIONS:
             return None
         self.ledger.prepare()
         slot = free_slot({session.record.slot for session in self._sessions.values()})

@@ -126,10 +126,6 @@ class Session:
             self._apply(self.lease)
         caps = (self.record.cap, self.saved.cap if self.saved else None)
         top = min(layers_under(self.stream.ladder, cap) for cap in caps)
-        if not self.saved and self.home.clock.now >= self._refuse_at:
-            top = 1  # its witnesses may be out of reach for long
-        elif not self.saved:
-            self.alarm.by(self._refuse_at)
         if self.lease and not self.evicted:
             self.lease.steer(top, self.admitted, self.saved is not None, self.curious, leaving=bool(self._next))
             self._held_on = self.lease.path if self.lease.confirmed else self._held_on
