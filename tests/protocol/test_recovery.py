@@ -119,9 +119,16 @@ def test_a_relay_that_turns_busy_again_does_not_believe_what_it_knew_before_it_w
 def test_a_start_is_no_reason_to_evict_at_once_though_its_hold_and_its_admission_are_heard_together():
     asking = Row(link=1, slot=0, flow=1, admitted=False, kept=0, ask=1, want=1, bid=0, blocker=0)
     admitted, owed = replace(asking, admitted=True, kept=1, pledged=True), replace(asking, admitted=True)
-    assert not _squeezes(asking, admitted)
-    assert _squeezes(asking, owed)
-    assert _squeezes(None, admitted)
+    assert not _squeezes(asking, admitted, watched=False)
+    assert _squeezes(asking, owed, watched=True)
+    assert _squeezes(None, admitted, watched=False)
+
+
+def test_nor_is_one_that_is_first_heard_of_as_admitted_on_a_link_that_was_in_view_all_along():
+    admitted = Row(link=1, slot=0, flow=1, admitted=True, kept=1, ask=1, want=1, bid=0, blocker=0, pledged=True)
+    assert not _squeezes(None, admitted, watched=True)
+    assert _squeezes(None, replace(admitted, saved=True), watched=True)
+    assert _squeezes(None, replace(admitted, pledged=False), watched=True)
 
 
 def test_a_stream_that_just_fits_is_not_preempted_for_the_last_bit_of_a_float():

@@ -86,7 +86,8 @@ class Guard:
         fact = new or old
         reshaped = isinstance(fact, Hearing) or (isinstance(fact, Budget | Capacity) and not (_up(old) and _up(new)))
         self._regroup |= reshaped
-        if _squeezes(old, new):
+        watched = isinstance(new, Row) and self.atlas.links[new.link].seen_at + c.BID_SPREAD_S < self.clock.now
+        if _squeezes(old, new, watched):
             self._squeezed_at = self.clock.now
         if self.links and not self._planning:
             haste = haste_of(old, new)
@@ -254,8 +255,12 @@ def _up(fact: Entry | None) -> bool:
     return isinstance(fact, Budget) or (isinstance(fact, Capacity) and fact.kbps > 0)
 
 
-def _squeezes(old: Entry | None, new: Entry | None) -> bool:
-    """Can this news mean that base layers no longer fit? A start's cannot: it was held before it was admitted."""
+def _squeezes(old: Entry | None, new: Entry | None, watched: bool) -> bool:
+    """Can this news mean that base layers no longer fit? A start's cannot: it was held before it was admitted.
+
+    All its news may come at once. But on a link that we have not `watched` for long, it may be a new rival.
+    """
     if isinstance(new, Row):
-        return new.admitted and new.seated and not (isinstance(old, Row) and (old.seated or new.pledged))
+        known = (old.seated or new.pledged) if isinstance(old, Row) else (new.pledged and watched and not new.saved)
+        return new.admitted and new.seated and not known
     return old is not None and haste_of(old, new) is Haste.URGENT

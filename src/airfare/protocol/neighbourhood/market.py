@@ -77,6 +77,7 @@ class BusyLink:
     kept: float = 0
     asked: float = 0
     wanted: float = 0
+    seen_at: float = -math.inf  # when it came into view
     stirred_at: float = -math.inf  # when its capacity or its streams last changed
     smooth: float = 0  # capacity, for pricing
     sampled: float = 0
