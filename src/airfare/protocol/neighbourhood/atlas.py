@@ -169,7 +169,9 @@ class Atlas:
 
     def _file(self, key: Key, fact: Fact | None) -> None:
         kind, subject, slot = key
-        link = self.links.get(subject) or self.links.setdefault(subject, BusyLink(subject, seen_at=self.peers.clock.now))
+        link = self.links.get(subject)
+        if link is None:
+            link = self.links[subject] = BusyLink(subject, seen_at=self.peers.clock.now)
         if kind in (Kind.CAPACITY, Kind.SEAT) or (kind == Kind.ROW and _stirs(link.rows.get(slot), fact)):
             link.stirred_at = self.peers.clock.now
         if isinstance(fact, Row):
