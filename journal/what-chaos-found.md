@@ -59,7 +59,9 @@ In the order found. Most have a cut-down case in `tests/protocol/test_recovery.p
 | `refusal` | The second to mend ran from the start, so a break whose news came later had none. A relay that was down for 50 ms got a start refused (seeds 701355 and 713446). | It runs from the news, and allows for the round trip that clears the break. |
 | `preemption` | A stream left a detour, and the air faded while a guard still had the old rows. It was counted on both paths, and preempted at a true load of 0.825 (seed 708544). | Number its leases. Against itself, each path counts alone. |
 | `optimum` | A stalled stream still named the group that had limited it, where its layers took room on paper. | Only a stream that asks for air takes any. |
-| `refusal` | A start's route changed twice in 0.2 s, and a guard counted the path that it had left together with the new one. | It waits until only one is in view. |
+| `refusal` | A start's route changed twice in 0.2 s, and a guard counted the path that it had left together with the new one. | Against itself, each path counts alone here too. |
+| `refusal` | In a burst of 95, starts timed out behind others that took room while they were blocked elsewhere, or whose turn came too late (seed 717803). | [Neither takes room, and turns pass from hop to hop.](starts-in-a-queue.md) |
+| `optimum` | A start that could not be saved kept its air for good (seed 711702). | [Take it back after 5 s.](starts-in-a-queue.md#a-start-that-cannot-be-saved) |
 
 The code and the generator both changed between batches, so these are not one experiment. Failed runs, in order: 6 of 1,000
 (and 57 that were the simulator's fault), 32 of 4,000, 7 of 5,000, 15 of 5,000, 13 of 7,000, 1 of 8,000, 2 of 5,000, 2 of 6,000,
@@ -95,10 +97,7 @@ Two more were found later, and each was replaced by a check that has tests on bo
   a final state. [The cases that were seen](evicting-nobody-for-a-start.md#an-eviction-that-was-undone) are mended.
 - **A preemption on a detour can still be told after the detour has gone,** if its home restarts before it is saved, or if the detour lasted over 8.5 s.
   [The cases that were seen](verdicts-that-come-late.md) are mended.
-- **A queue of starts on long paths can outlast the wait, and break `refusal`.** Seed 717803 has 95 starts in 8 s on 11 relays, at 5% loss,
-  and 8 were refused as `busy` at loads of 0.60 to 0.71. The first waited its whole 7.5 s behind other starts, for which its group kept the room.
-  Of the last five of those, four were refused as well. We traced three, of 4 to 7 hops: their turns came 2.2 to 2.5 s before their own last call, too late to hold every
-  hop and hear of it. Nothing was deadlocked. A longer wait would only make it rarer; a cure must pass over starts that can no longer make it, and is not built.
+- **A queue of starts that a fault sets back can still break `refusal`.** [starts-in-a-queue.md](starts-in-a-queue.md) has how often, and what was mended.
 - **`optimum` failed in one or two runs of 10,000**, on ladders far from concave. [calms.md](calms.md) has the causes and cures, and what is left.
 - **Chaos missed some overloads** that tests with an adversarial schedule of messages found: holds that race while hearing flickers, and
   cuts over 8 hops at 5% loss. In all these batches it found no `overload` and no `version` breach. Racing streams were added because

@@ -12,6 +12,8 @@ Designs that were built and measured, and lost. Each patch adds its design behin
 | `who-may-push.patch` | `69caf18` | `STALE` and `BAR` (kept), `PHANTOM`, `YOUNG`, `SWITCH`, `CLEAR`; the same entry |
 | `budgets-ahead.patch` | `aa1e342` | `HOPE`, `BOLD`; see [raising-from-hop-to-hop.md](../raising-from-hop-to-hop.md) |
 | `trade-at-standing-prices.patch` | `53d1325` | `STAND_S`, `FORGIVE`; see [calms.md](../calms.md) |
+| `turns-for-starts.patch` | `7d0a1b0` | `LOCAL`, `LATE` (both kept), `GHOST`, `SOLE`, `EARLY`, `KEEP`, `QUICK`; see [starts-in-a-queue.md](../starts-in-a-queue.md) |
+| `air-for-a-base-layer.patch` | `3f9e7b7` | `BACK=2` and `LZ=3` (kept), `UPPER`, `RUSH`; the same entry |
 | `wait-for-the-furthest.patch` | `32b77aa` | none; see [the-hold-protocol.md](../the-hold-protocol.md) |
 
     git worktree add ../trial da2f611 && git -C ../trial apply "$PWD/journal/experiments/best-fit-and-prefetch.patch"
