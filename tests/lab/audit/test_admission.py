@@ -122,3 +122,10 @@ def test_nor_is_a_detour_that_came_and_went_while_it_waited(story):
     story.link("ab", (11, 0), (12, 10))
     story.link("ac", channel=7, cost=5, mbps=0.4)
     assert preempted_before_it_ran(story, asked=10, told=14) == {"preemption"}
+
+
+@pytest.mark.parametrize("told", [14, 19])
+def test_nor_is_a_detour_that_went_just_after_it_asked(story, told):
+    story.link("ab", (9.9, 0), (10.1, 10))
+    story.link("ac", channel=7, cost=5, mbps=0.4)
+    assert preempted_before_it_ran(story, asked=10, told=told) == {"preemption"}

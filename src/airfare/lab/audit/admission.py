@@ -42,8 +42,9 @@ class Admissions:
     def _judge_preemption(self, stream: History, t: float) -> Iterator[Breach]:
         last_active = max((end for _, end in stream.active.spans() if end <= t), default=min(t, stream.opening.sent))
         begin = last_active - MEMORY_S
-        routed_at = begin if stream.admitted < inf else last_active  # one that never ran has the route that it asked on
-        load = self._worst_load(stream, begin, t, routed_at, lambda other: _may_outrank(other, stream))
+        instants = [begin] if stream.admitted < inf else [begin, last_active]  # one that never ran: when it asked
+        routed = [at for at in instants if any(when.at(at) for when in stream.route.paths.values())] or [begin]
+        load = min(self._worst_load(stream, begin, t, at, lambda other: _may_outrank(other, stream)) for at in routed)
         if load <= CEILING - ROUNDING:
             yield Breach(t, f"{stream.name} was preempted, though it fits beside those that outrank it, at {load:.3f}")
         elif not np.any((self._changes >= last_active - EVICTION_CAUSE_S) & (self._changes <= t)):

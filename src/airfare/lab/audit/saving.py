@@ -1,7 +1,7 @@
 """The promises about what relays save: `durability`, `answer` and `prices`."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from math import inf
 
@@ -86,7 +86,6 @@ class Comeback:
     """A restart, with the relay's price totals."""
 
     restart: Restart
-    crashed: float
     t: float
     before: list[float]  # in the 10 s before its crash; empty unless it ran for all of them
     loaded: float | None
@@ -96,7 +95,8 @@ class Comeback:
         return self.restart.disk == "kept" and self.loaded is not None and min(self.before, default=0) > 0
 
 
-def comebacks(run: Run) -> Iterator[Comeback]:
+def comebacks(run: Run, unable: Callable[[str, float], float] = lambda relay, crash: crash) -> Iterator[Comeback]:
+    """`unable` gives the time from which a relay could not save, before a crash: older prices count too."""
     totals = defaultdict(list)
     for line in run.each(Prices):
         totals[line.relay].append(line)
@@ -106,12 +106,13 @@ def comebacks(run: Run) -> Iterator[Comeback]:
             crashed.setdefault(fault.relay, t)
         elif isinstance(fault, Restart):
             crash = crashed.pop(fault.relay, t)
-            ran = crash >= PRICED_S and run.air.running[fault.relay].always(crash - PRICED_S, crash - 1e-3)
-            before = [line.total for line in totals[fault.relay] if ran and crash - PRICED_S <= line.t <= crash]
+            begin = unable(fault.relay, crash) - PRICED_S
+            ran = begin >= 0 and run.air.running[fault.relay].always(begin, crash - 1e-3)
+            before = [line.total for line in totals[fault.relay] if ran and begin <= line.t <= crash]
             loaded = next(
                 (line.total for line in totals[fault.relay] if line.t >= min(t, fault.t) and line.t > crash), None
             )
-            yield Comeback(fault, crash, t, before, loaded)
+            yield Comeback(fault, t, before, loaded)
 
 
 def prices(restarts: Iterable[Comeback]) -> Iterator[Breach]:

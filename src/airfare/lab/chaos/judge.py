@@ -19,8 +19,7 @@ def judge(trial: Trial, scenario: Scenario, lines: Sequence[Line]) -> dict[str, 
     audit = Audit(scenario, lines, optimum=ends_calm, cores=1)
     breaches = audit.judge(all_promises=True)
     broken = {name: [each for each in cases if not trial.excuses(name, each.t)] for name, cases in breaches.items()}
-    restarts = (back for back in comebacks(audit.run) if trial.could_save(back.restart.relay, back.crashed))
-    broken["prices"] = list(prices(restarts))
+    broken["prices"] = list(prices(comebacks(audit.run, trial.unable_to_save)))
     if (trial.hazards.losses or trial.hazards.disks) and not trial.excuses("stall", end):
         broken["recovery"] = list(_left_hanging(audit.run))
     return {promise: cases for promise, cases in broken.items() if cases}

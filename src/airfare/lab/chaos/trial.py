@@ -10,7 +10,7 @@ from airfare.lab.chaos import meshes, workload
 from airfare.lab.chaos.timetable import Timetable, draw_timetable
 from airfare.lab.scenario import Control, Scenario
 from airfare.lab.simulator.hazards import ClockJump, DiskState, DiskTrouble, Hazards, OneWayLoss
-from airfare.protocol.constants import PROBE_S
+from airfare.protocol.constants import PROBE_S, SAVE_PERIOD_S
 
 
 class Climate(StrEnum):
@@ -55,9 +55,10 @@ class Trial(Struct, frozen=True):
     def excuses(self, promise: str, t: float) -> bool:
         return any(promise in excuse.promises and excuse.begin <= t <= excuse.end for excuse in self._excuses())
 
-    def could_save(self, relay: str, t: float) -> bool:
-        """What a relay loads depends on its own disk before it crashed, however much later it restarts."""
-        return not any(each.relay == relay and each.begin <= t <= each.end + AFTERMATH_S for each in self.hazards.disks)
+    def unable_to_save(self, relay: str, crash: float) -> float:
+        """Since when, if its own disk was troubled at the crash or until too short a time before it to catch up."""
+        troubles = [each for each in self.hazards.disks if each.relay == relay]
+        return min((each.begin for each in troubles if each.begin <= crash <= each.end + SAVE_PERIOD_S), default=crash)
 
     def _excuses(self) -> list[Excuse]:
         """Nothing excuses `base`, `version` or `durability`."""
