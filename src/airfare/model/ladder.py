@@ -28,7 +28,7 @@ def layers_under(ladder: Ladder, cap: Kbps | None) -> int:
 
 
 def utilities(ladder: Ladder, weight: float) -> list[float]:
-    return [weight * math.log(quality / ladder[0][1]) for _, quality in ladder]
+    return [weight * (math.log(quality) - math.log(ladder[0][1])) for _, quality in ladder]
 
 
 def slopes(ladder: Ladder, weight: float) -> list[float]:

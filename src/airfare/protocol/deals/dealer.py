@@ -41,8 +41,9 @@ class Dealer:
         self._deals: list[Deal] = []
 
     def review(self) -> None:
-        ours = {claim.stream for claim in self.claimants.values() if claim.stakes}
-        whole = [each for each in self.register.clusters if not ours.isdisjoint(each) and _whole(each)]
+        ours = [claim for claim in self.claimants.values() if claim.stakes]
+        clusters = [each for each in self.register.clusters if any(each.get(claim.stream) == claim for claim in ours)]
+        whole = [cluster for cluster in clusters if _whole(cluster)]
         for deal in [deal for deal in self._deals if deal.cluster not in whole]:
             deal.alarm.cancel()
             self._deals.remove(deal)

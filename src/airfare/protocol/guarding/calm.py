@@ -1,15 +1,18 @@
 """A group in which nothing has changed for a while, and its streams' stakes in the air above their base layers."""
 
 from airfare.protocol.constants import LIMIT, MAX_STAKES
-from airfare.protocol.neighbourhood.market import Bidder, Costs
+from airfare.protocol.neighbourhood.groups import digest
+from airfare.protocol.neighbourhood.market import Bidder, BusyLink, Costs
 from airfare.protocol.wire import Stake
 
 
 class Calm:
     """It ends as soon as any of what it is made from changes."""
 
-    def __init__(self, name: int, costs: Costs, seated: float) -> None:
-        self._name = name
+    def __init__(self, links: list[BusyLink], costs: Costs, seated: float) -> None:
+        """It is named by the links that carry something, for not every guard hears of a link to a dead relay."""
+        self.links = frozenset(link.id for link in links if any(row.seated for _, row in link.entered.values()))
+        self._name, self.has_idle = digest(tuple(sorted(self.links))), len(self.links) < len(links)
         self._rooms = {bidder: max(LIMIT - seated, 1e-12) / cost for bidder, cost in costs.items()}
         self.reaches = {bidder: _reach(bidder, room) for bidder, room in self._rooms.items()}
         self.stakes: dict[Bidder, Stake] | None = None  # known while all its streams' paths are calm
@@ -23,6 +26,11 @@ class Calm:
             wanted = sum([(each.terms.kbps(each.want) - each.terms.rates[0]) / room for each, room in rooms.items()])
             roll = sum([bidder.tag for bidder in rooms])
             self.stakes = {bidder: Stake(self._name, roll, room) for bidder, room in rooms.items() if wanted > 1}
+
+
+def widest(calms: list[Calm]) -> list[Calm]:
+    """Without those that only an idle link keeps from being part of another."""
+    return [calm for calm in calms if not (calm.has_idle and any(calm.links < other.links for other in calms))]
 
 
 def standing(calms: list[Calm], bidder: Bidder) -> tuple[int, tuple[Stake, ...] | None]:

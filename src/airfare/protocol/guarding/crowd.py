@@ -58,7 +58,7 @@ class Crowd:
         if now < max([self.formed_at, *[link.stirred_at for link in self.links]]) + c.CALM_S:
             self.calm = None
         else:
-            self.calm = self.calm or Calm(self.name, self.costs(lambda link: link.capacity), seated)
+            self.calm = self.calm or Calm(self.links, self.costs(lambda link: link.capacity), seated)
             self.calm.weigh()
         # The less air is left above the base layers, the more picture a margin costs.
         margin = c.FADE_MARGIN * math.sqrt(variance) / max(asked, c.LIMIT) * max(0, 1 - seated / c.LIMIT) ** 2

@@ -21,7 +21,7 @@ from airfare.protocol.constants import (
     SPARE_SHARE,
 )
 from airfare.protocol.guarding.admission import base_waits
-from airfare.protocol.guarding.calm import standing
+from airfare.protocol.guarding.calm import standing, widest
 from airfare.protocol.guarding.crowd import Crowd
 from airfare.protocol.letters.peers import Peer
 from airfare.protocol.neighbourhood.atlas import Atlas
@@ -104,8 +104,9 @@ class OwnLink:
         self.crowded = any(crowd.seated > LIMIT for crowd in self.crowds)
         self._quoted = scaled(self.price), scaled(self.toll), self.sighted, self.crowded
         calms, entered = [crowd.calm for crowd in self.crowds if crowd.calm], self.facts.entered
+        calms = widest(calms) if len(calms) == len(self.crowds) else []
         for slot, flow in self.flows.items():
-            calm = calms and len(calms) == len(self.crowds) and slot in entered
+            calm = calms and slot in entered
             flow.stand(*standing(calms, entered[slot][0]) if calm else (0, None))
             if flow.changed or old != self._quoted:
                 flow.update()

@@ -3,8 +3,9 @@
 from collections.abc import Collection, Iterator, Mapping
 from itertools import islice
 from typing import TypeAlias
+from zlib import crc32
 
-from airfare.protocol.wire import ends_of
+from airfare.protocol.wire import encode, ends_of
 
 Members: TypeAlias = tuple[int, ...]
 """A group's links, in order."""
@@ -42,7 +43,7 @@ def groups_around(own: Collection[int], links: Collection[int], hears: Mapping[i
 
 def digest(members: Members) -> int:
     """A short name for a group, the same at every guard."""
-    return sum(link * 0x9E3779B97F4A7C15 >> 48 for link in members) & 0xFFFFFFFF
+    return crc32(encode(members))
 
 
 def _cliques(conflicts: list[int], clique: int, candidates: int, excluded: int) -> Iterator[int]:
