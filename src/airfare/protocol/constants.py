@@ -34,10 +34,12 @@ WARM_S = 10.0  # after a restart, for groups to form again and take up their sav
 
 # Deals
 CALM_S = 6.0  # with no change of capacity, of streams or of caps in a group
+DEALT_BONUS = 1000 * SCALE  # more than any worth
 CLAIM_BONUS = 0.01  # of the utility that a stream holds; a deal can be this far from the best
 FLOOD_GAP_S = 0.1  # for claims that come together to go on together
 REVIEW_S = 0.5  # between looks at which streams we carry, while there are claims about
 KEEP_CLAIM_S = 60.0  # after its cluster has fallen apart, as it does for a while at every change
+PATIENCE_S = 7.0  # for a cluster to be whole; by then claims have come from 25 hops around
 PRICING_STEPS = 40  # on paper, before a search
 PRICING_GAIN = 0.7  # of the first, which can double or halve a price
 PRICING_DECAY = 0.94  # of that gain, at each step

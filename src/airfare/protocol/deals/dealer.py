@@ -1,4 +1,4 @@
-"""A home's part in deals: it makes its streams' claims, and works out the layers of each cluster that is whole."""
+"""A home's part in deals: it makes its streams' claims, and works out their clusters' layers."""
 
 import math
 from collections import Counter
@@ -7,7 +7,7 @@ from collections.abc import Callable
 from airfare.model.ladder import Kbps, utilities
 from airfare.model.stream import Stream, Version
 from airfare.protocol.clock import Alarm, Clock
-from airfare.protocol.constants import CLAIM_BONUS, MAX_STAKES, SEARCH_GAP_S
+from airfare.protocol.constants import CLAIM_BONUS, MAX_STAKES, PATIENCE_S, SEARCH_GAP_S
 from airfare.protocol.deals.knapsack import search
 from airfare.protocol.deals.register import Cluster, Register
 from airfare.protocol.letters.peers import Peers
@@ -17,44 +17,52 @@ from airfare.protocol.wire import Claim, Stake
 class Deal:
     """It is worked out a little at a time, so that no cut has to wait for it."""
 
-    def __init__(self, clock: Clock, cluster: Cluster, on_done: Callable[[], None]) -> None:
-        self.cluster, self._on_done = cluster, on_done
-        self.layers: dict[int, int] = {}
+    def __init__(self, clock: Clock, cluster: Cluster) -> None:
+        self.cluster = cluster
+        self.claimants: dict[Claimant, Claim] = {}  # that wait for it
         self._search = search([cluster[stream] for stream in sorted(cluster)])
-        self.alarm = Alarm(clock, self._work)
-        self.alarm.within(SEARCH_GAP_S)
+        self._alarm = Alarm(clock, self._work)
+        self._alarm.within(SEARCH_GAP_S)
 
     def _work(self) -> None:
         try:
-            next(self._search)
-            self.alarm.within(SEARCH_GAP_S)
+            if self.claimants:
+                next(self._search)
+                self._alarm.within(SEARCH_GAP_S)
         except StopIteration as done:
-            self.layers = done.value
-            self._on_done()
+            lacking = _lacking(self.cluster)
+            for claimant, claim in self.claimants.items():
+                known = lacking.isdisjoint(stake.key for stake in claim.stakes)
+                claimant.receive(done.value[claim.stream] if known else 1)
 
 
 class Dealer:
+    """A cluster is dealt once it is whole. Of one that is too long or too large for that, the nearest part will do."""
+
     def __init__(self, peers: Peers, carried: Callable[[], set[int]]) -> None:
         self._clock = peers.clock
-        self.register = Register(peers, carried, self.review)
+        self.register = Register(peers, carried, self._review)
         self.claimants: dict[Claimant, Claim] = {}
-        self._deals: list[Deal] = []
+        self._alarm = Alarm(self._clock, self._review)
 
-    def review(self) -> None:
-        ours = [claim for claim in self.claimants.values() if claim.stakes]
-        clusters = [each for each in self.register.clusters if any(each.get(claim.stream) == claim for claim in ours)]
-        whole = [cluster for cluster in clusters if _whole(cluster)]
-        for deal in [deal for deal in self._deals if deal.cluster not in whole]:
-            deal.alarm.cancel()
-            self._deals.remove(deal)
-        begun = [deal.cluster for deal in self._deals]
-        self._deals += [Deal(self._clock, cluster, self._hand_out) for cluster in whole if cluster not in begun]
-        self._hand_out()
+    def _review(self) -> None:
+        for cluster in self.register.clusters:
+            ours = {each: claim for each, claim in self.claimants.items() if cluster.get(claim.stream) == claim}
+            if any(claim.stakes and not (each.deal and each.deal.cluster == cluster) for each, claim in ours.items()):
+                self._consider(cluster, ours)
 
-    def _hand_out(self) -> None:
-        for claimant, claim in self.claimants.items():
-            deals = [deal for deal in self._deals if deal.cluster.get(claim.stream) == claim]
-            claimant.receive(deals[0].layers.get(claim.stream, 1) if deals else 1)
+    def _consider(self, cluster: Cluster, ours: dict["Claimant", Claim]) -> None:
+        now = self._clock.now
+        for claimant in ours:
+            claimant.due = min(claimant.due, now + PATIENCE_S)
+        due = min(claimant.due for claimant in ours)
+        if now < due and _lacking(cluster):
+            self._alarm.by(due)
+            return
+        deal = Deal(self._clock, cluster)
+        for claimant, claim in ours.items():
+            claimant.leave_deal()
+            claimant.deal, deal.claimants[claimant] = deal, claim
 
 
 class Claimant:
@@ -63,6 +71,8 @@ class Claimant:
     def __init__(self, dealer: Dealer, tag: int, stream: Stream, versions: Callable[[], Version], wake: Alarm) -> None:
         self._dealer, self._tag, self._stream, self._versions, self._wake = dealer, tag, stream, versions, wake
         self._claim: Claim | None = None  # the latest
+        self.deal: Deal | None = None  # the latest; until it is worked out, the one before it stands
+        self.due = math.inf  # for the next, however much is known by then
         self.dealt = 1
 
     def claim(self, stakes: tuple[Stake, ...] | None, want: int, held: int) -> None:
@@ -75,12 +85,19 @@ class Claimant:
         if not self._claim or (len(self._claim.layers), self._claim.stakes) != (want, stakes):
             self._claim = Claim(self._tag, self._versions(), _layers(self._stream, held)[:want], stakes)
         if self._dealer.claimants.get(self) is not self._claim:
-            self._dealer.claimants[self], self.dealt = self._claim, 1
+            self.withdraw()
+            self._dealer.claimants[self] = self._claim
             self._dealer.register.file([self._claim])
 
     def withdraw(self) -> None:
         self._dealer.claimants.pop(self, None)
+        self.leave_deal()
         self.dealt = 1
+
+    def leave_deal(self) -> None:
+        if self.deal:
+            del self.deal.claimants[self]
+        self.deal, self.due = None, math.inf
 
     def receive(self, layers: int) -> None:
         if layers != self.dealt:
@@ -101,10 +118,10 @@ def _short(value: float) -> float:
     return math.ldexp(round(fraction * 2**13), exponent - 13)
 
 
-def _whole(cluster: Cluster) -> bool:
-    """Does every group have the claims of all its members, and of no others?"""
+def _lacking(cluster: Cluster) -> set[tuple[int, int]]:
+    """The groups that do not have the claims of all their members, and of no others."""
     rolls: Counter[tuple[int, int]] = Counter()
     for claim in cluster.values():
         for stake in claim.stakes:
             rolls[stake.key] += claim.stream
-    return all(roll == total for (_, roll), total in rolls.items())
+    return {(group, roll) for (group, roll), total in rolls.items() if roll != total}

@@ -7,7 +7,7 @@ from operator import attrgetter
 from typing import TypeAlias
 from zlib import crc32
 
-from airfare.protocol.constants import FADE_CLIP, FADE_MEMORY_S, HELD_BONUS, PRICE_PERIOD_S, SMOOTHING_S
+from airfare.protocol.constants import DEALT_BONUS, FADE_CLIP, FADE_MEMORY_S, HELD_BONUS, PRICE_PERIOD_S, SMOOTHING_S
 from airfare.protocol.wire import Rank, Row, Seat, Terms, stream_tag
 
 Layer: TypeAlias = tuple[float, int, Rank, "Bidder"]
@@ -47,7 +47,7 @@ class Bidder:
         if favoured not in self._layers:
             price, (dealt, kept) = self.bid + self.tiebreak, (self.dealt, self.kept) if favoured else (0, 0)
             self._layers[favoured] = [
-                (-math.inf if n <= dealt else price - slope - HELD_BONUS * (n <= kept), n, self.rank, self)
+                (price - slope - HELD_BONUS * (n <= kept) - DEALT_BONUS * (n <= dealt), n, self.rank, self)
                 for n, slope in enumerate(self.terms.slopes[: max(self.want - 1, 0)], 2)
             ]
         return self._layers[favoured]
