@@ -105,9 +105,7 @@ class Crowd:
         shares = Shares(dict.fromkeys(waiting, 0), refused)
         costs = {bidder: cost for bidder, cost in costs.items() if bidder not in shares.offers}
         order = [(bidder, number) for _, number, _, bidder in market.order() if bidder in costs]
-        if not self.calm:
-            order = _held_before_doubtful(order, costs)
-        offered = self._fill(order, costs, used)
+        offered = self._fill(_held_before_doubtful(order, costs), costs, used)
         shares.offers.update((bidder, layers) for bidder, layers in offered.items() if layers < bidder.want)
         return shares
 
@@ -145,4 +143,4 @@ def _held_before_doubtful(order: list[Step], costs: Costs) -> list[Step]:
 
     worst = [(bidder, number) for bidder, number in order if number <= bidder.kept][-c.PUSHED_LAYERS :]
     bar = sum([use(*step) for step in worst]) / len(worst) + c.PUSH_WORTH if worst else -math.inf
-    return sorted(order, key=lambda step: step[1] > step[0].kept and use(*step) < bar)
+    return sorted(order, key=lambda step: step[1] > max(step[0].kept, step[0].dealt) and use(*step) < bar)
