@@ -1,12 +1,17 @@
 """A few streams whose layers are large beside the air that is left."""
 
+import string
+from itertools import pairwise
+from random import Random
+
 import pytest
 
-from airfare.lab.scenario import Cap, Crash, Partition, Restart, Stop
+from airfare.lab.scenario import Cap, Crash, Hearing, Partition, Restart, Stop
 from airfare.lab.simulator import Simulation
 from airfare.protocol.constants import KEEP_CLAIM_S
 from airfare.protocol.deals import register
-from airfare.protocol.wire import Topic, stream_tag
+from airfare.protocol.letters.feed import Haste
+from airfare.protocol.wire import Claim, Filed, Topic, stream_tag
 from tests.protocol.meshes import LADDERS, kept_promises, link, mesh, rates, start
 
 LUMPY = LADDERS | {
@@ -88,7 +93,7 @@ def test_claims_stop_travelling_in_a_calm_and_are_forgotten_after_their_streams(
     assert kept == {stream_tag("b", "bd"), stream_tag("d", "df")}
 
 
-def test_a_cluster_that_is_too_large_is_left_to_prices_and_falls_silent(monkeypatch):
+def test_a_cluster_that_is_too_large_is_dealt_in_parts_and_falls_silent(monkeypatch):
     monkeypatch.setattr(register, "MAX_CLAIMS", 3)
     simulation = Simulation(five_in_a_row(duration_s=60))
     simulation.run_until(30)
@@ -97,6 +102,41 @@ def test_a_cluster_that_is_too_large_is_left_to_prices_and_falls_silent(monkeypa
     assert heads == [feed.head for feed in claim_feeds(simulation)]
     assert max(len(feed.entries) for feed in claim_feeds(simulation)) <= 3
     assert len(raised(simulation)) >= 2
+
+
+def test_a_cluster_that_is_too_long_to_cross_in_time_is_dealt_in_parts(monkeypatch):
+    monkeypatch.setattr(register, "FLOOD_GAP_S", 1.0)
+    rng, relays = Random(1), string.ascii_letters[:40]
+    links = [link(ends, 5, channel=n % 4) for n, ends in enumerate(pairwise(relays))]
+    ladders = {name: ((500, 50.0), (rng.randrange(2500, 4200), rng.uniform(60, 95))) for name in relays}
+    starts = [start(0, (a, b), a, a) for a, b in zip(relays, relays[2:], strict=False)]
+    kept_promises(mesh(links, *starts, ladders=ladders, duration_s=36))
+
+
+def test_a_link_to_a_dead_relay_does_not_keep_a_group_from_its_deal():
+    """Only some of the guards can hear of it."""
+    links = [link("ab", 4.5), link("cd", 4.5), link("xy")]
+    hears = Hearing("b", "c", 1), Hearing("x", "a", 1), Hearing("y", "d", 1), Hearing("y", "a", 1)
+    events = start(0, "ab", "small", "small"), start(0, "cd", "large", "large"), start(0, "xy", "cut"), Crash(8, "y")
+    simulation, _ = kept_promises(mesh(links, *events, hears=hears, ladders=LUMPY, duration_s=45))
+    assert simulation.grant("large").kbps == 3500
+
+
+def test_a_ladder_whose_qualities_span_all_floats_can_be_claimed():
+    ladders = {"wild": ((500, 1e-200), (1000, 1e200))}
+    starts = [start(0, "ab", name, "wild") for name in "st"]
+    simulation = Simulation(mesh([link("ab", 1.7)], *starts, ladders=ladders))
+    simulation.run_until(25)
+    assert sorted(simulation.grant(name).kbps for name in "st") == [500, 1000]
+
+
+@pytest.mark.parametrize("layers", [(), ((0, 0),)])
+def test_an_empty_claim_in_the_name_of_its_stream_does_not_end_a_home(layers):
+    simulation = Simulation(five_in_a_row(duration_s=40))
+    simulation.run_until(30)
+    lie = Filed(99, Claim(stream_tag("b", "bc"), (9, 9), layers, ()))
+    simulation.relay("c")._life.peers.by_name["b"].lane(Topic.CLAIMS).feed.put(lie, Haste.PROMPT)
+    simulation.finish()
 
 
 def test_a_calm_group_is_shared_anew_when_a_fade_ends_elsewhere_on_its_streams_paths():

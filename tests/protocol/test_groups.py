@@ -10,7 +10,7 @@ from hypothesis import strategies as st
 from airfare.lab.scenario import Control, Hearing
 from airfare.lab.simulator import Simulation
 from airfare.protocol.constants import LINGER_S
-from airfare.protocol.neighbourhood.groups import groups_around
+from airfare.protocol.neighbourhood.groups import digest, groups_around
 from airfare.protocol.wire import ends_of, link_of
 from tests.protocol.meshes import link, mesh, start
 
@@ -93,3 +93,7 @@ def test_every_guard_finds_its_true_groups_as_hearing_comes_and_goes(seed):
             (guarded,) = (each for each in simulation.relay(stream.home).status().links if each.to == stream.to)
             expected = {group for group in groups if (stream.home, stream.to) in group}
             assert {frozenset(group.links) for group in guarded.groups} == expected
+
+
+def test_groups_with_the_same_ends_in_other_pairs_have_other_names():
+    assert digest((link_of(1, 2), link_of(3, 4))) != digest((link_of(1, 4), link_of(3, 2)))

@@ -8,10 +8,11 @@ import pytest
 from scipy.sparse import csr_array
 
 from airfare.lab.audit.optimum import Problem, solve
-from airfare.protocol.constants import MAX_STAKES
+from airfare.model.ladder import MAX_LAYERS
+from airfare.protocol.constants import MAX_CLAIMS, MAX_STAKES
 from airfare.protocol.deals.knapsack import search
 from airfare.protocol.letters.feed import SPAN_ROOM
-from airfare.protocol.wire import Claim, Filed, Stake, encode
+from airfare.protocol.wire import MAX_STAKE_BPS, ROLLS, Claim, Filed, Stake, encode
 
 
 def draw_claims(rng, streams, groups):
@@ -21,9 +22,8 @@ def draw_claims(rng, streams, groups):
         first, weight = rng.randrange(groups), rng.choice([0.1, 1, 1, 1, 10])
         steps = [(rng.randrange(100, 3000), weight * rng.random() ** 2) for _ in range(rng.choice([1, 2, 4, 4, 12]))]
         layers = ((0, 0.0), *accumulate(steps, lambda low, step: (low[0] + step[0], low[1] + step[1])))
-        stakes = tuple(
-            Stake(n, 0, rooms[n] * rng.uniform(0.3, 1)) for n in range(groups)[first : first + rng.randint(1, 5)]
-        )
+        crossed = range(groups)[first : first + rng.randint(1, 5)]
+        stakes = tuple(Stake(n, 0, int(rooms[n] * rng.uniform(300, 1000))) for n in crossed)
         if claims and rng.random() < 0.2:
             layers, stakes = claims[-1].layers, claims[-1].stakes
         claims.append(Claim(stream, (0, 0), layers, stakes))
@@ -55,9 +55,11 @@ def test_a_deal_fits_and_is_close_to_the_optimum(streams, groups):
     assert min(share_of_optimum(draw_claims(Random(seed), streams, groups)) for seed in range(10)) > 0.97
 
 
-def test_the_largest_claim_fits_in_a_datagram():
-    stakes = tuple(Stake(2**32 - 1 - n, 2**47, 0.1) for n in range(MAX_STAKES - 2))
-    assert len(encode(Filed(999, Claim(2**32 - 1, (2**52, 2**52), ((0.0, 0.0), (0.1, 0.1)), stakes)))) <= SPAN_ROOM
+@pytest.mark.parametrize("layers", [2, MAX_LAYERS])
+def test_the_largest_claim_fits_in_a_datagram(layers):
+    stakes = tuple(Stake(2**32 - 1 - n, ROLLS - 1, MAX_STAKE_BPS) for n in range(int(MAX_STAKES - 1.5 * layers)))
+    claim = Claim(2**32 - 1, (2**52, 2**52), tuple((n / 10, n / 10) for n in range(layers)), stakes)
+    assert len(encode(Filed(MAX_CLAIMS, claim))) <= SPAN_ROOM
 
 
 @pytest.mark.parametrize(
@@ -71,4 +73,4 @@ def test_the_largest_claim_fits_in_a_datagram():
 )
 def test_a_claim_that_could_not_be_dealt_is_no_claim(layers, groups):
     with pytest.raises(ValueError, match="not a"):
-        Claim(1, (0, 0), layers, tuple(Stake(group, 0, 1.0) for group in groups))
+        Claim(1, (0, 0), layers, tuple(Stake(group, 0, 1) for group in groups))

@@ -27,6 +27,9 @@ Key: TypeAlias = tuple[int, int, int]
 """Kind, subject (a relay, a link or nothing) and slot."""
 Rank: TypeAlias = tuple[int, float, str, str, tuple[Kbps, ...], tuple[int, ...]]
 
+ROLLS = 2**16
+MAX_STAKE_BPS = 2**32 - 1
+
 encode = msgpack.Encoder().encode
 
 
@@ -296,9 +299,13 @@ class Route(Value, frozen=True, tag=int(Kind.ROUTE)):
 class Stake(Value, frozen=True):
     """A stream's part in a calm group whose streams want more than fits."""
 
-    group: Count
-    roll: Annotated[int, Meta(ge=0, lt=2**48)]  # the sum of those streams' tags
-    room: Annotated[float, Meta(gt=1e-30, lt=1e30)]  # kbps above its base layer that would take all the air there is
+    group: Annotated[int, Meta(ge=0, lt=2**32)]
+    roll: Annotated[int, Meta(ge=0, lt=ROLLS)]  # the sum of those streams' tags
+    bps: Annotated[int, Meta(gt=0, le=MAX_STAKE_BPS)]  # above its base layer, that would take all the air there is
+
+    @property
+    def room(self) -> float:
+        return self.bps / 1000
 
     @property
     def key(self) -> tuple[int, int]:
@@ -318,20 +325,24 @@ class Stakes(Value, frozen=True, tag=int(Kind.STAKES)):
 # Claims spread to every relay that carries a stream of their cluster.
 
 
+def fits(layers: int, stakes: tuple[Stake, ...]) -> bool:
+    """In a datagram, as one claim."""
+    return 1.5 * layers + len(stakes) <= MAX_STAKES
+
+
 class Claim(Value, frozen=True):
     """All that a deal needs to know of a stream. One with no stakes only replaces an earlier one."""
 
-    stream: Count
+    stream: Annotated[int, Meta(ge=0, lt=2**32)]
     version: tuple[Serial, Serial]
     layers: tuple[tuple[Extra, Extra], ...]  # kbps and utility, above the base layer's
     stakes: tuple[Stake, ...]
 
     def __post_init__(self) -> None:
         rising = all(low < high for (low, _), (high, _) in pairwise(self.layers))
-        groups, size = {stake.key for stake in self.stakes}, len(self.layers) + len(self.stakes)
         if self.stakes and not (rising and len(self.layers) > 1 and self.layers[0] == (0, 0)):
             raise ValueError("not a ladder")
-        if len(groups) < len(self.stakes) or size > MAX_STAKES:
+        if len({stake.key for stake in self.stakes}) < len(self.stakes) or not fits(len(self.layers), self.stakes):
             raise ValueError("not a stream's stakes")
 
 

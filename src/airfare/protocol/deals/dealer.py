@@ -7,11 +7,11 @@ from collections.abc import Callable
 from airfare.model.ladder import Kbps, utilities
 from airfare.model.stream import Stream, Version
 from airfare.protocol.clock import Alarm, Clock
-from airfare.protocol.constants import CLAIM_BONUS, MAX_STAKES, PATIENCE_S, SEARCH_GAP_S
+from airfare.protocol.constants import CLAIM_BONUS, PATIENCE_S, SEARCH_GAP_S
 from airfare.protocol.deals.knapsack import search
 from airfare.protocol.deals.register import Cluster, Register
 from airfare.protocol.letters.peers import Peers
-from airfare.protocol.wire import Claim, Stake
+from airfare.protocol.wire import ROLLS, Claim, Stake, fits
 
 
 class Deal:
@@ -80,7 +80,7 @@ class Claimant:
         if stakes is None:
             self.withdraw()
             return
-        if not (stakes and 1 < want <= MAX_STAKES - len(stakes)):
+        if not (stakes and want > 1 and fits(want, stakes)):
             stakes, want = (), 0
         if not self._claim or (len(self._claim.layers), self._claim.stakes) != (want, stakes):
             self._claim = Claim(self._tag, self._versions(), _layers(self._stream, held)[:want], stakes)
@@ -124,4 +124,4 @@ def _lacking(cluster: Cluster) -> set[tuple[int, int]]:
     for claim in cluster.values():
         for stake in claim.stakes:
             rolls[stake.key] += claim.stream
-    return {(group, roll) for (group, roll), total in rolls.items() if roll != total}
+    return {(group, roll) for (group, roll), total in rolls.items() if roll != total % ROLLS}

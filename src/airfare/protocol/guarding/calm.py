@@ -1,9 +1,11 @@
 """A group in which nothing has changed for a while, and its streams' stakes in the air above their base layers."""
 
+import math
+
 from airfare.protocol.constants import LIMIT, MAX_STAKES
 from airfare.protocol.neighbourhood.groups import digest
 from airfare.protocol.neighbourhood.market import Bidder, BusyLink, Costs
-from airfare.protocol.wire import Stake
+from airfare.protocol.wire import MAX_STAKE_BPS, ROLLS, Stake
 
 
 class Calm:
@@ -24,8 +26,9 @@ class Calm:
         elif self.stakes is None:
             rooms = {bidder: room for bidder, room in self._rooms.items() if bidder.seated and bidder.want > 1}
             wanted = sum([(each.terms.kbps(each.want) - each.terms.rates[0]) / room for each, room in rooms.items()])
-            roll = sum([bidder.tag for bidder in rooms])
-            self.stakes = {bidder: Stake(self._name, roll, room) for bidder, room in rooms.items() if wanted > 1}
+            roll = sum([bidder.tag for bidder in rooms]) % ROLLS
+            stakes = {bidder: Stake(self._name, roll, _bps(room)) for bidder, room in rooms.items()}
+            self.stakes = stakes if wanted > 1 else {}
 
 
 def widest(calms: list[Calm]) -> list[Calm]:
@@ -46,6 +49,11 @@ def join(ours: tuple[Stake, ...] | None, onward: tuple[Stake, ...] | None) -> tu
         return None
     stakes = {stake.group: stake for stake in (*onward, *ours)}
     return tuple([stakes[group] for group in sorted(stakes)]) if len(stakes) <= MAX_STAKES else None
+
+
+def _bps(kbps: float) -> int:
+    """Rounded up, so that layers which fill a group exactly still fit."""
+    return math.ceil(min(1000 * kbps, MAX_STAKE_BPS))
 
 
 def _reach(bidder: Bidder, room: float) -> int:
