@@ -6,6 +6,7 @@ from random import Random
 
 import pytest
 
+from airfare.lab.audit import audit
 from airfare.lab.scenario import Cap, Crash, Hearing, Partition, Restart, Stop
 from airfare.lab.simulator import Simulation
 from airfare.protocol.constants import KEEP_CLAIM_S
@@ -110,7 +111,8 @@ def test_a_cluster_that_is_too_long_to_cross_in_time_is_dealt_in_parts(monkeypat
     links = [link(ends, 5, channel=n % 4) for n, ends in enumerate(pairwise(relays))]
     ladders = {name: ((500, 50.0), (rng.randrange(2500, 4200), rng.uniform(60, 95))) for name in relays}
     starts = [start(0, (a, b), a, a) for a, b in zip(relays, relays[2:], strict=False)]
-    kept_promises(mesh(links, *starts, ladders=ladders, duration_s=36))
+    scenario = mesh(links, *starts, ladders=ladders, duration_s=36)
+    assert audit(scenario, Simulation(scenario).finish(), cores=1).figures.calm_share > 0.97
 
 
 def test_a_link_to_a_dead_relay_does_not_keep_a_group_from_its_deal():

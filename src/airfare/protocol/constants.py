@@ -43,9 +43,12 @@ PATIENCE_S = 7.0  # for a cluster to be whole; by then claims have come from 25 
 PRICING_STEPS = 40  # on paper, before a search
 PRICING_GAIN = 0.7  # of the first, which can double or halve a price
 PRICING_DECAY = 0.94  # of that gain, at each step
-SEARCH_WORK = 30_000  # layers tried in one search: about 0.15 s of a core
+BEAM_WORK = 30_000  # steps tried in one beam search: about 0.1 s of a core
 MAX_BEAM = 256  # partial choices that a search keeps; a small cluster gains nothing from more
-SEARCH_GAP_S = 0.008  # between a search's steps, of which there is one for each stream
+POLISH_TRIES = 40  # for each stream
+POLISH_WORK = 200_000  # streams looked at in all: about 0.1 s of a core
+POLISH_SLICE = 5_000  # of them at one go
+SEARCH_GAP_S = 0.006  # between goes, of which there are up to 80, and one for each stream
 
 # Neighbours
 BEAT_S = 0.35  # busy neighbours hear from each other this often

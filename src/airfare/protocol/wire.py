@@ -304,10 +304,6 @@ class Stake(Value, frozen=True):
     bps: Annotated[int, Meta(gt=0, le=MAX_STAKE_BPS)]  # above its base layer, that would take all the air there is
 
     @property
-    def room(self) -> float:
-        return self.bps / 1000
-
-    @property
     def key(self) -> tuple[int, int]:
         return self.group, self.roll
 

@@ -2,16 +2,25 @@
 
 import math
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Generator, Sequence
 
 from airfare.model.ladder import Kbps, utilities
 from airfare.model.stream import Stream, Version
 from airfare.protocol.clock import Alarm, Clock
 from airfare.protocol.constants import CLAIM_BONUS, PATIENCE_S, SEARCH_GAP_S
-from airfare.protocol.deals.knapsack import search
+from airfare.protocol.deals.beam import choose
+from airfare.protocol.deals.knapsack import Knapsack
+from airfare.protocol.deals.polish import polish
 from airfare.protocol.deals.register import Cluster, Register
 from airfare.protocol.letters.peers import Peers
 from airfare.protocol.wire import ROLLS, Claim, Stake, fits
+
+
+def search(claims: Sequence[Claim]) -> Generator[None, None, dict[int, int]]:
+    """Gives each stream's number of layers. It yields after every few milliseconds of work."""
+    knapsack = Knapsack(claims)
+    chosen = yield from polish(knapsack, (yield from choose(knapsack)))
+    return {claim.stream: step + 1 for claim, step in zip(claims, chosen, strict=True)}
 
 
 class Deal:

@@ -10,7 +10,7 @@ from scipy.sparse import csr_array
 from airfare.lab.audit.optimum import Problem, solve
 from airfare.model.ladder import MAX_LAYERS
 from airfare.protocol.constants import MAX_CLAIMS, MAX_STAKES
-from airfare.protocol.deals.knapsack import search
+from airfare.protocol.deals.dealer import search
 from airfare.protocol.letters.feed import SPAN_ROOM
 from airfare.protocol.wire import MAX_STAKE_BPS, ROLLS, Claim, Filed, Stake, encode
 
@@ -40,7 +40,7 @@ def dealt(claims):
 
 
 def share_of_optimum(claims):
-    cells = [(1 / stake.room, stake.group, claim.stream) for claim in claims for stake in claim.stakes]
+    cells = [(1000 / stake.bps, stake.group, claim.stream) for claim in claims for stake in claim.stakes]
     shares, rows, columns = zip(*cells, strict=True)
     airtime = csr_array((shares, (np.int32(rows), np.int32(columns))))
     ladders = [np.array(claim.layers) for claim in claims]
