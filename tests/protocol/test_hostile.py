@@ -18,7 +18,7 @@ from airfare.protocol.guarding.flow import Flow
 from airfare.protocol.letters.envelope import Dropped, Keyring, letter_in, postmark
 from airfare.protocol.letters.feed import Haste
 from airfare.protocol.ports import Send
-from airfare.protocol.wire import Kind, Route, Topic, encode, link_of, tag_of
+from airfare.protocol.wire import Filed, Kind, Route, Stakes, Topic, encode, link_of, tag_of
 from tests.protocol.meshes import LADDERS, epoch_of, link, mesh, start
 
 KEYRING = Keyring(KEYS)
@@ -49,13 +49,13 @@ def mutate(rng, value):
     return rng.choice({float: FLOATS, str: STRINGS}.get(type(value), [*FLOATS, None, 1, 2**64 - 1]))
 
 
-def turn_traitor(host, rng, share):
+def turn_traitor(host, rng, share, worth_it=lambda letter: True):
     """Some of its letters are changed before they are sealed."""
     transmit = host.transmitter.send
 
     def send(now, send):
         datagram = send.datagram
-        if rng.random() < share:
+        if rng.random() < share and worth_it(letter_in(datagram)):
             letter = msgspec.msgpack.decode(encode(letter_in(datagram)))
             for _ in range(rng.randrange(1, 4)):
                 letter = mutate(rng, letter)
@@ -97,6 +97,19 @@ def betray(seed):
 @settings(max_examples=60, deadline=None, derandomize=True)
 def test_no_sealed_letter_ends_a_relay(seed):
     betray(seed)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_no_stake_or_claim_ends_a_relay(seed):
+    starts = [start(0, ends, ends, "news") for ends in ("ac", "ca", "mc", "bm", "am")]
+    simulation, rng = Simulation(mesh([link("am", 12), link("mb", 12), link("bc", 12)], *starts)), Random(seed)
+    simulation.run_until(5)
+    turn_traitor(simulation.hosts["m"], rng, 0.7, lambda letter: any(map(about_deals, letter.parts)))
+    simulation.finish()
+
+
+def about_deals(part):
+    return any(isinstance(entry, Stakes | Filed) for entry in getattr(part, "entries", ()))
 
 
 @pytest.mark.parametrize(

@@ -57,9 +57,9 @@ class Packing:
     def _can_rise(self, stream: int) -> bool:
         steps, step = self._steps[stream], self.chosen[stream]
         self.work += 1
-        return (
-            step + 1 < len(steps) and not (self._used + steps[step + 1].air - steps[step].air) & self._knapsack.overload
-        )
+        if step + 1 == len(steps):
+            return False
+        return not (self._used + steps[step + 1].air - steps[step].air) & self._knapsack.overload
 
     def _worth(self, stream: int, step: int) -> float:
         """Utility for a kbps, blurred so that tries differ."""
