@@ -124,12 +124,17 @@ def test_a_link_to_a_dead_relay_does_not_keep_a_group_from_its_deal():
     assert simulation.grant("large").kbps == 3500
 
 
-def test_a_ladder_whose_qualities_span_all_floats_can_be_claimed():
-    ladders = {"wild": ((500, 1e-200), (1000, 1e200))}
+@pytest.mark.parametrize(
+    "ladder",
+    [((500, 1e-200), (1000, 1e200)), ((2**-44, 1.0), (1000 - 2**-43, 2.0), (1000, 3.0), (1000 + 2**-43, 4.0))],
+    ids=["qualities that span all floats", "rates that differ only before the base is taken off"],
+)
+def test_any_ladder_can_be_claimed(ladder):
+    ladders = {"wild": ladder}
     starts = [start(0, "ab", name, "wild") for name in "st"]
     simulation = Simulation(mesh([link("ab", 1.7)], *starts, ladders=ladders))
     simulation.run_until(25)
-    assert sorted(simulation.grant(name).kbps for name in "st") == [500, 1000]
+    assert sorted(simulation.grant(name).kbps for name in "st") == [ladder[0][0], ladder[-1][0]]
 
 
 @pytest.mark.parametrize("layers", [(), ((0, 0),)])

@@ -335,7 +335,7 @@ class Claim(Value, frozen=True):
     stakes: tuple[Stake, ...]
 
     def __post_init__(self) -> None:
-        rising = all(low < high for (low, _), (high, _) in pairwise(self.layers))
+        rising = all(low <= high for (low, _), (high, _) in pairwise(self.layers))  # rounding may make two equal
         if self.stakes and not (rising and len(self.layers) > 1 and self.layers[0] == (0, 0)):
             raise ValueError("not a ladder")
         if len({stake.key for stake in self.stakes}) < len(self.stakes) or not fits(len(self.layers), self.stakes):

@@ -65,7 +65,7 @@ class Packing:
         """Utility for a kbps, blurred so that tries differ."""
         low, high = self._steps[stream][step - 1 : step + 1]
         self.work += 1
-        return self._random() * (high.utility - low.utility) / (high.kbps - low.kbps)
+        return self._random() * (high.utility - low.utility) / (high.kbps - low.kbps or 1)
 
     def _move(self, stream: int, step: int) -> None:
         old, new = self._steps[stream][self.chosen[stream]], self._steps[stream][step]
