@@ -27,22 +27,23 @@ class Packing:
         self._used = knapsack.empty + sum(steps[step].air for steps, step in zip(self._steps, chosen, strict=True))
         self._rivals = [{each for group in rooms for each in knapsack.members[group]} for rooms in knapsack.rooms]
         self._gain = 0.0
-        self.work = 0
+        self.work = self._enough = 0
 
     def try_a_change(self) -> None:
-        chosen, used, self._gain = self.chosen.copy(), self._used, 0.0
+        """One that takes more than a slice of work is given up."""
+        chosen, used, self._gain, self._enough = self.chosen.copy(), self._used, 0.0, self.work + POLISH_SLICE
         stream = int(self._random() * len(chosen))
         self._move(stream, int(self._random() * len(self._steps[stream])))
         if self.chosen[stream] != chosen[stream]:
             lowered = self._make_room(stream) if self.chosen[stream] > chosen[stream] else [stream]
             self._fill(sorted(set[int]().union(*[self._rivals[each] for each in lowered]) - {stream}))
-        if self._gain <= 0:
+        if self._gain <= 0 or self.work >= self._enough:
             self.chosen, self._used = chosen, used
 
     def _make_room(self, stream: int) -> list[int]:
         """Returns the streams that it has lowered."""
         lowered = []
-        while overload := self._used & self._knapsack.overload:
+        while self.work < self._enough and (overload := self._used & self._knapsack.overload):
             members = self._knapsack.members[overload.bit_length() // FIELD - 1]
             others = [each for each in members if self.chosen[each] and each != stream]
             lowered.append(min(others, key=lambda each: self._worth(each, self.chosen[each])))
@@ -50,7 +51,7 @@ class Packing:
         return lowered
 
     def _fill(self, streams: list[int]) -> None:
-        while streams := [each for each in streams if self._can_rise(each)]:
+        while self.work < self._enough and (streams := [each for each in streams if self._can_rise(each)]):
             best = max(streams, key=lambda each: self._worth(each, self.chosen[each] + 1))
             self._move(best, self.chosen[best] + 1)
 
