@@ -63,6 +63,15 @@ Giving back costs new rounds of echoes. To pay for them, a start's hold goes onc
 Alone, that took the hub to 289 kbps. Runs that differ by chance are about 3 kbps apart. Picture against the linear bound stayed within 0.001, and switches within 0.02.
 The goal of 3.0 s is still missed.
 
+At first guards gave way to any base layer. That hurt `faults`, where streams come back by the dozen, so now they do only for starts. Run again, `evening` 2 and `hubs` 3 gave
+the same figures. `faults` still pays something, and we did not find whether for the giving back or for the slower news.
+
+| `faults`, seeds 1 and 3 | picture, against the linear bound | switches | slowest 1% |
+| --- | --- | --- | --- |
+| before | 0.944, 0.947 | 2.67, 2.92 | 3.09, 3.33 s |
+| for any base layer | 0.942, 0.938 | 3.13, 3.52 | 2.98, 3.25 s |
+| **only for a start's** | 0.943, 0.943 | 2.89, 3.11 | 2.98, 3.25 s |
+
 ## A start that cannot be saved
 
 It kept its base layer's air until its home reached a witness, for it might have been saved, and so could not be refused (seed 711702, `optimum`). With a full disk, that is for ever.

@@ -54,9 +54,9 @@ def evictions(links: list[BusyLink]) -> Iterator[tuple[Bidder, int]]:
     yield from _overflow(links, lambda bidder, row: row.kept > 0 and bidder not in unsure)
 
 
-def base_waits(links: list[BusyLink]) -> bool:
-    """Is a base layer asked for, and not yet held?"""
-    return any(row.ask and not row.kept for link in links for _, row in link.entered.values())
+def start_waits(links: list[BusyLink]) -> bool:
+    """Is a start's base layer asked for, and not yet held?"""
+    return any(row.ask and not (row.kept or row.admitted) for link in links for _, row in link.entered.values())
 
 
 def outranks_any(links: list[BusyLink], rank: Rank) -> bool:

@@ -20,7 +20,7 @@ from airfare.protocol.constants import (
     PRICE_FLOOR,
     SPARE_SHARE,
 )
-from airfare.protocol.guarding.admission import base_waits
+from airfare.protocol.guarding.admission import start_waits
 from airfare.protocol.guarding.calm import standing, widest
 from airfare.protocol.guarding.crowd import Crowd
 from airfare.protocol.letters.peers import Peer
@@ -170,14 +170,14 @@ def _rounded(kbps: float) -> Kbps:
 def announce_budgets(links: list[OwnLink]) -> None:
     """Air for base layers is announced even without room, so that nothing else takes it as it comes free.
 
-    Budget that no hold uses yet makes way for them, which is far quicker than a cut.
+    Budget that no hold uses yet makes way for a start, which is far quicker than a cut.
     """
     for link, (floor, target) in sorted(
         ((link, link.needs()) for link in links), key=lambda it: it[1][1] > it[0].budget
     ):
         old, capacity = link.budget, link.facts.capacity
         room = min((LIMIT - crowd.claimed for crowd in link.crowds), default=0) * capacity
-        if any(crowd.claimed > LIMIT and base_waits(crowd.links) for crowd in link.crowds):
+        if any(crowd.claimed > LIMIT and start_waits(crowd.links) for crowd in link.crowds):
             target = min(target, max(floor, int(old + room)))
         elif target > old and link.rounds >= EAGER_ROUNDS and floor <= old:
             target = old
