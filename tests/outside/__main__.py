@@ -12,7 +12,7 @@ from pathlib import Path
 
 import msgspec
 
-from . import always, timely
+from . import always, calms, timely
 from .history import History
 from .record import Record
 from .run import Plan, run
@@ -23,7 +23,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=Plan.seed, help="fixes the mesh and the draws, not the timing")
     parser.add_argument("--relays", type=int, default=Plan.relays)
     parser.add_argument("--households", type=int, default=Plan.households, help="each has one stream at a time")
-    parser.add_argument("--seconds", type=float, default=Plan.seconds, help="of faults; a minute without follows")
+    parser.add_argument("--seconds", type=float, default=Plan.seconds, help="of faults; three calms follow")
     parser.add_argument("--reroutes", action="store_true", help="routes go round what is broken")
     parser.add_argument("--faults", nargs="+", default=(), help="only these, as named in faults.py")
     parser.add_argument("--folder", type=Path, help="a new one, for the record, disks and logs")
@@ -50,7 +50,7 @@ def report(record: Record) -> bool:
     print(f"answers: {dict(answers)}\nstreams: {dict(ends)}\nfaults: {dict(Counter(f.harm for f in record.faults))}")
     print(f"The clients ran late {len(record.lags)} times, by up to {max([0, *(s for _, s in record.lags)]):.2f} s.")
     all_kept = True
-    for promise in (*always.PROMISES, *timely.PROMISES):
+    for promise in (*always.PROMISES, *timely.PROMISES, *calms.PROMISES):
         cases = list(promise(history))
         breaches = sorted((case for case in cases if not case.kept), key=lambda case: case.t)
         verdict = f"BROKEN {len(breaches)} times" if breaches else "kept" if cases else "never fell due"

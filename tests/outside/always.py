@@ -4,8 +4,8 @@ import math
 from collections.abc import Iterator
 from itertools import pairwise
 
-from .history import Case, History, Story
-from .record import FINAL, Exchange, Grant
+from .history import Case, History, Story, breaks
+from .record import FINAL, Exchange, Fault, Grant
 
 REMEMBERED_S = 600
 
@@ -49,12 +49,15 @@ def finality(history: History) -> Iterator[Case]:
     """A stream stops if and only if it was told to, and never leaves a final state."""
     for name, story in history.stories.items():
         final, stopped = None, story.first_ok("stop")
+        gone = min((request.ended for request in story.requests if request.result == "gone"), default=math.inf)
         for sighting in sorted(story.sightings, key=lambda sighting: sighting.grant.version):
             state = sighting.grant.state
             if final:
                 yield Case(sighting.t, state == final, f"{name} was {final}, and then {state}")
             if sighting.asked > stopped:
                 yield Case(sighting.t, state in FINAL, f"{name} was {state} after its stop's ok at {stopped:.2f}")
+            if sighting.asked > gone:
+                yield Case(sighting.t, state in FINAL, f"{name} was {state} after it was gone at {gone:.2f}")
             if state == "stopped":
                 yield Case(sighting.t, story.stopping < sighting.t, f"{name} stopped unasked: {sighting.grant.cause}")
             final = final or (state if state in FINAL else None)
@@ -80,10 +83,12 @@ def _listed_rightly(story: Story, listing: Exchange, session: dict | None) -> It
     stream, t = story.stream, listing.ended
     if story.admitted < listing.sent:
         yield Case(t, session is not None, f"{stream.home} lost {stream.name}, acknowledged at {story.admitted:.2f}")
+    elif shown := [sighting.t for sighting in story.sightings if sighting.t < listing.sent]:
+        yield Case(t, session is not None, f"{stream.home} lost {stream.name}, which it had shown at {shown[0]:.2f}")
     if session is None:
         return
     refused = any(request.result == "refused" and request.ended < listing.sent for request in story.requests)
-    yield Case(t, not refused or session["grant"]["state"] in FINAL, f"{stream.name} was refused, yet is {session}")
+    yield Case(t, not refused, f"{stream.name} was refused, yet is {session}")
     saved = session["stream"] | {"ladder": [tuple(layer) for layer in session["stream"]["ladder"]]}
     same = all(saved[key] == getattr(stream, key) for key in ("to", "ladder", "priority", "weight", "asked_at"))
     yield Case(t, same, f"{stream} is listed as {saved}")
@@ -105,17 +110,40 @@ def caps(history: History) -> Iterator[Case]:
 
 
 def no_false_ok(history: History) -> Iterator[Case]:
-    """A home whose disk fails, or which is cut off from all, acknowledges no change."""
+    """A home acknowledges no change while its disk fails, or those of all its neighbours, or it is cut off from all."""
     for fault in history.record.faults:
-        if fault.harm not in ("failing disk", "partition", "wrong key") or len(fault.relays) > 1:
-            continue
+        helpless = _helpless(history, fault)
         mended = fault.ended - (1 if fault.harm == "wrong key" else 0)
         for name, story in history.stories.items():
-            for request in _changes(story) if story.stream.home in fault.relays else ():
+            for request in _changes(story) if story.stream.home in helpless else ():
                 if fault.began + 0.5 < request.sent < mended:
                     oks = [r for r in story.requests if r.errand == request.errand and r.result == "ok"]
                     kept = not any(ok.ended < mended - 0.1 for ok in oks)
                     yield Case(request.sent, kept, f"a {request.verb} of {name} got an ok during {fault}")
+
+
+def _helpless(history: History, fault: Fault) -> set[str]:
+    victims, graph = set(fault.relays), history.valley.graph
+    if fault.harm == "failing disk":
+        return victims | {home for home in graph if set(graph[home]) <= victims}
+    if fault.harm in ("partition", "wrong key"):
+        return {home for home in graph if all(breaks(fault, {home, other}) for other in graph[home])}
+    return set()
+
+
+def unwritable(history: History) -> Iterator[Case]:
+    """A relay that restarts on a disk that it cannot write runs, and grants its own streams nothing until it can."""
+    for disk in (fault for fault in history.record.faults if fault.harm == "failing disk"):
+        for crash in history.faults(disk.began, disk.ended):
+            relay, since, until = crash.relays[0], crash.ended, disk.ended - 0.1
+            if crash.harm != "crash" or relay not in disk.relays or not disk.began < crash.began < until - 5:
+                continue
+            runs = any(s.relay == relay and since < s.sent < until for s in history.looks("status"))
+            yield Case(until, runs, f"{relay} did not run on its unwritable disk")
+            for name, story in history.stories.items():
+                for sighting in story.sightings if story.stream.home == relay else ():
+                    if since < sighting.asked and sighting.t < until:
+                        yield Case(sighting.t, not sighting.grant.kbps, f"{name} got {sighting.grant} during {disk}")
 
 
 def _changes(story: Story) -> Iterator[Exchange]:
@@ -163,4 +191,4 @@ def soundness(history: History) -> Iterator[Case]:
             yield Case(fault.ended, counted > 1000, f"of 4,000 bad datagrams, {counted} were counted")
 
 
-PROMISES = (base, versions, finality, durability, caps, no_false_ok, prices, soundness)
+PROMISES = (base, versions, finality, durability, caps, no_false_ok, unwritable, prices, soundness)

@@ -14,7 +14,7 @@ import msgspec
 from . import web
 from .record import FINAL, Clock, Exchange, Following, Grant, Record, Stream, Verb
 
-QUIET_S = 1.25
+QUIET_S = 1.05
 ROUTES = {
     "start": ("PUT", "/v1/streams/{}"),
     "cap": ("PUT", "/v1/streams/{}/cap"),
@@ -75,7 +75,10 @@ class Clients:
             following = Following(stream.name, self.clock())
             self.record.followings.append(following)
             with suppress(*web.BROKEN):
-                await self._listen(stream, following)
+                try:
+                    await self._listen(stream, following)
+                except TimeoutError:
+                    following.timed_out = True
             following.closed = self.clock()
             if following.status == 404 or any(grant.state in FINAL for _, grant in following.grants):
                 return
@@ -86,10 +89,14 @@ class Clients:
         async with asyncio.timeout(QUIET_S) as quiet, web.opened(self.ports[stream.home], "GET", path) as response:
             following.status, reader = response
             while True:
-                line = await reader.readuntil(b"\n")
-                quiet.reschedule(asyncio.get_running_loop().time() + QUIET_S)
-                if line.startswith(b"data:"):
-                    following.grants.append((self.clock(), msgspec.convert(json.loads(line[5:]), Grant)))
+                field, colon, value = (await reader.readuntil(b"\n")).strip().partition(b":")
+                doubted_s = float(value) if value and not field else 0
+                if colon:
+                    quiet.reschedule(asyncio.get_running_loop().time() + QUIET_S - doubted_s)
+                if doubted_s:
+                    following.doubts.append((self.clock(), doubted_s))
+                if field == b"data":
+                    following.grants.append((self.clock(), msgspec.convert(json.loads(value), Grant)))
 
     async def household(self, name: str, rng: random.Random) -> None:
         """Watches one stream after another, for ever."""

@@ -6,8 +6,8 @@ import signal
 import socket
 import subprocess
 from collections import Counter
-from collections.abc import Awaitable, Callable, Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from contextlib import asynccontextmanager, contextmanager, suppress
 from functools import partial
 
 from .clients import Clients
@@ -53,7 +53,16 @@ class Saboteur:
 
     def extras(self) -> dict[str, Callable[[], Awaitable[None]]]:
         """Dealt only when named, so that a seed's deck stays as it was."""
-        return {"two-in-a-row": partial(self.crash_in_a_row, 2), "three-in-a-row": partial(self.crash_in_a_row, 3)}
+        return {
+            "two-in-a-row": partial(self.crash_in_a_row, 2),
+            "three-in-a-row": partial(self.crash_in_a_row, 3),
+            "frozen-home": self.freeze_home_with_news,
+            "restart-unwritable": self.restart_unwritable,
+            "unsaved": self.unsaved,
+            "unsaved-crash": partial(self.crash_unsaved, "kept"),
+            "unsaved-empty-disk": partial(self.crash_unsaved, "empty"),
+            "unsaved-old-disk": partial(self.crash_unsaved, "old"),
+        }
 
     async def run(self, names: list[str], until: float) -> None:
         """Deals the faults like a deck of cards. The rest after one may or may not let the mesh recover."""
@@ -166,8 +175,16 @@ class Saboteur:
     async def crash_after_ok(self, reach: int, disk: str) -> None:
         await self.crash(await self._freeze_after_ok(reach), self.rng.choice([0, 1, 4]), disk)
 
-    async def pause(self, least_s: float, most_s: float) -> None:
-        relay = self._busy_relay()
+    async def freeze_home_with_news(self) -> None:
+        """The far end of the longest path dies, and the home freezes between the first doubt and the stall."""
+        path = max(self._paths(), key=len, default=self.valley.relays[:2])
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.crash([path[-1]], 5))
+            await asyncio.sleep(0.16 * (len(path) - 1) + self.rng.uniform(0.1, 0.9))
+            await self.pause(3.5, 5, path[0])
+
+    async def pause(self, least_s: float, most_s: float, relay: str | None = None) -> None:
+        relay = relay or self._busy_relay()
         with self._noted("pause", [relay]):
             await self.mesh.order("/faults", do="pause", relay=relay)
             await self._wait(least_s, most_s)
@@ -185,32 +202,76 @@ class Saboteur:
     async def island(self) -> None:
         await self._split([self._busy_relay()])
 
+    @asynccontextmanager
+    async def _faded(self, a: str, b: str, factor: float) -> AsyncIterator[None]:
+        with self._noted("fade", [a, b], factor=factor):
+            await self.mesh.order("/fades", a=a, b=b, factor=factor)
+            yield
+            await self.mesh.order("/fades", a=a, b=b, factor=1)
+
+    @asynccontextmanager
+    async def lasting_harm(self) -> AsyncIterator[None]:
+        """A link fades and a relay dies, for good."""
+        async with self._faded(*sorted(self._busy_link()), self.rng.uniform(0.4, 0.7)):
+            relay = self.rng.choice(self.valley.relays)
+            with self._noted("crash", [relay]):
+                await self.mesh.order("/faults", do="crash", relay=relay)
+                yield
+
     async def fade(self, least: float, most: float) -> None:
         """Up to three links, one soon after another."""
 
         async def one(a: str, b: str, factor: float, delay_s: float) -> None:
             await asyncio.sleep(delay_s)
-            with self._noted("fade", [a, b], factor=factor):
-                await self.mesh.order("/fades", a=a, b=b, factor=factor)
+            async with self._faded(a, b, factor):
                 await self._wait(4, 8)
-                await self.mesh.order("/fades", a=a, b=b, factor=1)
 
         links = sorted({tuple(sorted(self._busy_link())) for _ in range(3 if most else 1)})
         await asyncio.gather(*(one(*link, self.rng.uniform(least, most), self.rng.uniform(0, 2)) for link in links))
 
-    async def failing_disk(self) -> None:
-        """The store's files turn immutable. Links fade meanwhile, since cuts must not wait for any disk."""
-        relay = self._busy_relay()
-        files = list(self.mesh.disk(relay).glob("airfare.db*"))
+    @contextmanager
+    def _unwritable(self, relays: list[str]) -> Iterator[None]:
+        """The stores' files turn immutable."""
+        files = [file for relay in relays for file in self.mesh.disk(relay).glob("airfare.db*")]
         if subprocess.run(["chattr", "+i", *files]).returncode:
             print("No disk was made to fail. That needs root, and a file system such as ext4.")
+            yield
             return
-        with self._noted("failing disk", [relay]):
+        with self._noted("failing disk", relays):
             try:
-                await asyncio.sleep(2)
-                await self.fade(0.3, 0.6)
+                yield
             finally:
                 subprocess.run(["chattr", "-i", *files], check=True)
+
+    async def failing_disk(self) -> None:
+        """Links fade meanwhile, since cuts must not wait for any disk."""
+        with self._unwritable([self._busy_relay()]):
+            await asyncio.sleep(2)
+            await self.fade(0.3, 0.6)
+
+    async def restart_unwritable(self) -> None:
+        """The disk stays so for longer than others' streams may take to resume."""
+        relay = self._busy_relay()
+        with self._unwritable([relay]):
+            await self._wait(0, 3)
+            await self.crash([relay], 0)
+            await self._wait(12, 14)
+
+    async def unsaved(self) -> str:
+        """A home, or all its witnesses, cannot write while starts are taken back, and fades and detours evict."""
+        home = self._busy_relay()
+        with self._unwritable(self.rng.choice([[home], sorted(self.valley.graph[home])])):
+            other = self.rng.choice(sorted(self.valley.graph[home]))
+            async with self._faded(*sorted([home, other]), self.rng.uniform(0.05, 0.3)):
+                await self._wait(1, 3)
+            await self.fade(0, 0)
+        return home
+
+    async def crash_unsaved(self, disk: str) -> None:
+        """The home dies about when it can save again."""
+        home = await self.unsaved()
+        await self._wait(0, 1.5)
+        await self.crash([home], 0, disk)
 
     async def storm(self) -> None:
         await asyncio.gather(self.fade(0.2, 0.6), self.crash_busy_relay())

@@ -5,6 +5,7 @@ from bisect import bisect_right
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
+from itertools import combinations
 
 import msgspec
 
@@ -13,6 +14,8 @@ from .valley import REROUTE_S, Pair, hops
 
 LEVER_S = 0.1
 """docs/emulator.md: a fade, a partition or a heal takes effect this much later."""
+MOST_OUTAGES = 6
+"""With more at once, as in a power cut, routes are not worked out."""
 
 
 @dataclass(frozen=True)
@@ -125,12 +128,45 @@ class History:
     def route(self, stream: Stream) -> list[str]:
         return self.valley.routes[stream.home][stream.to]
 
-    def route_in_doubt(self, since: float, until: float) -> bool:
-        return self.valley.reroutes and self.broken(self.valley.relays, since - REROUTE_S, until)
-
     def route_steady(self, stream: Stream, since: float, until: float) -> bool:
         """A cheapest route stays the cheapest whatever fails beside it."""
         return not (self.valley.reroutes and self.broken(self.route(stream), since - REROUTE_S, until))
+
+    def routes(self, stream: Stream, since: float, until: float) -> set[tuple[str, ...]]:
+        """Every route that the stream may have had in that time, with () for none. It needs `routes_known`."""
+        if self.route_steady(stream, since, until):
+            return {tuple(self.route(stream))}
+        lasting, passing = self._outages(since - REROUTE_S, until)
+        choices = (some for count in range(len(passing) + 1) for some in combinations(passing, count))
+        return {self.valley.route_without(lasting.union(*some), stream.home, stream.to) for some in choices}
+
+    def whole_route(self, stream: Stream, since: float, until: float) -> tuple[str, ...]:
+        """The stream's route if it had one and the same, unbroken, throughout. Otherwise ()."""
+        route, *others = self.routes(stream, since, until)
+        return () if others or self.broken(route, since, until) else route
+
+    def routes_known(self, since: float, until: float) -> bool:
+        return not self.valley.reroutes or len(self._outages(since - REROUTE_S, until)[1]) <= MOST_OUTAGES
+
+    def _outages(self, since: float, until: float) -> tuple[set[Pair], set[frozenset[Pair]]]:
+        """The links that were out throughout, and the sets that were for a while. Routing ignores a wrong key."""
+        lasting: set[Pair] = set()
+        passing = set()
+        for fault in self.faults(since, until):
+            links = frozenset(link.ends for link in self.valley.links if breaks(fault, set(link.ends)))
+            if fault.harm == "crash" and len(fault.relays) > 1:
+                passing |= {frozenset(link for link in links if relay in link) for relay in fault.relays}
+            elif fault.began + LEVER_S <= since and until <= fault.ended and fault.harm != "wrong key":
+                lasting |= links
+            elif links:
+                passing.add(links)
+        return lasting, passing
+
+    def restarted_unwritable(self, relay: str, since: float, until: float) -> bool:
+        """Whether the relay had, at some moment, a disk that had been failing since before it last started."""
+        disks = [f for f in self.faults(since, until) if f.harm == "failing disk" and relay in f.relays]
+        crashes = [f for f in self.record.faults if f.harm == "crash" and relay in f.relays]
+        return any(disk.began < crash.ended < min(disk.ended, until) for disk in disks for crash in crashes)
 
     def disk_failed(self, relays: set[str], since: float, until: float) -> bool:
         return any(f.harm == "failing disk" and relays & set(f.relays) for f in self.faults(since, until))

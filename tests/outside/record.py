@@ -74,6 +74,9 @@ class Following(Struct):
     closed: float = math.inf
     status: int = 0
     grants: list[tuple[float, Grant]] = field(default_factory=list)
+    doubts: list[tuple[float, float]] = field(default_factory=list)
+    """When the home told of a doubt, and of what age."""
+    timed_out: bool = False
 
 
 class Fault(Struct):
@@ -93,7 +96,7 @@ class Record(Struct):
     exchanges: list[Exchange] = field(default_factory=list)
     followings: list[Following] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
-    calm: tuple[float, float] = (0, 0)
+    calms: list[tuple[float, float]] = field(default_factory=list)
     ended: float = 0
     tracebacks: list[str] = field(default_factory=list)
     deaths: list[tuple[float, str]] = field(default_factory=list)

@@ -1,4 +1,4 @@
-"""One run: load and faults, then a calm, and last a power cut, after which every home must list what it promised."""
+"""One run: load and faults, and then three calms: as the faults left it, after a power cut, and with lasting harm."""
 
 import asyncio
 import random
@@ -44,12 +44,19 @@ async def _play(plan: Plan, clients: Clients, saboteur: Saboteur) -> None:
     await asyncio.sleep(10)
     await saboteur.run(list(plan.faults or saboteur.repertoire()), until=plan.seconds)
     clients.busy.clear()
-    calm_began = clients.clock()
-    await asyncio.sleep(plan.calm_s)
-    clients.record.calm = calm_began, clients.clock()
+    await _rest(clients, plan.calm_s)
     await saboteur.revive()
     await saboteur.crash(clients.record.valley.relays, down_s=1)
-    await asyncio.sleep(12)
+    await _rest(clients, max(12, plan.calm_s))
+    if plan.calm_s:
+        async with saboteur.lasting_harm():
+            await _rest(clients, plan.calm_s)
+
+
+async def _rest(clients: Clients, seconds: float) -> None:
+    began = clients.clock()
+    await asyncio.sleep(seconds)
+    clients.record.calms.append((began, clients.clock()))
 
 
 async def _note_lags(record: Record, clock: Clock) -> None:

@@ -5,7 +5,7 @@ from collections.abc import Callable
 import pytest
 from msgspec import to_builtins
 
-from . import always, timely
+from . import always, calms, timely
 from .history import History
 from .record import Exchange, Fault, Following, Grant, Record, Stream
 from .valley import Link, Valley
@@ -28,7 +28,10 @@ def ask(record: Record, t: float, verb: str, result: str, told: Grant | None = N
 
 def honest() -> Record:
     """One stream, which is capped, squeezed by a fade, stalled by a crash, left in peace, and stopped."""
-    record = Record(Valley([*PATH], [Link("a", "b", 36, 10, 1), Link("b", "c", 36, 10, 1)], [], False), calm=(30, 70))
+    record = Record(
+        Valley([*PATH], [Link("a", "b", 36, 10, 1), Link("b", "c", 36, 10, 1)], [], False),
+    )
+    record.calms = [(30, 70)]
     record.streams["news"] = Stream("news", "a", "c", LADDER, 0, 1, 0)
     record.faults = [Fault("fade", ["b", "c"], 10, 15, factor=0.2), Fault("crash", ["b"], 20, 26)]
     ask(record, 0, "start", "ok", grant(1, 1000))
@@ -92,6 +95,31 @@ def two_layers_short(record: Record) -> None:
     retold(6, 29, grant(8, 1000))(record)
 
 
+def beside_a_reroute(doctor: Callable[[Record], None], t: float) -> Callable[[Record], None]:
+    def both(record: Record) -> None:
+        valley = record.valley
+        record.valley = Valley([*valley.relays, "d"], [*valley.links, Link("a", "d", 40, 10, 1)], [], reroutes=True)
+        record.faults.append(Fault("crash", ["d"], t - 1, t + 1))
+        doctor(record)
+
+    return both
+
+
+def refused_yet_listed(record: Record) -> None:
+    record.exchanges[0].answer["result"] = "refused"
+    listing(record)[0]["grant"].update(state="preempted", kbps=0)
+
+
+def shown_and_taken_back(record: Record) -> None:
+    record.exchanges[0].answer["result"] = "unavailable"
+    listing(record).clear()
+
+
+def granted_from_an_unwritable_disk(record: Record) -> None:
+    record.faults += [Fault("failing disk", ["a"], 33, 45), Fault("crash", ["a"], 34, 35)]
+    record.exchanges.append(Exchange(-1, "a", "status", None, None, 36, 36.1, 200, {"price_total": 0}))
+
+
 def listing(record: Record) -> list[dict]:
     return record.exchanges[3].answer
 
@@ -108,6 +136,14 @@ LIES = {
     "an ok from a failing disk": (always.no_false_ok, lambda r: r.faults.append(Fault("failing disk", ["a"], 4, 8))),
     "forgotten prices": (always.prices, lambda r: r.exchanges[-1].answer.update(price_total=0)),
     "a server error": (always.soundness, lambda r: ask(r, 50, "why", "ok", status=500)),
+    "a stream that was gone and runs": (always.finality, lambda r: ask(r, 35, "cap", "gone", status=410)),
+    "a refused start that was kept": (always.durability, refused_yet_listed),
+    "a start that was shown and taken back": (always.durability, shown_and_taken_back),
+    "an ok with no witness": (always.no_false_ok, lambda r: r.faults.append(Fault("failing disk", ["b"], 4, 8))),
+    "a grant from an unwritable disk": (always.unwritable, granted_from_an_unwritable_disk),
+    "a home that falls silent": (timely.signs_of_life, lambda r: setattr(r.followings[0], "timed_out", True)),
+    "a needless refusal while routes change": (timely.admission, beside_a_reroute(refused, 50)),
+    "a needless preemption while routes change": (timely.preemption, beside_a_reroute(preempted(11.5, FULL), 11)),
     "a late cut": (timely.overload, retold(3, 12.2, grant(5, 1000))),
     "a needless refusal": (timely.admission, refused),
     "a needless preemption": (timely.preemption, preempted(11.5, FULL)),
@@ -122,12 +158,12 @@ LIES = {
     "a home that says nothing": (timely.replies, lambda r: ask(r, 18, "why", "ok", ended=28.2)),
     "a late resumption": (timely.service, retold(6, 36.6, grant(8, 2000))),
     "a late answer": (timely.answers, lambda r: ask(r, 50, "why", "ok", ended=60.2)),
-    "a poor picture": (timely.optimum, retold(6, 29, grant(8, 1000))),
-    "a picture that is two layers short": (timely.optimum_or_layer, two_layers_short),
+    "a poor picture": (calms.optimum, retold(6, 29, grant(8, 1000))),
+    "a picture that is two layers short": (calms.optimum_or_layer, two_layers_short),
 }
 
 
-@pytest.mark.parametrize("promise", [*always.PROMISES, *timely.PROMISES])
+@pytest.mark.parametrize("promise", [*always.PROMISES, *timely.PROMISES, *calms.PROMISES])
 def test_an_honest_record_passes(promise):
     assert [case for case in promise(History(honest())) if not case.kept] == []
 

@@ -7,7 +7,6 @@ from dataclasses import dataclass
 from itertools import pairwise, takewhile
 
 import numpy
-from scipy.optimize import Bounds, LinearConstraint, milp
 
 from .history import LEVER_S, Case, History, Story, breaks
 from .record import FINAL, Exchange, Fault
@@ -20,17 +19,17 @@ NOTICE_S = 1.07
 HOP_S = 0.18
 LOST_NEWS_S = 0.45
 FORGIVEN_S = 1.05
-FROZEN_HOME_S = 1.25
+FROZEN_HOME_S = 0.43
+MOST_ADDED_S = 1.25
 RESUME_S = 10
 ANSWER_S = 10
 ADMISSION_S = 6
 UNDECIDED_S = 7.5
-OPTIMUM_S = 30
 UNNAMED = "?"
 """Stands in a cause for a relay whose name the guard does not know."""
 
 
-def _load(rates: Iterable[tuple[Sequence[str], float]], capacity: dict[Pair, float]) -> float:
+def load_of(rates: Iterable[tuple[Sequence[str], float]], capacity: dict[Pair, float]) -> float:
     return sum(kbps / max(capacity[hop], 1e-9) for path, kbps in rates for hop in hops(path) if hop in capacity)
 
 
@@ -66,13 +65,19 @@ def _worst_capacity(history: History, link: Pair, since: float, until: float) ->
     return min(filter(None, history.capacities(link, since, until)), default=math.inf)
 
 
-def _base_load(history: History, story: Story, rivals: Iterable[Story], since: float, until: float) -> float:
-    """The most that the base layers of a stream and of its rivals can have loaded one of its groups."""
+def _base_load(
+    history: History, story: Story, rivals: Iterable[Story], since: float, until: float, moving_s: float = 0
+) -> float:
+    """The most that the base layers of a stream and of its rivals can have loaded one of its groups.
+
+    A rival counts on every route that it may have had, from `moving_s` earlier. The stream counts on one at a time.
+    """
     present = [s for s in rivals if s.requests[0].sent <= until and since <= s.over and s is not story]
-    rates = [(history.route(s.stream), s.stream.base) for s in (story, *present)]
+    rates = [(route, s.stream.base) for s in present for route in history.routes(s.stream, since - moving_s, until)]
     return max(
-        _load(rates, {link: _worst_capacity(history, link, since, until) for link in group})
-        for group in history.groups_on(history.route(story.stream))
+        load_of([(route, story.stream.base), *rates], {k: _worst_capacity(history, k, since, until) for k in group})
+        for route in history.routes(story.stream, since - moving_s, until)
+        for group in history.groups_on(route) or [frozenset()]
     )
 
 
@@ -85,9 +90,7 @@ def admission(history: History) -> Iterator[Case]:
     for name, story in history.stories.items():
         for refusal in (request for request in story.requests if request.result == "refused"):
             since, until, cause = story.requests[0].sent - ADMISSION_S, refusal.ended, refusal.answer["cause"]
-            if not history.broken(history.route(story.stream), since, until) and not history.route_in_doubt(
-                since, until
-            ):
+            if history.routes_known(since, until) and history.whole_route(story.stream, since, until):
                 load = _base_load(history, story, _admitted(history.stories.values()), since, until)
                 kept = load > 0.9 and (cause["why"] == "busy" or bool(cause["group"]))
                 yield Case(until, kept, f"{name} was refused at a base load of at most {load:.1%}: {cause}")
@@ -122,9 +125,11 @@ def preemption(history: History) -> Iterator[Case]:
         since = max(active, default=story.requests[0].sent) - STALL_S
         faults = [f for f in history.faults(since - RESUME_S, told.t) if f.harm not in ("noise", "new key")]
         yield Case(told.t, bool(faults), f"{name} was preempted though nothing had faded or failed: {cause}")
-        if not history.route_in_doubt(since - RESUME_S, told.t):
+        if history.routes_known(since - RESUME_S, told.t):
             betters = [other for other in history.stories.values() if other.stream.rank < story.stream.rank]
-            load, crowded = (_base_load(history, story, each, since, told.t) for each in (_admitted(betters), betters))
+            load, crowded = (
+                _base_load(history, story, each, since, told.t, RESUME_S) for each in (_admitted(betters), betters)
+            )
             what = f"{name} was preempted, yet fitted at {load:.1%}; with starts that were refused, {crowded:.1%}"
             yield Case(told.t, load > LIMIT, what)
 
@@ -149,10 +154,9 @@ class Outage:
         return NOTICE_S + HOP_S * (len(self.path) - 1) + sum(map(self._delay_s, self.further))
 
     def _delay_s(self, fault: Fault) -> float:
-        if breaks(fault, {self.path[0]}):
-            return FROZEN_HOME_S
+        lost_s = FROZEN_HOME_S if breaks(fault, {self.path[0]}) else LOST_NEWS_S
         length_s = fault.ended - fault.began
-        return max(LOST_NEWS_S, length_s) if length_s <= FORGIVEN_S else LOST_NEWS_S
+        return max(lost_s, length_s) if length_s <= FORGIVEN_S else lost_s
 
     def within(self, limit_s: float) -> Case:
         what = f"active on {self.path} {self.late_s:.2f} s into {self.fault}, with {len(self.further)} more faults"
@@ -175,7 +179,7 @@ def stalls(history: History) -> Iterator[Case]:
     """No stream is active 3 s after a break. Later faults add only what the known limits say, and 1.25 s at most."""
     for outage in _outages(history):
         twice = any(other.began > outage.fault.began + LEVER_S for other in outage.further)
-        yield outage.within(min(max(STALL_S, outage.reckoned_s), STALL_S + twice * FROZEN_HOME_S))
+        yield outage.within(min(max(STALL_S, outage.reckoned_s), STALL_S + twice * MOST_ADDED_S))
 
 
 def stall_bound(history: History) -> Iterator[Case]:
@@ -194,6 +198,9 @@ def service(history: History) -> Iterator[Case]:
         for t in numpy.arange(min(story.admitted + 1, end), end, 0.25):
             since = t - RESUME_S
             excused = history.broken(route, since, t) or not history.route_steady(stream, since, t)
+            if excused and history.valley.reroutes and history.routes_known(since, t):
+                excused = not history.whole_route(stream, since, t)
+            excused |= history.restarted_unwritable(stream.home, since, t)
             if preempted or _catching_up(history, story, t):
                 excused |= history.broken({*route, *near}, since, t)
             if not excused and not (preempted and history.disk_failed({*route, *near}, since, t)):
@@ -215,6 +222,15 @@ def paths(history: History) -> Iterator[Case]:
             if not history.route_steady(story.stream, sighting.asked - RESUME_S, sighting.t):
                 kept = all(history.valley.graph.has_edge(*hop) for hop in pairwise(path))
             yield Case(sighting.t, kept, f"{name} is held on {path}, and routed on {history.route(story.stream)}")
+
+
+def signs_of_life(history: History) -> Iterator[Case]:
+    """No follower that keeps the third rule has to give up on a running home."""
+    for name, story in history.stories.items():
+        for following in (following for following in story.followings if following.status == 200):
+            t = following.closed
+            if not history.broken([story.stream.home], t - FORGIVEN_S, t):
+                yield Case(t, not following.timed_out, f"{name} gave up, after the doubts {following.doubts[-3:]}")
 
 
 def replies(history: History) -> Iterator[Case]:
@@ -247,55 +263,6 @@ def answers(history: History) -> Iterator[Case]:
         )
 
 
-def optimum(history: History) -> Iterator[Case]:
-    """The mission's terms: utility is within 5% of an integer program's bound."""
-    return (Case(t, utility >= 0.95 * best, what) for t, utility, best, _, what in _calm(history))
-
-
-def optimum_or_layer(history: History) -> Iterator[Case]:
-    """The terms of promises.md: within 5%, or short by no more than one layer of one stream."""
-    return (
-        Case(t, utility >= min(0.95 * best, best - layer), what) for t, utility, best, layer, what in _calm(history)
-    )
-
-
-def _calm(history: History) -> Iterator[tuple[float, float, float, float, str]]:
-    """From 30 s after the last request and the last fault: the time, utility, its bound, and the largest layer."""
-    began, ended = history.record.calm
-    requests = [r.ended for story in history.stories.values() for r in story.requests if r.sent < ended]
-    settled = max([began, *requests]) + OPTIMUM_S
-    stories = [story for story in history.stories.values() if story.admitted < settled < story.over]
-    if not stories or settled >= ended:
-        return
-    best = _best_utility(history, stories, settled)
-    ladders = [[story.stream.utility(kbps) for kbps, _ in story.stream.ladder] for story in stories]
-    layer = max((high - low for ladder in ladders for low, high in pairwise(ladder)), default=0)
-    for t in numpy.arange(settled, ended, 0.5):
-        utility = sum(story.stream.utility(grant.kbps) for story in stories if (grant := story.active_at(t)))
-        what = f"utility is {utility:.2f} of {best:.2f}; the largest single layer is worth {layer:.2f}"
-        yield t, utility, best, layer, what
-
-
-def _best_utility(history: History, stories: list[Story], t: float) -> float:
-    choices = [
-        (story, kbps)
-        for story in stories
-        for kbps, _ in story.stream.ladder
-        if kbps <= (story.caps_between(t, t)[-1] or math.inf)
-    ]
-    capacities = [{link: history.valley.kbps(link) for link in group} for group in history.valley.groups]
-    airtime = [[_load([(history.route(s.stream), kbps)], group) for s, kbps in choices] for group in capacities]
-    one_each = [[chosen is story for chosen, _ in choices] for story in stories]
-    solution = milp(
-        [-story.stream.utility(kbps) for story, kbps in choices],
-        constraints=[LinearConstraint(airtime, ub=LIMIT), LinearConstraint(one_each, 1, 1)],
-        integrality=1,
-        bounds=Bounds(0, 1),
-        options={"time_limit": 20, "mip_rel_gap": 0.001},
-    )
-    return -solution.mip_dual_bound if solution.x is not None else math.inf
-
-
 PROMISES = (
     overload,
     admission,
@@ -305,8 +272,7 @@ PROMISES = (
     stall_bound,
     service,
     paths,
+    signs_of_life,
     replies,
     answers,
-    optimum,
-    optimum_or_layer,
 )

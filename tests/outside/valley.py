@@ -10,6 +10,7 @@ from msgspec import Struct
 
 Pair = frozenset[str]
 REROUTE_S = 2
+MOST_HOPS = 8
 
 
 class Link(Struct, frozen=True):
@@ -48,6 +49,12 @@ class Valley(Struct, dict=True):
             if close and one.channel == other.channel:
                 conflicts.add_edge(one.ends, other.ends)
         return [frozenset(clique) for clique in networkx.find_cliques(conflicts)]
+
+    def route_without(self, links: set[Pair], home: str, to: str) -> tuple[str, ...]:
+        """The cheapest, or () if there is none."""
+        rest = networkx.restricted_view(self.graph, [], [tuple(link) for link in links])
+        route = networkx.single_source_dijkstra_path(rest, home, weight="cost").get(to, [])
+        return tuple(route) if len(route) - 1 <= MOST_HOPS else ()
 
     def near(self, relay: str, reach: int) -> set[str]:
         return set(networkx.single_source_shortest_path_length(self.graph, relay, reach))
