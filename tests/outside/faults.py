@@ -257,7 +257,7 @@ class Saboteur:
             await self.crash([relay], 0)
             await self._wait(12, 14)
 
-    async def unsaved(self) -> str:
+    async def unsaved(self, freeze: bool = False) -> str:
         """A home, or all its witnesses, cannot write while starts are taken back, and fades and detours evict."""
         home = self._busy_relay()
         with self._unwritable(self.rng.choice([[home], sorted(self.valley.graph[home])])):
@@ -265,12 +265,15 @@ class Saboteur:
             async with self._faded(*sorted([home, other]), self.rng.uniform(0.05, 0.3)):
                 await self._wait(1, 3)
             await self.fade(0, 0)
+            if freeze:
+                self.mesh.signal([home], signal.SIGSTOP)
         return home
 
     async def crash_unsaved(self, disk: str) -> None:
-        """The home dies about when it can save again."""
-        home = await self.unsaved()
-        await self._wait(0, 1.5)
+        """The home dies just before it can save again, or while it does."""
+        before = self.rng.random() < 0.5
+        home = await self.unsaved(freeze=before)
+        await self._wait(0, 0 if before else 0.7)
         await self.crash([home], 0, disk)
 
     async def storm(self) -> None:
