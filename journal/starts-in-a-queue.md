@@ -86,6 +86,10 @@ Then it is judged afresh, like any start. If its home crashes first and recalls 
 The wait is 5 s: shorter than a start waits in a queue, so that those behind it get their turn, and longer than a worn card takes to sync. With this change alone, seed 711702 passes.
 In 1,000 chaos runs, 57 starts were taken back, and no promise was broken.
 
+A second reader then found two things that this had made worse. With syncs of 3 s a save outlasts the wait, so starts were taken back and retried for ever: a try that
+follows a saved withdrawal now gets 30 s. And a home's starts took the air by turns, 5 s each, so that another home's start timed out behind them, and they were then refused too (`refusal`, 2 of 6,000 runs
+aimed at this). A home now takes up no start until its withdrawal is safe, which also replaced a table of names by one version.
+
 ## A start that is first heard of as admitted
 
 A guard evicts at once if news says that the air has changed, and otherwise waits for late rows. A row that came into view already admitted counted as such news. That is right on a link

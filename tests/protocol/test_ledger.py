@@ -103,6 +103,14 @@ def test_a_start_that_was_taken_back_and_then_refused_does_not_return_with_any_d
     assert (results, listing(simulation)) == (["refused", "ok"], {})
 
 
+def test_starts_that_cannot_be_saved_do_not_take_turns_to_keep_the_air_from_another_home():
+    links = [*STAR[:3], link("hd", 0.8), link("de"), link("df")]
+    faults = [Crash(9.9, relay) for relay in "xyz"] + [Restart(21, relay) for relay in "xyz"]
+    starts = start(1, "hx", "first"), start(10.1, "hd", "a"), start(10.6, "hd", "b"), start(12, "dh", "other")
+    simulation, _ = kept_promises(mesh(links, *starts, Stop(3, "first"), *faults))
+    assert simulation.grant("other").state is State.ACTIVE
+
+
 def test_a_start_is_taken_back_across_a_pause_too():
     assert unsaved_start("xyz", Pause(4.5, "h"), Resume(6, "h"))[0] == ["refused", "ok"]
 
@@ -184,3 +192,11 @@ def test_a_witness_keeps_only_so_many_ledgers_and_vouches_for_no_more(monkeypatc
     simulation.run_until(5)
     late = stream.Start(stream.Stream("late", "w", LADDERS["flat"], 5))
     assert (ask(simulation, "b", late).result, simulation.grant("s").state) == (Result.UNAVAILABLE, State.ACTIVE)
+
+
+@pytest.mark.parametrize("sync_s", [3, 6])
+def test_a_slow_disk_does_not_have_starts_taken_back_for_ever(monkeypatch, sync_s):
+    monkeypatch.setattr("airfare.lab.simulator.disk.SLOW_SYNC_S", (sync_s, sync_s))
+    scenario = mesh(STAR, *[start(3 + 1.3 * n, "hd", f"s{n}", "news") for n in range(4)], duration_s=60)
+    lines = Simulation(scenario, Hazards(disks=(DiskTrouble("h", 0, math.inf, DiskState.SLOW),))).finish()
+    assert [reply.result for reply in replies(lines)] == ["ok"] * 4

@@ -79,6 +79,7 @@ APPLY_S = 0.15  # for a sender to apply a lower grant, before its air is given u
 SYNC_WAIT_S = 0.05  # for an eviction to be saved before its sender is silenced, on the longest path
 ADMISSION_S = 7.5  # leaves time, within 10 s, to catch up before it and to save after it
 SAVING_S = 5.0  # for a start to be saved, before it gives up its air. It takes 0.4 s, and seconds on a worn card
+SAVING_AGAIN_S = 30.0  # for its second try, or slow disks would have it taken back for ever
 TURN_TRIPS = 3  # to a neighbour and back, that a turn takes besides the path: two for the echo, and one for a loss
 MENDING_S = 1.0  # from a break, before a start is refused as unreachable: the relay may be only just back
 MOVE_S = 4.0  # for a new path to be held while the old one still carries the stream

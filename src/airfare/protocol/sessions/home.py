@@ -34,6 +34,7 @@ from airfare.protocol.constants import (
     REFUSAL_S,
     REMEMBER_S,
     REQUEST_S,
+    SAVING_AGAIN_S,
     SAVING_S,
 )
 from airfare.protocol.deals.dealer import Dealer
@@ -61,7 +62,8 @@ class Home:
         self.ready = False
         self._sessions: dict[str, Session] = {}
         self._unsaved: dict[Session, None] = {}
-        self._withdrawn: dict[str, Version] = {}  # starts that a crash may bring back, until this version is safe
+        self._withdrawal: Version | None = None  # until this is safe, a crash may bring back a start that was withdrawn
+        self._patient_until = -math.inf  # a withdrawal has just been saved, so the disks are at worst slow
         self._ended: dict[Session, float] = {}  # until when, oldest first
         self._expiry = Alarm(self.clock, self._expire)
         self._waiters: dict[str, deque[Waiter]] = {}  # by stream
@@ -92,19 +94,19 @@ class Home:
         return session.lease.doubted_since if session and session.lease else math.inf
 
     def fail_writes(self) -> None:
-        for name in [*self._withdrawn, *(session.stream.name for session in self._unsaved)]:
-            for waiter in list(self._waiters.get(name, ())):
+        for waiter in self._all_waiters():
+            if waiter.session in self._unsaved if waiter.session else self._withdrawal:
                 self._give_up(waiter)
 
     def abandon(self) -> None:
         for session in self._sessions.values():
             session.abandon()
-        for waiter in [waiter for waiters in self._waiters.values() for waiter in waiters]:
+        for waiter in self._all_waiters():
             self._answer(waiter, Reply(Result.UNAVAILABLE))
 
     def resume(self, old: "Home") -> None:
         """Takes over the sessions of a life that was paused, and finds their paths again."""
-        self.ready, self._versions, self._withdrawn = True, old._versions, old._withdrawn
+        self.ready, self._versions, self._withdrawal = True, old._versions, old._withdrawal
         self.ledger.resume(old.ledger)
         for name, was in old._sessions.items():
             if was.admitted:
@@ -148,21 +150,29 @@ class Home:
             if waiter.session is session and (reply := _reply(waiter.request, session)):
                 self._answer(waiter, reply)
 
+    def _all_waiters(self) -> list[Waiter]:
+        return [waiter for waiters in self._waiters.values() for waiter in waiters]
+
     def _await_save(self, session: Session) -> None:
         if not (session.saved or session in self._unsaved):
-            Alarm(self.clock, lambda: self._withdraw(session)).within(SAVING_S)
+            patience_s = SAVING_AGAIN_S if self.clock.now < self._patient_until else SAVING_S
+            Alarm(self.clock, lambda: self._withdraw(session)).within(patience_s)
         self._unsaved[session] = None
 
     def _withdraw(self, session: Session) -> None:
-        """A start that cannot be saved gives up its air. It may be on a disk, so it is not refused, but taken back."""
+        """A start that cannot be saved gives up its air. It may be on a disk, so it is not refused, but taken back.
+
+        So are those that wait behind it, or each in turn would keep the air from other homes' starts.
+        """
         if session.saved:
             return
-        name = session.stream.name
-        del self._sessions[name], self._unsaved[session]
-        self._withdrawn[name] = self.ledger.put(session.record.slot, None)
-        for waiter in self._waiters.get(name, ()):
-            waiter.session = None
-        session.refuse(Cause(Why.CANCELLED))
+        del self._unsaved[session]
+        self._withdrawal = self.ledger.put(session.record.slot, None)
+        for each in [session, *(each for each in self._sessions.values() if not (each.admitted or each.refusal))]:
+            del self._sessions[each.stream.name]
+            for waiter in self._waiters.get(each.stream.name, ()):
+                waiter.session = None
+            each.refuse(Cause(Why.CANCELLED))
 
     def _on_progress(self) -> None:
         if not self.ready:
@@ -171,22 +181,22 @@ class Home:
                 self._sessions[record.stream.name] = Session(self, record, saved=True)
             for session in list(self._sessions.values()):
                 session.step()
-            for waiter in [waiter for waiters in self._waiters.values() for waiter in waiters]:
+            for waiter in self._all_waiters():
                 self._take_up(waiter)
         for session in [session for session in self._unsaved if session.written <= self.ledger.committed]:
             del self._unsaved[session]
             session.saved = session.record
             session.step()
-        for name in [name for name, version in self._withdrawn.items() if version <= self.ledger.committed]:
-            del self._withdrawn[name]
-            for waiter in list(self._waiters.get(name, ())):
+        if self._withdrawal and self._withdrawal <= self.ledger.committed:
+            self._withdrawal, self._patient_until = None, self.clock.now + REQUEST_S
+            for waiter in [waiter for waiter in self._all_waiters() if not waiter.session]:
                 self._take_up(waiter)
 
     def _take_up(self, waiter: Waiter) -> None:
         request = waiter.request
-        if _name(request) in self._withdrawn:
-            return
         session = self._sessions.get(_name(request))
+        if self._withdrawal and (not session or session.refusal):
+            return
         if isinstance(request, Start) and (not session or (session.refusal and request.stream != session.stream)):
             session = self._start(request.stream, waiter.timeout.at)
         if objection := _objection(request, session):
@@ -210,7 +220,7 @@ class Home:
     def _start(self, stream: Stream, answer_by: float) -> Session | None:
         if len(self._ended) >= MAX_ENDED or (len(self._sessions) >= MAX_SESSIONS and self._ended):
             self._forget(next(iter(self._ended)))
-        if len(self._sessions) + len(self._withdrawn) >= MAX_SESSIONS:
+        if len(self._sessions) >= MAX_SESSIONS:
             return None
         self.ledger.prepare()
         slot = free_slot({session.record.slot for session in self._sessions.values()})
