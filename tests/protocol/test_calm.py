@@ -91,28 +91,32 @@ def test_claims_stop_travelling_in_a_calm_and_are_forgotten_after_their_streams(
     assert any(heads) and heads == [feed.head for feed in claim_feeds(simulation)]
     simulation.run_until(80 + KEEP_CLAIM_S)
     kept = {entry.claim.stream for feed in claim_feeds(simulation) for entry in feed.entries.values()}
-    assert kept == {stream_tag("b", "bd"), stream_tag("d", "df")}
+    known = {tag for host in simulation.hosts.values() for tag in host.relay._life.dealer.register._latest}
+    assert kept == known == {stream_tag("b", "bd"), stream_tag("d", "df")}
 
 
 def test_a_cluster_that_is_too_large_is_dealt_in_parts_and_falls_silent(monkeypatch):
-    monkeypatch.setattr(register, "MAX_CLAIMS", 3)
+    monkeypatch.setattr(register, "MAX_CLAIMS", 2)
     simulation = Simulation(five_in_a_row(duration_s=60))
     simulation.run_until(30)
     heads = [feed.head for feed in claim_feeds(simulation)]
     simulation.run_until(59)
     assert heads == [feed.head for feed in claim_feeds(simulation)]
-    assert max(len(feed.entries) for feed in claim_feeds(simulation)) <= 3
+    for relay, carried in {"b": 2, "c": 3, "d": 3, "e": 3, "f": 2}.items():
+        held = simulation.relay(relay)._life.dealer.register._slots
+        assert carried <= len(held) <= 2 + carried
     assert len(raised(simulation)) >= 2
 
 
 def test_a_cluster_that_is_too_long_to_cross_in_time_is_dealt_in_parts(monkeypatch):
-    monkeypatch.setattr(register, "FLOOD_GAP_S", 1.0)
-    rng, relays = Random(1), string.ascii_letters[:40]
+    monkeypatch.setattr(register, "FLOOD_GAP_S", 0.8)
+    monkeypatch.setattr(register, "REVIEW_S", 0.8)
+    rng, relays = Random(1), string.ascii_letters
     links = [link(ends, 5, channel=n % 4) for n, ends in enumerate(pairwise(relays))]
     ladders = {name: ((500, 50.0), (rng.randrange(2500, 4200), rng.uniform(60, 95))) for name in relays}
     starts = [start(0, (a, b), a, a) for a, b in zip(relays, relays[2:], strict=False)]
     scenario = mesh(links, *starts, ladders=ladders, duration_s=36)
-    assert audit(scenario, Simulation(scenario).finish(), cores=1).figures.calm_share > 0.97
+    assert audit(scenario, kept_promises(scenario)[1], cores=1).figures.calm_share > 0.97
 
 
 def test_a_link_to_a_dead_relay_does_not_keep_a_group_from_its_deal():
@@ -156,7 +160,7 @@ def test_a_calm_group_is_shared_anew_when_a_fade_ends_elsewhere_on_its_streams_p
     assert [sum(simulation.grant(each.stream).kbps == 1100 for each in kind) for kind in (keen, mild)] == [6, 2]
 
 
-def test_a_start_that_cannot_be_saved_holds_no_more_than_its_base_layer():
+def test_a_start_that_cannot_be_saved_keeps_no_layers_from_those_that_run():
     links = [link("ab", 5.5), link("ax", channel=2), link("ay", channel=3)]
     events = start(0, "ab", "running", "news"), Partition(5, ("a", "b")), start(6, "ab", "unsaved", "news", weight=9)
     simulation = Simulation(mesh(links, *events))

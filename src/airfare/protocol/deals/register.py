@@ -5,7 +5,7 @@ its group's members, so the claims of streams that have left soon share no group
 """
 
 from collections.abc import Callable, Iterable, Iterator
-from itertools import chain, islice
+from itertools import chain
 from typing import TypeAlias
 
 from airfare.protocol.clock import Alarm
@@ -54,15 +54,16 @@ class Register:
             self._alarm.within(REVIEW_S)
 
     def _gather(self, carried: set[int]) -> None:
-        """A full register takes in no more, so a cluster that is too large is simply never whole."""
+        """A full register keeps the claims that came first, and takes in only those of streams that we carry."""
         found = [*chain.from_iterable(_clusters(self._latest, sorted(carried)))]
         spare = sorted(self._slots.keys() - found)
         self._spare = {stream: self._spare.get(stream, self._peers.clock.now + KEEP_CLAIM_S) for stream in spare}
         self._forget(spare[: max(0, len(found) + len(spare) - MAX_CLAIMS)])
         taken = set(self._slots.values())
-        for stream in [stream for stream in found if stream not in self._slots][: MAX_CLAIMS - len(taken)]:
-            self._slots[stream] = free_slot(taken)
-            taken.add(self._slots[stream])
+        for stream in found:
+            if stream not in self._slots and (len(taken) < MAX_CLAIMS or stream in carried):
+                self._slots[stream] = free_slot(taken)
+                taken.add(self._slots[stream])
         self.clusters = list(_clusters({stream: self._latest[stream] for stream in self._slots}, sorted(carried)))
 
     def _forget(self, streams: list[int]) -> None:
@@ -86,7 +87,7 @@ class Register:
 
 def _shown(peer: Peer) -> Cluster:
     entries = peer.lane(Topic.CLAIMS).mirror.entries.values()
-    return {entry.claim.stream: entry.claim for entry in islice(entries, MAX_CLAIMS) if isinstance(entry, Filed)}
+    return {entry.claim.stream: entry.claim for entry in entries if isinstance(entry, Filed)}
 
 
 def _clusters(claims: dict[int, Claim], streams: Iterable[int]) -> Iterator[Cluster]:
