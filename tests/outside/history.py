@@ -163,10 +163,20 @@ class History:
         return lasting, passing
 
     def restarted_unwritable(self, relay: str, since: float, until: float) -> bool:
-        """Whether the relay had, at some moment, a disk that had been failing since before it last started."""
-        disks = [f for f in self.faults(since, until) if f.harm == "failing disk" and relay in f.relays]
-        crashes = [f for f in self.record.faults if f.harm == "crash" and relay in f.relays]
-        return any(disk.began < crash.ended < min(disk.ended, until) for disk in disks for crash in crashes)
+        """Whether failing disks, its own or too many witnesses', were keeping a restarted relay from catching up."""
+        neighbours = set(self.valley.graph[relay])
+        for disk in (fault for fault in self.faults(since, until) if fault.harm == "failing disk"):
+            if relay in disk.relays or len(neighbours.intersection(disk.relays)) >= min(2, len(neighbours)):
+                end = min(disk.ended, until)
+                crashes = [f.ended for f in self.faults(0, end) if f.harm == "crash" and relay in f.relays]
+                if crashes and not any(max(crashes) < t < end for t in self._listed_at[relay]):
+                    return True
+        return False
+
+    @cached_property
+    def _listed_at(self) -> dict[str, list[float]]:
+        listings = self.looks("list")
+        return {relay: [look.ended for look in listings if look.relay == relay] for relay in self.valley.relays}
 
     def disk_failed(self, relays: set[str], since: float, until: float) -> bool:
         return any(f.harm == "failing disk" and relays & set(f.relays) for f in self.faults(since, until))

@@ -120,6 +120,12 @@ def granted_from_an_unwritable_disk(record: Record) -> None:
     record.exchanges.append(Exchange(-1, "a", "status", None, None, 36, 36.1, 200, {"price_total": 0}))
 
 
+def stalled_after_catching_up(record: Record) -> None:
+    """The home restarts, and answers again, before its witness's disk fails."""
+    record.faults += [Fault("crash", ["a"], 31, 32), Fault("failing disk", ["b"], 41, 60)]
+    record.followings[0].grants[7:7] = [(31, grant(9, state="stalled")), (61, grant(10, 2000))]
+
+
 def listing(record: Record) -> list[dict]:
     return record.exchanges[3].answer
 
@@ -144,6 +150,7 @@ LIES = {
     "a home that falls silent": (timely.signs_of_life, lambda r: setattr(r.followings[0], "timed_out", True)),
     "a needless refusal while routes change": (timely.admission, beside_a_reroute(refused, 50)),
     "a needless preemption while routes change": (timely.preemption, beside_a_reroute(preempted(11.5, FULL), 11)),
+    "a stall for a witness's disk": (timely.service, stalled_after_catching_up),
     "a late cut": (timely.overload, retold(3, 12.2, grant(5, 1000))),
     "a needless refusal": (timely.admission, refused),
     "a needless preemption": (timely.preemption, preempted(11.5, FULL)),
