@@ -27,9 +27,9 @@ def crash_after_a_last_word(simulation, hop):
     simulation.add(Crash(simulation.now, RELAYS[hop]))
 
 
-def seconds_to_stall(hops, victims, delays):
+def seconds_to_stall(hops, victims, delays, **more):
     """Each victim but the first dies `delay` later than the last word of the one before could have reached it."""
-    simulation = Simulation(path(hops))
+    simulation = Simulation(path(hops, **more))
     simulation.run_until(6)
     crash_after_a_last_word(simulation, victims[0])
     for (before, victim), delay in zip(pairwise(victims), delays, strict=True):
@@ -53,6 +53,11 @@ WORST_DELAYS = PROBE_S - 0.01, SILENCE_S - 0.01
 
 def test_two_crashes_in_a_row_on_eight_hops_stall_the_stream_within_3_s():
     assert slowest_stall(8, 2, (*WORST_DELAYS, 0, 0.2, 0.37, 0.55, 0.72, 0.9, 1.2)) < 3
+
+
+def test_they_do_even_at_5_percent_loss():
+    lossy = Control(180, 0, 0.05)
+    assert max(seconds_to_stall(8, (8, 1), [0.95], control=lossy, seed=seed) for seed in range(200)) < 3
 
 
 def test_three_crashes_in_a_row_on_five_hops_stall_the_stream_within_3_s():

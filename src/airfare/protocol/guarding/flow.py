@@ -308,12 +308,12 @@ class Flow:
 
     def _haste(self, new: Offer) -> Haste:
         old = self.report
-        offer, trouble = (old.offer, old.trouble) if old else (MAX_LAYERS, Trouble.NONE)
-        if old and old.doubts & ~new.doubts:
+        offer, trouble, doubts = (old.offer, old.trouble, old.doubts) if old else (MAX_LAYERS, Trouble.NONE, 0)
+        if doubts & ~new.doubts:
             return Haste.SURE
-        if self.promised and (new.offer < min(self.promised, offer) or new.trouble > trouble):
+        if self.promised and (new.offer < min(self.promised, offer) or new.trouble > trouble or new.doubts > doubts):
             return Haste.URGENT
-        if not (old and self.ask.wish.rate) or (new.trouble, new.moved, new.doubts) != (trouble, old.moved, old.doubts):
+        if not (old and self.ask.wish.rate) or (new.trouble, new.moved, new.doubts) != (trouble, old.moved, doubts):
             return Haste.PROMPT
         same = (new.held, new.offer, new.cause, new.reach) == (old.held, old.offer, old.cause, old.reach)
         return Haste.LAZY if same else Haste.SOON
