@@ -62,6 +62,7 @@ In the order found. Most have a cut-down case in `tests/protocol/test_recovery.p
 | `refusal` | A start's route changed twice in 0.2 s, and a guard counted the path that it had left together with the new one. | Against itself, each path counts alone here too. |
 | `refusal` | In a burst of 95, starts timed out behind others that took room while they were blocked elsewhere, or whose turn came too late (seed 717803). | [Neither takes room, and turns pass from hop to hop.](starts-in-a-queue.md) |
 | `optimum` | A start that could not be saved kept its air for good (seed 711702). | [Take it back after 5 s.](starts-in-a-queue.md#a-start-that-cannot-be-saved) |
+| `stale` | Both copies of a doubt were lost on one hop, and the relay that had to send it again died (seed 2005531). So two crashes in a row could pass 3 s at 5% loss, which no test had tried. | A doubt gets four copies. |
 
 The code and the generator both changed between batches, so these are not one experiment. Failed runs, in order: 6 of 1,000
 (and 57 that were the simulator's fault), 32 of 4,000, 7 of 5,000, 15 of 5,000, 13 of 7,000, 1 of 8,000, 2 of 5,000, 2 of 6,000,
