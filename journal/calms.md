@@ -1,4 +1,6 @@
-# The last 5% in a calm
+# The last 5% in a calm, by trades
+
+[Deals](deals.md) have replaced this design. It is whole at `e326bc1`.
 
 **The problem.** Chaos broke `optimum` about twice in 5,000 runs, and the independent check found small crowded meshes at 87% and 90% of it. To see it more
 often we froze chaos's meshes into calms: no faults, no fading, and every start in the first 8 s. Of the 204 with 25 starts or more, 11 were under 95% at some time after 30 s.
@@ -42,7 +44,7 @@ under 95%, one of them by more than a layer, and 3 switch after 30 s.
 
 **One more.** Chaos's seed 300710 was none of these. A start whose witnesses were cut off held two layers for 40 s, while it waited to be saved. It now falls to its base layer after 7.5 s.
 
-## Still open: trading can make things worse
+## Trading can make things worse
 
 In the independent check's third round one calm of nine had 99% of the optimum before it traded, 83% while it did, and 94% when it settled. Prices
 still move during trading, under a small bonus, and a stream that loses by that is not invited back. We froze six of that check's meshes, of up to about 90 streams,
@@ -55,5 +57,4 @@ and ran each in 8 orders of starts ([the patch](experiments/trade-at-standing-pr
 | 8 s; from 2 to 18 s | 0.975 | 3 | 0.81 | 5 |
 | 8 s; from 8 to 18 s | 0.975 | 1 | 0.81 | 4 |
 
-The last looks best, but the counts are small and its worst case is no better, so it is not in yet. A trade is judged by one group's view of the bids. A cure
-probably has to judge it by utility itself, over every group that it touches.
+The last looks best, but the counts are small and its worst case is no better, so it never went in.

@@ -19,3 +19,4 @@ Designs that were built and measured, and lost. Each patch adds its design behin
     git worktree add ../trial da2f611 && git -C ../trial apply "$PWD/journal/experiments/best-fit-and-prefetch.patch"
 
 `frontier.py` is a model, not a patch: it shows what picture can be had for how many switches.
+`neighbourhoods.py` is another: it shows how far a calm must look to find the best layers. Trades, which [deals](../deals.md) replaced, are whole at `e326bc1`.
