@@ -6,7 +6,7 @@ import pytest
 
 from airfare.lab.scenario import Control, Crash, Pause
 from airfare.lab.simulator import Simulation
-from airfare.lab.simulator.hazards import Hazards
+from airfare.lab.simulator.hazards import DiskState, DiskTrouble, Hazards
 from airfare.model.stream import State
 from airfare.protocol.constants import DOUBT_S, HOP_S, PROBE_S, SILENCE_S
 from airfare.protocol.letters.feed import Haste
@@ -79,6 +79,23 @@ def seconds_to_stall_without_a_home(fault, after_s):
 @pytest.mark.parametrize("fault", [Crash, Pause])
 def test_a_home_that_loses_power_or_freezes_with_the_news_in_hand_stalls_its_sender_within_3_s(fault):
     assert max(seconds_to_stall_without_a_home(fault, n / 50) for n in range(80, 130)) < 3
+
+
+@pytest.mark.parametrize("faded", ["ab", "bc"])
+@pytest.mark.parametrize("broken", ["ab", "bc", "b", "c"])
+def test_an_eviction_that_is_being_saved_does_not_put_off_a_stall(faded, broken):
+    def seconds(after_s):
+        steps = {ends: {0: 40} for ends in ("ab", "bc")}
+        steps[faded][6 + after_s] = 0.3
+        if broken in steps:
+            steps[broken] = {t: mbps for t, mbps in steps[broken].items() if t < 6} | {6: 0}
+        links = [link(ends, tuple(steps[ends].items()), channel=n) for n, ends in enumerate(steps)]
+        faults = [] if broken in steps else [Crash(6, broken)]
+        scenario = mesh(links, start(0, "ac"), *faults, control=Control(180, 0), duration_s=10)
+        hazards = Hazards(disks=(DiskTrouble("a", 5, 10, DiskState.FULL),))
+        return next(rate.t for rate in rates(Simulation(scenario, hazards).finish(), "s") if not rate.kbps) - 6
+
+    assert max(seconds(n / 10) for n in range(-3, 14)) < PROBE_S + DOUBT_S + 2 * HOP_S
 
 
 @pytest.mark.parametrize("control", [Control(180, 0, 0.05), Control(160, 20, 0.05), Control(20, 160, 0.05)])

@@ -301,10 +301,15 @@ class Flow:
         return Offer(slot, flow, version, held, offer, blocker, code, trouble, moved, cause, reach, self._doubts())
 
     def _doubts(self) -> int:
-        """They go home ahead of a break, so that a relay that dies with that news in hand delays it but little."""
+        """They go home ahead of a break, so that a relay that dies with that news in hand delays it but little.
+
+        A break that an eviction hides is told as a doubt too, for an evicted sender goes on for a moment.
+        """
         if not self.link or self.ask.wish.waits:
             return 0
-        return ((self.below.doubts << 1 if self.below else 0) | self.link.peer.late) % (1 << MAX_HOPS)
+        troubles = {self.trouble, self.below.trouble if self.below else Trouble.NONE}
+        hidden = Trouble.EVICTED in troubles and (Trouble.BROKEN in troubles or not self.link.works)
+        return ((self.below.doubts << 1 if self.below else 0) | self.link.peer.late | hidden) % (1 << MAX_HOPS)
 
     def _haste(self, new: Offer) -> Haste:
         old = self.report

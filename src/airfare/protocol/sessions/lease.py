@@ -55,6 +55,10 @@ class Lease:
         """When the oldest doubt that still stands came; infinite if none does."""
         return min(self._doubts.values(), default=math.inf) - DOUBT_S + self._transit.peers.excused_s
 
+    @property
+    def doubted_too_long(self) -> bool:
+        return self.doubted_since + DOUBT_S <= self._transit.clock.now + 1e-9
+
     def has_turn(self, by: float) -> bool:
         """A start that is still waiting when it could no longer be held `by` then stops asking.
 

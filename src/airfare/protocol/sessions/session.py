@@ -77,7 +77,7 @@ class Session:
         self.step()
 
     def step(self) -> None:
-        if self.home.clock.now < self._silence_at and not self.settled:
+        if self._goes_on():
             self.alarm.by(self._silence_at)
         elif self.refusal or self.evicted or (self.saved and self.saved.end):
             self._drop(self.lease, self._next)
@@ -115,6 +115,13 @@ class Session:
 
     def _stall_cause(self) -> Cause | None:
         return self.grant.cause if self.grant else None
+
+    def _goes_on(self) -> bool:
+        """An evicted stream does for a moment, while that is being saved; but not on a path that has broken."""
+        if self.settled or self.home.clock.now >= self._silence_at or not self.lease:
+            return False
+        self.lease.take_stock()
+        return not self.lease.doubted_too_long
 
     def _tend(self) -> None:
         if self.lease is None:
