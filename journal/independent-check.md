@@ -5,7 +5,7 @@ the README, `docs/`, `--help` and the OpenAPI document. It is `tests/outside/`, 
 and fourth rounds the promises were listed afresh, on the same terms, and the check was made stricter.
 
 ```sh
-for seed in 11 13 15 41 51 61; do .venv/bin/python -m tests.outside --seed $seed; done   # 8 minutes each; exits 1 on a breach
+for seed in 11 13 15 41 51 61 71; do .venv/bin/python -m tests.outside --seed $seed; done   # 8 minutes each; exits 1 on a breach
 for seed in 12 42; do .venv/bin/python -m tests.outside --seed $seed --reroutes; done
 .venv/bin/python -m tests.outside --seed 14 --relays 8 --households 60 \
     --faults empty-disk old-disk damaged-disk power-cut-empty-disk crash-loop failing-disk
@@ -77,8 +77,28 @@ acknowledged; and one in which a relay stays dead and a link stays faded.
 | A start that cannot be saved frees its air after 5 s | in part | `admission` gives it no air at all, but only a rival's refusal would show that it kept some |
 | `doubted_s` in the answer to a start | not checked | these clients send only on grants that they follow |
 | A refused start that is sent again is judged again | not checked | no check asks whether a refusal was remembered |
+| A resumed stream keeps its rank | `preemption` | it is ranked by its first start throughout |
+| What holds always, holds under any delay, duplication or reordering | in part | only 2% loss, pauses and replayed datagrams are dealt |
+| A preemption on a detour that never carried the stream is withdrawn; a home that cannot save a start takes up no other | not checked | no check asks for either |
+| The README's results, the video server and the map | not checked | left to the benchmarks and the other tests |
 | The library drops older grants | not checked | these clients are their own; what they are sent is checked |
 | Changes of hearing, jumping clocks, over 5% loss, 1,000 relays, bounded tables, 4,096 followers, forgetting after ten minutes or 512 sessions | not checked | left to chaos, the benchmarks and the other tests |
+
+## The fifth round
+
+Thirteen runs on `0eb290c`, each once and with no check changed: the fourth round's twelve, and seed 71. That is 96 minutes, 126,900 requests,
+528 faults and 67 lost disks. The load on 32 cores was about 10, and the clients were never 0.1 s late. **There was no breach.**
+
+| seed | 11 | 12 | 13 | 14 | 15 | 41 | 42 | 43 | 51 | 61 | 62 | 63 | 71 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| lowest share of the optimum | 1.000 | 1.000 | 0.999 | 1.000 | 1.000 | 1.000 | 1.000 | 0.999 | 1.000 | 1.000 | 1.000 | 1.000 | 1.000 |
+| slowest stall, s | 2.00 | 2.20 | 1.85 | 1.38 | 1.85 | 1.99 | 2.04 | 2.56 | 1.79 | 1.86 | 1.93 | 1.35 | 2.01 |
+
+None of the 39 calms changed a layer after its 30 s. All 6,394 stalls came within what promises.md reckons, even without the 0.1 s that the check adds.
+
+The fourth round's breach did not recur. Seed 41 dealt the same crash and fades, and the two streams that they both cut and evicted were told after 1.13 and 1.31 s,
+where 1.79 and 1.61 s are reckoned. In all runs there were 14 such streams, each at least 0.29 s within its bound. One, in seed 13, was stalled 0.08 s before it was
+told `preempted`, as `0eb290c` intends. The other 13 were told `preempted` with no stall first, so the evidence for the mend is thin: no fault aims at that moment.
 
 ## The fourth round
 
@@ -103,14 +123,14 @@ Twelve runs on `fa295a1`, each once and with no check changed: the third round's
 Every other check was kept in every run in which it fell due. **All 36 calms were at the optimum,** and none changed a layer after its 30 s, in the 14 to 18 s
 that it was watched. All 6,242 stalls came within 3 s, and all but one within what promises.md reckons.
 
-1. **A stream whose preemption is being saved is not stalled by a break. The system's fault; open on `fa295a1`.** In seed 41 a relay died, and 1.07 s later
+1. **A stream whose preemption is being saved is not stalled by a break. The system's fault; mended by `0eb290c`, as far as the fifth round shows.** In seed 41 a relay died, and 1.07 s later
    the link to it faded, which evicted a stream of two hops. Its home knew of the break 1.36 s after the crash, for it stalled another stream then. It left this one
    active until it could say `preempted`, at 1.60 s, where promises.md reckons 1.43 s. Three more streams were as late for the same reason, by 0.22 to 0.24 s, but within their bounds.
 2. **Unsaved changes gave no wrong answer.** In seeds 62 and 63, 70 starts waited over 8 s on failing disks and 106 preemptions over 3 s; the home crashed
    meanwhile in 26 and 52 of them. Clients cannot see a preemption being withdrawn, so the record does not show that any was.
 3. **A restart also waits for witnesses that can write. The check's mistake, and a gap in promises.md, which now says so.** In a trial (`--seed 205`), a home's only
    neighbour lost the use of its disk 0.6 s after the home restarted, and a stream stayed stalled for 13 s. protocol.md requires that, or versions could go back.
-   `service` now excuses a home that has answered nothing since its restart, while its own disk or too many witnesses' fail (`16fdde8`). That made a failing check pass, so it needs a second reader.
+   `service` now excuses a home that has answered nothing since its restart, while its own disk or too many witnesses' fail (`16fdde8`). That made a failing check pass, so a second person compared it with the contract, and accepted it.
 
 That was the only breach in nine trials (seeds 201 to 209) on earlier commits, whose 27 calms were all at the optimum too.
 
