@@ -61,4 +61,30 @@ The old design stopped prices to end their cycles, and then needed thaws. Under 
 
 ## What it gives, and what it costs
 
-RESULTS
+On 1,274 meshes that no choice had seen, as the lowest share of the optimum from 30 s on. Trades are `e326bc1`, and deals `fa295a1`.
+
+| meshes | design | mean | least | under 95% | a switch after 30 s | switches a stream, from 6 s into the calm |
+| --- | --- | --- | --- | --- | --- | --- |
+| 400 of the independent check's kind | trades | 0.9885 | 0.69 | 18 | 6 | 0.28 |
+| | **deals** | 0.9999 | 0.998 | 0 | 0 | 0.17 |
+| 617 of chaos's, frozen | trades | 0.9978 | 0.77 | 7 | 2 | 0.09 |
+| | **deals** | 0.9999 | 0.995 | 0 | 0 | 0.06 |
+| 257 after crashes, pauses, splits, caps and fades | trades | 0.9914 | 0.78 | 11 | 5 | 0.18 |
+| | **deals** | 1.0000 | 0.999 | 0 | 0 | 0.10 |
+
+The last switch came 24 s into a calm at the latest. The independent check's 39 calms, on real processes, were all at 0.999 or more. Meshes that were built against deals were used to
+mend them, so they prove less. Before the polish, roads of 30 to 400 hops had 0.958 or more (trades: 0.77 to 0.98), and the two towns 0.955 and 0.998 (0.92 and 0.93).
+
+**It costs bytes** where the air stands still and clusters are large. On the small meshes above the two designs are within 3%, and a fading evening has no calms.
+
+| mean kbps of a relay (the busiest) | trades | deals |
+| --- | --- | --- |
+| a still valley of 250 streams, with a start or a stop every 25 s | 2.5 (52) | 6.8 (98) |
+| the same, every 2 s | 2.9 (62) | 9.5 (136) |
+| the first minute of a still valley of 1,000 streams | 9.1 (186) | 43 (398) |
+| for scale: a fading evening of 250 | 6.4 (124) | 6.5 (125) |
+
+The first three were measured before stakes were made smaller. Each claim reached a relay about four times over, since neighbours on different channels get their own copies. Passing them along a tree would save most of that.
+
+**Where it is no better.** Clusters of over 320 streams are dealt in parts that need not agree. Before the polish, three still valleys with such clusters had 0.993, 0.997 and 0.992 of the optimum, where
+trades had 0.996, 0.999 and 0.992, and 3 to 6 switches after 30 s, where trades had none.

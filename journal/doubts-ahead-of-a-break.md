@@ -59,3 +59,11 @@ before the doubt reaches it, which is why the quiet time fell too. A home may no
 We looked for false stalls with 60 real relays at 5% loss on two cores, beside three busy loops, for two runs of 90 s. Of 32,556 events 397 told of a doubt. The
 longest that a sender counted was 0.73 s of its 1.05 s, and none stalled. With the same faults as before, the stream of 731097 stalls 2.56 s after its break.
 If a relay also dies with the news in hand, it takes 2.84 s on 5 hops, 3.02 s on 6 and 3.38 s on 8.
+
+## Two more holes
+
+**A doubt went in only two copies.** At 5% loss both are lost somewhere on eight hops about one time in fifty, and then two crashes in a row took 3.44 s. Every test of crashes in a row had been
+free of loss; chaos seed 2005531 found it. A doubt now goes in four, and none of 200 such runs passes 3 s.
+
+**An eviction hid a break.** An evicted sender goes on while its preemption is being saved, and the worst trouble on a path is the only one reported. The independent check saw a stall
+come 0.17 s after its bound that way; with a full disk it was 1.0 s. A break behind an eviction is now told as a doubt, and the home keeps timing doubts while it waits.

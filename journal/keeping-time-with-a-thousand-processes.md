@@ -33,6 +33,16 @@ cores, beside three busy loops, two runs each:
 `thousand` then broke no promise, in one run: starts were at most 29 ms late, and relays' timers were over 0.25 s late 14 times, by 0.62 s at worst. So the
 opening burst still leaves little slack. The mean relay took 1.8% of a core and 16 MB.
 
+A later `thousand`, whose opening burst shared the machine with other meshes, stalled one stream for 2.6 s on a whole route. We ran its first 15 s three times in each of three ways:
+
+| | the latest timer | false stalls |
+| --- | --- | --- |
+| alone | 0.43 s | 0, 0, 0 |
+| beside ten busy loops | 0.87 s | 2, 3, 6 |
+| the same, with relays 9 steps above them | 0.94 s | 1, 1, 0 |
+
+A relay that is 0.7 s late is as good as paused, and its streams are stalled as they should be. Stepping up helps, but is no cure and takes the machine from its owner, so we left it.
+
 Without root it falls back to the old way. A relay now logs a warning whenever it runs late, which would have saved us the search. One thing is unexplained: in the starved
 runs, single senders took up to 7 s to reconnect to a relay that was never 0.5 s late. We suspect that the event loop accepts only one connection a turn.
 

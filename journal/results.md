@@ -1,7 +1,7 @@
 # Results on the reference valleys
 
 The reference valleys were written apart from this project, and are harder than our own presets: more streams share each
-village. An independent checker judged these runs. The protocol is that of commit `53d1325`, unless another is named.
+village. An independent checker judged these runs. The protocol is that of commit `0eb290c`, unless another is named.
 
 ## The baseline
 
@@ -17,7 +17,7 @@ quiet machine of 32 cores, each once on three seeds of `evening` that no tuning 
 | `b335c9b` | 9 | 1 `refusal` | 0.956 | 0.996 | 2.39 | 1.40 | 5.46 | 9.9 (114) | 27 (426) |
 | `53d1325` | 9 | none | 0.963 | 1.000 | 1.82 | 1.00 | 4.16 | 6.4 (73) | 20 (300) |
 
-The same for `f450d65`, halfway between them. Its slowest starts were quicker than they are now.
+The same for `f450d65`, halfway between them. Its slowest starts were quicker, and [some of that has been won back](starts-in-a-queue.md) since.
 
 | commit | seed | broken | picture | served | switches | reaction_s | start_p99_s | control_kbps (max) | seconds to simulate (of processor) |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -37,16 +37,18 @@ No promise was broken. Tuning used these seeds of `evening`, and some of `storm`
 
 | scenario | picture | served | switches | reaction_s | start_p99_s | calm_share | control_kbps_max |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| hamlet | 0.998, 0.996, 0.989 | 1.000, 1.000, 1.000 | 0.30, 0.88, 0.61 | 0.00, 0.00, 0.00 | 2.39, 2.36, 2.59 | 1.000, 0.998, 0.989 | 20, 25, 25 |
-| calm | 0.992, 0.995, 0.995 | 1.000, 1.000, 1.000 | 0.50, 0.49, 0.51 | 0.00, 0.00, 0.00 | 3.31, 3.27, 3.45 | 0.995, 0.997, 0.997 | 63, 55, 73 |
-| drop | 0.986, 0.989, 0.984 | 1.000, 1.000, 1.000 | 0.93, 1.00, 1.24 | 0.00, 0.95, 0.70 | 3.31, 3.27, 3.45 | 0.995, 0.997, 0.996 | 81, 71, 97 |
-| evening | 0.967, 0.965, 0.963 | 1.000, 1.000, 1.000 | 1.47, 1.75, 1.58 | 0.95, 0.70, 0.80 | 3.72, 3.66, 3.55 |  | 87, 81, 124 |
-| storm | 0.936, 0.937, 0.930 | 0.930, 0.931, 0.907 | 3.26, 3.19, 3.47 | 1.00, 1.10, 1.00 | 3.73, 3.84, 3.75 |  | 115, 83, 129 |
-| crowd | 0.970, 0.970, 0.970 | 0.842, 0.850, 0.834 | 1.11, 1.40, 1.13 | 0.70, 0.70, 0.75 | 3.92, 3.64, 4.00 |  | 139, 151, 188 |
-| hubs | 0.969, 0.966, 0.968 | 0.989, 0.993, 1.000 | 1.62, 1.80, 1.39 | 1.00, 0.70, 0.85 | 2.94, 2.75, 2.92 |  | 247, 255, 299 |
-| thousand | 0.933, 0.928, 0.929 | 0.970, 0.959, 0.973 | 1.57, 1.57, 1.58 | 0.90, 0.90, 1.00 | 4.96, 4.40, 5.15 |  | 197, 191, 252 |
-| faults | 0.947, 0.947, 0.952 | 0.912, 0.908, 0.917 | 2.67, 2.85, 2.92 | 0.70, 0.70, 0.85 | 3.09, 3.97, 3.33 |  | 157, 136, 162 |
-| reroute | 0.954, 0.948, 0.953 | 0.880, 0.883, 0.875 | 2.87, 3.31, 3.01 | 0.70, 0.70, 0.80 | 3.05, 4.01, 3.32 |  | 127, 120, 156 |
+| hamlet | 0.998, 0.995, 0.996 | 1.000, 1.000, 1.000 | 0.17, 0.79, 0.56 | 0.00, 0.00, 0.00 | 2.41, 2.32, 2.24 | 1.000, 0.998, 0.998 | 22, 29, 30 |
+| calm | 0.996, 0.997, 0.996 | 1.000, 1.000, 1.000 | 0.44, 0.42, 0.36 | 0.00, 0.00, 0.00 | 3.26, 3.26, 3.13 | 0.999, 0.999, 0.999 | 89, 67, 88 |
+| drop | 0.990, 0.991, 0.990 | 1.000, 1.000, 1.000 | 0.80, 0.86, 0.78 | 0.30, 0.25, 0.35 | 3.26, 3.26, 3.13 | 0.999, 0.999, 0.999 | 129, 99, 130 |
+| evening | 0.968, 0.965, 0.963 | 1.000, 1.000, 1.000 | 1.47, 1.79, 1.55 | 0.95, 0.70, 0.80 | 3.44, 3.58, 3.30 |  | 85, 80, 125 |
+| storm | 0.936, 0.935, 0.929 | 0.930, 0.931, 0.907 | 3.28, 3.28, 3.48 | 0.95, 1.10, 1.00 | 3.63, 3.35, 3.26 |  | 117, 85, 124 |
+| crowd | 0.969, 0.971, 0.970 | 0.844, 0.850, 0.835 | 1.09, 1.31, 1.07 | 0.65, 0.65, 0.70 | 3.41, 3.54, 3.88 |  | 144, 149, 187 |
+| hubs | 0.969, 0.967, 0.968 | 0.989, 0.993, 1.000 | 1.65, 1.85, 1.40 | 0.85, 0.70, 0.80 | 2.89, 2.67, 2.89 |  | 246, 256, 301 |
+| thousand | 0.932, 0.928, 0.927 | 0.971, 0.959, 0.973 | 1.56, 1.55, 1.58 | 0.90, 0.85, 0.70 | 4.52, 3.77, 4.10 |  | 195, 192, 254 |
+| faults | 0.947, 0.944, 0.949 | 0.913, 0.906, 0.917 | 2.83, 3.01, 3.09 | 0.70, 0.70, 0.65 | 3.25, 3.28, 3.26 |  | 158, 135, 162 |
+| reroute | 0.954, 0.949, 0.952 | 0.881, 0.883, 0.875 | 2.82, 3.44, 3.28 | 0.75, 0.80, 0.65 | 3.20, 3.23, 3.29 |  | 129, 120, 156 |
+
+Against `53d1325`, calms are closer to the optimum and starts are quicker. `faults` has 6% more switches, and up to 0.003 less picture.
 
 ## On real processes, seed 1
 
@@ -89,12 +91,15 @@ The processor time differs between the two commits because the machine did. Run 
 | --- | --- | --- |
 | `d9aeb25` | 5,000 from 500,001 | none |
 | `9da1b6b` | 10,000 from 600,001 | 2, both mended |
-| `7c6dd14` | 40,000 from 700,001 | 12: 6 mended, 3 known limits, and 3 where the check is wrong |
-| `53d1325` | 10,000 from 900,001 | 1, seed 907569, which looks like one of those 3. The 7,568 before it pass |
+| `7c6dd14` | 40,000 from 700,001 | 12: 10 mended since, and 2 where the check was wrong |
+| `53d1325` | 10,000 from 900,001 | 1, where the check was wrong |
+| `2b5e075` | 10,000 from 2,000,001 | 2: one mended, and seed 2006677, [a known limit](verdicts-that-come-late.md) |
+| `fa295a1` | 10,005 from 3,000,001 | none |
+| `0eb290c` | 10,005 from 4,000,001 | none |
 
 [what-chaos-found.md](what-chaos-found.md) has each.
 
 ## The independent check
 
-[Its third round](independent-check.md), on this protocol: nine runs, 83,850 requests and 333 faults. Every promise held as the documents state it. One calm of
-the nine settled at 93.7% of the optimum, which is within one layer, but [not within the plain 5%](calms.md#still-open-trading-can-make-things-worse).
+[Its fifth round](independent-check.md), on this protocol: 13 runs, 126,900 requests, 528 faults and 67 lost disks. No promise was broken, and each of 39 calms
+had 99.9% of the optimum or more.

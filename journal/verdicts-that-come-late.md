@@ -9,8 +9,8 @@ judges a preemption on every path that the stream *used*, and by that they are n
 | 738964, 907569 | a start, admitted on its route and evicted from it before that was saved | 4.1 s and 5.3 s from its start | the audit |
 | 711364 | ran on one hop, stalled, and was evicted from a detour that lasted 5.5 s | 39 s | the system |
 
-**The audit** took the route of 6 s before a start was sent, when there happened to be none, and so reported a load of 0.000. It now takes the route
-on which such a start asked. We first meant to count every route of the span. That would have passed all three, and with them any preemption for a passing detour,
+**The audit** took the route of 6 s before a start was sent, when there happened to be none, and so reported a load of 0.000. It now also takes the route
+on which such a start asked, and passes the verdict only if each route that there was bears it out. We first meant to count every route of the span. That would have passed all three, and with them any preemption for a passing detour,
 which an earlier test forbids. The new check is stricter in one case: a route that had gone before the start no longer excuses it. The record of 711364 still fails it.
 
 **The system.** A viewer lost a stream for good for a detour that it never used, 3 s before its own link was its route again.
@@ -27,4 +27,4 @@ It does so for 6 s of the second try, for the reason in the third row. A stop or
 or the withdrawal would have turned it into a false `ok`. With the same faults as before, the stream of 711364 resumes 0.7 s after its route is back.
 Of the 10,000 chaos runs from seed 1,200,001, at `85646ab`, three withdrew a verdict, and kept every promise. One other run failed: seed 1204785 broke `optimum`.
 
-**What is left.** A home that restarts and recalls the verdict cannot know whether it was told, so it stands.
+**What is left.** A home that restarts and recalls the verdict cannot know whether it was told, so it stands. Chaos seed 2006677 does that.

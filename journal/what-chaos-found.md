@@ -63,6 +63,7 @@ In the order found. Most have a cut-down case in `tests/protocol/test_recovery.p
 | `refusal` | In a burst of 95, starts timed out behind others that took room while they were blocked elsewhere, or whose turn came too late (seed 717803). | [Neither takes room, and turns pass from hop to hop.](starts-in-a-queue.md) |
 | `optimum` | A start that could not be saved kept its air for good (seed 711702). | [Take it back after 5 s.](starts-in-a-queue.md#a-start-that-cannot-be-saved) |
 | `stale` | Both copies of a doubt were lost on one hop, and the relay that had to send it again died (seed 2005531). So two crashes in a row could pass 3 s at 5% loss, which no test had tried. | A doubt gets four copies. |
+| `optimum` | One or two runs of 10,000, on ladders far from concave. | [Deals.](deals.md) |
 
 The code and the generator both changed between batches, so these are not one experiment. Failed runs, in order: 6 of 1,000
 (and 57 that were the simulator's fault), 32 of 4,000, 7 of 5,000, 15 of 5,000, 13 of 7,000, 1 of 8,000, 2 of 5,000, 2 of 6,000,
@@ -88,7 +89,9 @@ Two more were found later, and each was replaced by a check that has tests on bo
   were blamed on the audit, and one of them wrongly.
 - Chaos excused `prices` by the time of the restart, and for trouble with any relay's disk. In seed 712293 a relay's disk was full from 19.0 s until after its
   crash at 24.7 s, and all five tries to save newer prices failed. It restarted at 38 s, 1 s after the excuse had lapsed. No relay could do better, and a full disk
-  is not among the contract's faults. Now only its own disk excuses it, by the time of the crash. Of four cases made by hand, the old check let two wrong ones pass.
+  is not among the contract's faults. Now trouble with its own disk only lets it load the prices that it held before that began. Of four cases made by hand, the old check let two wrong ones pass.
+
+A second reader found that both replacements, as first written, let through real breaches that the old checks had caught. They were narrowed, and those five cases are caught again.
 
 ## What is still open
 
@@ -97,9 +100,8 @@ Two more were found later, and each was replaced by a check that has tests on bo
 - **A preemption that no witness can save in time, and that a lost disk then undoes, breaks `stall`.** The contract excuses such a stall only by
   a final state. [The cases that were seen](evicting-nobody-for-a-start.md#an-eviction-that-was-undone) are mended.
 - **A preemption on a detour can still be told after the detour has gone,** if its home restarts before it is saved, or if the detour lasted over 8.5 s.
-  [The cases that were seen](verdicts-that-come-late.md) are mended.
+  Seed 2006677 is the first of these, and still fails. Of 6,000 runs that were aimed at this, 101 do. [The other cases that were seen](verdicts-that-come-late.md) are mended.
 - **A queue of starts that a fault sets back can still break `refusal`.** [starts-in-a-queue.md](starts-in-a-queue.md) has how often, and what was mended.
-- **`optimum` failed in one or two runs of 10,000**, on ladders far from concave. [calms.md](calms.md) has the causes and cures, and what is left.
 - **Chaos missed some overloads** that tests with an adversarial schedule of messages found: holds that race while hearing flickers, and
   cuts over 8 hops at 5% loss. In all these batches it found no `overload` and no `version` breach. Racing streams were added because
   of that. A clean batch bounds how common a bug is among these runs, and no more.
