@@ -56,34 +56,32 @@ One process a relay (1,000 for `thousand`, otherwise 600) on one machine of 32 c
 
 | scenario | picture | served | switches | reaction_s | start_p99_s | cpu_percent | cpu_percent_max | pss_mb |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| evening | 0.968 | 1.000 | 1.41 | 1.00 | 3.49 | 1.12 | 7.68 | 14.34 |
-| storm | 0.935 | 0.930 | 3.20 | 1.00 | 3.80 | 1.22 | 10.02 | 13.75 |
-| thousand | 0.932 | 0.969 | 1.60 | 0.90 | 6.54 | 2.17 | 14.46 | 16.42 |
-| faults | 0.950 | 0.910 | 2.73 | 0.70 | 3.19 | 1.41 | 11.34 | 13.33 |
-| reroute | 0.956 | 0.879 | 2.72 | 0.70 | 3.33 | 1.30 | 9.10 | 13.47 |
-| evening, at `7c6dd14` | 0.968 | 1.000 | 1.45 | 1.00 | 3.46 | 0.82 | 5.78 | 14.21 |
-| thousand, at `7c6dd14` | 0.932 | 0.970 | 1.61 | 0.90 | 5.71 | 1.70 | 12.82 | 16.25 |
+| evening | 0.967 | 1.000 | 1.44 | 1.00 | 3.33 | 0.84 | 6.01 | 14.55 |
+| storm | 0.936 | 0.930 | 3.20 | 1.00 | 3.75 | 0.91 | 7.99 | 14.00 |
+| thousand | 0.932 | 0.970 | 1.59 | 0.90 | 4.93 | 1.75 | 13.68 | 16.66 |
+| faults | 0.943 | 0.911 | 2.83 | 0.70 | 3.20 | 0.85 | 7.18 | 13.55 |
+| reroute | 0.955 | 0.880 | 2.78 | 0.70 | 3.10 | 0.85 | 6.27 | 13.68 |
 
-The processor time differs between the two commits because the machine did. Run alternately on a quiet one, on the first 50 s of `evening`,
-`7c6dd14` took 1.20, 1.06 and 1.07% of a core, and `53d1325` 1.04, 1.08 and 1.07%. Those seconds hold the opening burst, so they cost more than a whole run.
+At `ea5812e`, `calm` had 0.999 of the optimum, on 0.59% of a core. A `thousand` there, whose opening burst shared the machine with other meshes, [broke `stall` once](keeping-time-with-a-thousand-processes.md).
+Processor time varies with the machine: the same `evening` has read from 0.82% to 1.12% on commits that are equal when run alternately.
 
 ## The higher targets
 
 | target | measured | at `0b650e0` | |
 | --- | --- | --- | --- |
-| `calm`: 0.99 of the optimum, and 0.95 of it in 4 s | 0.995 or more, in 0.9 s or less | 0.994, 2.7 s | met |
-| `evening`: 1.8 switches | 1.47 to 1.75 | 1.67 to 2.15 | met; 1.82 on seed 9 |
-| `evening`: reaction 1.5 s; 12 kbps and 10 syncs a minute at the mean relay | 0.95 s; 6.4 kbps; 3.1 | 1.0 s; 9.0; 3.1 | met |
-| busiest relay: 150 kbps on `evening`, 300 on `hubs` | 124; 299 | 181; 434 | met, `hubs` with nothing to spare |
-| `hubs`: picture 0.96 | 0.966 or more | 0.967 | met |
-| `faults`: picture 0.91, served 0.87 | 0.947 and 0.908, or more | 0.901, 0.907 | met |
-| `evening`, real: 15 MB, and 10% of a core at most | 14.3 MB, 7.7% | 13.9 MB, 6.0% | met |
-| `evening`, real: 1% of a core | 1.12%; 0.82% at `7c6dd14` | 0.88% | **missed** in the last run, met in the one before |
-| `thousand`, real: 1.5% of a core | 2.17%; 1.70% at `7c6dd14` | 1.82% | **missed**: [what it is spent on](what-control-traffic-costs.md) |
-| `evening`: picture 0.975 | 0.963 to 0.967 | 0.957 to 0.967 | **missed**: [a model](raising-from-hop-to-hop.md) gets there at 1.8 switches only if raises take almost no time |
-| `thousand`: picture 0.94 | 0.928 to 0.933 | 0.913 to 0.918 | **missed**: the same unused air, of which base layers leave less |
-| `storm`: picture 0.93 | 0.936, 0.937, 0.9298 | 0.922 to 0.930 | **missed** on one seed, by less than runs differ |
-| `evening`: slowest 1% of starts in 3.0 s | 3.55 to 3.72 s | 3.1 to 3.4 s | **missed**, and worse: [seven hops take 2.9 s, and a full group must cut first](coming-back-together.md) |
+| `calm`: 0.99 of the optimum, and 0.95 of it in 4 s | 0.999, in 0.7 s or less | 0.994, 2.7 s | met |
+| `evening`: 1.8 switches | 1.47 to 1.79 | 1.67 to 2.15 | met, barely; `53d1325` had 1.82 on seed 9 |
+| `evening`: reaction 1.5 s; 12 kbps and 10 syncs a minute at the mean relay | 0.95 s; 6.5 kbps; 3.1 | 1.0 s; 9.0; 3.1 | met |
+| busiest relay: 150 kbps on `evening`, 300 on `hubs` | 125; 301 | 181; 434 | **missed** on one seed of `hubs`, by less than runs differ |
+| `hubs`: picture 0.96 | 0.967 or more | 0.967 | met |
+| `faults`: picture 0.91, served 0.87 | 0.944 and 0.906, or more | 0.901, 0.907 | met |
+| `evening`, real: 15 MB, and 10% of a core at most | 14.6 MB, 6.0% | 13.9 MB, 6.0% | met |
+| `evening`, real: 1% of a core | 0.84% | 0.88% | met in this run |
+| `thousand`, real: 1.5% of a core | 1.75% | 1.82% | **missed**: [what it is spent on](what-control-traffic-costs.md) |
+| `evening`: picture 0.975 | 0.963 to 0.968 | 0.957 to 0.967 | **missed**: [a model](raising-from-hop-to-hop.md) gets there at 1.8 switches only if raises take almost no time |
+| `thousand`: picture 0.94 | 0.927 to 0.932 | 0.913 to 0.918 | **missed**: the same unused air, of which base layers leave less |
+| `storm`: picture 0.93 | 0.936, 0.935, 0.929 | 0.922 to 0.930 | **missed** on one seed |
+| `evening`: slowest 1% of starts in 3.0 s | 3.30 to 3.58 s | 3.1 to 3.4 s | **missed**: [seven hops take 2.9 s, and a full group must cut first](coming-back-together.md) |
 
 ## Chaos
 
