@@ -1,7 +1,6 @@
 """The figures that the page charts, from what the relays report."""
 
 import asyncio
-import math
 import time
 from collections import defaultdict, deque
 from collections.abc import Mapping, Sequence
@@ -13,7 +12,7 @@ from scipy.sparse import dok_array
 from airfare.lab.audit.optimum import Problem, solve
 from airfare.lab.audit.run import CEILING
 from airfare.lab.livemap.watcher import Ends, Watcher, hops
-from airfare.model.ladder import Kbps, layers_under
+from airfare.model.ladder import Kbps, layers_under, utilities
 from airfare.model.status import LinkStatus, Session
 from airfare.model.stream import State
 
@@ -91,11 +90,11 @@ def optimum(sessions: Sequence[Session], links: Mapping[Ends, Sequence[LinkStatu
         for ends in known:
             for row in rows[ends]:
                 airtime[row, column] += 1 / capacity[ends]
-    utilities = [np.array(_utilities(session, cap)) for session, cap in zip(sessions, caps, strict=True)]
-    rates = [np.array(s.stream.ladder)[: len(layers), 0] for s, layers in zip(sessions, utilities, strict=True)]
-    return solve(Problem(rates, utilities, airtime.tocsr(), CEILING)).bound
+    values = [np.array(_utilities(session, cap)) for session, cap in zip(sessions, caps, strict=True)]
+    rates = [np.array(s.stream.ladder)[: len(layers), 0] for s, layers in zip(sessions, values, strict=True)]
+    return solve(Problem(rates, values, airtime.tocsr(), CEILING)).bound
 
 
 def _utilities(session: Session, cap: Kbps | None) -> list[float]:
     ladder, weight = session.stream.ladder, session.stream.weight
-    return [weight * math.log(quality / ladder[0][1]) for _, quality in ladder[: layers_under(ladder, cap)]]
+    return utilities(ladder[: layers_under(ladder, cap)], weight)
