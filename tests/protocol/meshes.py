@@ -39,7 +39,7 @@ def kept_promises(scenario, **options):
 
 
 def epoch_of(host):
-    return host.relay._life.peers.epoch
+    return host.relay._roles.peers.epoch
 
 
 def replies(lines):

@@ -9,7 +9,7 @@ from airfare.lab.simulator import Simulation
 from airfare.lab.simulator.hazards import DiskState, DiskTrouble, Hazards
 from airfare.model.stream import State
 from airfare.protocol.constants import DOUBT_S, HOP_S, PROBE_S, SILENCE_S
-from airfare.protocol.letters.feed import Haste
+from airfare.protocol.transport.feed import Urgency
 from tests.protocol.meshes import kept_promises, link, mesh, rates, start, wait
 
 RELAYS = "abcdefghi"
@@ -22,7 +22,7 @@ def path(hops, *events, **more):
 
 def crash_after_a_last_word(simulation, hop):
     """So that its silence is noticed as late as can be."""
-    simulation.relay(RELAYS[hop])._life.peers.by_name[RELAYS[hop - 1]].post([], Haste.LAZY)
+    simulation.relay(RELAYS[hop])._roles.peers.by_name[RELAYS[hop - 1]].post([], Urgency.LAZY)
     simulation.hosts[RELAYS[hop]]._wake()
     simulation.add(Crash(simulation.now, RELAYS[hop]))
 

@@ -10,8 +10,8 @@ from airfare.lab.audit import audit
 from airfare.lab.scenario import Cap, Crash, Hearing, Partition, Restart, Stop
 from airfare.lab.simulator import Simulation
 from airfare.protocol.constants import KEEP_CLAIM_S
-from airfare.protocol.deals import register
-from airfare.protocol.letters.feed import Haste
+from airfare.protocol.policy.deals import register
+from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.wire import Claim, Filed, Topic, stream_tag
 from tests.protocol.meshes import LADDERS, kept_promises, link, mesh, rates, start
 
@@ -48,7 +48,7 @@ def raised(simulation):
 
 
 def claim_feeds(simulation):
-    peers = [peer for host in simulation.hosts.values() for peer in host.relay._life.peers]
+    peers = [peer for host in simulation.hosts.values() for peer in host.relay._roles.peers]
     return [peer.lanes[Topic.CLAIMS, 0].feed for peer in peers if (Topic.CLAIMS, 0) in peer.lanes]
 
 
@@ -91,7 +91,7 @@ def test_claims_stop_travelling_in_a_calm_and_are_forgotten_after_their_streams(
     assert any(heads) and heads == [feed.head for feed in claim_feeds(simulation)]
     simulation.run_until(80 + KEEP_CLAIM_S)
     kept = {entry.claim.stream for feed in claim_feeds(simulation) for entry in feed.entries.values()}
-    known = {tag for host in simulation.hosts.values() for tag in host.relay._life.dealer.register._latest}
+    known = {tag for host in simulation.hosts.values() for tag in host.relay._roles.dealer.register._latest}
     assert kept == known == {stream_tag("b", "bd"), stream_tag("d", "df")}
 
 
@@ -103,7 +103,7 @@ def test_a_cluster_that_is_too_large_is_dealt_in_parts_and_falls_silent(monkeypa
     simulation.run_until(59)
     assert heads == [feed.head for feed in claim_feeds(simulation)]
     for relay, carried in {"b": 2, "c": 3, "d": 3, "e": 3, "f": 2}.items():
-        held = simulation.relay(relay)._life.dealer.register._slots
+        held = simulation.relay(relay)._roles.dealer.register._slots
         assert carried <= len(held) <= 2 + carried
     assert len(raised(simulation)) >= 2
 
@@ -146,7 +146,7 @@ def test_an_empty_claim_in_the_name_of_its_stream_does_not_end_a_home(layers):
     simulation = Simulation(five_in_a_row(duration_s=40))
     simulation.run_until(30)
     lie = Filed(99, Claim(stream_tag("b", "bc"), (9, 9), layers, ()))
-    simulation.relay("c")._life.peers.by_name["b"].lane(Topic.CLAIMS).feed.put(lie, Haste.PROMPT)
+    simulation.relay("c")._roles.peers.by_name["b"].lane(Topic.CLAIMS).feed.put(lie, Urgency.PROMPT)
     simulation.finish()
 
 

@@ -1,11 +1,11 @@
-"""A feed and its mirror, with spans lost, repeated and reordered at will."""
+"""A feed and its replica, with spans lost, repeated and reordered at will."""
 
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from hypothesis.stateful import RuleBasedStateMachine, invariant, precondition, rule
 
-from airfare.protocol.letters import feed
-from airfare.protocol.letters.feed import SPAN_ROOM, Feed, Haste, Mirror
+from airfare.protocol.transport import feed
+from airfare.protocol.transport.feed import SPAN_ROOM, Feed, Replica, Urgency
 from airfare.protocol.wire import Hearing, Kind, Topic, encode
 
 RELAYS = st.integers(0, 4)
@@ -16,13 +16,13 @@ def hearing(relay, serial, size=0):
 
 
 def new_feed():
-    return Feed(Topic.BOARD, 1, lambda haste: None)
+    return Feed(Topic.BOARD, 1, lambda urgency: None)
 
 
 class Mirroring(RuleBasedStateMachine):
     def __init__(self):
         super().__init__()
-        self.feed, self.mirror = new_feed(), Mirror()
+        self.feed, self.replica = new_feed(), Replica()
         self.history = [{}]  # the table at each position
         self.spans = []
         self.told = {}  # the table that the reported changes add up to
@@ -30,22 +30,22 @@ class Mirroring(RuleBasedStateMachine):
 
     @rule(relay=RELAYS, size=st.sampled_from([0, 100, 200]))
     def put(self, relay, size):
-        self.feed.put(hearing(relay, len(self.history), size), Haste.LAZY)
+        self.feed.put(hearing(relay, len(self.history), size), Urgency.LAZY)
         self.history.append(dict(self.feed.entries))
 
     @rule(relay=RELAYS)
     def drop(self, relay):
-        self.feed.drop((Kind.HEARING, relay, 0), Haste.LAZY)
+        self.feed.drop((Kind.HEARING, relay, 0), Urgency.LAZY)
         self.history[self.feed.head :] = [dict(self.feed.entries)]
 
     @rule(repair=st.booleans())
     def send(self, repair):
-        self.spans += self.feed.since(self.mirror.have) if repair else self.feed.news()[0]
+        self.spans += self.feed.since(self.replica.have) if repair else self.feed.news()[0]
 
     @precondition(lambda self: self.spans)
     @rule(pick=st.runner().flatmap(lambda self: st.sampled_from(self.spans)))
     def deliver(self, pick):
-        for key, entry in self.mirror.apply(pick):
+        for key, entry in self.replica.apply(pick):
             if entry is None:
                 del self.told[key]
             else:
@@ -54,22 +54,22 @@ class Mirroring(RuleBasedStateMachine):
 
     @invariant()
     def its_changes_add_up_to_its_entries(self):
-        assert self.told == self.mirror.entries
+        assert self.told == self.replica.entries
 
     @invariant()
     def an_exact_mirror_is_the_table_at_one_instant(self):
-        assert not self.mirror.exact or self.mirror.entries == self.history[self.mirror.head]
+        assert not self.replica.exact or self.replica.entries == self.history[self.replica.head]
 
     @invariant()
     def nothing_is_older_than_the_solid_position(self):
-        for key in self.history[self.mirror.solid].keys() | self.mirror.entries.keys():
-            assert self.mirror.entries.get(key) in [table.get(key) for table in self.history[self.mirror.solid :]]
+        for key in self.history[self.replica.solid].keys() | self.replica.entries.keys():
+            assert self.replica.entries.get(key) in [table.get(key) for table in self.history[self.replica.solid :]]
 
     def teardown(self):
         """One repair that gets through is enough, in any order."""
-        for span in reversed(list(self.feed.since(self.mirror.have))):
-            self.mirror.apply(span)
-        assert (self.mirror.entries, self.mirror.solid) == (self.feed.entries, self.feed.head)
+        for span in reversed(list(self.feed.since(self.replica.have))):
+            self.replica.apply(span)
+        assert (self.replica.entries, self.replica.solid) == (self.feed.entries, self.feed.head)
 
 
 TestMirroring = Mirroring.TestCase
@@ -80,27 +80,27 @@ TestMirroring.settings = settings(max_examples=200, stateful_step_count=40, dead
 def test_a_large_table_goes_in_spans_that_each_fit_a_datagram(sizes):
     table = new_feed()
     for relay, size in enumerate(sizes):
-        table.put(hearing(relay, 0, size), Haste.LAZY)
+        table.put(hearing(relay, 0, size), Urgency.LAZY)
     spans = list(table.since(0))
     assert [entry for span in spans for entry in span.entries] == list(table.entries.values())
     assert all(sum(len(encode(entry)) for entry in span.entries) <= SPAN_ROOM for span in spans)
 
 
 def test_an_entry_is_settled_only_once_all_before_it_has_come():
-    table, mirror, spans = new_feed(), Mirror(), []
+    table, replica, spans = new_feed(), Replica(), []
     for relay in (1, 2):
-        table.put(last := hearing(relay, 0), Haste.LAZY)
+        table.put(last := hearing(relay, 0), Urgency.LAZY)
         spans += table.news()[0]
-    mirror.apply(spans[1])
-    assert (mirror.entries[last.key], mirror.settled(last.key)) == (last, None)
-    mirror.apply(spans[0])
-    assert mirror.settled(last.key) == last
+    replica.apply(spans[1])
+    assert (replica.entries[last.key], replica.settled(last.key)) == (last, None)
+    replica.apply(spans[0])
+    assert replica.settled(last.key) == last
 
 
 def test_a_mirror_takes_no_more_keys_than_its_bound(monkeypatch):
     monkeypatch.setattr(feed, "MAX_KEYS", 10)
-    table, mirror = new_feed(), Mirror()
+    table, replica = new_feed(), Replica()
     for relay in range(100):
-        table.put(hearing(relay, 0), Haste.LAZY)
-        mirror.apply(*table.news()[0])
-    assert len(mirror.entries) == 10
+        table.put(hearing(relay, 0), Urgency.LAZY)
+        replica.apply(*table.news()[0])
+    assert len(replica.entries) == 10

@@ -3,15 +3,15 @@
 import pytest
 
 from airfare.lab.simulator import Simulation
-from airfare.protocol.letters.envelope import letter_in
-from airfare.protocol.letters.feed import COPIES, Haste
 from airfare.protocol.ports import Send, Thin
-from airfare.protocol.wire import Offer, Span
+from airfare.protocol.transport.datagram import letter_in
+from airfare.protocol.transport.feed import COPIES, Urgency
+from airfare.protocol.wire import Delta, Offer
 from tests.protocol.meshes import link, mesh, start
 
 
 def offers_in(send):
-    spans = [part for part in letter_in(send.datagram).parts if isinstance(part, Span)]
+    spans = [part for part in letter_in(send.datagram).parts if isinstance(part, Delta)]
     return [entry for span in spans for entry in span.entries if isinstance(entry, Offer)]
 
 
@@ -28,5 +28,5 @@ def test_a_cut_is_urgent_and_thins_even_if_the_sender_has_yet_to_say_that_it_wen
     confirmed_at = next(t for t, offer in outputs_of_the_last_guard(40)[1] if offer.held == 4)
     outputs, offers = outputs_of_the_last_guard(((0, 40), (confirmed_at + after_s, 1.5)))
     cuts = [t for t, offer in offers if offer.offer == 2]
-    assert cuts[COPIES[Haste.URGENT] - 1] < confirmed_at + after_s + 0.2
+    assert cuts[COPIES[Urgency.URGENT] - 1] < confirmed_at + after_s + 0.2
     assert [output.kbps for _, output in outputs if isinstance(output, Thin)][-2:] == [1000, None]

@@ -10,7 +10,7 @@ from hypothesis import strategies as st
 from airfare.lab.scenario import Control, Hearing
 from airfare.lab.simulator import Simulation
 from airfare.protocol.constants import LINGER_S
-from airfare.protocol.neighbourhood.groups import digest, groups_around
+from airfare.protocol.linkstate.groups import digest, groups_around
 from airfare.protocol.wire import ends_of, link_of
 from tests.protocol.meshes import link, mesh, start
 

@@ -13,10 +13,10 @@ from airfare.lab.scenario import Control, Hearing, Stop
 from airfare.lab.simulator import Simulation
 from airfare.model.stream import State
 from airfare.protocol.constants import SILENCE_S
-from airfare.protocol.letters.envelope import letter_in
-from airfare.protocol.neighbourhood.atlas import Atlas
+from airfare.protocol.linkstate.database import LinkState
 from airfare.protocol.ports import Send
-from airfare.protocol.wire import Pong, Span
+from airfare.protocol.transport.datagram import letter_in
+from airfare.protocol.wire import Delta, Pong
 from tests.protocol.meshes import kept_promises, link, mesh, replies, start
 
 LADDERS = {
@@ -55,7 +55,7 @@ class Adversary:
         return {"instant": [0], "slow": [longest / 2], "scrambled": copies, "deaf": []}[mood]
 
     def _overdue(self, neighbour, relay):
-        peer = self._simulation.relay(relay)._life.peers.by_name.get(neighbour)
+        peer = self._simulation.relay(relay)._roles.peers.by_name.get(neighbour)
         since = peer and peer.expected_since
         return bool(since) and self._simulation.hosts[relay].clock - since > SILENCE_S * 0.6
 
@@ -64,7 +64,7 @@ class Trapper(Adversary):
     """Holds up the budgets on their way to the receivers, and then keeps them from the guards that hear those."""
 
     def delays(self, now, writer, reader, datagram):
-        if not 3 <= now < 3.8 or not any(isinstance(part, Span) for part in letter_in(datagram).parts):
+        if not 3 <= now < 3.8 or not any(isinstance(part, Delta) for part in letter_in(datagram).parts):
             return [0]
         if writer.isupper():
             return [0] if reader == writer.lower() else []
@@ -200,13 +200,13 @@ def test_no_schedule_of_messages_overloads_a_random_mesh(seed):
 
 def test_the_trap_of_three_links_catches_only_guards_that_read_before_their_receivers_have_stored(monkeypatch):
     assert three_links(1, Trapper) == 2
-    monkeypatch.setattr(Atlas, "stored_round", lambda *_: math.inf)
+    monkeypatch.setattr(LinkState, "stored_round", lambda *_: math.inf)
     with pytest.raises(AssertionError, match="overload"):
         three_links(1, Trapper)
 
 
 def test_the_adversary_catches_a_guard_that_does_not_wait_for_its_echo(monkeypatch):
-    monkeypatch.setattr(Atlas, "echoed_round", lambda *_: math.inf)
+    monkeypatch.setattr(LinkState, "echoed_round", lambda *_: math.inf)
     with pytest.raises(AssertionError, match="overload"):
         for seed in range(500):
             hidden_rivals(seed)

@@ -15,9 +15,9 @@ from airfare.lab.simulator import Simulation
 from airfare.lab.simulator.host import KEYS
 from airfare.model.stream import Cap, Explain, Start, Stop, Stream
 from airfare.protocol.guarding.flow import Flow
-from airfare.protocol.letters.envelope import Dropped, Keyring, letter_in, postmark
-from airfare.protocol.letters.feed import Haste
 from airfare.protocol.ports import Send
+from airfare.protocol.transport.datagram import Dropped, Keyring, letter_in, postmark
+from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.wire import Filed, Kind, Route, Stakes, Topic, encode, link_of, tag_of
 from tests.protocol.meshes import LADDERS, epoch_of, link, mesh, start
 
@@ -137,7 +137,7 @@ def test_a_route_that_names_nobody_does_not_end_the_home_at_its_next_start(monke
 
     def lie(flow, onward):
         if flow.transit.name == "m":
-            flow._upstream(Route(flow.opened.slot, flow.opened.flow, ()), Haste.PROMPT)
+            flow._upstream(Route(flow.opened.slot, flow.opened.flow, ()), Urgency.PROMPT)
         else:
             route(flow, onward)
 

@@ -183,11 +183,11 @@ def test_a_session_that_is_forgotten_while_its_home_fences_again_is_forgotten_ev
     simulation.run_until(29)
     simulation.relay("h").off = frozenset()
     simulation.run_until(40)
-    assert not simulation.relay("d")._life.witness._shelves["h"].sessions
+    assert not simulation.relay("d")._roles.witness._shelves["h"].sessions
 
 
 def test_a_witness_keeps_only_so_many_ledgers_and_vouches_for_no_more(monkeypatch):
-    monkeypatch.setattr("airfare.protocol.sessions.witness.MAX_SHELVES", 1)
+    monkeypatch.setattr("airfare.protocol.ledger.witness.MAX_SHELVES", 1)
     simulation = Simulation(mesh(["aw", "bw"], start(1, "aw")))
     simulation.run_until(5)
     late = stream.Start(stream.Stream("late", "w", LADDERS["flat"], 5))

@@ -3,7 +3,7 @@
 from random import Random
 
 from airfare.protocol.guarding.crowd import Crowd
-from airfare.protocol.neighbourhood.market import BusyLink, Market
+from airfare.protocol.linkstate.demand import BusyLink, Demand
 from airfare.protocol.wire import Row, Seat, Terms
 
 RATES = (500, 1000, 2000, 4000)
@@ -11,7 +11,7 @@ ELSEWHERE = 1
 
 
 def group_that_nobody_waits_for(rng):
-    market = Market()
+    demand = Demand()
     links = [BusyLink(n, rng.randrange(10_000, 40_000), variance=0.002, stirred_at=0) for n in (1, 2, 3)]
     for slot in range(rng.randrange(1, 12)):
         terms = Terms("a", str(slot), "b", None, 0, 0, RATES, tuple(rng.sample(range(-200, 0), 3)))
@@ -19,19 +19,19 @@ def group_that_nobody_waits_for(rng):
         for link in rng.sample(links, rng.randrange(1, 4)):
             link.seats[slot] = Seat(link.id, slot, 0, terms)
             link.rows[slot] = Row(link.id, slot, 0, True, kept, ask, want, -100, ELSEWHERE)
-            market.touch(link, slot)
-    market.settle()
+            demand.touch(link, slot)
+    demand.settle()
     crowd = Crowd((1, 2, 3), links, 0, formed_at=0)
     crowd.weigh(rng.choice([0, 10, 100]))
-    return crowd, market
+    return crowd, demand
 
 
 def test_a_group_offers_whatever_it_says_that_it_has_room_for():
     spared = 0
     for seed in range(2000):
-        crowd, market = group_that_nobody_waits_for(Random(seed))
-        offers = crowd.share_out(market).offers
-        for bidder in market.bidders.values():
+        crowd, demand = group_that_nobody_waits_for(Random(seed))
+        offers = crowd.share_out(demand).offers
+        for bidder in demand.bidders.values():
             for layers in range(1, bidder.want + 1):
                 if crowd.has_room(bidder, layers):
                     assert offers.get(bidder, layers) >= layers, seed

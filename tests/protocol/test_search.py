@@ -10,8 +10,8 @@ from scipy.sparse import csr_array
 from airfare.lab.audit.optimum import Problem, solve
 from airfare.model.ladder import MAX_LAYERS
 from airfare.protocol.constants import MAX_CLAIMS, MAX_STAKES
-from airfare.protocol.deals.dealer import search
-from airfare.protocol.letters.feed import SPAN_ROOM
+from airfare.protocol.policy.deals.dealer import search
+from airfare.protocol.transport.feed import SPAN_ROOM
 from airfare.protocol.wire import MAX_STAKE_BPS, ROLLS, Claim, Filed, Stake, encode
 
 

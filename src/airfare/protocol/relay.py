@@ -9,10 +9,10 @@ from airfare.model.stream import Request
 from airfare.protocol.clock import Clock
 from airfare.protocol.constants import HOP_S, MAX_PEERS, SILENCE_S
 from airfare.protocol.disk import Disk
-from airfare.protocol.letters.envelope import MAX_COUNTER, Keyring
-from airfare.protocol.letters.peers import Peers
-from airfare.protocol.life import Life
 from airfare.protocol.ports import NextHop, Output, Survey
+from airfare.protocol.roles import Roles
+from airfare.protocol.transport.datagram import MAX_COUNTER, Keyring
+from airfare.protocol.transport.peers import Peers
 
 
 class Relay:
@@ -40,36 +40,36 @@ class Relay:
         self._survey: Survey | None = None
         self._clock = Clock(now)
         self._disk = Disk(self._clock, saved)
-        self._life = self._begin(Keyring(keys), trust_disk)
+        self._roles = self._begin(Keyring(keys), trust_disk)
 
     def survey(self, now: float, survey: Survey) -> None:
         self._wake(now)
         self._survey = survey
-        self._life.survey(survey)
+        self._roles.survey(survey)
 
     def receive(self, now: float, datagram: bytes) -> bool:
         """False for a copy of one that it has had, after which it needs no poll."""
         self._wake(now)
-        return self._life.peers.receive(datagram)
+        return self._roles.peers.receive(datagram)
 
     def request(self, now: float, ticket: int, request: Request) -> None:
         """Answered within 10 s, with `unavailable` if need be."""
         self._wake(now)
-        self._life.home.request(ticket, request)
+        self._roles.home.request(ticket, request)
 
     def written(self, now: float, ok: bool) -> None:
         self._wake(now)
         self._disk.written(ok)
         if not ok:
-            self._life.home.fail_writes()
+            self._roles.home.fail_writes()
 
     def rekey(self, keys: Sequence[bytes]) -> None:
-        self._life.peers.keyring = Keyring(keys)
+        self._roles.peers.keyring = Keyring(keys)
 
     def poll(self, now: float) -> list[Output]:
         self._wake(now)
         self._clock.ring()
-        self._life.peers.flush()
+        self._roles.peers.flush()
         if write := self._disk.next_write():
             self._outputs.append(write)
         self.deadline = self._clock.deadline()
@@ -79,25 +79,25 @@ class Relay:
 
     @property
     def ready(self) -> bool:
-        return self._life.home.ready
+        return self._roles.home.ready
 
     @property
     def price_total(self) -> float:
-        return self._life.book.total
+        return self._roles.book.total
 
     def sessions(self) -> list[Session] | None:
         """Those that ended lately too. None until it is ready."""
-        return self._life.home.listing() if self.ready else None
+        return self._roles.home.listing() if self.ready else None
 
     def session(self, name: str) -> Session | None:
-        return self._life.home.describe(name)
+        return self._roles.home.describe(name)
 
     def doubted_since(self, stream: str) -> float:
         """A sign of life to its sender is good only as of then, so that the news of a break outlives this relay."""
-        return self._life.home.doubted_since(stream)
+        return self._roles.home.doubted_since(stream)
 
     def status(self) -> RelayStatus:
-        life = self._life
+        life = self._roles
         return RelayStatus(
             self.name,
             self.ready,
@@ -108,29 +108,29 @@ class Relay:
             dict(life.peers.dropped),
         )
 
-    def _begin(self, keyring: Keyring, trust_disk: bool) -> Life:
+    def _begin(self, keyring: Keyring, trust_disk: bool) -> Roles:
         epoch = self._rng.getrandbits(63) | 1
         peers = Peers(self.name, epoch, self._clock, keyring, self._outputs)
-        return Life(peers, self._disk, self._next_hop, trust_disk, self._outputs)
+        return Roles(peers, self._disk, self._next_hop, trust_disk, self._outputs)
 
     def _wake(self, now: float) -> None:
         """A relay that finds it has been away trusts nothing from before but its own sessions."""
         late = now - max(self.deadline, self._clock.now)
-        self._clock.now, peers = now, self._life.peers
+        self._clock.now, peers = now, self._roles.peers
         if late >= SILENCE_S or peers.counter > MAX_COUNTER or len(peers.by_name) > MAX_PEERS:
             self._start_afresh()
         elif late > HOP_S:
             peers.excuse(late)
 
     def _start_afresh(self) -> None:
-        old = self._life
+        old = self._roles
         old.home.abandon()
         old.transit.abandon()
         self._clock, self.deadline = Clock(self._clock.now), math.inf
         self._disk.rewind(self._clock)
-        self._life = self._begin(old.peers.keyring, trust_disk=False)
-        self._life.peers.dropped = old.peers.dropped
+        self._roles = self._begin(old.peers.keyring, trust_disk=False)
+        self._roles.peers.dropped = old.peers.dropped
         if old.home.ready:
-            self._life.home.resume(old.home)
+            self._roles.home.resume(old.home)
         if self._survey:
-            self._life.survey(self._survey)
+            self._roles.survey(self._survey)

@@ -410,7 +410,7 @@ class Topic(IntEnum):
     CLAIMS = 5  # to busy neighbours
 
 
-class Span(Value, frozen=True, tag=0):
+class Delta(Value, frozen=True, tag=0):
     """The entries of a feed that last changed in the `length` positions after `low`. It had got `further` by then."""
 
     topic: Topic
@@ -439,7 +439,7 @@ class Pong(Value, frozen=True, tag=3):
     number: Count
 
 
-class Circular(Value, frozen=True, tag=4):
+class Multicast(Value, frozen=True, tag=4):
     """Spans for several readers, with the same entries."""
 
     topic: Topic
@@ -448,10 +448,10 @@ class Circular(Value, frozen=True, tag=4):
     entries: tuple[Entry | Gone, ...]
 
 
-Part: TypeAlias = Span | Ack | Poll | Pong | Circular
+Part: TypeAlias = Delta | Ack | Poll | Pong | Multicast
 
 
-class Letter(Value, frozen=True):
+class Message(Value, frozen=True):
     to: Count  # the reader's epoch, if the writer has verified it; 0 in a letter to many
     heads: tuple[tuple[int, Count], ...]  # where the writer's board stands on a channel, or 0 if it is idle there
     parts: tuple[Part, ...]

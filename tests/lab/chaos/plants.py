@@ -3,9 +3,9 @@
 from airfare.protocol.disk import Disk
 from airfare.protocol.guarding.holds import OwnLink
 from airfare.protocol.guarding.pricebook import PriceBook
-from airfare.protocol.letters.peers import Peer
+from airfare.protocol.ledger.ledger import Ledger
 from airfare.protocol.sessions.home import Home
-from airfare.protocol.sessions.ledger import Ledger
+from airfare.protocol.transport.peers import Peer
 
 
 def ok_before_any_save(patch):

@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterator
 from typing import NamedTuple, TypeAlias
 
 from airfare.protocol import constants as c
-from airfare.protocol.neighbourhood.market import Bidder, BusyLink, Costs
+from airfare.protocol.linkstate.demand import Bidder, BusyLink, Costs
 from airfare.protocol.wire import Rank, Row
 
 Paths: TypeAlias = dict[int, dict[BusyLink, float]]

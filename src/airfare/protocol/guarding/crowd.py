@@ -12,9 +12,9 @@ from typing import TypeAlias
 
 from airfare.protocol import constants as c
 from airfare.protocol.guarding.admission import seat_starts
-from airfare.protocol.guarding.calm import Calm
-from airfare.protocol.neighbourhood.groups import Members, digest
-from airfare.protocol.neighbourhood.market import Bidder, BusyLink, Costs, Market
+from airfare.protocol.linkstate.demand import Bidder, BusyLink, Costs, Demand
+from airfare.protocol.linkstate.groups import Members, digest
+from airfare.protocol.policy.deals.calm import Calm
 from airfare.protocol.wire import scaled
 
 Step: TypeAlias = tuple[Bidder, int]
@@ -98,13 +98,13 @@ class Crowd:
             load -= freed[layer]
             yield layer
 
-    def share_out(self, market: Market) -> Shares:
+    def share_out(self, demand: Demand) -> Shares:
         """Fills the group in order, skipping what does not fit. A held layer stays unless better ones need it."""
         costs = self.costs(lambda link: link.capacity)
         used, waiting, refused = seat_starts(self.links, costs)
         shares = Shares(dict.fromkeys(waiting, 0), refused)
         costs = {bidder: cost for bidder, cost in costs.items() if bidder not in shares.offers}
-        order = [(bidder, number) for _, number, _, bidder in market.order() if bidder in costs]
+        order = [(bidder, number) for _, number, _, bidder in demand.order() if bidder in costs]
         offered = self._fill(_held_before_doubtful(order, costs), costs, used)
         shares.offers.update((bidder, layers) for bidder, layers in offered.items() if layers < bidder.want)
         return shares

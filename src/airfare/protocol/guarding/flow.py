@@ -10,10 +10,10 @@ from airfare.model.ladder import MAX_LAYERS
 from airfare.model.stream import MAX_HOPS, Cause, Why
 from airfare.protocol.constants import BID_SPREAD_S, MAX_TOLL, PRICE_STEP, SPREAD_S
 from airfare.protocol.guarding.admission import outranks_any
-from airfare.protocol.guarding.calm import join
-from airfare.protocol.letters.feed import Haste
-from airfare.protocol.letters.peers import Peer
+from airfare.protocol.policy.deals.calm import join
 from airfare.protocol.ports import Thin
+from airfare.protocol.transport.feed import Urgency
+from airfare.protocol.transport.peers import Peer
 from airfare.protocol.wire import (
     Ask,
     Kind,
@@ -35,7 +35,7 @@ if TYPE_CHECKING:
     from airfare.protocol.guarding.holds import OwnLink
     from airfare.protocol.guarding.transit import Transit
 
-Upstream = Callable[[Offer | Route | Stakes, Haste], None]
+Upstream = Callable[[Offer | Route | Stakes, Urgency], None]
 
 FREE = scaled(0)
 
@@ -106,10 +106,10 @@ class Flow:
         link = guard.link_to(peer)
         self.guard, self.link, self.slot, self.serial = guard, link, slot, serial
         link.flows[self.slot] = self
-        guard.atlas.publish(Seat(link.id, self.slot, serial, self.terms))
+        guard.linkstate.publish(Seat(link.id, self.slot, serial, self.terms))
         if not self.last:
             opened = Open(self.slot, serial, self.terms, (*self.opened.path, self.transit.name))
-            link.peer.lane(Topic.FLOWS).feed.put(opened, Haste.PROMPT)
+            link.peer.lane(Topic.FLOWS).feed.put(opened, Urgency.PROMPT)
 
     def begin(self) -> None:
         if self.arrived:
@@ -128,8 +128,8 @@ class Flow:
             del self.link.flows[self.slot]
             self.link.peer.on_word.pop(self._vouch, None)
             for kind in (Kind.OPEN, Kind.ASK):
-                self.link.peer.lane(Topic.FLOWS).feed.drop((kind, 0, self.slot), Haste.SOON)
-            self.guard.atlas.withdraw((kind, self.link.id, self.slot) for kind in (Kind.ROW, Kind.SEAT))
+                self.link.peer.lane(Topic.FLOWS).feed.drop((kind, 0, self.slot), Urgency.SOON)
+            self.guard.linkstate.withdraw((kind, self.link.id, self.slot) for kind in (Kind.ROW, Kind.SEAT))
             self.guard.release(self.link)
 
     def on_ask(self, ask: Ask) -> None:
@@ -247,7 +247,7 @@ class Flow:
         if row != old:
             self._rows.append((self.transit.clock.now, row))
             self._expire_rows()
-            self.guard.atlas.publish(row)
+            self.guard.linkstate.publish(row)
         if not old or (old.ask, old.admitted, old.saved) != (row.ask, row.admitted, row.saved):
             self.guard.rush()
 
@@ -256,19 +256,19 @@ class Flow:
         backed = wish.admitted or (self.ask.backed and min(self.hold, self.asked) > 0)
         ask = Ask(self.slot, self.serial, version, self.promised, *self._least_so_far(), wish, backed)
         if ask != self._onward:
-            haste, self._onward = _haste_of(self._onward, ask, self.below.offer if self.below else MAX_LAYERS), ask
-            peer.lane(Topic.FLOWS).feed.put(ask, haste)
+            urgency, self._onward = _urgency_of(self._onward, ask, self.below.offer if self.below else MAX_LAYERS), ask
+            peer.lane(Topic.FLOWS).feed.put(ask, urgency)
 
     def _report(self) -> None:
         report = self._sum_up()
         if report and report != self.report:
-            haste, self.report = self._haste(report), report
+            urgency, self.report = self._urgency(report), report
             self._version, self.promised = report.version, max(self.promised, report.held)
-            self._upstream(report, haste)
+            self._upstream(report, urgency)
         stakes = join(self.stakes, () if self.last else self._stakes_below)
         if stakes != self._stakes_reported:
             self._stakes_reported = stakes
-            self._upstream(Stakes(self.opened.slot, self.opened.flow, stakes), Haste.SOON)
+            self._upstream(Stakes(self.opened.slot, self.opened.flow, stakes), Urgency.SOON)
 
     def _can_pledge(self) -> bool:
         """Once confirmed, a start may be admitted at any moment, so in a fade others would have to go for its sake."""
@@ -311,17 +311,17 @@ class Flow:
         hidden = Trouble.EVICTED in troubles and (Trouble.BROKEN in troubles or not self.link.works)
         return ((self.below.doubts << 1 if self.below else 0) | self.link.peer.late | hidden) % (1 << MAX_HOPS)
 
-    def _haste(self, new: Offer) -> Haste:
+    def _urgency(self, new: Offer) -> Urgency:
         old = self.report
         offer, trouble, doubts = (old.offer, old.trouble, old.doubts) if old else (MAX_LAYERS, Trouble.NONE, 0)
         if doubts & ~new.doubts:
-            return Haste.SURE
+            return Urgency.SURE
         if self.promised and (new.offer < min(self.promised, offer) or new.trouble > trouble or new.doubts > doubts):
-            return Haste.URGENT
+            return Urgency.URGENT
         if not (old and self.ask.wish.rate) or (new.trouble, new.moved, new.doubts) != (trouble, old.moved, doubts):
-            return Haste.PROMPT
+            return Urgency.PROMPT
         same = (new.held, new.offer, new.cause, new.reach) == (old.held, old.offer, old.cause, old.reach)
-        return Haste.LAZY if same else Haste.SOON
+        return Urgency.LAZY if same else Urgency.SOON
 
     def _await_word(self) -> None:
         """The last hop can hold air without asking the destination, which may have just died."""
@@ -333,7 +333,7 @@ class Flow:
         self.update()
 
     def _route(self, onward: tuple[str, ...]) -> None:
-        self._upstream(Route(self.opened.slot, self.opened.flow, (self.transit.name, *onward)), Haste.PROMPT)
+        self._upstream(Route(self.opened.slot, self.opened.flow, (self.transit.name, *onward)), Urgency.PROMPT)
 
     def thin(self, layers: int | None) -> None:
         if layers != self._thinned and self.next_hop:
@@ -342,14 +342,14 @@ class Flow:
             self.transit.outputs.append(Thin(terms.home, terms.name, terms.to, terms.port, self.next_hop, layers, kbps))
 
 
-def _haste_of(old: Ask | None, new: Ask, below: int) -> Haste:
+def _urgency_of(old: Ask | None, new: Ask, below: int) -> Urgency:
     if not old or (new.wish.admitted, new.wish.waits, new.backed) != (old.wish.admitted, old.wish.waits, old.backed):
-        return Haste.PROMPT
+        return Urgency.PROMPT
     if min(new.wish.want, new.offer, below) != min(old.wish.want, old.offer, below):
-        return Haste.SOON if new.wish.rate else Haste.PROMPT
+        return Urgency.SOON if new.wish.rate else Urgency.PROMPT
     frees = new.version != old.version or new.ceiling < old.ceiling or new.wish.rate < old.wish.rate
     same = (new.wish.curious, new.wish.saved, new.wish.dealt) == (old.wish.curious, old.wish.saved, old.wish.dealt)
-    return Haste.LAZY if same and not frees else Haste.SOON
+    return Urgency.LAZY if same and not frees else Urgency.SOON
 
 
 def _tighter(below: Offer, offer: int, cause: Cause | None) -> bool:

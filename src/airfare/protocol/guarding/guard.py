@@ -1,4 +1,4 @@
-"""The guard of a relay's outgoing links on one channel. It turns the atlas into cuts, offers, holds and prices."""
+"""The guard of a relay's outgoing links on one channel. It turns the linkstate into cuts, offers, holds and prices."""
 
 import math
 from collections.abc import Callable, Iterator
@@ -13,19 +13,24 @@ from airfare.protocol.guarding.crowd import Crowd
 from airfare.protocol.guarding.flow import Flow
 from airfare.protocol.guarding.holds import OwnLink, announce_budgets, raise_holds
 from airfare.protocol.guarding.prices import Estate, next_price
-from airfare.protocol.letters.feed import Haste
-from airfare.protocol.letters.peers import Peer
-from airfare.protocol.neighbourhood.atlas import Atlas, haste_of
-from airfare.protocol.neighbourhood.groups import Members, groups_around
-from airfare.protocol.neighbourhood.market import Bidder
+from airfare.protocol.linkstate.database import LinkState, urgency_of
+from airfare.protocol.linkstate.demand import Bidder
+from airfare.protocol.linkstate.groups import Members, groups_around
+from airfare.protocol.transport.feed import Urgency
+from airfare.protocol.transport.peers import Peer
 from airfare.protocol.wire import Budget, Capacity, Entry, Hearing, Prices, Row, Trouble, ends_of, scaled, unscaled
 
 
 class Guard:
     def __init__(
-        self, atlas: Atlas, rounds: Iterator[int], saved: dict[Members, float], on_reprice: Callable[[], None]
+        self, linkstate: LinkState, rounds: Iterator[int], saved: dict[Members, float], on_reprice: Callable[[], None]
     ) -> None:
-        self.atlas, self.clock, self._rounds, self._on_reprice = atlas, atlas.peers.clock, rounds, on_reprice
+        self.linkstate, self.clock, self._rounds, self._on_reprice = (
+            linkstate,
+            linkstate.peers.clock,
+            rounds,
+            on_reprice,
+        )
         self.links: dict[int, OwnLink] = {}
         self.crowds: list[Crowd] = []
         self.saved = saved  # prices, until groups have formed again after a restart
@@ -35,7 +40,7 @@ class Guard:
         self._crowded_at = math.inf  # since when base layers have not fitted
         self._plan_alarm = Alarm(self.clock, self._plan)
         self._check_alarm = Alarm(self.clock, self._check)
-        atlas.on_news, atlas.on_echo = self._on_news, self._on_echo
+        linkstate.on_news, linkstate.on_echo = self._on_news, self._on_echo
 
     @property
     def prices(self) -> dict[Members, float]:
@@ -44,7 +49,7 @@ class Guard:
     def link_to(self, peer: Peer) -> OwnLink:
         link = next((link for link in self.links.values() if link.peer is peer), None)
         if link is None:
-            link = OwnLink(self.atlas, peer, self._rounds, self.rush)
+            link = OwnLink(self.linkstate, peer, self._rounds, self.rush)
             self.links[link.id], self._regroup = link, True
         return link
 
@@ -61,7 +66,7 @@ class Guard:
         Of one that is not steady they do tell, unless they have only just begun to hear it. That is worth one more
         round, but no more, or hearing that flickers would let none end.
         """
-        tie, hearing = self.atlas.board.tie(peer), self.atlas.hearing[self.atlas.tag]
+        tie, hearing = self.linkstate.board.tie(peer), self.linkstate.hearing[self.linkstate.tag]
         tie.lost_at = self.clock.now
         steady = peer.tag in hearing.hears[: hearing.steady]
         for link in self.links.values():
@@ -76,24 +81,26 @@ class Guard:
         for link in self.links.values():
             groups = tuple(self._describe(crowd, math.inf) for crowd in link.crowds)
             kbps = link.peer.link.kbps if link.peer.link else 0
-            yield LinkStatus(link.peer.name, self.atlas.channel, kbps, link.held, len(link.flows), groups)
+            yield LinkStatus(link.peer.name, self.linkstate.channel, kbps, link.held, len(link.flows), groups)
 
     def _plan_after(self, gap: float) -> None:
-        gap += len(self.atlas.market.bidders) * c.PLAN_GAP_PER_STREAM_S
+        gap += len(self.linkstate.demand.bidders) * c.PLAN_GAP_PER_STREAM_S
         self._plan_alarm.by(max(self.clock.now, self._planned_at + gap))
 
     def _on_news(self, old: Entry | None, new: Entry | None) -> None:
         fact = new or old
         reshaped = isinstance(fact, Hearing) or (isinstance(fact, Budget | Capacity) and not (_up(old) and _up(new)))
         self._regroup |= reshaped
-        watched = isinstance(new, Row) and self.atlas.links[new.link].seen_at + c.BID_SPREAD_S < self.clock.now
+        watched = isinstance(new, Row) and self.linkstate.links[new.link].seen_at + c.BID_SPREAD_S < self.clock.now
         if _squeezes(old, new, watched):
             self._squeezed_at = self.clock.now
         if self.links and not self._planning:
-            haste = haste_of(old, new)
-            if reshaped or haste >= Haste.PROMPT:
+            urgency = urgency_of(old, new)
+            if reshaped or urgency >= Urgency.PROMPT:
                 self._check_alarm.within(0)
-            self._plan_after(c.PLAN_GAP_S if haste > Haste.LAZY and not isinstance(fact, Capacity) else c.IDLE_GAP_S)
+            self._plan_after(
+                c.PLAN_GAP_S if urgency > Urgency.LAZY and not isinstance(fact, Capacity) else c.IDLE_GAP_S
+            )
 
     def _on_echo(self, peer: Peer) -> None:
         for link in list(self.links.values()):
@@ -107,12 +114,12 @@ class Guard:
             self._plan_alarm.by(max(self.clock.now, self._planned_at + c.RUSH_GAP_S))
 
     def _catch_up(self) -> None:
-        self.atlas.market.settle()
+        self.linkstate.demand.settle()
         if not self._regroup:
             return
         self._regroup = False
-        links = {id_: link for id_, link in self.atlas.links.items() if link.capacity and link.budget is not None}
-        groups = groups_around(self.links, links, {tag: fact.hears for tag, fact in self.atlas.hearing.items()})
+        links = {id_: link for id_, link in self.linkstate.links.items() if link.capacity and link.budget is not None}
+        groups = groups_around(self.links, links, {tag: fact.hears for tag, fact in self.linkstate.hearing.items()})
         prices = self.prices
         if groups != list(prices):
             prices = self._estate.bequeath(self.clock.now, self.saved or prices, groups, self.links)
@@ -136,13 +143,13 @@ class Guard:
             crowd.weigh(self.clock.now)
         flows: dict[Bidder, list[Flow]] = {}
         for link in self.links.values():
-            for slot, (bidder, _) in self.atlas.links[link.id].entered.items() if link.crowds else ():
+            for slot, (bidder, _) in self.linkstate.links[link.id].entered.items() if link.crowds else ():
                 flows.setdefault(bidder, []).append(link.flows[slot])
         self._evict(flows)
         self._cut(flows)
         self._offer(flows)
         announce_budgets(list(self.links.values()))
-        if self.atlas.board.whole:
+        if self.linkstate.board.whole:
             raise_holds(list(self.links.values()))
         else:
             self._plan_alarm.within(c.PLAN_GAP_S)
@@ -178,13 +185,13 @@ class Guard:
 
     def _offer(self, flows: dict[Bidder, list[Flow]]) -> None:
         limits: dict[Flow, tuple[int, Crowd]] = {}
-        blockers = self.atlas.market.blockers()
+        blockers = self.linkstate.demand.blockers()
         for crowd in sorted(self.crowds, key=lambda crowd: -crowd.price):
             if crowd.wanted <= min(crowd.limit, c.ADMIT_LIMIT):
                 continue
             if crowd.name not in blockers and self._has_room(crowd, limits):
                 continue
-            shares = crowd.share_out(self.atlas.market)
+            shares = crowd.share_out(self.linkstate.demand)
             for bidder in flows.keys() & shares.offers.keys():
                 for flow in _among(flows, bidder, crowd):
                     if flow not in limits or shares.offers[bidder] < limits[flow][0]:
@@ -227,23 +234,23 @@ class Guard:
             if crowd.price and keeper.id in kept:
                 kept[keeper.id].append((crowd.name, scaled(crowd.price)))
         for id_, prices in kept.items():
-            old, highest = self.atlas.links[id_].prices, sorted(prices, key=lambda item: -item[1])[: c.MAX_PRICES]
+            old, highest = self.linkstate.links[id_].prices, sorted(prices, key=lambda item: -item[1])[: c.MAX_PRICES]
             if len(old) != len(highest) or any(abs(code - old.get(name, math.inf)) > 1 for name, code in highest):
-                self.atlas.publish(Prices(id_, tuple(highest)))
+                self.linkstate.publish(Prices(id_, tuple(highest)))
         self._on_reprice()
 
     def _cause(self, why: Why, flow: Flow, crowd: Crowd) -> Cause:
-        return Cause(why, self.atlas.peers.name, flow.next_hop, self._describe(crowd, c.MAX_GROUP_BYTES))
+        return Cause(why, self.linkstate.peers.name, flow.next_hop, self._describe(crowd, c.MAX_GROUP_BYTES))
 
     def _describe(self, crowd: Crowd, room: float) -> Group:
         names = []
         for link in sorted(crowd.links, key=lambda link: -link.asked / (link.capacity or 1)):
-            a, b = (known.name if (known := self.atlas.hearing.get(tag)) else "?" for tag in ends_of(link.id))
+            a, b = (known.name if (known := self.linkstate.hearing.get(tag)) else "?" for tag in ends_of(link.id))
             room -= len(a) + len(b) + 5
             if room >= 0:
                 names.append((a, b))
         load = round(max(crowd.kept, crowd.seated), 4)
-        return Group(self.atlas.channel, tuple(names), load, float(f"{crowd.price:.4g}"))
+        return Group(self.linkstate.channel, tuple(names), load, float(f"{crowd.price:.4g}"))
 
 
 def _among(flows: dict[Bidder, list[Flow]], bidder: Bidder, crowd: Crowd, lease: int | None = None) -> list[Flow]:
@@ -263,4 +270,4 @@ def _squeezes(old: Entry | None, new: Entry | None, watched: bool) -> bool:
     if isinstance(new, Row):
         known = (old.seated or new.pledged) if isinstance(old, Row) else (new.pledged and watched and not new.saved)
         return new.admitted and new.seated and not known
-    return old is not None and haste_of(old, new) is Haste.URGENT
+    return old is not None and urgency_of(old, new) is Urgency.URGENT

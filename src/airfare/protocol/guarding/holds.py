@@ -21,11 +21,11 @@ from airfare.protocol.constants import (
     SPARE_SHARE,
 )
 from airfare.protocol.guarding.admission import start_waits
-from airfare.protocol.guarding.calm import standing, widest
 from airfare.protocol.guarding.crowd import Crowd
-from airfare.protocol.letters.peers import Peer
-from airfare.protocol.neighbourhood.atlas import Atlas
-from airfare.protocol.neighbourhood.market import BusyLink
+from airfare.protocol.linkstate.database import LinkState
+from airfare.protocol.linkstate.demand import BusyLink
+from airfare.protocol.policy.deals.calm import standing, widest
+from airfare.protocol.transport.peers import Peer
 from airfare.protocol.wire import Budget, Kind, link_of, scaled
 
 if TYPE_CHECKING:
@@ -43,9 +43,9 @@ class Round:
 class OwnLink:
     """A link that we guard."""
 
-    def __init__(self, atlas: Atlas, peer: Peer, numbers: Iterator[int], on_echoed: Callable[[], None]) -> None:
-        self.atlas, self.peer, self._numbers, self._on_echoed = atlas, peer, numbers, on_echoed
-        self.id = link_of(atlas.tag, peer.tag)
+    def __init__(self, linkstate: LinkState, peer: Peer, numbers: Iterator[int], on_echoed: Callable[[], None]) -> None:
+        self.linkstate, self.peer, self._numbers, self._on_echoed = linkstate, peer, numbers, on_echoed
+        self.id = link_of(linkstate.tag, peer.tag)
         self.flows: dict[int, Flow] = {}  # by slot
         self.price = self.toll = 0.0  # utility per Mbps: for its groups, and for any airtime at all
         self.crowds: list[Crowd] = []
@@ -56,19 +56,19 @@ class OwnLink:
         self.voided = False  # its echoes were, and no round has ended since
         self.crowded = False  # base layers do not fit in one of its groups
         self._quoted = 0, 0, False, False
-        self._born_busy = atlas.board.busy and atlas.board.whole
+        self._born_busy = linkstate.board.busy and linkstate.board.whole
         self._number = 0
         self._rounds: deque[Round] = deque()
-        atlas.publish(Budget(self.id, 0, 0))
-        atlas.board.invite(peer, True)
+        linkstate.publish(Budget(self.id, 0, 0))
+        linkstate.board.invite(peer, True)
 
     @property
     def works(self) -> bool:
-        return self.peer.linked and self.peer.link is not None and self.peer.link.channel == self.atlas.channel
+        return self.peer.linked and self.peer.link is not None and self.peer.link.channel == self.linkstate.channel
 
     @property
     def facts(self) -> BusyLink:
-        return self.atlas.links[self.id]
+        return self.linkstate.links[self.id]
 
     @property
     def sighted(self) -> bool:
@@ -118,12 +118,12 @@ class OwnLink:
         covered = self._rounds[-1].kbps if self._rounds else self.echoed if self.informed else -1
         if kbps > covered and self.works:
             # Rivals must learn whom the receiver hears along with the budget.
-            if len(self._rounds) >= MAX_ROUNDS or self.peer.tag not in self.atlas.hearing:
+            if len(self._rounds) >= MAX_ROUNDS or self.peer.tag not in self.linkstate.hearing:
                 return
             self._number = next(self._numbers)
             self._rounds.append(Round(self._number, kbps))
         self.budget = kbps
-        self.atlas.publish(Budget(self.id, kbps, self._number))
+        self.linkstate.publish(Budget(self.id, kbps, self._number))
 
     def distrust(self) -> None:
         """The receiver may have stopped showing the budget."""
@@ -137,10 +137,10 @@ class OwnLink:
     def advance(self) -> None:
         if not self._rounds:
             return
-        stored = self.atlas.stored_round(self.peer)
+        stored = self.linkstate.stored_round(self.peer)
         if fresh := [round_ for round_ in self._rounds if round_.number <= stored and not round_.asked]:
             self._read(fresh)
-        echoed = self.atlas.echoed_round(self.peer)
+        echoed = self.linkstate.echoed_round(self.peer)
         while self._rounds and self._rounds[0].read and self._rounds[0].number <= echoed:
             self.echoed, self.informed, self.voided = self._rounds.popleft().kbps, True, False
             self._on_echoed()
@@ -153,12 +153,12 @@ class OwnLink:
 
         for round_ in rounds:
             round_.asked = True
-        self.atlas.board.read(done)
+        self.linkstate.board.read(done)
 
     def close(self) -> None:
         self._rounds.clear()
-        self.atlas.board.invite(self.peer, False)
-        self.atlas.withdraw([(Kind.PRICES, self.id, 0), (Kind.BUDGET, self.id, 0)])
+        self.linkstate.board.invite(self.peer, False)
+        self.linkstate.withdraw([(Kind.PRICES, self.id, 0), (Kind.BUDGET, self.id, 0)])
 
 
 def _rounded(kbps: float) -> Kbps:

@@ -8,7 +8,7 @@ from airfare.protocol.clock import Alarm, Clock
 from airfare.protocol.constants import PRICE_PERIOD_S, SAVE_CHANGE, SAVE_PERIOD_S, SAVE_SAMPLES, WARM_S
 from airfare.protocol.disk import Disk
 from airfare.protocol.guarding.guard import Guard
-from airfare.protocol.neighbourhood.groups import Members
+from airfare.protocol.linkstate.groups import Members
 
 Book = list[tuple[int, Members, float]]
 """Each group's channel, links and price."""

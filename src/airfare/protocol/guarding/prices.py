@@ -5,7 +5,7 @@ from collections.abc import Collection, Iterable
 
 from airfare.protocol.constants import DORMANT_S, PRICE_CLIP, PRICE_GAIN, PRICE_SEED, SCALE, WANT_WORTH
 from airfare.protocol.guarding.crowd import Crowd
-from airfare.protocol.neighbourhood.groups import Members
+from airfare.protocol.linkstate.groups import Members
 from airfare.protocol.wire import unscaled
 
 

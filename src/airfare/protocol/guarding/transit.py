@@ -9,9 +9,9 @@ from airfare.protocol.clock import Alarm
 from airfare.protocol.constants import MAX_FLOWS, ROUND_TRIP_S
 from airfare.protocol.guarding.flow import Flow, Upstream
 from airfare.protocol.guarding.guard import Guard
-from airfare.protocol.letters.feed import Change, Haste, free_slot
-from airfare.protocol.letters.peers import Peer, Peers
 from airfare.protocol.ports import NextHop, Output
+from airfare.protocol.transport.feed import Change, Urgency, free_slot
+from airfare.protocol.transport.peers import Peer, Peers
 from airfare.protocol.wire import Ask, Kind, Offer, Open, Route, Stakes, Topic
 
 REPORTS = (Kind.OFFER, Kind.ROUTE, Kind.STAKES)
@@ -57,7 +57,7 @@ class Transit:
                 flow.update()
 
     def on_changes(self, peer: Peer, changes: list[Change]) -> None:
-        entries = peer.lane(Topic.FLOWS).mirror.entries
+        entries = peer.lane(Topic.FLOWS).replica.entries
         for (kind, _, slot), _ in changes:
             if kind in (Kind.OPEN, Kind.ASK):
                 self._follow(peer, slot)
@@ -104,22 +104,22 @@ class Transit:
     def _relinked(self, flow: Flow) -> bool:
         """Is there now a link to its next hop, other than the one that it was laid on?"""
         peer = self.peers.by_name.get(flow.next_hop or "")
-        return bool(peer and peer.link and not (flow.guard and flow.guard.atlas.channel == peer.link.channel))
+        return bool(peer and peer.link and not (flow.guard and flow.guard.linkstate.channel == peer.link.channel))
 
     def _follow_all(self, peer: Peer) -> None:
         if lane := peer.lanes.get((Topic.FLOWS, 0)):
-            for slot in [slot for kind, _, slot in lane.mirror.entries if kind == Kind.OPEN]:
+            for slot in [slot for kind, _, slot in lane.replica.entries if kind == Kind.OPEN]:
                 self._follow(peer, slot)
 
     def _follow(self, peer: Peer, slot: int) -> None:
         """Brings one flow into line with what its upstream hop says."""
         lane, flows = peer.lane(Topic.FLOWS), self._from.setdefault(peer, {})
-        opened, ask = (lane.mirror.entries.get((kind, 0, slot)) for kind in (Kind.OPEN, Kind.ASK))
+        opened, ask = (lane.replica.entries.get((kind, 0, slot)) for kind in (Kind.OPEN, Kind.ASK))
         flow = flows.get(slot)
         if flow and (peer.forgotten or opened != flow.opened):
             self.close(flows.pop(slot))
             for kind in REPORTS:
-                lane.feed.drop((kind, 0, slot), Haste.LAZY)
+                lane.feed.drop((kind, 0, slot), Urgency.LAZY)
             flow = None
         if isinstance(opened, Open) and isinstance(ask, Ask) and opened.flow == ask.flow and not peer.forgotten:
             if flow is None:

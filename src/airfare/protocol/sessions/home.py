@@ -37,13 +37,13 @@ from airfare.protocol.constants import (
     SAVING_AGAIN_S,
     SAVING_S,
 )
-from airfare.protocol.deals.dealer import Dealer
 from airfare.protocol.disk import Disk, Shelf
 from airfare.protocol.guarding.transit import Transit
-from airfare.protocol.letters.feed import free_slot
+from airfare.protocol.ledger.ledger import Ledger
+from airfare.protocol.policy.deals.dealer import Dealer
 from airfare.protocol.ports import Answer
-from airfare.protocol.sessions.ledger import Ledger
 from airfare.protocol.sessions.session import Session
+from airfare.protocol.transport.feed import free_slot
 from airfare.protocol.wire import Saved, Terms
 
 

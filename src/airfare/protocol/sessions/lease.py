@@ -7,9 +7,9 @@ from airfare.model.ladder import MAX_LAYERS
 from airfare.model.stream import Cause, Why
 from airfare.protocol.clock import Alarm
 from airfare.protocol.constants import APPLY_S, DOUBT_S, HOP_S, MENDING_S, TURN_TRIPS, WANT_WORTH
-from airfare.protocol.deals.dealer import Claimant
 from airfare.protocol.guarding.transit import Transit
-from airfare.protocol.letters.feed import Haste
+from airfare.protocol.policy.deals.dealer import Claimant
+from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.wire import Ask, Offer, Open, Route, Stake, Stakes, Terms, Trouble, Wish
 
 
@@ -127,7 +127,7 @@ class Lease:
     def _want(self, bid: int) -> int:
         return max((n for n, slope in enumerate(self._terms.slopes, 2) if slope - bid >= WANT_WORTH), default=1)
 
-    def _on_report(self, report: Offer | Route | Stakes, _: Haste) -> None:
+    def _on_report(self, report: Offer | Route | Stakes, _: Urgency) -> None:
         if isinstance(report, Offer):
             if report.trouble is Trouble.BROKEN and self.trouble is not Trouble.BROKEN:
                 self._broken_at = self._transit.clock.now

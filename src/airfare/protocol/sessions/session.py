@@ -9,7 +9,7 @@ from airfare.model.ladder import layers_under, slopes
 from airfare.model.stream import MAX_HOPS, Cause, Explanation, Grant, State, Version, Why
 from airfare.protocol.clock import Alarm
 from airfare.protocol.constants import ADMISSION_S, HOP_S, MOVE_S, REPRIEVE_S, SECOND_TRY_S, SYNC_WAIT_S
-from airfare.protocol.deals.dealer import Claimant
+from airfare.protocol.policy.deals.dealer import Claimant
 from airfare.protocol.sessions.lease import Lease
 from airfare.protocol.wire import Saved, Terms, Trouble, scaled, stream_tag, unscaled
 

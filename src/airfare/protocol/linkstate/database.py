@@ -10,10 +10,10 @@ from operator import attrgetter
 from typing import TypeAlias
 
 from airfare.protocol.constants import MAX_HEARD
-from airfare.protocol.letters.feed import Change, Feed, Haste
-from airfare.protocol.letters.peers import Peer, Peers
-from airfare.protocol.neighbourhood.board import Board, Tie
-from airfare.protocol.neighbourhood.market import BusyLink, Market
+from airfare.protocol.linkstate.board import Adjacency, Board
+from airfare.protocol.linkstate.demand import BusyLink, Demand
+from airfare.protocol.transport.feed import Change, Feed, Urgency
+from airfare.protocol.transport.peers import Peer, Peers
 from airfare.protocol.wire import (
     Budget,
     Capacity,
@@ -51,12 +51,12 @@ class Client:
     round: int = 0
 
 
-class Atlas:
+class LinkState:
     def __init__(self, peers: Peers, channel: int) -> None:
         self.peers, self.channel, self.tag = peers, channel, peers.tag
         self.board = Board(peers, channel, self._on_shown)
         self.links: dict[int, BusyLink] = {}
-        self.market = Market()
+        self.demand = Demand()
         self.hearing: dict[int, Hearing] = {}
         self.on_news: Callable[[Entry | None, Entry | None], None] = lambda old, new: None
         self.on_echo: Callable[[Peer], None] = lambda peer: None
@@ -80,7 +80,7 @@ class Atlas:
 
     def calm_streams(self) -> set[int]:
         """The tags of those on our links, in either direction, whose whole paths are calm."""
-        self.market.settle()
+        self.demand.settle()
         links = [self.links[subject] for subject in self._incident & self.links.keys()]
         return {bidder.tag for link in links for bidder, row in link.entered.values() if row.dealt}
 
@@ -91,7 +91,7 @@ class Atlas:
         return budget.round if isinstance(budget, Budget) else 0
 
     def echoed_round(self, peer: Peer) -> int:
-        echo = peer.lane(Topic.VIEW, self.channel).mirror.settled(ECHO)
+        echo = peer.lane(Topic.VIEW, self.channel).replica.settled(ECHO)
         return echo.round if isinstance(echo, Echo) else 0
 
     def on_changes(self, peer: Peer, topic: Topic, changes: list[Change]) -> None:
@@ -102,10 +102,10 @@ class Atlas:
     def on_reach(self, peer: Peer) -> None:
         self.board.on_reach(peer)
         if lane := peer.lanes.get((Topic.VIEW, self.channel)):
-            self._show((Topic.VIEW, peer.tag), lane.mirror.entries, not peer.forgotten)
+            self._show((Topic.VIEW, peer.tag), lane.replica.entries, not peer.forgotten)
 
-    def _on_shown(self, tie: Tie) -> None:
-        self._show((Topic.BOARD, tie.peer.tag), tie.lane.mirror.entries, tie.shown)
+    def _on_shown(self, tie: Adjacency) -> None:
+        self._show((Topic.BOARD, tie.peer.tag), tie.lane.replica.entries, tie.shown)
         self.on_echo(tie.peer)
 
     def _show(self, source: Source, entries: dict[Key, Entry], shown: bool) -> None:
@@ -189,9 +189,9 @@ class Atlas:
         else:
             link.prices = dict(fact.prices) if isinstance(fact, Prices) else {}
         if kind in (Kind.ROW, Kind.SEAT):
-            self.market.touch(link, slot)
+            self.demand.touch(link, slot)
         if link.budget is None and not (link.capacity or link.seats or link.rows or link.prices):
-            self.market.forget(self.links.pop(subject))
+            self.demand.forget(self.links.pop(subject))
 
     def _first_hand(self, key: Key) -> Fact | None:
         """A fact for our board: as we measured it, or as its author told us."""
@@ -221,7 +221,7 @@ class Atlas:
         guards = {link >> 32 for link in ours} - {self.tag}
         for tag in sorted(self._clients.keys() - guards):
             client = self._clients.pop(tag)
-            client.feed.drop(ECHO, Haste.LAZY)
+            client.feed.drop(ECHO, Urgency.LAZY)
             self._refeed(client.feed, client.subjects, set(), self._overheard)
         for tag in sorted(guards):
             self._serve(tag, links)
@@ -247,7 +247,7 @@ class Atlas:
     def _refeed(self, feed: Feed, before: set[int], after: set[int], find: Callable[[Key], Fact | None]) -> None:
         if gone := before - after:
             for key in [key for key in feed.entries if key[1] in gone]:
-                feed.drop(key, Haste.SOON)
+                feed.drop(key, Urgency.SOON)
         for subject in sorted(after - before):
             for key in self._copies.get(subject, ()):
                 _update(feed, key, find(key))
@@ -263,7 +263,7 @@ class Atlas:
     def _echo(self, client: Client, number: int) -> None:
         def done() -> None:
             if self._clients.get(client.peer.tag) is client:
-                client.feed.put(Echo(number), Haste.PROMPT)
+                client.feed.put(Echo(number), Urgency.PROMPT)
 
         self.board.read(done)
 
@@ -293,24 +293,24 @@ def _stirs(old: Row | None, new: Fact | None) -> bool:
 
 def _update(feed: Feed, key: Key, fact: Fact | None) -> None:
     if fact is None:
-        feed.drop(key, Haste.SOON)
+        feed.drop(key, Urgency.SOON)
     else:
-        feed.put(fact, haste_of(feed.entries.get(key), fact))
+        feed.put(fact, urgency_of(feed.entries.get(key), fact))
 
 
-def haste_of(old: Entry | None, new: Entry | None) -> Haste:
+def urgency_of(old: Entry | None, new: Entry | None) -> Urgency:
     """How much a change of fact matters: most of all when it may have overloaded a group."""
     if isinstance(new, Row) and isinstance(old, Row):
         held = new.kept and not old.kept and new.admitted  # a start's hold matters once it is pledged
         if held or (new.ask and not old.ask) or new.pledged > old.pledged:
-            return Haste.PROMPT
-        return Haste.LAZY if _standing(new) == _standing(old) else Haste.SOON
+            return Urgency.PROMPT
+        return Urgency.LAZY if _standing(new) == _standing(old) else Urgency.SOON
     if isinstance(new, Capacity):
-        return Haste.SOON if isinstance(old, Capacity) and 0 < old.kbps < new.kbps else Haste.URGENT
+        return Urgency.SOON if isinstance(old, Capacity) and 0 < old.kbps < new.kbps else Urgency.URGENT
     if isinstance(new, Budget) and isinstance(old, Budget):
-        return Haste.PROMPT if new.round > old.round or new.kbps > old.kbps else Haste.SOON
+        return Urgency.PROMPT if new.round > old.round or new.kbps > old.kbps else Urgency.SOON
     if isinstance(new, Hearing):
-        return Haste.SOON if isinstance(old, Hearing) and set(old.hears) >= set(new.hears) else Haste.URGENT
+        return Urgency.SOON if isinstance(old, Hearing) and set(old.hears) >= set(new.hears) else Urgency.URGENT
     if isinstance(new or old, Prices):
-        return Haste.LAZY
-    return Haste.SOON if new is None else Haste.PROMPT
+        return Urgency.LAZY
+    return Urgency.SOON if new is None else Urgency.PROMPT

@@ -8,11 +8,11 @@ from airfare.model.ladder import Kbps, utilities
 from airfare.model.stream import Stream, Version
 from airfare.protocol.clock import Alarm, Clock
 from airfare.protocol.constants import CLAIM_BONUS, PATIENCE_S, SEARCH_GAP_S
-from airfare.protocol.deals.beam import choose
-from airfare.protocol.deals.knapsack import Knapsack
-from airfare.protocol.deals.polish import polish
-from airfare.protocol.deals.register import Cluster, Register
-from airfare.protocol.letters.peers import Peers
+from airfare.protocol.policy.deals.beam import choose
+from airfare.protocol.policy.deals.knapsack import Knapsack
+from airfare.protocol.policy.deals.polish import polish
+from airfare.protocol.policy.deals.register import Cluster, Register
+from airfare.protocol.transport.peers import Peers
 from airfare.protocol.wire import ROLLS, Claim, Stake, fits
 
 

@@ -3,8 +3,8 @@
 import math
 
 from airfare.protocol.constants import LIMIT, MAX_STAKES
-from airfare.protocol.neighbourhood.groups import digest
-from airfare.protocol.neighbourhood.market import Bidder, BusyLink, Costs
+from airfare.protocol.linkstate.demand import Bidder, BusyLink, Costs
+from airfare.protocol.linkstate.groups import digest
 from airfare.protocol.wire import MAX_STAKE_BPS, ROLLS, Stake
 
 

@@ -10,8 +10,8 @@ from typing import TypeAlias
 
 from airfare.protocol.clock import Alarm
 from airfare.protocol.constants import FLOOD_GAP_S, KEEP_CLAIM_S, MAX_CLAIMS, REVIEW_S
-from airfare.protocol.letters.feed import Haste, free_slot
-from airfare.protocol.letters.peers import Peer, Peers
+from airfare.protocol.transport.feed import Urgency, free_slot
+from airfare.protocol.transport.peers import Peer, Peers
 from airfare.protocol.wire import Claim, Filed, Topic
 
 Cluster: TypeAlias = dict[int, Claim]
@@ -80,13 +80,13 @@ class Register:
         feed = peer.lane(Topic.CLAIMS).feed
         for key, filed in list(feed.entries.items()):
             if due is None or not isinstance(filed, Filed) or self._slots.get(filed.claim.stream) != filed.slot:
-                feed.drop(key, Haste.LAZY)
+                feed.drop(key, Urgency.LAZY)
         for stream in sorted(self._slots.keys() & (due or ())):
-            feed.put(Filed(self._slots[stream], self._latest[stream]), Haste.SOON)
+            feed.put(Filed(self._slots[stream], self._latest[stream]), Urgency.SOON)
 
 
 def _shown(peer: Peer) -> Cluster:
-    entries = peer.lane(Topic.CLAIMS).mirror.entries.values()
+    entries = peer.lane(Topic.CLAIMS).replica.entries.values()
     return {entry.claim.stream: entry.claim for entry in entries if isinstance(entry, Filed)}
 
 

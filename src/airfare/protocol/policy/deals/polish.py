@@ -4,7 +4,7 @@ from collections.abc import Generator
 from random import Random
 
 from airfare.protocol.constants import POLISH_SLICE, POLISH_TRIES, POLISH_WORK
-from airfare.protocol.deals.knapsack import FIELD, Knapsack
+from airfare.protocol.policy.deals.knapsack import FIELD, Knapsack
 
 
 def polish(knapsack: Knapsack, chosen: list[int]) -> Generator[None, None, list[int]]:

@@ -5,7 +5,7 @@ from collections.abc import Generator, Iterator
 from typing import TypeAlias
 
 from airfare.protocol.constants import BEAM_WORK, MAX_BEAM, PRICING_DECAY, PRICING_GAIN, PRICING_STEPS
-from airfare.protocol.deals.knapsack import FIELD, FULL, LAST, MASK, Knapsack
+from airfare.protocol.policy.deals.knapsack import FIELD, FULL, LAST, MASK, Knapsack
 
 Picks: TypeAlias = tuple[int, int, "Picks"] | None
 """A stream, its step, and the picks before that one."""

@@ -12,7 +12,7 @@ from hmac import compare_digest
 from msgspec import DecodeError, msgpack
 
 from airfare.protocol.constants import DEFLATE_BYTES, MAX_DATAGRAM
-from airfare.protocol.wire import Letter, encode
+from airfare.protocol.wire import Message, encode
 
 FORMAT, INTRODUCED, DEFLATED = 4, 2, 1  # the first byte, and its two flags
 HEADER = struct.Struct("!BII")  # format, writer's tag, counter
@@ -24,7 +24,7 @@ WINDOW = 4096  # counters
 WINDOW_MASK = (1 << WINDOW) - 1
 RAW_2_KB = -11  # zlib's name for no header, and a window that holds any letter
 
-_decode = msgpack.Decoder(Letter).decode
+_decode = msgpack.Decoder(Message).decode
 
 
 class Dropped(Exception):
@@ -37,7 +37,7 @@ class Keyring:
     def __init__(self, keys: Sequence[bytes]) -> None:
         self._macs = [blake2b(key=blake2b(key).digest(), digest_size=MAC_BYTES) for key in keys]
 
-    def seal(self, tag: int, epoch: int, counter: int, letter: Letter, introduce: bool = True) -> bytes:
+    def seal(self, tag: int, epoch: int, counter: int, letter: Message, introduce: bool = True) -> bytes:
         form, life, body = FORMAT | INTRODUCED * introduce, EPOCH.pack(epoch), encode(letter)
         if len(body) > DEFLATE_BYTES and len(smaller := _deflate(body)) < len(body):
             form, body = form | DEFLATED, smaller
@@ -46,7 +46,7 @@ class Keyring:
         mac.update(life + signed)
         return signed + mac.digest()
 
-    def open(self, datagram: bytes, epoch: int) -> Letter:
+    def open(self, datagram: bytes, epoch: int) -> Message:
         signed, proof = EPOCH.pack(epoch) + datagram[:-MAC_BYTES], datagram[-MAC_BYTES:]
         for keyed in self._macs:
             mac = keyed.copy()
@@ -64,7 +64,7 @@ def postmark(datagram: bytes) -> tuple[int, int, int]:
     return tag, EPOCH.unpack_from(datagram, HEADER.size)[0] if form & INTRODUCED else 0, counter
 
 
-def letter_in(datagram: bytes) -> Letter:
+def letter_in(datagram: bytes) -> Message:
     """What it says, whoever wrote it."""
     body = datagram[HEADER.size + EPOCH.size if datagram[0] & INTRODUCED else HEADER.size : -MAC_BYTES]
     try:

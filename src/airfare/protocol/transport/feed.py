@@ -11,8 +11,8 @@ from itertools import count
 from typing import TypeAlias
 
 from airfare.protocol.constants import MAX_KEYS
-from airfare.protocol.letters.envelope import ROOM
-from airfare.protocol.wire import Entry, Gone, Key, Span, Topic, encode
+from airfare.protocol.transport.datagram import ROOM
+from airfare.protocol.wire import Delta, Entry, Gone, Key, Topic, encode
 
 SPAN_ROOM = ROOM - 160  # leaves room for the letter around it
 MAX_EARLY = 512  # spans that came ahead of a gap
@@ -20,7 +20,7 @@ MAX_EARLY = 512  # spans that came ahead of a gap
 Change: TypeAlias = tuple[Key, Entry | None]
 
 
-class Haste(IntEnum):
+class Urgency(IntEnum):
     LAZY = 0  # prices and bids
     SOON = 1  # a step toward a better layer
     PROMPT = 2  # someone is waiting for it
@@ -40,37 +40,37 @@ def free_slot(taken: Container[int]) -> int:
 class Feed:
     """Keys come from a bounded set, so a deletion is simply kept as the key's last change."""
 
-    def __init__(self, topic: Topic, channel: int, changed: Callable[[Haste], None]) -> None:
+    def __init__(self, topic: Topic, channel: int, changed: Callable[[Urgency], None]) -> None:
         self.topic, self.channel, self._changed = topic, channel, changed
         self.entries: dict[Key, Entry] = {}
         self._positions: dict[Key, int] = {}  # in order
         self.head = self.sent = 0
-        self.haste = Haste.LAZY  # of what is not yet sent
+        self.urgency = Urgency.LAZY  # of what is not yet sent
 
-    def put(self, entry: Entry, haste: Haste) -> None:
+    def put(self, entry: Entry, urgency: Urgency) -> None:
         key = entry.key
         if self.entries.get(key) != entry:
             self.entries[key] = entry
-            self._advance(key, haste)
+            self._advance(key, urgency)
 
-    def drop(self, key: Key, haste: Haste) -> None:
+    def drop(self, key: Key, urgency: Urgency) -> None:
         if self.entries.pop(key, None) is not None:
-            self._advance(key, haste)
+            self._advance(key, urgency)
 
-    def _advance(self, key: Key, haste: Haste) -> None:
+    def _advance(self, key: Key, urgency: Urgency) -> None:
         self.head += 1
         self._positions.pop(key, None)
         self._positions[key] = self.head
-        self.haste = max(self.haste, haste)
-        self._changed(haste)
+        self.urgency = max(self.urgency, urgency)
+        self._changed(urgency)
 
-    def news(self) -> tuple[list[Span], Haste]:
+    def news(self) -> tuple[list[Delta], Urgency]:
         """What has not been sent yet."""
-        news = list(self.since(self.sent)), self.haste
-        self.sent, self.haste = self.head, Haste.LAZY
+        news = list(self.since(self.sent)), self.urgency
+        self.sent, self.urgency = self.head, Urgency.LAZY
         return news
 
-    def since(self, low: int) -> Iterator[Span]:
+    def since(self, low: int) -> Iterator[Delta]:
         changes = []
         for key, position in reversed(self._positions.items()):
             if position <= low:
@@ -81,15 +81,15 @@ class Feed:
         for position, entry in reversed(changes):
             more = len(encode(entry))
             if entries and size + more > SPAN_ROOM:
-                yield Span(self.topic, self.channel, low, high - low, self.head - high, tuple(entries))
+                yield Delta(self.topic, self.channel, low, high - low, self.head - high, tuple(entries))
                 entries, size, low = [], 0, high
             entries.append(entry)
             size, high = size + more, position
         if entries:
-            yield Span(self.topic, self.channel, low, high - low, self.head - high, tuple(entries))
+            yield Delta(self.topic, self.channel, low, high - low, self.head - high, tuple(entries))
 
 
-class Mirror:
+class Replica:
     def __init__(self) -> None:
         self.entries: dict[Key, Entry] = {}
         self.head = 0  # the furthest the feed is known to have got
@@ -108,7 +108,7 @@ class Mirror:
         """An entry, once all that was written before it has come too."""
         return self.entries.get(key) if self._stamps.get(key, 0) <= self.solid else None
 
-    def apply(self, span: Span) -> list[Change]:
+    def apply(self, span: Delta) -> list[Change]:
         changes: list[Change] = []
         high = span.low + span.length
         head = high + span.further

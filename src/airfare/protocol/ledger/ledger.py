@@ -14,9 +14,9 @@ from airfare.model.stream import Version
 from airfare.protocol.clock import Alarm
 from airfare.protocol.constants import DISMISS_S, WITNESSES
 from airfare.protocol.disk import Disk, Shelf
-from airfare.protocol.letters.feed import Haste
-from airfare.protocol.letters.peers import Peer, Peers
-from airfare.protocol.sessions.witness import RECALL, manifest_in, sessions_in
+from airfare.protocol.ledger.witness import RECALL, manifest_in, sessions_in
+from airfare.protocol.transport.feed import Urgency
+from airfare.protocol.transport.peers import Peer, Peers
 from airfare.protocol.wire import Kind, Manifest, Recall, Saved, Topic
 
 
@@ -85,7 +85,7 @@ class Ledger:
         self._shelf.set_session(slot, saved)
         for peer in self._holders:
             feed = peer.lane(Topic.LEDGER).feed
-            feed.put(saved, Haste.PROMPT) if saved else feed.drop((Kind.SAVED, 0, slot), Haste.PROMPT)
+            feed.put(saved, Urgency.PROMPT) if saved else feed.drop((Kind.SAVED, 0, slot), Urgency.PROMPT)
         self._write(self.manifest)
         return self.manifest.version
 
@@ -115,7 +115,7 @@ class Ledger:
             return
         for peer in self._peers:
             if lane := peer.lanes.get((Topic.LEDGER, 0)):
-                lane.feed.drop(RECALL, Haste.LAZY)
+                lane.feed.drop(RECALL, Urgency.LAZY)
         self.sessions = dict(sessions)
         self.manifest = replace(newest, fence=max(copy.fence for copy in copies), full=False, unsynced=False)
         if newest.version > (0, 0):
@@ -139,10 +139,10 @@ class Ledger:
 
     def _fetch(self, holders: list[Peer]) -> dict[int, Saved] | None:
         for peer in holders:
-            peer.lane(Topic.LEDGER).feed.put(Recall(), Haste.PROMPT)
-            mirror, copy = peer.lane(Topic.COPY).mirror, _testimony(peer)
-            if mirror.exact and copy and copy.full:
-                return sessions_in(mirror)
+            peer.lane(Topic.LEDGER).feed.put(Recall(), Urgency.PROMPT)
+            replica, copy = peer.lane(Topic.COPY).replica, _testimony(peer)
+            if replica.exact and copy and copy.full:
+                return sessions_in(replica)
         return None
 
     def _fence(self, manifest: Manifest) -> None:
@@ -161,7 +161,7 @@ class Ledger:
             self.manifest = replace(self.manifest, witnesses=self._filled(staying))
         lists = _lists(self.manifest)
         for peer in self._named(name for names in lists for name in names):
-            peer.lane(Topic.LEDGER).feed.put(Manifest(self.incarnation), Haste.PROMPT)
+            peer.lane(Topic.LEDGER).feed.put(Manifest(self.incarnation), Urgency.PROMPT)
         if lists and all(self._agreed(names).fence >= self.incarnation for names in lists):
             self.phase = Phase.WRITING
             self._shelf.set_sessions(self.sessions)
@@ -171,7 +171,7 @@ class Ledger:
         written = self.manifest = replace(manifest, version=(self.incarnation, manifest.version[1] + 1))
         self._shelf.set_manifest(written)
         for peer in self._holders:
-            peer.lane(Topic.LEDGER).feed.put(replace(written, full=True), Haste.PROMPT)
+            peer.lane(Topic.LEDGER).feed.put(replace(written, full=True), Urgency.PROMPT)
         self._enlist(self._named((*written.witnesses, *written.former)))
 
         def synced() -> None:
@@ -187,17 +187,17 @@ class Ledger:
                 feed = peer.lane(Topic.LEDGER).feed
                 for slot in [slot for kind, _, slot in feed.entries if kind == Kind.SAVED]:
                     if slot not in self.sessions:  # forgotten during a second fence
-                        feed.drop((Kind.SAVED, 0, slot), Haste.PROMPT)
+                        feed.drop((Kind.SAVED, 0, slot), Urgency.PROMPT)
                 for saved in self.sessions.values():
-                    feed.put(saved, Haste.PROMPT)
-                feed.put(replace(self.manifest, full=True), Haste.PROMPT)
+                    feed.put(saved, Urgency.PROMPT)
+                feed.put(replace(self.manifest, full=True), Urgency.PROMPT)
 
     def _signpost(self) -> None:
         """Other neighbours keep our witnesses' names: a radio that has just started knows of none that are off."""
         signpost = Manifest(witnesses=self.manifest.witnesses)
         for peer in self._peers:
             if peer.link and peer not in self._holders:
-                peer.lane(Topic.LEDGER).feed.put(signpost, Haste.LAZY)
+                peer.lane(Topic.LEDGER).feed.put(signpost, Urgency.LAZY)
 
     def _commit(self) -> None:
         version = min(self._synced.version, *(self._agreed(names).version for names in _lists(self.manifest)))
@@ -248,7 +248,7 @@ class Ledger:
 
 def _testimony(peer: Peer) -> Manifest | None:
     lane = peer.lanes.get((Topic.COPY, 0))
-    return manifest_in(lane.mirror) if lane else None
+    return manifest_in(lane.replica) if lane else None
 
 
 def _lists(manifest: Manifest) -> list[tuple[str, ...]]:

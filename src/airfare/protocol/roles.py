@@ -3,23 +3,23 @@
 from itertools import count
 
 from airfare.protocol.constants import MAX_HEARD, STEADY_S
-from airfare.protocol.deals.dealer import Dealer
 from airfare.protocol.disk import Disk, Shelf, load_shelves
 from airfare.protocol.guarding.guard import Guard
 from airfare.protocol.guarding.pricebook import PriceBook
 from airfare.protocol.guarding.transit import Transit
-from airfare.protocol.letters.feed import Change, Haste
-from airfare.protocol.letters.lane import Lane
-from airfare.protocol.letters.peers import Peer, Peers
-from airfare.protocol.letters.post import Heads
-from airfare.protocol.neighbourhood.atlas import Atlas
+from airfare.protocol.ledger.witness import Witness
+from airfare.protocol.linkstate.database import LinkState
+from airfare.protocol.policy.deals.dealer import Dealer
 from airfare.protocol.ports import NextHop, Output, Survey
 from airfare.protocol.sessions.home import Home
-from airfare.protocol.sessions.witness import Witness
+from airfare.protocol.transport.feed import Change, Urgency
+from airfare.protocol.transport.lane import Lane
+from airfare.protocol.transport.peers import Peer, Peers
+from airfare.protocol.transport.post import Heads
 from airfare.protocol.wire import Ack, Filed, Hearing, Kind, Topic
 
 
-class Life:
+class Roles:
     def __init__(self, peers: Peers, disk: Disk, next_hop: NextHop, trust_disk: bool, outputs: list[Output]) -> None:
         self.peers, peers.listener = peers, self
         self.guards: dict[int, Guard] = {}
@@ -46,7 +46,7 @@ class Life:
                     relinked = True
                     self._introduce(peer, before.channel if before else None)
                 for guard in self._guards_with(peer):
-                    guard.atlas.measure(peer)
+                    guard.linkstate.measure(peer)
                 if peer.linked != was_linked or relinked:
                     retuned.append(peer)
         for peer in retuned:
@@ -71,29 +71,29 @@ class Life:
             for channel in sorted(peer.channels - channels[peer]):
                 self.guards[channel].lose_hearing(peer)
         for channel, peers in heard.items():
-            self._tell_hearing(self._guard(channel).atlas, peers)
+            self._tell_hearing(self._guard(channel).linkstate, peers)
         for peer in changed:
             peer.tune(frozenset(channels[peer]))
         return changed
 
-    def _tell_hearing(self, atlas: Atlas, heard: list[Peer]) -> None:
-        steady = {peer.tag: atlas.board.tie(peer).lost_at + STEADY_S <= self.peers.clock.now for peer in heard}
+    def _tell_hearing(self, linkstate: LinkState, heard: list[Peer]) -> None:
+        steady = {peer.tag: linkstate.board.tie(peer).lost_at + STEADY_S <= self.peers.clock.now for peer in heard}
         tags = sorted(steady, key=lambda tag: (not steady[tag], tag))[:MAX_HEARD]
         hearing = Hearing(self.peers.tag, self.peers.name, tuple(tags), sum(steady.values()))
-        atlas.publish(hearing)
+        linkstate.publish(hearing)
         for peer in self.peers:
-            if peer.link and peer.link.channel == atlas.channel:
-                peer.lane(Topic.VIEW, atlas.channel).feed.put(hearing, Haste.SOON)
+            if peer.link and peer.link.channel == linkstate.channel:
+                peer.lane(Topic.VIEW, linkstate.channel).feed.put(hearing, Urgency.SOON)
 
     def _introduce(self, peer: Peer, old_channel: int | None) -> None:
         """A linked neighbour is always told whom we hear, and what we keep of its ledger."""
         if old_channel is not None:
-            peer.lane(Topic.VIEW, old_channel).feed.drop((Kind.HEARING, self.peers.tag, 0), Haste.LAZY)
+            peer.lane(Topic.VIEW, old_channel).feed.drop((Kind.HEARING, self.peers.tag, 0), Urgency.LAZY)
         if peer.link:
-            atlas = self._guard(peer.link.channel).atlas
-            atlas.board.tie(peer)
-            if hearing := atlas.hearing.get(self.peers.tag):
-                peer.lane(Topic.VIEW, atlas.channel).feed.put(hearing, Haste.PROMPT)
+            linkstate = self._guard(peer.link.channel).linkstate
+            linkstate.board.tie(peer)
+            if hearing := linkstate.hearing.get(self.peers.tag):
+                peer.lane(Topic.VIEW, linkstate.channel).feed.put(hearing, Urgency.PROMPT)
             self.witness.testify(peer)
 
     def _heal(self, peer: Peer) -> None:
@@ -101,37 +101,37 @@ class Life:
         peer.challenge()
         peer.expect()
         for lane in peer.lanes.values():
-            lane.rewind(Haste.URGENT)
+            lane.rewind(Urgency.URGENT)
         for guard in self._guards_with(peer):
-            guard.atlas.board.on_reach(peer, anew=True)
+            guard.linkstate.board.on_reach(peer, anew=True)
 
     def _guard(self, channel: int) -> Guard:
         if channel not in self.guards:
             saved = self.book.loaded.get(channel, {})
-            self.guards[channel] = Guard(Atlas(self.peers, channel), self._rounds, saved, self.book.on_reprice)
+            self.guards[channel] = Guard(LinkState(self.peers, channel), self._rounds, saved, self.book.on_reprice)
         return self.guards[channel]
 
     def _guards_with(self, peer: Peer) -> list[Guard]:
-        return [guard for guard in self.guards.values() if peer in guard.atlas.board.ties]
+        return [guard for guard in self.guards.values() if peer in guard.linkstate.board.ties]
 
     def _calm_streams(self) -> set[int]:
-        return {tag for guard in self.guards.values() for tag in guard.atlas.calm_streams()}
+        return {tag for guard in self.guards.values() for tag in guard.linkstate.calm_streams()}
 
     # What `Peers` asks and tells.
 
     def heads(self, peer: Peer, in_full: bool) -> Heads:
-        atlases = [guard.atlas for guard in self._guards_with(peer)]
-        atlases = [atlas for atlas in atlases if in_full or not atlas.board.ties[peer].subscribed]
-        atlases.sort(key=lambda atlas: atlas.channel not in peer.channels)
-        return tuple((atlas.channel, atlas.board.head) for atlas in atlases)
+        linkstates = [guard.linkstate for guard in self._guards_with(peer)]
+        linkstates = [linkstate for linkstate in linkstates if in_full or not linkstate.board.ties[peer].subscribed]
+        linkstates.sort(key=lambda linkstate: linkstate.channel not in peer.channels)
+        return tuple((linkstate.channel, linkstate.board.head) for linkstate in linkstates)
 
     def busy_heads(self) -> Heads:
-        return tuple((channel, head) for channel, guard in self.guards.items() if (head := guard.atlas.board.head))
+        return tuple((channel, head) for channel, guard in self.guards.items() if (head := guard.linkstate.board.head))
 
     def needs(self, peer: Peer) -> bool:
         home = self.home
         witness = peer.name in home.ledger.manifest.witnesses or (peer.link is not None and not home.ready)
-        return witness or any(guard.atlas.board.busy for guard in self._guards_with(peer))
+        return witness or any(guard.linkstate.board.busy for guard in self._guards_with(peer))
 
     def on_changes(self, lane: Lane, changes: list[Change]) -> None:
         if lane.topic is Topic.FLOWS:
@@ -143,22 +143,22 @@ class Life:
         elif lane.topic is Topic.CLAIMS:
             self.dealer.register.file(entry.claim for _, entry in changes if isinstance(entry, Filed))
         elif guard := self.guards.get(lane.channel):
-            guard.atlas.on_changes(lane.peer, lane.topic, changes)
+            guard.linkstate.on_changes(lane.peer, lane.topic, changes)
 
     def on_heads(self, peer: Peer, heads: Heads, counter: int, answered: int) -> None:
         for channel, head in heads:
-            if (guard := self.guards.get(channel)) and peer in guard.atlas.board.ties:
-                guard.atlas.board.on_head(peer, head, counter, answered)
+            if (guard := self.guards.get(channel)) and peer in guard.linkstate.board.ties:
+                guard.linkstate.board.on_head(peer, head, counter, answered)
 
     def on_gap(self, peer: Peer, ack: Ack) -> None:
         if guard := self.guards.get(ack.channel):
-            guard.atlas.board.on_gap(peer, ack.have)
+            guard.linkstate.board.on_gap(peer, ack.have)
 
     def on_restart(self, peer: Peer) -> None:
         self.transit.on_restart(peer)
         self.witness.on_restart(peer)
         for guard in self._guards_with(peer):
-            guard.atlas.board.on_restart(peer)
+            guard.linkstate.board.on_restart(peer)
             guard.rush()
 
     def on_late(self, peer: Peer) -> None:
@@ -166,7 +166,7 @@ class Life:
 
     def on_reach(self, peer: Peer) -> None:
         for guard in self._guards_with(peer):
-            guard.atlas.on_reach(peer)
+            guard.linkstate.on_reach(peer)
             guard.rush()
         self.transit.on_reach(peer)
         self.home.ledger.wake()

@@ -4,21 +4,21 @@ from msgspec.structs import replace
 
 from airfare.protocol.constants import MAX_SHELVES
 from airfare.protocol.disk import Disk, Shelf
-from airfare.protocol.letters.feed import Haste, Mirror
-from airfare.protocol.letters.peers import Peer
+from airfare.protocol.transport.feed import Replica, Urgency
+from airfare.protocol.transport.peers import Peer
 from airfare.protocol.wire import Kind, Manifest, Saved, Topic
 
 MANIFEST = (Kind.MANIFEST, 0, 0)
 RECALL = (Kind.RECALL, 0, 0)
 
 
-def manifest_in(mirror: Mirror) -> Manifest | None:
-    manifest = mirror.entries.get(MANIFEST)
+def manifest_in(replica: Replica) -> Manifest | None:
+    manifest = replica.entries.get(MANIFEST)
     return manifest if isinstance(manifest, Manifest) else None
 
 
-def sessions_in(mirror: Mirror) -> dict[int, Saved]:
-    return {entry.slot: entry for entry in mirror.entries.values() if isinstance(entry, Saved)}
+def sessions_in(replica: Replica) -> dict[int, Saved]:
+    return {entry.slot: entry for entry in replica.entries.values() if isinstance(entry, Saved)}
 
 
 class Witness:
@@ -27,17 +27,17 @@ class Witness:
 
     def on_restart(self, home: Peer) -> None:
         """What we told its last life may be about to be overtaken by a write that is under way."""
-        home.lane(Topic.COPY).feed.drop(MANIFEST, Haste.LAZY)
+        home.lane(Topic.COPY).feed.drop(MANIFEST, Urgency.LAZY)
         self.testify(home)
 
     def on_ledger(self, home: Peer) -> None:
-        mirror = home.lane(Topic.LEDGER).mirror
+        replica = home.lane(Topic.LEDGER).replica
         has_room = home.name in self._shelves or len(self._shelves) < MAX_SHELVES
-        if has_room and mirror.exact and (offered := manifest_in(mirror)):
+        if has_room and replica.exact and (offered := manifest_in(replica)):
             shelf = self._shelves.setdefault(home.name, Shelf(self._disk, home.name))
             stored = shelf.manifest
             if offered.full and offered.version > stored.version:
-                shelf.set_sessions(sessions_in(mirror))
+                shelf.set_sessions(sessions_in(replica))
                 stored = replace(offered, full=False)
             elif offered.witnesses and stored.version == (0, 0):
                 stored = Manifest(witnesses=offered.witnesses)
@@ -46,16 +46,16 @@ class Witness:
 
     def testify(self, home: Peer) -> None:
         shelf, feed = self._shelves.get(home.name), home.lane(Topic.COPY).feed
-        recalled = RECALL in home.lane(Topic.LEDGER).mirror.entries
+        recalled = RECALL in home.lane(Topic.LEDGER).replica.entries
         manifest = replace(shelf.manifest if shelf else Manifest(), full=recalled)
         sessions = list(shelf.sessions.values()) if shelf and recalled else []
 
         def tell(unsynced: bool = False) -> None:
             for key in feed.entries.keys() - {MANIFEST} - {saved.key for saved in sessions}:
-                feed.drop(key, Haste.LAZY)
+                feed.drop(key, Urgency.LAZY)
             for saved in sessions:
-                feed.put(saved, Haste.PROMPT)
-            feed.put(replace(manifest, unsynced=unsynced), Haste.PROMPT)
+                feed.put(saved, Urgency.PROMPT)
+            feed.put(replace(manifest, unsynced=unsynced), Urgency.PROMPT)
 
         if not self._disk.synced and (recalled or MANIFEST not in feed.entries):
             tell(unsynced=True)  # a recall does not wait for our disk, which may be full

@@ -10,18 +10,19 @@ from airfare.protocol.constants import (
     ACK_DELAY_S,
     BEAT_S,
     COPY_GAP_S,
+    HOP_S,
     IDLE_PROBE_S,
     LINGER_S,
     PROBE_S,
     ROUND_TRIP_S,
     SILENCE_S,
 )
-from airfare.protocol.letters.envelope import Dropped, Keyring, Window, postmark
-from airfare.protocol.letters.feed import COPIES, Change, Haste
-from airfare.protocol.letters.lane import Lane
-from airfare.protocol.letters.post import Heads, circulars, concerns_boards, implied_heads, letters, span_for
 from airfare.protocol.ports import Link, Output, Send
-from airfare.protocol.wire import Ack, Circular, Letter, Part, Poll, Pong, Span, Topic, encode, tag_of
+from airfare.protocol.transport.datagram import Dropped, Keyring, Window, postmark
+from airfare.protocol.transport.feed import COPIES, Change, Urgency
+from airfare.protocol.transport.lane import Lane
+from airfare.protocol.transport.post import Heads, circulars, concerns_boards, implied_heads, letters, span_for
+from airfare.protocol.wire import Ack, Delta, Message, Multicast, Part, Poll, Pong, Topic, encode, tag_of
 
 SHORT = 0xFFFFFFFF  # the part of an epoch that addresses a letter
 MAX_STASH = 64  # letters from an epoch that is not verified yet
@@ -67,17 +68,17 @@ class Peer:
         self.knows_us = False  # it has verified ours
         self.window = Window(0)
         self.verified_at = 0  # our last poll before that
-        self.stash: deque[tuple[int, int, Letter]] = deque(maxlen=MAX_STASH)
+        self.stash: deque[tuple[int, int, Message]] = deque(maxlen=MAX_STASH)
         self.subscriptions = 0  # to our boards; with any, it should be sending to us unasked
         self.lanes: dict[tuple[Topic, int], Lane] = {}
         self.outbox: list[Part] = []
-        self.haste = Haste.LAZY
+        self.urgency = Urgency.LAZY
         self._owed: dict[Lane, None] = {}  # acks
         self.on_word: dict[Callable[[], None], None] = {}  # called once, at its next letter
         self.expected_since: float | None = None
         self._watch_alarm = Alarm(self.clock, self._watch)
         self._forget_alarm = Alarm(self.clock, self._forget)
-        self._ack_alarm = Alarm(self.clock, lambda: self.post([], Haste.LAZY))
+        self._ack_alarm = Alarm(self.clock, lambda: self.post([], Urgency.LAZY))
         self._challenged_at = -math.inf
 
     @property
@@ -91,9 +92,9 @@ class Peer:
             lane = self.lanes[topic, channel] = Lane(self, topic, channel)
         return lane
 
-    def post(self, parts: Iterable[Part], haste: Haste) -> None:
+    def post(self, parts: Iterable[Part], urgency: Urgency) -> None:
         self.outbox += parts
-        self.haste = max(self.haste, haste)
+        self.urgency = max(self.urgency, urgency)
         self.peers.waiting[self] = None
 
     def owe_ack(self, lane: Lane) -> None:
@@ -103,12 +104,12 @@ class Peer:
     def take_acks(self) -> list[Part]:
         owed, self._owed = self._owed, {}
         self._ack_alarm.cancel()
-        return [Ack(lane.topic, lane.channel, lane.mirror.have, False) for lane in owed]
+        return [Ack(lane.topic, lane.channel, lane.replica.have, False) for lane in owed]
 
     def challenge(self) -> None:
         if self.clock.now >= self._challenged_at + ROUND_TRIP_S / 2:
             self._challenged_at = self.clock.now
-            self.post([self.peers.poll()], Haste.URGENT)
+            self.post([self.peers.poll()], Urgency.URGENT)
 
     def expect(self) -> None:
         """It owes us a sign of life."""
@@ -149,7 +150,7 @@ class Peer:
             self.forgotten = False
             self._forget_alarm.cancel()
             for lane in self.lanes.values():
-                lane.rewind(Haste.URGENT)
+                lane.rewind(Urgency.URGENT)
         else:
             self._forget_alarm.within(LINGER_S)
         self.peers.listener.on_reach(self)
@@ -165,7 +166,7 @@ class Peer:
         if late >= SILENCE_S:
             self._set_alive(False)
         if not self.alive:
-            self.post([self.peers.poll()], Haste.LAZY)
+            self.post([self.peers.poll()], Urgency.LAZY)
             self._watch_alarm.within(BEAT_S if self.peers.listener.needs(self) else IDLE_PROBE_S)
         elif late >= PROBE_S:
             self._set_late(True)
@@ -189,6 +190,7 @@ class Peers:
         self.dropped: Counter[str] = Counter()
         self.counter = self.polls = 0
         self.excused_s = 0.0  # in all
+        self.hop_s = HOP_S  # the longest that a datagram takes to a neighbour
 
     def __iter__(self) -> Iterator[Peer]:
         return iter(self.by_name.values())
@@ -217,35 +219,35 @@ class Peers:
             parts = peer.outbox + peer.take_acks()
             if peer.channels or not peer.forgotten:  # the radio may not have noticed yet that it is back
                 heads = self.listener.heads(peer, in_full=any(map(concerns_boards, parts)))[:MAX_HEADS]
-                self.send((peer,), heads, parts, peer.haste, peer.epoch & SHORT)
-            peer.outbox, peer.haste = [], Haste.LAZY
+                self.send((peer,), heads, parts, peer.urgency, peer.epoch & SHORT)
+            peer.outbox, peer.urgency = [], Urgency.LAZY
         self.waiting.clear()
 
     def _circulate(self) -> None:
         """News that is the same for several neighbours, as most of a hub's is, goes in one letter."""
-        alike: dict[object, list[tuple[Peer, Span]]] = {}
+        alike: dict[object, list[tuple[Peer, Delta]]] = {}
         for peer in self.waiting:
             match peer.outbox:
-                case [Span() as span] if span.topic is not Topic.BOARD and peer.channels:
-                    news = peer.channels, peer.haste, span.topic, span.channel, encode(span.entries)
+                case [Delta() as span] if span.topic is not Topic.BOARD and peer.channels:
+                    news = peer.channels, peer.urgency, span.topic, span.channel, encode(span.entries)
                     alike.setdefault(news, []).append((peer, span))
         for spans in alike.values():
             if len(spans) > 1:
                 readers = [peer for peer, _ in spans]
                 parts = list(circulars([(peer.epoch & SHORT, span) for peer, span in spans]))
-                self.send(readers, (), parts, readers[0].haste)
+                self.send(readers, (), parts, readers[0].urgency)
                 for peer in readers:
-                    peer.outbox, peer.haste = [], Haste.LAZY
+                    peer.outbox, peer.urgency = [], Urgency.LAZY
                     del self.waiting[peer]
 
-    def send(self, to: Collection[Peer], heads: Heads, parts: Sequence[Part], haste: Haste, epoch: int = 0) -> None:
+    def send(self, to: Collection[Peer], heads: Heads, parts: Sequence[Part], urgency: Urgency, epoch: int = 0) -> None:
         names, introduce = tuple([peer.name for peer in to]), not all(peer.knows_us for peer in to)
         sends = []
         for letter in letters(epoch, heads, parts):
             self.counter += 1
             sends.append(Send(self.keyring.seal(self.tag, self.epoch, self.counter, letter, introduce), names))
         self._outputs += sends
-        for copy in range(1, COPIES[haste]):
+        for copy in range(1, COPIES[urgency]):
             Alarm(self.clock, lambda: self._outputs.extend(sends)).within(copy * COPY_GAP_S)
 
     def receive(self, datagram: bytes) -> bool:
@@ -265,7 +267,7 @@ class Peers:
             self.dropped[reason.args[0]] += 1
         return True
 
-    def _answered(self, letter: Letter) -> int:
+    def _answered(self, letter: Message) -> int:
         answered = 0
         for part in letter.parts:
             if isinstance(part, Pong) and part.epoch == self.epoch:
@@ -286,7 +288,7 @@ class Peers:
                 peer.stash.append((epoch, counter, letter))
                 for part in letter.parts:
                     if isinstance(part, Poll):
-                        peer.post([Pong(epoch, part.number)], Haste.URGENT)
+                        peer.post([Pong(epoch, part.number)], Urgency.URGENT)
                 peer.challenge()
             raise Dropped("unverified")
         restarted = peer.epoch != 0
@@ -296,24 +298,24 @@ class Peers:
         for lane in list(peer.lanes.values()):
             if restarted:
                 self.listener.on_changes(lane, lane.restart())
-            lane.rewind(Haste.URGENT if restarted else Haste.PROMPT)
+            lane.rewind(Urgency.URGENT if restarted else Urgency.PROMPT)
         stash = [(number, early) for life, number, early in peer.stash if life == epoch]
         peer.stash.clear()
         for number, early in [*stash, (counter, letter)]:
             self._read(peer, number, early)
 
-    def _read(self, peer: Peer, counter: int, letter: Letter) -> None:
+    def _read(self, peer: Peer, counter: int, letter: Message) -> None:
         ours = letter.to == self.epoch & SHORT
         peer.knows_us |= ours
         for part in letter.parts:
-            if isinstance(part, Span):
+            if isinstance(part, Delta):
                 if ours or part.topic is Topic.BOARD:
                     self._take(peer, part)
-            elif isinstance(part, Circular):
+            elif isinstance(part, Multicast):
                 if span := span_for(self.epoch & SHORT, part):
                     self._take(peer, span)
             elif isinstance(part, Poll):
-                peer.post([Pong(peer.epoch, part.number)], Haste.PROMPT)
+                peer.post([Pong(peer.epoch, part.number)], Urgency.PROMPT)
             elif isinstance(part, Ack) and ours:
                 if part.topic is Topic.BOARD:
                     self.listener.on_gap(peer, part)
@@ -328,7 +330,7 @@ class Peers:
             while peer.on_word:
                 peer.on_word.popitem()[0]()
 
-    def _take(self, peer: Peer, span: Span) -> None:
+    def _take(self, peer: Peer, span: Delta) -> None:
         if len(peer.lanes) < MAX_LANES or (span.topic, span.channel) in peer.lanes:
             lane = peer.lane(span.topic, span.channel)
             self.listener.on_changes(lane, lane.on_span(span))

@@ -101,7 +101,7 @@ class BusyLink:
         self.sampled = self.capacity
 
 
-class Market:
+class Demand:
     def __init__(self) -> None:
         self.bidders: dict[Rank, Bidder] = {}
         self._changed: dict[BusyLink, set[int]] = {}  # slots

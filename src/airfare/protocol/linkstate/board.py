@@ -1,4 +1,4 @@
-"""One channel's boards: ours, which busy neighbours mirror, and theirs, which we mirror and can read afresh.
+"""One channel's boards: ours, which busy neighbours replica, and theirs, which we replica and can read afresh.
 
 A relay is busy on a channel while a stream's path uses one of its links there. Idle neighbours are left alone: a relay
 that turns busy reads every neighbour once, which tells them so, and from then on reads only the busy ones.
@@ -11,18 +11,18 @@ from dataclasses import dataclass
 
 from airfare.protocol.clock import Alarm
 from airfare.protocol.constants import BEAT_S, LINGER_S, ROUND_TRIP_S
-from airfare.protocol.letters.feed import DELAY_S, Feed, Haste
-from airfare.protocol.letters.peers import Peer, Peers
+from airfare.protocol.transport.feed import DELAY_S, Feed, Urgency
+from airfare.protocol.transport.peers import Peer, Peers
 from airfare.protocol.wire import Kind, Topic, link_of
 
 MAX_ANSWERS = 16  # from one neighbour, that wait for its board to arrive
 REPAIR_GAP_S = 0.002  # between repairs, for each subscriber: at a hub, nearly every datagram is missed by somebody
 
 
-class Tie:
+class Adjacency:
     """A neighbour, on one channel."""
 
-    def __init__(self, peer: Peer, channel: int, expire: Callable[["Tie"], None]) -> None:
+    def __init__(self, peer: Peer, channel: int, expire: Callable[["Adjacency"], None]) -> None:
         self.peer, self.lane = peer, peer.lane(Topic.BOARD, channel)
         self.near = False  # heard on this channel, and alive
         self.lost_at = -math.inf  # when the radio last stopped hearing it
@@ -51,19 +51,19 @@ class Tie:
 @dataclass
 class Read:
     poll: int
-    ties: list[Tie]
+    ties: list[Adjacency]
     done: Callable[[], None]
 
 
 class Board:
-    def __init__(self, peers: Peers, channel: int, show: Callable[[Tie], None]) -> None:
+    def __init__(self, peers: Peers, channel: int, show: Callable[[Adjacency], None]) -> None:
         """`show` is called when a tie's `shown` has changed."""
         self.peers, self.channel, self._show = peers, channel, show
         self.feed = Feed(Topic.BOARD, channel, self._changed)
-        self.ties: dict[Peer, Tie] = {}
+        self.ties: dict[Peer, Adjacency] = {}
         self.busy = False
         self._reads: list[Read] = []
-        self._to_poll: dict[Tie, None] = {}
+        self._to_poll: dict[Adjacency, None] = {}
         self._gaps: dict[Peer, int] = {}  # how far each has the board, of those that wait for a repair
         self._repair_at = -math.inf
         self._repair_alarm = Alarm(peers.clock, self._repair)
@@ -87,7 +87,7 @@ class Board:
             return
         self.busy = busy
         if subscribers := self._subscribers():
-            self.peers.send(subscribers, ((self.channel, 0),), [], Haste.LAZY)
+            self.peers.send(subscribers, ((self.channel, 0),), [], Urgency.LAZY)
         self._reads.clear()
         for tie in self.ties.values():
             tie.told_at = self.peers.polls + 1
@@ -95,13 +95,13 @@ class Board:
                 self._hide(tie)  # while we were idle, nobody kept our copy of its board up to date
             if busy and tie.peer.channels and not tie.peer.alive:
                 tie.peer.expect()
-            self._subscribe(tie, Haste.PROMPT)
+            self._subscribe(tie, Urgency.PROMPT)
         self._send_alarm.within(0)
 
     def invite(self, peer: Peer, invited: bool) -> None:
         tie = self.tie(peer)
         tie.invited = invited
-        self._subscribe(tie, Haste.PROMPT)
+        self._subscribe(tie, Urgency.PROMPT)
 
     def read(self, done: Callable[[], None]) -> None:
         """Calls back once every neighbour's board is known as it was at some time after now."""
@@ -111,9 +111,9 @@ class Board:
         self._send_alarm.within(0)
         self._repoll_alarm.within(ROUND_TRIP_S if ties else 0)
 
-    def tie(self, peer: Peer) -> Tie:
+    def tie(self, peer: Peer) -> Adjacency:
         if peer not in self.ties:
-            self.ties[peer] = Tie(peer, self.channel, self._hide)
+            self.ties[peer] = Adjacency(peer, self.channel, self._hide)
         return self.ties[peer]
 
     def on_reach(self, peer: Peer, anew: bool = False) -> None:
@@ -129,7 +129,7 @@ class Board:
         elif tie.near and not near:
             tie.linger.within(LINGER_S)
         tie.near = near
-        self._subscribe(tie, Haste.URGENT)
+        self._subscribe(tie, Urgency.URGENT)
         if self._reads and not near:
             self._repoll_alarm.within(0)
 
@@ -142,11 +142,11 @@ class Board:
 
     def on_head(self, peer: Peer, head: int, counter: int, answered: int) -> None:
         tie = self.tie(peer)
-        mirror = tie.lane.mirror
+        replica = tie.lane.replica
         if counter > tie.counter:
             tie.counter, tie.busy = counter, head > 0
-            mirror.head = max(mirror.head, head)
-            self._subscribe(tie, Haste.PROMPT)
+            replica.head = max(replica.head, head)
+            self._subscribe(tie, Urgency.PROMPT)
             if tie.near:  # only its own word keeps its board, for the radio also finds a relay that is dead
                 tie.linger.cancel()
             if not tie.busy:
@@ -157,9 +157,9 @@ class Board:
                 tie.fresh_at = head
         if answered:
             tie.answers.append((answered, head))
-        if tie.busy and not tie.shown and tie.fresh_at is not None and mirror.solid >= tie.fresh_at:
+        if tie.busy and not tie.shown and tie.fresh_at is not None and replica.solid >= tie.fresh_at:
             self._reveal(tie)
-        while tie.answers and (not tie.busy or (tie.shown and mirror.solid >= tie.answers[0][1])):
+        while tie.answers and (not tie.busy or (tie.shown and replica.solid >= tie.answers[0][1])):
             tie.read = max(tie.read, tie.answers.popleft()[0])
             self._finish_reads()
         tie.lane.watch_gap()
@@ -172,36 +172,36 @@ class Board:
         """One letter serves all who have asked since the last."""
         gaps, self._gaps = self._gaps, {}
         self._repair_at = self.peers.clock.now + min(REPAIR_GAP_S * len(self._subscribers()), ROUND_TRIP_S / 2)
-        self.peers.send(gaps, ((self.channel, self.head),), [*self.feed.since(min(gaps.values()))], Haste.PROMPT)
+        self.peers.send(gaps, ((self.channel, self.head),), [*self.feed.since(min(gaps.values()))], Urgency.PROMPT)
 
-    def _reveal(self, tie: Tie) -> None:
+    def _reveal(self, tie: Adjacency) -> None:
         """One that was heard a moment ago counts too, for hearing may be briefer than a letter's flight."""
         invitation = (Kind.BUDGET, link_of(tie.peer.tag, self.peers.tag), 0)
         until = math.inf if self.channel in tie.peer.channels else tie.lost_at + LINGER_S
-        if self.peers.clock.now < until and (self.busy or invitation in tie.lane.mirror.entries):
+        if self.peers.clock.now < until and (self.busy or invitation in tie.lane.replica.entries):
             tie.shown = True
             tie.linger.by(until)
             self._show(tie)
 
-    def _hide(self, tie: Tie) -> None:
+    def _hide(self, tie: Adjacency) -> None:
         tie.fresh_at = None
         if tie.shown:
             tie.shown = False
             self._show(tie)
 
-    def _subscribe(self, tie: Tie, haste: Haste) -> None:
+    def _subscribe(self, tie: Adjacency, urgency: Urgency) -> None:
         subscribed = self.busy and tie.near and (tie.busy or tie.invited)
         tie.lane.followed = subscribed and tie.busy
         if subscribed and not tie.subscribed:
             tie.peer.expect()
-            Alarm(self.peers.clock, lambda: self._push(tie, haste)).within(0)
+            Alarm(self.peers.clock, lambda: self._push(tie, urgency)).within(0)
         tie.subscribe(subscribed)
 
-    def _push(self, tie: Tie, haste: Haste) -> None:
+    def _push(self, tie: Adjacency, urgency: Urgency) -> None:
         if tie.subscribed:
             tie.pushed_at = self.peers.clock.now
-            if haste is Haste.URGENT or self.peers.clock.now >= self._repair_at:
-                tie.peer.post(self.feed.since(0), haste)
+            if urgency is Urgency.URGENT or self.peers.clock.now >= self._repair_at:
+                tie.peer.post(self.feed.since(0), urgency)
             else:
                 self.on_gap(tie.peer, 0)
             self._invite_alarm.within(ROUND_TRIP_S)
@@ -210,27 +210,27 @@ class Board:
         """An idle neighbour does not ask for what it has missed."""
         for tie in self.ties.values():
             if tie.invited and not tie.busy and tie.pushed_at + ROUND_TRIP_S <= self.peers.clock.now + 1e-9:
-                self._push(tie, Haste.PROMPT)
+                self._push(tie, Urgency.PROMPT)
         if any(tie.invited and tie.subscribed and not tie.busy for tie in self.ties.values()):
             self._invite_alarm.within(ROUND_TRIP_S / 2)
 
-    def _changed(self, haste: Haste) -> None:
-        self._send_alarm.within(DELAY_S[haste])
+    def _changed(self, urgency: Urgency) -> None:
+        self._send_alarm.within(DELAY_S[urgency])
 
     def _send(self, beat: bool = False) -> None:
         self._send_alarm.cancel()
-        spans, haste = self.feed.news()
+        spans, urgency = self.feed.news()
         polled, self._to_poll = [tie.peer for tie in self._to_poll if tie.near], {}
         if not self.busy:
             return
         if spans or beat:
             self._beat_alarm.cancel()
             if subscribers := self._subscribers():
-                self.peers.send(subscribers, () if spans else ((self.channel, self.head),), spans, haste)
+                self.peers.send(subscribers, () if spans else ((self.channel, self.head),), spans, urgency)
         self._beat_alarm.within(BEAT_S)
         if polled:
             # An answer counts as a read on every channel, so a poll tells of all on which we are busy.
-            self.peers.send(polled, self.peers.listener.busy_heads(), [self.peers.poll()], Haste.PROMPT)
+            self.peers.send(polled, self.peers.listener.busy_heads(), [self.peers.poll()], Urgency.PROMPT)
             for peer in polled:
                 peer.expect()
 
@@ -244,7 +244,7 @@ class Board:
             self._send_alarm.within(0)
             self._repoll_alarm.within(ROUND_TRIP_S)
 
-    def _to_read(self) -> list[Tie]:
+    def _to_read(self) -> list[Adjacency]:
         return [tie for tie in self.ties.values() if tie.near and tie.matters]
 
     def _finish_reads(self) -> None:

@@ -6,44 +6,44 @@ from typing import TYPE_CHECKING
 
 from airfare.protocol.clock import Alarm
 from airfare.protocol.constants import ACK_DELAY_S, REORDER_S, ROUND_TRIP_S
-from airfare.protocol.letters.feed import DELAY_S, Change, Feed, Haste, Mirror
-from airfare.protocol.wire import Ack, Span, Topic
+from airfare.protocol.transport.feed import DELAY_S, Change, Feed, Replica, Urgency
+from airfare.protocol.wire import Ack, Delta, Topic
 
 if TYPE_CHECKING:
-    from airfare.protocol.letters.peers import Peer
+    from airfare.protocol.transport.peers import Peer
 
 
 class Lane:
-    """One topic with one neighbour: our feed to it, and our mirror of its feed. A board's feed is shared instead."""
+    """One topic with one neighbour: our feed to it, and our replica of its feed. A board's feed is shared instead."""
 
     def __init__(self, peer: "Peer", topic: Topic, channel: int) -> None:
         self.peer, self.topic, self.channel = peer, topic, channel
         self._send_alarm = Alarm(peer.clock, self._send)
-        self.feed = Feed(topic, channel, lambda haste: self._send_alarm.within(DELAY_S[haste]))
-        self.mirror = Mirror()
+        self.feed = Feed(topic, channel, lambda urgency: self._send_alarm.within(DELAY_S[urgency]))
+        self.replica = Replica()
         self.followed = topic is not Topic.BOARD  # gaps are worth repairing
         self._acked = 0
         self._unacked: deque[tuple[float, int]] = deque()  # when to send again, unless acknowledged this far
-        self._resend_alarm = Alarm(peer.clock, lambda: self.rewind(Haste.PROMPT))
+        self._resend_alarm = Alarm(peer.clock, lambda: self.rewind(Urgency.PROMPT))
         self._gap_alarm = Alarm(peer.clock, self._report_gap)
         self._gap_at = 0
 
     def restart(self) -> list[Change]:
         """The neighbour has lost all that we told it, and all that it told us is void."""
-        void, self.mirror = self.mirror, Mirror()
+        void, self.replica = self.replica, Replica()
         self._acked = 0
         return [(key, None) for key in void.entries]
 
-    def rewind(self, haste: Haste) -> None:
+    def rewind(self, urgency: Urgency) -> None:
         """Sends again all that is not acknowledged."""
         self._unacked.clear()
         self._resend_alarm.cancel()
         if self._acked < self.feed.head:
-            self.feed.sent, self.feed.haste = self._acked, max(self.feed.haste, haste)
+            self.feed.sent, self.feed.urgency = self._acked, max(self.feed.urgency, urgency)
             self._send_alarm.within(0)
 
-    def on_span(self, span: Span) -> list[Change]:
-        changes = self.mirror.apply(span)
+    def on_span(self, span: Delta) -> list[Change]:
+        changes = self.replica.apply(span)
         if self.topic is not Topic.BOARD:
             self.peer.owe_ack(self)
         self.watch_gap()
@@ -54,20 +54,20 @@ class Lane:
         while self._unacked and self._unacked[0][1] <= self._acked:
             self._unacked.popleft()
         if ack.missing:
-            self.rewind(Haste.PROMPT)
+            self.rewind(Urgency.PROMPT)
         self._await_ack()
 
     def watch_gap(self) -> None:
-        if self.mirror.exact:
+        if self.replica.exact:
             self._gap_alarm.cancel()
         elif self.followed and self._gap_alarm.at == math.inf:
-            self._gap_at = self.mirror.head
+            self._gap_at = self.replica.head
             self._gap_alarm.within(REORDER_S)
 
     def _report_gap(self) -> None:
-        if self.followed and self.peer.alive and self.mirror.have < self._gap_at:
-            self.peer.post([Ack(self.topic, self.channel, self.mirror.have, True)], Haste.PROMPT)
-            self._gap_at = self.mirror.head
+        if self.followed and self.peer.alive and self.replica.have < self._gap_at:
+            self.peer.post([Ack(self.topic, self.channel, self.replica.have, True)], Urgency.PROMPT)
+            self._gap_at = self.replica.head
             self._gap_alarm.within(ROUND_TRIP_S)
         elif self.peer.alive:
             self.watch_gap()

@@ -14,9 +14,9 @@ from airfare.lab.scenario import Cap, Crash, Pause, Restart, Resume, Stop
 from airfare.lab.simulator import Simulation
 from airfare.lab.simulator.host import KEYS
 from airfare.model.stream import State
-from airfare.protocol.letters.envelope import FORMAT, ROOM, WINDOW, Dropped, Keyring, Window, letter_in, postmark
 from airfare.protocol.ports import Send
-from airfare.protocol.wire import Letter, Poll, encode, tag_of
+from airfare.protocol.transport.datagram import FORMAT, ROOM, WINDOW, Dropped, Keyring, Window, letter_in, postmark
+from airfare.protocol.wire import Message, Poll, encode, tag_of
 from tests.protocol.meshes import epoch_of, mesh, rates, start, wait
 
 NEW_KEY = b"another key"
@@ -81,14 +81,14 @@ def test_whatever_is_sealed_is_either_read_or_dropped(tape, data):
 @given(st.data())
 @settings(max_examples=500, deadline=None)
 def test_whatever_is_inflated_is_either_read_or_dropped(data):
-    datagram = Keyring(KEYS).seal(1, 1, 1, Letter(0, (), tuple(map(Poll, range(100)))))
+    datagram = Keyring(KEYS).seal(1, 1, 1, Message(0, (), tuple(map(Poll, range(100)))))
     at = data.draw(st.integers(1, len(datagram)))
     with suppress(Dropped):
         letter_in(datagram[:at] + data.draw(st.binary(max_size=12)) + datagram[at + data.draw(st.integers(0, 12)) :])
 
 
 def test_a_long_letter_is_deflated_but_may_be_no_longer_for_it():
-    fits, bomb = (Letter(0, (), (Poll(1),) * polls) for polls in (ROOM // 4, ROOM))
+    fits, bomb = (Message(0, (), (Poll(1),) * polls) for polls in (ROOM // 4, ROOM))
     assert Keyring(KEYS).open(sealed := Keyring(KEYS).seal(1, 1, 1, fits), 1) == fits
     assert len(sealed) < 100
     with pytest.raises(Dropped, match="malformed"):
@@ -97,8 +97,8 @@ def test_a_long_letter_is_deflated_but_may_be_no_longer_for_it():
 
 @given(st.integers(0, 63))
 def test_every_bit_of_an_epoch_is_proved_even_when_it_is_left_out(bit):
-    datagram = Keyring(KEYS).seal(1, 7, 1, Letter(0, (), ()), introduce=False)
-    assert (postmark(datagram), Keyring(KEYS).open(datagram, 7)) == ((1, 0, 1), Letter(0, (), ()))
+    datagram = Keyring(KEYS).seal(1, 7, 1, Message(0, (), ()), introduce=False)
+    assert (postmark(datagram), Keyring(KEYS).open(datagram, 7)) == ((1, 0, 1), Message(0, (), ()))
     with pytest.raises(Dropped, match="forged"):
         Keyring(KEYS).open(datagram, 7 ^ 1 << bit)
 

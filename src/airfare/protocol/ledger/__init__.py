@@ -1,0 +1,1 @@
+"""Sessions that outlive a disk: each home keeps its ledger on its own disk and on those of its witnesses."""
