@@ -2,7 +2,7 @@ PYTHON ?= python3
 BIN := .venv/bin
 PLAYER := shaka-player@5.2.12
 
-.PHONY: setup player browser babeld lint test demo bench
+.PHONY: setup player browser babeld lint test verify demo bench
 
 setup: .venv/installed
 
@@ -37,6 +37,9 @@ lint: setup
 test: lint player browser babeld
 	$(BIN)/pytest -q -n auto -m 'not realtime'
 	$(BIN)/pytest -q -m realtime --dist loadfile -n $$(($$(nproc) / 4))
+
+verify: setup
+	$(BIN)/python -m verify
 
 demo: setup player
 	$(BIN)/airfare demo
