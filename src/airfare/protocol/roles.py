@@ -1,7 +1,5 @@
 """One life of a relay, from a start to a crash or a long pause: its roles, and who tells whom what."""
 
-from itertools import count
-
 from airfare.protocol.constants import MAX_HEARD, STEADY_S
 from airfare.protocol.disk import Disk, Shelf, load_shelves
 from airfare.protocol.guarding.guard import Guard
@@ -30,7 +28,6 @@ class Roles:
         shelf = shelves.pop(peers.name, Shelf(disk, peers.name))
         self.home = Home(self.transit, self.dealer, disk, shelf, trust_disk)
         self.witness = Witness(disk, shelves)
-        self._rounds = count(1)
         self._survey = Survey({}, frozenset(), routing=-1)
 
     def survey(self, survey: Survey) -> None:
@@ -69,7 +66,7 @@ class Roles:
         changed = [peer for peer, now in channels.items() if now != peer.channels]
         for peer in changed:
             for channel in sorted(peer.channels - channels[peer]):
-                self.guards[channel].lose_hearing(peer)
+                self.guards[channel].linkstate.lose_hearing(peer)
         for channel, peers in heard.items():
             self._tell_hearing(self._guard(channel).linkstate, peers)
         for peer in changed:
@@ -108,14 +105,15 @@ class Roles:
     def _guard(self, channel: int) -> Guard:
         if channel not in self.guards:
             saved = self.book.loaded.get(channel, {})
-            self.guards[channel] = Guard(LinkState(self.peers, channel), self._rounds, saved, self.book.on_reprice)
+            self.guards[channel] = Guard(LinkState(self.peers, channel), saved, self.book.on_reprice)
         return self.guards[channel]
 
     def _guards_with(self, peer: Peer) -> list[Guard]:
         return [guard for guard in self.guards.values() if peer in guard.linkstate.board.ties]
 
     def _calm_streams(self) -> set[int]:
-        return {tag for guard in self.guards.values() for tag in guard.linkstate.calm_streams()}
+        linkstates = [guard.linkstate for guard in self.guards.values()]
+        return {tag for each in linkstates for tag in each.demand.calm_streams(each.incident)}
 
     # What `Peers` asks and tells.
 
@@ -158,7 +156,7 @@ class Roles:
         self.transit.on_restart(peer)
         self.witness.on_restart(peer)
         for guard in self._guards_with(peer):
-            guard.linkstate.board.on_restart(peer)
+            guard.linkstate.on_restart(peer)
             guard.rush()
 
     def on_late(self, peer: Peer) -> None:

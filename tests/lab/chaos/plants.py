@@ -1,9 +1,9 @@
 """Bugs to plant in the protocol, each with the promise that it should break."""
 
 from airfare.protocol.disk import Disk
-from airfare.protocol.guarding.holds import OwnLink
 from airfare.protocol.guarding.pricebook import PriceBook
 from airfare.protocol.ledger.ledger import Ledger
+from airfare.protocol.linkstate.budget import LinkBudget
 from airfare.protocol.sessions.home import Home
 from airfare.protocol.transport.peers import Peer
 
@@ -31,13 +31,8 @@ def answer_before_catching_up(patch):
 
 
 def hold_without_echoes(patch):
-    announce = OwnLink.announce
-
-    def reckless(link, kbps):
-        announce(link, kbps)
-        link.echoed, link.informed = link.budget, True
-
-    patch.setattr(OwnLink, "announce", reckless)
+    patch.setattr(LinkBudget, "usable", LinkBudget.announced)
+    patch.setattr(LinkBudget, "informed", True)
 
 
 def silence_goes_unnoticed(patch):

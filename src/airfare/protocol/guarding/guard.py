@@ -22,15 +22,8 @@ from airfare.protocol.wire import Budget, Capacity, Entry, Hearing, Prices, Row,
 
 
 class Guard:
-    def __init__(
-        self, linkstate: LinkState, rounds: Iterator[int], saved: dict[Members, float], on_reprice: Callable[[], None]
-    ) -> None:
-        self.linkstate, self.clock, self._rounds, self._on_reprice = (
-            linkstate,
-            linkstate.peers.clock,
-            rounds,
-            on_reprice,
-        )
+    def __init__(self, linkstate: LinkState, saved: dict[Members, float], on_reprice: Callable[[], None]) -> None:
+        self.linkstate, self.clock, self._on_reprice = linkstate, linkstate.peers.clock, on_reprice
         self.links: dict[int, OwnLink] = {}
         self.crowds: list[Crowd] = []
         self.saved = saved  # prices, until groups have formed again after a restart
@@ -40,7 +33,7 @@ class Guard:
         self._crowded_at = math.inf  # since when base layers have not fitted
         self._plan_alarm = Alarm(self.clock, self._plan)
         self._check_alarm = Alarm(self.clock, self._check)
-        linkstate.on_news, linkstate.on_echo = self._on_news, self._on_echo
+        linkstate.on_news = self._on_news
 
     @property
     def prices(self) -> dict[Members, float]:
@@ -49,29 +42,15 @@ class Guard:
     def link_to(self, peer: Peer) -> OwnLink:
         link = next((link for link in self.links.values() if link.peer is peer), None)
         if link is None:
-            link = OwnLink(self.linkstate, peer, self._rounds, self.rush)
+            link = OwnLink(self.linkstate, peer, self.rush)
             self.links[link.id], self._regroup = link, True
         return link
 
     def release(self, link: OwnLink) -> None:
         if not link.flows:
             del self.links[link.id]
-            link.close()
+            link.budget.close()
             self._regroup = True
-        self.rush()
-
-    def lose_hearing(self, peer: Peer) -> None:
-        """A neighbour that we had yet to read may be a rival that no receiver has told us of.
-
-        Of one that is not steady they do tell, unless they have only just begun to hear it. That is worth one more
-        round, but no more, or hearing that flickers would let none end.
-        """
-        tie, hearing = self.linkstate.board.tie(peer), self.linkstate.hearing[self.linkstate.tag]
-        tie.lost_at = self.clock.now
-        steady = peer.tag in hearing.hears[: hearing.steady]
-        for link in self.links.values():
-            if tie.matters and (link.rounds or not tie.shown) and (steady or not link.voided):
-                link.void_echoes()
         self.rush()
 
     def rush(self) -> None:
@@ -101,11 +80,6 @@ class Guard:
             self._plan_after(
                 c.PLAN_GAP_S if urgency > Urgency.LAZY and not isinstance(fact, Capacity) else c.IDLE_GAP_S
             )
-
-    def _on_echo(self, peer: Peer) -> None:
-        for link in list(self.links.values()):
-            if link.peer is peer:
-                link.advance()
 
     def _check(self) -> None:
         """A quick look for overload, which cannot wait for the next plan."""
@@ -149,10 +123,7 @@ class Guard:
         self._cut(flows)
         self._offer(flows)
         announce_budgets(list(self.links.values()))
-        if self.linkstate.board.whole:
-            raise_holds(list(self.links.values()))
-        else:
-            self._plan_alarm.within(c.PLAN_GAP_S)
+        raise_holds(list(self.links.values()))
         if self.clock.now >= self._price_at:
             self._reprice()
         for link in self.links.values():

@@ -68,8 +68,6 @@ class Transit:
     def on_reach(self, peer: Peer) -> None:
         """A neighbour, or the link to it, has come or gone."""
         for flow in self._to.get(peer, {}).values():
-            if flow.link and not flow.link.works:
-                flow.link.distrust()
             flow.check()
             flow.update()
         for flow in self._from.get(peer, {}).values():
@@ -89,8 +87,6 @@ class Transit:
 
     def on_restart(self, peer: Peer) -> None:
         for flow in self._to.get(peer, {}).values():
-            if flow.link:
-                flow.link.distrust()
             if flow.hold:
                 flow.fail()
             flow.update()

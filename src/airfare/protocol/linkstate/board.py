@@ -56,11 +56,15 @@ class Read:
 
 
 class Board:
-    def __init__(self, peers: Peers, channel: int, show: Callable[[Adjacency], None]) -> None:
+    def __init__(
+        self, peers: Peers, channel: int, show: Callable[[Adjacency], None], on_whole: Callable[[], None]
+    ) -> None:
         """`show` is called when a tie's `shown` has changed."""
         self.peers, self.channel, self._show = peers, channel, show
         self.feed = Feed(Topic.BOARD, channel, self._changed)
         self.ties: dict[Peer, Adjacency] = {}
+        self._on_whole = on_whole
+        self._missing: set[Adjacency] = set()
         self.busy = False
         self._reads: list[Read] = []
         self._to_poll: dict[Adjacency, None] = {}
@@ -80,7 +84,7 @@ class Board:
     @property
     def whole(self) -> bool:
         """Is no busy neighbour's board missing?"""
-        return all(tie.shown for tie in self.ties.values() if tie.near and tie.busy)
+        return not self._missing
 
     def set_busy(self, busy: bool) -> None:
         if busy == self.busy:
@@ -182,12 +186,14 @@ class Board:
             tie.shown = True
             tie.linger.by(until)
             self._show(tie)
+            self._note_missing(tie)
 
     def _hide(self, tie: Adjacency) -> None:
         tie.fresh_at = None
         if tie.shown:
             tie.shown = False
             self._show(tie)
+            self._note_missing(tie)
 
     def _subscribe(self, tie: Adjacency, urgency: Urgency) -> None:
         subscribed = self.busy and tie.near and (tie.busy or tie.invited)
@@ -196,6 +202,15 @@ class Board:
             tie.peer.expect()
             Alarm(self.peers.clock, lambda: self._push(tie, urgency)).within(0)
         tie.subscribe(subscribed)
+        self._note_missing(tie)
+
+    def _note_missing(self, tie: Adjacency) -> None:
+        if tie.near and tie.busy and not tie.shown:
+            self._missing.add(tie)
+        elif tie in self._missing:
+            self._missing.remove(tie)
+            if not self._missing:
+                self._on_whole()
 
     def _push(self, tie: Adjacency, urgency: Urgency) -> None:
         if tie.subscribed:

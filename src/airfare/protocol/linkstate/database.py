@@ -6,12 +6,12 @@ a fact comes by several ways, none with a version: where copies differ, the caut
 
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
-from operator import attrgetter
-from typing import TypeAlias
+from itertools import count
+from typing import Protocol, TypeAlias
 
 from airfare.protocol.constants import MAX_HEARD
 from airfare.protocol.linkstate.board import Adjacency, Board
-from airfare.protocol.linkstate.demand import BusyLink, Demand
+from airfare.protocol.linkstate.demand import Demand, row_urgency
 from airfare.protocol.transport.feed import Change, Feed, Urgency
 from airfare.protocol.transport.peers import Peer, Peers
 from airfare.protocol.wire import (
@@ -38,7 +38,14 @@ Copies: TypeAlias = dict[Source, Fact]
 FACTS = (Hearing, Capacity, Budget, Seat, Row, Prices)
 ECHO: Key = (Kind.ECHO, 0, 0)
 
-_standing = attrgetter("kept", "ask", "seated", "dealt")
+
+class BudgetListener(Protocol):
+    """The budget of a link that we guard."""
+
+    def on_receiver_news(self) -> None: ...
+    def on_receiver_reach(self, restarted: bool) -> None: ...
+    def on_boards_whole(self) -> None: ...
+    def on_hearing_lost(self, steady: bool, shown: bool) -> None: ...
 
 
 @dataclass(eq=False)
@@ -54,16 +61,17 @@ class Client:
 class LinkState:
     def __init__(self, peers: Peers, channel: int) -> None:
         self.peers, self.channel, self.tag = peers, channel, peers.tag
-        self.board = Board(peers, channel, self._on_shown)
-        self.links: dict[int, BusyLink] = {}
+        self.board = Board(peers, channel, self._on_shown, self._on_whole)
         self.demand = Demand()
+        self.links = self.demand.links
         self.hearing: dict[int, Hearing] = {}
         self.on_news: Callable[[Entry | None, Entry | None], None] = lambda old, new: None
-        self.on_echo: Callable[[Peer], None] = lambda peer: None
+        self.budgets: dict[Peer, BudgetListener] = {}  # by receiver
+        self.round_numbers = count(1)
         self._own: Source = (Topic.BOARD, self.tag)
         self._copies: dict[int, dict[Key, Copies]] = {}  # by subject
         self._merged: dict[Key, Fact] = {}
-        self._incident: set[int] = set()  # our busy links, and their ends
+        self.incident: set[int] = set()  # our busy links, and their ends
         self._clients: dict[int, Client] = {}
         self._reshaped = False
 
@@ -75,14 +83,8 @@ class LinkState:
 
     def measure(self, peer: Peer) -> None:
         for link in (link_of(self.tag, peer.tag), link_of(peer.tag, self.tag)):
-            if link in self._incident:
+            if link in self.incident:
                 self.publish(Capacity(link, self._capacity(peer)))
-
-    def calm_streams(self) -> set[int]:
-        """The tags of those on our links, in either direction, whose whole paths are calm."""
-        self.demand.settle()
-        links = [self.links[subject] for subject in self._incident & self.links.keys()]
-        return {bidder.tag for link in links for bidder, row in link.entered.values() if row.dealt}
 
     def stored_round(self, peer: Peer) -> int:
         """The round of our budget that the link's receiver shows on its board."""
@@ -97,16 +99,38 @@ class LinkState:
     def on_changes(self, peer: Peer, topic: Topic, changes: list[Change]) -> None:
         if self.board.tie(peer).shown if topic is Topic.BOARD else not peer.forgotten:
             self._ingest((topic, peer.tag), changes)
-            self.on_echo(peer)
+            self._on_echo(peer)
 
     def on_reach(self, peer: Peer) -> None:
         self.board.on_reach(peer)
+        if budget := self.budgets.get(peer):
+            budget.on_receiver_reach(restarted=False)
         if lane := peer.lanes.get((Topic.VIEW, self.channel)):
             self._show((Topic.VIEW, peer.tag), lane.replica.entries, not peer.forgotten)
 
+    def on_restart(self, peer: Peer) -> None:
+        if budget := self.budgets.get(peer):
+            budget.on_receiver_reach(restarted=True)
+        self.board.on_restart(peer)
+
+    def lose_hearing(self, peer: Peer) -> None:
+        """A neighbour that we had yet to read may be a rival that no receiver has told us of."""
+        tie, hearing = self.board.tie(peer), self.hearing[self.tag]
+        tie.lost_at = self.peers.clock.now
+        for budget in self.budgets.values() if tie.matters else ():
+            budget.on_hearing_lost(peer.tag in hearing.hears[: hearing.steady], tie.shown)
+
+    def _on_echo(self, peer: Peer) -> None:
+        if budget := self.budgets.get(peer):
+            budget.on_receiver_news()
+
+    def _on_whole(self) -> None:
+        for budget in self.budgets.values():
+            budget.on_boards_whole()
+
     def _on_shown(self, tie: Adjacency) -> None:
         self._show((Topic.BOARD, tie.peer.tag), tie.lane.replica.entries, tie.shown)
-        self.on_echo(tie.peer)
+        self._on_echo(tie.peer)
 
     def _show(self, source: Source, entries: dict[Key, Entry], shown: bool) -> None:
         self._ingest(source, [(key, entry if shown else None) for key, entry in entries.items()])
@@ -160,38 +184,12 @@ class LinkState:
         else:
             self._merged[key] = new
         if key[0] != Kind.HEARING:
-            self._file(key, new)
+            self.demand.file(key, new, self.peers.clock.now)
         elif isinstance(new, Hearing):
             self.hearing[key[1]] = new
         else:
             del self.hearing[key[1]]
         self.on_news(old, new)
-
-    def _file(self, key: Key, fact: Fact | None) -> None:
-        kind, subject, slot = key
-        link = self.links.get(subject)
-        if link is None:
-            link = self.links[subject] = BusyLink(subject, seen_at=self.peers.clock.now)
-        if kind in (Kind.CAPACITY, Kind.SEAT) or (kind == Kind.ROW and _stirs(link.rows.get(slot), fact)):
-            link.stirred_at = self.peers.clock.now
-        if isinstance(fact, Row):
-            link.rows[slot] = fact
-        elif isinstance(fact, Seat):
-            link.seats[slot] = fact
-        elif kind == Kind.ROW:
-            del link.rows[slot]
-        elif kind == Kind.SEAT:
-            del link.seats[slot]
-        elif kind == Kind.CAPACITY:
-            link.capacity = fact.kbps if isinstance(fact, Capacity) else 0
-        elif kind == Kind.BUDGET:
-            link.budget = fact.kbps if isinstance(fact, Budget) else None
-        else:
-            link.prices = dict(fact.prices) if isinstance(fact, Prices) else {}
-        if kind in (Kind.ROW, Kind.SEAT):
-            self.demand.touch(link, slot)
-        if link.budget is None and not (link.capacity or link.seats or link.rows or link.prices):
-            self.demand.forget(self.links.pop(subject))
 
     def _first_hand(self, key: Key) -> Fact | None:
         """A fact for our board: as we measured it, or as its author told us."""
@@ -206,7 +204,7 @@ class LinkState:
         return _cautious(key, {at: fact for at, fact in self._copies_of(key).items() if at[0] is Topic.BOARD})
 
     def _pass_on(self, key: Key) -> None:
-        if key[1] in self._incident:
+        if key[1] in self.incident:
             _update(self.board.feed, key, self._first_hand(key))
         for client in self._clients.values():
             if key[1] in client.subjects:
@@ -216,8 +214,8 @@ class LinkState:
         """Works out again who has to hear of what."""
         links = [link for link in self.links if (Kind.BUDGET, link, 0) in self._merged]
         ours = [link for link in links if self.tag in ends_of(link) and self._first_hand((Kind.BUDGET, link, 0))]
-        before, self._incident = self._incident, {subject for link in ours for subject in (link, *ends_of(link))}
-        self._refeed(self.board.feed, before, self._incident, self._first_hand)
+        before, self.incident = self.incident, {subject for link in ours for subject in (link, *ends_of(link))}
+        self._refeed(self.board.feed, before, self.incident, self._first_hand)
         guards = {link >> 32 for link in ours} - {self.tag}
         for tag in sorted(self._clients.keys() - guards):
             client = self._clients.pop(tag)
@@ -225,14 +223,14 @@ class LinkState:
             self._refeed(client.feed, client.subjects, set(), self._overheard)
         for tag in sorted(guards):
             self._serve(tag, links)
-        changed = [subject for subject in sorted(before ^ self._incident) if subject >> 32]
+        changed = [subject for subject in sorted(before ^ self.incident) if subject >> 32]
         for link in changed:
             peer = self.peers.by_tag.get(sum(ends_of(link)) - self.tag)
-            if link not in self._incident:
+            if link not in self.incident:
                 self.withdraw([(Kind.CAPACITY, link, 0)])
             elif peer:
                 self.measure(peer)
-        self.board.set_busy(bool(self._incident))
+        self.board.set_busy(bool(self.incident))
 
     def _serve(self, tag: int, links: list[int]) -> None:
         peer = self.peers.by_tag[tag]
@@ -284,13 +282,6 @@ def _cautious(key: Key, copies: Copies) -> Fact | None:
     return copies.get((Topic.BOARD, subject >> 32)) or copies[min(copies)]
 
 
-def _stirs(old: Row | None, new: Fact | None) -> bool:
-    """Does it end a calm? On a calm path, only a cap changes what is wanted."""
-    if not (old and isinstance(new, Row)) or (old.admitted, old.seated) != (new.admitted, new.seated):
-        return True
-    return bool(old.dealt and new.dealt and old.want != new.want)
-
-
 def _update(feed: Feed, key: Key, fact: Fact | None) -> None:
     if fact is None:
         feed.drop(key, Urgency.SOON)
@@ -301,10 +292,7 @@ def _update(feed: Feed, key: Key, fact: Fact | None) -> None:
 def urgency_of(old: Entry | None, new: Entry | None) -> Urgency:
     """How much a change of fact matters: most of all when it may have overloaded a group."""
     if isinstance(new, Row) and isinstance(old, Row):
-        held = new.kept and not old.kept and new.admitted  # a start's hold matters once it is pledged
-        if held or (new.ask and not old.ask) or new.pledged > old.pledged:
-            return Urgency.PROMPT
-        return Urgency.LAZY if _standing(new) == _standing(old) else Urgency.SOON
+        return row_urgency(old, new)
     if isinstance(new, Capacity):
         return Urgency.SOON if isinstance(old, Capacity) and 0 < old.kbps < new.kbps else Urgency.URGENT
     if isinstance(new, Budget) and isinstance(old, Budget):

@@ -8,12 +8,14 @@ from typing import TypeAlias
 from zlib import crc32
 
 from airfare.protocol.constants import DEALT_BONUS, FADE_CLIP, FADE_MEMORY_S, HELD_BONUS, PRICE_PERIOD_S, SMOOTHING_S
-from airfare.protocol.wire import Rank, Row, Seat, Terms, stream_tag
+from airfare.protocol.transport.feed import Urgency
+from airfare.protocol.wire import Budget, Capacity, Fact, Key, Kind, Prices, Rank, Row, Seat, Terms, stream_tag
 
 Layer: TypeAlias = tuple[float, int, Rank, "Bidder"]
 """Its worth, negated so that the best sorts first; its number; its stream's rank; and whose it is."""
 
 _demand = attrgetter("admitted", "saved", "kept", "ask", "want", "dealt", "bid", "blocker")
+_standing = attrgetter("kept", "ask", "seated", "dealt")
 
 
 class Bidder:
@@ -103,9 +105,43 @@ class BusyLink:
 
 class Demand:
     def __init__(self) -> None:
+        self.links: dict[int, BusyLink] = {}
         self.bidders: dict[Rank, Bidder] = {}
         self._changed: dict[BusyLink, set[int]] = {}  # slots
         self._order: list[Layer] | None = None
+
+    def file(self, key: Key, fact: Fact | None, now: float) -> None:
+        """Takes in a fact about a link, or None if it is withdrawn."""
+        kind, subject, slot = key
+        link = self.links.get(subject)
+        if link is None:
+            link = self.links[subject] = BusyLink(subject, seen_at=now)
+        if kind in (Kind.CAPACITY, Kind.SEAT) or (kind == Kind.ROW and _stirs(link.rows.get(slot), fact)):
+            link.stirred_at = now
+        if isinstance(fact, Row):
+            link.rows[slot] = fact
+        elif isinstance(fact, Seat):
+            link.seats[slot] = fact
+        elif kind == Kind.ROW:
+            del link.rows[slot]
+        elif kind == Kind.SEAT:
+            del link.seats[slot]
+        elif kind == Kind.CAPACITY:
+            link.capacity = fact.kbps if isinstance(fact, Capacity) else 0
+        elif kind == Kind.BUDGET:
+            link.budget = fact.kbps if isinstance(fact, Budget) else None
+        else:
+            link.prices = dict(fact.prices) if isinstance(fact, Prices) else {}
+        if kind in (Kind.ROW, Kind.SEAT):
+            self.touch(link, slot)
+        if link.budget is None and not (link.capacity or link.seats or link.rows or link.prices):
+            self.forget(self.links.pop(subject))
+
+    def calm_streams(self, links: set[int]) -> set[int]:
+        """The tags of the streams on these links whose whole paths are calm."""
+        self.settle()
+        known = [self.links[link] for link in links & self.links.keys()]
+        return {bidder.tag for link in known for bidder, row in link.entered.values() if row.dealt}
 
     def touch(self, link: BusyLink, slot: int) -> None:
         self._changed.setdefault(link, set()).add(slot)
@@ -162,3 +198,18 @@ class Demand:
         bidder.rows[link.id, slot], link.entered[slot] = row, (bidder, row)
         link.count(bidder.terms, row, +1)
         return bidder
+
+
+def row_urgency(old: Row, new: Row) -> Urgency:
+    """How soon rivals must hear of a change to a row."""
+    held = new.kept and not old.kept and new.admitted  # a start's hold matters once it is pledged
+    if held or (new.ask and not old.ask) or new.pledged > old.pledged:
+        return Urgency.PROMPT
+    return Urgency.LAZY if _standing(new) == _standing(old) else Urgency.SOON
+
+
+def _stirs(old: Row | None, new: Fact | None) -> bool:
+    """Does it end a calm? On a calm path, only a cap changes what is wanted."""
+    if not (old and isinstance(new, Row)) or (old.admitted, old.seated) != (new.admitted, new.seated):
+        return True
+    return bool(old.dealt and new.dealt and old.want != new.want)

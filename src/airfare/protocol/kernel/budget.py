@@ -1,0 +1,112 @@
+"""A link's budget: the most that its holds may add up to. docs/budgets.md tells why it is safe.
+
+A raise is written on the boards of both ends of the link, and only then does each end read its neighbours' boards. Of
+two links that conflict, the one that was written last is therefore sure to see the other. Each raise is one round:
+
+    phase     event                                     next phase
+    -         the guard announces more than is covered  WRITTEN
+    WRITTEN   the receiver's board shows the round      READING, and the guard starts a read
+    READING   that read has ended                       READ
+    READ      the receiver has echoed the round         over: its amount may be used
+
+A lower budget needs no round, and lowers every round that is under way.
+"""
+
+from collections.abc import Iterable
+from enum import IntEnum
+from typing import NamedTuple
+
+from airfare.protocol.constants import LIMIT, MAX_ROUNDS
+
+
+class Phase(IntEnum):
+    WRITTEN = 1
+    READING = 2
+    READ = 3
+
+
+class Round(NamedTuple):
+    number: int
+    kbps: float  # the least that has been announced since it began
+    phase: Phase
+
+
+class BudgetState(NamedTuple):
+    announced: float = 0  # kbps, as rivals are told
+    number: int = 0  # of the latest round, which is announced with it
+    echoed: float = 0  # kbps that have been through a whole round
+    informed: bool = False  # a round has ended, so the link's rivals are known
+    rounds: tuple[Round, ...] = ()  # under way, oldest first
+
+
+def needs_round(budget: BudgetState, kbps: float) -> bool:
+    """Is this more than any round has covered, or will?"""
+    if budget.rounds:
+        return kbps > budget.rounds[-1].kbps
+    return kbps > budget.echoed or not budget.informed
+
+
+def announce(budget: BudgetState, kbps: float) -> BudgetState:
+    """Tells rivals a new amount. This alone never makes more of it usable."""
+    rounds = tuple(each._replace(kbps=min(each.kbps, kbps)) for each in budget.rounds)
+    return _checked(budget._replace(announced=kbps, echoed=min(budget.echoed, kbps), rounds=rounds))
+
+
+def begin_round(budget: BudgetState, number: int) -> BudgetState:
+    """Begins a round for the amount that is announced."""
+    assert number > budget.number, "a round's number is never used twice"
+    rounds = (*budget.rounds, Round(number, budget.announced, Phase.WRITTEN))
+    return _checked(budget._replace(number=number, rounds=rounds))
+
+
+def awaits_read(budget: BudgetState, stored: int) -> bool:
+    """The receiver's board shows round `stored`. Is the guard's read now due?"""
+    return any(each.phase is Phase.WRITTEN and each.number <= stored for each in budget.rounds)
+
+
+def begin_read(budget: BudgetState, stored: int) -> BudgetState:
+    return _promote(budget, stored, Phase.WRITTEN, Phase.READING)
+
+
+def end_read(budget: BudgetState, stored: int) -> BudgetState:
+    """The read that began when the receiver showed round `stored` has ended."""
+    return _promote(budget, stored, Phase.READING, Phase.READ)
+
+
+def take_echo(budget: BudgetState, echoed: int) -> BudgetState:
+    """The receiver has read its neighbours since it stored round `echoed`, and all that it learnt has come."""
+    while budget.rounds:
+        oldest = budget.rounds[0]
+        if oldest.phase is not Phase.READ or oldest.number > echoed:
+            break
+        budget = _checked(budget._replace(echoed=oldest.kbps, informed=True, rounds=budget.rounds[1:]))
+    return budget
+
+
+def start_over(budget: BudgetState) -> BudgetState:
+    """The receiver may have stopped showing the budget, so no round counts any more."""
+    return BudgetState(budget.announced, budget.number)
+
+
+def headroom(usable: float, held: float, capacity: float, others: Iterable[float]) -> float:
+    """The kbps by which a link's holds may rise: within its usable budget, and beside all that others may take.
+
+    `others` has a figure for each of the link's groups: the airtime of the group's other links, at their announced
+    budgets. (A link of the same guard may count at what it holds.) A link whose groups are not known has no room.
+    """
+    most = max(others, default=LIMIT)
+    return max(0, min(usable, (LIMIT - most) * capacity) - held)
+
+
+def _promote(budget: BudgetState, up_to: int, old: Phase, new: Phase) -> BudgetState:
+    rounds = (
+        each._replace(phase=new) if each.phase is old and each.number <= up_to else each for each in budget.rounds
+    )
+    return budget._replace(rounds=tuple(rounds))
+
+
+def _checked(budget: BudgetState) -> BudgetState:
+    amounts = [budget.echoed, *(each.kbps for each in budget.rounds), budget.announced]
+    assert amounts == sorted(amounts), f"more is usable, or will be, than rivals have been told of: {budget}"
+    assert len(budget.rounds) <= MAX_ROUNDS
+    return budget

@@ -1,0 +1,105 @@
+"""The budget of a link that we guard. The rules are in `kernel.budget`; this joins them to the boards."""
+
+from collections.abc import Callable
+
+from airfare.model.ladder import Kbps
+from airfare.protocol.constants import MAX_ROUNDS
+from airfare.protocol.kernel import budget as kernel
+from airfare.protocol.linkstate.database import LinkState
+from airfare.protocol.transport.peers import Peer
+from airfare.protocol.wire import Budget, Kind, link_of
+
+
+class LinkBudget:
+    """It follows echoes and the receiver's health. It calls `on_usable` when `usable` or `informed` rises."""
+
+    def __init__(self, linkstate: LinkState, peer: Peer, on_usable: Callable[[], None]) -> None:
+        self.id = link_of(linkstate.tag, peer.tag)
+        self.peer = peer
+        self._linkstate = linkstate
+        self._on_usable = on_usable
+        self._state = kernel.BudgetState()
+        self._voided = False
+        self._born_busy = linkstate.board.busy and linkstate.board.whole
+        linkstate.budgets[peer] = self
+        linkstate.publish(Budget(self.id, 0, 0))
+        linkstate.board.invite(peer, True)
+
+    @property
+    def announced(self) -> Kbps:
+        return self._state.announced
+
+    @property
+    def usable(self) -> Kbps:
+        """What holds may be raised to. Nothing, while a busy neighbour's board is missing."""
+        return self._state.echoed if self._linkstate.board.whole else 0
+
+    @property
+    def informed(self) -> bool:
+        """Has a round ended, so that the link's rivals are known?"""
+        return self._state.informed
+
+    @property
+    def sighted(self) -> bool:
+        """Are its rivals known well enough for an offer? A relay that was busy already knows most of them."""
+        return self.informed or self._born_busy
+
+    @property
+    def rounds(self) -> int:
+        """How many are under way."""
+        return len(self._state.rounds)
+
+    @property
+    def works(self) -> bool:
+        """Can the link carry streams now, on this channel?"""
+        link = self.peer.link
+        return self.peer.linked and link is not None and link.channel == self._linkstate.channel
+
+    def announce(self, kbps: Kbps) -> None:
+        """A raise that cannot begin its round yet is ignored, so ask again at the next plan."""
+        state = kernel.announce(self._state, kbps)
+        if self.works and kernel.needs_round(state, kbps):
+            # Rivals must learn whom the receiver hears along with the budget.
+            if self.rounds >= MAX_ROUNDS or self.peer.tag not in self._linkstate.hearing:
+                return
+            state = kernel.begin_round(state, next(self._linkstate.round_numbers))
+        self._state = state
+        self._linkstate.publish(Budget(self.id, kbps, state.number))
+
+    def close(self) -> None:
+        """Withdraws the link, with its capacity and its prices."""
+        self._state = kernel.start_over(self._state)
+        del self._linkstate.budgets[self.peer]
+        self._linkstate.board.invite(self.peer, False)
+        self._linkstate.withdraw([(Kind.PRICES, self.id, 0), (Kind.BUDGET, self.id, 0)])
+
+    # What the link state tells it.
+
+    def on_receiver_news(self) -> None:
+        if not self._state.rounds:
+            return
+        stored = self._linkstate.stored_round(self.peer)
+        if kernel.awaits_read(self._state, stored):
+            self._state = kernel.begin_read(self._state, stored)
+            self._linkstate.board.read(lambda: self._on_read(stored))
+        before = self._state
+        self._state = kernel.take_echo(before, self._linkstate.echoed_round(self.peer))
+        if self._state != before:
+            self._voided = False
+            self._on_usable()
+
+    def on_receiver_reach(self, restarted: bool) -> None:
+        if restarted or not self.works:
+            self._state, self._voided = kernel.start_over(self._state), True
+
+    def on_boards_whole(self) -> None:
+        if self._state.echoed:
+            self._on_usable()
+
+    def on_hearing_lost(self, steady: bool, shown: bool) -> None:
+        if (self.rounds or not shown) and (steady or not self._voided):
+            self._state, self._voided = self._state._replace(echoed=0, rounds=()), True
+
+    def _on_read(self, stored: int) -> None:
+        self._state = kernel.end_read(self._state, stored)
+        self.on_receiver_news()
