@@ -2,6 +2,7 @@
 
 # Loads, as shares of a group's air
 LIMIT = 0.95 + 1e-12  # the promise. A load of just that fits, however its sum is rounded
+RESUME_LIMIT = 0.946  # for a preempted stream to come back: just over the 0.945 that is promised
 ADMIT_LIMIT = 0.92  # of base layers: a stream let in at the very limit would be preempted by the next ripple
 REFUSE_LIMIT = 0.902  # past the 0.90 that is promised, a start does not wait for other starts to be decided
 FADE_MARGIN = 5.5  # standard deviations of one-second fading that new layers leave free, in a group with no base load

@@ -1,0 +1,55 @@
+"""Which starts a group lets in.
+
+Every admitted stream has a *seat*, whether it is running or not, and a start gets only the air that the seats leave.
+So a start never evicts anyone, and never takes the air of a stream that is about to come back.
+"""
+
+from collections.abc import Iterable
+from enum import Enum, auto
+from typing import NamedTuple
+
+from airfare.protocol.constants import ADMIT_LIMIT, LIMIT, REFUSE_LIMIT
+
+
+class Seats(NamedTuple):
+    """The base load of a group's admitted streams."""
+
+    total: float
+    firm: float  # without those that may soon turn out to be empty
+
+
+class Applicant(NamedTuple):
+    airtime: float  # of its base layer, on all of its links in the group
+    asking: bool  # no group is keeping it waiting
+
+
+class Verdict(Enum):
+    PROCEED = auto()
+    WAIT = auto()  # for other starts to be decided, or for seats that are not firm
+    REFUSE = auto()
+
+
+def judge(seats: Seats, queue: Iterable[Applicant]) -> list[Verdict]:
+    """The queue is in one order at every guard, so two starts can never each hold what the other waits for.
+
+    A start that waits elsewhere takes no room, or it would block others with air that it cannot use.
+    """
+    load, verdicts = seats.total, []
+    for applicant in queue:
+        if load + applicant.airtime <= ADMIT_LIMIT:
+            verdicts.append(Verdict.PROCEED)
+            load += applicant.airtime if applicant.asking else 0
+        elif seats.firm + applicant.airtime <= REFUSE_LIMIT:
+            verdicts.append(Verdict.WAIT)
+        else:
+            verdicts.append(Verdict.REFUSE)
+    return verdicts
+
+
+def may_hold(seats: Seats, starting: float) -> bool:
+    """May a start's base layer be held? `starting` is the base load of all starts that ask or hold, its own included.
+
+    Budgets keep holds apart, but an empty seat has no budget. This test does the same for seats: a start asks before
+    its guard reads the rivals, so of two that race, the later sees the earlier.
+    """
+    return seats.total + starting <= LIMIT

@@ -1,0 +1,32 @@
+"""The rule of preemption: go down the streams in rank order, and run each whose base layer fits beside those above it.
+
+A group can apply the rule only to its own air, and a stream needs room in every group on its path. So a stream
+*contends* only while no group shuts it out, and one that does not contend takes no room anywhere. By induction on rank,
+there is exactly one outcome in which all groups agree, whatever the order of messages. All waiting streams are judged
+at once, so they come back together.
+"""
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from airfare.protocol.constants import LIMIT, RESUME_LIMIT
+
+
+class Base(NamedTuple):
+    """A stream's base layer in one group, in shares of the group's air."""
+
+    airtime: float  # on all of the stream's links in the group
+    contending: float  # the part of that on links where it contends
+    held: bool  # it has its air already, so it needs no margin against flapping
+
+
+def runs(ranked: Iterable[Base]) -> list[bool]:
+    """Says of each base layer whether the group has room for it."""
+    load, verdicts = 0.0, []
+    for base in ranked:
+        fits = load + base.airtime <= (LIMIT if base.held else RESUME_LIMIT)
+        verdicts.append(fits)
+        if fits:
+            load += base.contending
+    assert load <= LIMIT + 1e-9
+    return verdicts
