@@ -2,6 +2,7 @@ import math
 
 from airfare.lab.air import scripts
 from airfare.lab.scenario import Crash, Heal, Hearing, Link, Partition, Restart, Scenario, Site
+from airfare.radio.routes import address_behind
 from airfare.radio.script import Surveyor
 
 
@@ -56,6 +57,19 @@ def test_routes_follow_faults_after_the_delay_or_never():
 def test_a_relay_is_its_own_next_hop_and_has_none_to_a_stranger():
     surveyor = Surveyor(triangle()["a"])
     assert [surveyor.next_hop(to) for to in ("a", "d", "nobody")] == ["a", None, None]
+
+
+def test_the_household_behind_a_relay_is_reached_through_it():
+    air = triangle()
+    assert [Surveyor(air[relay]).next_hop(address_behind("c")) for relay in "abc"] == ["b", "c", "c"]
+
+
+def test_each_end_of_a_lopsided_link_measures_the_direction_in_which_it_transmits():
+    air = scripts(
+        Scenario(duration_s=9, relays=(Site("a"), Site("b")), links=(Link("a", "b", 1, 1, ((0, 40),), 0.25),))
+    )
+    assert Surveyor(air["a"]).read(0).links["b"].kbps == 40_000
+    assert Surveyor(air["b"]).read(0).links["a"].kbps == 10_000
 
 
 def test_amended_air_shows_at_the_next_reading():

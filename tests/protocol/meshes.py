@@ -10,8 +10,8 @@ from airfare.lab.simulator import Simulation
 LADDERS = {"news": ((500, 55.0), (1000, 70.0), (2000, 82.0), (4000, 91.0)), "flat": ((500, 50.0),)}
 
 
-def link(ends, mbps=40, cost=1, channel=1):
-    return Link(ends[0], ends[1], channel, cost, mbps if isinstance(mbps, tuple) else ((0, mbps),))
+def link(ends, mbps=40, cost=1, channel=1, back=1.0):
+    return Link(ends[0], ends[1], channel, cost, mbps if isinstance(mbps, tuple) else ((0, mbps),), back)
 
 
 def chain(relays, mbps=40):

@@ -15,7 +15,9 @@ def scripts(scenario: Scenario) -> dict[str, Script]:
     hearing: dict[tuple[str, str], dict[int, list[Steps]]] = defaultdict(lambda: defaultdict(list))
     for link in scenario.links:
         kbps = Steps((t, 1000 * mbps) for t, mbps in link.mbps)
-        links[link.a][link.b] = links[link.b][link.a] = ScriptedLink(link.channel, kbps)
+        kbps_back = kbps if link.back == 1 else Steps((t, 1000 * mbps * link.back) for t, mbps in link.mbps)
+        links[link.a][link.b] = ScriptedLink(link.channel, kbps)
+        links[link.b][link.a] = ScriptedLink(link.channel, kbps_back)
         hearing[min(link.a, link.b), max(link.a, link.b)][link.channel].append(_yes_or_no(kbps))
     for pair in scenario.hears:
         hearing[min(pair.a, pair.b), max(pair.a, pair.b)][pair.channel].append(_spans(pair, scenario.duration_s))

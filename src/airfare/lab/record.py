@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import pairwise
 from pathlib import Path
-from typing import Literal, TypeAlias
+from typing import TypeAlias
 
 import msgspec
 from msgspec import Struct
@@ -12,9 +12,8 @@ from msgspec.structs import replace
 from airfare.lab.files import BadFile, read_bytes, write_bytes
 from airfare.lab.scenario import Event, Scenario, Start, StreamEvent
 from airfare.model.ladder import Kbps
-from airfare.model.stream import State, Version
-
-Outcome: TypeAlias = Literal["ok", "refused", "gone"]
+from airfare.model.status import Session
+from airfare.model.stream import Grant, Result, State, Version
 
 
 class _Line(Struct, frozen=True, tag_field="ev", tag=str.lower, omit_defaults=True):
@@ -29,7 +28,7 @@ class Request(_Line, frozen=True):
 
 class Reply(_Line, frozen=True):
     event: int
-    result: Outcome
+    result: Result  # anything but `ok`, or `refused` for a start, is a wrong answer, to which the audit objects
 
 
 class Rate(_Line, frozen=True):
@@ -40,6 +39,10 @@ class Rate(_Line, frozen=True):
     state: State
     kbps: Kbps
     path: tuple[str, ...] | None = None
+
+    @classmethod
+    def of(cls, t: float, grant: Grant) -> "Rate":
+        return cls(t, grant.stream, grant.version, grant.state, grant.kbps, grant.path)
 
 
 class Thin(_Line, frozen=True):
@@ -62,10 +65,15 @@ class Prices(_Line, frozen=True):
 
 
 class Listing(_Line, frozen=True):
-    """The active and stalled streams that a home says it has, with their caps."""
+    """The streams that a home says it has and that are not stopped, with their caps."""
 
     relay: str
     streams: dict[str, Kbps | None]
+
+    @classmethod
+    def of(cls, t: float, relay: str, sessions: Iterable[Session]) -> "Listing":
+        caps = {session.stream.name: session.cap for session in sessions if session.grant.state is not State.STOPPED}
+        return cls(t, relay, dict(sorted(caps.items())))
 
 
 class Cost(_Line, frozen=True):
@@ -83,6 +91,11 @@ class End(_Line, frozen=True):
 Line: TypeAlias = Request | Reply | Rate | Thin | Fault | Prices | Listing | Cost | End
 
 _decoder = msgspec.json.Decoder(Line)
+
+
+def is_change(last: Grant | None, grant: Grant) -> bool:
+    """Whether a grant earns a line. One that leaves a silent stream in the same state does not."""
+    return last is None or grant.state is State.ACTIVE or grant.state is not last.state
 
 
 def renumbered(lines: Iterable[Line], events: Sequence[Event]) -> list[Line]:

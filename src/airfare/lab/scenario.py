@@ -10,7 +10,8 @@ from msgspec import Meta, Struct, field
 
 from airfare.lab.files import BadFile, read_bytes, write_bytes
 from airfare.model.ladder import Kbps, Ladder, check_ladder
-from airfare.model.stream import Name
+from airfare.model.stream import MAX_NAME_BYTES, Name
+from airfare.radio.routes import address_behind
 
 WARM_UP_S = 5.0
 """Relays are up for this long before time 0."""
@@ -39,12 +40,13 @@ class Site(Struct, frozen=True):
     y_m: float = 0.0
 
 
-class Link(Struct, frozen=True):
+class Link(Struct, frozen=True, omit_defaults=True):
     a: str
     b: str
     channel: Channel
     cost: Positive
     mbps: tuple[tuple[Amount, Amount], ...]  # a step function: from when, and the capacity
+    back: Positive = 1.0  # the capacity from `b` to `a`, as a multiple of `mbps`
 
 
 class Hearing(Struct, frozen=True, omit_defaults=True):
@@ -164,6 +166,8 @@ def _relay_problems(scenario: Scenario) -> _Problems:
     for i, site in enumerate(scenario.relays):
         if site.id in seen:
             yield f"relays[{i}].id", f"Relay {site.id!r} is listed twice"
+        if len(address_behind(site.id)) > MAX_NAME_BYTES:
+            yield f"relays[{i}].id", f"The id is too long for its household's address, {address_behind(site.id)!r}"
         seen.add(site.id)
 
 

@@ -10,7 +10,18 @@ from airfare.model.stream import MAX_HOPS
 
 Path = tuple[str, ...]
 
+_HOUSEHOLD = ".lan"
 _COST_UNITS = 1_000_000  # costs are summed as integers, so that every relay sees the same ties
+
+
+def address_behind(relay: str) -> str:
+    """The address of the household behind a relay. As on a real mesh, a stream goes to an address, not to a relay."""
+    return relay + _HOUSEHOLD
+
+
+def relay_serving(destination: str) -> str:
+    """The last relay on the way to a destination. A relay's own name, which people like to type, leads to it too."""
+    return destination.removesuffix(_HOUSEHOLD)
 
 
 class Edge(Struct, frozen=True):

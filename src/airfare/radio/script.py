@@ -8,7 +8,7 @@ from collections.abc import Iterable
 from msgspec import Struct
 
 from airfare.protocol.ports import Link, Survey
-from airfare.radio.routes import Routes
+from airfare.radio.routes import Routes, relay_serving
 
 READINGS_PER_S = 10
 
@@ -35,7 +35,7 @@ class Steps:
 
 class ScriptedLink(Struct, frozen=True):
     channel: int
-    kbps: Steps
+    kbps: Steps  # in the direction in which this relay transmits, which is all that it can measure
 
 
 class Script(Struct, frozen=True):
@@ -100,7 +100,7 @@ class Surveyor:
             routes, routing = self._routing
             paths = routes.paths_from(self._script.relay, routing)
             self._next_hops = {name: path[:2][-1] for name, path in paths.items()}
-        return self._next_hops.get(to)
+        return self._next_hops.get(relay_serving(to))
 
     def _hears(self, t: float) -> frozenset[tuple[str, int]]:
         step = bisect_right(self._hearing_changes, t)

@@ -5,7 +5,7 @@ import pytest
 from airfare.lab import record
 from airfare.lab.scenario import Cap, Control, Crash, Heal, Partition, Pause, Restart, Resume, Start, Stop, check
 from airfare.lab.simulator import Hazards, Simulation, simulate
-from airfare.lab.simulator.hazards import ClockJump, DiskState, DiskTrouble, OneWayLoss
+from airfare.lab.simulator.hazards import ClockJump, DiskState, DiskTrouble, OneWayLoss, SlowProcessor
 from airfare.lab.simulator.parallel import ShardError
 from airfare.model.stream import KEEPALIVE_S, QUIET_S, Refresh, State
 from airfare.protocol.ports import Answer, Write
@@ -113,6 +113,29 @@ def test_a_write_that_is_not_yet_synced_may_or_may_not_survive_a_crash():
 def test_a_full_disk_fails_a_write_and_keeps_nothing_of_it():
     simulation = run(start(1), until=2, hazards=Hazards(disks=(DiskTrouble("a", 0, 5, DiskState.FULL),)))
     assert (simulation.relay("a").writes, simulation.hosts["a"].disk.saved) == ([False], {})
+
+
+def test_a_stream_goes_to_an_address_behind_its_last_relay():
+    assert run(start(1), until=2).relay("a").requests[0].stream.to == "c.lan"
+
+
+def test_a_slow_processor_holds_back_its_outputs_and_takes_in_together_what_has_waited():
+    simulation = run(start(1), until=5, hazards=Hazards(processors=(SlowProcessor("a", 0, 5, event_s=0.05),)))
+    taken_in = [t for t in arrivals(simulation, "a", "b") if t > 0]
+    assert len(set(taken_in)) < len(taken_in) / 2
+    assert only(simulation.finish(), record.Reply)[0].t > 1.2
+
+
+def test_work_that_makes_no_output_is_charged_by_its_calls_and_stalls_the_senders():
+    class Plodder(Probe):
+        def request(self, now, ticket, request):
+            super().request(now, ticket, request)
+            sum(1 for _ in range(20_000 if len(self.requests) == 2 else 0))
+
+    hazards = Hazards(processors=(SlowProcessor("a", call_s=1e-4),))
+    lines = Simulation(chain(start(1), Cap(3, "s", 500), duration_s=8), hazards, Plodder).finish()
+    assert only(lines, record.Reply)[1].t == pytest.approx(5, abs=0.1)
+    assert [line.state for line in only(lines, record.Rate)][:3] == [State.ACTIVE, State.STALLED, State.ACTIVE]
 
 
 def test_the_record_has_listings_prices_and_costs_when_the_contract_wants_them():

@@ -60,7 +60,7 @@ def _disagreement(listing: Listing, stream: History) -> str | None:
             r.state is not State.ACTIVE for r in stream.rates if r.t > t
         )
         return f"does not list {stream.name}" if live and not being_told else None
-    if not stream.opening.sent <= t <= min(stream.stop.acknowledged, stream.ended):
+    if not stream.opening.sent <= t <= min(stream.stop.acknowledged, stream.first(State.STOPPED)):
         return f"lists {stream.name}, which is not running"
     saved = [inf, *(kbps for exchange, kbps in stream.caps if exchange.acknowledged < t)][-1]
     pending = [kbps for exchange, kbps in stream.caps if exchange.sent <= t <= exchange.answered]

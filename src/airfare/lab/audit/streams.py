@@ -11,7 +11,7 @@ from airfare.lab.audit.routes import Route, find_routes
 from airfare.lab.audit.signal import Signal
 from airfare.lab.scenario import Cap, Crash, Start, Stop, StreamEvent
 from airfare.model.ladder import Ladder
-from airfare.model.stream import State
+from airfare.model.stream import Result, State
 
 
 @dataclass
@@ -21,7 +21,7 @@ class Exchange:
     event: StreamEvent
     sent: float = inf
     answered: float = inf
-    result: record.Outcome | None = None
+    result: Result | None = None
 
     @property
     def acknowledged(self) -> float:

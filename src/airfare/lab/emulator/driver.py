@@ -12,6 +12,7 @@ from airfare.lab import record
 from airfare.lab.emulator.mesh import Mesh
 from airfare.lab.scenario import Cap, Fault, Heal, Partition, Restart, Start, Stop, StreamEvent
 from airfare.model.stream import Grant, Reply, Result, State, Stream
+from airfare.radio.routes import address_behind
 
 LAST_LISTING_S = 1.5  # how long to wait for it; a home that is down has none
 
@@ -70,20 +71,18 @@ class Driver:
                 await self.mesh.until(event.t)
                 self.lines.append(record.Request(self.mesh.world.stamp(), i))
                 reply = await self._ask(sender, event)
-                outcome = _outcome(reply)
-                self.lines.append(record.Reply(self.mesh.world.stamp(), i, outcome))
-                if outcome == "refused":
+                self.lines.append(record.Reply(self.mesh.world.stamp(), i, reply.result))
+                if reply.result is Result.REFUSED:
                     return
-            if sender.grant is None or not sender.grant.state.final:
+            if sender.grant is None or sender.grant.state is not State.STOPPED:
                 await asyncio.Event().wait()  # It follows the stream until the run ends.
 
     async def _ask(self, sender: Sender, event: StreamEvent) -> Reply:
         match event:
             case Start():
                 ladder = self.mesh.scenario.ladders[event.ladder]
-                return await sender.start(
-                    Stream(event.stream, event.to, ladder, time.time(), event.priority, event.weight)
-                )
+                to = address_behind(event.to)
+                return await sender.start(Stream(event.stream, to, ladder, time.time(), event.priority, event.weight))
             case Cap():
                 return await sender.cap(event.kbps)
             case Stop():
@@ -91,10 +90,8 @@ class Driver:
 
     def _applied(self, grant: Grant) -> None:
         last, self.grants[grant.stream] = self.grants.get(grant.stream), grant
-        if last and last.state is grant.state is State.STALLED:
-            return  # only its version or its cause is new
-        t = self.mesh.world.stamp()
-        self.lines.append(record.Rate(t, grant.stream, grant.version, grant.state, grant.kbps, grant.path))
+        if record.is_change(last, grant):
+            self.lines.append(record.Rate.of(self.mesh.world.stamp(), grant))
 
     async def _strike_in_turn(self) -> None:
         hosts = self.mesh.layout.hosts
@@ -116,10 +113,4 @@ class Driver:
 
     async def _list(self, home: str) -> None:
         sessions = await self._clients[home].sessions()
-        streams = {session.stream.name: session.cap for session in sessions if not session.grant.state.final}
-        self.lines.append(record.Listing(self.mesh.world.stamp(), home, streams))
-
-
-def _outcome(reply: Reply) -> record.Outcome:
-    """A stream that its home no longer knows is `gone` too. The audit tells whether it had been preempted."""
-    return "ok" if reply.result is Result.OK else "refused" if reply.result is Result.REFUSED else "gone"
+        self.lines.append(record.Listing.of(self.mesh.world.stamp(), home, sessions))

@@ -11,6 +11,7 @@ from airfare.lab.livemap.watcher import Ends, Watched, Watcher
 from airfare.model.ladder import layers_under
 from airfare.model.status import Session
 from airfare.model.stream import State
+from airfare.radio.routes import relay_serving
 
 
 class LinkView(Struct, frozen=True, omit_defaults=True):
@@ -71,4 +72,5 @@ def _trouble(name: str, relay: Watched, conditions: Conditions) -> str | None:
 def _stream_view(home: str, session: Session) -> StreamView:
     stream, grant = session.stream, session.grant
     layer = layers_under(stream.ladder, grant.kbps)
-    return StreamView(home, stream.name, stream.to, grant.state, grant.kbps, layer, len(stream.ladder), grant.path)
+    to = relay_serving(stream.to)
+    return StreamView(home, stream.name, to, grant.state, grant.kbps, layer, len(stream.ladder), grant.path)

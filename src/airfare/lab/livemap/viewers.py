@@ -20,6 +20,7 @@ from airfare.lab.scenario import Scenario, Start
 from airfare.model.ladder import Ladder
 from airfare.model.stream import Result, Stream
 from airfare.model.words import reply_words
+from airfare.radio.routes import address_behind
 
 PLAIN_LADDER: Ladder = ((500, 55), (1000, 70), (2000, 82), (4000, 91), (8000, 96))
 PATIENCE_S = 3
@@ -43,7 +44,7 @@ class Viewers:
             self._places.home_for(to),
             random.choice([*self._mesh.scenario.ladders.values()] or [PLAIN_LADDER]),
         )
-        stream = Stream(f"viewer-{next(self._numbers)}", to, ladder, time.time())
+        stream = Stream(f"viewer-{next(self._numbers)}", address_behind(to), ladder, time.time())
         async with self._client(home) as client:
             try:
                 reply = await client.start(stream)

@@ -8,7 +8,7 @@ from airfare.lab import record
 from airfare.lab.audit.signal import Array
 from airfare.lab.rivals.world import Rival, World
 from airfare.lab.scenario import StreamEvent
-from airfare.model.stream import State
+from airfare.model.stream import Result, State
 
 
 def play(world: World, rival: Rival) -> list[record.Line]:
@@ -50,8 +50,8 @@ class _Sender:
         start, *later = self._requests
         free = self._answered * self._world.tick_s
         yield record.Request(self._stream.start.t, start)
-        yield record.Reply(free, start, "ok" if self._kbps.any() else "refused")
+        yield record.Reply(free, start, Result.OK if self._kbps.any() else Result.REFUSED)
         for number in later if self._kbps.any() else ():
             t = max(free, self._world.scenario.events[number].t)
             free = t + self._world.tick_s
-            yield from (record.Request(t, number), record.Reply(free, number, "ok"))
+            yield from (record.Request(t, number), record.Reply(free, number, Result.OK))

@@ -8,16 +8,10 @@ from airfare.client.follower import Follower
 from airfare.lab import record, scenario
 from airfare.lab.simulator.agenda import Action
 from airfare.model.ladder import Ladder
-from airfare.model.stream import Cap, Grant, Reply, Request, Result, Start, State, Stop, Stream
+from airfare.model.stream import Cap, Grant, Reply, Request, Result, Start, Stop, Stream
+from airfare.radio.routes import address_behind
 
 RETRY_S = 0.1
-
-_OUTCOMES: dict[Result, record.Outcome] = {
-    Result.OK: "ok",
-    Result.REFUSED: "refused",
-    Result.GONE: "gone",
-    Result.UNKNOWN: "gone",  # true of a stream that ended long ago; of any other, the audit will object
-}
 
 
 class Home(Protocol):
@@ -46,7 +40,8 @@ class Sender:
         self._ladder = ladder
         self._waiting: deque[tuple[int, scenario.StreamEvent]] = deque()
         self._asking: tuple[int, Request] | None = None
-        self._refused = self._stalled = False
+        self._refused = False
+        self._logged: Grant | None = None
         self._connection = 0  # an answer on an earlier one is not heard
 
     def play(self, index: int, event: scenario.StreamEvent) -> None:
@@ -75,8 +70,8 @@ class Sender:
 
     def _request(self, event: scenario.StreamEvent) -> Request:
         if isinstance(event, scenario.Start):
-            asked_at = self._home.wall_time
-            return Start(Stream(event.stream, event.to, self._ladder, asked_at, event.priority, event.weight))
+            to, asked_at = address_behind(event.to), self._home.wall_time
+            return Start(Stream(event.stream, to, self._ladder, asked_at, event.priority, event.weight))
         return Cap(event.stream, event.kbps) if isinstance(event, scenario.Cap) else Stop(event.stream)
 
     def _ask(self, connection: int) -> None:
@@ -89,10 +84,9 @@ class Sender:
         if reply.result is Result.UNAVAILABLE:
             self._home.at(self._home.t + RETRY_S, lambda: self._ask(connection))
             return
-        assert reply.result in _OUTCOMES, f"a sound request, {self._asking[1]}, was answered with {reply}"
         if reply.grant:
             self._log(self.follower.apply(reply.grant))
-        self._home.lines.append(record.Reply(self._home.t, index, _OUTCOMES[reply.result]))
+        self._home.lines.append(record.Reply(self._home.t, index, reply.result))
         self._asking, self._refused = None, reply.result is Result.REFUSED
         self._ask_next()
 
@@ -107,8 +101,6 @@ class Sender:
                 self._home.at(self._home.t + RETRY_S, lambda: self._refresh(connection))
 
     def _log(self, grant: Grant | None) -> None:
-        """A stall that only gains a version or a cause is no change."""
-        if grant and not (self._stalled and grant.state is State.STALLED):
-            self._stalled = grant.state is State.STALLED
-            line = record.Rate(self._home.t, grant.stream, grant.version, grant.state, grant.kbps, grant.path)
-            self._home.lines.append(line)
+        if grant and record.is_change(self._logged, grant):
+            self._logged = grant
+            self._home.lines.append(record.Rate.of(self._home.t, grant))

@@ -1,5 +1,6 @@
 """Trouble that a scenario has no words for."""
 
+import math
 from enum import Enum, auto
 
 from msgspec import Struct
@@ -36,6 +37,21 @@ class ClockJump(Struct, frozen=True):
     by_s: float
 
 
+class SlowProcessor(Struct, frozen=True):
+    """For a while, computing takes time at `relay`. Meanwhile its outputs are held back and its inputs wait.
+
+    `event_s` is charged for each input, poll and output. `call_s` is charged for each function call that the relay
+    makes, which shows work that grows faster than its inputs do. Counting calls makes a run several times slower, and
+    the count may differ a little between versions of Python. A call takes about 0.2 microseconds on a server.
+    """
+
+    relay: str
+    begin: float = -math.inf
+    end: float = math.inf
+    event_s: float = 0.0
+    call_s: float = 0.0
+
+
 class Hazards(Struct, frozen=True):
     losses: tuple[OneWayLoss, ...] = ()
     disks: tuple[DiskTrouble, ...] = ()
@@ -43,6 +59,7 @@ class Hazards(Struct, frozen=True):
     power_cuts: bool = False  # a crash closes no connection, so senders learn of it only from the silence
     overhearing: bool = False  # a datagram reaches all who hear its sender, not just those it is for
     replayed: float = 0.0  # the share of datagrams that an eavesdropper plays again, up to half a minute later
+    processors: tuple[SlowProcessor, ...] = ()
 
 
 NO_HAZARDS = Hazards()

@@ -14,6 +14,7 @@ from airfare.lab.simulator.agenda import TIEBREAKS_PER_HOST, Action, Agenda
 from airfare.lab.simulator.disk import Disk
 from airfare.lab.simulator.driver import Sender
 from airfare.lab.simulator.hazards import Hazards
+from airfare.lab.simulator.processor import Processor
 from airfare.lab.simulator.transmitter import Address, Transmitter
 from airfare.model.stream import KEEPALIVE_S, QUIET_S, Grant, Reply, Request
 from airfare.protocol.ports import Answer, Output, Send, Thin, Write
@@ -52,6 +53,9 @@ class Host:
         self._rng = Random(f"{plan.seed}/{name}/host")
         self.disk = Disk(Random(f"{plan.seed}/{name}/disk"), [each for each in hazards.disks if each.relay == name])
         self.transmitter = Transmitter(plan, hazards, script, addresses, self._tiebreaks)
+        self._processor = Processor([each for each in hazards.processors if each.relay == name])
+        self._computing = False  # its outputs are not yet ready
+        self._gathering = False  # it is taking in all that has waited, and will be polled once for it
         self._surveyor = Surveyor(script)
         self._tickets = count(1)
         self._asked: dict[int, Callable[[Reply], None]] = {}
@@ -68,6 +72,11 @@ class Host:
     @property
     def running(self) -> bool:
         return self.relay is not None and not self.paused
+
+    @property
+    def _occupied(self) -> bool:
+        """Whether its inputs must wait."""
+        return self.paused or self._computing
 
     @property
     def t(self) -> float:
@@ -96,9 +105,9 @@ class Host:
     # Inputs
 
     def receive(self, datagram: bytes) -> None:
-        if self.paused:
+        if self._occupied:
             self._held_datagrams.append(partial(self.receive, datagram))
-        elif (relay := self.relay) is not None and relay.receive(self._agenda.now + self._clock_offset, datagram):
+        elif (relay := self.relay) is not None and self._processor.run(relay.receive, self.clock, datagram):
             self._poll(relay)
 
     def ask(self, request: Request, answered: Callable[[Reply], None]) -> None:
@@ -106,11 +115,11 @@ class Host:
             self.at(self._agenda.now, partial(self._request, self.relay, request, answered))
 
     def _request(self, relay: Relay, request: Request, answered: Callable[[Reply], None]) -> None:
-        if self.paused:
+        if self._occupied:
             self._held_requests.append(partial(self._request, relay, request, answered))
         elif relay is self.relay:
             self._asked[ticket := next(self._tickets)] = answered
-            relay.request(self.clock, ticket, request)
+            self._processor.run(relay.request, self.clock, ticket, request)
             self._poll(relay)
 
     def _synced(self, relay: Relay) -> None:
@@ -118,10 +127,10 @@ class Host:
             self._written(relay, self.disk.finish(self._agenda.now))
 
     def _written(self, relay: Relay, ok: bool) -> None:
-        if self.paused:
+        if self._occupied:
             self._held_writes.append(partial(self._written, relay, ok))
         elif relay is self.relay:
-            relay.written(self.clock, ok)
+            self._processor.run(relay.written, self.clock, ok)
             self._poll(relay)
 
     def _plan_survey(self, t: float) -> None:
@@ -134,11 +143,11 @@ class Host:
             self._survey()
 
     def _survey(self) -> None:
-        if self.relay is not None and not self.paused:
+        if self.relay is not None and not self._occupied:
             survey = self._surveyor.read(self._agenda.now)
             self._plan_survey(self._surveyor.due)
             if survey is not None:
-                self.relay.survey(self.clock, survey)
+                self._processor.run(self.relay.survey, self.clock, survey)
                 self._poll(self.relay)
 
     def _alarm(self) -> None:
@@ -150,15 +159,54 @@ class Host:
                 self._wake()
 
     def _wake(self) -> None:
-        if self.relay is not None and not self.paused:
+        if self.relay is not None and not self._occupied:
             self._poll(self.relay)
 
     # Outputs
 
     def _poll(self, relay: Relay) -> None:
-        if outputs := relay.poll(self._agenda.now + self._clock_offset):
-            self._outputs.extend(outputs)
-            self._flush()
+        if self._gathering:
+            return
+        outputs = self._processor.run(relay.poll, self.clock)
+        self._outputs.extend(outputs)
+        if busy_s := self._processor.charge(self._agenda.now, len(outputs)):
+            self._compute(relay, busy_s)
+        else:
+            self._conclude(relay)
+
+    def _compute(self, relay: Relay, busy_s: float) -> None:
+        self._computing = True
+        if busy_s > QUIET_S - KEEPALIVE_S:
+            self._fall_silent()
+        self.at(self._agenda.now + busy_s, partial(self._computed, relay))
+
+    def _computed(self, relay: Relay) -> None:
+        """Like the daemon, it then takes in everything that has arrived, and thinks once for all of it."""
+        if relay is not self.relay:
+            return
+        self._computing = False
+        if self.paused:
+            return
+        self._find_senders()
+        self._conclude(relay)
+        waiting = [action for source in self._take_held() for action in source]
+        if self._agenda.now >= self._survey_at:
+            waiting.append(self._survey)
+        self._gathering = True
+        for action in waiting:
+            action()
+        self._gathering = False
+        if waiting or relay.deadline <= self.clock:
+            self._wake()
+
+    def _take_held(self) -> list[list[Action]]:
+        held = [self._held_datagrams, self._held_requests, self._held_writes]
+        self._held_datagrams, self._held_requests, self._held_writes = [], [], []
+        return held
+
+    def _conclude(self, relay: Relay) -> None:
+        """What follows a poll."""
+        self._flush()
         if self._owes_listing and self.running and relay.ready:
             self._owes_listing = False
             self._list()
@@ -230,7 +278,7 @@ class Host:
             self._lose_senders(self._silences)
         elif not self.paused:
             self._fall_silent()
-        self.relay, self.paused = None, False
+        self.relay, self.paused, self._computing = None, False, False
         self.disk.crash(self._agenda.now)
         for lost in (self._asked, self._outputs, self._held_datagrams, self._held_requests, self._held_writes):
             lost.clear()
@@ -246,8 +294,9 @@ class Host:
     def _resume(self) -> None:
         """A process that wakes finds all its inputs ready, and may take them in any order."""
         self.paused = False
-        sources = [[self._wake], [self._survey], self._held_datagrams, self._held_requests, self._held_writes]
-        self._held_datagrams, self._held_requests, self._held_writes = [], [], []
+        if self._computing:
+            return
+        sources = [[self._wake], [self._survey], *self._take_held()]
         self._rng.shuffle(sources)
         self._find_senders()
         self._flush()
@@ -298,5 +347,4 @@ class Host:
 
     def _list(self) -> None:
         if self.relay is not None and (sessions := self.relay.sessions()) is not None:
-            streams = {session.stream.name: session.cap for session in sessions if not session.grant.state.final}
-            self.lines.append(record.Listing(self.t, self.name, dict(sorted(streams.items()))))
+            self.lines.append(record.Listing.of(self.t, self.name, sessions))

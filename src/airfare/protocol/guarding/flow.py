@@ -113,7 +113,7 @@ class Flow:
 
     def begin(self) -> None:
         if self.arrived:
-            self.hold = MAX_LAYERS
+            self.hold, self.reach, self.stakes = MAX_LAYERS, MAX_LAYERS, ()
             self._route(())
         elif self.link and self.last:
             self._route((self.terms.to,))
