@@ -72,6 +72,14 @@ groups:
           summary: "Streams from {{ $labels.instance }} are cut off"
           description: "`airfare stream list` names them, and `airfare why STREAM` says where the path breaks."
 
+      - alert: StreamsPreempted
+        expr: airfare_streams{state="preempted"} > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Streams from {{ $labels.instance }} have been waiting for air"
+          description: They come back by themselves once their base layers fit. `airfare why STREAM` names the full group.
+
       - alert: ViewersRefused
         expr: increase(airfare_replies_total{result="refused"}[30m]) > 10
         labels: {severity: info}

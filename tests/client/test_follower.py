@@ -1,5 +1,5 @@
 from airfare.client.follower import Follower
-from airfare.model.stream import QUIET_S, Grant, Refresh, Reply, Result, State
+from airfare.model.stream import Grant, Refresh, Reply, Result, State
 
 
 def grant(counter, state=State.ACTIVE):
@@ -21,14 +21,12 @@ def test_older_and_repeated_versions_are_dropped():
 
 def test_a_final_state_stays_final():
     follower = following()
-    assert follower.apply(grant(2, State.PREEMPTED))
+    assert follower.apply(grant(2, State.STOPPED))
     assert (follower.apply(grant(3)), follower.lose(), follower.refresh()) == (None, None, None)
 
 
 def test_it_stalls_itself_once_under_its_last_version():
     follower = following(3)
-    follower.heard(10)
-    assert follower.deadline == 10 + QUIET_S
     stall = follower.lose()
     assert (stall.state, stall.version, stall.kbps) == (State.STALLED, (1, 3), 0)
     assert follower.lose() is None
@@ -38,7 +36,7 @@ def test_a_grant_that_waited_in_a_buffer_does_not_start_it_again():
     follower = following()
     follower.lose()
     assert follower.apply(grant(2)) is None
-    assert (follower.refresh(), follower.refresh()) == (Refresh("s"), None)
+    assert (follower.refresh(), follower.refresh()) == (Refresh("s", (1, 1)), None)
     assert follower.refreshed(Reply(Result.OK, grant(3))) == grant(3)
     assert follower.refresh() is None
 

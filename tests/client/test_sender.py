@@ -6,11 +6,12 @@ from contextlib import aclosing, asynccontextmanager
 
 import msgspec
 import pytest
-from aiohttp import web
+from aiohttp import WSMsgType, web
 
 from airfare.client import Client, Refused, Rejected, Sender, Unreachable, send
 from airfare.daemon.api import STATUS, json_response
 from airfare.daemon.server import serving
+from airfare.model.following import Bulletin, Order
 from airfare.model.status import Problem
 from airfare.model.stream import Cause, Grant, Reply, Result, State, Stream, Why
 
@@ -30,7 +31,10 @@ def ok(*arguments, **options):
 
 @asynccontextmanager
 async def scripted_home(replies, connections=(), patience_s=5):
-    """Gives the replies in turn; and to each follower in turn, one connection's grants."""
+    """Gives the replies in turn; and to each connection in turn, its one subscription's events.
+
+    A number is a sign of life with a doubt that old.
+    """
     asked, replies, connections = [], iter(replies), iter(connections)
 
     async def answer(request):
@@ -40,19 +44,24 @@ async def scripted_home(replies, connections=(), patience_s=5):
         return json_response(reply, STATUS[reply.result])
 
     async def follow(request):
-        events = next(connections, None)
-        if events is None:
-            return json_response(Reply(Result.UNKNOWN), 404)
-        response = web.StreamResponse()
-        await response.prepare(request)
-        for event in events:
+        websocket = web.WebSocketResponse()
+        await websocket.prepare(request)
+        (id,) = msgspec.json.decode(await websocket.receive_str(), type=Order).follow
+        for event in next(connections, [Bulletin(failed={id: Result.UNKNOWN})]):
             if event is SILENCE:
-                await asyncio.Event().wait()
-            await response.write(event if isinstance(event, bytes) else b"data: %b\n\n" % msgspec.json.encode(event))
-        return response
+                await websocket.receive()
+                break
+            if isinstance(event, Grant):
+                event = Bulletin({id: event}, alive=True)
+            elif isinstance(event, float):
+                event = Bulletin(alive=True, doubts={id: event})
+            await websocket.send_frame(
+                event if isinstance(event, bytes) else msgspec.json.encode(event), WSMsgType.TEXT
+            )
+        return websocket
 
     app = web.Application()
-    app.add_routes([web.get("/v1/streams/{name}/grants", follow), web.route("*", "/v1/streams/{name}", answer)])
+    app.add_routes([web.get("/v1/grants", follow), web.route("*", "/v1/streams/{name}", answer)])
     async with (
         serving(app, "127.0.0.1", 0) as port,
         Client(f"http://127.0.0.1:{port}", patience_s=patience_s) as client,
@@ -75,19 +84,19 @@ def test_old_versions_are_dropped():
 
 @pytest.mark.parametrize("ending", [[SILENCE], []], ids=["silence", "disconnection"])
 def test_a_sender_stalls_itself_and_resumes_under_a_fresh_version(ending):
-    grants, _ = seen([ok(1)], [[grant(2), *ending], [grant(3), grant(4, state=State.PREEMPTED)]])
-    assert grants[1:] == [(2, "active", 500), (2, "stalled", 0), (3, "active", 500), (4, "preempted", 0)]
+    grants, _ = seen([ok(1)], [[grant(2), *ending], [grant(3), grant(4, state=State.STOPPED)]])
+    assert grants[1:] == [(2, "active", 500), (2, "stalled", 0), (3, "active", 500), (4, "stopped", 0)]
 
 
 def test_a_sign_of_life_that_tells_of_a_doubt_is_that_much_older(monkeypatch):
-    monkeypatch.setattr("airfare.client.follower.QUIET_S", 3600)
-    grants, _ = seen([ok(1)], [[grant(2), b": 3599.900\n\n", SILENCE], [grant(3, state=State.STOPPED)]])
+    monkeypatch.setattr("airfare.client.feed.QUIET_S", 3600)
+    grants, _ = seen([ok(1)], [[grant(2), 3599.9, SILENCE], [grant(3, state=State.STOPPED)]])
     assert [state for _, state, _ in grants] == ["active", "active", "stalled", "stopped"]
 
 
 def test_so_is_the_answer_to_a_start(monkeypatch):
-    monkeypatch.setattr("airfare.client.follower.QUIET_S", 3600)
-    monkeypatch.setattr("airfare.client.sender.ATTEMPT_S", 3600)
+    monkeypatch.setattr("airfare.client.sender.QUIET_S", 3600)
+    monkeypatch.setattr("airfare.client.feed.ATTEMPT_S", 3600)
     doubted = Reply(Result.OK, grant(1), doubted_s=3599)
     grants, _ = seen([doubted], [[SILENCE], [grant(2, state=State.STOPPED)]])
     assert [state for _, state, _ in grants] == ["active", "stalled", "stopped"]
@@ -103,12 +112,11 @@ def test_a_refusal_is_raised_with_its_cause():
         seen([Reply(Result.REFUSED, cause=Cause(Why.FULL))], [])
 
 
-def test_with_retry_a_refusal_and_a_preemption_each_lead_to_a_new_start(monkeypatch):
+def test_with_retry_a_refusal_leads_to_another_start_under_the_same_name(monkeypatch):
     monkeypatch.setattr("airfare.client.sender.FIRST_BACKOFF_S", 0.01)
-    ends = [[grant(2, state=State.PREEMPTED)], [grant(4, state=State.STOPPED)]]
-    grants, asked = seen([Reply(Result.REFUSED), ok(1), ok(3)], ends, retry=True)
-    assert [name for _, name in asked] == ["news", "news~2", "news~3"]
-    assert [state for _, state, _ in grants] == ["active", "preempted", "active", "stopped"]
+    grants, asked = seen([Reply(Result.REFUSED), ok(1)], [[grant(2, state=State.STOPPED)]], retry=True)
+    assert [name for _, name in asked] == ["news", "news"]
+    assert [state for _, state, _ in grants] == ["active", "stopped"]
 
 
 def test_leaving_the_loop_stops_the_stream():
@@ -141,7 +149,7 @@ def test_patience_runs_out():
         asyncio.run(run())
 
 
-@pytest.mark.parametrize("noise", [b"x" * 2**21, b'data: {"stream": "\xff"}\n'], ids=["endless-line", "not-utf-8"])
+@pytest.mark.parametrize("noise", [b"x" * 2**23, b'{"grants": "\xff"}'], ids=["endless", "not-utf-8"])
 def test_a_garbled_connection_is_a_broken_one(noise):
     grants, _ = seen([ok(1)], [[noise], [grant(2, state=State.STOPPED)]])
     assert [state for _, state, _ in grants] == ["active", "stalled", "stopped"]

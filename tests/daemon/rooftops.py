@@ -72,7 +72,7 @@ class Rooftop:
     def live_streams(self):
         status, sessions = self.call("GET", "/v1/streams")
         assert status == 200
-        return {s["stream"]["name"]: s["cap"] for s in sessions if s["grant"]["state"] in ("active", "stalled")}
+        return {s["stream"]["name"]: s["cap"] for s in sessions if s["grant"]["state"] != "stopped"}
 
 
 @contextmanager

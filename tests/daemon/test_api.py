@@ -1,9 +1,11 @@
+import asyncio
 import json
 import re
 import socket
 from itertools import pairwise
 from urllib.parse import quote
 
+import aiohttp
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -39,6 +41,31 @@ def test_a_stream_is_started_followed_capped_and_stopped(home):
             grants.append(next_grant(events))
         assert events.read().strip() == b""
     assert all(early["version"] < late["version"] for early, late in pairwise(grants))
+
+
+def test_many_streams_are_followed_on_one_websocket(home):
+    async def story():
+        async with aiohttp.ClientSession() as http, http.ws_connect(f"{home.url}/v1/grants") as websocket:
+            names = {"1": "one", "2": "two", "3": "nobody"}
+            await websocket.send_json({"follow": {id: {"stream": name} for id, name in names.items()}})
+            told = {}
+            while len(told) < len(names):
+                bulletin = await websocket.receive_json()
+                told |= bulletin.get("grants", {}) | bulletin.get("failed", {})
+            assert (told["1"]["stream"], told["2"]["stream"], told["3"]) == ("one", "two", "unknown")
+            assert told["1"]["version"] > started["version"]
+            await websocket.send_str("nonsense")
+            async for _ in websocket:
+                pass
+            assert websocket.close_code == aiohttp.WSCloseCode.INVALID_TEXT
+
+    started = home.start_stream("one")[1]["grant"]
+    home.start_stream("two")
+    asyncio.run(story())
+
+
+def test_a_web_page_cannot_open_a_websocket_to_loopback(home):
+    assert home.call("GET", "/v1/grants", headers={"Origin": "http://evil.example", "Upgrade": "websocket"})[0] == 403
 
 
 def test_every_request_may_be_repeated(home):

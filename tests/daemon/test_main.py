@@ -173,6 +173,12 @@ def test_strangers_who_hold_connections_open_take_little_memory_and_shut_nobody_
             stranger = stack.enter_context(socket.create_connection(("127.0.0.1", home.port)))
             with suppress(ConnectionError):
                 stranger.sendall(b"GET / HTTP/1.1\r\n" + (b"X: %b\r\n" % (b"x" * 4000)) * headers)
+        for _ in range(200):  # aiohttp answers these by itself, and would then go on listening
+            stranger = stack.enter_context(socket.create_connection(("127.0.0.1", home.port)))
+            stranger.sendall(b"GET /v1/status HTTP/1.1\r\nHost: a\r\nExpect: x\r\n\r\n")
+            stranger.recv(4096)
+            with suppress(ConnectionError):
+                stranger.sendall(b"GET / HTTP/1.1\r\n" + (b"X: %b\r\n" % (b"x" * 8000)) * 120)
         assert home.call("DELETE", "/v1/streams/news", headers=token)[0] == 200
         assert b"stopped" in events.read()
         assert resident_mb() - before < 60

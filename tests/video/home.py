@@ -1,6 +1,5 @@
 """A stand-in for a relay's API, whose grants the test decides, with an origin in front of it."""
 
-import asyncio
 import itertools
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
@@ -11,6 +10,7 @@ from aiohttp import web
 from aiohttp.test_utils import TestClient, TestServer
 
 from airfare.client import Client
+from airfare.model.following import Bulletin, Order
 from airfare.model.stream import Cause, Grant, Reply, Result, State, Why
 from airfare.video.library import Library
 from airfare.video.origin import Audience, Origin
@@ -27,7 +27,7 @@ class Home:
         self.app = web.Application()
         stream = "/v1/streams/{name}"
         self.app.add_routes([web.put(stream, self._start), web.delete(stream, self._stop)])
-        self.app.add_routes([web.get(f"{stream}/grants", self._follow)])
+        self.app.add_routes([web.get("/v1/grants", self._follow)])
 
     def grant(self, state: State, kbps: float = 0, cause: Cause | None = None) -> None:
         for name in self.grants:
@@ -51,15 +51,18 @@ class Home:
         return _reply(Reply(Result.OK, self._set(name, State.STOPPED)))
 
     async def _follow(self, request: web.Request) -> web.StreamResponse:
-        if self.amnesic:
-            return _reply(Reply(Result.UNKNOWN), 404)
-        response = web.StreamResponse()
+        websocket, followed = web.WebSocketResponse(), {}
+        await websocket.prepare(request)
         with suppress(ConnectionError):
-            await response.prepare(request)
-            while not self.amnesic:
-                await response.write(b"data: %b\n\n" % msgspec.json.encode(self.grants[request.match_info["name"]]))
-                await asyncio.sleep(0.02)
-        return response
+            while not websocket.closed:
+                with suppress(TimeoutError, TypeError):
+                    followed |= msgspec.json.decode(await websocket.receive_str(timeout=0.02), type=Order).follow
+                if self.amnesic:
+                    bulletin = Bulletin(failed=dict.fromkeys(followed, Result.UNKNOWN))
+                else:
+                    bulletin = Bulletin({id: self.grants[each.stream] for id, each in followed.items()}, alive=True)
+                await websocket.send_str(msgspec.json.encode(bulletin).decode())
+        return websocket
 
 
 def _reply(reply: Reply, status: int = 200) -> web.Response:

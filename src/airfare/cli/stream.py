@@ -9,11 +9,11 @@ import msgspec
 import typer
 
 from airfare.model.ladder import Ladder
-from airfare.model.stream import Reply, Result, State, Stream
+from airfare.model.stream import Reply, Result, Stream
 from airfare.model.words import explanation_words, grant_words, reply_words
 
 if TYPE_CHECKING:
-    from airfare.client import Client, Sender
+    from airfare.client import Client
 
 HOME = "http://127.0.0.1:7400"
 PATIENCE_S = 10
@@ -50,7 +50,7 @@ def start(
     reply = _call(relay, token, lambda client: client.start(stream))
     _show(name, reply, as_json)
     if reply.grant is not None and reply.grant.state.final:
-        typer.echo("airfare: a stream that has ended never runs again: choose a new name", err=True)
+        typer.echo("airfare: a stream that has been stopped never runs again: choose a new name", err=True)
         raise typer.Exit(1)
     if watch:
         watch_(name, relay, token, as_json)
@@ -96,20 +96,18 @@ def list_(relay: Home = HOME, token: Token = None, as_json: AsJson = False) -> N
 
 @app.command("watch")
 def watch_(name: Name, relay: Home = HOME, token: Token = None, as_json: AsJson = False) -> None:
-    """Print a stream's grants as they change, until it ends. Ctrl-C leaves it running."""
+    """Print a stream's grants as they change, until it is stopped. Ctrl-C leaves it running."""
     from airfare.client import Sender
 
-    async def follow(client: "Client") -> "Sender":
+    async def follow(client: "Client") -> None:
         await client.status()
         async with Sender(client, name) as sender:
             sender.follow()
             async for grant in sender:
                 words = f"{time.strftime('%X')} {name} is {grant_words(grant)}"
                 typer.echo(msgspec.json.encode(grant) if as_json else words)
-        return sender
 
-    last = _call(relay, token, follow).grant
-    raise typer.Exit(last is not None and last.state is State.PREEMPTED)
+    _call(relay, token, follow)
 
 
 def why(name: Name, relay: Home = HOME, token: Token = None, as_json: AsJson = False) -> None:

@@ -8,9 +8,7 @@
 Each method that returns a grant returns the change to report, or None if there is none.
 """
 
-import math
-
-from airfare.model.stream import QUIET_S, Cause, Grant, Refresh, Reply, Result, State, Why
+from airfare.model.stream import Cause, Grant, Refresh, Reply, Result, State, Why
 
 
 class Follower:
@@ -18,8 +16,6 @@ class Follower:
         self.stream = stream
         self.grant: Grant | None = None
         """What is being applied."""
-        self.deadline = math.inf
-        """When to call `lose`, unless the home is `heard` first."""
         self._newest: Grant | None = None
         self._lost = False
         self._asking = False
@@ -28,9 +24,10 @@ class Follower:
     def ended(self) -> bool:
         return self.grant is not None and self.grant.state.final
 
-    def heard(self, as_of: float) -> None:
-        """The home showed a sign of life on the connection that carries the grants. A doubt backdates it."""
-        self.deadline = as_of + QUIET_S
+    @property
+    def request(self) -> Refresh:
+        """States the last version that was applied, from which a home can tell whether its disk is old."""
+        return Refresh(self.stream, self.grant.version if self.grant else None)
 
     def apply(self, grant: Grant) -> Grant | None:
         """Takes a grant, whether it was pushed or came with a reply."""
@@ -46,7 +43,6 @@ class Follower:
 
     def lose(self) -> Grant | None:
         """The home has gone quiet, or the connection has dropped. Give up any `Refresh` that is under way."""
-        self.deadline = math.inf
         if self.grant is None or self.ended:
             return None
         self._lost, self._asking = True, False
@@ -60,7 +56,7 @@ class Follower:
         if not self._lost or self._asking or self.ended:
             return None
         self._asking = True
-        return Refresh(self.stream)
+        return self.request
 
     def refreshed(self, reply: Reply) -> Grant | None:
         """Takes the answer to a `Refresh`. After `unavailable`, `refresh` asks again."""

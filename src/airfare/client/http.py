@@ -2,40 +2,25 @@
 
 import asyncio
 import math
-import re
 import socket
 import struct
-from collections.abc import AsyncGenerator
-from random import uniform
 from typing import Self, TypeVar
 from urllib.parse import quote
 
 import aiohttp
 import msgspec
-from aiohttp.http import HttpProcessingError
 from yarl import URL
 
+from airfare.client.errors import ATTEMPT_S, ClientError, Rejected, Unreachable, pause
+from airfare.client.feed import Feed
 from airfare.model.ladder import Kbps
 from airfare.model.status import Problem, RelayStatus, Session
-from airfare.model.stream import Grant, Reply, Stream
+from airfare.model.stream import Reply, Stream
 
-ATTEMPT_S = 12.0  # a relay answers within 10 s
-RETRY_S = 0.25
+CLOSING_S = 0.1  # for a WebSocket's closing handshake, which a silent home never finishes
 REPLY_STATUSES = (200, 404, 409, 410, 422)
 
 Answer = TypeVar("Answer")
-
-
-class ClientError(Exception):
-    pass
-
-
-class Unreachable(ClientError):
-    """There was no definite answer. The request may or may not have taken effect."""
-
-
-class Rejected(ClientError):
-    """The relay found fault with the request, which changed nothing."""
 
 
 class Client:
@@ -50,6 +35,8 @@ class Client:
             timeout=aiohttp.ClientTimeout(),
             cookie_jar=aiohttp.DummyCookieJar(),
         )
+        self.feed = Feed(self._open_websocket)
+        """The one connection on which all its senders follow their streams."""
 
     async def __aenter__(self) -> Self:
         return self
@@ -58,6 +45,7 @@ class Client:
         await self.close()
 
     async def close(self) -> None:
+        await self.feed.close()
         await self._http.close()
 
     async def start(self, stream: Stream) -> Reply:
@@ -81,24 +69,12 @@ class Client:
     async def status(self) -> RelayStatus:
         return await self._ask("GET", "/v1/status", RelayStatus)
 
-    async def events(self, name: str) -> AsyncGenerator[Grant | float, None]:
-        """One connection's grants, the first under a fresh version. Prefer a `Sender`.
-
-        A number is a sign of life, as of that many seconds ago.
-        """
+    async def _open_websocket(self) -> aiohttp.ClientWebSocketResponse:
+        timeout = aiohttp.ClientWSTimeout(ws_close=CLOSING_S)
         try:
-            async with self._http.get(self._at(f"{_stream_path(name)}/grants")) as response:
-                if response.status == 404:
-                    raise Rejected(f"{self.url} has no stream {name!r}")
-                if response.status != 200:
-                    raise self._failure(response.status, await response.read())
-                async for line in response.content:
-                    if line.startswith(b"data:"):
-                        yield msgspec.json.decode(line.removeprefix(b"data:"), type=Grant)
-                    elif line.startswith(b":"):
-                        yield float(age[1]) if (age := re.fullmatch(rb": (\d+\.\d+)\s*", line)) else 0.0
-        except (aiohttp.ClientError, HttpProcessingError, OSError, ValueError) as error:
-            raise Unreachable(f"no answer from {self.url}: {error}") from error
+            return await self._http.ws_connect(self._at("/v1/grants"), timeout=timeout)
+        except aiohttp.WSServerHandshakeError as error:
+            raise self._failure(error.status, b"") from error
 
     async def _ask(self, method: str, path: str, shape: type[Answer], body: object = None) -> Answer:
         loop = asyncio.get_running_loop()
@@ -139,11 +115,6 @@ class Client:
         except msgspec.DecodeError:
             return Rejected(f"{self.url} answered HTTP {status}")
         return Rejected(f"{problem.field}: {problem.error}")
-
-
-async def pause() -> None:
-    """Between two tries; jittered, so that the senders of a restarted relay do not come back as one."""
-    await asyncio.sleep(RETRY_S * uniform(0.5, 1.5))
 
 
 def _abrupt_socket(address: aiohttp.AddrInfoType) -> socket.socket:

@@ -1,22 +1,20 @@
 """Following a stream's grants, through reconnections and silences."""
 
 import asyncio
-import itertools
 from collections import deque
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
-from contextlib import aclosing, suppress
+from contextlib import suppress
 from random import uniform
 from typing import Self
 
-import msgspec
-
+from airfare.client.errors import ATTEMPT_S, ClientError, Rejected, Unreachable, pause
 from airfare.client.follower import Follower
-from airfare.client.http import ATTEMPT_S, Client, ClientError, Rejected, Unreachable, pause
+from airfare.client.http import Client
 from airfare.model.ladder import Kbps
-from airfare.model.stream import MAX_NAME_BYTES, Grant, Reply, Result, State, Stream
+from airfare.model.stream import QUIET_S, Grant, Reply, Result, Stream
 
 MAX_UNREAD = 64  # changes kept for a slow reader; the oldest go first
-FIRST_BACKOFF_S, LONGEST_BACKOFF_S = 2.0, 60.0
+FIRST_BACKOFF_S, LONGEST_BACKOFF_S = 2.5, 60.0  # a home repeats a refusal for 1 s
 PARTING_S = 5.0  # a stop that takes longer is left to the relay, which ends streams that nobody follows
 
 
@@ -27,7 +25,10 @@ class Refused(ClientError):
 
 
 class Sender:
-    """One stream, followed in the background. Leaving the context ends the following, and not the stream."""
+    """One stream, followed in the background. Leaving the context ends the following, and not the stream.
+
+    All the senders of one `Client` share one connection.
+    """
 
     def __init__(self, client: Client, name: str, on_grant: Callable[[Grant], None] | None = None) -> None:
         """`on_grant` is called with each change at the moment it is applied."""
@@ -78,39 +79,30 @@ class Sender:
     def follow(self, doubted_s: float = 0.0) -> None:
         """Begins to follow a stream that has been started already."""
         if self._following is None:
-            self._follower.heard(asyncio.get_running_loop().time() - doubted_s)
-            self._following = asyncio.create_task(self._follow())
+            deadline = asyncio.get_running_loop().time() - doubted_s + QUIET_S
+            self._following = asyncio.create_task(self._follow(deadline))
             self._following.add_done_callback(lambda _: self._changed.set())
 
-    async def _follow(self) -> None:
+    async def _follow(self, deadline: float) -> None:
+        """The `deadline` is that of the grant that came with the start."""
         while not self._follower.ended:
             try:
-                await self._listen()
-            except (Unreachable, TimeoutError):
-                pass
+                await self._listen(deadline)
+            except Unreachable:
+                # No cut can reach a sender that has no subscription, so it does not wait to stall.
+                self._report(self._follower.lose())
+                await pause()
+                deadline = asyncio.get_running_loop().time() + ATTEMPT_S
             except Exception:
                 self._report(self._follower.lose())
                 raise
-            # No cut can reach a sender that has no connection, so it does not wait to stall.
-            self._report(self._follower.lose())
-            if not self._follower.ended:
-                await pause()
 
-    async def _listen(self) -> None:
-        follower, loop = self._follower, asyncio.get_running_loop()
-        async with (
-            asyncio.timeout_at(min(follower.deadline, loop.time() + ATTEMPT_S)) as quiet,
-            aclosing(self._client.events(self.name)) as events,
-        ):
-            async for event in events:
-                if loop.time() > follower.deadline:
-                    return  # This process was paused, and what it reads now is old.
-                follower.heard(loop.time() - (0 if isinstance(event, Grant) else event))
-                quiet.reschedule(follower.deadline)
-                if isinstance(event, Grant):
-                    self._report(
-                        follower.refreshed(Reply(Result.OK, event)) if follower.refresh() else follower.apply(event)
-                    )
+    async def _listen(self, deadline: float) -> None:
+        follower = self._follower
+        with self._client.feed.subscribe(follower.refresh() or follower.request, deadline) as subscription:
+            self._report(follower.refreshed(Reply(Result.OK, await subscription.next())))
+            while not follower.ended:
+                self._report(follower.apply(await subscription.next()))
 
     def _take(self, reply: Reply) -> Reply:
         if reply.grant is not None and reply.result not in (Result.REFUSED, Result.CONFLICT):
@@ -126,33 +118,33 @@ class Sender:
 
 
 async def send(client: Client, stream: Stream, *, retry: bool = False) -> AsyncGenerator[Grant, None]:
-    """Starts a stream and yields its grants. Closing the generator stops the stream.
+    """Starts a stream and yields its grants, through stalls and preemptions. Closing the generator stops the stream.
 
-    Raises Refused. With `retry`, a refusal or a preemption is followed by a pause that doubles, and a new start: as
-    `name~2`, `name~3` and so on, since a stream that has ended never runs again.
+    Raises Refused. With `retry`, a refusal is instead followed by a pause that doubles, and another start.
     """
-    backoff_s, attempt = FIRST_BACKOFF_S, stream
-    for number in itertools.count(2):
-        async with Sender(client, attempt.name) as sender:
-            in_doubt = True  # of a start that has had no answer
-            try:
-                reply, in_doubt = await sender.start(attempt), False
-                if reply.result is not Result.OK and not (retry and reply.result in (Result.REFUSED, Result.GONE)):
-                    raise Refused(reply)
-                async for grant in sender:
-                    backoff_s = FIRST_BACKOFF_S
-                    yield grant
-            except Rejected:
-                in_doubt = False
-                raise
-            finally:
-                if in_doubt or (sender.grant and not sender.grant.state.final):
-                    await _part(sender)
-        if not retry or (sender.grant and sender.grant.state is State.STOPPED):
-            return
+    async with Sender(client, stream.name) as sender:
+        may_run = True  # also true of a start that has had no answer
+        try:
+            reply = await _start(sender, stream, retry)
+            if reply.result is not Result.OK:
+                may_run = False
+                raise Refused(reply)
+            async for grant in sender:
+                yield grant
+        except Rejected:
+            may_run = False
+            raise
+        finally:
+            if may_run and not (sender.grant and sender.grant.state.final):
+                await _part(sender)
+
+
+async def _start(sender: Sender, stream: Stream, retry: bool) -> Reply:
+    backoff_s = FIRST_BACKOFF_S
+    while (reply := await sender.start(stream)).result is Result.REFUSED and retry:
         await asyncio.sleep(backoff_s * uniform(0.5, 1))
-        backoff_s, suffix = min(2 * backoff_s, LONGEST_BACKOFF_S), f"~{number}"
-        attempt = msgspec.structs.replace(stream, name=stream.name[: MAX_NAME_BYTES - len(suffix)] + suffix)
+        backoff_s = min(2 * backoff_s, LONGEST_BACKOFF_S)
+    return reply
 
 
 async def _part(sender: Sender) -> None:

@@ -1,27 +1,35 @@
 """The HTTP API. docs/api.md describes it."""
 
+import asyncio
 import hmac
 import re
 import socket
 import time
+from contextlib import suppress
 from typing import Annotated, TypeVar
 
 import msgspec
-from aiohttp import web
+from aiohttp import WSCloseCode, WSMsgType, web
 from msgspec import Meta, Struct
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from airfare.daemon.config import is_loopback
+from airfare.daemon.followers import Mailbox
 from airfare.daemon.metrics import render_metrics
 from airfare.daemon.openapi import Route, document
 from airfare.daemon.server import Handler
-from airfare.daemon.shell import BUSY, MAX_FOLLOWERS, Shell
+from airfare.daemon.shell import Shell
+from airfare.model.following import MAX_ORDER_BYTES, Bulletin, Order
 from airfare.model.ladder import MAX_KBPS, Ladder, check_ladder
 from airfare.model.status import Problem, RelayStatus, Session
-from airfare.model.stream import Cap, Explain, Grant, Name, Refresh, Reply, Result, Start, Stop, Stream
+from airfare.model.stream import Cap, Explain, Grant, Name, Refresh, Reply, Result, Start, Stop, Stream, Version
 
 MAX_BODY_BYTES = 16_384
+MAX_FOLLOWERS = 4096  # connections
 VANISHED_MS = 10_000  # a follower that acknowledges nothing for this long; by itself, TCP would wait 15 minutes
+CLOSING_S = 1.0  # for a WebSocket's closing handshake
+MAX_REASON_BYTES = 123  # what fits in its closing frame
+ONLY = 0  # the subscription of a connection that follows one stream
 STATUS = {
     Result.OK: 200,
     Result.UNKNOWN: 404,
@@ -97,27 +105,65 @@ async def why(request: web.Request) -> web.Response:
 
 
 async def follow(request: web.Request) -> web.StreamResponse:
-    """Follow a stream's grants, as server-sent events: the present one under a fresh version, then each change."""
-    shell, name = request.app[SHELL], _name(request)
-    if shell.followers.count >= MAX_FOLLOWERS:
-        return _reply(BUSY)
-    with shell.follow(name) as mailbox:
-        reply = await shell.ask(Refresh(name))
-        if reply.grant is None or reply.result is Result.UNAVAILABLE:
-            return _reply(reply)
-        mailbox.wake(reply.grant)
+    """Follow one stream's grants, as server-sent events: the present one under a fresh version, then each change."""
+    shell, refresh = request.app[SHELL], Refresh(_name(request), _last_applied(request))
+    if len(shell.followers.mailboxes) >= MAX_FOLLOWERS:
+        return _reply(Reply(Result.UNAVAILABLE))
+    with shell.follower() as mailbox:
+        shell.order(mailbox, Order(follow={ONLY: refresh}))
+        bulletin = Bulletin()
+        while not (bulletin.grants or bulletin.failed):
+            bulletin = await mailbox.next()
+        if bulletin.failed:
+            return _reply(Reply(bulletin.failed[ONLY]))
         response = web.StreamResponse(headers={"Content-Type": "text/event-stream", "Cache-Control": "no-store"})
-        try:
+        with suppress(OSError):
             await response.prepare(request)
-            if tcp := request.get_extra_info("socket"):
-                tcp.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, VANISHED_MS)
-            while True:
-                grant = await mailbox.next()
-                await response.write(_events(grant, shell.doubted_s(name)))
-                if grant and grant.state.final:
-                    return response
-        except OSError:
-            return response
+            _notice_vanishing(request)
+            await response.write(_events(bulletin))
+            while not (bulletin.grants and bulletin.grants[ONLY].state.final):
+                bulletin = await mailbox.next()
+                await response.write(_events(bulletin))
+        return response
+
+
+async def follow_many(request: web.Request) -> web.StreamResponse:
+    """Follow any number of streams on one WebSocket: send it orders, and it sends bulletins."""
+    shell = request.app[SHELL]
+    websocket = web.WebSocketResponse(compress=False, max_msg_size=MAX_ORDER_BYTES, timeout=CLOSING_S)
+    if not websocket.can_prepare(request):
+        raise BadRequest("this is a WebSocket; follow one stream at /v1/streams/NAME/grants", "Upgrade")
+    if len(shell.followers.mailboxes) >= MAX_FOLLOWERS:
+        return _reply(Reply(Result.UNAVAILABLE))
+    with suppress(OSError), shell.follower() as mailbox:
+        await websocket.prepare(request)
+        _notice_vanishing(request)
+        sending = asyncio.create_task(_send_bulletins(mailbox, websocket))
+        try:
+            await _take_orders(shell, mailbox, websocket)
+        finally:
+            sending.cancel()
+    return websocket
+
+
+async def _take_orders(shell: Shell, mailbox: Mailbox, websocket: web.WebSocketResponse) -> None:
+    async for message in websocket:
+        if message.type is WSMsgType.ERROR or mailbox.overflowing:
+            return
+        try:
+            order = msgspec.json.decode(message.data, type=Order)
+        except (ValueError, RecursionError) as error:
+            reason = str(error).encode("ascii", "replace")[:MAX_REASON_BYTES]
+            await websocket.close(code=WSCloseCode.INVALID_TEXT, message=reason)
+            return
+        shell.order(mailbox, order)
+        await asyncio.sleep(0)  # Orders that have piled up must not hold back datagrams and signs of life.
+
+
+async def _send_bulletins(mailbox: Mailbox, websocket: web.WebSocketResponse) -> None:
+    with suppress(OSError):
+        while True:
+            await websocket.send_frame(msgspec.json.encode(await mailbox.next()), WSMsgType.TEXT)
 
 
 async def sessions(request: web.Request) -> web.Response:
@@ -157,11 +203,12 @@ async def openapi(_: web.Request) -> web.Response:
 
 STREAM = "/v1/streams/{name}"
 ROUTES = (
-    Route("PUT", STREAM, start, Reply, (400, 409, 410, 503), StartBody),
+    Route("PUT", STREAM, start, Reply, (400, 409, 503), StartBody),
     Route("PUT", f"{STREAM}/cap", cap, Reply, (400, 404, 410, 422, 503), CapBody),
-    Route("DELETE", STREAM, stop, Reply, (400, 404, 410, 503)),
-    Route("GET", f"{STREAM}/why", why, Reply, (400, 404, 410, 503)),
+    Route("DELETE", STREAM, stop, Reply, (400, 404, 503)),
+    Route("GET", f"{STREAM}/why", why, Reply, (400, 404, 503)),
     Route("GET", f"{STREAM}/grants", follow, Grant, (400, 404, 503), media_type="text/event-stream"),
+    Route("GET", "/v1/grants", follow_many, Bulletin, (400, 503), Order, upgrades=True),
     Route("GET", STREAM, session, Session, (400, 404, 503)),
     Route("GET", "/v1/streams", sessions, list[Session], (503,)),
     Route("GET", "/v1/status", status, RelayStatus),
@@ -174,8 +221,9 @@ ROUTES = (
 def api_app(shell: Shell, token: str | None) -> web.Application:
     @web.middleware
     async def admit(request: web.Request, handler: Handler) -> web.StreamResponse:
-        if request.path != "/healthz" or request.method != "GET":
-            check_access(request, token)
+        public = (request.method, request.path) == ("GET", "/healthz")
+        if not public and (objection := check_access(request, token)):
+            raise objection
         return await handler(request)
 
     app = web.Application(middlewares=[report_problems, admit], client_max_size=MAX_BODY_BYTES)
@@ -193,14 +241,19 @@ async def report_problems(request: web.Request, handler: Handler) -> web.StreamR
         return _last(json_response(bad.problem, bad.status))
 
 
-def check_access(request: web.Request, token: str | None) -> None:
+def check_access(request: web.Request, token: str | None) -> BadRequest | None:
+    """The objection to a stranger's request; None for anyone else's."""
     if token is not None:
         offered = request.headers.get("Authorization", "").encode(errors="replace")
         if not hmac.compare_digest(offered, f"Bearer {token}".encode()):
-            raise BadRequest("this relay needs its token, as `Authorization: Bearer TOKEN`", "Authorization", 401)
+            return BadRequest("this relay needs its token, as `Authorization: Bearer TOKEN`", "Authorization", 401)
     # A web page can point a name of its own at loopback.
     elif not is_loopback(re.sub(r":\d+$", "", request.host).strip("[]")):
-        raise BadRequest("without a token, this relay answers only to a loopback address", "Host", 403)
+        return BadRequest("without a token, this relay answers only to a loopback address", "Host", 403)
+    # And browsers let any page open a WebSocket to anywhere.
+    elif "Origin" in request.headers and "Upgrade" in request.headers:
+        return BadRequest("without a token, this relay takes no WebSocket from a web page", "Origin", 403)
+    return None
 
 
 async def read_body(request: web.Request, shape: type[Body]) -> Body:
@@ -220,10 +273,27 @@ def json_response(value: object, status: int = 200) -> web.Response:
     return web.Response(body=body, status=status, headers=headers, content_type="application/json")
 
 
-def _events(grant: Grant | None, doubted_s: float) -> bytes:
+def _events(bulletin: Bulletin) -> bytes:
     """A grant is a sign of life too, so it needs another only to say that its path is in doubt."""
-    event = b"data: %b\n\n" % msgspec.json.encode(grant) if grant else b""
-    return event + b": %.3f\n\n" % doubted_s if doubted_s else event or b":\n\n"
+    event = b"".join(b"data: %b\n\n" % msgspec.json.encode(grant) for grant in bulletin.grants.values())
+    if bulletin.doubts:
+        return event + b": %.3f\n\n" % bulletin.doubts[ONLY]
+    return event or b":\n\n"
+
+
+def _notice_vanishing(request: web.Request) -> None:
+    if tcp := request.get_extra_info("socket"):
+        tcp.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, VANISHED_MS)
+
+
+def _last_applied(request: web.Request) -> Version | None:
+    if "version" not in request.query:
+        return None
+    try:
+        version: Version = msgspec.convert(request.query["version"].split(","), Version, strict=False)
+    except ValueError as error:
+        raise BadRequest("a version is two whole numbers, as in ?version=3,41", "version") from error
+    return version
 
 
 def _last(response: web.Response) -> web.Response:

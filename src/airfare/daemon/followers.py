@@ -1,61 +1,141 @@
 """The senders that are following their grants."""
 
 import asyncio
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from dataclasses import dataclass
 
-from airfare.model.stream import Grant
+from airfare.model.following import Bulletin, SubscriptionId
+from airfare.model.stream import Grant, Reply, Result
+
+MAX_SUBSCRIPTIONS = 8192  # at one home: twice its sessions, so that a sender may return before it is missed
+
+
+@dataclass(eq=False)
+class Subscription:
+    mailbox: "Mailbox"
+    id: SubscriptionId
+    stream: str
+    begun: bool = False  # its `Refresh` has been answered
+    newest: Grant | None = None
 
 
 class Mailbox:
-    """Holds only the newest grant, so a slow reader costs no memory and never reads a stale one."""
+    """What one connection has yet to be told.
 
-    def __init__(self) -> None:
-        self._newest: Grant | None = None
-        self._told: Grant | None = None
+    It holds only each stream's newest grant, so a slow reader costs no memory and never reads a stale one.
+    """
+
+    def __init__(self, doubted_s: Callable[[str], float]) -> None:
+        self.subscriptions: dict[SubscriptionId, Subscription] = {}
+        self._doubted_s = doubted_s
+        self._grants: dict[SubscriptionId, Grant] = {}
+        self._failed: dict[SubscriptionId, Result] = {}
+        self._alive = True  # the first bulletin starts the sender's timer
         self._woken = asyncio.Event()
 
-    def wake(self, grant: Grant | None = None) -> None:
-        if grant is not None and (self._newest is None or grant.version > self._newest.version):
-            self._newest = grant
+    @property
+    def overflowing(self) -> bool:
+        """Its sender goes on ordering, and reads none of the answers."""
+        return len(self._grants) + len(self._failed) > 2 * MAX_SUBSCRIPTIONS
+
+    def post(self, id: SubscriptionId, grant: Grant) -> None:
+        self._grants[id] = grant
         self._woken.set()
 
-    async def next(self) -> Grant | None:
-        """A new grant, or None for a sign of life."""
+    def fail(self, id: SubscriptionId, result: Result) -> None:
+        self._failed[id] = result
+        self._woken.set()
+
+    def keep_alive(self) -> None:
+        self._alive = True
+        self._woken.set()
+
+    async def next(self) -> Bulletin:
         await self._woken.wait()
         self._woken.clear()
-        if self._told is self._newest:
-            return None
-        self._told = self._newest
-        return self._told
+        bulletin = Bulletin(self._grants, self._failed, self._alive, self._doubts())
+        self._grants, self._failed, self._alive = {}, {}, False
+        return bulletin
+
+    def _doubts(self) -> dict[SubscriptionId, float]:
+        covered = self.subscriptions if self._alive else self._grants.keys() & self.subscriptions.keys()
+        ages = ((id, self._doubted_s(self.subscriptions[id].stream)) for id in covered)
+        return {id: round(age, 3) for id, age in ages if age}
 
 
 class Followers:
-    def __init__(self) -> None:
-        self._by_stream: dict[str, set[Mailbox]] = {}
+    def __init__(self, doubted_s: Callable[[str], float], left: Callable[[str], None]) -> None:
+        """`left` is told of each stream that loses a follower."""
+        self.mailboxes: set[Mailbox] = set()
         self.count = 0
+        """Of subscriptions."""
+        self._doubted_s, self._left = doubted_s, left
+        self._by_stream: dict[str, set[Subscription]] = {}
 
     def __contains__(self, stream: str) -> bool:
         return stream in self._by_stream
 
     @contextmanager
-    def joined(self, stream: str) -> Iterator[Mailbox]:
-        mailbox = Mailbox()
-        self._by_stream.setdefault(stream, set()).add(mailbox)
-        self.count += 1
+    def connected(self) -> Iterator[Mailbox]:
+        mailbox = Mailbox(self._doubted_s)
+        self.mailboxes.add(mailbox)
         try:
             yield mailbox
         finally:
+            self.mailboxes.remove(mailbox)
+            for id in list(mailbox.subscriptions):
+                self.leave(mailbox, id)
+
+    def join(self, mailbox: Mailbox, id: SubscriptionId, stream: str) -> Subscription | None:
+        """It is told nothing until it has `begun`. None if there is no room for it."""
+        self.leave(mailbox, id)
+        if self.count >= MAX_SUBSCRIPTIONS:
+            mailbox.fail(id, Result.UNAVAILABLE)
+            return None
+        subscription = mailbox.subscriptions[id] = Subscription(mailbox, id, stream)
+        self._by_stream.setdefault(stream, set()).add(subscription)
+        self.count += 1
+        return subscription
+
+    def begin(self, subscription: Subscription, reply: Reply) -> None:
+        """Takes the answer to its `Refresh`."""
+        mailbox = subscription.mailbox
+        if mailbox.subscriptions.get(subscription.id) is not subscription:
+            return
+        if reply.grant is None or reply.result is Result.UNAVAILABLE:
+            self.leave(mailbox, subscription.id)
+            mailbox.fail(subscription.id, reply.result)
+        else:
+            self._tell(subscription, reply.grant)
+            subscription.begun = True
+            self._post(subscription)
+
+    def leave(self, mailbox: Mailbox, id: SubscriptionId) -> None:
+        if subscription := mailbox.subscriptions.pop(id, None):
             self.count -= 1
-            self._by_stream[stream].remove(mailbox)
-            if not self._by_stream[stream]:
-                del self._by_stream[stream]
+            fellows = self._by_stream[subscription.stream]
+            fellows.remove(subscription)
+            if not fellows:
+                del self._by_stream[subscription.stream]
+            self._left(subscription.stream)
 
     def tell(self, grant: Grant) -> None:
-        for mailbox in self._by_stream.get(grant.stream, ()):
-            mailbox.wake(grant)
+        for subscription in list(self._by_stream.get(grant.stream, ())):
+            self._tell(subscription, grant)
 
     def keep_alive(self) -> None:
-        for mailboxes in self._by_stream.values():
-            for mailbox in mailboxes:
-                mailbox.wake()
+        for mailbox in self.mailboxes:
+            mailbox.keep_alive()
+
+    def _tell(self, subscription: Subscription, grant: Grant) -> None:
+        if subscription.newest is None or grant.version > subscription.newest.version:
+            subscription.newest = grant
+            if subscription.begun:
+                self._post(subscription)
+
+    def _post(self, subscription: Subscription) -> None:
+        assert subscription.newest is not None
+        subscription.mailbox.post(subscription.id, subscription.newest)
+        if subscription.newest.state.final:
+            self.leave(subscription.mailbox, subscription.id)

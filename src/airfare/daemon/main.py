@@ -11,7 +11,7 @@ from traceback import walk_tb
 
 import uvloop
 
-from airfare.daemon.api import api_app
+from airfare.daemon.api import api_app, check_access
 from airfare.daemon.config import Config, ConfigError, read_keys, read_token
 from airfare.daemon.logs import logging_at
 from airfare.daemon.server import serving
@@ -80,7 +80,8 @@ async def running(
         stack.push_async_callback(radio.close)
         await enforcer.open()
         stack.push_async_callback(enforcer.close)
-        await stack.enter_async_context(serving(api_app(shell, token), config.api.host, config.api.port))
+        app, api = api_app(shell, token), config.api
+        await stack.enter_async_context(serving(app, api.host, api.port, lambda asked: not check_access(asked, token)))
         stack.callback(shell.end)
         log.info("%s is up, with its API on %s port %d", config.name, config.api.host, config.api.port)
         shell.start()

@@ -37,7 +37,7 @@ class _Metrics(Collector):
         neighbours = {"alive": alive, "silent": len(status.neighbours) - alive}
         yield GaugeMetricFamily("airfare_ready", "1 once the relay has caught up with its witnesses", status.ready)
         yield GaugeMetricFamily("airfare_witnesses", "Relays that keep a copy of its sessions", len(status.witnesses))
-        yield GaugeMetricFamily("airfare_followers", "Senders following their grants", shell.followers.count)
+        yield GaugeMetricFamily("airfare_followers", "Subscriptions to grants", shell.followers.count)
         yield GaugeMetricFamily("airfare_price", "Sum of the prices that it holds", status.price_total)
         yield GaugeMetricFamily("airfare_granted_kbps", "Sum of its streams' rates", sum(g.kbps for g in grants))
         yield _gauge("streams", "Streams whose home this is", "state", {state: states[state] for state in State})

@@ -15,7 +15,7 @@ MEANINGS = {
     400: "Bad input, which changed nothing",
     404: "No such stream",
     409: "Refused, with the cause; or the name belongs to a different stream",
-    410: "The stream has ended",
+    410: "The stream has been stopped",
     422: "The cap is below the base layer",
     503: "Not saved, though it may yet be, or the relay is catching up: ask again",
 }
@@ -30,6 +30,7 @@ class Route:
     failures: tuple[int, ...] = ()
     body: type | None = None
     media_type: str = "application/json"
+    upgrades: bool = False  # to a WebSocket, on which the client sends a `body` and gets an `answer`, many times over
 
 
 def document(routes: Sequence[Route]) -> dict[str, Any]:
@@ -52,7 +53,8 @@ def _operation(route: Route, schema_of: dict[object, Any]) -> dict[str, Any]:
     def content(shape: object, media_type: str = "application/json") -> dict[str, Any]:
         return {"content": {media_type: {"schema": schema_of[shape]}}}
 
-    responses = {"200": {"description": "Done"} | content(route.answer, route.media_type)}
+    success, meaning = ("101", "A WebSocket, which carries these") if route.upgrades else ("200", "Done")
+    responses = {success: {"description": meaning} | content(route.answer, route.media_type)}
     for status in route.failures:
         responses[str(status)] = {"description": MEANINGS[status]} | content(Problem if status == 400 else Reply)
     operation: dict[str, Any] = {
@@ -63,5 +65,6 @@ def _operation(route: Route, schema_of: dict[object, Any]) -> dict[str, Any]:
     if "{name}" in route.path:
         operation["parameters"] = [{"name": "name", "in": "path", "required": True, "schema": schema_of[Name]}]
     if route.body:
-        operation["requestBody"] = {"required": True} | content(route.body)
+        key = "x-websocket-messages" if route.upgrades else "requestBody"
+        operation[key] = {"required": True} | content(route.body)
     return operation

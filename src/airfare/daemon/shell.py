@@ -9,10 +9,12 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
+from functools import partial
 from random import Random
 
 from airfare.daemon.followers import Followers, Mailbox
 from airfare.daemon.store import Store, StoreError
+from airfare.model.following import Order
 from airfare.model.stream import KEEPALIVE_S, Cause, Grant, Reply, Request, Result, Start, State, Stop, Why
 from airfare.model.words import grant_words, reply_words
 from airfare.protocol.constants import DISK_RETRY_S
@@ -20,8 +22,7 @@ from airfare.protocol.ports import Answer, Output, Send, Survey, Thin, Write
 from airfare.protocol.relay import Relay
 from airfare.radio.base import TIMER_GRAIN_S, Enforcer, Radio
 
-MAX_REQUESTS = 4096  # unanswered at once
-MAX_FOLLOWERS = 4096
+MAX_REQUESTS = 8192  # unanswered at once
 LATE_S = 0.25  # worth a warning: cuts have little more than this to spare
 HUNG_S = 5.0  # for one write
 BUSY = Reply(Result.UNAVAILABLE, cause=Cause(Why.BUSY))
@@ -44,7 +45,7 @@ class Shell:
         *, trust_disk: bool,
     ) -> None:  # fmt: skip
         self.name, self.tally = name, tally
-        self.followers = Followers()
+        self.followers = Followers(self.doubted_s, self._left)
         self.relay = _load_relay(name, keys, store, radio, trust_disk)
         self.loaded_price_total = self.relay.price_total
         self._store, self._radio, self._enforcer = store, radio, enforcer
@@ -54,7 +55,7 @@ class Shell:
         self.replies: Counter[Result] = Counter()
         self._started = self._resumed = self._disk_failing = False
         self._tickets = itertools.count()
-        self._waiting: dict[int, asyncio.Future[Reply]] = {}
+        self._waiting: dict[int, Callable[[Reply], None]] = {}
         self._followed_at: dict[str, float] = {}
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at = self._keepalive_at = self._writing_since = math.inf
@@ -98,27 +99,35 @@ class Shell:
         self._step(receive)
 
     async def ask(self, request: Request) -> Reply:
-        if len(self._waiting) >= MAX_REQUESTS:
-            return BUSY
-        ticket = next(self._tickets)
+        def answered(reply: Reply) -> None:
+            if not answer.cancelled():
+                answer.set_result(reply)
+
         answer: asyncio.Future[Reply] = self._loop.create_future()
-        self._waiting[ticket] = answer
-        self._step(lambda now: self.relay.request(now, ticket, request))
+        self._step(lambda now: self._request(now, request, answered))
         reply = await answer
         if isinstance(request, Start):
             log.info("start to %s: %s", request.stream.to, reply_words(request.stream.name, reply))
         return reply
 
     @contextmanager
-    def follow(self, stream: str) -> Iterator[Mailbox]:
+    def follower(self) -> Iterator[Mailbox]:
+        """A sender's connection, which follows nothing until it gives an `order`."""
         self._keepalive_at = min(self._keepalive_at, clock() + KEEPALIVE_S)
-        with self.followers.joined(stream) as mailbox:
+        with self.followers.connected() as mailbox:
             self._step()
-            try:
-                yield mailbox
-            finally:
-                if stream in self._followed_at:
-                    self._followed_at[stream] = clock()
+            yield mailbox
+
+    def order(self, mailbox: Mailbox, order: Order) -> None:
+        def subscribe(now: float) -> None:
+            for id, refresh in order.follow.items():
+                if subscription := self.followers.join(mailbox, id, refresh.stream):
+                    self._request(now, refresh, partial(self.followers.begin, subscription))
+
+        for id in order.leave:
+            self.followers.leave(mailbox, id)
+        if order.follow:
+            self._step(subscribe)
 
     def doubted_s(self, stream: str) -> float:
         """For how long its path has been in doubt."""
@@ -144,6 +153,18 @@ class Shell:
             }
             abandoned = [name for name, at in self._followed_at.items() if now - at >= after_s]
             await asyncio.gather(*(self.ask(Stop(name, Why.ABANDONED)) for name in abandoned))
+
+    def _left(self, stream: str) -> None:
+        if stream in self._followed_at:
+            self._followed_at[stream] = clock()
+
+    def _request(self, now: float, request: Request, answered: Callable[[Reply], None]) -> None:
+        if len(self._waiting) >= MAX_REQUESTS:
+            answered(BUSY)
+            return
+        ticket = next(self._tickets)
+        self._waiting[ticket] = answered
+        self.relay.request(now, ticket, request)
 
     def _step(self, feed: Callable[[float], bool | None] | None = None) -> None:
         """The only way in to the relay. After an exception its state is unknown, so it is never run again.
@@ -173,7 +194,7 @@ class Shell:
         # A sign of life comes only after a poll, so that it never vouches for a grant from before a pause.
         if now >= self._keepalive_at:
             self.followers.keep_alive()
-            self._keepalive_at = now + KEEPALIVE_S if self.followers.count else math.inf
+            self._keepalive_at = now + KEEPALIVE_S if self.followers.mailboxes else math.inf
         self._wake_at(min(self.relay.deadline, self._keepalive_at), now)
 
     def _wake_at(self, deadline: float, now: float) -> None:
@@ -205,8 +226,7 @@ class Shell:
                 self._store.write(output.changes).add_done_callback(self._written)
             case Answer():
                 self.replies[output.reply.result] += 1
-                if not (answer := self._waiting.pop(output.ticket)).cancelled():
-                    answer.set_result(output.reply)
+                self._waiting.pop(output.ticket)(output.reply)
 
     def _grant(self, grant: Grant) -> None:
         self.tally.grants += 1

@@ -13,7 +13,9 @@ MAX_NAME_BYTES = 64
 Name: TypeAlias = Annotated[str, Meta(pattern=rf"\A[!-~]([ -~]{{0,{MAX_NAME_BYTES - 2}}}[!-~])?\Z")]
 """Of a relay, a destination or a stream: printable ASCII."""
 
-Version: TypeAlias = tuple[int, int]
+Count: TypeAlias = Annotated[int, Meta(ge=0, lt=2**63)]
+
+Version: TypeAlias = tuple[Count, Count]
 """The home's incarnation, and a counter within it."""
 
 KEEPALIVE_S = 0.3
@@ -104,7 +106,8 @@ class Stop(Struct, frozen=True, tag=True):
 class Refresh(Struct, frozen=True, tag=True):
     """Asks for the present grant under a new version, as a sender must after it has stalled itself."""
 
-    stream: str
+    stream: Name
+    version: Version | None = None  # the last that the sender applied, if it has had one and says so
 
 
 class Explain(Struct, frozen=True, tag=True):
@@ -119,7 +122,7 @@ Request: TypeAlias = Start | Cap | Stop | Refresh | Explain
 class Result(StrEnum):
     OK = "ok"  # and saved
     REFUSED = "refused"  # a start
-    GONE = "gone"  # the stream was preempted; or, for a cap, stopped
+    GONE = "gone"  # a cap of a stream that has been stopped
     UNKNOWN = "unknown"  # no such stream
     INVALID = "invalid"  # a cap below the base layer
     CONFLICT = "conflict"  # the name belongs to a different stream

@@ -24,7 +24,7 @@ RESULTS = {
 def reply_words(name: str, reply: Reply) -> str:
     if reply.grant is not None and reply.result not in RESULTS:
         return f"{name} is {grant_words(reply.grant)}"
-    outcome = f"{name} {RESULTS.get(reply.result, 'has ended')}"
+    outcome = f"{name} {RESULTS.get(reply.result, 'has been stopped')}"
     return f"{outcome}: {cause_words(reply.cause)}" if reply.cause else outcome
 
 
@@ -48,6 +48,8 @@ def group_words(group: Group) -> str:
 def explanation_words(grant: Grant, explanation: Explanation | None) -> list[str]:
     """A few sentences."""
     sentences = [f"{grant.stream} is {grant_words(grant)}."]
+    if grant.state is State.PREEMPTED:
+        return [*sentences, "It is still admitted, and comes back by itself once its base layer fits."]
     if explanation is None or grant.state is not State.ACTIVE:
         return sentences
     if explanation.next_kbps is None or explanation.next_value is None:

@@ -93,7 +93,7 @@ class Terms(Value, frozen=True):
     home: Name
     name: Name
     to: Name
-    port: int | None
+    port: Annotated[int, Meta(ge=1, le=65535)] | None
     priority: int
     asked_at: Annotated[float, Meta(ge=-1e12, le=1e12)]
     rates: Annotated[tuple[Kbps, ...], Meta(min_length=1, max_length=MAX_LAYERS)]

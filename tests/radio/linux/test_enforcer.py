@@ -119,7 +119,7 @@ def test_a_sender_that_marks_everything_as_base_is_held_to_its_grant(bench, to):
     bench.run(story)
 
 
-def test_stalled_and_preempted_streams_are_silenced_until_their_port_is_granted_again(bench):
+def test_stalled_and_preempted_streams_are_silenced_until_they_come_back(bench):
     async def story(enforcer):
         traffic = bench.traffic()
         enforcer.resume([])

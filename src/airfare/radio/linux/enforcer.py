@@ -23,7 +23,6 @@ from airfare.radio.settings import LinuxSettings
 log = logging.getLogger(__name__)
 
 CHECK_S = 5.0
-SILENCE_PREEMPTED_S = 300.0  # by then a sender that ignores the news is just other traffic
 PACE_STEP = 1.03  # paces are rounded up to these steps, so that a jittery figure does not run `tc` all day
 
 
@@ -31,16 +30,12 @@ class Limits:
     def __init__(self) -> None:
         self._grants: dict[str, tuple[Flow | None, Limit]] = {}
         self._thins: dict[tuple[str, str], tuple[Flow, Limit]] = {}
-        self._preempted: dict[Flow, float] = {}  # and until when each is silenced
 
-    def grant(self, now: float, stream: Stream, grant: Grant) -> None:
+    def grant(self, stream: Stream, grant: Grant) -> None:
         flow = _flow(stream.to, stream.port, granted=True)
-        if grant.state.final:
+        if grant.state is State.STOPPED:
             self._grants.pop(stream.name, None)
-            if flow and grant.state is State.PREEMPTED:
-                self._preempted[flow] = now + SILENCE_PREEMPTED_S
         else:
-            self._preempted = {other: until for other, until in self._preempted.items() if other != flow}
             self._grants[stream.name] = flow, Limit(layers_under(stream.ladder, grant.kbps), grant.kbps)
         metrics.UNENFORCED_STREAMS.set(sum(flow is None for flow, _ in self._grants.values()))
 
@@ -51,12 +46,10 @@ class Limits:
         else:
             self._thins[thin.home, thin.stream] = flow, Limit(min(thin.layers, len(MARKS) - 1))
 
-    def by_flow(self, now: float) -> dict[Flow, Limit]:
+    def by_flow(self) -> dict[Flow, Limit]:
         """Streams that share a port cannot be told apart: they share their rates, and keep the layers of the best."""
-        self._preempted = {flow: until for flow, until in self._preempted.items() if now < until}
         limits: dict[Flow, Limit] = {}
-        silenced = [(flow, Limit(0)) for flow in self._preempted]
-        for flow, limit in (*self._thins.values(), *self._grants.values(), *silenced):
+        for flow, limit in (*self._thins.values(), *self._grants.values()):
             if flow:
                 other = limits.get(flow, Limit(0))
                 limits[flow] = Limit(max(limit.layers, other.layers), limit.kbps + other.kbps)
@@ -78,11 +71,11 @@ class TcEnforcer(Enforcer):
 
     def resume(self, sessions: Sequence[Session]) -> None:
         for session in sessions:
-            self._limits.grant(time.monotonic(), session.stream, session.grant)
+            self._limits.grant(session.stream, session.grant)
         self._inform()
 
     def grant(self, stream: Stream, grant: Grant) -> None:
-        self._limits.grant(time.monotonic(), stream, grant)
+        self._limits.grant(stream, grant)
         self._changed.set()
 
     def thin(self, thin: Thin) -> None:
@@ -114,7 +107,7 @@ class TcEnforcer(Enforcer):
             if check := now >= check_at:
                 check_at = now + CHECK_S
             if self._informed:
-                limits = self._limits.by_flow(now)
+                limits = self._limits.by_flow()
                 await asyncio.gather(*(queue.apply(limits, check=check) for queue in self._queues.values()))
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(self._changed.wait(), check_at - time.monotonic())

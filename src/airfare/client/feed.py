@@ -1,0 +1,210 @@
+"""One WebSocket to a home, shared by every stream that a client follows there.
+
+A sign of life moves one deadline, the connection's, so a stream costs nothing while its grant stands. A stream has
+a deadline of its own only until its first grant, and while its path is in doubt.
+"""
+
+import asyncio
+import itertools
+import math
+from collections import deque
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager
+from typing import TypeAlias
+
+import aiohttp
+import msgspec
+
+from airfare.client.errors import ATTEMPT_S, ClientError, Rejected, Unreachable, pause
+from airfare.model.following import Bulletin, Order, SubscriptionId
+from airfare.model.stream import QUIET_S, Grant, Refresh, Result
+
+CHANGES_PER_ORDER = 48  # with the longest names, that still fits in `MAX_ORDER_BYTES`
+
+Connect: TypeAlias = Callable[[], Awaitable[aiohttp.ClientWebSocketResponse]]
+
+
+class Subscription:
+    """One spell of following one stream. Its first grant is under a fresh version."""
+
+    def __init__(self, stream: str) -> None:
+        self.stream = stream
+        self._loop = asyncio.get_running_loop()
+        self._grants: deque[Grant] = deque()
+        self._error: Exception | None = None
+        self._woken = asyncio.Event()
+        self._deadline = math.inf
+        self._timer: asyncio.TimerHandle | None = None
+
+    async def next(self) -> Grant:
+        """Raises Unreachable once its grants can no longer be relied on, and Rejected if the stream is unknown."""
+        while not self._grants:
+            if self._error:
+                raise self._error
+            self._woken.clear()
+            await self._woken.wait()
+        return self._grants.popleft()
+
+    def deliver(self, grant: Grant) -> None:
+        if self._error is None:
+            self._grants.append(grant)
+            self._woken.set()
+
+    def hold_until(self, deadline: float) -> None:
+        """Moves its own deadline, unless that has passed."""
+        if self._loop.time() > self._deadline:
+            self._lapse()
+        if self._timer is not None:
+            self._timer.cancel()
+        self._deadline = deadline
+        self._timer = self._loop.call_at(deadline, self._lapse) if deadline < math.inf else None
+
+    def end(self, error: Exception) -> None:
+        self._error = self._error or error
+        self._woken.set()
+
+    def _lapse(self) -> None:
+        self.end(Unreachable(f"the home has not vouched for {self.stream!r} in time"))
+
+
+class Connection:
+    """Lives from its first subscription until its last has left, or until it breaks and so ends them all."""
+
+    def __init__(self, connect: Connect, *, after_failure: bool) -> None:
+        self.subscriptions: dict[SubscriptionId, Subscription] = {}
+        self.broken = False
+        self._ids = itertools.count(1)
+        self._unsent: dict[SubscriptionId, Refresh | None] = {}  # None leaves
+        self._changed = asyncio.Event()
+        self._unbegun: set[SubscriptionId] = set()
+        self._doubted: set[SubscriptionId] = set()
+        self.task = asyncio.create_task(self._run(connect, after_failure))
+
+    def join(self, subscription: Subscription, refresh: Refresh) -> SubscriptionId:
+        id = next(self._ids)
+        self.subscriptions[id], self._unsent[id] = subscription, refresh
+        self._unbegun.add(id)
+        self._changed.set()
+        return id
+
+    def leave(self, id: SubscriptionId) -> None:
+        self.subscriptions.pop(id).hold_until(math.inf)
+        self._unbegun.discard(id)
+        self._doubted.discard(id)
+        if self._unsent.pop(id, None) is None:
+            self._unsent[id] = None
+            self._changed.set()
+
+    async def _run(self, connect: Connect, after_failure: bool) -> None:
+        if after_failure:
+            await pause()
+        websocket = None
+        try:
+            async with asyncio.timeout(ATTEMPT_S) as quiet:
+                websocket = await connect()
+                await self._converse(websocket, quiet)
+        except (aiohttp.ClientError, OSError, ValueError) as error:
+            self._break(Unreachable(f"the connection to the home broke: {str(error) or 'it went quiet'}"))
+        except ClientError as error:
+            self._break(error)
+        finally:
+            self._break(Unreachable("the connection to the home has closed"))
+            if websocket is not None:
+                await websocket.close()
+
+    async def _converse(self, websocket: aiohttp.ClientWebSocketResponse, quiet: asyncio.Timeout) -> None:
+        loop = asyncio.get_running_loop()
+        ordering = asyncio.create_task(self._send_orders(websocket))
+        try:
+            while (message := await websocket.receive()).type is aiohttp.WSMsgType.TEXT:
+                now = loop.time()
+                if now > (quiet.when() or math.inf):
+                    return  # This process was paused, and what it reads now is old.
+                bulletin = msgspec.json.decode(message.data, type=Bulletin)
+                if bulletin.alive:
+                    quiet.reschedule(now + QUIET_S)
+                self._take(bulletin, now)
+        finally:
+            ordering.cancel()
+
+    async def _send_orders(self, websocket: aiohttp.ClientWebSocketResponse) -> None:
+        while True:
+            await self._changed.wait()
+            changes = {id: self._unsent.pop(id) for id in list(itertools.islice(self._unsent, CHANGES_PER_ORDER))}
+            if not self._unsent:
+                self._changed.clear()
+            follow = {id: refresh for id, refresh in changes.items() if refresh}
+            order = Order(follow, leave=[id for id in changes if id not in follow])
+            try:
+                await websocket.send_frame(msgspec.json.encode(order), aiohttp.WSMsgType.TEXT)
+            except (aiohttp.ClientError, OSError):
+                return  # The reader finds out too.
+
+    def _take(self, bulletin: Bulletin, now: float) -> None:
+        """What it says of subscriptions that have left is ignored."""
+        granted = bulletin.grants.keys() & self.subscriptions.keys()
+        self._unbegun -= granted
+        covered = granted | self._doubted | bulletin.doubts.keys() if bulletin.alive else granted
+        for id in covered:
+            if id in self.subscriptions and id not in self._unbegun:
+                self._vouch(id, bulletin.doubts.get(id), now)
+        for id in granted:
+            self.subscriptions[id].deliver(bulletin.grants[id])
+        for id, result in bulletin.failed.items():
+            if subscription := self.subscriptions.get(id):
+                subscription.end(_failure(subscription.stream, result))
+
+    def _vouch(self, id: SubscriptionId, doubted_s: float | None, now: float) -> None:
+        if doubted_s is None:
+            self._doubted.discard(id)
+            self.subscriptions[id].hold_until(math.inf)
+        else:
+            self._doubted.add(id)
+            self.subscriptions[id].hold_until(now - doubted_s + QUIET_S)
+
+    def _break(self, error: ClientError) -> None:
+        self.broken = True
+        for subscription in self.subscriptions.values():
+            subscription.end(type(error)(*error.args))  # Each is raised in another task, with its own traceback.
+
+
+class Feed:
+    def __init__(self, connect: Connect) -> None:
+        self._connect = connect
+        self._connection: Connection | None = None
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    @contextmanager
+    def subscribe(self, refresh: Refresh, deadline: float) -> Iterator[Subscription]:
+        """The subscription lapses if its first grant has not come by the `deadline`, on the loop's clock."""
+        connection, subscription = self._connected(), Subscription(refresh.stream)
+        subscription.hold_until(deadline)
+        id = connection.join(subscription, refresh)
+        try:
+            yield subscription
+        finally:
+            connection.leave(id)
+            if not connection.subscriptions and not connection.broken:
+                connection.task.cancel()
+                self._connection = None
+
+    async def close(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    def _connected(self) -> Connection:
+        """While a home is down, it is tried a few times a second however many senders are waiting for it."""
+        last = self._connection
+        if last is not None and not last.broken:
+            return last
+        self._connection = Connection(self._connect, after_failure=last is not None)
+        self._tasks.add(self._connection.task)
+        self._connection.task.add_done_callback(self._tasks.discard)
+        return self._connection
+
+
+def _failure(stream: str, result: Result) -> ClientError:
+    if result is Result.UNKNOWN:
+        return Rejected(f"the relay has no stream {stream!r}")
+    return Unreachable("the home cannot answer yet: it may be catching up")

@@ -1,0 +1,107 @@
+"""Many senders on one connection, against a home whose every bulletin the test writes."""
+
+import asyncio
+from contextlib import asynccontextmanager
+
+import msgspec
+import pytest
+from aiohttp import web
+
+from airfare.client import Client, Sender
+from airfare.client.feed import CHANGES_PER_ORDER
+from airfare.daemon.server import serving
+from airfare.model.following import MAX_ORDER_BYTES, Bulletin, Order
+from airfare.model.stream import MAX_NAME_BYTES, Grant, Refresh, State
+
+HOUR_S = 3600
+
+
+class Home:
+    def __init__(self):
+        self.connections, self.orders = [], asyncio.Queue()
+
+    async def serve(self, request):
+        self.connections.append(websocket := web.WebSocketResponse())
+        await websocket.prepare(request)
+        async for message in websocket:
+            self.orders.put_nowait(msgspec.json.decode(message.data, type=Order))
+        return websocket
+
+    async def subscribed(self):
+        while not (order := await self.orders.get()).follow:
+            pass
+        return next(iter(order.follow.items()))
+
+    async def tell(self, *arguments, **options):
+        await self.connections[-1].send_str(msgspec.json.encode(Bulletin(*arguments, **options)).decode())
+
+
+@asynccontextmanager
+async def following(home, client, name):
+    changes = asyncio.Queue()
+    async with Sender(client, name, changes.put_nowait) as sender:
+        sender.follow()
+        id, _ = await home.subscribed()
+        await home.tell({id: active(name, 1)}, alive=True)
+        assert await changes.get() == active(name, 1)
+        yield id, changes
+
+
+def active(name, counter):
+    return Grant(name, (1, counter), State.ACTIVE, 500)
+
+
+@pytest.fixture
+def play(monkeypatch):
+    async def run(story):
+        home, app = Home(), web.Application()
+        app.add_routes([web.get("/v1/grants", home.serve)])
+        async with asyncio.timeout(60), serving(app, "127.0.0.1", 0) as port, Client(f"127.0.0.1:{port}") as client:
+            await story(home, client)
+
+    monkeypatch.setattr("airfare.client.feed.QUIET_S", HOUR_S)
+    monkeypatch.setattr("airfare.client.sender.QUIET_S", HOUR_S)
+    return lambda story: asyncio.run(run(story))
+
+
+def test_streams_join_and_leave_without_a_new_connection(play):
+    async def story(home, client):
+        async with following(home, client, "first"):
+            async with following(home, client, "second") as (id, _):
+                pass
+            assert await home.orders.get() == Order(leave=[id])
+            async with following(home, client, "third"):
+                assert len(home.connections) == 1
+
+    play(story)
+
+
+def test_a_doubt_stalls_only_its_own_stream_which_resumes_only_on_a_new_subscription(play):
+    async def story(home, client):
+        async with following(home, client, "doubted") as (old, changes), following(home, client, "other") as (_, other):
+            await home.tell(alive=True, doubts={old: HOUR_S})
+            assert (await changes.get()).state is State.STALLED
+            await home.tell({old: active("doubted", 2)}, alive=True)
+            new, refresh = await home.subscribed()
+            assert refresh == Refresh("doubted", (1, 1))
+            await home.tell({old: active("doubted", 3)})
+            await home.tell({new: active("doubted", 4)})
+            assert await changes.get() == active("doubted", 4)
+            assert other.empty() and len(home.connections) == 1
+
+    play(story)
+
+
+def test_a_broken_connection_stalls_every_stream(play):
+    async def story(home, client):
+        async with following(home, client, "first") as (_, first), following(home, client, "second") as (_, second):
+            await home.connections[0].close()
+            assert [(await changes.get()).state for changes in (first, second)] == [State.STALLED] * 2
+
+    play(story)
+
+
+def test_the_longest_order_is_one_that_a_home_takes():
+    refresh = Refresh('"' * MAX_NAME_BYTES, (2**63 - 1, 2**63 - 1))
+    order = Order({2**62 + n: refresh for n in range(CHANGES_PER_ORDER)})
+    assert len(msgspec.json.encode(order)) < MAX_ORDER_BYTES
