@@ -13,7 +13,7 @@ MAX_NAME_BYTES = 64
 Name: TypeAlias = Annotated[str, Meta(pattern=rf"\A[!-~]([ -~]{{0,{MAX_NAME_BYTES - 2}}}[!-~])?\Z")]
 """Of a relay, a destination or a stream: printable ASCII."""
 
-Count: TypeAlias = Annotated[int, Meta(ge=0, lt=2**63)]
+Count: TypeAlias = Annotated[int, Meta(ge=0, le=2**63 - 1)]
 
 Version: TypeAlias = tuple[Count, Count]
 """The home's incarnation, and a counter within it."""
