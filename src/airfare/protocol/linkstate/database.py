@@ -4,6 +4,7 @@ Both ends of a link put its facts on their boards, and a receiver passes on to i
 a fact comes by several ways, none with a version: where copies differ, the cautious one counts.
 """
 
+import math
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from itertools import count
@@ -82,15 +83,19 @@ class LinkState:
         self._ingest(self._own, [(key, None) for key in keys])
 
     def measure(self, peer: Peer) -> None:
-        for link in (link_of(self.tag, peer.tag), link_of(peer.tag, self.tag)):
-            if link in self.incident:
-                self.publish(Capacity(link, self._capacity(peer)))
+        """Only a link's guard publishes its capacity, which is that of the direction in which it transmits."""
+        link = link_of(self.tag, peer.tag)
+        if link in self.incident:
+            self.publish(Capacity(link, self._capacity(peer)))
 
     def stored_round(self, peer: Peer) -> int:
-        """The round of our budget that the link's receiver shows on its board."""
-        copies = self._copies_of((Kind.BUDGET, link_of(self.tag, peer.tag), 0))
-        budget = copies.get((Topic.BOARD, peer.tag))
-        return budget.round if isinstance(budget, Budget) else 0
+        """The round of our budget that the link's receiver shows. Rivals can weigh it only beside a capacity."""
+        link, board = link_of(self.tag, peer.tag), (Topic.BOARD, peer.tag)
+        budget = self._copies_of((Kind.BUDGET, link, 0)).get(board)
+        capacity = self._copies_of((Kind.CAPACITY, link, 0)).get(board)
+        if isinstance(budget, Budget) and isinstance(capacity, Capacity) and capacity.kbps:
+            return budget.round
+        return 0
 
     def echoed_round(self, peer: Peer) -> int:
         echo = peer.lane(Topic.VIEW, self.channel).replica.settled(ECHO)
@@ -197,7 +202,7 @@ class LinkState:
         copies = self._copies_of(key)
         if kind == Kind.HEARING:
             return copies.get((Topic.BOARD, subject)) or copies.get((Topic.VIEW, subject))
-        return copies.get(self._own if kind == Kind.CAPACITY else (Topic.BOARD, subject >> 32))
+        return copies.get((Topic.BOARD, subject >> 32))
 
     def _overheard(self, key: Key) -> Fact | None:
         """A fact for a client: from boards only, so that nothing goes round in circles."""
@@ -223,7 +228,7 @@ class LinkState:
             self._refeed(client.feed, client.subjects, set(), self._overheard)
         for tag in sorted(guards):
             self._serve(tag, links)
-        changed = [subject for subject in sorted(before ^ self.incident) if subject >> 32]
+        changed = [subject for subject in sorted(before ^ self.incident) if subject >> 32 == self.tag]
         for link in changed:
             peer = self.peers.by_tag.get(sum(ends_of(link)) - self.tag)
             if link not in self.incident:
@@ -272,7 +277,8 @@ def _cautious(key: Key, copies: Copies) -> Fact | None:
     kind, subject, _ = key
     facts = list(copies.values())
     if kind == Kind.CAPACITY:
-        return min((fact for fact in facts if isinstance(fact, Capacity)), key=lambda fact: fact.kbps)
+        capacities = [fact for fact in facts if isinstance(fact, Capacity)]
+        return min(capacities, key=lambda fact: fact.kbps or math.inf)  # a link that is down would not count at all
     if kind == Kind.BUDGET:
         return max((fact for fact in facts if isinstance(fact, Budget)), key=lambda fact: (fact.kbps, fact.round))
     if kind == Kind.HEARING:
