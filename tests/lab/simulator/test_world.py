@@ -69,7 +69,7 @@ def test_a_sender_stalls_itself_when_its_relay_goes_quiet_and_then_asks_afresh()
     first, stall, again = only(simulation.finish(), record.Rate)
     assert (stall.state, stall.version) == (State.STALLED, first.version)
     assert 1 + QUIET_S - KEEPALIVE_S <= stall.t <= 1 + QUIET_S
-    assert (again.t, again.state, simulation.relay("a").requests[-1]) == (6, State.ACTIVE, Refresh("s"))
+    assert (again.t, again.state, simulation.relay("a").requests[-1]) == (6, State.ACTIVE, Refresh("s", (1, 1)))
 
 
 @pytest.mark.parametrize(
