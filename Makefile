@@ -2,7 +2,7 @@ PYTHON ?= python3
 BIN := .venv/bin
 PLAYER := shaka-player@5.2.12
 
-.PHONY: setup player browser babeld lint test verify demo bench
+.PHONY: setup player browser babeld ns3 lint test verify demo bench
 
 setup: .venv/installed
 
@@ -28,6 +28,17 @@ babeld:
 		|| { apt-get update -qq && apt-get install -qq babeld iproute2; } >/dev/null \
 		|| echo "Could not install babeld and iproute2, so the tests in network namespaces will be skipped."
 
+# The 802.11 air of `airfare simulate --air wifi`. ns-3's wheel has its headers and libraries; its bindings are not used.
+NS3 := .venv/ns3
+ns3: $(BIN)/airfare-ns3
+
+$(BIN)/airfare-ns3: ns3/main.cc ns3/radios.h ns3/traffic.h | $(NS3)
+	$(CXX) -std=c++20 -O2 -Wall -o $@ $< -isystem $(NS3)/ns3/include -L$(NS3)/ns3/lib64 \
+		$(addprefix -lns3.44-,wifi propagation mobility network core) -Wl,--disable-new-dtags,-rpath,'$$ORIGIN/../ns3/ns3/lib64'
+
+$(NS3): | .venv/installed
+	$(BIN)/pip install --quiet --disable-pip-version-check --no-deps --no-compile --constraint constraints.txt --target $@ ns3
+
 lint: setup
 	$(BIN)/ruff check .
 	$(BIN)/ruff format --check .
@@ -35,6 +46,7 @@ lint: setup
 	$(BIN)/lint-imports
 
 test: lint player browser babeld
+	@$(MAKE) --no-print-directory ns3 || echo "Could not build the ns-3 air, so the tests on an 802.11 MAC will be skipped."
 	$(BIN)/pytest -q -n auto -m 'not realtime'
 	$(BIN)/pytest -q -m realtime --dist loadfile -n $$(($$(nproc) / 4))
 
