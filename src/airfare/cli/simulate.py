@@ -1,6 +1,7 @@
 """The commands that run in virtual time."""
 
 from collections import Counter
+from enum import StrEnum
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -14,22 +15,34 @@ if TYPE_CHECKING:
 app = typer.Typer()
 
 
+class Air(StrEnum):
+    FLUID = "fluid"
+    WIFI = "wifi"
+
+
 @app.command()
 def simulate(
     scenario_file: ScenarioFile,
     record_file: Annotated[Path, typer.Option("--record", help="Where to write the record; .gz is compressed.")],
+    air: Annotated[Air, typer.Option(help="`wifi` sends every packet across ns-3's 802.11n.")] = Air.FLUID,
     jobs: Jobs = None,
 ) -> None:
     """Run a scenario in virtual time. The same scenario always gives the same record."""
-    from airfare.lab import files, record, scenario, simulator
+    from airfare.lab import files, record, scenario, simulator, wifi
 
     plan = scenario.load(scenario_file)
     files.check_writable(record_file)
     with _progress_bar() as bar:
         task = bar.add_task(plan.name, total=scenario.WARM_UP_S + plan.duration_s)
-        lines = simulator.simulate(
-            plan, cores(jobs), lambda t: bar.update(task, completed=scenario.WARM_UP_S + t, refresh=True)
-        )
+
+        def show(t: float) -> None:
+            bar.update(task, completed=scenario.WARM_UP_S + t, refresh=True)
+
+        try:
+            lines = wifi.simulate(plan, show) if air is Air.WIFI else simulator.simulate(plan, cores(jobs), show)
+        except wifi.CannotPlay as reason:
+            typer.echo(f"airfare: {reason}", err=True)
+            raise typer.Exit(2) from None
     record.write(lines, record_file)
     typer.echo(f"Simulated {len(plan.relays)} relays for {plan.duration_s:g} s. To judge the record:")
     typer.echo(f"  airfare audit {scenario_file} {record_file}")

@@ -84,11 +84,26 @@ class Cost(_Line, frozen=True):
     pss_mb: float | None = None
 
 
+class Packets(_Line, frozen=True):
+    """On an 802.11 MAC: for each layer, the packets sent in the second up to `t`, and those of them that arrived."""
+
+    stream: str
+    sent: tuple[int, ...]
+    got: tuple[int, ...]
+
+
+class Airtime(_Line, frozen=True):
+    """On an 802.11 MAC: the share of the second up to `t` that control frames took on a relay's busiest channel."""
+
+    relay: str
+    control: float
+
+
 class End(_Line, frozen=True):
     pass
 
 
-Line: TypeAlias = Request | Reply | Rate | Thin | Fault | Prices | Listing | Cost | End
+Line: TypeAlias = Request | Reply | Rate | Thin | Fault | Prices | Listing | Cost | Packets | Airtime | End
 
 _decoder = msgspec.json.Decoder(Line)
 
@@ -149,9 +164,9 @@ class _Names:
                 yield "event", f"The scenario has no event {line.event}"
             if isinstance(self._events[line.event], StreamEvent) == isinstance(line, Fault):
                 yield "event", f"Event {line.event} is not a {'fault' if isinstance(line, Fault) else 'request'}"
-        if isinstance(line, Rate | Thin) and line.stream not in self._streams:
+        if isinstance(line, Rate | Thin | Packets) and line.stream not in self._streams:
             yield "stream", f"The scenario has no stream {line.stream!r}"
-        if isinstance(line, Thin | Prices | Listing | Cost) and line.relay not in self._relays:
+        if isinstance(line, Thin | Prices | Listing | Cost | Airtime) and line.relay not in self._relays:
             yield "relay", f"The scenario has no relay {line.relay!r}"
         if isinstance(line, Rate) and line.state is State.ACTIVE and not self._is_path(line.path or ()):
             yield "path", "An active stream's path must be made of the scenario's links"

@@ -20,6 +20,8 @@ Amount: TypeAlias = Annotated[float, Meta(ge=0, le=1e9)]
 Positive: TypeAlias = Annotated[float, Meta(gt=0, le=1e9)]
 Share: TypeAlias = Annotated[float, Meta(ge=0, le=1)]
 Channel: TypeAlias = Annotated[int, Meta(ge=0, lt=2**31)]
+Dbm: TypeAlias = Annotated[float, Meta(ge=-1000, le=0)]
+Mcs: TypeAlias = Annotated[int, Meta(ge=0, le=7)]
 Disk: TypeAlias = Literal["kept", "empty", "old"]
 
 
@@ -40,6 +42,22 @@ class Site(Struct, frozen=True):
     y_m: float = 0.0
 
 
+class Fade(Struct, frozen=True):
+    """From `t` on, a link has this signal and this fixed rate. Only the 802.11 air knows of it."""
+
+    t: Amount
+    dbm: Dbm
+    mcs: Mcs
+
+
+class Signal(Struct, frozen=True):
+    """What each of two relays receives of the other, on any channel that they share."""
+
+    a: str
+    b: str
+    dbm: Dbm
+
+
 class Link(Struct, frozen=True, omit_defaults=True):
     a: str
     b: str
@@ -47,6 +65,8 @@ class Link(Struct, frozen=True, omit_defaults=True):
     cost: Positive
     mbps: tuple[tuple[Amount, Amount], ...]  # a step function: from when, and the capacity
     back: Positive = 1.0  # the capacity from `b` to `a`, as a multiple of `mbps`
+    mcs: Mcs | None = None  # this and `fades` are for the 802.11 air
+    fades: tuple[Fade, ...] = ()
 
 
 class Hearing(Struct, frozen=True, omit_defaults=True):
@@ -121,6 +141,11 @@ class Scenario(Struct, frozen=True, kw_only=True):
     hears: tuple[Hearing, ...] = ()
     ladders: dict[str, Ladder] = {}
     events: tuple[Event, ...] = ()
+    # The rest is for the 802.11 air.
+    signals: tuple[Signal, ...] = ()
+    rts: bool = False  # RTS/CTS goes before long frames
+    minstrel: bool = False  # Minstrel-HT chooses rates, in place of each link's `mcs`
+    bridged: bool = False  # relays cannot read their radios' counters
 
 
 def load(path: Path) -> Scenario:
@@ -171,7 +196,7 @@ def _relay_problems(scenario: Scenario) -> _Problems:
         seen.add(site.id)
 
 
-def _pair_problems(relays: set[str], where: str, pair: Link | Hearing) -> _Problems:
+def _pair_problems(relays: set[str], where: str, pair: Link | Hearing | Signal) -> _Problems:
     yield from _unknown(relays, f"{where}.a", pair.a)
     yield from _unknown(relays, f"{where}.b", pair.b)
     if pair.a == pair.b:
@@ -189,6 +214,8 @@ def _air_problems(scenario: Scenario, relays: set[str]) -> _Problems:
             yield f"links[{i}].mbps", "The first step must be at time 0"
         if any(early[0] > late[0] for early, late in pairwise(link.mbps)):
             yield f"links[{i}].mbps", "Steps must be sorted by time"
+    for i, signal in enumerate(scenario.signals):
+        yield from _pair_problems(relays, f"signals[{i}]", signal)
     for i, hearing in enumerate(scenario.hears):
         yield from _pair_problems(relays, f"hears[{i}]", hearing)
         if any(begin > end for begin, end in hearing.spans or ()):

@@ -15,11 +15,11 @@ from airfare.lab.simulator.disk import Disk
 from airfare.lab.simulator.driver import Sender
 from airfare.lab.simulator.hazards import Hazards
 from airfare.lab.simulator.processor import Processor
-from airfare.lab.simulator.transmitter import Address, Transmitter
+from airfare.lab.simulator.transmitter import Address, Radio, Transmitter
 from airfare.model.stream import KEEPALIVE_S, QUIET_S, Grant, Reply, Request
 from airfare.protocol.ports import Answer, Output, Send, Thin, Write
 from airfare.protocol.relay import Relay
-from airfare.radio.script import Script, Surveyor
+from airfare.radio.script import Script
 
 KEYS = (bytes(range(32)),)
 WALL_EPOCH_S = 1.8e9
@@ -39,6 +39,7 @@ class Host:
         agenda: Agenda,
         addresses: Mapping[str, Address],
         make_relay: type[Relay],
+        radio: Radio | None = None,
     ) -> None:
         self.name = name = script.relay
         self.relay: Relay | None = None
@@ -52,11 +53,11 @@ class Host:
         self._tiebreaks = count(self._index * TIEBREAKS_PER_HOST)
         self._rng = Random(f"{plan.seed}/{name}/host")
         self.disk = Disk(Random(f"{plan.seed}/{name}/disk"), [each for each in hazards.disks if each.relay == name])
-        self.transmitter = Transmitter(plan, hazards, script, addresses, self._tiebreaks)
+        self.transmitter = radio or Transmitter(plan, hazards, script, addresses, self._tiebreaks)
         self._processor = Processor([each for each in hazards.processors if each.relay == name])
         self._computing = False  # its outputs are not yet ready
         self._gathering = False  # it is taking in all that has waited, and will be polled once for it
-        self._surveyor = Surveyor(script)
+        self._surveyor = self.transmitter.switch_on()
         self._tickets = count(1)
         self._asked: dict[int, Callable[[Reply], None]] = {}
         self._outputs: deque[Output] = deque()
@@ -259,7 +260,7 @@ class Host:
 
     def _boot(self, trust_disk: bool) -> None:
         self._clock_offset = 1000.0 * self._rng.randrange(1, 100)
-        self._surveyor = Surveyor(self.transmitter.script)
+        self._surveyor = self.transmitter.switch_on()
         self.relay = self._make_relay(
             self.name,
             now=self.clock,

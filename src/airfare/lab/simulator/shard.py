@@ -10,13 +10,16 @@ from airfare.lab.scenario import Crash, Event, Heal, Partition, RelayFault, Scen
 from airfare.lab.simulator.agenda import TIEBREAKS_PER_HOST, Agenda, Entry
 from airfare.lab.simulator.hazards import Hazards
 from airfare.lab.simulator.host import Host
-from airfare.lab.simulator.transmitter import Address
+from airfare.lab.simulator.transmitter import Address, Radio
 from airfare.protocol.relay import Relay
 from airfare.radio.script import Script
 
 
 class Shard:
-    """Runs the relays in `teams[number]`. What they send to other teams waits in `outboxes`."""
+    """Runs the relays in `teams[number]`. What they send to other teams waits in `outboxes`.
+
+    Those with no entry in `radios` are in the fluid air.
+    """
 
     def __init__(
         self,
@@ -26,6 +29,7 @@ class Shard:
         teams: Sequence[Sequence[str]],
         number: int,
         make_relay: type[Relay],
+        radios: Mapping[str, Radio] = {},
     ) -> None:
         self.agenda = Agenda()
         self.outboxes: list[list[Entry]] = [[] for _ in teams]
@@ -36,7 +40,8 @@ class Shard:
             for name in teams[k]
         }
         self.hosts = {
-            name: Host(scenario, hazards, scripts[name], self.agenda, addresses, make_relay) for name in teams[number]
+            name: Host(scenario, hazards, scripts[name], self.agenda, addresses, make_relay, radios.get(name))
+            for name in teams[number]
         }
         self._by_index = {self._indices[name]: host for name, host in self.hosts.items()}
         self._homes: dict[str, str] = {}

@@ -2,14 +2,15 @@
 
 from collections.abc import Callable, Iterator, Mapping
 from random import Random
+from typing import Protocol
 
 from msgspec import Struct
 
 from airfare.lab.scenario import Scenario
 from airfare.lab.simulator.agenda import Entry
 from airfare.lab.simulator.hazards import Hazards
-from airfare.protocol.ports import Send
-from airfare.radio.script import Script
+from airfare.protocol.ports import Send, Survey
+from airfare.radio.script import Script, Surveyor
 
 MAX_DATAGRAM_BYTES = 1400
 LATEST_REPLAY_S = 30.0
@@ -20,6 +21,33 @@ class Address(Struct, frozen=True):
 
     index: int
     post: Callable[[Entry], None]
+
+
+class Instruments(Protocol):
+    """What one life of a relay reads its air with."""
+
+    due: float
+    """When to read next."""
+
+    def read(self, now: float) -> Survey | None:
+        """None if there is no news."""
+
+    def next_hop(self, to: str) -> str | None: ...
+
+    def follow(self, script: Script) -> None:
+        """Goes on in amended air."""
+
+
+class Radio(Protocol):
+    """What a host needs of the air. `Transmitter` is the fluid world's."""
+
+    script: Script
+    sent_bytes: int
+
+    def send(self, now: float, send: Send) -> None: ...
+
+    def switch_on(self) -> Instruments:
+        """Called at each start of the relay."""
 
 
 class Transmitter:
@@ -39,6 +67,9 @@ class Transmitter:
         self._addresses = addresses
         self._tiebreaks = tiebreaks
         self._random = Random(f"{scenario.seed}/{script.relay}/air").random
+
+    def switch_on(self) -> Surveyor:
+        return Surveyor(self.script)
 
     def send(self, now: float, send: Send) -> None:
         datagram, control, random, script = send.datagram, self._control, self._random, self.script

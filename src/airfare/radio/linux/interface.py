@@ -5,8 +5,8 @@ import zlib
 from collections.abc import Sequence
 
 from airfare.protocol.ports import Link
+from airfare.radio.discovery import MAX_ADDRESSES, Discovery, Neighbour, Self
 from airfare.radio.linux.capacity import Gauge
-from airfare.radio.linux.discovery import MAX_ADDRESSES, Discovery, Neighbour, Self
 from airfare.radio.linux.kernel import Address, Device
 from airfare.radio.settings import MAX_CHANNEL, InterfaceSettings
 

@@ -10,12 +10,12 @@ from typing import TypeAlias
 
 from airfare.protocol.ports import Link, Send, Survey
 from airfare.radio.base import Listener
+from airfare.radio.frames import BadFrame, Kind
 from airfare.radio.linux import metrics
-from airfare.radio.linux.discovery import BadBeacon
 from airfare.radio.linux.interface import Interface
 from airfare.radio.linux.kernel import Kernel, routing_news
 from airfare.radio.linux.routing import Hop, Routing
-from airfare.radio.linux.wire import EVERYONE, Arrival, Kind, Wire
+from airfare.radio.linux.wire import EVERYONE, Arrival, Wire
 from airfare.radio.settings import LinuxSettings
 
 log = logging.getLogger(__name__)
@@ -163,7 +163,7 @@ class LinuxRadio:
         now = time.monotonic()
         try:
             interface.discovery.hear(now, arrival.source, arrival.datagram)
-        except BadBeacon as reason:
+        except BadFrame as reason:
             metrics.BAD_BEACONS.labels(interface.settings.name).inc()
             if now - self._complained_at > COMPLAIN_S:
                 self._complained_at = now

@@ -4,11 +4,11 @@ import logging
 import socket
 import struct
 from collections.abc import Iterator
-from enum import IntEnum
 
 from msgspec import Struct
 
 from airfare.radio.base import RadioError
+from airfare.radio.frames import Kind
 
 log = logging.getLogger(__name__)
 
@@ -16,11 +16,6 @@ EVERYONE = socket.inet_pton(socket.AF_INET6, "ff02::a1f")
 NETWORK_CONTROL = 48  # the DSCP of routing daemons, which Wi-Fi and bridged radios send first
 LEAST_MTU = 1400 + 1 + 48  # a control datagram, its kind, and the headers
 BATCH = 256  # a flood must not keep the relay from its timers
-
-
-class Kind(IntEnum):
-    BEACON = 0
-    CONTROL = 1
 
 
 class Arrival(Struct, frozen=True):

@@ -5,17 +5,15 @@ that echoes our token proves that its sender heard us, and was alive, when we se
 we believe, so a replayed beacon proves nothing new, and no counter has to survive a restart.
 """
 
-import hashlib
-import hmac
 import math
 import os
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Annotated
 
-import msgspec
 from msgspec import Meta, Struct
 
 from airfare.model.stream import Name
+from airfare.radio.frames import BadFrame, seal, unseal
 from airfare.radio.settings import MAX_CHANNEL
 
 BEACON_S = 1.0
@@ -24,7 +22,7 @@ HEARING_S = 10.0  # multicast is never retried, and a proof takes two beacons: r
 MAX_NEIGHBOURS = 180  # their echoes fill a datagram
 MAX_ADDRESSES = 6
 TOKEN_BYTES = 6
-TAG_BYTES = 16
+PURPOSE = b"airfare beacon"
 
 
 class Self(Struct, frozen=True, array_like=True):
@@ -40,6 +38,7 @@ class _Beacon(Struct, frozen=True, array_like=True):
     sender: Self
     token: Annotated[bytes, Meta(min_length=TOKEN_BYTES, max_length=TOKEN_BYTES)]
     echoes: bytes
+    strain: int = 0  # how its queues on this channel are doing: a `Strain`
 
 
 class Neighbour(Struct, frozen=True):
@@ -48,17 +47,15 @@ class Neighbour(Struct, frozen=True):
     token: bytes
     heard_at: float
     proven_at: float
-
-
-class BadBeacon(Exception):
-    pass
+    strain: int
 
 
 class Discovery:
-    def __init__(self, name: str, keys: Sequence[bytes]) -> None:
+    def __init__(self, name: str, keys: Sequence[bytes], random_bytes: Callable[[int], bytes] = os.urandom) -> None:
         self.keys = keys
         self.deadline = -math.inf  # when the next beacon is due
         self._name = name
+        self._random_bytes = random_bytes
         self._tokens: dict[bytes, float] = {}  # ours, and when each was sent
         self._sent_at = -math.inf
         self._table: dict[str, Neighbour] = {}
@@ -66,14 +63,14 @@ class Discovery:
     def neighbours(self, now: float) -> dict[str, Neighbour]:
         return {name: each for name, each in self._table.items() if now - each.proven_at < HEARING_S}
 
-    def beacon(self, now: float, says: Self) -> bytes:
+    def beacon(self, now: float, says: Self, strain: int = 0) -> bytes:
         self._tokens = {token: at for token, at in self._tokens.items() if now - at < HEARING_S}
         self._table = {name: each for name, each in self._table.items() if now - each.heard_at < HEARING_S}
-        token = os.urandom(TOKEN_BYTES)
+        token = self._random_bytes(TOKEN_BYTES)
         self._tokens[token] = self._sent_at = now
         self.deadline = now + BEACON_S * (1 - token[0] / 1024)  # jittered, or neighbours would fall into step
-        body = msgspec.msgpack.encode(_Beacon(says, token, b"".join(each.token for each in self._table.values())))
-        return _tag(self.keys[0], body) + body
+        echoes = b"".join(each.token for each in self._table.values())
+        return seal(self.keys, PURPOSE, _Beacon(says, token, echoes, strain))
 
     def hear(self, now: float, source: bytes, datagram: bytes) -> None:
         beacon = self._verify(source, datagram)
@@ -89,21 +86,15 @@ class Discovery:
         if not proven or now - proven_at >= HEARING_S:
             self.hurry()
         if known is None or not proven or proven_at >= known.proven_at:
-            self._table[name] = Neighbour(beacon.sender, source, beacon.token, now, proven_at)
+            self._table[name] = Neighbour(beacon.sender, source, beacon.token, now, proven_at, beacon.strain)
 
     def hurry(self) -> None:
         self.deadline = min(self.deadline, self._sent_at + HURRIED_BEACON_S)
 
     def _verify(self, source: bytes, datagram: bytes) -> _Beacon:
-        tag, body = datagram[:TAG_BYTES], datagram[TAG_BYTES:]
-        if not any(hmac.compare_digest(tag, _tag(key, body)) for key in self.keys):
-            raise BadBeacon("it is not signed with the mesh key")
-        try:
-            beacon = msgspec.msgpack.decode(body, type=_Beacon)
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            raise BadBeacon("it is malformed") from error
+        beacon = unseal(self.keys, PURPOSE, datagram, _Beacon)
         if source not in beacon.sender.addresses:
-            raise BadBeacon("it came from another's address")
+            raise BadFrame("it came from another's address")
         return beacon
 
     def _make_room(self, now: float) -> bool:
@@ -111,7 +102,3 @@ class Discovery:
         if len(self._table) >= MAX_NEIGHBOURS and (unproven := self._table.keys() - self.neighbours(now).keys()):
             del self._table[min(unproven, key=lambda name: self._table[name].heard_at)]
         return len(self._table) < MAX_NEIGHBOURS
-
-
-def _tag(key: bytes, body: bytes) -> bytes:
-    return hashlib.blake2b(body, key=key, digest_size=TAG_BYTES, person=b"airfare beacon").digest()

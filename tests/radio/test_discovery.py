@@ -5,7 +5,8 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from airfare.radio.linux.discovery import HEARING_S, MAX_ADDRESSES, MAX_NEIGHBOURS, BadBeacon, Discovery, Self
+from airfare.radio.discovery import HEARING_S, MAX_ADDRESSES, MAX_NEIGHBOURS, Discovery, Self
+from airfare.radio.frames import BadFrame
 
 KEY, NEW_KEY = b"k" * 16, b"n" * 16
 
@@ -90,12 +91,12 @@ def test_a_key_can_be_rotated_one_relay_at_a_time():
     a, b = Peer("a", [NEW_KEY, KEY]), Peer("b", [KEY, NEW_KEY])
     meet(0, a, b)
     assert a.knows(0) and b.knows(0)
-    with pytest.raises(BadBeacon, match="mesh key"):
+    with pytest.raises(BadFrame, match="mesh key"):
         a.tell(1, Peer("c", [KEY]))
 
 
 def test_a_beacon_is_refused_from_another_address():
-    with pytest.raises(BadBeacon, match="address"):
+    with pytest.raises(BadFrame, match="address"):
         Peer("b").discovery.hear(0, b"m" * 16, Peer("a").tell(0))
 
 
@@ -112,6 +113,6 @@ def test_the_fullest_beacon_fits_a_datagram_and_recordings_crowd_nobody_out():
 @given(st.binary(max_size=200))
 def test_garbage_makes_no_neighbour(garbage):
     a = Peer("a")
-    with contextlib.suppress(BadBeacon):
+    with contextlib.suppress(BadFrame):
         a.discovery.hear(0, b"", garbage)
     assert not a.knows(0)
