@@ -4,14 +4,15 @@ import pytest
 
 from airfare.lab.simulator import Simulation
 from airfare.protocol.ports import Send, Thin
-from airfare.protocol.transport.datagram import letter_in
+from airfare.protocol.transport.datagram import message_in
 from airfare.protocol.transport.feed import COPIES, Urgency
-from airfare.protocol.wire import Delta, Offer
+from airfare.protocol.transport.message import Delta
+from airfare.protocol.wire import Offer
 from tests.protocol.meshes import link, mesh, start
 
 
 def offers_in(send):
-    spans = [part for part in letter_in(send.datagram).parts if isinstance(part, Delta)]
+    spans = [part for part in message_in(send.datagram).parts if isinstance(part, Delta)]
     return [entry for span in spans for entry in span.entries if isinstance(entry, Offer)]
 
 

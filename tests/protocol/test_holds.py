@@ -12,11 +12,11 @@ from airfare.lab.audit import check
 from airfare.lab.scenario import Control, Hearing, Stop
 from airfare.lab.simulator import Simulation
 from airfare.model.stream import State
-from airfare.protocol.constants import SILENCE_S
+from airfare.protocol.constants import PROBE_S, SILENCE_S
 from airfare.protocol.linkstate.database import LinkState
 from airfare.protocol.ports import Send
-from airfare.protocol.transport.datagram import letter_in
-from airfare.protocol.wire import Delta, Pong
+from airfare.protocol.transport.datagram import message_in
+from airfare.protocol.transport.message import Delta, Pong
 from tests.protocol.meshes import kept_promises, link, mesh, replies, start
 
 LADDERS = {
@@ -56,15 +56,14 @@ class Adversary:
 
     def _overdue(self, neighbour, relay):
         peer = self._simulation.relay(relay)._roles.peers.by_name.get(neighbour)
-        since = peer and peer.expected_since
-        return bool(since) and self._simulation.hosts[relay].clock - since > SILENCE_S * 0.6
+        return bool(peer) and self._simulation.hosts[relay].clock - (peer.liveness.due_at - PROBE_S) > SILENCE_S * 0.6
 
 
 class Trapper(Adversary):
     """Holds up the budgets on their way to the receivers, and then keeps them from the guards that hear those."""
 
     def delays(self, now, writer, reader, datagram):
-        if not 3 <= now < 3.8 or not any(isinstance(part, Delta) for part in letter_in(datagram).parts):
+        if not 3 <= now < 3.8 or not any(isinstance(part, Delta) for part in message_in(datagram).parts):
             return [0]
         if writer.isupper():
             return [0] if reader == writer.lower() else []
@@ -75,7 +74,7 @@ class Hider(Adversary):
     """For most of a silence, loses each letter in which n tells a unasked that it is busy on channel 1."""
 
     def delays(self, now, writer, reader, datagram):
-        letter = letter_in(datagram)
+        letter = message_in(datagram)
         telling = dict(letter.heads).get(1) and not any(isinstance(part, Pong) for part in letter.parts)
         return [] if (writer, reader) == ("n", "a") and 9 <= now < 9.8 and telling else [0.02]
 

@@ -16,7 +16,7 @@ from airfare.lab.simulator.host import KEYS
 from airfare.model.stream import Cap, Explain, Start, Stop, Stream
 from airfare.protocol.guarding.flow import Flow
 from airfare.protocol.ports import Send
-from airfare.protocol.transport.datagram import Dropped, Keyring, letter_in, postmark
+from airfare.protocol.transport.datagram import Dropped, Header, Keyring, header_of, message_in
 from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.wire import Filed, Kind, Route, Stakes, Topic, encode, link_of, tag_of
 from tests.protocol.meshes import LADDERS, epoch_of, link, mesh, start
@@ -34,7 +34,7 @@ STRINGS = ["", *"abcm", "s", "stopped", "active", "x" * 64, "\N{GRINNING FACE}" 
 
 
 def mutate(rng, value):
-    """Changes one thing, most often deep inside and to another of its type, so that the letter can still be read."""
+    """Changes one thing, most often deep inside and to another of its type, so that the message can still be read."""
     if isinstance(value, list | dict) and value and rng.random() < 0.93:
         keys = list(value) if isinstance(value, dict) else range(len(value))
         (key,) = rng.choices(keys, [len(encode(value[key])) ** 0.7 for key in keys])
@@ -49,18 +49,18 @@ def mutate(rng, value):
     return rng.choice({float: FLOATS, str: STRINGS}.get(type(value), [*FLOATS, None, 1, 2**64 - 1]))
 
 
-def turn_traitor(host, rng, share, worth_it=lambda letter: True):
-    """Some of its letters are changed before they are sealed."""
+def turn_traitor(host, rng, share, worth_it=lambda message: True):
+    """Some of its messages are changed before they are sealed."""
     transmit = host.transmitter.send
 
     def send(now, send):
         datagram = send.datagram
-        if rng.random() < share and worth_it(letter_in(datagram)):
-            letter = msgspec.msgpack.decode(encode(letter_in(datagram)))
+        if rng.random() < share and worth_it(message_in(datagram)):
+            message = msgspec.msgpack.decode(encode(message_in(datagram)))
             for _ in range(rng.randrange(1, 4)):
-                letter = mutate(rng, letter)
-            tag, _, counter = postmark(datagram)
-            datagram = KEYRING.seal(tag, epoch_of(host), counter, letter)
+                message = mutate(rng, message)
+            tag, _, counter = header_of(datagram)
+            datagram = KEYRING.seal(Header(tag, epoch_of(host), counter), encode(message))
         if len(datagram) <= 1400:
             transmit(now, Send(datagram, send.to))
 
@@ -95,7 +95,7 @@ def betray(seed):
 @given(st.integers(0, 2**32))
 @example(144)
 @settings(max_examples=60, deadline=None, derandomize=True)
-def test_no_sealed_letter_ends_a_relay(seed):
+def test_no_sealed_message_ends_a_relay(seed):
     betray(seed)
 
 
@@ -104,7 +104,7 @@ def test_no_stake_or_claim_ends_a_relay(seed):
     starts = [start(0, ends, ends, "news") for ends in ("ac", "ca", "mc", "bm", "am")]
     simulation, rng = Simulation(mesh([link("am", 12), link("mb", 12), link("bc", 12)], *starts)), Random(seed)
     simulation.run_until(5)
-    turn_traitor(simulation.hosts["m"], rng, 0.7, lambda letter: any(map(about_deals, letter.parts)))
+    turn_traitor(simulation.hosts["m"], rng, 0.7, lambda message: any(map(about_deals, message.parts)))
     simulation.finish()
 
 
@@ -125,7 +125,7 @@ def about_deals(part):
 )
 def test_an_entry_that_could_not_be_used_or_passed_on_is_malformed(entry):
     def sealed(*entries):
-        return KEYRING.seal(1, 1, 1, [0, [], [[0, Topic.BOARD, 1, 0, 1, 0, entries]]])
+        return KEYRING.seal(Header(1, 1, 1), encode([0, [], [[0, Topic.BOARD, 1, 0, 1, 0, entries]]]))
 
     KEYRING.open(sealed(), 1)
     with pytest.raises(Dropped, match="malformed"):

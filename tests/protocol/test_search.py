@@ -11,7 +11,7 @@ from airfare.lab.audit.optimum import Problem, solve
 from airfare.model.ladder import MAX_LAYERS
 from airfare.protocol.constants import MAX_CLAIMS, MAX_STAKES
 from airfare.protocol.policy.deals.dealer import search
-from airfare.protocol.transport.feed import SPAN_ROOM
+from airfare.protocol.transport.feed import DELTA_ROOM
 from airfare.protocol.wire import MAX_STAKE_BPS, ROLLS, Claim, Filed, Stake, encode
 
 
@@ -59,7 +59,7 @@ def test_a_deal_fits_and_is_close_to_the_optimum(streams, groups):
 def test_the_largest_claim_fits_in_a_datagram(layers):
     stakes = tuple(Stake(2**32 - 1 - n, ROLLS - 1, MAX_STAKE_BPS) for n in range(int(MAX_STAKES - 1.5 * layers)))
     claim = Claim(2**32 - 1, (2**52, 2**52), tuple((n / 10, n / 10) for n in range(layers)), stakes)
-    assert len(encode(Filed(MAX_CLAIMS, claim))) <= SPAN_ROOM
+    assert len(encode(Filed(MAX_CLAIMS, claim))) <= DELTA_ROOM
 
 
 @pytest.mark.parametrize(

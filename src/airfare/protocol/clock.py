@@ -43,6 +43,10 @@ class Alarm:
     def __init__(self, clock: Clock, action: Callable[[], None]) -> None:
         self.clock, self.action, self.at = clock, action, math.inf
 
+    @property
+    def armed(self) -> bool:
+        return self.at < math.inf
+
     def by(self, at: float) -> None:
         if at < self.at:
             self.at = at

@@ -51,18 +51,22 @@ POLISH_WORK = 200_000  # streams looked at in all: about 0.1 s of a core
 POLISH_SLICE = 5_000  # of them at one go
 SEARCH_GAP_S = 0.006  # between goes, of which there are up to 80, and one for each stream
 
-# Neighbours
-BEAT_S = 0.35  # busy neighbours hear from each other this often
-PROBE_S = 0.45  # a neighbour that is this late is asked for a sign of life, and homes are told to doubt it
-SILENCE_S = 1.05  # and now it is gone. With 8 hops, that leaves 0.5 s of the 3 s in which a sender must stall
-LINGER_S = 2.0  # its air stays taken this much longer, until its senders must have stalled
+# Neighbours. These are the times at the promised hop delay; `transport.timing` stretches them on slower hops.
+HOP_S = 0.18  # the longest flight of a datagram for which the promises about time hold
+STALL_S = 3.0  # the promise: a sender stops this soon after its path breaks
+COPY_GAP_S = 0.015  # between the copies of an urgent datagram, so that one burst of noise does not take them all
+ROUND_TRIP_S = 2 * HOP_S + 4 * COPY_GAP_S  # to a neighbour and back, even if the first copies are lost
+PROBE_S = ROUND_TRIP_S + 2 * COPY_GAP_S  # a neighbour that owes us a datagram for this long is probed
+BEAT_S = PROBE_S - 0.1  # between a busy relay's heartbeats, which leaves room for jitter
+SILENCE_S = PROBE_S + ROUND_TRIP_S + HOP_S  # after two unanswered probes, the neighbour counts as gone
+LINGER_S = STALL_S - SILENCE_S + 0.05  # its air stays taken this much longer, until its senders must have stalled
+BYSTANDER_BEATS = 3  # lost in a row, before we probe a neighbour with which we exchange no stream
 STEADY_S = 30.0  # after losing a neighbour from hearing, before a guard counts on hearing it again
-IDLE_PROBE_S = 15.0  # for a silent neighbour that nothing waits for
-ROUND_TRIP_S = 0.42  # to a neighbour, before asking again
+IDLE_PROBE_S = 15.0  # between probes of a silent neighbour that nothing waits for
 REORDER_S = 0.05  # a gap in a feed that lasts this long is a loss
-ACK_DELAY_S = 0.15  # in the hope of riding with something else
-COPY_GAP_S = 0.015  # between the copies of a hasty datagram
-DEFLATE_BYTES = 100  # a longer letter repeats its links and groups enough to be worth the 20 microseconds
+ACK_DELAY_S = 0.15  # an acknowledgement waits this long for a datagram to ride in
+DELAY_SAMPLES = 3  # round trips in a row that must be slow before timeouts follow, since a pause can stretch one
+DEFLATE_BYTES = 100  # a longer message repeats its links and groups enough to be worth the 20 microseconds
 
 # Guards
 PLAN_GAP_S = 0.15  # between plans, for news of other links
@@ -72,7 +76,6 @@ EAGER_ROUNDS = 2  # with this many under way, only a base layer starts another
 PLAN_GAP_PER_STREAM_S = 0.0002  # so that planning for many streams never takes most of a core
 SPREAD_S = 1.0  # for a new layer to reach every rival
 BID_SPREAD_S = 2.5  # for a new bid, which waits for company at each of three hops, and may be lost at one
-HOP_S = 0.18
 
 # Homes
 DOUBT_S = 0.62  # for an all-clear. A little past the silence, and two doubts in a row still fit 8 hops into 3 s

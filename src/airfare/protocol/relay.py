@@ -64,7 +64,7 @@ class Relay:
             self._roles.home.fail_writes()
 
     def rekey(self, keys: Sequence[bytes]) -> None:
-        self._roles.peers.keyring = Keyring(keys)
+        self._roles.peers.transmitter.keyring = Keyring(keys)
 
     def poll(self, now: float) -> list[Output]:
         self._wake(now)
@@ -114,13 +114,20 @@ class Relay:
         return Roles(peers, self._disk, self._next_hop, trust_disk, self._outputs)
 
     def _wake(self, now: float) -> None:
-        """A relay that finds it has been away trusts nothing from before but its own sessions."""
-        late = now - max(self.deadline, self._clock.now)
-        self._clock.now, peers = now, self._roles.peers
-        if late >= SILENCE_S or peers.counter > MAX_COUNTER or len(peers.by_name) > MAX_PEERS:
+        """A relay that finds it has been away trusts nothing from before but its own sessions.
+
+        One that has verified no neighbour yet has nothing to distrust. That matters because starting afresh is a busy
+        home's longest step, and would otherwise look like the next pause.
+        """
+        away_s = now - max(self.deadline, self._clock.now)
+        self._clock.now = now
+        peers = self._roles.peers
+        given_up_on = away_s >= SILENCE_S and any(peer.epoch for peer in peers)
+        worn_out = peers.transmitter.counter > MAX_COUNTER or len(peers.by_name) > MAX_PEERS
+        if given_up_on or worn_out:
             self._start_afresh()
-        elif late > HOP_S:
-            peers.excuse(late)
+        elif away_s > HOP_S:
+            peers.excuse(away_s)
 
     def _start_afresh(self) -> None:
         old = self._roles
@@ -128,7 +135,7 @@ class Relay:
         old.transit.abandon()
         self._clock, self.deadline = Clock(self._clock.now), math.inf
         self._disk.rewind(self._clock)
-        self._roles = self._begin(old.peers.keyring, trust_disk=False)
+        self._roles = self._begin(old.peers.transmitter.keyring, trust_disk=False)
         self._roles.peers.dropped = old.peers.dropped
         if old.home.ready:
             self._roles.home.resume(old.home)

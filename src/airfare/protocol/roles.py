@@ -12,9 +12,9 @@ from airfare.protocol.ports import NextHop, Output, Survey
 from airfare.protocol.sessions.home import Home
 from airfare.protocol.transport.feed import Change, Urgency
 from airfare.protocol.transport.lane import Lane
+from airfare.protocol.transport.message import Ack, Heads
 from airfare.protocol.transport.peers import Peer, Peers
-from airfare.protocol.transport.post import Heads
-from airfare.protocol.wire import Ack, Filed, Hearing, Kind, Topic
+from airfare.protocol.wire import Filed, Hearing, Kind, Topic
 
 
 class Roles:
@@ -94,11 +94,7 @@ class Roles:
             self.witness.testify(peer)
 
     def _heal(self, peer: Peer) -> None:
-        peer.heard()
-        peer.challenge()
-        peer.expect()
-        for lane in peer.lanes.values():
-            lane.rewind(Urgency.URGENT)
+        peer.heal()
         for guard in self._guards_with(peer):
             guard.linkstate.board.on_reach(peer, anew=True)
 

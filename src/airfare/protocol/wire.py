@@ -398,7 +398,7 @@ Fact: TypeAlias = Hearing | Capacity | Budget | Seat | Row | Prices
 Entry: TypeAlias = Fact | Echo | Open | Ask | Offer | Route | Stakes | Filed | Saved | Manifest | Recall
 
 
-# Letters carry entries.
+# Entries travel in feeds, each with its topic.
 
 
 class Topic(IntEnum):
@@ -408,50 +408,3 @@ class Topic(IntEnum):
     LEDGER = 3  # to a witness
     COPY = 4  # from a witness
     CLAIMS = 5  # to busy neighbours
-
-
-class Delta(Value, frozen=True, tag=0):
-    """The entries of a feed that last changed in the `length` positions after `low`. It had got `further` by then."""
-
-    topic: Topic
-    channel: int
-    low: Serial
-    length: Serial
-    further: Serial
-    entries: tuple[Entry | Gone, ...]
-
-
-class Ack(Value, frozen=True, tag=1):
-    topic: Topic
-    channel: int
-    have: Count
-    missing: bool
-
-
-class Poll(Value, frozen=True, tag=2):
-    """Serves as a probe for life, a challenge against replay, and a read of the boards."""
-
-    number: Count
-
-
-class Pong(Value, frozen=True, tag=3):
-    epoch: Count  # of the relay that polled
-    number: Count
-
-
-class Multicast(Value, frozen=True, tag=4):
-    """Spans for several readers, with the same entries."""
-
-    topic: Topic
-    channel: int
-    readers: tuple[tuple[Count, Serial, Serial, Serial], ...]  # each one's epoch, and its span's three numbers
-    entries: tuple[Entry | Gone, ...]
-
-
-Part: TypeAlias = Delta | Ack | Poll | Pong | Multicast
-
-
-class Message(Value, frozen=True):
-    to: Count  # the reader's epoch, if the writer has verified it; 0 in a letter to many
-    heads: tuple[tuple[int, Count], ...]  # where the writer's board stands on a channel, or 0 if it is idle there
-    parts: tuple[Part, ...]

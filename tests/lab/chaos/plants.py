@@ -5,7 +5,7 @@ from airfare.protocol.guarding.pricebook import PriceBook
 from airfare.protocol.ledger.ledger import Ledger
 from airfare.protocol.linkstate.budget import LinkBudget
 from airfare.protocol.sessions.home import Home
-from airfare.protocol.transport.peers import Peer
+from airfare.protocol.transport.liveness import Liveness
 
 
 def ok_before_any_save(patch):
@@ -36,7 +36,7 @@ def hold_without_echoes(patch):
 
 
 def silence_goes_unnoticed(patch):
-    patch.setattr(Peer, "_watch", lambda peer: None)
+    patch.setattr(Liveness, "_watch", lambda liveness: None)
 
 
 def prices_are_never_saved(patch):

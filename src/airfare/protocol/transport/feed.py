@@ -1,7 +1,7 @@
-"""A table that one relay writes and another mirrors, over datagrams that are lost, repeated and reordered.
+"""A table that one relay writes and another replicates, over datagrams that are lost, repeated and reordered.
 
-Each change takes the next position in the feed. A reader applies entries as they come, so that a loss never holds up
-later news, and knows separately up to where it has missed nothing.
+Each change takes the next position in the feed. A replica applies entries as they come, so that a loss never holds up
+later news, and knows separately up to which position it has missed nothing.
 """
 
 from collections.abc import Callable, Container, Iterator
@@ -12,12 +12,14 @@ from typing import TypeAlias
 
 from airfare.protocol.constants import MAX_KEYS
 from airfare.protocol.transport.datagram import ROOM
-from airfare.protocol.wire import Delta, Entry, Gone, Key, Topic, encode
+from airfare.protocol.transport.message import Delta
+from airfare.protocol.wire import Entry, Gone, Key, Topic, encode
 
-SPAN_ROOM = ROOM - 160  # leaves room for the letter around it
-MAX_EARLY = 512  # spans that came ahead of a gap
+DELTA_ROOM = ROOM - 160  # for a delta's entries, which leaves room for the message around them
+MAX_EARLY = 512  # deltas that came ahead of a gap
 
 Change: TypeAlias = tuple[Key, Entry | None]
+"""A key with its new entry, or with None if it was dropped."""
 
 
 class Urgency(IntEnum):
@@ -28,8 +30,8 @@ class Urgency(IntEnum):
     SURE = 4  # the same, of news so common that four copies would all be lost within a day
 
 
-DELAY_S = (0.3, 0.02, 0.0, 0.0, 0.0)
-COPIES = (1, 1, 2, 4, 6)
+DELAY_S = (0.3, 0.02, 0.0, 0.0, 0.0)  # for each urgency, how long a change waits for others to share its datagram
+COPIES = (1, 1, 2, 4, 6)  # and how many times that datagram is sent
 
 
 def free_slot(taken: Container[int]) -> int:
@@ -38,14 +40,15 @@ def free_slot(taken: Container[int]) -> int:
 
 
 class Feed:
-    """Keys come from a bounded set, so a deletion is simply kept as the key's last change."""
+    """The writer's side. Keys come from a bounded set, so a deletion is simply kept as the key's last change."""
 
     def __init__(self, topic: Topic, channel: int, changed: Callable[[Urgency], None]) -> None:
         self.topic, self.channel, self._changed = topic, channel, changed
         self.entries: dict[Key, Entry] = {}
-        self._positions: dict[Key, int] = {}  # in order
-        self.head = self.sent = 0
-        self.urgency = Urgency.LAZY  # of what is not yet sent
+        self.head = 0  # the position of the last change
+        self.sent = 0  # all changes up to here have been sent once
+        self._urgency = Urgency.LAZY  # the highest among the changes after that
+        self._positions: dict[Key, int] = {}  # of each key's last change, in rising order
 
     def put(self, entry: Entry, urgency: Urgency) -> None:
         key = entry.key
@@ -57,47 +60,66 @@ class Feed:
         if self.entries.pop(key, None) is not None:
             self._advance(key, urgency)
 
+    def rewind(self, position: int, urgency: Urgency) -> None:
+        """Makes news again of all that changed after a position."""
+        self.sent = position
+        self._urgency = max(self._urgency, urgency)
+
+    def news(self) -> tuple[list[Delta], Urgency]:
+        """Takes what has not been sent yet."""
+        news = list(self.since(self.sent)), self._urgency
+        self.sent, self._urgency = self.head, Urgency.LAZY
+        return news
+
+    def since(self, low: int) -> Iterator[Delta]:
+        """All that changed after a position, in deltas that each fit a datagram."""
+        entries: list[Entry | Gone] = []
+        size, high = 0, low
+        for position, entry in self._changes_after(low):
+            more = len(encode(entry))
+            if entries and size + more > DELTA_ROOM:
+                yield self._delta(low, high, entries)
+                entries, size, low = [], 0, high
+            entries.append(entry)
+            size += more
+            high = position
+        if entries:
+            yield self._delta(low, high, entries)
+
     def _advance(self, key: Key, urgency: Urgency) -> None:
         self.head += 1
         self._positions.pop(key, None)
         self._positions[key] = self.head
-        self.urgency = max(self.urgency, urgency)
+        self._urgency = max(self._urgency, urgency)
         self._changed(urgency)
 
-    def news(self) -> tuple[list[Delta], Urgency]:
-        """What has not been sent yet."""
-        news = list(self.since(self.sent)), self.urgency
-        self.sent, self.urgency = self.head, Urgency.LAZY
-        return news
-
-    def since(self, low: int) -> Iterator[Delta]:
+    def _changes_after(self, low: int) -> list[tuple[int, Entry | Gone]]:
         changes = []
         for key, position in reversed(self._positions.items()):
             if position <= low:
                 break
             changes.append((position, self.entries.get(key) or Gone(key)))
-        entries: list[Entry | Gone] = []
-        size, high = 0, low
-        for position, entry in reversed(changes):
-            more = len(encode(entry))
-            if entries and size + more > SPAN_ROOM:
-                yield Delta(self.topic, self.channel, low, high - low, self.head - high, tuple(entries))
-                entries, size, low = [], 0, high
-            entries.append(entry)
-            size, high = size + more, position
-        if entries:
-            yield Delta(self.topic, self.channel, low, high - low, self.head - high, tuple(entries))
+        return changes[::-1]
+
+    def _delta(self, low: int, high: int, entries: list[Entry | Gone]) -> Delta:
+        return Delta(self.topic, self.channel, low, high - low, self.head - high, tuple(entries))
 
 
 class Replica:
+    """The reader's side. Always `solid <= have <= head`.
+
+    A delta leaves out a key that has changed again since, so having every delta up to a position does not yet mean
+    having every change up to it. That is the difference between `have` and `solid`.
+    """
+
     def __init__(self) -> None:
         self.entries: dict[Key, Entry] = {}
-        self.head = 0  # the furthest the feed is known to have got
-        self.have = 0  # every span up to here has come
-        self.solid = 0  # nothing here is older than the feed was at this position
-        self._owed = 0  # the spans up to `have` left out keys that had changed again, up to here
-        self._stamps: dict[Key, int] = {}
-        self._early: list[tuple[int, int, int]] = []  # a heap
+        self.head = 0  # the furthest that the feed is known to have got
+        self.have = 0  # every delta up to here has come
+        self.solid = 0  # no entry is older than it was in the feed at this position
+        self._owed = 0  # the keys that the deltas up to `have` left out have changed by this position
+        self._as_of: dict[Key, int] = {}  # for each key, the end of the latest delta that brought it
+        self._early: list[tuple[int, int, int]] = []  # a heap of the low, high and head of deltas beyond a gap
 
     @property
     def exact(self) -> bool:
@@ -106,34 +128,40 @@ class Replica:
 
     def settled(self, key: Key) -> Entry | None:
         """An entry, once all that was written before it has come too."""
-        return self.entries.get(key) if self._stamps.get(key, 0) <= self.solid else None
+        return self.entries.get(key) if self._as_of.get(key, 0) <= self.solid else None
 
-    def apply(self, span: Delta) -> list[Change]:
-        changes: list[Change] = []
-        high = span.low + span.length
-        head = high + span.further
-        if high <= self.have or len(self._stamps) >= MAX_KEYS:
-            return changes
-        for entry in span.entries:
-            key = entry.key
-            if self._stamps.get(key, 0) < high:
-                self._stamps[key] = high
-                if not isinstance(entry, Gone):
-                    self.entries[key] = entry
-                    changes.append((key, entry))
-                elif self.entries.pop(key, None) is not None:
-                    changes.append((key, None))
+    def apply(self, delta: Delta) -> list[Change]:
+        high, head = delta.high, delta.head
+        if high <= self.have or len(self._as_of) >= MAX_KEYS:
+            return []
+        changes = self._store(delta.entries, high)
         self.head = max(self.head, head)
-        if span.low <= self.have:
-            self._join(high, head)
+        if delta.low <= self.have:
+            self._extend(high, head)
             while self._early and self._early[0][0] <= self.have:
-                self._join(*heappop(self._early)[1:])
+                _, high, head = heappop(self._early)
+                self._extend(high, head)
         elif len(self._early) < MAX_EARLY:
-            heappush(self._early, (span.low, high, head))
+            heappush(self._early, (delta.low, high, head))
         return changes
 
-    def _join(self, high: int, head: int) -> None:
+    def _store(self, entries: tuple[Entry | Gone, ...], as_of: int) -> list[Change]:
+        changes: list[Change] = []
+        for entry in entries:
+            key = entry.key
+            if self._as_of.get(key, 0) >= as_of:
+                continue
+            self._as_of[key] = as_of
+            if not isinstance(entry, Gone):
+                self.entries[key] = entry
+                changes.append((key, entry))
+            elif self.entries.pop(key, None) is not None:
+                changes.append((key, None))
+        return changes
+
+    def _extend(self, high: int, head: int) -> None:
         if high > self.have:
-            self.have, self._owed = high, max(self._owed, head)
+            self.have = high
+            self._owed = max(self._owed, head)
             if high >= self._owed:
                 self.solid = high

@@ -1,32 +1,51 @@
-"""A feed each way between two neighbours, with the acks and repairs that keep their mirrors whole."""
+"""A feed each way between two neighbours, with the acknowledgements and retransmissions that keep replicas whole."""
 
 import math
 from collections import deque
-from typing import TYPE_CHECKING
+from typing import Any, Protocol
 
-from airfare.protocol.clock import Alarm
-from airfare.protocol.constants import ACK_DELAY_S, REORDER_S, ROUND_TRIP_S
+from airfare.protocol.clock import Alarm, Clock
+from airfare.protocol.constants import ACK_DELAY_S, REORDER_S
 from airfare.protocol.transport.feed import DELAY_S, Change, Feed, Replica, Urgency
-from airfare.protocol.wire import Ack, Delta, Topic
+from airfare.protocol.transport.message import Ack, Delta
+from airfare.protocol.transport.outbox import Outbox
+from airfare.protocol.wire import Topic
 
-if TYPE_CHECKING:
-    from airfare.protocol.transport.peers import Peer
+
+class FarEnd(Protocol):
+    """The neighbour, as a lane needs it."""
+
+    clock: Clock
+    outbox: Outbox
+
+    @property
+    def reachable(self) -> bool: ...
+
+    @property
+    def retry_s(self) -> float: ...
+
+    def expect(self) -> None: ...
 
 
 class Lane:
-    """One topic with one neighbour: our feed to it, and our replica of its feed. A board's feed is shared instead."""
+    """One topic with one neighbour: our feed to it, and our replica of its feed.
 
-    def __init__(self, peer: "Peer", topic: Topic, channel: int) -> None:
-        self.peer, self.topic, self.channel = peer, topic, channel
-        self._send_alarm = Alarm(peer.clock, self._send)
+    A board is one feed for all neighbours, so its lanes use only the replica, which reports gaps and acknowledges
+    nothing else.
+    """
+
+    def __init__(self, peer: FarEnd, topic: Topic, channel: int) -> None:
+        self.topic, self.channel, self._peer = topic, channel, peer
+        self.peer: Any = peer
         self.feed = Feed(topic, channel, lambda urgency: self._send_alarm.within(DELAY_S[urgency]))
         self.replica = Replica()
-        self.followed = topic is not Topic.BOARD  # gaps are worth repairing
+        self.followed = topic is not Topic.BOARD  # gaps in the replica are worth repairing
         self._acked = 0
-        self._unacked: deque[tuple[float, int]] = deque()  # when to send again, unless acknowledged this far
-        self._resend_alarm = Alarm(peer.clock, lambda: self.rewind(Urgency.PROMPT))
+        self._in_flight: deque[tuple[float, int]] = deque()  # when to send again, unless acknowledged this far
+        self._gap_below = 0  # the replica's head when a gap was noticed
+        self._send_alarm: Alarm = Alarm(peer.clock, self._send)
+        self._resend_alarm = Alarm(peer.clock, lambda: self.resend(Urgency.PROMPT))
         self._gap_alarm = Alarm(peer.clock, self._report_gap)
-        self._gap_at = 0
 
     def restart(self) -> list[Change]:
         """The neighbour has lost all that we told it, and all that it told us is void."""
@@ -34,50 +53,58 @@ class Lane:
         self._acked = 0
         return [(key, None) for key in void.entries]
 
-    def rewind(self, urgency: Urgency) -> None:
+    # Our feed
+
+    def resend(self, urgency: Urgency) -> None:
         """Sends again all that is not acknowledged."""
-        self._unacked.clear()
+        self._in_flight.clear()
         self._resend_alarm.cancel()
         if self._acked < self.feed.head:
-            self.feed.sent, self.feed.urgency = self._acked, max(self.feed.urgency, urgency)
+            self.feed.rewind(self._acked, urgency)
             self._send_alarm.within(0)
-
-    def on_span(self, span: Delta) -> list[Change]:
-        changes = self.replica.apply(span)
-        if self.topic is not Topic.BOARD:
-            self.peer.owe_ack(self)
-        self.watch_gap()
-        return changes
 
     def on_ack(self, ack: Ack) -> None:
         self._acked = max(self._acked, min(ack.have, self.feed.head))
-        while self._unacked and self._unacked[0][1] <= self._acked:
-            self._unacked.popleft()
+        while self._in_flight and self._in_flight[0][1] <= self._acked:
+            self._in_flight.popleft()
         if ack.missing:
-            self.rewind(Urgency.PROMPT)
+            self.resend(Urgency.PROMPT)
         self._await_ack()
 
-    def watch_gap(self) -> None:
-        if self.replica.exact:
-            self._gap_alarm.cancel()
-        elif self.followed and self._gap_alarm.at == math.inf:
-            self._gap_at = self.replica.head
-            self._gap_alarm.within(REORDER_S)
-
-    def _report_gap(self) -> None:
-        if self.followed and self.peer.alive and self.replica.have < self._gap_at:
-            self.peer.post([Ack(self.topic, self.channel, self.replica.have, True)], Urgency.PROMPT)
-            self._gap_at = self.replica.head
-            self._gap_alarm.within(ROUND_TRIP_S)
-        elif self.peer.alive:
-            self.watch_gap()
-
     def _send(self) -> None:
-        if self.peer.epoch and self.peer.alive and self.feed.sent < self.feed.head:
-            self.peer.post(*self.feed.news())
-            self.peer.expect()
-            self._unacked.append((self.peer.clock.now + ROUND_TRIP_S + ACK_DELAY_S, self.feed.head))
+        peer = self._peer
+        if peer.reachable and self.feed.sent < self.feed.head:
+            peer.outbox.post(*self.feed.news())
+            peer.expect()
+            self._in_flight.append((peer.clock.now + peer.retry_s + ACK_DELAY_S, self.feed.head))
             self._await_ack()
 
     def _await_ack(self) -> None:
-        self._resend_alarm.move(self._unacked[0][0] if self._unacked else math.inf)
+        self._resend_alarm.move(self._in_flight[0][0] if self._in_flight else math.inf)
+
+    # Its feed
+
+    def on_delta(self, delta: Delta) -> list[Change]:
+        changes = self.replica.apply(delta)
+        if self.topic is not Topic.BOARD:
+            self._peer.outbox.acknowledge(Ack(self.topic, self.channel, self.replica.have, missing=False))
+        self.watch_gap()
+        return changes
+
+    def watch_gap(self) -> None:
+        """Reports a gap that reordering does not close, and goes on doing so until it is repaired."""
+        if self.replica.exact:
+            self._gap_alarm.cancel()
+        elif self.followed and not self._gap_alarm.armed:
+            self._gap_below = self.replica.head
+            self._gap_alarm.within(REORDER_S)
+
+    def _report_gap(self) -> None:
+        if not self._peer.reachable:
+            return
+        if self.followed and self.replica.have < self._gap_below:
+            self._peer.outbox.post([Ack(self.topic, self.channel, self.replica.have, missing=True)], Urgency.PROMPT)
+            self._gap_below = self.replica.head
+            self._gap_alarm.within(self._peer.retry_s)
+        else:
+            self.watch_gap()

@@ -1,27 +1,30 @@
-"""Packing: everything arrives, in letters that fit, and news that several need is sent once."""
+"""Packing: everything arrives, in messages that fit, and news that several need is sent once."""
 
 from hypothesis import given
 from hypothesis import strategies as st
+from msgspec import msgpack
 
 from airfare.lab.simulator import Simulation
 from airfare.protocol.ports import Send
-from airfare.protocol.transport.datagram import ROOM, letter_in
+from airfare.protocol.transport.datagram import ROOM, message_in
 from airfare.protocol.transport.feed import COPIES, Urgency
-from airfare.protocol.transport.post import circulars, letters, span_for
-from airfare.protocol.wire import Capacity, Delta, Hearing, Multicast, Topic, encode
+from airfare.protocol.transport.message import Delta, Message, Multicast
+from airfare.protocol.transport.packing import bodies, multicasts
+from airfare.protocol.wire import Capacity, Hearing, Topic
 from tests.protocol.meshes import link, mesh, start
 
 NUMBERS = st.integers(0, 2**53 - 1)
 
 
 @given(st.lists(st.tuples(NUMBERS, NUMBERS, NUMBERS), min_size=1, max_size=200), st.integers(0, 224))
-def test_each_reader_finds_its_own_span_in_circulars_that_fit(numbers, size):
+def test_each_reader_finds_its_own_delta_in_multicasts_that_fit(numbers, size):
     entries = (Hearing(1, "a", (2**31,) * size),)
-    spans = [(2**32 - 1 - n, Delta(Topic.VIEW, 165, *each, entries)) for n, each in enumerate(numbers)]
-    sent = list(letters(0, (), list(circulars(spans))))
-    assert all(len(encode(letter)) <= ROOM for letter in sent)
-    for to, span in spans:
-        assert [found for letter in sent for part in letter.parts if (found := span_for(to, part))] == [span]
+    deltas = [(2**32 - 1 - n, Delta(Topic.VIEW, 165, *each, entries)) for n, each in enumerate(numbers)]
+    sealed = bodies(0, (), list(multicasts(deltas)))
+    assert all(len(body) <= ROOM for body in sealed)
+    sent = [msgpack.decode(body, type=Message) for body in sealed]
+    for to, delta in deltas:
+        assert [found for message in sent for part in message.parts if (found := part.delta_for(to))] == [delta]
 
 
 def test_a_hub_tells_all_its_guards_of_a_hidden_fade_at_once():
@@ -30,7 +33,7 @@ def test_a_hub_tells_all_its_guards_of_a_hidden_fade_at_once():
     simulation, told = Simulation(mesh(links, *starts, duration_s=9)), []
 
     def watch(host, output):
-        for part in letter_in(output.datagram).parts if host.name == "h" and isinstance(output, Send) else ():
+        for part in message_in(output.datagram).parts if host.name == "h" and isinstance(output, Send) else ():
             if isinstance(part, Delta | Multicast) and isinstance(part.entries[-1], Capacity):
                 told.append(sorted(output.to))
 

@@ -1,11 +1,11 @@
-"""A feed and its replica, with spans lost, repeated and reordered at will."""
+"""A feed and its replica, with deltas lost, repeated and reordered at will."""
 
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from hypothesis.stateful import RuleBasedStateMachine, invariant, precondition, rule
 
 from airfare.protocol.transport import feed
-from airfare.protocol.transport.feed import SPAN_ROOM, Feed, Replica, Urgency
+from airfare.protocol.transport.feed import DELTA_ROOM, Feed, Replica, Urgency
 from airfare.protocol.wire import Hearing, Kind, Topic, encode
 
 RELAYS = st.integers(0, 4)
@@ -19,12 +19,12 @@ def new_feed():
     return Feed(Topic.BOARD, 1, lambda urgency: None)
 
 
-class Mirroring(RuleBasedStateMachine):
+class Replication(RuleBasedStateMachine):
     def __init__(self):
         super().__init__()
         self.feed, self.replica = new_feed(), Replica()
         self.history = [{}]  # the table at each position
-        self.spans = []
+        self.deltas = []
         self.told = {}  # the table that the reported changes add up to
         self.newest = {}
 
@@ -40,10 +40,10 @@ class Mirroring(RuleBasedStateMachine):
 
     @rule(repair=st.booleans())
     def send(self, repair):
-        self.spans += self.feed.since(self.replica.have) if repair else self.feed.news()[0]
+        self.deltas += self.feed.since(self.replica.have) if repair else self.feed.news()[0]
 
-    @precondition(lambda self: self.spans)
-    @rule(pick=st.runner().flatmap(lambda self: st.sampled_from(self.spans)))
+    @precondition(lambda self: self.deltas)
+    @rule(pick=st.runner().flatmap(lambda self: st.sampled_from(self.deltas)))
     def deliver(self, pick):
         for key, entry in self.replica.apply(pick):
             if entry is None:
@@ -57,7 +57,7 @@ class Mirroring(RuleBasedStateMachine):
         assert self.told == self.replica.entries
 
     @invariant()
-    def an_exact_mirror_is_the_table_at_one_instant(self):
+    def an_exact_replica_is_the_table_at_one_instant(self):
         assert not self.replica.exact or self.replica.entries == self.history[self.replica.head]
 
     @invariant()
@@ -67,37 +67,37 @@ class Mirroring(RuleBasedStateMachine):
 
     def teardown(self):
         """One repair that gets through is enough, in any order."""
-        for span in reversed(list(self.feed.since(self.replica.have))):
-            self.replica.apply(span)
+        for delta in reversed(list(self.feed.since(self.replica.have))):
+            self.replica.apply(delta)
         assert (self.replica.entries, self.replica.solid) == (self.feed.entries, self.feed.head)
 
 
-TestMirroring = Mirroring.TestCase
-TestMirroring.settings = settings(max_examples=200, stateful_step_count=40, deadline=None)
+TestReplication = Replication.TestCase
+TestReplication.settings = settings(max_examples=200, stateful_step_count=40, deadline=None)
 
 
 @given(st.lists(st.integers(0, 224), max_size=30))
-def test_a_large_table_goes_in_spans_that_each_fit_a_datagram(sizes):
+def test_a_large_table_goes_in_deltas_that_each_fit_a_datagram(sizes):
     table = new_feed()
     for relay, size in enumerate(sizes):
         table.put(hearing(relay, 0, size), Urgency.LAZY)
-    spans = list(table.since(0))
-    assert [entry for span in spans for entry in span.entries] == list(table.entries.values())
-    assert all(sum(len(encode(entry)) for entry in span.entries) <= SPAN_ROOM for span in spans)
+    deltas = list(table.since(0))
+    assert [entry for delta in deltas for entry in delta.entries] == list(table.entries.values())
+    assert all(sum(len(encode(entry)) for entry in delta.entries) <= DELTA_ROOM for delta in deltas)
 
 
 def test_an_entry_is_settled_only_once_all_before_it_has_come():
-    table, replica, spans = new_feed(), Replica(), []
+    table, replica, deltas = new_feed(), Replica(), []
     for relay in (1, 2):
         table.put(last := hearing(relay, 0), Urgency.LAZY)
-        spans += table.news()[0]
-    replica.apply(spans[1])
+        deltas += table.news()[0]
+    replica.apply(deltas[1])
     assert (replica.entries[last.key], replica.settled(last.key)) == (last, None)
-    replica.apply(spans[0])
+    replica.apply(deltas[0])
     assert replica.settled(last.key) == last
 
 
-def test_a_mirror_takes_no_more_keys_than_its_bound(monkeypatch):
+def test_a_replica_takes_no_more_keys_than_its_bound(monkeypatch):
     monkeypatch.setattr(feed, "MAX_KEYS", 10)
     table, replica = new_feed(), Replica()
     for relay in range(100):

@@ -7,7 +7,6 @@ from random import Random
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
-from msgspec import Raw
 
 from airfare.lab.audit import check
 from airfare.lab.scenario import Cap, Crash, Pause, Restart, Resume, Stop
@@ -15,11 +14,14 @@ from airfare.lab.simulator import Simulation
 from airfare.lab.simulator.host import KEYS
 from airfare.model.stream import State
 from airfare.protocol.ports import Send
-from airfare.protocol.transport.datagram import FORMAT, ROOM, WINDOW, Dropped, Keyring, Window, letter_in, postmark
-from airfare.protocol.wire import Message, Poll, encode, tag_of
+from airfare.protocol.transport.datagram import FORMAT, ROOM, Dropped, Header, Keyring, header_of, message_in
+from airfare.protocol.transport.handshake import WINDOW, ReplayWindow
+from airfare.protocol.transport.message import Message, Poll
+from airfare.protocol.wire import encode, tag_of
 from tests.protocol.meshes import epoch_of, mesh, rates, start, wait
 
 NEW_KEY = b"another key"
+FIRST = Header(tag=1, epoch=1, counter=1)
 
 
 def recorded(*events):
@@ -52,7 +54,8 @@ def play(simulation, datagrams):
 def damage(rng, datagram, epoch):
     at = rng.randrange(len(datagram))
     flipped = datagram[:at] + bytes([datagram[at] ^ 1 << rng.randrange(8)]) + datagram[at + 1 :]
-    forged = Keyring([NEW_KEY]).seal(postmark(datagram)[0], epoch, 2**32 - 1, letter_in(datagram), rng.random() < 0.5)
+    header = Header(header_of(datagram).tag, epoch, 2**32 - 1)
+    forged = Keyring([NEW_KEY]).seal(header, encode(message_in(datagram)), rng.random() < 0.5)
     return [flipped, datagram[:at], datagram + b"\0", forged, rng.randbytes(at), bytes([FORMAT]) + rng.randbytes(2000)]
 
 
@@ -62,7 +65,7 @@ def test_damaged_forged_and_repeated_datagrams_are_counted_and_change_nothing():
         simulation.run_until(t)
         arrived = tape[: len(tape) // 2]
         epochs = {tag_of(name): epoch_of(host) for name, host in simulation.hosts.items()}
-        bad = [each for datagram in tape for each in damage(rng, datagram, epochs[postmark(datagram)[0]])] + arrived
+        bad = [each for datagram in tape for each in damage(rng, datagram, epochs[header_of(datagram)[0]])] + arrived
         dropped = play(simulation, bad)
         assert (dropped.total(), dropped.keys()) == (len(bad), {"malformed", "forged", "repeated", "stranger"})
     assert simulation.finish() == undisturbed.finish()
@@ -71,51 +74,51 @@ def test_damaged_forged_and_repeated_datagrams_are_counted_and_change_nothing():
 @given(st.data())
 @settings(max_examples=500, deadline=None)
 def test_whatever_is_sealed_is_either_read_or_dropped(tape, data):
-    body = encode(letter_in(data.draw(st.sampled_from(tape))))
+    body = encode(message_in(data.draw(st.sampled_from(tape))))
     at = data.draw(st.integers(0, len(body)))
     body = body[:at] + data.draw(st.binary(max_size=12)) + body[at + data.draw(st.integers(0, 12)) :]
     with suppress(Dropped):
-        Keyring(KEYS).open(Keyring(KEYS).seal(1, 1, 1, Raw(body)), 1)
+        Keyring(KEYS).open(Keyring(KEYS).seal(FIRST, body), 1)
 
 
 @given(st.data())
 @settings(max_examples=500, deadline=None)
 def test_whatever_is_inflated_is_either_read_or_dropped(data):
-    datagram = Keyring(KEYS).seal(1, 1, 1, Message(0, (), tuple(map(Poll, range(100)))))
+    datagram = Keyring(KEYS).seal(FIRST, encode(Message(0, (), tuple(map(Poll, range(100))))))
     at = data.draw(st.integers(1, len(datagram)))
     with suppress(Dropped):
-        letter_in(datagram[:at] + data.draw(st.binary(max_size=12)) + datagram[at + data.draw(st.integers(0, 12)) :])
+        message_in(datagram[:at] + data.draw(st.binary(max_size=12)) + datagram[at + data.draw(st.integers(0, 12)) :])
 
 
-def test_a_long_letter_is_deflated_but_may_be_no_longer_for_it():
+def test_a_long_message_is_deflated_but_may_be_no_longer_for_it():
     fits, bomb = (Message(0, (), (Poll(1),) * polls) for polls in (ROOM // 4, ROOM))
-    assert Keyring(KEYS).open(sealed := Keyring(KEYS).seal(1, 1, 1, fits), 1) == fits
+    assert Keyring(KEYS).open(sealed := Keyring(KEYS).seal(FIRST, encode(fits)), 1) == fits
     assert len(sealed) < 100
     with pytest.raises(Dropped, match="malformed"):
-        Keyring(KEYS).open(Keyring(KEYS).seal(1, 1, 1, bomb), 1)
+        Keyring(KEYS).open(Keyring(KEYS).seal(FIRST, encode(bomb)), 1)
 
 
 @given(st.integers(0, 63))
 def test_every_bit_of_an_epoch_is_proved_even_when_it_is_left_out(bit):
-    datagram = Keyring(KEYS).seal(1, 7, 1, Message(0, (), ()), introduce=False)
-    assert (postmark(datagram), Keyring(KEYS).open(datagram, 7)) == ((1, 0, 1), Message(0, (), ()))
+    datagram = Keyring(KEYS).seal(Header(1, 7, 1), encode(Message(0, (), ())), with_epoch=False)
+    assert (header_of(datagram), Keyring(KEYS).open(datagram, 7)) == ((1, 0, 1), Message(0, (), ()))
     with pytest.raises(Dropped, match="forged"):
         Keyring(KEYS).open(datagram, 7 ^ 1 << bit)
 
 
 def test_the_epoch_is_left_out_once_neighbours_know_it(tape):
-    assert (bool(postmark(tape[0])[1]), bool(postmark(tape[-1])[1])) == (True, False)
+    assert (bool(header_of(tape[0])[1]), bool(header_of(tape[-1])[1])) == (True, False)
 
 
 @pytest.mark.parametrize("body", [b"\x91" * 1300, b"\x94\x00\x90\x90" + b"\x91" * 1300, b"\xdd\xff\xff\xff\xff"])
-def test_a_bottomless_letter_is_malformed(body):
+def test_a_bottomless_message_is_malformed(body):
     with pytest.raises(Dropped, match="malformed"):
-        Keyring(KEYS).open(Keyring(KEYS).seal(1, 1, 1, Raw(body)), 1)
+        Keyring(KEYS).open(Keyring(KEYS).seal(FIRST, body), 1)
 
 
 @given(st.lists(st.integers(0, 20) | st.integers(WINDOW - 5, WINDOW + 20) | st.integers(0, 2**32)))
 def test_a_counter_is_accepted_once_unless_it_is_too_old_to_tell(counters):
-    window, seen = Window(0), {0}
+    window, seen = ReplayWindow(0), {0}
     for counter in counters:
         assert window.seen(counter) == (counter in seen or counter <= max(seen) - WINDOW)
         if not window.seen(counter):
@@ -152,7 +155,7 @@ def test_a_recording_does_not_keep_a_dead_neighbour_alive():
 def test_the_key_is_rotated_one_relay_at_a_time_without_a_stream_noticing():
     simulation, tape = recorded()
     simulation.run_until(5)
-    old = Keyring(KEYS).seal(tag_of("a"), epoch_of(simulation.hosts["a"]), 10**6, letter_in(tape[-1]))
+    old = Keyring(KEYS).seal(Header(tag_of("a"), epoch_of(simulation.hosts["a"]), 10**6), encode(message_in(tape[-1])))
     for keys in ([*KEYS, NEW_KEY], [NEW_KEY, *KEYS], [NEW_KEY]):
         for relay in "abc":
             simulation.relay(relay).rekey(keys)

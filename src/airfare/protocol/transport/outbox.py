@@ -1,0 +1,40 @@
+"""What waits to be sent to one neighbour at the end of the relay's present step."""
+
+from collections.abc import Callable, Iterable
+
+from airfare.protocol.clock import Alarm, Clock
+from airfare.protocol.constants import ACK_DELAY_S
+from airfare.protocol.transport.feed import Urgency
+from airfare.protocol.transport.message import Ack, Part
+
+
+class Outbox:
+    def __init__(self, clock: Clock, filled: Callable[[], None]) -> None:
+        self.parts: list[Part] = []
+        self.urgency = Urgency.LAZY  # the highest among them
+        self._filled = filled
+        self._acks: dict[tuple[int, int], Ack] = {}  # the latest for each topic and channel
+        self._ack_alarm = Alarm(clock, filled)
+
+    def post(self, parts: Iterable[Part], urgency: Urgency) -> None:
+        self.parts += parts
+        self.urgency = max(self.urgency, urgency)
+        self._filled()
+
+    def acknowledge(self, ack: Ack) -> None:
+        """It rides with whatever is sent next, or goes alone after a delay."""
+        self._acks[ack.topic, ack.channel] = ack
+        self._ack_alarm.within(ACK_DELAY_S)
+
+    def take_parts(self) -> list[Part]:
+        parts, self.parts, self.urgency = self.parts, [], Urgency.LAZY
+        return parts
+
+    def take_acks(self) -> list[Part]:
+        acks, self._acks = self._acks, {}
+        self._ack_alarm.cancel()
+        return list(acks.values())
+
+    def forget_acks(self) -> None:
+        """They speak of the feeds of a life that has ended."""
+        self._acks.clear()

@@ -1,0 +1,41 @@
+"""Packs what is to be sent into messages that each fit a datagram."""
+
+from collections.abc import Iterator, Sequence
+
+from airfare.protocol.transport.datagram import ROOM
+from airfare.protocol.transport.message import Delta, Heads, Message, Multicast, Part
+from airfare.protocol.wire import encode
+
+READER_BYTES = 33  # at most, for each reader of a multicast
+MULTICAST_BYTES = 32  # at most, around its readers and entries
+LONG_LIST_BYTES = 2  # that MessagePack adds to the header of a list of more than 15
+
+
+def split(message: Message) -> Iterator[Message]:
+    """Cuts a message that is too long. The very largest entries leave no room for the heads, which others bring."""
+    to, heads, parts = message.to, message.heads, message.parts
+    room = ROOM - len(encode(Message(to, heads, ()))) - LONG_LIST_BYTES
+    size = first = 0
+    for index, part in enumerate(parts):
+        more = len(encode(part))
+        if size + more > room and index > first:
+            yield Message(to, heads if size <= room else (), parts[first:index])
+            size, first = 0, index
+        size += more
+    yield Message(to, heads if size <= room else (), parts[first:])
+
+
+def bodies(to: int, heads: Heads, parts: Sequence[Part]) -> list[bytes]:
+    """The encoded messages that carry these parts."""
+    message = Message(to, heads, tuple(parts))
+    body = encode(message)
+    return [body] if len(body) <= ROOM else [encode(piece) for piece in split(message)]
+
+
+def multicasts(deltas: Sequence[tuple[int, Delta]]) -> Iterator[Multicast]:
+    """Joins deltas that have the same entries. Each comes with the address of its reader."""
+    _, first = deltas[0]
+    readers = tuple((to, delta.low, delta.length, delta.further) for to, delta in deltas)
+    most = max(1, (ROOM - MULTICAST_BYTES - len(encode(first.entries))) // READER_BYTES)
+    for start in range(0, len(readers), most):
+        yield Multicast(first.topic, first.channel, readers[start : start + most], first.entries)

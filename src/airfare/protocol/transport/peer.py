@@ -1,0 +1,176 @@
+"""One neighbour: its liveness, its epoch, and the lanes that we share with it."""
+
+import math
+from collections.abc import Callable, Iterable
+from typing import Protocol
+
+from airfare.protocol.clock import Clock
+from airfare.protocol.constants import BEAT_S, BYSTANDER_BEATS
+from airfare.protocol.ports import Link
+from airfare.protocol.transport.feed import Change, Urgency
+from airfare.protocol.transport.handshake import Handshake
+from airfare.protocol.transport.lane import Lane
+from airfare.protocol.transport.liveness import Liveness, State
+from airfare.protocol.transport.message import Ack, Heads, Part, Poll
+from airfare.protocol.transport.outbox import Outbox
+from airfare.protocol.transport.timing import RoundTrips, Timing
+from airfare.protocol.wire import Topic, tag_of
+
+
+class Listener(Protocol):
+    """What the transport asks of the layers above it, and tells them."""
+
+    def heads(self, peer: "Peer", in_full: bool) -> Heads:
+        """Where our boards stand, on the channels that we share with it, and then on those that we once did.
+
+        Unless `in_full`, only those whose beats it does not get.
+        """
+
+    def busy_heads(self) -> Heads:
+        """Where our boards stand, on every channel on which we are busy."""
+
+    def needs(self, peer: "Peer") -> bool:
+        """Would we act on its coming back?"""
+
+    def on_changes(self, lane: Lane, changes: list[Change]) -> None:
+        """Our replica of one of its feeds has changed."""
+
+    def on_heads(self, peer: "Peer", heads: Heads, counter: int, answered: int) -> None:
+        """Its datagram `counter` says where its boards stand, in answer to our poll `answered` unless that is 0."""
+
+    def on_gap(self, peer: "Peer", ack: Ack) -> None:
+        """It has missed part of one of our boards."""
+
+    def on_restart(self, peer: "Peer") -> None:
+        """It has a new epoch, and remembers nothing that we told it."""
+
+    def on_reach(self, peer: "Peer") -> None:
+        """Its `alive` or `forgotten` has changed."""
+
+    def on_late(self, peer: "Peer") -> None:
+        """Its `late` has changed."""
+
+
+class Peer:
+    def __init__(
+        self, name: str, clock: Clock, listener: Listener, new_poll: Callable[[], Poll], wake: Callable[["Peer"], None]
+    ) -> None:
+        """`wake` is called when there is something in its outbox."""
+        self.name, self.tag, self.clock = name, tag_of(name), clock
+        self.channels: frozenset[int] = frozenset()  # on which the radio hears it
+        self.link: Link | None = None
+        self.subscriptions = 0  # to our boards; with any, it sends us its heartbeats in turn
+        self.lanes: dict[tuple[Topic, int], Lane] = {}
+        self.outbox = Outbox(clock, lambda: wake(self))
+        self.handshake = Handshake()
+        self.trips = RoundTrips()
+        self.liveness = Liveness(clock, self.trips, self, self._on_liveness)
+        self.on_word: dict[Callable[[], None], None] = {}
+        self._listener, self._new_poll = listener, new_poll
+        self._challenged_at = -math.inf
+
+    @property
+    def alive(self) -> bool:
+        """The radio hears it, and it has not gone silent."""
+        return self.liveness.alive
+
+    @property
+    def late(self) -> bool:
+        """It is overdue, or worse."""
+        return self.liveness.state is not State.ALIVE
+
+    @property
+    def forgotten(self) -> bool:
+        """It has been gone for so long that its senders must have stalled."""
+        return self.liveness.state is State.FORGOTTEN
+
+    @property
+    def linked(self) -> bool:
+        """Can it carry streams now?"""
+        return self.link is not None and self.link.kbps >= 1 and self.liveness.alive
+
+    @property
+    def reachable(self) -> bool:
+        """Would it read what we sent it?"""
+        return self.handshake.epoch != 0 and self.liveness.alive
+
+    @property
+    def needed(self) -> bool:
+        return self._listener.needs(self)
+
+    @property
+    def epoch(self) -> int:
+        """Its present life, or 0 until one is verified."""
+        return self.handshake.epoch
+
+    @property
+    def timing(self) -> Timing:
+        return self.trips.timing
+
+    @property
+    def retry_s(self) -> float:
+        """How long to wait for its answer before asking again."""
+        return self.trips.timing.round_trip_s
+
+    def lane(self, topic: Topic, channel: int = 0) -> Lane:
+        lane = self.lanes.get((topic, channel))
+        if lane is None:
+            lane = self.lanes[topic, channel] = Lane(self, topic, channel)
+        return lane
+
+    def post(self, parts: Iterable[Part], urgency: Urgency) -> None:
+        self.outbox.post(parts, urgency)
+
+    def resend(self, urgency: Urgency) -> None:
+        """Sends again all that it has not acknowledged."""
+        for lane in self.lanes.values():
+            lane.resend(urgency)
+
+    def probe(self) -> None:
+        self.post([self._new_poll()], Urgency.LAZY)
+
+    def challenge(self) -> None:
+        """Polls it in a hurry, at most twice in a round trip, since a recording can provoke this."""
+        if self.clock.now >= self._challenged_at + self.retry_s / 2:
+            self._challenged_at = self.clock.now
+            self.post([self._new_poll()], Urgency.URGENT)
+
+    def expect(self) -> None:
+        """It owes us an answer."""
+        self.liveness.expect(self.timing.probe_s)
+
+    def tune(self, channels: frozenset[int]) -> None:
+        """The radio now hears it on these channels."""
+        self.channels = channels
+        self.liveness.on_radio(bool(channels))
+
+    def heard(self) -> None:
+        self.liveness.on_heard(self._next_beat_within_s())
+
+    def heal(self) -> None:
+        """The radio says that it is back in reach, and either of us may have missed anything meanwhile."""
+        self.heard()
+        self.challenge()
+        self.expect()
+        self.resend(Urgency.URGENT)
+
+    def _next_beat_within_s(self) -> float:
+        """Only streams need a quick verdict. If all who hear a relay probed it for one lost beat, probes would swamp
+        the channel.
+        """
+        if not self.subscriptions:
+            return math.inf
+        flows = self.lanes.get((Topic.FLOWS, 0))
+        if flows and flows.feed.entries:
+            return self.timing.probe_s
+        return self.timing.probe_s + (BYSTANDER_BEATS - 1) * BEAT_S
+
+    def _on_liveness(self, left: State) -> None:
+        entered = self.liveness.state
+        came_back = self.alive and left in (State.SILENT, State.FORGOTTEN)
+        if came_back:
+            self.resend(Urgency.URGENT)
+        if came_back or not self.alive:
+            self._listener.on_reach(self)
+        if State.ALIVE in (left, entered):
+            self._listener.on_late(self)

@@ -1,0 +1,83 @@
+"""Timeouts, which follow the measured round trip to a neighbour."""
+
+from collections import deque
+from dataclasses import dataclass
+from typing import Self
+
+from airfare.model.stream import MAX_HOPS
+from airfare.protocol.constants import (
+    BEAT_S,
+    DELAY_SAMPLES,
+    HOP_S,
+    LINGER_S,
+    PROBE_S,
+    ROUND_TRIP_S,
+    SILENCE_S,
+    STALL_S,
+)
+
+MAX_HOP_S = 2.0  # beyond this no start could be admitted in time, so a slower answer is taken for a pause
+JITTER = 1.1  # the longest flight over the shortest, as we assume it on a slow hop
+MAX_OPEN_POLLS = 32
+
+
+@dataclass(frozen=True, slots=True)
+class Timing:
+    hop_s: float  # the longest flight of a datagram
+    round_trip_s: float  # after this, an answer is not coming
+    probe_s: float  # a neighbour that owes us a datagram for this long is probed
+    silence_s: float  # and after this long it counts as gone
+    doubt_s: float  # a home takes a doubt that has stood this long for a break
+    linger_s: float  # the air of a neighbour that has gone stays taken this long
+
+    @classmethod
+    def at(cls, hop_s: float) -> Self:
+        """Each time grows by the flights that it waits for."""
+        slower_s = hop_s - HOP_S
+        return cls(
+            hop_s=hop_s,
+            round_trip_s=ROUND_TRIP_S + 2 * slower_s,
+            probe_s=PROBE_S + 2 * slower_s,
+            silence_s=SILENCE_S + 5 * slower_s,
+            doubt_s=SILENCE_S - PROBE_S + 0.02 + 3 * slower_s,
+            linger_s=LINGER_S + MAX_HOPS * slower_s,
+        )
+
+
+PROMISED = Timing.at(HOP_S)
+
+assert BEAT_S < PROBE_S, "a neighbour that beats on time is never probed"
+assert PROMISED.probe_s + PROMISED.doubt_s > PROMISED.silence_s, "a home gives up no sooner than the doubting hop"
+assert 2 * PROBE_S + PROMISED.doubt_s + MAX_HOPS * HOP_S <= STALL_S, "a relay may die with the news of a break in hand"
+assert SILENCE_S + LINGER_S >= STALL_S, "air is not handed on while a sender may still be using it"
+
+
+class RoundTrips:
+    """Times our polls of one neighbour."""
+
+    def __init__(self) -> None:
+        self.timing = PROMISED
+        self._sent_at: dict[int, float] = {}  # of the polls that are not answered yet, oldest first
+        self._samples = deque([2 * HOP_S] * DELAY_SAMPLES, maxlen=DELAY_SAMPLES)
+        self._sampled_at = float("-inf")
+
+    @property
+    def unsure(self) -> bool:
+        """The last round trip was too slow for the timeouts, and it takes another to tell a slow hop from a pause."""
+        return self._samples[-1] > self.timing.round_trip_s
+
+    def on_poll(self, number: int, now: float) -> None:
+        self._sent_at[number] = now
+        if len(self._sent_at) > MAX_OPEN_POLLS:
+            del self._sent_at[next(iter(self._sent_at))]
+
+    def on_pong(self, number: int, now: float) -> bool:
+        """True if it gave a sample. Polls that overlap give only one, since one pause holds them all up."""
+        sent_at = self._sent_at.pop(number, None)
+        if sent_at is None or sent_at < self._sampled_at:
+            return False
+        self._sampled_at = now
+        self._samples.append(min(now - sent_at, 2 * MAX_HOP_S))
+        shortest = min(self._samples)
+        self.timing = PROMISED if shortest <= ROUND_TRIP_S else Timing.at(JITTER * shortest / 2)
+        return True

@@ -1,0 +1,34 @@
+"""Numbers, seals and sends the datagrams of one life of a relay."""
+
+from collections.abc import Iterable
+
+from airfare.protocol.clock import Alarm, Clock
+from airfare.protocol.constants import COPY_GAP_S
+from airfare.protocol.ports import Output, Send
+from airfare.protocol.transport.datagram import Header, Keyring
+from airfare.protocol.transport.message import Poll
+
+
+class Transmitter:
+    def __init__(self, tag: int, epoch: int, clock: Clock, keyring: Keyring, outputs: list[Output]) -> None:
+        self.keyring = keyring
+        self.counter = 0  # of the last datagram
+        self.polls = 0  # the number of the last poll
+        self._tag, self._epoch, self._clock, self._outputs = tag, epoch, clock, outputs
+
+    def poll(self) -> Poll:
+        self.polls += 1
+        return Poll(self.polls)
+
+    def send(self, to: tuple[str, ...], bodies: Iterable[bytes], copies: int, with_epoch: bool) -> None:
+        sends = []
+        for body in bodies:
+            self.counter += 1
+            header = Header(self._tag, self._epoch, self.counter)
+            sends.append(Send(self.keyring.seal(header, body, with_epoch), to))
+        self._repeat(sends, copies)
+
+    def _repeat(self, sends: list[Send], copies: int) -> None:
+        self._outputs += sends
+        if copies > 1:
+            Alarm(self._clock, lambda: self._repeat(sends, copies - 1)).within(COPY_GAP_S)

@@ -1,0 +1,14 @@
+from airfare.lab.scenario import Pause, Resume
+from airfare.lab.simulator import Simulation
+from airfare.model.stream import State
+from tests.protocol.meshes import epoch_of, mesh, start
+
+
+def test_a_long_step_just_after_starting_afresh_is_not_taken_for_another_pause():
+    naps = Pause(5, "a"), Resume(6.5, "a"), Pause(6.51, "a"), Resume(8, "a")
+    simulation, epochs = Simulation(mesh(["ab"], start(0, "ab"), *naps)), []
+    for t in 4, 6.505, 12:
+        simulation.run_until(t)
+        epochs.append(epoch_of(simulation.hosts["a"]))
+    assert epochs[0] != epochs[1] == epochs[2]
+    assert simulation.grant("s").state is State.ACTIVE

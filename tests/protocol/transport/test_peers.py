@@ -1,0 +1,109 @@
+"""The life cycles of a neighbour, and lanes over a bad air."""
+
+from random import Random
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from airfare.protocol.constants import HOP_S, PROBE_S, SILENCE_S, STALL_S
+from airfare.protocol.transport.feed import Urgency
+from airfare.protocol.transport.handshake import Trust
+from airfare.protocol.transport.liveness import State
+from airfare.protocol.wire import Capacity, Topic
+from tests.protocol.transport.pair import CHANNEL, Pair, met
+
+
+def test_two_relays_come_to_trust_each_other_and_then_say_nothing():
+    pair = Pair()
+    assert pair.peer_of("a").handshake.state is Trust.UNKNOWN
+    pair.run(2)
+    pair.peer_of("a").challenge()
+    pair.run(1)
+    said = len(pair.sent)
+    pair.run(60)
+    assert [pair.peer_of(name).handshake.state for name in "ab"] == [Trust.MUTUAL] * 2
+    assert len(pair.sent) == said
+
+
+def test_a_recorded_answer_does_not_bring_back_a_life_that_has_ended():
+    pair = met()
+    recording = [datagram for _, sender, datagram in pair.sent if sender == "b"]
+    pair.start("b")
+    pair.run(2)
+    for datagram in recording:
+        pair.ends["a"].receive(datagram)
+    assert (pair.peer_of("a").epoch, pair.ends["a"].listener.restarts) == (pair.ends["b"].epoch, 1)
+
+
+def test_a_neighbour_that_owes_an_answer_is_late_then_silent_and_is_forgotten_once_its_senders_have_stalled():
+    pair = met()
+    peer, began = pair.peer_of("a"), pair.clock.now
+    pair.delays = lambda sender: []
+    peer.expect()
+    for until_s, state in (PROBE_S, State.ALIVE), (SILENCE_S, State.LATE), (STALL_S, State.SILENT):
+        pair.run(began + until_s - 0.001 - pair.clock.now)
+        assert peer.liveness.state is state
+    pair.run(0.1)
+    assert peer.forgotten
+    pair.delays = lambda sender: [0.15]
+    pair.run(1)
+    assert peer.liveness.state is State.ALIVE
+
+
+def test_a_neighbour_that_the_radio_finds_is_in_doubt_until_it_speaks():
+    pair = met()
+    peer = pair.peer_of("a")
+    peer.tune(frozenset())
+    assert peer.liveness.state is State.SILENT
+    peer.tune(CHANNEL)
+    assert peer.liveness.state is State.LATE
+    pair.run(0.31)
+    assert peer.liveness.state is State.ALIVE
+
+
+@pytest.mark.parametrize("hop_s", [0.001, 0.15, HOP_S])
+def test_timeouts_are_the_promised_ones_on_hops_that_are_fast_enough(hop_s):
+    assert met(hop_s).ends["a"].hop_s == HOP_S
+
+
+@pytest.mark.parametrize("hop_s", [0.25, 0.5, 1.0])
+def test_timeouts_follow_a_slow_hop_so_that_an_answer_is_never_late(hop_s):
+    pair = met(hop_s)
+    peer = pair.peer_of("a")
+    assert hop_s <= pair.ends["a"].hop_s <= 1.2 * hop_s
+    peer.probe()
+    peer.expect()
+    for _ in range(50):
+        pair.run(hop_s / 10)
+        assert not peer.late
+
+
+def test_one_pause_of_a_neighbour_does_not_stretch_the_timeouts():
+    pair = met()
+    peer, wakes_at = pair.peer_of("a"), pair.clock.now + 5
+    pair.delays = lambda sender: [max(0.15, wakes_at - pair.clock.now) if sender == "a" else 0.15]
+    peer.expect()
+    for _ in range(100):
+        pair.run(0.1)
+        assert pair.ends["a"].hop_s == HOP_S
+
+
+@given(st.integers(0, 2**32), st.floats(0, 0.6))
+@settings(max_examples=40, deadline=None, derandomize=True)
+def test_a_replica_ends_equal_to_its_feed_whatever_is_lost_repeated_reordered_or_restarted(seed, loss):
+    pair, rng = Pair(), Random(seed)
+    pair.delays = lambda sender: [rng.uniform(0, 1) for _ in range(2) if rng.random() > loss**0.5]
+    feed = pair.peer_of("a").lane(Topic.VIEW).feed
+    for _ in range(60):
+        entry, urgency = Capacity(rng.randrange(6), rng.randrange(100)), rng.choice(list(Urgency))
+        if rng.random() < 0.3:
+            feed.drop(entry.key, urgency)
+        else:
+            feed.put(entry, urgency)
+        if rng.random() < 0.03:
+            pair.start("b")
+        pair.run(rng.uniform(0, 0.4))
+    pair.delays = lambda sender: [0.15]
+    pair.run(10)
+    assert pair.peer_of("b").lane(Topic.VIEW).replica.entries == feed.entries
