@@ -5,7 +5,7 @@ from itertools import count
 
 from airfare.lab import record, scenario
 from airfare.lab.audit import Verdict, audit
-from airfare.model.stream import State
+from airfare.model.stream import Result, State
 
 LADDER = ((500, 50.0), (1000, 70.0), (2000, 82.0), (4000, 91.0))
 
@@ -30,8 +30,8 @@ class Story:
         for channel, ends in enumerate(["ab", "bc", "cd", "de", "ef"]):
             self.link(ends, channel=channel)
 
-    def link(self, ends, *steps, channel=0, cost=1, mbps=10.0):
-        self.links[ends] = scenario.Link(*ends, channel, cost, ((0, mbps), *steps))
+    def link(self, ends, *steps, channel=0, cost=1, mbps=10.0, back=1.0):
+        self.links[ends] = scenario.Link(*ends, channel, cost, ((0, mbps), *steps), back)
 
     def start(self, t, name, path, kbps=500, result="ok", wait=0.5, **options):
         self._paths[name] = path
@@ -41,15 +41,16 @@ class Story:
             self.listed[path[0]][name] = None
         self._ask(scenario.Start(t, name, path[0], path[-1], "news", **options), result, wait)
 
-    def cap(self, t, name, kbps, wait=0.5):
-        self._ask(scenario.Cap(t, name, kbps), "ok", wait)
-        self.listed[self._paths[name][0]][name] = kbps
+    def cap(self, t, name, kbps, wait=0.5, result="ok"):
+        self._ask(scenario.Cap(t, name, kbps), result, wait)
+        if result == "ok":
+            self.listed[self._paths[name][0]][name] = kbps
 
-    def stop(self, t, name, told=True):
-        self._ask(scenario.Stop(t, name), "ok", 0.5)
+    def stop(self, t, name, told=True, wait=0.5):
+        self._ask(scenario.Stop(t, name), "ok", wait)
         self.listed[self._paths[name][0]].pop(name)
         if told:
-            self.tell(t + 0.5, name, State.STOPPED)
+            self.tell(t + wait, name, State.STOPPED)
 
     def rate(self, t, name, kbps, path=None, version=None):
         version = version or (1, next(self._versions))
@@ -57,7 +58,7 @@ class Story:
 
     def tell(self, t, name, state, version=None):
         self.lines.append(record.Rate(t, name, version or (1, next(self._versions)), state, 0, ()))
-        if state.final:
+        if state is State.STOPPED:
             self.listed[self._paths[name][0]].pop(name, None)
 
     def thin(self, t, name, relay, kbps):
@@ -88,7 +89,7 @@ class Story:
             else:
                 exchanges += [
                     record.Request(event.t, i),
-                    *([record.Reply(event.t + wait, i, result)] if result else []),
+                    *([record.Reply(event.t + wait, i, Result(result))] if result else []),
                 ]
         ending = [
             *(record.Listing(self.duration_s, home, streams) for home, streams in self.listed.items()),

@@ -1,6 +1,6 @@
 import pytest
 
-from airfare.lab.scenario import Hearing, Pause
+from airfare.lab.scenario import Pause, Resume
 from airfare.model.stream import State
 
 
@@ -32,100 +32,82 @@ def test_a_start_on_a_broken_route_may_be_refused(story):
     assert story.broken() == set()
 
 
-@pytest.mark.parametrize(
-    ("victim", "late_start", "late_priority", "broken"),
-    [
-        ("late", 2, 0, set()),
-        ("early", 2, 0, {"preemption"}),
-        ("early", 1.2, 0, set()),
-        ("early", 2, 1, set()),
-        ("late", 2, 1, {"preemption"}),
-    ],
-)
-def test_preemption_goes_by_rank(story, victim, late_start, late_priority, broken):
-    story.link("ab", (10, 0.9))
-    story.start(1, "early", "ab")
-    story.start(late_start, "late", "ab", priority=late_priority)
-    story.tell(11, victim, State.PREEMPTED)
-    assert story.broken() == broken
-
-
-def test_no_start_may_evict(story):
-    story.link("ab", mbps=0.9)
-    story.start(1, "humble", "ab")
-    story.tell(20.2, "humble", State.PREEMPTED)
-    story.start(20, "grand", "ab", priority=5)
-    assert story.broken() == {"preemption"}
-
-
-def test_a_link_that_is_down_preempts_nobody(story):
-    story.link("ab", (10, 0))
+def test_a_preempted_stream_is_still_admitted_and_excuses_a_refusal(story):
+    story.link("ab", (3, 0.4), (8, 1.1))
     story.start(1, "s", "ab")
-    story.tell(11, "s", State.PREEMPTED)
-    assert story.broken() == {"preemption"}
-
-
-def test_a_passing_route_that_a_stream_never_used_is_no_reason_to_preempt_it(story):
-    story.reroute_s = 0
-    story.link("ab", (10, 0), (11, 10))
-    story.link("ac", channel=7, cost=5, mbps=0.4)
-    story.start(1, "s", "abc")
-    story.tell(10.5, "s", State.STALLED)
-    story.tell(12.0000006, "s", State.PREEMPTED)
-    assert story.broken() == {"preemption"}
-
-
-def test_a_route_that_changes_while_a_preemption_is_being_saved_still_counts(story):
-    story.reroute_s = 0
-    story.link("ab", (10, 0), (14, 10))
-    story.link("ac", channel=7, cost=5, mbps=0.4)
-    story.start(1, "s", "abc")
-    story.tell(10.5, "s", State.STALLED)
-    story.tell(14.3, "s", State.PREEMPTED)
+    story.tell(4, "s", State.PREEMPTED)
+    story.start(15, "t", "ab", result="refused")
+    story.rate(16, "s", 500)
     assert story.broken() == set()
 
 
-@pytest.mark.parametrize(("heard", "broken"), [(True, set()), (False, {"preemption"})])
-def test_listed_hearing_counts_although_a_relay_has_stopped(story, heard, broken):
-    story.link("ab", channel=9, mbps=1)
-    story.link("ef", channel=9, mbps=1)
-    story.hears += [Hearing("b", "e", 9, ((10.1, 25),))] * heard
-    story.start(1, "early", "fe")
-    story.start(2, "late", "ab")
-    story.fault(Pause(10, "e"))
-    story.tell(11, "late", State.PREEMPTED)
-    story.tell(12, "early", State.STALLED)
+@pytest.mark.parametrize(("asked", "broken"), [(20, set()), (21, {"refusal"})])
+def test_a_stream_that_is_stopped_while_stalled_counts_for_fifteen_seconds(story, asked, broken):
+    story.link("ab", (3, 0))
+    story.link("bc", channel=1, mbps=1)
+    story.start(1, "s", "abc")
+    story.tell(4, "s", State.STALLED)
+    story.stop(5, "s")
+    story.start(asked, "t", "bc", result="refused")
     assert story.broken() == broken
 
 
-def preempted_before_it_ran(story, asked, told):
-    story.reroute_s = 0
-    story.start(asked, "s", "abc", wait=told - asked)
+@pytest.mark.parametrize(("path", "broken"), [("ab", {"refusal"}), ("ba", set())])
+def test_the_slow_way_along_a_lopsided_link_excuses_a_refusal(story, path, broken):
+    story.link("ab", mbps=1, back=0.5)
+    story.start(10, "s", path, result="refused")
+    assert story.broken() == broken
+
+
+def stall_at_a_break_before_a_narrow_link(story):
+    story.link("ab", (5, 0))
+    story.link("bc", channel=1, mbps=1)
+    story.start(1, "s", "abc")
+    story.tell(6, "s", State.STALLED)
+
+
+@pytest.mark.parametrize(("asked", "broken"), [(15.4, {"squeezed"}), (15.6, set())])
+def test_a_stalled_stream_keeps_its_seat_for_ten_seconds(story, asked, broken):
+    stall_at_a_break_before_a_narrow_link(story)
+    story.start(asked, "t", "bc")
+    assert story.broken() == broken
+
+
+def test_a_stream_that_is_being_stopped_keeps_no_seat(story):
+    stall_at_a_break_before_a_narrow_link(story)
+    story.stop(10, "s")
+    story.start(9.8, "t", "bc")
+    assert story.broken() == set()
+
+
+def test_a_stream_that_has_lost_its_route_keeps_no_seat(story):
+    story.reroute_s = 2
+    stall_at_a_break_before_a_narrow_link(story)
+    story.start(10, "t", "bc")
+    assert story.broken() == set()
+
+
+@pytest.mark.parametrize(("resumed", "broken"), [(2.9, {"squeezed"}), (3.1, set())])
+def test_no_seat_is_kept_on_a_link_that_failed_just_before_the_stream_did(story, resumed, broken):
+    stall_at_a_break_before_a_narrow_link(story)
+    story.fault(Pause(2.5, "c"))
+    story.fault(Resume(resumed, "c"))
+    story.start(10, "t", "bc")
+    assert story.broken() == broken
+
+
+def test_a_preempted_stream_keeps_its_seat_too(story):
+    story.link("ab", (5, 0.4), (7, 1))
+    story.start(1, "s", "ab")
+    story.tell(6, "s", State.PREEMPTED)
+    story.start(10, "t", "ab", priority=1)
+    assert story.broken() == {"squeezed"}
+
+
+@pytest.mark.parametrize(("faded", "broken"), [(8.1, set()), (7.9, {"squeezed"})])
+def test_a_stream_that_is_admitted_without_air_must_have_had_room_since_it_asked(story, faded, broken):
+    story.link("ab", (faded, 0.4))
+    story.start(10, "s", "ab", wait=3)
     story.lines.clear()
-    story.tell(told, "s", State.PREEMPTED)
-    return story.broken()
-
-
-@pytest.mark.parametrize(("mbps", "broken"), [(0.52, set()), (0.53, {"preemption"})])
-def test_a_start_that_is_preempted_before_it_runs_is_judged_on_the_route_that_it_asked_on(story, mbps, broken):
-    story.link("ab", (3, 0), (9, 10), (10.2, mbps), (11, 0))
-    assert preempted_before_it_ran(story, asked=10, told=14) == broken
-
-
-def test_a_route_that_had_gone_before_it_asked_is_no_reason_to_preempt_a_start(story):
-    story.link("ab", (3, 0), (9, 10))
-    story.link("ac", channel=7, cost=5, mbps=0.4)
-    assert preempted_before_it_ran(story, asked=10, told=14) == {"preemption"}
-
-
-def test_nor_is_a_detour_that_came_and_went_while_it_waited(story):
-    story.link("ab", (11, 0), (12, 10))
-    story.link("ac", channel=7, cost=5, mbps=0.4)
-    assert preempted_before_it_ran(story, asked=10, told=14) == {"preemption"}
-
-
-@pytest.mark.parametrize("told", [14, 19])
-def test_nor_is_a_detour_that_went_just_after_it_asked(story, told):
-    story.link("ab", (9.9, 0), (10.1, 10))
-    story.link("ac", channel=7, cost=5, mbps=0.4)
-    assert preempted_before_it_ran(story, asked=10, told=told) == {"preemption"}
+    story.tell(13, "s", State.PREEMPTED)
+    assert story.broken() == broken

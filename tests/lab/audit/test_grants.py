@@ -49,6 +49,17 @@ def test_a_relay_may_silence_a_stream_that_it_stalls(story):
     assert story.broken() == set()
 
 
+@pytest.mark.parametrize(("lifted", "broken"), [(9.9, set()), (10.1, {"base"})])
+def test_a_thinning_to_nothing_must_be_lifted_when_its_stream_comes_back(story, lifted, broken):
+    story.link("bc", (5, 0.4), (6, 10), channel=1)
+    story.start(1, "s", "abc")
+    story.thin(5.1, "s", "b", 0)
+    story.tell(5.5, "s", State.PREEMPTED)
+    story.rate(7, "s", 500)
+    story.thin(lifted, "s", "b", None)
+    assert story.broken() == broken
+
+
 @pytest.mark.parametrize("fault", [Pause(10, "c"), Partition(10, ("a", "b"))])
 @pytest.mark.parametrize(("told", "broken"), [(12.9, set()), (13.2, {"stale"})])
 def test_a_stream_that_is_cut_off_must_stall(story, fault, told, broken):
@@ -79,11 +90,29 @@ def test_a_restarted_home_may_wait_for_its_neighbours(story):
 
 
 @pytest.mark.parametrize(("stopped", "broken"), [(16, set()), (17, {"stall"})])
-def test_a_stall_may_come_just_before_a_final_state(story, stopped, broken):
+def test_a_stall_may_come_just_before_a_stop(story, stopped, broken):
     story.start(1, "s", "ab")
     story.tell(15, "s", State.STALLED)
     story.stop(stopped, "s")
     assert story.broken() == broken
+
+
+@pytest.mark.parametrize(("asked", "broken"), [(15, set()), (18, {"stall"})])
+def test_a_stop_that_cannot_be_saved_excuses_a_stall_only_once_it_is_asked_for(story, asked, broken):
+    story.start(1, "s", "cd")
+    story.fault(Pause(2, "a"))
+    story.tell(15, "s", State.STALLED)
+    story.stop(asked, "s", wait=5)
+    assert story.broken() == broken
+
+
+def test_a_stall_does_not_wait_for_a_preemption_to_be_saved(story):
+    story.link("cd", (14, 0.4), channel=2)
+    story.start(1, "s", "cd")
+    story.fault(Pause(2, "a"))
+    story.tell(15, "s", State.STALLED)
+    story.tell(16, "s", State.PREEMPTED)
+    assert story.broken() == {"stall"}
 
 
 def test_an_older_version_is_caught(story):
@@ -102,7 +131,7 @@ def test_only_a_sender_that_stalls_itself_repeats_a_version(story):
     assert [case.t for case in story.verdict().broken["version"]] == [6]
 
 
-def test_a_final_state_is_never_left(story):
+def test_a_stopped_stream_never_comes_back(story):
     story.start(1, "s", "ab")
     story.stop(2, "s")
     story.rate(4, "s", 500)

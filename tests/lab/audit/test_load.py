@@ -28,6 +28,13 @@ def test_both_directions_share_a_link(story):
     assert story.broken() == {"overload"}
 
 
+@pytest.mark.parametrize(("path", "broken"), [("ab", set()), ("ba", {"overload", "queue"})])
+def test_each_direction_of_a_lopsided_link_has_its_own_capacity(story, path, broken):
+    story.link("ab", back=0.3)
+    story.start(1, "s", path, 4000)
+    assert story.broken() == broken
+
+
 @pytest.mark.parametrize(("heard_until", "broken"), [(11.9, set()), (12.1, {"overload"})])
 def test_a_conflict_counts_once_it_has_lasted(story, heard_until, broken):
     story.link("ab", channel=9, mbps=8.2)

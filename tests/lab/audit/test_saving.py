@@ -54,6 +54,22 @@ def test_a_relay_resumes_from_its_prices(story, loaded, disk, broken):
     assert story.broken() == broken
 
 
+@pytest.mark.parametrize("result", ["gone", "refused", "unknown"])
+def test_a_cap_can_only_be_answered_ok(story, result):
+    story.start(1, "s", "ab")
+    story.cap(5, "s", 1000, result=result)
+    assert story.broken() == {"durability"}
+
+
+def test_a_preempted_stream_is_still_listed(story):
+    story.link("ab", (5, 0.4))
+    story.start(1, "s", "ab")
+    story.tell(6, "s", State.PREEMPTED)
+    assert story.broken() == set()
+    story.listed["a"] = {}
+    assert story.broken() == {"durability"}
+
+
 def test_a_request_must_be_answered(story):
     story.start(1, "s", "ab", result=None)
     assert story.broken() == {"answer"}

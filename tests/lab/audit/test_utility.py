@@ -5,7 +5,7 @@ import pytest
 
 from airfare.lab.audit.optimum import solve
 from airfare.lab.audit.run import Run
-from airfare.lab.audit.utility import problem_at
+from airfare.lab.audit.utility import delivered, problem_at
 from airfare.model.stream import State
 
 
@@ -45,10 +45,66 @@ def test_a_calm_must_end_near_the_optimum(story, kbps, broken):
     assert figures.settle_95_s == (None if broken else 2.5)
 
 
-def test_a_lone_stream_may_be_one_layer_short(story):
+def test_not_even_one_layer_is_forgiven(story):
     story.duration_s = 40
     story.start(1, "s", "ab", 2000)
-    assert story.broken() == set()
+    assert story.broken() == {"optimum"}
+
+
+@pytest.mark.parametrize(
+    ("low", "high", "broken"),
+    [
+        pytest.param(10, 10.19, {"optimum"}, id="a wobble is a calm"),
+        pytest.param(10, 10.21, set(), id="more is not"),
+        pytest.param(4.28, 4.3, set(), id="the optimum gets the lowest capacity over 1.02"),
+        pytest.param(4.28, 4.28, {"optimum"}, id="but all of a still link's"),
+    ],
+)
+def test_a_calm_may_wobble(story, low, high, broken):
+    story.duration_s = 40
+    story.link("ab", *((t, high if t % 2 else low) for t in range(1, 40)), mbps=low)
+    story.start(1, "s", "ab", 2000)
+    assert story.broken() == broken
+
+
+@pytest.mark.parametrize(("back", "broken"), [(24.5, {"resume", "optimum"}), (25.5, {"resume"})])
+def test_a_stream_that_comes_back_late_begins_a_new_calm(story, back, broken):
+    story.duration_s = 40
+    story.link("ab", (3, 0.4), (5, 10))
+    story.start(1, "s", "ab")
+    story.tell(4, "s", State.PREEMPTED)
+    story.rate(back, "s", 500)
+    assert story.broken() == broken
+
+
+def test_the_optimum_knows_the_slow_way_along_a_lopsided_link(story):
+    story.duration_s = 40
+    story.link("ab", back=0.25)
+    story.start(1, "s", "ba", 2000)
+    assert story.verdict().figures.calm_share == 1
+
+
+def test_less_than_the_base_layer_costs_utility(story):
+    story.link("ab", (10, 0.25 / 0.95))
+    story.start(1, "s", "ab", weight=3)
+    run = Run(*story.files())
+    assert delivered(run, run.flows[0]).at(11) == pytest.approx(3 * math.log(0.5))
+
+
+def test_outages_and_stranded_streams_are_counted(story):
+    story.start(0, "s", "ab", wait=1)
+    story.tell(7, "s", State.PREEMPTED)
+    story.tell(8, "s", State.STALLED)
+    figures = story.verdict().figures
+    assert (figures.outages, figures.stranded) == (10, 1)
+
+
+def test_a_raise_is_undone_if_it_lasts_under_four_seconds_unless_its_sender_asked(story):
+    story.start(0, "s", "ab")
+    for t, kbps in [(6, 1000), (9.9, 500), (11, 1000), (16, 2000), (17.5, 1000)]:
+        story.rate(t, "s", kbps)
+    story.cap(17, "s", 1000)
+    assert story.verdict().figures.undone == 0.5
 
 
 def test_the_optimum_respects_caps(story):

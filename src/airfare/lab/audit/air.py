@@ -38,6 +38,11 @@ class Air:
     def hops(self, path: Path) -> list[int]:
         return [self.neighbours[a][b] for a, b in pairwise(path)]
 
+    def crossings(self, path: Path) -> list[tuple[int, float]]:
+        """Each link of a path, and its *stretch*: how many of the link's kbps one kbps takes in that direction."""
+        hops = zip(path, self.hops(path), strict=False)
+        return [(i, 1.0 if sender == self.links[i].a else 1 / self.links[i].back) for sender, i in hops]
+
     def name(self, link: int) -> str:
         return f"{self.links[link].a}-{self.links[link].b}"
 

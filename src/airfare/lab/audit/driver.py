@@ -29,8 +29,7 @@ def _requests(run: Run) -> Iterator[Breach]:
     for stream in run.streams.values():
         free = 0.0
         for exchange in stream.exchanges[: 1 if stream.refused else None]:
-            what = f"the {type(exchange.event).__name__.lower()} of {stream.name}"
-            yield from _timing(run, what, max(free, exchange.event.t), exchange.sent)
+            yield from _timing(run, str(exchange), max(free, exchange.event.t), exchange.sent)
             free = exchange.answered
 
 

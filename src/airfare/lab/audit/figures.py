@@ -1,5 +1,6 @@
 """The contract's figures."""
 
+from collections.abc import Iterator
 from itertools import pairwise
 from statistics import fmean
 
@@ -10,12 +11,15 @@ from airfare.lab.audit.load import Loads, Queues
 from airfare.lab.audit.run import ROUNDING, Run
 from airfare.lab.audit.saving import comebacks
 from airfare.lab.audit.signal import Signal
+from airfare.lab.audit.streams import History
 from airfare.lab.audit.utility import Utility, path_load
-from airfare.lab.record import Cost
+from airfare.lab.record import Cost, Rate
 from airfare.model.stream import State
 
 SETTLING_S = 5.0  # a stream's first seconds count neither for `served` nor for `switches`
 FAULT_MEMORY_S = 10.0  # a start meets a fault that ended less than this before it
+UNDONE_S = 4.0  # a raise that lasts less than this gave its viewer only two switches
+STRANDED_S = 20.0
 
 
 class Figures(Struct, frozen=True, kw_only=True):
@@ -27,6 +31,8 @@ class Figures(Struct, frozen=True, kw_only=True):
     reaction_s: float | None = None
     overfull: float | None = None
     switches: float | None = None
+    undone: float | None = None
+    outages: float | None = None
     start_p50_s: float | None = None
     start_p99_s: float | None = None
     calm_share: float | None = None
@@ -43,6 +49,7 @@ class Figures(Struct, frozen=True, kw_only=True):
     streams: int = 0
     refused: int = 0
     preempted: int = 0
+    stranded: int = 0
     priced_restarts: int = 0
 
 
@@ -55,6 +62,8 @@ def measure(run: Run, loads: Loads, queues: Queues, utility: Utility | None) -> 
         "reaction_s": loads.reaction_s(),
         "overfull": _overfull(run),
         "switches": _switches(run),
+        "undone": _undone(run),
+        "outages": _outages(run),
         "start_p50_s": float(np.percentile(waits, 50)) if waits else None,
         "start_p99_s": float(np.percentile(waits, 99)) if waits else None,
         **_costs(run),
@@ -64,7 +73,8 @@ def measure(run: Run, loads: Loads, queues: Queues, utility: Utility | None) -> 
         **{name: round(value, 4) for name, value in measured.items() if value is not None},
         streams=len(streams),
         refused=sum(stream.refused for stream in streams),
-        preempted=sum(stream.while_in(State.PREEMPTED).ever() for stream in streams),
+        preempted=sum(stream.preempted.ever() for stream in streams),
+        stranded=sum(_is_stranded(stream, run.duration_s) for stream in streams),
         priced_restarts=sum(comeback.priced for comeback in comebacks(run)),
     )
 
@@ -100,16 +110,43 @@ def _overfull(run: Run) -> float | None:
     return _ratio(crowded_s, sum(_seconds(run, flow.on) for flow in run.flows))
 
 
-def _switches(run: Run) -> float | None:
-    changes, seconds = 0, 0.0
+def _per_stream_minute(run: Run, count: int) -> float | None:
+    return _ratio(count, sum(_seconds(run, stream.active) for stream in run.streams.values()) / 60)
+
+
+def _layer_changes(run: Run) -> Iterator[tuple[History, Rate, Rate]]:
+    """Each with the rate before and after. Those of a stream's first seconds are left out."""
     for stream in run.streams.values():
-        settled = stream.admitted + SETTLING_S
-        seconds += _seconds(run, stream.active)
-        changes += sum(
-            last.state is rate.state is State.ACTIVE and last.kbps != rate.kbps and settled < rate.t <= run.duration_s
-            for last, rate in pairwise(stream.rates)
-        )
-    return _ratio(changes, seconds / 60)
+        for last, rate in pairwise(stream.rates):
+            changed = last.state is rate.state is State.ACTIVE and last.kbps != rate.kbps
+            if changed and stream.admitted + SETTLING_S < rate.t <= run.duration_s:
+                yield stream, last, rate
+
+
+def _switches(run: Run) -> float | None:
+    return _per_stream_minute(run, sum(1 for _ in _layer_changes(run)))
+
+
+def _undone(run: Run) -> float | None:
+    """A raise that the sender's own cap or stop, or the run's end, may have cut short is not counted."""
+    raises = undone = 0
+    for stream, last, rate in _layer_changes(run):
+        end = rate.t + UNDONE_S
+        interrupted = end > run.duration_s or any(rate.t < exchange.sent <= end for exchange in stream.exchanges)
+        if rate.kbps > last.kbps and not interrupted:
+            raises += 1
+            undone += bool(stream.kbps.between(rate.t, end).min() < rate.kbps)
+    return _ratio(undone, raises)
+
+
+def _outages(run: Run) -> float | None:
+    changes = (change for stream in run.streams.values() for change in pairwise(stream.rates))
+    silenced = (State.STALLED, State.PREEMPTED)
+    return _per_stream_minute(run, sum(last.state is State.ACTIVE and rate.state in silenced for last, rate in changes))
+
+
+def _is_stranded(stream: History, end: float) -> bool:
+    return bool(stream.stalled.at(end) and stream.route.settled(STRANDED_S).at(end))
 
 
 def _start_waits(run: Run) -> list[float]:

@@ -5,7 +5,7 @@ from itertools import pairwise
 from math import inf
 
 from airfare.lab.audit.run import Breach, Run
-from airfare.lab.audit.signal import NEVER, Signal
+from airfare.lab.audit.signal import NEVER, Signal, greatest
 from airfare.lab.audit.streams import History
 from airfare.lab.record import Thin
 from airfare.lab.scenario import Restart
@@ -14,7 +14,7 @@ from airfare.model.stream import State
 MOVE_S = 10.0  # to leave a path that is no longer the route
 NOTICE_S = 3.0  # for a sender to learn of a break
 RESUME_S = 10.0
-ENDING_S = 2.0  # a stream may be silenced this long before it is told its final state
+ENDING_S = 2.0  # a stream may be silenced this long before it is told that it has stopped
 
 
 def base(run: Run) -> Iterator[Breach]:
@@ -33,13 +33,23 @@ def base(run: Run) -> Iterator[Breach]:
         for thin in stream.thins:
             if thin.kbps not in (None, *layers) and not (thin.kbps == 0 and _is_silencing(run, stream, thin)):
                 yield Breach(thin.t, f"{thin.relay} thins {stream.name} to {thin.kbps} kbps")
+        yield from _left_dark(run, stream)
 
 
 def _is_silencing(run: Run, stream: History, thin: Thin) -> bool:
-    """Whether the stream is off that relay, or about to be."""
+    """Whether the stream is stalled or preempted, or is about to be."""
     end = thin.t + NOTICE_S
-    staying = any(thin.relay in path and on.always(thin.t, end) for path, on in stream.paths.items())
-    return end >= run.duration_s or not staying
+    return end >= run.duration_s or not stream.active.always(thin.t, end)
+
+
+def _left_dark(run: Run, stream: History) -> Iterator[Breach]:
+    """A thinning to 0 must be lifted when its stream comes back."""
+    if any(thin.kbps == 0 for thin in stream.thins):
+        dark = greatest(
+            on & ~limit for path, on in stream.paths.items() for relay in path if (limit := stream.thinning(relay))
+        )
+        for t, _ in run.spans(dark.lowest(NOTICE_S)):
+            yield Breach(t, f"{stream.name} has been active for {NOTICE_S:g} s while thinned to 0")
 
 
 def stale(run: Run) -> Iterator[Breach]:
@@ -50,33 +60,36 @@ def stale(run: Run) -> Iterator[Breach]:
 
 def stall(run: Run) -> Iterator[Breach]:
     for stream in run.streams.values():
-        for since, until in run.spans(stream.while_in(State.STALLED)):
-            if not _is_ending(run, stream, since):
-                yield from _needless_stall(run, stream, since, until)
+        for since, until in run.spans(stream.stalled):
+            if min(stream.ended, run.duration_s) <= since + ENDING_S:
+                continue
+            needless = Signal.during(since, until) & could_run(run, stream, since, until) & ~_stop_is_stuck(run, stream)
+            for begin, end in needless.spans():
+                yield Breach(begin, f"{stream.name} is stalled for {end - begin:.2f} s although its route is whole")
 
 
-def _is_ending(run: Run, stream: History, since: float) -> bool:
-    """Whether a stall only silences the stream until its final state has been saved."""
-    if min(stream.ended, run.duration_s) <= since + ENDING_S:
-        return True
-    never_resumed = stream.ended < inf and not stream.active.ever(since, stream.ended)
-    return never_resumed and not run.air.sound_around(stream.start.home).always(since - RESUME_S, since + ENDING_S)
-
-
-def _needless_stall(run: Run, stream: History, since: float, until: float) -> Iterator[Breach]:
+def could_run(run: Run, stream: History, since: float, until: float) -> Signal:
+    """When neither its route nor its home excuses a stream that has had no air between two times."""
     home = stream.start.home
-    could_run = stream.route.whole.lowest(RESUME_S) & stream.route.number.steady(RESUME_S)
+    routed = stream.route.settled(RESUME_S)
     restarts = (t for t, fault in run.air.faults if isinstance(fault, Restart) and fault.relay == home)
     if any(since - NOTICE_S <= t <= until for t in restarts):
-        could_run &= run.air.sound_around(home).lowest(RESUME_S)
-    for begin, end in (could_run & Signal.during(since, until)).spans():
-        yield Breach(begin, f"{stream.name} is stalled for {end - begin:.2f} s although its route is whole")
+        return routed & run.air.sound_around(home).lowest(RESUME_S)
+    return routed
+
+
+def _stop_is_stuck(run: Run, stream: History) -> Signal:
+    """When its stop has been asked for, and a fault near its home may keep that from being saved."""
+    if stream.stop.sent == inf:
+        return NEVER
+    sound = run.air.sound_around(stream.start.home).lowest(RESUME_S + ENDING_S).ahead(ENDING_S)
+    return Signal.during(stream.stop.sent) & ~sound
 
 
 def version(run: Run) -> Iterator[Breach]:
     for stream in run.streams.values():
         for last, rate in pairwise(stream.rates):
-            if last.state.final and rate.state is not last.state:
+            if last.state is State.STOPPED and rate.state is not last.state:
                 yield Breach(rate.t, f"{stream.name} is {rate.state} after it was {last.state}")
             elif rate.version < last.version or (rate.version == last.version and rate.state is not State.STALLED):
                 yield Breach(rate.t, f"{stream.name} applies version {rate.version} after {last.version}")

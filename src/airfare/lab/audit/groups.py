@@ -1,7 +1,7 @@
 """Groups of conflicting links, over time."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from functools import cache
 from itertools import combinations
@@ -42,29 +42,33 @@ class Conflicts:
             for link in cover:
                 self._covers_of[link].append(cover)
 
-    def groups(self, lasting_s: float = 0) -> list[Group]:
-        """All that ever exist, counting only conflicts that have lasted so long."""
-        lasted = cache(lambda when: when.lowest(lasting_s))
+    def groups(
+        self, counted: Callable[[Signal], Signal] = lambda when: when, around: Iterable[int] | None = None
+    ) -> list[Group]:
+        """All that ever exist, or those `around` some links. `counted` says when a conflict counts."""
+        links = set(self._covers_of if around is None else around)
+        counted = cache(counted)
         found: dict[Clique, Group] = {}
-        for cover, fickle in self._covers.items():
-            whens = {pair: lasted(when) for pair, when in fickle.items()}
+        for cover in self._covers_around(links):
+            whens = {pair: counted(when) for pair, when in self._covers[cover].items()}
             for clique in {clique for apart in _arrangements(whens) for clique in _split(cover, apart)}:
-                if clique not in found:
+                if clique not in found and clique & links:
                     needed = {when for pair, when in whens.items() if clique.issuperset(pair)}
                     found[clique] = Group(clique, least(needed))
         return sorted(found.values(), key=lambda group: sorted(group.links))
 
-    def around(self, links: Iterable[int], begin: float, end: float) -> set[Clique]:
-        """The groups of these links, counting every conflict at any time in a span."""
+    def around(self, links: Iterable[int], counts: Callable[[Signal], bool]) -> set[Clique]:
+        """The groups of these links, with the conflicts that `counts` picks."""
         mine = set(links)
         return {
             clique
-            for cover in {cover for link in mine for cover in self._covers_of[link]}
-            for clique in _split(
-                cover, [pair for pair, when in self._covers[cover].items() if not when.ever(begin, end)]
-            )
+            for cover in self._covers_around(mine)
+            for clique in _split(cover, [pair for pair, when in self._covers[cover].items() if not counts(when)])
             if clique & mine
         }
+
+    def _covers_around(self, links: Iterable[int]) -> set[Clique]:
+        return {cover for link in links for cover in self._covers_of[link]}
 
 
 def _arrangements(whens: dict[Pair, Signal]) -> Iterator[list[Pair]]:

@@ -1,10 +1,11 @@
-"""The promises about load: `overload`, `squeezed` and `queue`."""
+"""The promises about load: `overload` and `queue`."""
 
 from collections.abc import Callable, Iterator
 from functools import cache, cached_property
 
 import numpy as np
 
+from airfare.lab.audit.air import Path
 from airfare.lab.audit.groups import Group
 from airfare.lab.audit.run import CEILING, ROUNDING, Breach, Flow, Run, sum_by_link
 from airfare.lab.audit.signal import Signal, instants
@@ -20,10 +21,10 @@ class Loads:
 
     def __init__(self, run: Run) -> None:
         self._run = run
-        self._groups = run.conflicts.groups(lasting_s=GRACE_S)
+        self._groups = run.conflicts.groups(lambda when: when.lowest(GRACE_S))
         self._unbroken = cache(lambda link: run.air.working[link].lowest(GRACE_S))
-        self._sent = self._by_link(lambda flow: flow.stream.kbps * flow.on)
-        self._airtime = cache(lambda link, grace_s: self._sent[link] / run.air.kbps[link].highest(grace_s))
+        self._sent = self.by_link(lambda flow: flow.stream.kbps * flow.on)
+        self._airtime = cache(lambda link, grace_s: self.airtime(link, self._sent[link], grace_s))
 
     def overload(self) -> Iterator[Breach]:
         for group in self._groups:
@@ -31,20 +32,6 @@ class Loads:
             for begin, end in self._run.spans(load > CEILING + ROUNDING):
                 peak = load.between(begin, end).max()
                 yield Breach(begin, f"load up to {peak:.3f} for {end - begin:.2f} s in {self._describe(group, begin)}")
-
-    def squeezed(self) -> Iterator[Breach]:
-        bases = self._by_link(lambda flow: flow.on * Signal.of(flow.stream.base_kbps))
-        airtime = {link: kbps / self._run.air.kbps[link].highest(GRACE_S) for link, kbps in bases.items()}
-        loads = {group: group.load(airtime) for group in self._groups}
-        full = {group: load for group, load in loads.items() if load.values.max() > CEILING + ROUNDING}
-        for flow in self._run.flows:
-            t = flow.stream.admitted
-            if t < self._run.duration_s and flow.on.at(t):
-                load = max(
-                    (load.at(t) for group, load in full.items() if group.links.intersection(flow.hops)), default=0
-                )
-                if load > CEILING + ROUNDING:
-                    yield Breach(t, f"{flow.stream.name} was admitted, and base layers load a group to {load:.3f}")
 
     def reaction_s(self) -> float:
         """The shortest grace for capacities that keeps `overload`."""
@@ -58,20 +45,28 @@ class Loads:
                 steps = enough
         return steps * REACTION_STEP_S
 
+    def groups_on(self, path: Path) -> list[Group]:
+        links = self._run.air.hops(path)
+        return [group for group in self._groups if not group.links.isdisjoint(links)]
+
+    def by_link(self, rate: Callable[[Flow], Signal]) -> dict[int, Signal]:
+        """The kbps on each link, if each flow sends at `rate`."""
+        return sum_by_link(part for flow in self._run.flows for part in self._along(flow, rate(flow)))
+
+    def airtime(self, link: int, kbps: Signal, grace_s: float = GRACE_S) -> Signal:
+        return kbps / self._run.air.kbps[link].highest(grace_s)
+
     def _overloaded(self, group: Group, steps: int) -> bool:
         return any(self._run.spans(self._load(group, steps * REACTION_STEP_S) > CEILING + ROUNDING))
 
     def _load(self, group: Group, grace_s: float) -> Signal:
         return group.load({link: self._airtime(link, grace_s) for link in group.links if link in self._sent})
 
-    def _by_link(self, rate: Callable[[Flow], Signal]) -> dict[int, Signal]:
-        return sum_by_link(part for flow in self._run.flows for part in self._along(flow, rate(flow)))
-
     def _along(self, flow: Flow, kbps: Signal) -> Iterator[tuple[int, Signal]]:
-        for link in flow.hops:
+        for link, stretch in self._run.air.crossings(flow.path):
             if not self._unbroken(link).values.all():
                 kbps *= self._unbroken(link)
-            yield link, kbps
+            yield link, kbps.scaled(stretch)
 
     def _describe(self, group: Group, t: float) -> str:
         airtime = {link: self._airtime(link, GRACE_S).at(t) for link in group.links if link in self._sent}

@@ -12,6 +12,7 @@ from airfare.lab.audit.signal import Array
 
 GAP = 1e-3  # the solver stops when its answer is this close to its bound
 NODES = 50  # or after this many branches, which is the same on every machine
+THOROUGH_NODES = 20_000
 PATIENCE_S = 10.0  # or, on a crowded mesh where the first branch alone takes minutes, after this long
 OUT_OF_TIME = 1  # the status that scipy then gives
 
@@ -30,7 +31,7 @@ class Solution:
     bound: float  # no choice has more utility
 
 
-def solve(problem: Problem) -> Solution:
+def solve(problem: Problem, nodes: int = NODES) -> Solution:
     """A group that base layers alone overload allows nothing above them."""
     if not problem.kbps:
         return Solution([], 0.0)
@@ -44,7 +45,7 @@ def solve(problem: Problem) -> Solution:
     ones = np.ones(len(base))
     utility = np.concatenate(problem.utility)
     limits = LinearConstraint(vstack([tight @ extra, choices]), np.append(0 * room, ones), np.append(room, ones))
-    options = {"mip_rel_gap": GAP, "node_limit": NODES, "time_limit": PATIENCE_S}
+    options = {"mip_rel_gap": GAP, "node_limit": nodes, "time_limit": PATIENCE_S}
     result = milp(-utility, constraints=limits, integrality=1, bounds=Bounds(0, 1), options=options)
     if result.status == OUT_OF_TIME:  # fractions of layers still bound it, and base layers are always a solution
         bound = max(0.0, -milp(-utility, constraints=limits, bounds=Bounds(0, 1)).fun)

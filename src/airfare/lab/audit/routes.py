@@ -25,6 +25,10 @@ class Route:
     number: Signal  # changes just when the route does
     whole: Signal  # there is a route, and all of it works
 
+    def settled(self, last_s: float) -> Signal:
+        """When it has been whole and unchanged for so long."""
+        return self.whole.lowest(last_s) & self.number.steady(last_s)
+
 
 def find_routes(air: Air, wanted: Iterable[Ends]) -> dict[Ends, Route]:
     pairs = sorted(set(wanted))

@@ -6,13 +6,14 @@ from dataclasses import dataclass
 from functools import cached_property
 from typing import TypeVar
 
+import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
 from airfare.lab import record
 from airfare.lab.audit.air import Air, Path
 from airfare.lab.audit.groups import Conflicts, Group
-from airfare.lab.audit.signal import DIGITS, Signal, greatest, least, total
+from airfare.lab.audit.signal import DIGITS, NEVER, Array, Signal, greatest, instants, least, total
 from airfare.lab.audit.streams import History, read_histories
 from airfare.lab.scenario import Fault, Scenario
 
@@ -58,6 +59,17 @@ class Run:
         return ((begin, min(end, self.duration_s)) for begin, end in signal.spans() if begin < self.duration_s)
 
     @cached_property
+    def upsets(self) -> Array:
+        """When any hearing, relay or route changed."""
+        routes = [stream.route.number for stream in self.streams.values()]
+        return np.union1d(instants([NEVER, *self.air.listed, *routes])[1:], [t for t, _ in self.air.faults])
+
+    @cached_property
+    def mesh_changes(self) -> Array:
+        """Those times, and when any capacity changed."""
+        return np.union1d(self.upsets, instants([NEVER, *self.air.kbps])[1:])
+
+    @cached_property
     def flows(self) -> list[Flow]:
         return [self._flow(stream, path, on) for stream in self.streams.values() for path, on in stream.paths.items()]
 
@@ -72,8 +84,12 @@ class Run:
 
     @cached_property
     def carried(self) -> dict[int, Signal]:
-        """The kbps that relays forward onto each link that is ever used."""
-        return sum_by_link(pair for flow in self.flows for pair in zip(flow.hops, flow.forwarded, strict=False))
+        """The kbps that relays forward onto each link that is ever used, stretched where it is lopsided."""
+        return sum_by_link(
+            (link, kbps.scaled(stretch))
+            for flow in self.flows
+            for (link, stretch), kbps in zip(self.air.crossings(flow.path), flow.forwarded, strict=False)
+        )
 
     @cached_property
     def loads(self) -> dict[Group, Signal]:

@@ -10,7 +10,7 @@ from airfare.lab.audit.signal import Signal
 from airfare.lab.audit.streams import History
 from airfare.lab.record import Listing, Prices
 from airfare.lab.scenario import Crash, Restart
-from airfare.model.stream import State
+from airfare.model.stream import Result, State
 
 ANSWER_S = 10.0
 PRICED_S = 10.0
@@ -38,8 +38,9 @@ def _ends_wrongly(stream: History) -> Iterator[Breach]:
     if stream.refused and stream.active.ever(stream.opening.answered):
         yield Breach(stream.opening.answered, f"{stream.name} runs although it was refused")
     for exchange in stream.exchanges:
-        if exchange.result == "gone" and exchange.answered < stream.ended:
-            yield Breach(exchange.answered, f"{stream.name} is gone although it has not ended")
+        may_be_refused = exchange is stream.opening and stream.refused
+        if exchange.result not in (None, Result.OK) and not may_be_refused:
+            yield Breach(exchange.answered, f"{exchange} was answered `{exchange.result}`")
 
 
 def _passes_its_cap(stream: History) -> Iterator[Breach]:
@@ -56,12 +57,9 @@ def _disagreement(listing: Listing, stream: History) -> str | None:
     t = listing.t
     if stream.name not in listing.streams:
         live = stream.opening.acknowledged < t < min(stream.stop.sent, stream.ended)
-        being_told = stream.first(State.PREEMPTED) < inf and all(
-            r.state is not State.ACTIVE for r in stream.rates if r.t > t
-        )
-        return f"does not list {stream.name}" if live and not being_told else None
-    if not stream.opening.sent <= t <= min(stream.stop.acknowledged, stream.first(State.STOPPED)):
-        return f"lists {stream.name}, which is not running"
+        return f"does not list {stream.name}" if live else None
+    if not stream.opening.sent <= t <= min(stream.stop.acknowledged, stream.ended):
+        return f"lists {stream.name}, which has ended or has not begun"
     saved = [inf, *(kbps for exchange, kbps in stream.caps if exchange.acknowledged < t)][-1]
     pending = [kbps for exchange, kbps in stream.caps if exchange.sent <= t <= exchange.answered]
     if (listing.streams[stream.name] or inf) not in (saved, *pending):
@@ -77,8 +75,7 @@ def answer(run: Run) -> Iterator[Breach]:
                 continue
             overdue = run.air.sound_around(stream.start.home).lowest(ANSWER_S) & Signal.during(due, end)
             for t, _ in list(overdue.spans())[:1]:
-                kind = type(exchange.event).__name__.lower()
-                yield Breach(t, f"the {kind} of {stream.name} had no answer for {end - exchange.sent:.1f} s")
+                yield Breach(t, f"{exchange} had no answer for {end - exchange.sent:.1f} s")
 
 
 @dataclass(frozen=True)

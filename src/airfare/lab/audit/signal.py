@@ -54,6 +54,12 @@ class Signal:
     def ever(self, begin: float = -inf, end: float = inf) -> bool:
         return bool(self.between(begin, end).any())
 
+    def true_until(self, t: float) -> float:
+        """The first instant from `t` on at which it is zero."""
+        first = self._index(t)
+        zeros = np.flatnonzero(self.values[first:] == 0)
+        return max(t, float(self.times[first + zeros[0]])) if len(zeros) else inf
+
     def spans(self) -> Iterator[Span]:
         """The stretches in which it is not zero."""
         truth = self > 0
@@ -73,6 +79,13 @@ class Signal:
     def steady(self, last_s: float) -> "Signal":
         """True where it has not changed in the last `last_s` seconds."""
         return combine(np.equal, self.highest(last_s), self.lowest(last_s))
+
+    def scaled(self, factor: float) -> "Signal":
+        return self if factor == 1 else _merged(self.times, self.values * factor)
+
+    def ahead(self, by_s: float) -> "Signal":
+        """At each instant, the value that it will have `by_s` seconds later."""
+        return Signal((self.times - by_s).round(DIGITS), self.values)
 
     def equals(self, value: float) -> "Signal":
         return _merged(self.times, self.values == value)

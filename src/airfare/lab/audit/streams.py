@@ -13,6 +13,10 @@ from airfare.lab.scenario import Cap, Crash, Start, Stop, StreamEvent
 from airfare.model.ladder import Ladder
 from airfare.model.stream import Result, State
 
+RANK_TIE_S = 0.25
+UNHEARD_STOP_S = 9.0
+"""News of a stop does not cross a break, so a stream that is stopped while stalled counts for 15 s in place of 6."""
+
 
 @dataclass
 class Exchange:
@@ -22,6 +26,9 @@ class Exchange:
     sent: float = inf
     answered: float = inf
     result: Result | None = None
+
+    def __str__(self) -> str:
+        return f"the {type(self.event).__name__.lower()} of {self.event.stream}"
 
     @property
     def acknowledged(self) -> float:
@@ -68,19 +75,38 @@ class History:
         """As last acknowledged."""
         return Signal.of(inf, ((exchange.answered, kbps) for exchange, kbps in self.caps if exchange.result == "ok"))
 
-    @cached_property
+    @property
     def admitted(self) -> float:
-        return self.first(State.ACTIVE)
+        """When it got its first grant, which need not be an active one."""
+        return self.rates[0].t if self.rates and not self.refused else inf
 
     @cached_property
     def ended(self) -> float:
-        return min(
-            self.first(State.PREEMPTED), self.first(State.STOPPED), self.opening.answered if self.refused else inf
-        )
+        return self.opening.answered if self.refused else self.first(State.STOPPED)
 
     @cached_property
     def active(self) -> Signal:
         return self.while_in(State.ACTIVE)
+
+    @cached_property
+    def stalled(self) -> Signal:
+        return self.while_in(State.STALLED)
+
+    @cached_property
+    def preempted(self) -> Signal:
+        return self.while_in(State.PREEMPTED)
+
+    @cached_property
+    def waiting(self) -> Signal:
+        """When it was admitted, and had no air."""
+        return self.stalled | self.preempted
+
+    @cached_property
+    def wanted_routes(self) -> dict[Path, Signal]:
+        """When relays may have thought that it wanted air on each of its routes."""
+        stopped_while_stalled = self.ended < inf and self.stalled.at(self.ended - 1e-6)
+        wanted = Signal.during(self.opening.sent, self.ended + UNHEARD_STOP_S * stopped_while_stalled)
+        return {path: routed & wanted for path, routed in self.route.paths.items()}
 
     @cached_property
     def kbps(self) -> Signal:
@@ -92,6 +118,15 @@ class History:
         held = [(rate.t, rate.path if rate.state is State.ACTIVE else None) for rate in self.rates]
         used = dict.fromkeys(path for _, path in held if path)
         return {path: Signal.of(0, ((t, then == path) for t, then in held)) for path in used}
+
+    def may_outrank(self, other: "History") -> bool:
+        """By priority, and then by the earlier start. Two that started close together may rank either way."""
+        if self.start.priority != other.start.priority:
+            return self.start.priority > other.start.priority
+        return self.opening.sent <= other.opening.sent + RANK_TIE_S
+
+    def surely_outranks(self, other: "History") -> bool:
+        return not other.may_outrank(self)
 
     def first(self, state: State) -> float:
         return next((rate.t for rate in self.rates if rate.state is state), inf)

@@ -17,6 +17,7 @@ PROMISES = {
     "squeezed": "no stream is admitted where its base layer does not fit",
     "refusal": "no start is refused while there is room",
     "preemption": "streams are preempted only by need, and by rank",
+    "resume": "a preempted stream comes back when it fits",
     "stale": "a stream that is cut off is reported stalled",
     "stall": "a stalled stream resumes when it can",
     "version": "no sender applies an older update after a newer one",
@@ -33,6 +34,8 @@ FIGURES = {
     "reaction_s": "slowest reaction to a fall in capacity",
     "overfull": "share of stream-time in a group loaded over 1",
     "switches": "layer changes per stream-minute",
+    "undone": "share of raises that are taken back within 4 s",
+    "outages": "stalls and preemptions per stream-minute",
     "start_p50_s": "median wait for a start",
     "start_p99_s": "wait of the slowest 1% of starts",
     "calm_share": "lowest share of the optimum after 30 s of calm",
@@ -49,6 +52,7 @@ FIGURES = {
     "streams": "streams asked for",
     "refused": "starts refused",
     "preempted": "streams preempted",
+    "stranded": "streams left stalled at the end, on a route that is whole",
     "priced_restarts": "restarts at which saved prices were checked",
 }
 

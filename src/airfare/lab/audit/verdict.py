@@ -7,10 +7,12 @@ from functools import cached_property
 from msgspec import Struct
 
 from airfare.lab.audit import grants, saving
-from airfare.lab.audit.admission import Admissions
+from airfare.lab.audit.admission import Admissions, refusal
+from airfare.lab.audit.bases import BaseLoads
 from airfare.lab.audit.driver import driver
 from airfare.lab.audit.figures import Figures, measure
 from airfare.lab.audit.load import Loads, Queues
+from airfare.lab.audit.preemption import Preemptions
 from airfare.lab.audit.run import Breach, Run
 from airfare.lab.audit.utility import Utility
 from airfare.lab.record import Line
@@ -49,14 +51,16 @@ class Audit:
         return Verdict(self.run.scenario.name, breaches, measure(self.run, self.loads, self.queues, self.utility))
 
     def judge(self, *, all_promises: bool) -> dict[str, list[Breach]]:
-        run, admissions = self.run, Admissions(self.run)
+        run, bases = self.run, BaseLoads(self.run)
+        preemptions = Preemptions(run, bases)
         judges: dict[str, Iterable[Breach]] = {
             "overload": self.loads.overload(),
             "queue": self.queues.queue(),
             "base": grants.base(run),
-            "squeezed": self.loads.squeezed(),
-            "refusal": admissions.refusal(),
-            "preemption": admissions.preemption(),
+            "squeezed": Admissions(run, self.loads).squeezed(),
+            "refusal": refusal(run, bases),
+            "preemption": preemptions.preemption(),
+            "resume": preemptions.resume(),
             "stale": grants.stale(run),
             "stall": grants.stall(run),
             "version": grants.version(run),

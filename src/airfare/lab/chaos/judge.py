@@ -9,7 +9,6 @@ from airfare.lab.chaos.timetable import CALM_S
 from airfare.lab.chaos.trial import AFTERMATH_S, Trial
 from airfare.lab.record import Line
 from airfare.lab.scenario import Scenario
-from airfare.model.stream import State
 
 
 def judge(trial: Trial, scenario: Scenario, lines: Sequence[Line]) -> dict[str, list[Breach]]:
@@ -30,8 +29,8 @@ def _left_hanging(run: Run) -> Iterator[Breach]:
     begin, end = run.duration_s - AFTERMATH_S, run.duration_s
     for stream in run.streams.values():
         if run.air.sound_around(stream.start.home).always(begin, end):
-            routed = stream.route.whole.always(begin, end) and stream.route.number.steady(AFTERMATH_S).at(end)
-            if routed and stream.while_in(State.STALLED).always(begin, end):
+            routed = stream.route.settled(AFTERMATH_S).at(end)
+            if routed and stream.stalled.always(begin, end):
                 yield Breach(end, f"{stream.name} is still stalled")
             if any(exchange.sent < begin and exchange.answered > end for exchange in stream.exchanges):
                 yield Breach(end, f"{stream.name} still waits for an answer")

@@ -32,7 +32,7 @@ _ODDS = {
 }
 
 _ABOUT_HOLDS = frozenset({"overload", "queue", "squeezed"})
-_ABOUT_TIME = frozenset({"refusal", "preemption", "stale", "stall", "answer", "optimum"})
+_ABOUT_TIME = frozenset({"refusal", "preemption", "resume", "stale", "stall", "answer", "optimum"})
 _NEED_A_DISK = frozenset({"refusal", "stall", "answer"})
 _LISTING = frozenset({"driver"})
 """A restarted home owes its listing within 10 s, which it cannot give while its witnesses cannot save or be heard."""
@@ -72,7 +72,7 @@ class Trial(Struct, frozen=True):
             *(Excuse(_ABOUT_TIME | _ABOUT_HOLDS, loss.begin, loss.end + AFTERMATH_S) for loss in hazards.losses),
             *(Excuse(_NEED_A_DISK, trouble.begin, trouble.end + AFTERMATH_S) for trouble in hazards.disks),
             *(Excuse(_LISTING, begin - AFTERMATH_S, end) for begin, end in spans),
-            *(Excuse(frozenset({"preemption"}), jump.t) for jump in hazards.jumps if abs(jump.by_s) > 0.1),
+            *(Excuse(frozenset({"preemption", "resume"}), jump.t) for jump in hazards.jumps if abs(jump.by_s) > 0.1),
         ]
 
 

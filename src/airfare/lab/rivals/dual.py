@@ -28,7 +28,7 @@ class DualGradient:
         excess = world.loads(seen, self._sent[max(0, tick - LEARNING_TICKS + 1)]) - self._target
         self._prices = (self._prices + self._step * world.tick_s * excess).clip(0)
         self._link_prices[tick] = self._prices @ seen.groups * seen.per_kbps
-        heard = self._link_prices[(tick - world.hop_far).clip(0), world.hop_link]
+        heard = self._link_prices[(tick - world.hop_far).clip(0), world.hop_link] * world.hop_stretch
         path_price = np.bincount(world.hop_stream, heard, len(world.streams))
         surplus = world.utility - path_price[:, None] * world.kbps
         allowed = np.arange(surplus.shape[1]) <= world.at(tick).top[:, None]

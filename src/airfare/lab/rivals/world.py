@@ -1,6 +1,6 @@
 """The world in which rivals run. It models delay alone, in ticks of one hop, and flatters them in every other way.
 
-Groups are known for free, no datagram is lost, and nothing is saved. An all-knowing gate admits and preempts.
+Groups are known for free, no datagram is lost, and nothing is saved. An all-knowing gate admits, preempts and resumes.
 """
 
 from collections.abc import Iterator
@@ -34,7 +34,7 @@ class Unmodelled(Exception):
 class Instant:
     """The streams that want air, and what it costs them."""
 
-    wanting: Mask  # admitted, or soon to be
+    wanting: Mask  # admitted or soon to be, and not preempted
     top: Ints  # the highest layer under each cap
     groups: csr_array  # groups by links; the row of one that does not exist now is empty
     per_kbps: Array  # each link's airtime for one kbps
@@ -66,11 +66,10 @@ class World:
         self.paths = [next(iter(stream.route.paths)) for stream in self.streams]
         self.hops: Ints = np.array([len(path) - 1 for path in self.paths])
         crossings = [(i, far, link) for i, path in enumerate(self.paths) for far, link in enumerate(run.air.hops(path))]
+        self.hop_stretch: Array = np.array([stretch for path in self.paths for _, stretch in run.air.crossings(path)])
         self.hop_stream, self.hop_far, self.hop_link = np.array(crossings, dtype=np.int64).reshape(-1, 3).T
         self.links = len(scenario.links)
-        self.crossing = csr_array(
-            (np.ones(len(crossings)), (self.hop_link, self.hop_stream)), (self.links, len(self.hops))
-        )
+        self.crossing = csr_array((self.hop_stretch, (self.hop_link, self.hop_stream)), (self.links, len(self.hops)))
         self.kbps = _padded([np.array([kbps for kbps, _ in stream.ladder]) for stream in self.streams])
         self.utility = _padded([layer_utilities(stream) for stream in self.streams])
         self.instants = list(self._instants(run))
@@ -93,11 +92,11 @@ class World:
         groups = csr_array(members)
         per_kbps = 1 / np.array([kbps.sample(self.times) for kbps in run.air.kbps]).T
         numbers = {stream.name: i for i, stream in enumerate(self.streams)}
-        wanting, caps = np.zeros(len(self.streams), dtype=bool), np.full(len(self.streams), np.inf)
+        admitted, caps = np.zeros(len(self.streams), dtype=bool), np.full(len(self.streams), np.inf)
         last_layer = np.array([len(stream.ladder) - 1 for stream in self.streams])
         events = [event for event in reversed(self.scenario.events) if isinstance(event, StreamEvent)]
         for tick, exists in enumerate(_maximal(run.groups, groups, self.times)):
-            now = Instant(wanting.copy(), last_layer, csr_array(groups.multiply(exists[:, None])), per_kbps[tick])
+            now = Instant(admitted.copy(), last_layer, csr_array(groups.multiply(exists[:, None])), per_kbps[tick])
             now.groups.eliminate_zeros()
             while events and events[-1].t <= self.times[tick]:
                 event = events.pop()
@@ -108,11 +107,9 @@ class World:
                     now.wanting[i] = False
                 else:
                     self._admit(now, i)
-            self._preempt(now)
-            wanting = now.wanting
-            yield Instant(
-                wanting, last_layer.clip(max=(self.kbps <= caps[:, None]).sum(1) - 1), now.groups, now.per_kbps
-            )
+            admitted = now.wanting
+            top = last_layer.clip(max=(self.kbps <= caps[:, None]).sum(1) - 1)
+            yield Instant(self._running(now), top, now.groups, now.per_kbps)
 
     def _fullest(self, now: Instant, stream: int) -> float:
         """The base load of a stream's fullest group."""
@@ -123,10 +120,17 @@ class World:
         now.wanting[stream] = True
         now.wanting[stream] = self._fullest(now, stream) <= ADMITTED_LOAD
 
-    def _preempt(self, now: Instant) -> None:
-        while (over := self.loads(now, self.kbps[:, 0] * now.wanting) > CEILING).any():
-            inside = np.flatnonzero(now.wanting & (over @ now.groups @ self.crossing > 0))
-            now.wanting[min(inside, key=lambda i: (self.streams[i].start.priority, -i))] = False
+    def _running(self, now: Instant) -> Mask:
+        """Goes down the admitted streams in rank order, and runs each whose base layer fits."""
+        over = np.flatnonzero(self.loads(now, self.kbps[:, 0] * now.wanting) > CEILING)
+        running = now.wanting.copy()
+        if len(over):
+            airtime = (csr_array(now.groups[over].multiply(now.per_kbps)) @ self.crossing).toarray() * self.kbps[:, 0]
+            load = np.zeros(len(over))
+            for i in sorted(np.flatnonzero(running & airtime.any(0)), key=lambda i: -self.streams[i].start.priority):
+                running[i] = (load + airtime[:, i]).max() <= CEILING
+                load += airtime[:, i] * running[i]
+        return running
 
 
 def _padded(rows: list[Array]) -> Array:

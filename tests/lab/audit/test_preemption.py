@@ -1,0 +1,156 @@
+import pytest
+
+from airfare.lab.scenario import Hearing, Pause
+from airfare.model.stream import State
+
+
+@pytest.mark.parametrize(
+    ("victim", "late_start", "late_priority", "broken"),
+    [
+        ("late", 2, 0, set()),
+        ("early", 2, 0, {"preemption"}),
+        ("early", 1.2, 0, set()),
+        ("early", 2, 1, set()),
+        ("late", 2, 1, {"preemption"}),
+    ],
+)
+def test_preemption_goes_by_rank(story, victim, late_start, late_priority, broken):
+    story.link("ab", (10, 0.9))
+    story.start(1, "early", "ab")
+    story.start(late_start, "late", "ab", priority=late_priority)
+    story.tell(11, victim, State.PREEMPTED)
+    assert story.broken() - {"resume"} == broken
+
+
+def test_no_start_may_evict(story):
+    story.link("ab", mbps=0.9)
+    story.start(1, "humble", "ab")
+    story.tell(20.2, "humble", State.PREEMPTED)
+    story.start(20, "grand", "ab", priority=5)
+    assert story.broken() == {"preemption", "squeezed"}
+
+
+def test_a_link_that_is_down_preempts_nobody(story):
+    story.link("ab", (10, 0))
+    story.start(1, "s", "ab")
+    story.tell(11, "s", State.PREEMPTED)
+    assert story.broken() == {"preemption"}
+
+
+@pytest.mark.parametrize(("heard", "broken"), [(True, set()), (False, {"preemption"})])
+def test_listed_hearing_counts_although_a_relay_has_stopped(story, heard, broken):
+    story.link("ab", channel=9, mbps=1)
+    story.link("ef", channel=9, mbps=1)
+    story.hears += [Hearing("b", "e", 9, ((10.1, 25),))] * heard
+    story.start(1, "early", "fe")
+    story.start(2, "late", "ab")
+    story.fault(Pause(10, "e"))
+    story.tell(11, "late", State.PREEMPTED)
+    story.tell(12, "early", State.STALLED)
+    assert story.broken() - {"resume"} == broken
+
+
+def test_a_detour_with_no_room_preempts(story):
+    story.reroute_s = 0
+    story.link("ab", (10, 0))
+    story.link("ac", channel=7, cost=5, mbps=0.4)
+    story.start(1, "s", "abc")
+    story.tell(10.5, "s", State.STALLED)
+    story.tell(12, "s", State.PREEMPTED)
+    assert story.broken() == set()
+
+
+def test_a_route_that_had_long_gone_is_no_reason_to_preempt(story):
+    story.reroute_s = 0
+    story.link("ab", (3, 0), (9, 10))
+    story.link("ac", channel=7, cost=5, mbps=0.4)
+    story.start(10, "s", "abc")
+    story.tell(16, "s", State.PREEMPTED)
+    assert story.broken() == {"preemption"}
+
+
+def test_each_preemption_of_a_stream_is_judged(story):
+    story.link("ab", (3, 0.4), (5, 10))
+    story.start(1, "s", "ab")
+    story.tell(4, "s", State.PREEMPTED)
+    story.rate(6, "s", 500)
+    story.tell(18, "s", State.PREEMPTED)
+    assert [case.t for case in story.verdict().broken["preemption"]] == [18]
+
+
+@pytest.mark.parametrize(("second_fade", "broken"), [(12, set()), (14, {"preemption"})])
+def test_a_stream_that_is_shut_out_is_no_excuse_for_preempting_another(story, second_fade, broken):
+    story.duration_s = 20
+    story.link("ab", (3, 0.4))
+    story.link("bc", (second_fade, 1), channel=1)
+    story.start(0, "grand", "abc")
+    story.start(1, "humble", "bc")
+    story.tell(4, "grand", State.PREEMPTED)
+    story.tell(second_fade + 1, "humble", State.PREEMPTED)
+    assert story.broken() == broken
+
+
+def test_a_stream_that_comes_back_may_preempt_those_below_it_although_the_mesh_has_not_changed(story):
+    story.duration_s = 40
+    story.link("ab", (3, 1))
+    story.link("bc", (3, 1), channel=1)
+    story.start(0, "first", "ab")
+    story.start(1, "second", "abc")
+    story.start(2, "third", "bc")
+    story.tell(4, "second", State.PREEMPTED)
+    story.stop(25, "first")
+    story.tell(26, "third", State.PREEMPTED)
+    story.rate(27, "second", 500)
+    assert story.broken() == set()
+
+
+@pytest.mark.parametrize(("back", "broken"), [(17.9, set()), (18.1, {"resume"})])
+def test_a_preempted_stream_comes_back_within_ten_seconds_of_having_room(story, back, broken):
+    story.link("ab", (3, 0.4), (8, 10))
+    story.start(1, "s", "ab")
+    story.tell(4, "s", State.PREEMPTED)
+    story.rate(back, "s", 500)
+    assert story.broken() == broken
+
+
+@pytest.mark.parametrize(("load", "broken"), [(0.946, set()), (0.944, {"resume"})])
+def test_it_need_not_come_back_into_the_last_half_percent(story, load, broken):
+    story.link("ab", (3, 0.4), (8, 1 / load))
+    story.start(0, "first", "ab")
+    story.start(1, "s", "ab")
+    story.tell(4, "first", State.PREEMPTED)
+    story.tell(4, "s", State.PREEMPTED)
+    story.rate(9, "first", 500)
+    assert story.broken() == broken
+
+
+def test_a_stream_above_it_that_is_not_running_does_not_keep_it_out(story):
+    story.link("ab", (3, 0.4))
+    story.link("bc", (3, 1), channel=1)
+    story.start(0, "grand", "abc")
+    story.start(1, "humble", "bc")
+    story.tell(4, "grand", State.PREEMPTED)
+    story.tell(4, "humble", State.PREEMPTED)
+    assert [case.t for case in story.verdict().broken["resume"]] == [14]
+
+
+def test_a_stream_below_it_does_not_keep_it_out(story):
+    story.link("ab", (3, 0.4), (8, 10))
+    story.link("bc", (3, 1), channel=1)
+    story.start(0, "grand", "abc")
+    story.start(1, "humble", "bc")
+    story.tell(4, "grand", State.PREEMPTED)
+    assert story.broken() == {"resume"}
+
+
+@pytest.mark.parametrize("excuse", ["stop", "break", "restart"])
+def test_a_stop_a_break_or_a_restart_beside_a_fault_excuses_a_wait(story, excuse):
+    story.link("cd", (3, 0.4), (8, 10), *[(16, 0), (17, 10)] * (excuse == "break"), channel=2)
+    story.start(1, "s", "cd")
+    story.tell(4, "s", State.PREEMPTED)
+    if excuse == "stop":
+        story.stop(17.8, "s")
+    if excuse == "restart":
+        story.bounce("c", 5, 6)
+        story.fault(Pause(2, "a"))
+    assert story.broken() == set()
