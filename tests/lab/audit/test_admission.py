@@ -19,6 +19,12 @@ def test_a_recent_fade_excuses_a_refusal(story, mended, broken):
     assert story.broken() == broken
 
 
+def test_a_start_may_be_refused_at_once(story):
+    story.link("ab", mbps=0.4)
+    story.start(10, "s", "ab", result="refused", wait=0)
+    assert story.broken() == set()
+
+
 def test_refused_starts_do_not_excuse_each_other(story):
     story.link("ab", mbps=0.8)
     story.start(10, "s", "ab", result="refused")

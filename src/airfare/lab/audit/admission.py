@@ -8,7 +8,7 @@ from airfare.lab.audit.air import Path
 from airfare.lab.audit.bases import BaseLoads
 from airfare.lab.audit.load import Loads
 from airfare.lab.audit.run import CEILING, ROUNDING, Breach, Flow, Run, sum_by_link
-from airfare.lab.audit.signal import NEVER, Signal, greatest, total
+from airfare.lab.audit.signal import INSTANT_S, NEVER, Signal, greatest, total
 from airfare.lab.audit.streams import History
 
 MEMORY_S = 6.0  # how far back "at the worst" looks
@@ -52,7 +52,7 @@ class Admissions:
 
     def _least_load_since_it_asked(self, stream: History) -> float:
         """For a stream that is not active when it is admitted. Its room may have gone while it was being saved."""
-        asking = Signal.during(stream.opening.sent, stream.admitted + 1e-3)
+        asking = Signal.during(stream.opening.sent, stream.admitted + INSTANT_S)
         least = inf
         for path, routed in stream.route.paths.items():
             kbps = dict(self._running)
@@ -62,7 +62,9 @@ class Admissions:
             links = set().union(*(group.links for group in groups)) & kbps.keys()
             airtime = {link: self._loads.airtime(link, kbps[link]) for link in links}
             load = greatest(group.load(airtime) for group in groups)
-            least = min([least, *(load.between(begin, end - 1e-6).min() for begin, end in (routed & asking).spans())])
+            least = min(
+                [least, *(load.between(begin, end - INSTANT_S).min() for begin, end in (routed & asking).spans())]
+            )
         return least
 
     @cached_property

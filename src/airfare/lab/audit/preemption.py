@@ -9,7 +9,7 @@ from airfare.lab.audit.admission import MEMORY_S
 from airfare.lab.audit.bases import BaseLoads
 from airfare.lab.audit.grants import RESUME_S, could_run
 from airfare.lab.audit.run import CEILING, ROUNDING, Breach, Run
-from airfare.lab.audit.signal import Signal, Span
+from airfare.lab.audit.signal import INSTANT_S, Signal, Span
 from airfare.lab.audit.streams import History
 
 CAUSE_S = 15.0  # the mesh must have changed within this time before a stream is preempted
@@ -47,7 +47,7 @@ class Preemptions:
             return f"it fits beside those that outrank it, at {load:.3f}"
         changes = self._run.mesh_changes
         mesh_changed = np.any((changes >= last_active - CAUSE_S) & (changes <= t))
-        one_is_coming_back = any(rival.waiting.ever(last_active - CAUSE_S, last_active - 1e-6) for rival in above)
+        one_is_coming_back = any(rival.waiting.ever(last_active - CAUSE_S, last_active - INSTANT_S) for rival in above)
         return None if mesh_changed or one_is_coming_back else "the mesh had not changed"
 
     def _is_shut_out(self, stream: History, span: Span) -> bool:

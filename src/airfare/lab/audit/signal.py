@@ -13,6 +13,7 @@ Array: TypeAlias = NDArray[np.float64]
 Span: TypeAlias = tuple[float, float]
 
 DIGITS = 6  # times are rounded to microseconds, so that 0.1 + 2.0 is the instant 2.1
+INSTANT_S = 10.0**-DIGITS
 
 
 @dataclass(frozen=True, slots=True, eq=False)

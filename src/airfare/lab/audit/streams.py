@@ -8,7 +8,7 @@ from math import inf
 from airfare.lab import record
 from airfare.lab.audit.air import Air, Path
 from airfare.lab.audit.routes import Route, find_routes
-from airfare.lab.audit.signal import Signal
+from airfare.lab.audit.signal import INSTANT_S, Signal
 from airfare.lab.scenario import Cap, Crash, Start, Stop, StreamEvent
 from airfare.model.ladder import Ladder
 from airfare.model.stream import Result, State
@@ -104,8 +104,9 @@ class History:
     @cached_property
     def wanted_routes(self) -> dict[Path, Signal]:
         """When relays may have thought that it wanted air on each of its routes."""
-        stopped_while_stalled = self.ended < inf and self.stalled.at(self.ended - 1e-6)
-        wanted = Signal.during(self.opening.sent, self.ended + UNHEARD_STOP_S * stopped_while_stalled)
+        stopped_while_stalled = self.ended < inf and self.stalled.at(self.ended - INSTANT_S)
+        lingers_s = UNHEARD_STOP_S if stopped_while_stalled else INSTANT_S  # a start may be refused as it is sent
+        wanted = Signal.during(self.opening.sent, self.ended + lingers_s)
         return {path: routed & wanted for path, routed in self.route.paths.items()}
 
     @cached_property

@@ -9,13 +9,12 @@ from scipy.sparse import csr_array
 from airfare.lab.audit.calms import CALM_S, Calm, find_calms
 from airfare.lab.audit.optimum import THOROUGH_NODES, Problem, solve, solve_all
 from airfare.lab.audit.run import CEILING, ROUNDING, Breach, Flow, Run
-from airfare.lab.audit.signal import ALWAYS, Array, Signal, combine, greatest, instants, total
+from airfare.lab.audit.signal import ALWAYS, INSTANT_S, Array, Signal, combine, greatest, instants, total
 from airfare.lab.audit.streams import History
 
 PICTURE_FROM_S = 15.0
 SAMPLE_S = 1.0
 NEAR = 0.95
-INSTANT_S = 1e-3
 
 
 def layer_utilities(stream: History) -> Array:
