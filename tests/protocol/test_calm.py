@@ -64,6 +64,18 @@ def test_a_deal_can_fill_a_group_to_exactly_its_limit():
     assert settled_rates(10, "small", "large", "large", "fine") == [500, 3500, 3500, 2000]
 
 
+@pytest.mark.parametrize("before", [4.6, 4.68, 4.52, 9.0])
+def test_a_wobble_neither_prevents_a_deal_nor_disturbs_it(before):
+    """The capacity `before` may be within 2% of the first wobbles and not of the later ones."""
+    rng = Random(1)
+    wobble = [(t, rng.uniform(4.56, 4.65)) for t in range(12, 90, 2)]
+    starts = start(0, "ac", "small", "small"), start(1, "ac", "large", "large")
+    links = [link("ab", channel=2), link("bc", ((0, before), *wobble))]
+    simulation, lines = kept_promises(mesh(links, *starts, ladders=LUMPY, duration_s=90))
+    assert simulation.grant("large").kbps == 3500
+    assert max(line.t for each in starts for line in rates(lines, each.stream)) < 42
+
+
 def test_streams_that_share_no_group_trade_together():
     simulation, _ = kept_promises(five_in_a_row(duration_s=36))
     assert raised(simulation) == ["bc", "ce", "ef"]

@@ -18,7 +18,7 @@ from airfare.protocol.guarding.flow import Flow
 from airfare.protocol.ports import Send
 from airfare.protocol.transport.datagram import Dropped, Header, Keyring, header_of, message_in
 from airfare.protocol.transport.feed import Urgency
-from airfare.protocol.wire import Filed, Kind, Route, Stakes, Topic, encode, link_of, tag_of
+from airfare.protocol.wire import Filed, Forecast, Kind, Route, Topic, encode, link_of, tag_of
 from tests.protocol.meshes import LADDERS, epoch_of, link, mesh, start
 
 KEYRING = Keyring(KEYS)
@@ -109,7 +109,7 @@ def test_no_stake_or_claim_ends_a_relay(seed):
 
 
 def about_deals(part):
-    return any(isinstance(entry, Stakes | Filed) for entry in getattr(part, "entries", ()))
+    return any(isinstance(entry, Forecast | Filed) for entry in getattr(part, "entries", ()))
 
 
 @pytest.mark.parametrize(

@@ -4,6 +4,7 @@ from random import Random
 
 from airfare.protocol.guarding.crowd import Crowd
 from airfare.protocol.linkstate.demand import BusyLink, Demand
+from airfare.protocol.policy.deals.calm import Calm
 from airfare.protocol.wire import Row, Seat, Terms
 
 RATES = (500, 1000, 2000, 4000)
@@ -12,7 +13,7 @@ ELSEWHERE = 1
 
 def group_that_nobody_waits_for(rng):
     demand = Demand()
-    links = [BusyLink(n, rng.randrange(10_000, 40_000), variance=0.002, stirred_at=0) for n in (1, 2, 3)]
+    links = [BusyLink(n, rng.randrange(10_000, 40_000), variance=0.002) for n in (1, 2, 3)]
     for slot in range(rng.randrange(1, 12)):
         terms = Terms("a", str(slot), "b", None, 0, 0, RATES, tuple(rng.sample(range(-200, 0), 3)))
         kept, ask, want = sorted(rng.choices(range(1, 5), k=3))
@@ -21,7 +22,7 @@ def group_that_nobody_waits_for(rng):
             link.rows[slot] = Row(link.id, slot, 0, True, kept, ask, want, -100, ELSEWHERE)
             demand.touch(link, slot)
     demand.settle()
-    crowd = Crowd((1, 2, 3), links, 0, formed_at=0)
+    crowd = Crowd((1, 2, 3), links, 0, calm=Calm())
     crowd.weigh(rng.choice([0, 10, 100]))
     return crowd, demand
 

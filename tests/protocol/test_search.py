@@ -10,7 +10,7 @@ from scipy.sparse import csr_array
 from airfare.lab.audit.optimum import Problem, solve
 from airfare.model.ladder import MAX_LAYERS
 from airfare.protocol.constants import MAX_CLAIMS, MAX_STAKES
-from airfare.protocol.policy.deals.dealer import search
+from airfare.protocol.policy.deals.search import search
 from airfare.protocol.transport.feed import DELTA_ROOM
 from airfare.protocol.wire import MAX_STAKE_BPS, ROLLS, Claim, Filed, Stake, encode
 

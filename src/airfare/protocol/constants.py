@@ -34,22 +34,25 @@ DORMANT_S = 20.0  # the price of a group that has gone is kept for its streams, 
 WARM_S = 10.0  # after a restart, for groups to form again and take up their saved prices
 
 # Deals
-CALM_S = 6.0  # with no change of capacity, of streams or of caps in a group
+WOBBLE = 1.02  # a link's highest capacity over its lowest, up to which the optimum is promised
+STEADY_CAPACITY_S = 4.0  # within a wobble, before a link's guard names a firm capacity
+FIRM_S = 20.0  # of readings behind that figure; it leaves 10 s of a calm's first 30 for the last deal
+CALM_S = 6.0  # with firm capacities and the same streams in a group
 DEALT_BONUS = 1000 * SCALE  # more than any worth
-CLAIM_BONUS = 0.01  # of the utility that a stream holds; a deal can be this far from the best
+HELD_SHARE = 0.01  # of the utility that a stream holds, which counts twice; a deal can be this far from the best
 FLOOD_GAP_S = 0.1  # for claims that come together to go on together
 REVIEW_S = 0.5  # between looks at which streams we carry, while there are claims about
 KEEP_CLAIM_S = 60.0  # after its cluster has fallen apart, as it does for a while at every change
 PATIENCE_S = 7.0  # for a cluster to be whole; by then claims have come from 25 hops around
-PRICING_STEPS = 40  # on paper, before a search
-PRICING_GAIN = 0.7  # of the first, which can double or halve a price
-PRICING_DECAY = 0.94  # of that gain, at each step
-BEAM_WORK = 30_000  # steps tried in one beam search: about 0.1 s of a core
-MAX_BEAM = 256  # partial choices that a search keeps; a small cluster gains nothing from more
-POLISH_TRIES = 40  # for each stream
-POLISH_WORK = 200_000  # streams looked at in all: about 0.1 s of a core
-POLISH_SLICE = 5_000  # of them at one go
-SEARCH_GAP_S = 0.006  # between goes, of which there are up to 80, and one for each stream
+SEARCH_WORK = 400  # options that one search looks at, for each pair of its streams
+MAX_SEARCH_WORK = 1_000_000  # about 0.3 s of a core
+SEARCH_SLICE = 15_000  # of them at one go
+SEARCH_GAP_S = 0.006  # between goes
+CHOICE_WORK = 3  # what it takes to change one stream's option
+COLD_ROUNDS = 10  # of a search, which accept no loss
+COOLING_ROUNDS = 45
+COOLING = 0.85  # of the loss that is accepted, from one round to the next
+BLUR = 0.15  # a move weighs each choice by this plus a random number up to 1
 
 # Neighbours. These are the times at the promised hop delay; `transport.timing` stretches them on slower hops.
 HOP_S = 0.18  # the longest flight of a datagram for which the promises about time hold

@@ -79,7 +79,7 @@ class Kind(IntEnum):
     SAVED = 12
     MANIFEST = 13
     RECALL = 14
-    STAKES = 15
+    FORECAST = 15
     FILED = 16
 
 
@@ -193,6 +193,7 @@ class Prices(Value, frozen=True, tag=int(Kind.PRICES)):
 
     link: Count
     prices: Annotated[tuple[tuple[int, Scaled], ...], Meta(max_length=MAX_PRICES)]
+    firm_kbps: Count = 0  # the capacity that a calm may count on, or 0 if the link is not steady
 
     @property
     def key(self) -> Key:
@@ -275,7 +276,6 @@ class Offer(Value, frozen=True, tag=int(Kind.OFFER)):
     trouble: Trouble
     moved: bool  # the route has left this path
     cause: Cause | None
-    reach: Layers = 0  # would fit beside base layers alone; 0 unless every group from here on is calm
     doubts: Annotated[int, Meta(ge=0, lt=1 << MAX_HOPS)] = 0  # a bit for each hop whose receiver is late, ours lowest
 
     def __post_init__(self) -> None:
@@ -308,22 +308,33 @@ class Stake(Value, frozen=True):
         return self.group, self.roll
 
 
-class Stakes(Value, frozen=True, tag=int(Kind.STAKES)):
+class Outlook(Value, frozen=True):
+    """What a stream can expect of some calm groups."""
+
+    reach: Annotated[int, Meta(ge=1, le=MAX_LAYERS)]  # the layers that would fit beside base layers alone
+    stakes: Annotated[tuple[Stake, ...], Meta(max_length=MAX_STAKES)] | None  # None while a rival's path is not calm
+
+    def __post_init__(self) -> None:
+        if self.stakes and len({stake.group for stake in self.stakes}) < len(self.stakes):
+            raise ValueError("two stakes in one group")
+
+
+class Forecast(Value, frozen=True, tag=int(Kind.FORECAST)):
     slot: Count
     flow: Count
-    stakes: Annotated[tuple[Stake, ...], Meta(max_length=MAX_STAKES)] | None  # from here on, if all are known
+    outlook: Outlook | None  # from here to the end of the path, if all of that is calm
 
     @property
     def key(self) -> Key:
-        return Kind.STAKES, 0, self.slot
+        return Kind.FORECAST, 0, self.slot
 
 
 # Claims spread to every relay that carries a stream of their cluster.
 
 
-def fits(layers: int, stakes: tuple[Stake, ...]) -> bool:
-    """In a datagram, as one claim."""
-    return 1.5 * layers + len(stakes) <= MAX_STAKES
+def most_stakes(layers: int) -> int:
+    """That fit in a datagram, in a claim of so many layers."""
+    return MAX_STAKES - math.ceil(1.5 * layers)
 
 
 class Claim(Value, frozen=True):
@@ -333,12 +344,14 @@ class Claim(Value, frozen=True):
     version: tuple[Serial, Serial]
     layers: tuple[tuple[Extra, Extra], ...]  # kbps and utility, above the base layer's
     stakes: tuple[Stake, ...]
+    held: Layers = 0  # when the claim was made
 
     def __post_init__(self) -> None:
         rising = all(low <= high for (low, _), (high, _) in pairwise(self.layers))  # rounding may make two equal
         if self.stakes and not (rising and len(self.layers) > 1 and self.layers[0] == (0, 0)):
             raise ValueError("not a ladder")
-        if len({stake.key for stake in self.stakes}) < len(self.stakes) or not fits(len(self.layers), self.stakes):
+        repeats = len({stake.key for stake in self.stakes}) < len(self.stakes)
+        if repeats or len(self.stakes) > most_stakes(len(self.layers)):
             raise ValueError("not a stream's stakes")
 
 
@@ -395,7 +408,7 @@ class Gone(Value, frozen=True, tag=int(Kind.GONE)):
 
 
 Fact: TypeAlias = Hearing | Capacity | Budget | Seat | Row | Prices
-Entry: TypeAlias = Fact | Echo | Open | Ask | Offer | Route | Stakes | Filed | Saved | Manifest | Recall
+Entry: TypeAlias = Fact | Echo | Open | Ask | Offer | Route | Forecast | Filed | Saved | Manifest | Recall
 
 
 # Entries travel in feeds, each with its topic.

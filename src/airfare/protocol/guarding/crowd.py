@@ -14,7 +14,7 @@ from airfare.protocol import constants as c
 from airfare.protocol.guarding.admission import seat_starts
 from airfare.protocol.linkstate.demand import Bidder, BusyLink, Costs, Demand
 from airfare.protocol.linkstate.groups import Members, digest
-from airfare.protocol.policy.deals.calm import Calm
+from airfare.protocol.policy.deals.calm import Calm, planned_kbps
 from airfare.protocol.wire import scaled
 
 Step: TypeAlias = tuple[Bidder, int]
@@ -32,12 +32,11 @@ class Shares:
 class Crowd:
     """A group and the streams in it. Loads are shares of its air, as of the last `weigh`."""
 
-    def __init__(self, members: Members, links: list[BusyLink], price: float, formed_at: float) -> None:
+    def __init__(self, members: Members, links: list[BusyLink], price: float, calm: Calm) -> None:
         self.members, self.links, self.price, self.name = members, links, price, digest(members)
         self.seated = self.kept = self.asked = self.wanted = self.claimed = 0.0
         self.limit = c.LIMIT  # for new layers
-        self.formed_at = formed_at
-        self.calm: Calm | None = None
+        self.calm = calm
 
     @property
     def overloaded(self) -> bool:
@@ -55,14 +54,17 @@ class Crowd:
             claimed += (link.budget or 0) * airtime
             variance += share * share * link.variance
         self.seated, self.kept, self.asked, self.wanted, self.claimed = seated, kept, asked, wanted, claimed
-        if now < max([self.formed_at, *[link.stirred_at for link in self.links]]) + c.CALM_S:
-            self.calm = None
-        else:
-            self.calm = self.calm or Calm(self.links, self.costs(lambda link: link.capacity), seated)
-            self.calm.weigh()
+        self.calm.watch(now, self.links)
+        if self.calm.holds:
+            self.asked = sum([link.asked / planned_kbps(link) for link in self.links])
+            self.wanted = sum([link.wanted / planned_kbps(link) for link in self.links])
         # The less air is left above the base layers, the more picture a margin costs.
         margin = c.FADE_MARGIN * math.sqrt(variance) / max(asked, c.LIMIT) * max(0, 1 - seated / c.LIMIT) ** 2
-        self.limit = c.LIMIT if self.calm else c.LIMIT - margin
+        self.limit = c.LIMIT if self.calm.holds else c.LIMIT - margin
+
+    def planned_kbps(self, link: BusyLink) -> int:
+        """The capacity with which layers above the base are offered."""
+        return planned_kbps(link) if self.calm.holds else link.capacity
 
     def costs(self, capacity: Callable[[BusyLink], float]) -> Costs:
         costs: Costs = {}
@@ -77,7 +79,8 @@ class Crowd:
         if layers <= bidder.kept:
             return self.asked <= c.LIMIT
         on, kbps = {link: row for (link, _), row in bidder.rows.items()}, bidder.terms.kbps
-        more = [max(kbps(layers) - kbps(on[link.id].kept), 0) / link.capacity for link in self.links if link.id in on]
+        crossed = [link for link in self.links if link.id in on]
+        more = [max(kbps(layers) - kbps(on[link.id].kept), 0) / self.planned_kbps(link) for link in crossed]
         return self.asked + sum(more) <= self.limit
 
     def cuts(self, doubt: Callable[[Bidder, int], float]) -> Iterator[tuple[Bidder, int]]:
@@ -103,6 +106,9 @@ class Crowd:
         costs = self.costs(lambda link: link.capacity)
         used, waiting, refused = seat_starts(self.links, costs)
         shares = Shares(dict.fromkeys(waiting, 0), refused)
+        if self.calm.holds:
+            costs = self.costs(planned_kbps)
+            used += sum([link.seated / planned_kbps(link) for link in self.links]) - self.seated
         costs = {bidder: cost for bidder, cost in costs.items() if bidder not in shares.offers}
         order = [(bidder, number) for _, number, _, bidder in demand.order() if bidder in costs]
         offered = self._fill(_held_before_doubtful(order, costs), costs, used)

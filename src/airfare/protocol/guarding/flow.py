@@ -10,20 +10,20 @@ from airfare.model.ladder import MAX_LAYERS
 from airfare.model.stream import MAX_HOPS, Cause, Why
 from airfare.protocol.constants import BID_SPREAD_S, MAX_TOLL, PRICE_STEP, SPREAD_S
 from airfare.protocol.guarding.admission import outranks_any
-from airfare.protocol.policy.deals.calm import join
+from airfare.protocol.policy.deals.calm import END_OF_PATH, join
 from airfare.protocol.ports import Thin
 from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.transport.peers import Peer
 from airfare.protocol.wire import (
     Ask,
+    Forecast,
     Kind,
     Offer,
     Open,
+    Outlook,
     Route,
     Row,
     Seat,
-    Stake,
-    Stakes,
     Topic,
     Trouble,
     scaled,
@@ -35,7 +35,7 @@ if TYPE_CHECKING:
     from airfare.protocol.guarding.holds import OwnLink
     from airfare.protocol.guarding.transit import Transit
 
-Upstream = Callable[[Offer | Route | Stakes, Urgency], None]
+Upstream = Callable[[Offer | Route | Forecast, Urgency], None]
 
 FREE = scaled(0)
 
@@ -55,10 +55,9 @@ class Flow:
         self.cause: Cause | None = None  # of the trouble, or for a curious home
         self.moved = False
         self.blocker = 0  # the group that limits the offer
-        self.reach = 0
-        self.stakes: tuple[Stake, ...] | None = None  # in this link's groups
-        self._stakes_below: tuple[Stake, ...] | None = None
-        self._stakes_reported: tuple[Stake, ...] | None = None
+        self.outlook: Outlook | None = None  # of this link's groups
+        self._outlook_below: Outlook | None = None
+        self._outlook_reported: Outlook | None = None
         self.changed = False  # since its last update
         self.below: Offer | None = None
         self.report: Offer | None = None
@@ -113,7 +112,7 @@ class Flow:
 
     def begin(self) -> None:
         if self.arrived:
-            self.hold, self.reach, self.stakes = MAX_LAYERS, MAX_LAYERS, ()
+            self.hold, self.outlook = MAX_LAYERS, END_OF_PATH
             self._route(())
         elif self.link and self.last:
             self._route((self.terms.to,))
@@ -146,7 +145,7 @@ class Flow:
         self.check()
         self.update()
 
-    def on_below(self, offer: Offer | None, route: Route | None, stakes: Stakes | None) -> None:
+    def on_below(self, offer: Offer | None, route: Route | None, forecast: Forecast | None) -> None:
         """A dead end sends no route, so an offer that tells of one counts without it, as do those that follow."""
         if offer and offer.flow != self.serial:
             offer = None
@@ -157,7 +156,7 @@ class Flow:
         if self.below and not offer:
             self.fail()
             self.check()
-        self.below, self._stakes_below = offer, stakes.stakes if stakes and stakes.flow == self.serial else None
+        self.below, self._outlook_below = offer, forecast.outlook if forecast and forecast.flow == self.serial else None
         self.update()
 
     def check(self) -> None:
@@ -182,9 +181,9 @@ class Flow:
         self.link.held += self.terms.kbps(layers) - self.terms.kbps(self.hold)
         self.hold, self.changed = layers, True
 
-    def stand(self, reach: int, stakes: tuple[Stake, ...] | None) -> None:
-        if (reach, stakes) != (self.reach, self.stakes):
-            self.reach, self.stakes, self.changed = reach, stakes, True
+    def expect(self, outlook: Outlook | None) -> None:
+        if outlook != self.outlook:
+            self.outlook, self.changed = outlook, True
 
     def limit_to(self, layers: int, blocker: int) -> None:
         """An offer of nothing tells a start to wait, and takes back no base layer."""
@@ -265,10 +264,10 @@ class Flow:
             urgency, self.report = self._urgency(report), report
             self._version, self.promised = report.version, max(self.promised, report.held)
             self._upstream(report, urgency)
-        stakes = join(self.stakes, () if self.last else self._stakes_below)
-        if stakes != self._stakes_reported:
-            self._stakes_reported = stakes
-            self._upstream(Stakes(self.opened.slot, self.opened.flow, stakes), Urgency.SOON)
+        outlook = join(self.outlook, END_OF_PATH if self.last else self._outlook_below)
+        if outlook != self._outlook_reported:
+            self._outlook_reported = outlook
+            self._upstream(Forecast(self.opened.slot, self.opened.flow, outlook), Urgency.SOON)
 
     def _can_pledge(self) -> bool:
         """Once confirmed, a start may be admitted at any moment, so in a fade others would have to go for its sake."""
@@ -296,9 +295,8 @@ class Flow:
         version = self._version + bool(old and held < old.held)
         code = old.price if old and abs(scaled(price) - old.price) < PRICE_STEP else scaled(price)
         cause = cause if trouble or self.ask.wish.curious else None
-        reach = min(self.reach, below.reach) if below else self.reach
         slot, flow = self.opened.slot, self.opened.flow
-        return Offer(slot, flow, version, held, offer, blocker, code, trouble, moved, cause, reach, self._doubts())
+        return Offer(slot, flow, version, held, offer, blocker, code, trouble, moved, cause, self._doubts())
 
     def _doubts(self) -> int:
         """They go home ahead of a break, so that a relay that dies with that news in hand delays it but little.
@@ -320,7 +318,7 @@ class Flow:
             return Urgency.URGENT
         if not (old and self.ask.wish.rate) or (new.trouble, new.moved, new.doubts) != (trouble, old.moved, doubts):
             return Urgency.PROMPT
-        same = (new.held, new.offer, new.cause, new.reach) == (old.held, old.offer, old.cause, old.reach)
+        same = (new.held, new.offer, new.cause) == (old.held, old.offer, old.cause)
         return Urgency.LAZY if same else Urgency.SOON
 
     def _await_word(self) -> None:

@@ -16,6 +16,7 @@ from airfare.protocol.guarding.prices import Estate, next_price
 from airfare.protocol.linkstate.database import LinkState, urgency_of
 from airfare.protocol.linkstate.demand import Bidder
 from airfare.protocol.linkstate.groups import Members, groups_around
+from airfare.protocol.policy.deals.calm import Calm
 from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.transport.peers import Peer
 from airfare.protocol.wire import Budget, Capacity, Entry, Hearing, Prices, Row, Trouble, ends_of, scaled, unscaled
@@ -97,9 +98,9 @@ class Guard:
         prices = self.prices
         if groups != list(prices):
             prices = self._estate.bequeath(self.clock.now, self.saved or prices, groups, self.links)
-        ages = {crowd.members: crowd.formed_at for crowd in self.crowds}
+        calms = {crowd.members: crowd.calm for crowd in self.crowds}
         self.crowds = [
-            Crowd(group, [links[id_] for id_ in group], price, ages.get(group, self.clock.now))
+            Crowd(group, [links[id_] for id_ in group], price, calms.get(group) or Calm())
             for group, price in prices.items()
         ]
         for own in self.links.values():
@@ -117,6 +118,7 @@ class Guard:
             crowd.weigh(self.clock.now)
         flows: dict[Bidder, list[Flow]] = {}
         for link in self.links.values():
+            link.gauge.read(self.clock.now, link.facts.capacity)
             for slot, (bidder, _) in self.linkstate.links[link.id].entered.items() if link.crowds else ():
                 flows.setdefault(bidder, []).append(link.flows[slot])
         self._evict(flows)
@@ -206,8 +208,10 @@ class Guard:
                 kept[keeper.id].append((crowd.name, scaled(crowd.price)))
         for id_, prices in kept.items():
             old, highest = self.linkstate.links[id_].prices, sorted(prices, key=lambda item: -item[1])[: c.MAX_PRICES]
-            if len(old) != len(highest) or any(abs(code - old.get(name, math.inf)) > 1 for name, code in highest):
-                self.linkstate.publish(Prices(id_, tuple(highest)))
+            firm_kbps = self.links[id_].gauge.firm_kbps
+            moved = len(old) != len(highest) or any(abs(code - old.get(name, math.inf)) > 1 for name, code in highest)
+            if moved or firm_kbps != self.linkstate.links[id_].firm_kbps:
+                self.linkstate.publish(Prices(id_, tuple(highest), firm_kbps))
         self._on_reprice()
 
     def _cause(self, why: Why, flow: Flow, crowd: Crowd) -> Cause:

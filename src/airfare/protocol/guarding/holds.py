@@ -22,7 +22,8 @@ from airfare.protocol.guarding.crowd import Crowd
 from airfare.protocol.linkstate.budget import LinkBudget
 from airfare.protocol.linkstate.database import LinkState
 from airfare.protocol.linkstate.demand import BusyLink
-from airfare.protocol.policy.deals.calm import standing, widest
+from airfare.protocol.policy.deals.calm import LinkOutlook
+from airfare.protocol.policy.deals.gauge import Gauge
 from airfare.protocol.transport.peers import Peer
 from airfare.protocol.wire import scaled
 
@@ -40,6 +41,7 @@ class OwnLink:
         self.flows: dict[int, Flow] = {}  # by slot
         self.price = self.toll = 0.0  # utility per Mbps: for its groups, and for any airtime at all
         self.crowds: list[Crowd] = []
+        self.gauge = Gauge()
         self.held = 0.0
         self.crowded = False  # base layers do not fit in one of its groups
         self._quoted = 0, 0, False, False
@@ -81,11 +83,9 @@ class OwnLink:
             self.toll = 1000 * PRICE_FLOOR / self.facts.smooth
         self.crowded = any(crowd.seated > LIMIT for crowd in self.crowds)
         self._quoted = scaled(self.price), scaled(self.toll), self.sighted, self.crowded
-        calms, entered = [crowd.calm for crowd in self.crowds if crowd.calm], self.facts.entered
-        calms = widest(calms) if len(calms) == len(self.crowds) else []
+        outlook, entered = LinkOutlook([crowd.calm for crowd in self.crowds]), self.facts.entered
         for slot, flow in self.flows.items():
-            calm = calms and slot in entered
-            flow.stand(*standing(calms, entered[slot][0]) if calm else (0, None))
+            flow.expect(outlook.of(entered[slot][0]) if slot in entered else None)
             if flow.changed or old != self._quoted:
                 flow.update()
 

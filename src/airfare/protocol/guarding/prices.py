@@ -24,7 +24,7 @@ def next_price(crowd: Crowd) -> float:
         rates, cost = bidder.terms.rates, costs[bidder]
         hopeless = base + cost * (rates[number - 1] - rates[0]) > crowd.limit  # so no price would bring it in or out
         # A blocker is old news in fading air, but in a calm it shows that this demand will never come.
-        elsewhere = crowd.calm and number > max(bidder.kept, bidder.ask) and not bidder.blockers & {0, crowd.name}
+        elsewhere = crowd.calm.holds and number > max(bidder.kept, bidder.ask) and not bidder.blockers & {0, crowd.name}
         if number > levels[bidder] and not hopeless and not elsewhere:
             load += cost * (rates[number - 1] - rates[levels[bidder] - 1])
             levels[bidder], error = number, -worth / SCALE

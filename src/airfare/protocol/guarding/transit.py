@@ -12,9 +12,9 @@ from airfare.protocol.guarding.guard import Guard
 from airfare.protocol.ports import NextHop, Output
 from airfare.protocol.transport.feed import Change, Urgency, free_slot
 from airfare.protocol.transport.peers import Peer, Peers
-from airfare.protocol.wire import Ask, Kind, Offer, Open, Route, Stakes, Topic
+from airfare.protocol.wire import Ask, Forecast, Kind, Offer, Open, Route, Topic
 
-REPORTS = (Kind.OFFER, Kind.ROUTE, Kind.STAKES)
+REPORTS = (Kind.OFFER, Kind.ROUTE, Kind.FORECAST)
 
 _Report = TypeVar("_Report")
 
@@ -62,8 +62,8 @@ class Transit:
             if kind in (Kind.OPEN, Kind.ASK):
                 self._follow(peer, slot)
             elif flow := self._to.get(peer, {}).get(slot):
-                offer, route, stakes = (entries.get((each, 0, slot)) for each in REPORTS)
-                flow.on_below(_only(Offer, offer), _only(Route, route), _only(Stakes, stakes))
+                offer, route, forecast = (entries.get((each, 0, slot)) for each in REPORTS)
+                flow.on_below(_only(Offer, offer), _only(Route, route), _only(Forecast, forecast))
 
     def on_reach(self, peer: Peer) -> None:
         """A neighbour, or the link to it, has come or gone."""

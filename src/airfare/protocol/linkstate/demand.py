@@ -80,7 +80,7 @@ class BusyLink:
     asked: float = 0
     wanted: float = 0
     seen_at: float = -math.inf  # when it came into view
-    stirred_at: float = -math.inf  # when its capacity or its streams last changed
+    firm_kbps: int = 0  # the capacity that a calm may count on
     smooth: float = 0  # capacity, for pricing
     sampled: float = 0
     variance: float = 0  # of a period's step in ln(capacity)
@@ -116,8 +116,6 @@ class Demand:
         link = self.links.get(subject)
         if link is None:
             link = self.links[subject] = BusyLink(subject, seen_at=now)
-        if kind in (Kind.CAPACITY, Kind.SEAT) or (kind == Kind.ROW and _stirs(link.rows.get(slot), fact)):
-            link.stirred_at = now
         if isinstance(fact, Row):
             link.rows[slot] = fact
         elif isinstance(fact, Seat):
@@ -132,9 +130,10 @@ class Demand:
             link.budget = fact.kbps if isinstance(fact, Budget) else None
         else:
             link.prices = dict(fact.prices) if isinstance(fact, Prices) else {}
+            link.firm_kbps = fact.firm_kbps if isinstance(fact, Prices) else 0
         if kind in (Kind.ROW, Kind.SEAT):
             self.touch(link, slot)
-        if link.budget is None and not (link.capacity or link.seats or link.rows or link.prices):
+        if link.budget is None and not (link.capacity or link.seats or link.rows or link.prices or link.firm_kbps):
             self.forget(self.links.pop(subject))
 
     def calm_streams(self, links: set[int]) -> set[int]:
@@ -206,10 +205,3 @@ def row_urgency(old: Row, new: Row) -> Urgency:
     if held or (new.ask and not old.ask) or new.pledged > old.pledged:
         return Urgency.PROMPT
     return Urgency.LAZY if _standing(new) == _standing(old) else Urgency.SOON
-
-
-def _stirs(old: Row | None, new: Fact | None) -> bool:
-    """Does it end a calm? On a calm path, only a cap changes what is wanted."""
-    if not (old and isinstance(new, Row)) or (old.admitted, old.seated) != (new.admitted, new.seated):
-        return True
-    return bool(old.dealt and new.dealt and old.want != new.want)

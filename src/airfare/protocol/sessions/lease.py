@@ -10,7 +10,7 @@ from airfare.protocol.constants import APPLY_S, DOUBT_S, HOP_S, MENDING_S, TURN_
 from airfare.protocol.guarding.transit import Transit
 from airfare.protocol.policy.deals.dealer import Claimant
 from airfare.protocol.transport.feed import Urgency
-from airfare.protocol.wire import Ask, Offer, Open, Route, Stake, Stakes, Terms, Trouble, Wish
+from airfare.protocol.wire import Ask, Forecast, Offer, Open, Outlook, Route, Terms, Trouble, Wish
 
 
 class Lease:
@@ -23,7 +23,7 @@ class Lease:
         self._broken_at = self.opened_at  # when the news of its latest break came
         self.offer: Offer | None = None
         self.path: tuple[str, ...] = ()
-        self._stakes: tuple[Stake, ...] | None = None
+        self._outlook: Outlook | None = None
         self.confirmed = 0  # layers held on every hop
         self.rate = 0
         self._sent_until = -math.inf  # the sender may be above `rate` until then
@@ -85,9 +85,10 @@ class Lease:
         """Sets `rate`, to at most `top` layers, and tells the path."""
         old, offer, now = self._ask, self.offer, self._transit.clock.now
         bid, want, waits = old.wish.bid, min(top, old.wish.want), False
+        advice = self._claimant.advise(self._outlook if offer else None, top, self.rate)
         if offer:
             bid = offer.price
-            want = min(top, offer.reach or max(self.rate, self._want(bid)))
+            want = min(top, advice.want or max(self.rate, self._want(bid)))
             waits = offer.trouble >= Trouble.BROKEN or (self._too_late and not admitted)
             self.confirmed = min(self.confirmed, want, max(offer.offer, 1))
         rate = self.confirmed if saved else 0
@@ -97,17 +98,14 @@ class Lease:
         if now < self._sent_until:
             rate, ceiling = max(rate, old.wish.rate), max(ceiling, old.ceiling)
             self._wake.by(self._sent_until)
-        calm = offer and offer.reach
-        self._claimant.claim(self._stakes if calm else None, want, self.rate)
-        dealt = self._claimant.dealt if calm else 0
-        wish = Wish(admitted, waits, 0 if leaving else rate, want, bid, curious, saved, dealt)
+        wish = Wish(admitted, waits, 0 if leaving else rate, want, bid, curious, saved, advice.dealt)
         self._ask = Ask(0, 0, offer.version if offer else 0, ceiling, MAX_LAYERS, 0, wish)
         if self._ask != old:
             self._flow.on_ask(self._ask)
 
     def close(self) -> None:
         """Its air is freed once the sender has had time to fall silent."""
-        self._claimant.withdraw()
+        self._claimant.close()
         delay = APPLY_S if self._ask.wish.saved and self._ask.ceiling else 0
         Alarm(self._transit.clock, lambda: self._transit.close(self._flow)).within(delay)
 
@@ -127,13 +125,13 @@ class Lease:
     def _want(self, bid: int) -> int:
         return max((n for n, slope in enumerate(self._terms.slopes, 2) if slope - bid >= WANT_WORTH), default=1)
 
-    def _on_report(self, report: Offer | Route | Stakes, _: Urgency) -> None:
+    def _on_report(self, report: Offer | Route | Forecast, _: Urgency) -> None:
         if isinstance(report, Offer):
             if report.trouble is Trouble.BROKEN and self.trouble is not Trouble.BROKEN:
                 self._broken_at = self._transit.clock.now
             self.offer = report
-        elif isinstance(report, Stakes):
-            self._stakes = report.stakes
+        elif isinstance(report, Forecast):
+            self._outlook = report.outlook
         elif report.path != self.path:
             self.path, hops = report.path, max(len(report.path) - 1, 1)
             trip_s = min((self._transit.clock.now - self.opened_at) / hops, 2 * HOP_S)

@@ -1,54 +1,124 @@
-"""A group in which nothing has changed for a while, and its streams' stakes in the air above their base layers."""
+"""A guard's part in deals: whether a group is calm, and what each of its streams can expect of it."""
 
 import math
+from collections.abc import Sequence
 
-from airfare.protocol.constants import LIMIT, MAX_STAKES
-from airfare.protocol.linkstate.demand import Bidder, BusyLink, Costs
+from airfare.model.ladder import MAX_LAYERS
+from airfare.protocol.constants import CALM_S, LIMIT, MAX_STAKES, WOBBLE
+from airfare.protocol.linkstate.demand import Bidder, BusyLink
 from airfare.protocol.linkstate.groups import digest
-from airfare.protocol.wire import MAX_STAKE_BPS, ROLLS, Stake
+from airfare.protocol.wire import MAX_STAKE_BPS, ROLLS, Outlook, Stake
+
+END_OF_PATH = Outlook(MAX_LAYERS, ())
+"""The outlook beyond a stream's last link, where nothing limits it."""
 
 
 class Calm:
-    """It ends as soon as any of what it is made from changes."""
+    """Watches one group. It is calm once its links have firm capacities, and its streams have long been the same."""
 
-    def __init__(self, links: list[BusyLink], costs: Costs, seated: float) -> None:
-        """It is named by the links that carry something, for not every guard hears of a link to a dead relay."""
-        self.links = frozenset(link.id for link in links if any(row.seated for _, row in link.entered.values()))
-        self._name, self.has_idle = digest(tuple(sorted(self.links))), len(self.links) < len(links)
-        self._rooms = {bidder: max(LIMIT - seated, 1e-12) / cost for bidder, cost in costs.items()}
+    def __init__(self) -> None:
+        self.holds = False
+        self.loaded: frozenset[int] = frozenset()  # the links that carry something
+        self.has_idle = False
+        self.reaches: dict[Bidder, int] = {}
+        self.stakes: dict[Bidder, Stake] | None = None  # known while the paths of all its streams are calm
+        self._streams: set[tuple[int, Bidder, bool]] | None = None
+        self._since = math.inf
+        self._capacities: list[int] = []
+        self._rooms: dict[Bidder, float] = {}  # the kbps above its base at which each alone would fill the group
+        self._wants: list[int] = []
+
+    def watch(self, now: float, links: Sequence[BusyLink]) -> None:
+        """To be called at every plan. In fading air it returns at once."""
+        if not all(_is_firm(link) for link in links if link.seated):
+            self.holds, self._streams = False, None
+            return
+        streams = {(link.id, bidder, bidder.seated) for link in links for bidder in link.bidders}
+        if streams != self._streams:
+            self._streams, self._since, self._capacities = streams, now, []
+        self.holds = now >= self._since + CALM_S
+        if self.holds:
+            self._measure(links)
+            self._weigh_stakes()
+
+    def _measure(self, links: Sequence[BusyLink]) -> None:
+        capacities = [planned_kbps(link) for link in links]
+        if capacities == self._capacities:
+            return
+        self._capacities, self.stakes = capacities, None
+        self.loaded = frozenset(link.id for link in links if any(row.seated for _, row in link.entered.values()))
+        self.has_idle = len(self.loaded) < len(links)
+        base_load = 0.0
+        airtimes: dict[Bidder, float] = {}
+        for link, kbps in zip(links, capacities, strict=True):
+            base_load += link.seated / kbps
+            for bidder in link.bidders:
+                airtimes[bidder] = airtimes.get(bidder, 0) + 1 / kbps
+        self._rooms = {bidder: max(LIMIT - base_load, 1e-12) / airtime for bidder, airtime in airtimes.items()}
         self.reaches = {bidder: _reach(bidder, room) for bidder, room in self._rooms.items()}
-        self.stakes: dict[Bidder, Stake] | None = None  # known while all its streams' paths are calm
 
-    def weigh(self) -> None:
-        """A group in which all that is wanted fits is nobody's concern, and so joins no streams into a cluster."""
-        if not all(bidder.dealt for bidder in self._rooms if bidder.seated):
+    def _weigh_stakes(self) -> None:
+        """A group in which all that is wanted fits gives no stakes, and so joins no streams into a cluster."""
+        running = [bidder for bidder in self._rooms if bidder.seated]
+        wants = [bidder.want for bidder in running]
+        if not all(bidder.dealt for bidder in running):
             self.stakes = None
-        elif self.stakes is None:
-            rooms = {bidder: room for bidder, room in self._rooms.items() if bidder.seated and bidder.want > 1}
+        elif self.stakes is None or wants != self._wants:
+            rooms = {bidder: self._rooms[bidder] for bidder in running if bidder.want > 1}
             wanted = sum([(each.terms.kbps(each.want) - each.terms.rates[0]) / room for each, room in rooms.items()])
+            name = digest(tuple(sorted(self.loaded)))  # not every guard hears of an idle link to a dead relay
             roll = sum([bidder.tag for bidder in rooms]) % ROLLS
-            stakes = {bidder: Stake(self._name, roll, _bps(room)) for bidder, room in rooms.items()}
-            self.stakes = stakes if wanted > 1 else {}
+            self._wants = wants
+            self.stakes = {each: Stake(name, roll, _bps(room)) for each, room in rooms.items()} if wanted > 1 else {}
 
 
-def widest(calms: list[Calm]) -> list[Calm]:
-    """Without those that only an idle link keeps from being part of another."""
-    return [calm for calm in calms if not (calm.has_idle and any(calm.links < other.links for other in calms))]
+class LinkOutlook:
+    """What the streams on one link can expect of all that link's groups."""
+
+    def __init__(self, calms: Sequence[Calm]) -> None:
+        all_calm = all(calm.holds for calm in calms)
+        self._calms = [calm for calm in calms if not _is_part_of_another(calm, calms)] if all_calm else []
+
+    def of(self, bidder: Bidder) -> Outlook | None:
+        """None unless all the groups are calm."""
+        if not (self._calms and all(bidder in calm.reaches for calm in self._calms)):
+            return None
+        reach = min([calm.reaches[bidder] for calm in self._calms])
+        known = [calm.stakes for calm in self._calms if calm.stakes is not None]
+        if len(known) < len(self._calms):
+            return Outlook(reach, None)
+        return Outlook(reach, tightest([stakes[bidder] for stakes in known if bidder in stakes], MAX_STAKES))
 
 
-def standing(calms: list[Calm], bidder: Bidder) -> tuple[int, tuple[Stake, ...] | None]:
-    """A stream's reach in all these groups, and its stakes, if they are known."""
-    known = [calm.stakes for calm in calms if calm.stakes is not None]
-    stakes = tuple([each[bidder] for each in known if bidder in each]) if len(known) == len(calms) else None
-    return min([calm.reaches.get(bidder, 0) for calm in calms], default=0), stakes
-
-
-def join(ours: tuple[Stake, ...] | None, onward: tuple[Stake, ...] | None) -> tuple[Stake, ...] | None:
-    """Two hops in one group both have a stake in it, and the same."""
-    if ours is None or onward is None:
+def join(own: Outlook | None, below: Outlook | None) -> Outlook | None:
+    """The outlook from one hop to the end of the path, given that hop's own and the next hop's."""
+    if own is None or below is None:
         return None
-    stakes = {stake.group: stake for stake in (*onward, *ours)}
-    return tuple([stakes[group] for group in sorted(stakes)]) if len(stakes) <= MAX_STAKES else None
+    reach = min(own.reach, below.reach)
+    if own.stakes is None or below.stakes is None:
+        return Outlook(reach, None)
+    return Outlook(reach, tightest([*below.stakes, *own.stakes], MAX_STAKES))
+
+
+def tightest(stakes: Sequence[Stake], most: int) -> tuple[Stake, ...]:
+    """One for each group, since two hops in a group have the same. Of too many, those with the least room."""
+    distinct = {stake.group: stake for stake in stakes}.values()
+    return tuple(sorted(distinct, key=lambda stake: (stake.bps, stake.group))[:most])
+
+
+def planned_kbps(link: BusyLink) -> int:
+    """The capacity with which a calm group is filled, so that no wobble overloads it."""
+    return link.firm_kbps if _is_firm(link) else link.capacity
+
+
+def _is_firm(link: BusyLink) -> bool:
+    """News of a large change comes ahead of the firm capacity's withdrawal, and is enough."""
+    return link.firm_kbps / WOBBLE**2 < link.capacity < link.firm_kbps * WOBBLE**3
+
+
+def _is_part_of_another(calm: Calm, calms: Sequence[Calm]) -> bool:
+    """Only an idle link sets it apart."""
+    return calm.has_idle and any(calm.loaded < other.loaded for other in calms)
 
 
 def _bps(kbps: float) -> int:

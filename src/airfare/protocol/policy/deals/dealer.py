@@ -2,29 +2,29 @@
 
 import math
 from collections import Counter
-from collections.abc import Callable, Generator, Sequence
+from collections.abc import Callable
+from typing import NamedTuple
 
 from airfare.model.ladder import Kbps, utilities
 from airfare.model.stream import Stream, Version
 from airfare.protocol.clock import Alarm, Clock
-from airfare.protocol.constants import CLAIM_BONUS, PATIENCE_S, SEARCH_GAP_S
-from airfare.protocol.policy.deals.beam import choose
-from airfare.protocol.policy.deals.knapsack import Knapsack
-from airfare.protocol.policy.deals.polish import polish
+from airfare.protocol.constants import PATIENCE_S, SEARCH_GAP_S
+from airfare.protocol.policy.deals.calm import tightest
 from airfare.protocol.policy.deals.register import Cluster, Register
+from airfare.protocol.policy.deals.search import search
 from airfare.protocol.transport.peers import Peers
-from airfare.protocol.wire import ROLLS, Claim, Stake, fits
+from airfare.protocol.wire import ROLLS, Claim, Outlook, Stake, most_stakes
 
 
-def search(claims: Sequence[Claim]) -> Generator[None, None, dict[int, int]]:
-    """Gives each stream's number of layers. It yields after every few milliseconds of work."""
-    knapsack = Knapsack(claims)
-    chosen = yield from polish(knapsack, (yield from choose(knapsack)))
-    return {claim.stream: step + 1 for claim, step in zip(claims, chosen, strict=True)}
+class Advice(NamedTuple):
+    """What a home should ask of a stream's path."""
+
+    want: int | None  # layers; None while the path is not calm, and the price decides
+    dealt: int  # layers that come first at every guard: 0 while the path is not calm, and 1 until there is a deal
 
 
 class Deal:
-    """It is worked out a little at a time, so that no cut has to wait for it."""
+    """The search for one cluster. It runs a little at a time, so that no cut has to wait for it."""
 
     def __init__(self, clock: Clock, cluster: Cluster) -> None:
         self.cluster = cluster
@@ -39,10 +39,8 @@ class Deal:
                 next(self._search)
                 self._alarm.within(SEARCH_GAP_S)
         except StopIteration as done:
-            lacking = _lacking(self.cluster)
             for claimant, claim in self.claimants.items():
-                known = lacking.isdisjoint(stake.key for stake in claim.stakes)
-                claimant.receive(done.value[claim.stream] if known else 1)
+                claimant.receive(done.value[claim.stream])
 
 
 class Dealer:
@@ -65,7 +63,7 @@ class Dealer:
         for claimant in ours:
             claimant.due = min(claimant.due, now + PATIENCE_S)
         due = min(claimant.due for claimant in ours)
-        if now < due and _lacking(cluster):
+        if now < due and not _is_whole(cluster):
             self._alarm.by(due)
             return
         deal = Deal(self._clock, cluster)
@@ -75,33 +73,43 @@ class Dealer:
 
 
 class Claimant:
-    """One stream, on one path. `wake` rings when what it is `dealt` changes."""
+    """One stream, on one path. `wake` rings when its advice has changed."""
 
     def __init__(self, dealer: Dealer, tag: int, stream: Stream, versions: Callable[[], Version], wake: Alarm) -> None:
         self._dealer, self._tag, self._stream, self._versions, self._wake = dealer, tag, stream, versions, wake
         self._claim: Claim | None = None  # the latest
         self.deal: Deal | None = None  # the latest; until it is worked out, the one before it stands
         self.due = math.inf  # for the next, however much is known by then
-        self.dealt = 1
+        self._dealt = 1
 
-    def claim(self, stakes: tuple[Stake, ...] | None, want: int, held: int) -> None:
-        """One that is as it was before a disturbance stands again, for the cluster still has it."""
-        if stakes is None:
-            self.withdraw()
-            return
-        if not (stakes and want > 1 and fits(want, stakes)):
-            stakes, want = (), 0
-        if not self._claim or (len(self._claim.layers), self._claim.stakes) != (want, stakes):
-            self._claim = Claim(self._tag, self._versions(), _layers(self._stream, held)[:want], stakes)
-        if self._dealer.claimants.get(self) is not self._claim:
-            self.withdraw()
-            self._dealer.claimants[self] = self._claim
-            self._dealer.register.file([self._claim])
+    def advise(self, outlook: Outlook | None, top: int, rate: int) -> Advice:
+        """`top` is the most layers that the stream's cap allows, and `rate` those that it is sending."""
+        if outlook is None:
+            self.close()
+            return Advice(None, 0)
+        want = min(top, outlook.reach)
+        if outlook.stakes is None:
+            self.close()
+        else:
+            self._file(tightest(outlook.stakes, most_stakes(want)) if want > 1 else (), want, rate)
+        return Advice(want, min(self._dealt, want))
 
-    def withdraw(self) -> None:
+    def close(self) -> None:
+        """Gives up what was dealt. The claim is kept, for the cluster still has it if the calm comes back."""
         self._dealer.claimants.pop(self, None)
         self.leave_deal()
-        self.dealt = 1
+        self._dealt = 1
+
+    def _file(self, stakes: tuple[Stake, ...], want: int, rate: int) -> None:
+        """When a claim changes in a calm, what was dealt stands until the next deal."""
+        if not stakes:
+            want, self._dealt = 0, 1
+        if not self._claim or (len(self._claim.layers), self._claim.stakes) != (want, stakes):
+            self._claim = Claim(self._tag, self._versions(), _layers(self._stream)[:want], stakes, rate)
+        if self._dealer.claimants.get(self) is not self._claim:
+            self.leave_deal()
+            self._dealer.claimants[self] = self._claim
+            self._dealer.register.file([self._claim])
 
     def leave_deal(self) -> None:
         if self.deal:
@@ -109,16 +117,15 @@ class Claimant:
         self.deal, self.due = None, math.inf
 
     def receive(self, layers: int) -> None:
-        if layers != self.dealt:
-            self.dealt = layers
+        if layers != self._dealt:
+            self._dealt = layers
             self._wake.within(0)
 
 
-def _layers(stream: Stream, held: int) -> tuple[tuple[Kbps, float], ...]:
-    """What is held counts a little more, so that no layers change hands for next to nothing."""
-    rates, values = [kbps for kbps, _ in stream.ladder], utilities(stream.ladder, stream.weight)
-    values = [value + CLAIM_BONUS * min(value, values[max(held, 1) - 1]) for value in values]
-    return tuple((kbps - rates[0], _short(value)) for kbps, value in zip(rates, values, strict=True))
+def _layers(stream: Stream) -> tuple[tuple[Kbps, float], ...]:
+    """The rate and the utility that each layer adds to the base."""
+    base_kbps, values = stream.ladder[0][0], utilities(stream.ladder, stream.weight)
+    return tuple((kbps - base_kbps, _short(value)) for (kbps, _), value in zip(stream.ladder, values, strict=True))
 
 
 def _short(value: float) -> float:
@@ -127,10 +134,10 @@ def _short(value: float) -> float:
     return math.ldexp(round(fraction * 2**13), exponent - 13)
 
 
-def _lacking(cluster: Cluster) -> set[tuple[int, int]]:
-    """The groups that do not have the claims of all their members, and of no others."""
+def _is_whole(cluster: Cluster) -> bool:
+    """Does every group have the claims of all its members, and of no others?"""
     rolls: Counter[tuple[int, int]] = Counter()
     for claim in cluster.values():
         for stake in claim.stakes:
             rolls[stake.key] += claim.stream
-    return {(group, roll) for (group, roll), total in rolls.items() if roll != total % ROLLS}
+    return all(roll == total % ROLLS for (_, roll), total in rolls.items())

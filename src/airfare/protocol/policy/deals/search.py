@@ -1,0 +1,152 @@
+"""The search for a deal, which is a multiple-choice knapsack with one dimension for each group.
+
+It starts from the layers that are held. Each move forces one stream to another layer, lowers its rivals until it fits,
+and fills the air that is left. A move that loses utility is undone, unless the loss is under a falling threshold.
+
+Every home must come to the same answer. So the search is seeded, reads no clock, and uses only the arithmetic that
+IEEE 754 pins down.
+"""
+
+from collections.abc import Generator, Iterator, Sequence
+from random import Random
+from typing import NamedTuple
+
+from airfare.protocol import constants as c
+from airfare.protocol.wire import Claim
+
+# The loads of all groups are bit fields of one integer, so that one addition loads a whole path.
+FULL = 1 << 48  # a group's room
+FIELD = 51  # bits for each group
+OVERFLOW = 1 << FIELD - 1  # the bit that comes on in the field of an overloaded group
+
+
+class Option(NamedTuple):
+    """A number of layers for one stream. Option 0 is its base layer, which adds nothing and takes no room."""
+
+    kbps: float
+    utility: float
+    loads: int  # in the fields of its groups
+    slope: float  # the least utility for a kbps that it adds to any lower option
+
+
+def search(claims: Sequence[Claim]) -> Generator[None, None, dict[int, int]]:
+    """Gives each stream's number of layers. It yields after every few milliseconds of work."""
+    knapsack = Knapsack(claims)
+    best, best_utility = knapsack.chosen.copy(), knapsack.utility
+    thresholds = _thresholds(knapsack)
+    round_work = min(c.SEARCH_WORK * len(claims) ** 2, c.MAX_SEARCH_WORK) // len(thresholds)
+    work = yielded_at = 0
+    for number, threshold in enumerate(thresholds, 1):
+        while work < number * round_work:
+            for effort in knapsack.move(threshold):
+                work += effort
+                if work > yielded_at + c.SEARCH_SLICE:
+                    yielded_at = work
+                    yield
+            if knapsack.utility > best_utility:
+                best, best_utility = knapsack.chosen.copy(), knapsack.utility
+    return {claim.stream: option + 1 for claim, option in zip(claims, best, strict=True)}
+
+
+class Knapsack:
+    """One option for each stream. Between moves, they fit. Streams and groups are numbered from 0."""
+
+    def __init__(self, claims: Sequence[Claim]) -> None:
+        numbers: dict[tuple[int, int], int] = {}
+        self._rooms = [{numbers.setdefault(s.key, len(numbers)): s.bps / 1000 for s in each.stakes} for each in claims]
+        self._members: list[list[int]] = [[] for _ in numbers]
+        for stream, rooms in enumerate(self._rooms):
+            for group in rooms:
+                self._members[group].append(stream)
+        self._rivals = [set[int]().union(*[self._members[group] for group in rooms]) for rooms in self._rooms]
+        self._bulk = [sum([int(FULL / room) + 1 for room in rooms.values()]) for rooms in self._rooms]  # of a kbps
+        self._overflow = sum([OVERFLOW << FIELD * group for group in numbers.values()])
+        self._loads = sum([OVERFLOW - 1 - FULL << FIELD * group for group in numbers.values()])
+        self._random = Random(0).random  # the one method whose numbers no version of Python may change
+        self.options = [_options(claim, rooms) for claim, rooms in zip(claims, self._rooms, strict=True)]
+        self.chosen = [0] * len(claims)
+        self.utility = 0.0
+        for stream, claim in enumerate(claims):
+            self._choose(stream, min(max(claim.held, 1), len(self.options[stream])) - 1)
+            while self._loads & self._overflow:
+                self._choose(stream, self.chosen[stream] - 1)
+
+    def move(self, threshold: float) -> Iterator[int]:
+        """Yields the work that it does, which is counted in options looked at."""
+        yield 1
+        stream = int(self._random() * len(self.chosen))
+        option = int(self._random() * len(self.options[stream]))
+        if option == self.chosen[stream]:
+            return
+        chosen, loads, utility = self.chosen.copy(), self._loads, self.utility
+        lowered = {stream} if option < chosen[stream] else set()
+        self._choose(stream, option)
+        yield from self._make_room(stream, lowered)
+        gainers = set[int]().union(*[self._rivals[each] for each in lowered]) - {stream}
+        yield from self._fill(sorted(gainers))
+        if self.utility < utility - threshold * self._random():
+            self.chosen, self._loads, self.utility = chosen, loads, utility
+
+    def _make_room(self, stream: int, lowered: set[int]) -> Iterator[int]:
+        """Lowers the rivals that get least out of an overloaded group's air. Chance blurs that, so moves differ."""
+        random, chosen = self._random, self.chosen
+        while overloads := self._loads & self._overflow:
+            group = overloads.bit_length() // FIELD - 1
+            values = [
+                (self.options[rival][chosen[rival]].slope * self._rooms[rival][group] * (c.BLUR + random()), rival)
+                for rival in self._members[group]
+                if chosen[rival] and rival != stream
+            ]
+            _, rival = min(values)
+            self._choose(rival, chosen[rival] - 1)
+            lowered.add(rival)
+            yield len(self._members[group]) + c.CHOICE_WORK
+
+    def _fill(self, streams: list[int]) -> Iterator[int]:
+        """Makes the raise that adds most utility for its air, again and again, while any fits."""
+        while streams:
+            raises = []
+            for stream in streams:
+                options, option = self.options[stream], self.chosen[stream]
+                old = options[option]
+                others = self._loads - old.loads
+                for higher in range(option + 1, len(options)):
+                    new = options[higher]
+                    if (others + new.loads) & self._overflow:
+                        break
+                    value = (new.utility - old.utility) / ((new.kbps - old.kbps) * self._bulk[stream] or 1)
+                    raises.append((value * (c.BLUR + self._random()), stream, higher))
+            if raises:
+                self._choose(*max(raises)[1:])
+            yield len(streams) + len(raises) + c.CHOICE_WORK
+            streams = list({stream: None for _, stream, _ in raises})
+
+    def _choose(self, stream: int, option: int) -> None:
+        old, new = self.options[stream][self.chosen[stream]], self.options[stream][option]
+        self.chosen[stream] = option
+        self._loads += new.loads - old.loads
+        self.utility += new.utility - old.utility
+
+
+def _thresholds(knapsack: Knapsack) -> list[float]:
+    """The first rounds accept no loss, and so stay close to what is held. The others begin hot, and cool."""
+    thresholds = [0.0] * c.COLD_ROUNDS
+    threshold = max(options[-1].utility / len(options) for options in knapsack.options)
+    for _ in range(c.COOLING_ROUNDS):
+        thresholds.append(threshold)
+        threshold *= c.COOLING
+    return thresholds
+
+
+def _options(claim: Claim, rooms: dict[int, float]) -> list[Option]:
+    """Those that fit beside base layers alone. What is held counts a little more, so nothing moves for a trifle."""
+    held_utility = claim.layers[min(max(claim.held, 1), len(claim.layers)) - 1][1]
+    options: list[Option] = []
+    for kbps, plain_utility in claim.layers:
+        if kbps > min(rooms.values()):
+            break
+        utility = plain_utility + c.HELD_SHARE * min(plain_utility, held_utility)
+        loads = sum([int(kbps / room * FULL) << FIELD * group for group, room in rooms.items()])
+        slope = min([(utility - lower.utility) / (kbps - lower.kbps or 1) for lower in options], default=0)
+        options.append(Option(kbps, utility, loads, slope))
+    return options
