@@ -42,7 +42,7 @@ class SlowProcessor(Struct, frozen=True):
 
     `event_s` is charged for each input, poll and output. `call_s` is charged for each function call that the relay
     makes, which shows work that grows faster than its inputs do. Counting calls makes a run several times slower, and
-    the count may differ a little between versions of Python. A call takes about 0.2 microseconds on a server.
+    the count may differ a little between versions of Python. A call takes about 0.5 microseconds on a server.
     """
 
     relay: str
