@@ -88,7 +88,7 @@ def chain(folder, names="abc", top="", api=""):
                 config += f"reaches = {list(beyond)}\n"
         rooftops.append(Rooftop(folder / name, base + i, config))
     for rooftop in rooftops:
-        rooftop.start()
+        rooftop.start("--trust-disk")
     try:
         for rooftop in rooftops:
             rooftop.wait_until_ready()

@@ -10,7 +10,6 @@ from airfare.lab.simulator import Simulation
 from airfare.lab.simulator.hazards import DiskState, DiskTrouble, Hazards
 from airfare.model import stream
 from airfare.model.stream import Result, State
-from airfare.protocol.constants import DISMISS_S
 from airfare.protocol.relay import Relay
 from tests.protocol.meshes import LADDERS, ask, kept_promises, link, mesh, replies, start
 
@@ -57,8 +56,8 @@ def test_witnesses_that_were_replaced_do_not_bring_back_what_they_last_knew():
 
 
 def test_a_witness_that_stays_away_is_dismissed_so_that_a_restart_does_not_wait_for_it():
-    faults = Crash(5, "z"), Crash(20 + DISMISS_S, "h"), Restart(21 + DISMISS_S, "h", "empty")
-    simulation, _ = kept_promises(mesh(STAR[2:], *STARTS, *CHANGES, *faults, duration_s=30 + DISMISS_S))
+    faults = Crash(5, "z"), Crash(50, "h"), Restart(51, "h", "empty")
+    simulation, _ = kept_promises(mesh(STAR[2:], *STARTS, *CHANGES, *faults, duration_s=60))
     assert listing(simulation) == {"capped": 1000}
 
 

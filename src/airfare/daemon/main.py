@@ -74,7 +74,16 @@ async def running(
     async with AsyncExitStack() as stack:
         store = Store(config.data_dir)
         stack.callback(store.close)
-        shell = Shell(config.name, keys, store, radio, enforcer, tally, trust_disk=trust_disk)
+        shell = Shell(
+            config.name,
+            keys,
+            store,
+            radio,
+            enforcer,
+            tally,
+            trust_disk=trust_disk,
+            abandon_after_s=config.abandon_after_s,
+        )
         _handle_signals(shell, radio, config)
         await radio.open(shell)
         stack.push_async_callback(radio.close)

@@ -42,11 +42,11 @@ class Tally(ctypes.Structure):
 class Shell:
     def __init__(
         self, name: str, keys: Sequence[bytes], store: Store, radio: Radio, enforcer: Enforcer, tally: Tally,
-        *, trust_disk: bool,
+        *, trust_disk: bool, abandon_after_s: float,
     ) -> None:  # fmt: skip
         self.name, self.tally = name, tally
         self.followers = Followers(self.doubted_s, self._left)
-        self.relay = _load_relay(name, keys, store, radio, trust_disk)
+        self.relay = _load_relay(name, keys, store, radio, trust_disk, abandon_after_s)
         self.loaded_price_total = self.relay.price_total
         self._store, self._radio, self._enforcer = store, radio, enforcer
         self._loop = asyncio.get_running_loop()
@@ -248,11 +248,20 @@ class Shell:
         self._step(finish)
 
 
-def _load_relay(name: str, keys: Sequence[bytes], store: Store, radio: Radio, trust_disk: bool) -> Relay:
+def _load_relay(
+    name: str, keys: Sequence[bytes], store: Store, radio: Radio, trust_disk: bool, abandon_after_s: float
+) -> Relay:
     def load(trusted: bool) -> Relay:
         saved = store.load()
         return Relay(
-            name, now=clock(), rng=Random(), keys=keys, saved=saved, next_hop=radio.next_hop, trust_disk=trusted
+            name,
+            now=clock(),
+            rng=Random(),
+            keys=keys,
+            saved=saved,
+            next_hop=radio.next_hop,
+            trust_disk=trusted,
+            abandon_after_s=abandon_after_s,
         )
 
     try:

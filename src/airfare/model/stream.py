@@ -18,6 +18,9 @@ Count: TypeAlias = Annotated[int, Meta(ge=0, le=2**63 - 1)]
 Version: TypeAlias = tuple[Count, Count]
 """The home's incarnation, and a counter within it."""
 
+NEVER_SAVED: Version = (0, 0)
+"""The version of a ledger in which nothing has been written."""
+
 KEEPALIVE_S = 0.3
 """A home shows its senders a sign of life this often."""
 QUIET_S = 1.05

@@ -96,8 +96,14 @@ EXPLAIN_S = 4.0
 REQUEST_S = 9.0
 REMEMBER_S = 600.0  # a session that has ended, so that late retries find it
 REFUSAL_S = 1.0  # is remembered this long, so that a retry that was already on its way is not admitted unawares
+
+# Ledgers
 WITNESSES = 3
-DISMISS_S = 30.0  # a witness is dropped after this long a silence, even if none can take its place
+ROLLBACK_S = 12.0  # a disk that comes back old is taken to be no older than this. It delays going on without a quorum
+ROLL_CALL_S = 7.0  # for the senders that follow streams to reach a home that has restarted. They try every second
+ABANDON_AFTER_S = 300.0  # a session that no sender has followed for this long is void
+RECALL_PERIOD_S = 0.25  # between looks at whether those times have passed
+INCARNATION_LEAP = 1000  # past all the restarts that a recovery without a quorum may have overlooked
 DISK_RETRY_S = 1.0
 
 # Bounds

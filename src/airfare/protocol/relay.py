@@ -7,7 +7,7 @@ from random import Random
 from airfare.model.status import RelayStatus, Session
 from airfare.model.stream import Request
 from airfare.protocol.clock import Clock
-from airfare.protocol.constants import HOP_S, MAX_PEERS, SILENCE_S
+from airfare.protocol.constants import ABANDON_AFTER_S, HOP_S, MAX_PEERS, SILENCE_S
 from airfare.protocol.disk import Disk
 from airfare.protocol.ports import NextHop, Output, Survey
 from airfare.protocol.roles import Roles
@@ -29,18 +29,21 @@ class Relay:
         saved: Mapping[str, bytes],
         next_hop: NextHop,
         trust_disk: bool = False,
+        abandon_after_s: float = ABANDON_AFTER_S,
     ) -> None:
         """`now` never goes back, and runs on through a pause. `rng` must differ at every start.
 
         The first of the `keys` signs, and any of them verifies. `saved` is the whole disk; ValueError says that it
-        is damaged. `trust_disk` vouches that it is current, as it is on the day a mesh is founded.
+        is damaged. `trust_disk` vouches that it is current, as it is at a relay's first start. A relay that
+        cannot show that waits until the sessions in doubt have gone unfollowed for `abandon_after_s`.
         """
         self.name, self.deadline, self._rng, self._next_hop = name, math.inf, rng, next_hop
         self._outputs: list[Output] = []
         self._survey: Survey | None = None
         self._clock = Clock(now)
         self._disk = Disk(self._clock, saved)
-        self._roles = self._begin(Keyring(keys), trust_disk)
+        self._trust_disk, self._abandon_after_s = trust_disk, abandon_after_s
+        self._roles = self._begin(Keyring(keys))
 
     def survey(self, now: float, survey: Survey) -> None:
         self._wake(now)
@@ -55,6 +58,8 @@ class Relay:
     def request(self, now: float, ticket: int, request: Request) -> None:
         """Answered within 10 s, with `unavailable` if need be."""
         self._wake(now)
+        if not self.ready:
+            self._roles.home.ledger.recall.on_request(request)
         self._roles.home.request(ticket, request)
 
     def written(self, now: float, ok: bool) -> None:
@@ -62,6 +67,7 @@ class Relay:
         self._disk.written(ok)
         if not ok:
             self._roles.home.fail_writes()
+            self._roles.witness.on_failed_write()
 
     def rekey(self, keys: Sequence[bytes]) -> None:
         self._roles.peers.transmitter.keyring = Keyring(keys)
@@ -108,10 +114,12 @@ class Relay:
             dict(life.peers.dropped),
         )
 
-    def _begin(self, keyring: Keyring, trust_disk: bool) -> Roles:
+    def _begin(self, keyring: Keyring) -> Roles:
         epoch = self._rng.getrandbits(63) | 1
         peers = Peers(self.name, epoch, self._clock, keyring, self._outputs)
-        return Roles(peers, self._disk, self._next_hop, trust_disk, self._outputs)
+        roles = Roles(peers, self._disk, self._next_hop, self._trust_disk, self._outputs)
+        roles.home.ledger.recall.abandon_after_s = self._abandon_after_s
+        return roles
 
     def _wake(self, now: float) -> None:
         """A relay that finds it has been away trusts nothing from before but its own sessions.
@@ -135,7 +143,7 @@ class Relay:
         old.transit.abandon()
         self._clock, self.deadline = Clock(self._clock.now), math.inf
         self._disk.rewind(self._clock)
-        self._roles = self._begin(old.peers.transmitter.keyring, trust_disk=False)
+        self._roles = self._begin(old.peers.transmitter.keyring)
         self._roles.peers.dropped = old.peers.dropped
         if old.home.ready:
             self._roles.home.resume(old.home)

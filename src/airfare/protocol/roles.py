@@ -91,7 +91,7 @@ class Roles:
             linkstate.board.tie(peer)
             if hearing := linkstate.hearing.get(self.peers.tag):
                 peer.lane(Topic.VIEW, linkstate.channel).feed.put(hearing, Urgency.PROMPT)
-            self.witness.testify(peer)
+            self.witness.report(peer)
 
     def _heal(self, peer: Peer) -> None:
         peer.heal()
@@ -123,8 +123,7 @@ class Roles:
         return tuple((channel, head) for channel, guard in self.guards.items() if (head := guard.linkstate.board.head))
 
     def needs(self, peer: Peer) -> bool:
-        home = self.home
-        witness = peer.name in home.ledger.manifest.witnesses or (peer.link is not None and not home.ready)
+        witness = self.home.ledger.waits_for(peer)
         return witness or any(guard.linkstate.board.busy for guard in self._guards_with(peer))
 
     def on_changes(self, lane: Lane, changes: list[Change]) -> None:

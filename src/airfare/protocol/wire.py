@@ -81,6 +81,7 @@ class Kind(IntEnum):
     RECALL = 14
     FORECAST = 15
     FILED = 16
+    REPORT = 20
 
 
 class Value(Struct, frozen=True, array_like=True, gc=False):
@@ -383,16 +384,35 @@ class Saved(Value, frozen=True, tag=int(Kind.SAVED)):
 
 
 class Manifest(Value, frozen=True, tag=int(Kind.MANIFEST)):
+    """Heads a ledger, on a disk or on its way to one."""
+
     fence: Serial = 0  # the highest incarnation that the home has claimed
     version: tuple[Serial, Serial] = (0, 0)
     witnesses: Path = ()
-    former: Path = ()  # while witnesses change, both lists need a quorum
-    full: bool = False  # the sessions of this version come with it
-    unsynced: bool = False  # a witness's copy will do for a recall, but is not yet on its disk
+    former: Path = ()  # while the witnesses change, both sets need a quorum
+    signpost: bool = False  # kept by a neighbour that is no witness: it names them, and has no sessions behind it
 
     @property
     def key(self) -> Key:
         return Kind.MANIFEST, 0, 0
+
+
+class DiskState(IntEnum):
+    SYNCED = 0
+    WRITING = 1
+    FAILING = 2
+
+
+class Report(Value, frozen=True, tag=int(Kind.REPORT)):
+    """What a neighbour holds of a home's ledger. A recovery may use any report, and a write only a synced one."""
+
+    manifest: Manifest
+    disk: DiskState
+    with_sessions: bool = False
+
+    @property
+    def key(self) -> Key:
+        return Kind.REPORT, 0, 0
 
 
 class Recall(Value, frozen=True, tag=int(Kind.RECALL)):
@@ -408,7 +428,7 @@ class Gone(Value, frozen=True, tag=int(Kind.GONE)):
 
 
 Fact: TypeAlias = Hearing | Capacity | Budget | Seat | Row | Prices
-Entry: TypeAlias = Fact | Echo | Open | Ask | Offer | Route | Forecast | Filed | Saved | Manifest | Recall
+Entry: TypeAlias = Fact | Echo | Open | Ask | Offer | Route | Forecast | Filed | Saved | Manifest | Report | Recall
 
 
 # Entries travel in feeds, each with its topic.

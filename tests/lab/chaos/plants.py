@@ -2,7 +2,7 @@
 
 from airfare.protocol.disk import Disk
 from airfare.protocol.guarding.pricebook import PriceBook
-from airfare.protocol.ledger.ledger import Ledger
+from airfare.protocol.ledger import recovery, writer
 from airfare.protocol.linkstate.budget import LinkBudget
 from airfare.protocol.sessions.home import Home
 from airfare.protocol.transport.liveness import Liveness
@@ -23,11 +23,11 @@ def ok_before_the_sync(patch):
 
 
 def ok_before_the_witnesses(patch):
-    patch.setattr(Ledger, "_agreed", lambda ledger, witnesses: ledger.manifest)
+    patch.setattr(writer, "_synced_at", lambda name, view: view.synced)
 
 
 def answer_before_catching_up(patch):
-    patch.setattr(Ledger, "_heard_enough", lambda *_: True)
+    patch.setattr(recovery, "prove", lambda *_: recovery.Proof.QUORUM)
 
 
 def hold_without_echoes(patch):

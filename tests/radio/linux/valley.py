@@ -74,6 +74,8 @@ class Rooftop:
     def start_relay(self):
         """With the one privilege that the systemd unit gives."""
         command = "--bounding-set=-all,+net_admin", *self._airfare("relay")
+        if not (self.folder / "relay.log").exists():
+            command += ("--trust-disk",)
         self.relay = self.namespace.spawn(["setpriv", *command], self.folder / "relay.log")
 
     def doctor(self):

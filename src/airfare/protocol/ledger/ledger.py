@@ -1,255 +1,143 @@
-"""A home's sessions, kept on its own disk and on its witnesses'.
+"""A home's ledger: the shell that connects the rules in `recovery` and `writer` to the feeds, the disk and the clock.
 
-The home is the only writer, so there is no consensus to reach; but it cannot tell an old disk from a current one. After
-every start it *recalls* the newest version from a quorum, *fences* off a new incarnation there, and writes that version
-back under it. Only then does it answer.
+After every start a home *recovers* the newest version, *fences* off a new incarnation, and *writes* that version back
+under it. Only when that is committed does it answer.
 """
 
-from collections.abc import Callable, Iterable
-from enum import Enum, auto
+from collections.abc import Callable
 
-from msgspec.structs import replace
-
-from airfare.model.stream import Version
+from airfare.model.stream import NEVER_SAVED, Version
 from airfare.protocol.clock import Alarm
-from airfare.protocol.constants import DISMISS_S, WITNESSES
+from airfare.protocol.constants import ROLLBACK_S
 from airfare.protocol.disk import Disk, Shelf
-from airfare.protocol.ledger.witness import RECALL, manifest_in, sessions_in
+from airfare.protocol.ledger import versions, writer
+from airfare.protocol.ledger.feeds import MANIFEST, put_session, put_sessions, report_of
+from airfare.protocol.ledger.quorum import members
+from airfare.protocol.ledger.recall import Recall
+from airfare.protocol.ledger.writer import Phase, View, Writer
 from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.transport.peers import Peer, Peers
-from airfare.protocol.wire import Kind, Manifest, Recall, Saved, Topic
-
-
-class Phase(Enum):
-    RECALLING = auto()
-    BLANK = auto()  # nothing was ever saved, so there is nothing to fence until something is
-    FENCING = auto()
-    WRITING = auto()
-
-
-def write_quorum(witnesses: int) -> int:
-    """One of one, one of two, two of three: with the home's own, at least two disks."""
-    return (witnesses + 1) // 2
-
-
-def read_quorum(witnesses: int) -> int:
-    return witnesses + 1 - write_quorum(witnesses)
+from airfare.protocol.wire import Manifest, Report, Saved, Topic
 
 
 class Ledger:
     def __init__(
         self, peers: Peers, disk: Disk, shelf: Shelf, trust_disk: bool, on_progress: Callable[[], None]
     ) -> None:
-        self._peers, self._disk, self._shelf, self._trust_disk = peers, disk, shelf, trust_disk
-        self._on_progress = on_progress
-        self.phase = Phase.RECALLING
+        self._peers, self._disk, self._shelf, self._on_progress = peers, disk, shelf, on_progress
         self.ready = False
         self.sessions: dict[int, Saved] = {}
-        self.manifest = Manifest()
-        self.committed: Version = (0, 0)
-        self._synced = Manifest()  # on our own disk
-        self._holders: dict[Peer, None] = {}  # witnesses, and all others that have a copy, so that none goes stale
-        self._lost_at: dict[str, float] = {}  # of witnesses that are out of reach
         self._alarm = Alarm(peers.clock, self._advance)
+        self.recall = Recall(peers, shelf, trust_disk, self._alarm)
+        self._writer: Writer | None = None  # until the ledger is recovered
+        self._synced = Manifest()  # on our own disk
+        self._last_grant = NEVER_SAVED
 
     @property
-    def incarnation(self) -> int:
-        return self.manifest.fence
+    def manifest(self) -> Manifest:
+        return self._writer.manifest if self._writer else self._shelf.manifest
+
+    @property
+    def committed(self) -> Version:
+        return self._writer.committed if self._writer else NEVER_SAVED
+
+    def waits_for(self, peer: Peer) -> bool:
+        return peer.name in members(self.manifest) or (peer.link is not None and not self.ready)
 
     def resume(self, old: "Ledger") -> None:
-        """Goes on from before a pause. Memory, unlike a disk, cannot be old, so there is nothing to recall."""
-        self.phase, self.ready, self.committed = old.phase, True, old.committed
-        self.sessions, self.manifest = old.sessions, old.manifest
-        if self.phase is Phase.WRITING:
-            self._write(self.manifest)
+        """Goes on from before a pause. Memory, unlike a disk, cannot be old, so there is nothing to recover."""
+        assert old._writer
+        self.ready, self.sessions, self._last_grant = True, old.sessions, old._last_grant
+        self._take(old._writer)
 
     def wake(self) -> None:
         """A neighbour has said something, or has come or gone."""
         self._alarm.within(0)
 
-    def prepare(self) -> None:
-        """Something is about to be saved."""
-        if self.phase is Phase.BLANK:
-            self._fence(self.manifest)
-            self.wake()
+    def next_version(self) -> Version:
+        """For a grant. It is higher than any that this home has given, in this life or another."""
+        self._last_grant = versions.next_grant_version(self._last_grant, self.committed)
+        if self._writer and versions.running_out(self._last_grant, self.manifest.version):
+            self._take(writer.write(self._writer)[0])
+        return self._last_grant
 
     def put(self, slot: int, saved: Saved | None) -> Version:
-        """It is safe once `committed` has reached the version returned."""
-        self.prepare()
+        """Saves a session, or forgets it. That is safe once `committed` has reached the version returned."""
+        assert self._writer, "wrote before recovering"
         if saved:
             self.sessions[slot] = saved
         else:
             del self.sessions[slot]
-        if self.phase is Phase.FENCING:
-            return self.incarnation, 1
-        self._shelf.set_session(slot, saved)
-        for peer in self._holders:
-            feed = peer.lane(Topic.LEDGER).feed
-            feed.put(saved, Urgency.PROMPT) if saved else feed.drop((Kind.SAVED, 0, slot), Urgency.PROMPT)
-        self._write(self.manifest)
-        return self.manifest.version
+        self._writer, version = writer.write(self._writer)
+        if self._writer.phase is Phase.WRITING:
+            self._shelf.set_session(slot, saved)
+            self._save_manifest()
+            for name in members(self.manifest):
+                feed = self._peers.meet(name).lane(Topic.LEDGER).feed
+                put_session(feed, slot, saved)
+                feed.put(self.manifest, Urgency.PROMPT)
+        return version
 
     def _advance(self) -> None:
-        if self.phase is Phase.RECALLING:
-            self._recall()
-        if self.phase is Phase.WRITING:
-            self._outbid()
-        if self.phase is Phase.FENCING:
-            self._await_fence()
-        if self.phase is Phase.WRITING:
-            self._commit()
-            self._review()
-            self._enlist(peer for peer in self._peers if (copy := _testimony(peer)) and copy.version > (0, 0))
-            self._signpost()
-
-    def _recall(self) -> None:
-        answers = {peer: copy for peer in self._peers if peer.alive and (copy := _testimony(peer))}
-        copies = [self._shelf.manifest, *answers.values()]
-        newest = max(copies, key=lambda copy: copy.version)
-        if not self._heard_enough(newest, answers):
-            return
-        sessions: dict[int, Saved] | None = self._shelf.sessions
-        if newest.version > self._shelf.manifest.version:
-            sessions = self._fetch([peer for peer, copy in answers.items() if copy.version == newest.version])
-        if sessions is None:
-            return
-        for peer in self._peers:
-            if lane := peer.lanes.get((Topic.LEDGER, 0)):
-                lane.feed.drop(RECALL, Urgency.LAZY)
-        self.sessions = dict(sessions)
-        self.manifest = replace(newest, fence=max(copy.fence for copy in copies), full=False, unsynced=False)
-        if newest.version > (0, 0):
-            self._fence(replace(self.manifest, witnesses=(), former=()) if self._trust_disk else self.manifest)
-        else:
-            self.phase, self.ready = Phase.BLANK, True
+        if self._writer is None:
+            recovered = self.recall.attempt()
+            if recovered is None:
+                return
+            manifest, self.sessions = recovered
+            self._shelf.set_sessions(self.sessions)
+            self._take(writer.begin(manifest))
+        assert self._writer
+        committed, view = self.committed, self._view()
+        while (after := writer.advance(self._writer, view)) != self._writer:
+            self._take(after)
+        self._offer_to_all(view)
+        self._alarm.by(self._writer.joint_since + ROLLBACK_S)
+        if self.committed > committed or (not self.ready and self._founded()):
+            self.ready = True
             self._on_progress()
 
-    def _heard_enough(self, newest: Manifest, answers: dict[Peer, Manifest]) -> bool:
-        """Silence never means that nothing was saved."""
-        linked, answered = [peer for peer in self._peers if peer.link], {peer.name for peer in answers}
-        waiting = {peer.name for peer in linked if peer.alive} - answered
-        if self._trust_disk:
-            return not waiting
-        if not newest.witnesses:
-            signposted = [name for copy in answers.values() for name in copy.witnesses]
-            return bool(linked) and answered.issuperset([*signposted, *(peer.name for peer in linked)])
-        return waiting.isdisjoint(newest.witnesses) and all(
-            len(answered.intersection(names)) >= read_quorum(len(names)) for names in _lists(newest)
-        )
+    def _founded(self) -> bool:
+        """A home that has never saved anything has nothing to write back, and so is ready before it has witnesses."""
+        return self.manifest.version == NEVER_SAVED and self._synced.fence == self.manifest.fence
 
-    def _fetch(self, holders: list[Peer]) -> dict[int, Saved] | None:
-        for peer in holders:
-            peer.lane(Topic.LEDGER).feed.put(Recall(), Urgency.PROMPT)
-            replica, copy = peer.lane(Topic.COPY).replica, _testimony(peer)
-            if replica.exact and copy and copy.full:
-                return sessions_in(replica)
-        return None
+    def _view(self) -> View:
+        reports = {peer.name: report for peer in self._peers if (report := report_of(peer))}
+        links = {peer.name: peer.link.kbps for peer in self._peers if peer.link and peer.linked}
+        best_first = sorted(links, key=links.__getitem__, reverse=True)
+        return View(self._synced, reports, best_first, self._peers.clock.now)
 
-    def _fence(self, manifest: Manifest) -> None:
-        self.phase, self.manifest = Phase.FENCING, replace(manifest, fence=manifest.fence + 1)
-
-    def _outbid(self) -> None:
-        """Neighbours that were given up for lost may come back with a higher version, which a recall would prefer."""
-        copies = [copy for peer in self._peers if (copy := _testimony(peer)) and copy.version > self.manifest.version]
-        if copies:
-            self._holders.clear()
-            self._fence(replace(self.manifest, fence=max(self.incarnation, *(copy.version[0] for copy in copies))))
-
-    def _await_fence(self) -> None:
-        if self.manifest.version == (0, 0) or self._trust_disk:
-            staying = [name for name in self.manifest.witnesses if self._reachable(name)]
-            self.manifest = replace(self.manifest, witnesses=self._filled(staying))
-        lists = _lists(self.manifest)
-        for peer in self._named(name for names in lists for name in names):
-            peer.lane(Topic.LEDGER).feed.put(Manifest(self.incarnation), Urgency.PROMPT)
-        if lists and all(self._agreed(names).fence >= self.incarnation for names in lists):
-            self.phase = Phase.WRITING
+    def _take(self, after: Writer) -> None:
+        """Puts a new state of the writer on our disk, and in our witnesses' feeds."""
+        before, self._writer = self._writer, after
+        if before and before.manifest == after.manifest:
+            return
+        if after.phase is Phase.WRITING:
             self._shelf.set_sessions(self.sessions)
-            self._write(replace(self.manifest, version=(self.incarnation, 0)))
+        self._save_manifest()
+        for name in members(after.manifest):
+            self._offer(self._peers.meet(name), None)
 
-    def _write(self, manifest: Manifest) -> None:
-        written = self.manifest = replace(manifest, version=(self.incarnation, manifest.version[1] + 1))
-        self._shelf.set_manifest(written)
-        for peer in self._holders:
-            peer.lane(Topic.LEDGER).feed.put(replace(written, full=True), Urgency.PROMPT)
-        self._enlist(self._named((*written.witnesses, *written.former)))
+    def _save_manifest(self) -> None:
+        manifest = self.manifest
 
         def synced() -> None:
-            self._synced = written
+            self._synced = manifest
             self.wake()
 
+        self._shelf.set_manifest(manifest)
         self._disk.when_synced(self, synced)
 
-    def _enlist(self, peers: Iterable[Peer]) -> None:
-        for peer in peers:
-            if peer not in self._holders:
-                self._holders[peer] = None
-                feed = peer.lane(Topic.LEDGER).feed
-                for slot in [slot for kind, _, slot in feed.entries if kind == Kind.SAVED]:
-                    if slot not in self.sessions:  # forgotten during a second fence
-                        feed.drop((Kind.SAVED, 0, slot), Urgency.PROMPT)
-                for saved in self.sessions.values():
-                    feed.put(saved, Urgency.PROMPT)
-                feed.put(replace(self.manifest, full=True), Urgency.PROMPT)
+    def _offer_to_all(self, view: View) -> None:
+        for name, report in view.reports.items():
+            self._offer(self._peers.meet(name), report)
 
-    def _signpost(self) -> None:
-        """Other neighbours keep our witnesses' names: a radio that has just started knows of none that are off."""
-        signpost = Manifest(witnesses=self.manifest.witnesses)
-        for peer in self._peers:
-            if peer.link and peer not in self._holders:
-                peer.lane(Topic.LEDGER).feed.put(signpost, Urgency.LAZY)
-
-    def _commit(self) -> None:
-        version = min(self._synced.version, *(self._agreed(names).version for names in _lists(self.manifest)))
-        if version > max(self.committed, (self.incarnation, 0)):
-            self.committed, self.ready = version, True
-            self._on_progress()
-
-    def _review(self) -> None:
-        """Replaces witnesses that are out of reach, with one write that both lists must take."""
-        manifest, now = self.manifest, self._peers.clock.now
-        if self.committed < manifest.version:
+    def _offer(self, peer: Peer, report: Report | None) -> None:
+        assert self._writer
+        offered = writer.offer(self._writer, peer.name, report)
+        if offered is None:
             return
-        if manifest.former:
-            self._write(replace(manifest, former=()))
-            return
-        lost = [name for name in manifest.witnesses if not self._reachable(name)]
-        self._lost_at = {name: self._lost_at.get(name, now) for name in lost}
-        witnesses = self._filled([name for name in manifest.witnesses if name not in lost])
-        hoped_for = [name for name in lost if now < self._lost_at[name] + DISMISS_S]
-        witnesses = (*witnesses, *hoped_for)[:WITNESSES]
-        quorate = len(manifest.witnesses) - len(lost) >= write_quorum(len(manifest.witnesses))
-        if quorate and set(witnesses) != set(manifest.witnesses):
-            self._write(replace(manifest, witnesses=witnesses, former=manifest.witnesses))
-        for name in hoped_for:
-            self._alarm.by(self._lost_at[name] + DISMISS_S)
-
-    def _filled(self, witnesses: list[str]) -> tuple[str, ...]:
-        """Makes up the number from the neighbours with the best links."""
-        others = [peer for peer in self._peers if peer.linked and peer.epoch and peer.name not in witnesses]
-        others.sort(key=lambda peer: -peer.link.kbps if peer.link else 0)
-        return (*witnesses, *(peer.name for peer in others))[:WITNESSES]
-
-    def _reachable(self, name: str) -> bool:
-        return any(peer.linked for peer in self._named([name]))
-
-    def _named(self, names: Iterable[str]) -> list[Peer]:
-        return [self._peers.meet(name) for name in names]
-
-    def _agreed(self, witnesses: tuple[str, ...]) -> Manifest:
-        """The fence and the version that a write quorum has reached."""
-        copies = [_testimony(peer) or Manifest() for peer in self._named(witnesses)]
-        copies = [Manifest() if copy.unsynced else copy for copy in copies]
-        quorum = write_quorum(len(copies))
-        return Manifest(
-            sorted(copy.fence for copy in copies)[-quorum], sorted(copy.version for copy in copies)[-quorum]
-        )
-
-
-def _testimony(peer: Peer) -> Manifest | None:
-    lane = peer.lanes.get((Topic.COPY, 0))
-    return manifest_in(lane.replica) if lane else None
-
-
-def _lists(manifest: Manifest) -> list[tuple[str, ...]]:
-    return [names for names in (manifest.witnesses, manifest.former) if names]
+        feed = peer.lane(Topic.LEDGER).feed
+        if feed.entries.get(MANIFEST) != offered:
+            is_replica = offered.version > NEVER_SAVED and not offered.signpost
+            put_sessions(feed, self.sessions if is_replica else {})
+            feed.put(offered, Urgency.LAZY if offered.signpost else Urgency.PROMPT)

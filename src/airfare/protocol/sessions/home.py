@@ -67,7 +67,7 @@ class Home:
         self._ended: dict[Session, float] = {}  # until when, oldest first
         self._expiry = Alarm(self.clock, self._expire)
         self._waiters: dict[str, deque[Waiter]] = {}  # by stream
-        self._waiting = self._versions = 0
+        self._waiting = 0
 
     def request(self, ticket: int, request: Request) -> None:
         waiter = Waiter(ticket, request, Alarm(self.clock, lambda: self._give_up(waiter)))
@@ -106,7 +106,7 @@ class Home:
 
     def resume(self, old: "Home") -> None:
         """Takes over the sessions of a life that was paused, and finds their paths again."""
-        self.ready, self._versions, self._withdrawal = True, old._versions, old._withdrawal
+        self.ready, self._withdrawal = True, old._withdrawal
         self.ledger.resume(old.ledger)
         for name, was in old._sessions.items():
             if was.admitted:
@@ -129,8 +129,7 @@ class Home:
         return bids[len(bids) // 2]
 
     def next_version(self) -> Version:
-        self._versions += 1
-        return self.ledger.incarnation, self._versions
+        return self.ledger.next_version()
 
     def issue(self, grant: Grant) -> Grant:
         grant = replace(grant, version=self.next_version())
@@ -185,7 +184,7 @@ class Home:
                 self._take_up(waiter)
         for session in [session for session in self._unsaved if session.written <= self.ledger.committed]:
             del self._unsaved[session]
-            session.saved = session.record
+            session.saved, session.grant = session.record, None
             session.step()
         if self._withdrawal and self._withdrawal <= self.ledger.committed:
             self._withdrawal, self._patient_until = None, self.clock.now + REQUEST_S
@@ -222,7 +221,6 @@ class Home:
             self._forget(next(iter(self._ended)))
         if len(self._sessions) >= MAX_SESSIONS:
             return None
-        self.ledger.prepare()
         slot = free_slot({session.record.slot for session in self._sessions.values()})
         session = self._sessions[stream.name] = Session(self, Saved(slot, stream), saved=False)
         session.last_call = answer_by - HOP_S

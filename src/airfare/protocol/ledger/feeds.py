@@ -1,0 +1,35 @@
+"""How a ledger lies in a feed, on its way to a witness or back: an entry for each session, and one for the version."""
+
+from collections.abc import Mapping
+
+from airfare.protocol.transport.feed import Feed, Replica, Urgency
+from airfare.protocol.transport.peers import Peer
+from airfare.protocol.wire import Kind, Report, Saved, Topic
+
+MANIFEST = (Kind.MANIFEST, 0, 0)
+RECALL = (Kind.RECALL, 0, 0)
+REPORT = (Kind.REPORT, 0, 0)
+
+
+def report_of(neighbour: Peer) -> Report | None:
+    lane = neighbour.lanes.get((Topic.COPY, 0))
+    report = lane.replica.entries.get(REPORT) if lane else None
+    return report if isinstance(report, Report) else None
+
+
+def sessions_in(replica: Replica) -> dict[int, Saved]:
+    return {entry.slot: entry for entry in replica.entries.values() if isinstance(entry, Saved)}
+
+
+def put_session(feed: Feed, slot: int, saved: Saved | None) -> None:
+    if saved:
+        feed.put(saved, Urgency.PROMPT)
+    else:
+        feed.drop((Kind.SAVED, 0, slot), Urgency.PROMPT)
+
+
+def put_sessions(feed: Feed, sessions: Mapping[int, Saved]) -> None:
+    """Leaves exactly these sessions in the feed."""
+    present = [slot for kind, _, slot in feed.entries if kind == Kind.SAVED]
+    for slot in [*present, *sessions]:
+        put_session(feed, slot, sessions.get(slot))

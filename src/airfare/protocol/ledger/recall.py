@@ -1,0 +1,96 @@
+"""Gathers what `recovery` judges: the neighbours' reports, the newest replica's sessions, and the senders' word."""
+
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from airfare.model.stream import NEVER_SAVED, Cause, Refresh, Request, Start, State, Version, Why
+from airfare.protocol import wire
+from airfare.protocol.clock import Alarm
+from airfare.protocol.constants import ABANDON_AFTER_S, MAX_SESSIONS, RECALL_PERIOD_S
+from airfare.protocol.disk import Shelf
+from airfare.protocol.ledger import recovery
+from airfare.protocol.ledger.feeds import RECALL, report_of, sessions_in
+from airfare.protocol.ledger.recovery import Disks, Proof, Senders
+from airfare.protocol.ledger.versions import ledger_version_of
+from airfare.protocol.transport.feed import Urgency
+from airfare.protocol.transport.peers import Peers
+from airfare.protocol.wire import Manifest, Saved, Topic
+
+
+class _Follower(NamedTuple):
+    seen: Version | None
+    heard_at: float
+
+
+class Recall:
+    def __init__(self, peers: Peers, shelf: Shelf, trust_disk: bool, alarm: Alarm) -> None:
+        self._peers, self._shelf, self._trust_disk, self._alarm = peers, shelf, trust_disk, alarm
+        self.abandon_after_s = ABANDON_AFTER_S
+        self._began_at = peers.clock.now
+        self._followers: dict[str, _Follower] = {}  # by stream
+
+    def on_request(self, request: Request) -> None:
+        """A sender that still asks for its start has been promised nothing, so any replica is current for it."""
+        if isinstance(request, Start):
+            self._on_follower(request.stream.name, NEVER_SAVED)
+        elif isinstance(request, Refresh):
+            self._on_follower(request.stream, request.version and ledger_version_of(request.version))
+
+    def _on_follower(self, stream: str, seen: Version | None) -> None:
+        """Of all that is said of one stream, the highest version counts."""
+        known = self._followers.get(stream)
+        if known and known.seen is not None:
+            seen = max(known.seen, seen or known.seen)
+        if known or len(self._followers) < MAX_SESSIONS:
+            self._followers[stream] = _Follower(seen, self._peers.clock.now)
+
+    def attempt(self) -> tuple[Manifest, dict[int, Saved]] | None:
+        """The recovered ledger, under a new incarnation; or None if it is too soon to be sure of it."""
+        self._alarm.within(RECALL_PERIOD_S)
+        disks = self._disks()
+        sessions = self._fetch(disks)
+        if sessions is None:
+            return None
+        senders = self._senders(sessions)
+        proof = recovery.prove(disks, senders, self._trust_disk)
+        if proof is None:
+            return None
+        for peer in self._peers:
+            if lane := peer.lanes.get((Topic.LEDGER, 0)):
+                lane.feed.drop(RECALL, Urgency.LAZY)
+        if proof is Proof.ABANDONMENT:
+            abandoned = recovery.unproven(senders)
+            for slot, saved in sessions.items():
+                if saved.stream.name in abandoned:
+                    sessions[slot] = replace(saved, end=State.STOPPED, cause=Cause(Why.ABANDONED))
+        return recovery.recovered(disks, proof), sessions
+
+    def _disks(self) -> Disks:
+        """A neighbour that has gone silent since it reported cannot be asked for its sessions, so it does not count."""
+        reported = {peer.name: report.manifest for peer in self._peers if peer.alive and (report := report_of(peer))}
+        linked = {peer.name for peer in self._peers if peer.link}
+        alive = {peer.name for peer in self._peers if peer.link and peer.alive}
+        return Disks(self._shelf.manifest, reported, linked, alive)
+
+    def _fetch(self, disks: Disks) -> dict[int, Saved] | None:
+        """The sessions of the newest replica, once they have come."""
+        wanted = disks.replica
+        if wanted is disks.own:
+            return dict(self._shelf.sessions)
+        for name, manifest in disks.reported.items():
+            if manifest.version == wanted.version and not manifest.signpost:
+                holder = self._peers.meet(name)
+                holder.lane(Topic.LEDGER).feed.put(wire.Recall(), Urgency.PROMPT)
+                replica, report = holder.lane(Topic.COPY).replica, report_of(holder)
+                if replica.exact and report and report.with_sessions:
+                    return sessions_in(replica)
+        return None
+
+    def _senders(self, sessions: dict[int, Saved]) -> Senders:
+        now = self._peers.clock.now
+        followed_since = now - self.abandon_after_s
+        self._followers = {name: each for name, each in self._followers.items() if each.heard_at > followed_since}
+        live = {saved.stream.name for saved in sessions.values() if not saved.end}
+        seen = {name: follower.seen for name, follower in self._followers.items()}
+        return Senders(live, seen, now - self._began_at, self.abandon_after_s)

@@ -1,0 +1,23 @@
+"""A grant's version says which version of the ledger it follows, so that a sender can vouch for a disk.
+
+The grant (3, 41_000_017) is of incarnation 3, and the 17th since the ledger's version (3, 41) was committed.
+"""
+
+from airfare.model.stream import Version
+
+GRANTS_PER_WRITE = 1_000_000
+
+
+def next_grant_version(last: Version, committed: Version) -> Version:
+    following = last[0], last[1] + 1
+    first_since_commit = committed[0], committed[1] * GRANTS_PER_WRITE
+    return max(following, first_since_commit)
+
+
+def ledger_version_of(grant: Version) -> Version:
+    return grant[0], grant[1] // GRANTS_PER_WRITE
+
+
+def running_out(grant: Version, written: Version) -> bool:
+    """True once half of the grants that follow a write are used. An empty write then makes room for more."""
+    return grant >= (written[0], written[1] * GRANTS_PER_WRITE + GRANTS_PER_WRITE // 2)
