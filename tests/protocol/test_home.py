@@ -142,7 +142,9 @@ def test_an_ended_session_is_forgotten_in_time_on_every_disk():
     assert grants(simulation)["s"].state is State.STOPPED
     wait(simulation, 10)
     assert grants(simulation) == {}
-    assert [list(simulation.hosts[relay].disk.saved) for relay in "ab"] == [["ledger/a/manifest"]] * 2
+    assert [sorted(simulation.hosts[relay].disk.saved) for relay in "ab"] == [
+        ["ledger/a/manifest", "ledger/b/manifest"]
+    ] * 2
 
 
 def test_a_full_home_forgets_an_ended_session_before_it_refuses_a_start(monkeypatch):

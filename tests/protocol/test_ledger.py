@@ -114,9 +114,8 @@ def test_a_start_is_taken_back_across_a_pause_too():
     assert unsaved_start("xyz", Pause(4.5, "h"), Resume(6, "h"))[0] == ["refused", "ok"]
 
 
-@pytest.mark.parametrize("links", [STAR[2:], STAR], ids=["of two", "of three"])
-def test_one_witness_with_a_full_disk_does_not_keep_its_home_from_restarting(links):
-    scenario = mesh(links, *STARTS, *CHANGES, Crash(16, "h"), Restart(17, "h", "empty"))
+def test_one_witness_of_three_with_a_full_disk_does_not_keep_its_home_from_restarting():
+    scenario = mesh(STAR, *STARTS, *CHANGES, Crash(16, "h"), Restart(17, "h", "empty"))
     simulation, _ = kept_promises(scenario, hazards=full_disk("z", 10))
     assert listing(simulation) == {"capped": 1000}
 
@@ -187,7 +186,7 @@ def test_a_session_that_is_forgotten_while_its_home_fences_again_is_forgotten_ev
 
 def test_a_witness_keeps_only_so_many_ledgers_and_vouches_for_no_more(monkeypatch):
     monkeypatch.setattr("airfare.protocol.ledger.witness.MAX_SHELVES", 1)
-    simulation = Simulation(mesh(["aw", "bw"], start(1, "aw")))
+    simulation = Simulation(mesh(["aw", link("bw", ((0, 0), (2, 40)))], start(1, "aw")))
     simulation.run_until(5)
     late = stream.Start(stream.Stream("late", "w", LADDERS["flat"], 5))
     assert (ask(simulation, "b", late).result, simulation.grant("s").state) == (Result.UNAVAILABLE, State.ACTIVE)

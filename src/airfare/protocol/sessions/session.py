@@ -79,6 +79,8 @@ class Session:
     def step(self) -> None:
         if self._goes_on():
             self.alarm.by(self._silence_at)
+        elif self.record.end is State.STOPPED and not (self.lease and self.lease.rate):
+            self._drop(self.lease, self._next)  # a stream that is being stopped asks for no more air
         elif self.refusal or self.evicted or (self.saved and self.saved.end):
             self._drop(self.lease, self._next)
         else:

@@ -1,0 +1,142 @@
+"""A home goes on without witnesses that stay dead, and they cannot mislead it when they come back."""
+
+import math
+
+import pytest
+
+from airfare.lab.scenario import Cap, Crash, Pause, Restart, Resume
+from airfare.lab.simulator.hazards import DiskState, DiskTrouble, Hazards
+from airfare.model import stream
+from airfare.model.stream import Result, State, Why
+from airfare.protocol.constants import ROLLBACK_S
+from tests.protocol.ledger.stars import (
+    ABANDON_AFTER_S,
+    CHANGED,
+    STARTS,
+    changes,
+    crash,
+    listing,
+    lose_senders,
+    play,
+    restart,
+    star,
+    witnesses,
+)
+from tests.protocol.meshes import ask, kept_promises, rates, replies, start
+
+NOTICING_S = 3
+"""To find that a witness is dead, and afterwards to fill another."""
+
+
+def answered_at(lines):
+    return max(reply.t for reply in replies(lines))
+
+
+def test_one_dead_witness_of_three_is_replaced_at_once():
+    simulation, lines = kept_promises(star("xyzvd", *STARTS, Crash(9, "x"), *changes(10), duration_s=14))
+    assert answered_at(lines) < 10.5
+    assert witnesses(simulation, 14) == "vyz"
+
+
+@pytest.mark.parametrize(("neighbours", "dead"), [("xyzvd", "xy"), ("xyzvd", "xyz"), ("xd", "x")])
+def test_a_running_home_replaces_witnesses_that_leave_it_no_quorum(neighbours, dead):
+    simulation, lines = kept_promises(star(neighbours, *STARTS, *crash(9, dead), *changes(10), duration_s=30))
+    assert 9 + ROLLBACK_S < answered_at(lines) < 10 + ROLLBACK_S + NOTICING_S
+    assert (listing(simulation, 30), len(replies(lines))) == (CHANGED, 4)
+    assert set(witnesses(simulation, 30)) == set(neighbours) - set(dead)
+
+
+def test_a_pause_does_not_keep_a_home_from_replacing_them():
+    faults = *crash(9, "xy"), Pause(14, "h"), Resume(18, "h")
+    _, lines = kept_promises(star("xyzvd", *STARTS, *faults, *changes(10), duration_s=30))
+    assert len(replies(lines)) == 4
+
+
+@pytest.mark.parametrize("disk", ["kept", "old", "empty"])
+def test_replaced_witnesses_that_come_back_alone_do_not_undo_what_was_saved_without_them(disk):
+    """The home crashes just after its first `ok` without them, so that an old disk is as old as it can be."""
+    simulation = play(star("xyzvd", *STARTS, *crash(9, "xy"), *changes(10)))
+    simulation.run_until(10)
+    while listing(simulation, simulation.now + 0.1) != CHANGED:
+        assert simulation.now < 30
+    t = simulation.now
+    lose_senders(simulation, "capped", "stopped")
+    simulation.add(*crash(t, "hzvd"), *restart(t + 1, "xy"), Restart(t + 1, "h", disk), *restart(t + 25, "zvd"))
+    assert listing(simulation, t + 25) is None
+    assert listing(simulation, t + 29) == CHANGED
+
+
+def test_a_witness_that_was_replaced_keeps_only_a_signpost():
+    simulation = play(star("xyzvd", *STARTS, Crash(9, "x"), *changes(10), Restart(15, "x")))
+    simulation.run_until(20)
+    assert [key for key in simulation.hosts["x"].disk.saved if key.startswith("ledger/h/")] == ["ledger/h/manifest"]
+
+
+def test_a_witness_whose_disk_fails_is_replaced_and_taken_on_again_once_it_is_mended():
+    simulation = play(
+        star("xd", *STARTS, *changes(10)), hazards=Hazards(disks=(DiskTrouble("x", 5, 30, DiskState.FULL),))
+    )
+    assert (listing(simulation, 29), witnesses(simulation, 29)) == (CHANGED, "d")
+    assert witnesses(simulation, 34) == "dx"
+
+
+@pytest.mark.parametrize("disk", ["kept", "old", "empty"])
+def test_a_home_restarts_although_one_of_its_two_witnesses_has_a_full_disk(disk):
+    scenario = star("zd", *STARTS, *changes(14), Crash(16, "h"), Restart(17, "h", disk))
+    simulation = play(scenario, hazards=Hazards(disks=(DiskTrouble("z", 10, math.inf, DiskState.FULL),)))
+    assert listing(simulation, 17 + ROLLBACK_S + NOTICING_S) == CHANGED
+
+
+@pytest.mark.parametrize(("neighbours", "within_s"), [("xd", ROLLBACK_S + NOTICING_S), ("xyd", 3), ("xyzd", 3)])
+@pytest.mark.parametrize("disk", ["kept", "old"])
+def test_a_home_serves_again_after_a_power_cut_from_which_a_witness_does_not_return(neighbours, within_s, disk):
+    faults = *crash(16, "h" + neighbours), Restart(17, "h", disk), *restart(17, neighbours[1:])
+    simulation = play(star(neighbours, *STARTS, *changes(14), *faults))
+    simulation.run_until(15.9)
+    lose_senders(simulation, "capped", "stopped")
+    assert listing(simulation, 17 + within_s) == CHANGED
+
+
+def without_a_quorum(*events, disk="kept"):
+    """After a power cut, x and y stay dead. The home is back at 17 s."""
+    faults = *crash(16, "hxyzd"), Restart(17, "h", disk), *restart(17, "zd")
+    return play(star("xyzd", *STARTS, *faults, *events, duration_s=200))
+
+
+SERVING_AT = 17 + ABANDON_AFTER_S + ROLLBACK_S + NOTICING_S
+
+
+def test_a_home_with_no_quorum_keeps_the_streams_that_are_followed_and_ends_those_that_are_abandoned():
+    simulation = without_a_quorum(Cap(14, "capped", 1000), start(20, "hd", "new"))
+    simulation.run_until(15.9)
+    lose_senders(simulation, "stopped")
+    assert listing(simulation, 16 + ABANDON_AFTER_S) is None
+    assert listing(simulation, SERVING_AT + 5) == {"capped": 1000, "new": None}
+    assert simulation.grant("capped").state is State.ACTIVE
+    assert ask(simulation, "h", stream.Refresh("stopped")).grant.cause.why is Why.ABANDONED
+
+
+def test_a_home_with_no_quorum_waits_for_as_long_as_a_sender_follows_what_it_cannot_prove():
+    simulation = without_a_quorum(Crash(12, "z"), Cap(12.1, "capped", 1000), disk="old")
+    simulation.add(Crash(11, "d"))
+    assert listing(simulation, SERVING_AT + 20) is None
+    lose_senders(simulation, "capped")
+    assert listing(simulation, 2 * SERVING_AT) == {"stopped": None}
+
+
+def test_a_sender_that_shows_no_version_keeps_a_home_with_no_quorum_waiting():
+    simulation = without_a_quorum()
+    simulation.run_until(15.9)
+    lose_senders(simulation, "capped")
+    simulation.run_until(18)
+    while simulation.now < SERVING_AT:
+        assert ask(simulation, "h", stream.Refresh("capped")).result is Result.UNAVAILABLE
+
+
+def test_witnesses_that_a_home_has_overruled_do_not_undo_what_it_has_saved_since():
+    simulation = without_a_quorum(Cap(SERVING_AT, "capped", 1000))
+    t = SERVING_AT + 5
+    simulation.add(Crash(t, "h"), *restart(t, "xy"), Restart(t + 1, "h", "empty"))
+    assert listing(simulation, t + 5) == {"capped": 1000, "stopped": None}
+    versions = [rate.version for rate in rates(simulation.hosts["h"].lines, "capped")]
+    assert versions == sorted(versions)

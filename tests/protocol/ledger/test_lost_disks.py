@@ -1,0 +1,94 @@
+"""Nothing votes or answers before it has caught up. Senders are absent where they would hide a mistake of the disks."""
+
+import pytest
+
+from airfare.lab.scenario import Crash, Restart, Stop
+from airfare.model import stream
+from airfare.model.stream import Result, State
+from airfare.protocol.constants import ROLL_CALL_S
+from tests.protocol.ledger.stars import (
+    ABANDON_AFTER_S,
+    CHANGED,
+    STARTS,
+    changes,
+    crash,
+    discover,
+    listing,
+    lose_senders,
+    play,
+    restart,
+    star,
+)
+from tests.protocol.meshes import ask, link, mesh, start
+
+
+def unfollowed(simulation, t):
+    simulation.run_until(t)
+    lose_senders(simulation, "capped", "stopped")
+    return simulation
+
+
+@pytest.mark.parametrize("late_s", [6, 25])
+def test_witnesses_with_empty_disks_do_not_outvote_one_that_boots_late(late_s):
+    back = Restart(17, "h", "old"), *restart(17, "xy", "empty"), Restart(17, "d"), Restart(17 + late_s, "z")
+    simulation = unfollowed(play(star("xyzd", *STARTS, *changes(14), *crash(16, "hxyzd"), *back)), 15.9)
+    assert listing(simulation, 17 + late_s) is None
+    assert listing(simulation, 20 + late_s) == CHANGED
+
+
+def test_witnesses_with_empty_disks_do_not_hold_up_a_home_that_has_heard_from_everyone():
+    back = Restart(17, "h"), *restart(17, "xyz", "empty")
+    simulation = unfollowed(play(star("xyzd", *STARTS, *changes(14), *crash(16, "hxyz"), *back)), 15.9)
+    assert listing(simulation, 20) == CHANGED
+
+
+def test_an_empty_home_that_sees_only_a_neighbour_that_it_never_met_does_not_think_itself_new():
+    links = [link("hx"), link("hd"), link("hn", ((0, 0), (17, 40)))]
+    scenario = mesh(links, *STARTS, *changes(14), Crash(16, "h"), Restart(17, "h", "empty"), duration_s=60)
+    simulation = unfollowed(play(scenario, undiscovered="xd"), 15.9)
+    assert listing(simulation, 45) is None
+    discover(simulation)
+    assert listing(simulation, 48) == CHANGED
+
+
+def test_a_relay_that_nobody_remembers_founds_its_ledger_once_anything_that_it_had_would_be_abandoned():
+    faults = *crash(1, "hd"), *restart(2, "hd", "empty")
+    simulation = play(star("d", *faults, start(3 + ABANDON_AFTER_S, "hd")))
+    assert listing(simulation, 1 + ABANDON_AFTER_S) is None
+    assert listing(simulation, 8 + ABANDON_AFTER_S) == {"s": None}
+
+
+@pytest.mark.parametrize("disk", ["kept", "old", "empty"])
+def test_a_home_that_never_had_a_stream_restarts_at_once(disk):
+    assert listing(play(star("xd", Crash(1, "h"), Restart(2, "h", disk))), 4) == {}
+
+
+def test_a_sender_that_has_seen_more_than_the_disks_agree_on_keeps_its_home_waiting():
+    """Three old disks are past the bound. Only z knows better, and it was away."""
+    back = *restart(17, "hxy", "old"), Restart(17, "d"), Restart(30, "z")
+    simulation = play(star("xyzd", *STARTS, *changes(14), *crash(16, "hxyzd"), *back))
+    assert listing(simulation, 30) is None
+    assert listing(simulation, 33) == CHANGED
+
+
+def test_a_cap_that_changes_no_rate_still_shows_in_its_senders_version():
+    simulation = play(star("xyzd", *STARTS, *crash(16, "hxyzd"), *restart(17, "hxyd", "old")))
+    simulation.run_until(13)
+    assert ask(simulation, "h", stream.Cap("capped", 9000)).result is Result.OK
+    assert listing(simulation, 30) is None
+
+
+def test_an_empty_home_with_a_dead_neighbour_goes_on_once_its_senders_have_vouched():
+    simulation = play(star("xyzd", *STARTS, *changes(14), *crash(16, "hx"), Restart(17, "h", "empty")))
+    assert listing(simulation, 16.9 + ROLL_CALL_S) is None
+    assert listing(simulation, 22 + ROLL_CALL_S) == CHANGED
+    assert simulation.grant("capped").state is State.ACTIVE
+
+
+@pytest.mark.parametrize("stop", [[], [Stop(5, "capped")]], ids=["one sender is absent", "nothing is live"])
+def test_an_empty_home_with_a_dead_neighbour_waits_unless_senders_vouch_for_all_of_its_sessions(stop):
+    events = *STARTS, *stop, *[Stop(5, "stopped")] * len(stop), *crash(16, "hx"), Restart(17, "h", "empty")
+    simulation = play(star("xyzd", *events))
+    simulation.run_until(15.9)
+    lose_senders(simulation, "stopped")
+    assert listing(simulation, 16 + ABANDON_AFTER_S) is None
