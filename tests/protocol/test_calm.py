@@ -9,6 +9,7 @@ import pytest
 from airfare.lab.audit import audit
 from airfare.lab.scenario import Cap, Crash, Hearing, Partition, Restart, Stop
 from airfare.lab.simulator import Simulation
+from airfare.lab.simulator.hazards import DiskState, DiskTrouble, Hazards
 from airfare.protocol.constants import KEEP_CLAIM_S
 from airfare.protocol.policy.deals import register
 from airfare.protocol.transport.feed import Urgency
@@ -175,7 +176,8 @@ def test_a_calm_group_is_shared_anew_when_a_fade_ends_elsewhere_on_its_streams_p
 def test_a_start_that_cannot_be_saved_keeps_no_layers_from_those_that_run():
     links = [link("ab", 5.5), link("ax", channel=2), link("ay", channel=3)]
     events = start(0, "ab", "running", "news"), Partition(5, ("a", "b")), start(6, "ab", "unsaved", "news", weight=9)
-    simulation = Simulation(mesh(links, *events))
+    no_witness_left = Hazards(disks=(DiskTrouble("b", 5, 40, DiskState.FULL),))
+    simulation = Simulation(mesh(links, *events), no_witness_left)
     simulation.run_until(25)
     assert simulation.grant("running").kbps == 4000
 
