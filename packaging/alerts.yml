@@ -80,6 +80,17 @@ groups:
           summary: "Streams from {{ $labels.instance }} have been waiting for air"
           description: They come back by themselves once their base layers fit. `airfare why STREAM` names the full group.
 
+      - alert: GrantsNotDelivered
+        expr: >-
+          avg_over_time(airfare_destination_delivered_kbps[2m]) < 0.3 * avg_over_time(airfare_destination_granted_kbps[2m])
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Streams from {{ $labels.instance }} to {{ $labels.to }} deliver under 30% of their grants"
+          description: >-
+            Either their senders hold air that they do not use, and should set a cap, or the path loses their packets:
+            look for a capacity figure that is too high, or for heavy traffic that enters the mesh through no gate.
+
       - alert: ViewersRefused
         expr: increase(airfare_replies_total{result="refused"}[30m]) > 10
         labels: {severity: info}

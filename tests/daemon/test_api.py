@@ -107,6 +107,9 @@ def test_any_printable_name_will_do(home, name):
         ({"weight": 0}, "weight"),
         ({"asked_at": 1e30}, "asked_at"),
         ({"port": 0}, "port"),
+        ({"port": 5004, "match": {"protocol": "udp"}}, "match"),
+        ({"match": {"source": "10.0.0.1/8"}}, "match"),
+        ({"match": {"source_port": 443}}, "match"),
         ({"colour": "red"}, "colour"),
     ],
 )

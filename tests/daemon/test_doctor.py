@@ -54,7 +54,6 @@ def test_a_sound_machine_has_no_failure_in_its_network_or_key(rooftop):
         ("ip link set eth1 multicast off", "multicast is off", "multicast on"),
         ("ip address flush dev eth1", "no link-local", "disable_ipv6=0"),
         ("ip route del fd01::/64", "none leads through", "babeld"),
-        ("tc qdisc add dev eth0 root handle 1: htb", "not ours", "tc qdisc del dev eth0 root"),
         ("tc qdisc add dev eth0 root handle af: htb", "earlier run", "tc qdisc del dev eth0 root"),
         ("truncate -s 0 eth1", "gives no figure", "NEIGHBOUR MBPS"),
         ("touch -t 200101010000 eth1", "minutes old", "still running"),

@@ -2,11 +2,12 @@
 
 import typer
 
-from airfare.cli import doctor, emulate, judge, relay, scenarios, simulate, stream, video
+from airfare.cli import doctor, emulate, gate, judge, relay, scenarios, simulate, stream, video
 from airfare.lab.files import BadFile
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
 app.command()(relay.relay)
+app.command()(gate.gate)
 app.add_typer(stream.app, name="stream")
 app.command()(stream.why)
 app.add_typer(video.app)

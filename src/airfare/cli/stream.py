@@ -10,7 +10,7 @@ import typer
 
 from airfare.model.ladder import Ladder
 from airfare.model.stream import Reply, Result, Stream
-from airfare.model.words import explanation_words, grant_words, reply_words
+from airfare.model.words import delivery_words, explanation_words, grant_words, reply_words
 
 if TYPE_CHECKING:
     from airfare.client import Client
@@ -18,6 +18,7 @@ if TYPE_CHECKING:
 HOME = "http://127.0.0.1:7400"
 PATIENCE_S = 10
 LADDER = "500:55,1000:70,2000:82,4000:91,8000:96"
+MATCH_HELP = "Picks out other traffic: protocol, source, source_port, destination or destination_port. Repeatable."
 
 Answer = TypeVar("Answer")
 Name = Annotated[str, typer.Argument(metavar="STREAM", help="The stream's name.")]
@@ -35,16 +36,20 @@ def start(
     ladder: Annotated[str, typer.Option(help="KBPS:QUALITY for each layer, or a JSON file of such pairs.")] = LADDER,
     priority: Annotated[int, typer.Option(help="Higher is kept longer.")] = 0,
     weight: Annotated[float, typer.Option(help="Scales the stream's utility.")] = 1.0,
-    port: Annotated[int | None, typer.Option(help="At the destination; lets relays pick out its packets.")] = None,
+    port: Annotated[int | None, typer.Option(help="Of layered UDP, at the destination.")] = None,
+    match: Annotated[list[str] | None, typer.Option(metavar="KEY=VALUE", help=MATCH_HELP)] = None,
     watch: Annotated[bool, typer.Option("--watch", help="Go on to follow its grants.")] = False,
     relay: Home = HOME,
     token: Token = None,
     as_json: AsJson = False,
 ) -> None:
     """Start a stream. The relay ends it if nobody follows it for some minutes."""
-    fields = {"name": name, "to": to, "priority": priority, "weight": weight, "port": port}
+    fields: dict[str, object] = {"name": name, "to": to, "priority": priority, "weight": weight, "port": port}
+    fields["match"] = dict(term.partition("=")[::2] for term in match) if match else None
     try:
-        stream = msgspec.convert(fields | {"ladder": _read_ladder(ladder), "asked_at": time.time()}, Stream)
+        stream = msgspec.convert(
+            fields | {"ladder": _read_ladder(ladder), "asked_at": time.time()}, Stream, strict=False
+        )
     except msgspec.ValidationError as error:
         _fail(str(error).replace("`$.", "`"))
     reply = _call(relay, token, lambda client: client.start(stream))
@@ -85,11 +90,12 @@ def list_(relay: Home = HOME, token: Token = None, as_json: AsJson = False) -> N
     if as_json:
         typer.echo(msgspec.json.encode(sessions))
         return
-    table = Table("stream", "state", "kbps", "cap", "priority", "to", "path", box=None)
+    table = Table("stream", "state", "kbps", "cap", "delivered", "priority", "to", "path", box=None)
     for session in sessions:
         stream, grant = session.stream, session.grant
         capped = f"{session.cap:.10g}" if session.cap else ""
-        cells = (stream.name, grant.state, grant.kbps, capped, stream.priority, stream.to)
+        delivered = "" if session.delivered_kbps is None else f"{session.delivered_kbps:.0f}"
+        cells = (stream.name, grant.state, grant.kbps, capped, delivered, stream.priority, stream.to)
         table.add_row(*(Text(str(cell)) for cell in (*cells, " > ".join(grant.path))))
     rich.print(table if sessions else "No streams.")
 
@@ -116,7 +122,8 @@ def why(name: Name, relay: Home = HOME, token: Token = None, as_json: AsJson = F
     if as_json or reply.grant is None:
         _show(name, reply, as_json)
     else:
-        typer.echo("\n".join(explanation_words(reply.grant, reply.explanation)))
+        sentences = explanation_words(reply.grant, reply.explanation)
+        typer.echo("\n".join(sentences + delivery_words(reply.grant, reply.delivered_kbps)))
 
 
 def _call(url: str, token: str | None, ask: Callable[["Client"], Awaitable[Answer]]) -> Answer:

@@ -22,7 +22,7 @@ from airfare.daemon.shell import Shell
 from airfare.model.following import MAX_ORDER_BYTES, Bulletin, Order
 from airfare.model.ladder import MAX_KBPS, Ladder, check_ladder
 from airfare.model.status import Problem, RelayStatus, Session
-from airfare.model.stream import Cap, Explain, Grant, Name, Refresh, Reply, Result, Start, Stop, Stream, Version
+from airfare.model.stream import Cap, Explain, Grant, Match, Name, Refresh, Reply, Result, Start, Stop, Stream, Version
 
 MAX_BODY_BYTES = 16_384
 MAX_FOLLOWERS = 4096  # connections
@@ -50,7 +50,8 @@ class StartBody(Struct, forbid_unknown_fields=True):
     priority: Annotated[int, Meta(description="higher is kept longer")] = 0
     weight: Annotated[float, Meta(description="scales the stream's utility")] = 1.0
     asked_at: Annotated[float | None, Meta(description="Unix time of the first ask; by default, now")] = None
-    port: Annotated[int | None, Meta(description="at the destination; lets relays pick out its packets")] = None
+    port: Annotated[int | None, Meta(description="of layered UDP, at the destination")] = None
+    match: Annotated[Match | None, Meta(description="picks out the packets of any other stream")] = None
 
 
 class CapBody(Struct, forbid_unknown_fields=True):
@@ -101,7 +102,9 @@ async def stop(request: web.Request) -> web.Response:
 
 async def why(request: web.Request) -> web.Response:
     """Ask a stream's path what limits it."""
-    return _reply(await request.app[SHELL].ask(Explain(_name(request))))
+    shell, name = request.app[SHELL], _name(request)
+    reply = await shell.ask(Explain(name))
+    return _reply(msgspec.structs.replace(reply, delivered_kbps=shell.delivered_kbps(name)))
 
 
 async def follow(request: web.Request) -> web.StreamResponse:
@@ -168,16 +171,16 @@ async def _send_bulletins(mailbox: Mailbox, websocket: web.WebSocketResponse) ->
 
 async def sessions(request: web.Request) -> web.Response:
     """List the streams whose home this is, with those that ended lately."""
-    found = request.app[SHELL].relay.sessions()
+    found = request.app[SHELL].sessions()
     return _reply(Reply(Result.UNAVAILABLE)) if found is None else json_response(found)
 
 
 async def session(request: web.Request) -> web.Response:
     """Show one stream."""
-    relay = request.app[SHELL].relay
-    if found := relay.session(_name(request)):
-        return json_response(found)
-    return _reply(Reply(Result.UNKNOWN if relay.ready else Result.UNAVAILABLE))
+    shell = request.app[SHELL]
+    if found := shell.relay.session(_name(request)):
+        return json_response(shell.measured(found))
+    return _reply(Reply(Result.UNKNOWN if shell.relay.ready else Result.UNAVAILABLE))
 
 
 async def status(request: web.Request) -> web.Response:

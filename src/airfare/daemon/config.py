@@ -8,8 +8,9 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta, Struct
 
-from airfare.model.stream import Name
-from airfare.radio.settings import Port, RadioSettings
+from airfare.gate.settings import GateSettings
+from airfare.model.stream import Name, Port
+from airfare.radio.settings import RadioSettings
 
 API_PORT = 7400
 MIN_KEY_BYTES, MAX_KEY_BYTES = 16, 64
@@ -25,6 +26,12 @@ class ApiSettings(Struct, frozen=True, forbid_unknown_fields=True):
     port: Port = API_PORT
     token_file: Path | None = None
 
+    @property
+    def url(self) -> str:
+        """As seen from this machine."""
+        host = {"0.0.0.0": "127.0.0.1", "::": "::1"}.get(self.host, self.host)
+        return f"http://[{host}]:{self.port}" if ":" in host else f"http://{host}:{self.port}"
+
 
 class Config(Struct, frozen=True, forbid_unknown_fields=True):
     name: Name
@@ -32,6 +39,7 @@ class Config(Struct, frozen=True, forbid_unknown_fields=True):
     radio: RadioSettings
     data_dir: Path = Path("/var/lib/airfare")
     api: ApiSettings = ApiSettings()
+    gate: GateSettings | None = None  # read only by `airfare gate`
     abandon_after_s: Annotated[float, Meta(ge=1, le=1e9)] = 300
     log_level: Literal["debug", "info", "warning", "error"] = "info"
 

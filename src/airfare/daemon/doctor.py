@@ -106,9 +106,7 @@ def _daemon(config: Config) -> Finding:
 
 
 async def _status(config: Config) -> RelayStatus:
-    token, host = read_token(config.api), config.api.host
-    host = {"0.0.0.0": "127.0.0.1", "::": "::1"}.get(host, host)
-    url = f"http://{f'[{host}]' if ':' in host else host}:{config.api.port}/v1/status"
+    token, url = read_token(config.api), f"{config.api.url}/v1/status"
     headers = {"Authorization": f"Bearer {token}"} if token else {}
     async with aiohttp.request("GET", url, headers=headers, timeout=aiohttp.ClientTimeout(5)) as response:
         response.raise_for_status()

@@ -1,6 +1,6 @@
 """Prometheus metrics, worked out when they are asked for, so that they cost nothing in between."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
@@ -9,7 +9,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 from prometheus_client.registry import Collector
 
 from airfare.daemon.shell import Shell
-from airfare.model.status import LinkStatus
+from airfare.model.status import LinkStatus, Session
 from airfare.model.stream import State
 
 TALLIES = {
@@ -32,7 +32,8 @@ class _Metrics(Collector):
 
     def collect(self) -> Iterator[Metric]:
         shell = self.shell
-        status, grants = shell.relay.status(), [session.grant for session in shell.relay.sessions() or ()]
+        status, sessions = shell.relay.status(), shell.sessions() or []
+        grants = [session.grant for session in sessions]
         states, alive = Counter(grant.state for grant in grants), sum(status.neighbours.values())
         neighbours = {"alive": alive, "silent": len(status.neighbours) - alive}
         yield GaugeMetricFamily("airfare_ready", "1 once the relay has caught up with its witnesses", status.ready)
@@ -42,12 +43,27 @@ class _Metrics(Collector):
         yield GaugeMetricFamily("airfare_granted_kbps", "Sum of its streams' rates", sum(g.kbps for g in grants))
         yield _gauge("streams", "Streams whose home this is", "state", {state: states[state] for state in State})
         yield _gauge("neighbours", "Relays that the radio hears", "state", neighbours)
+        yield from _delivery_metrics(sessions)
         yield from _link_metrics(status.links)
         for name, meaning in TALLIES.items():
             yield CounterMetricFamily(f"airfare_{name}", meaning, getattr(shell.tally, name))
         yield _counter("dropped_datagrams", "Control datagrams dropped", "reason", status.dropped)
         yield _counter("replies", "Requests answered", "result", {str(k): n for k, n in shell.replies.items()})
         yield from REGISTRY.collect()
+
+
+def _delivery_metrics(sessions: Sequence[Session]) -> Iterable[Metric]:
+    """By destination, since streams' names come and go. Only streams whose delivery is measured count."""
+    granted: defaultdict[str, float] = defaultdict(float)
+    delivered: defaultdict[str, float] = defaultdict(float)
+    for session in sessions:
+        if session.delivered_kbps is not None:
+            granted[session.stream.to] += session.grant.kbps
+            delivered[session.stream.to] += session.delivered_kbps
+    return (
+        _gauge("destination_granted_kbps", "Granted to the measured streams to a destination", "to", granted),
+        _gauge("destination_delivered_kbps", "What those streams deliver", "to", delivered),
+    )
 
 
 def _link_metrics(links: Sequence[LinkStatus]) -> Iterable[Metric]:

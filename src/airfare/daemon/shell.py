@@ -12,9 +12,12 @@ from contextlib import contextmanager
 from functools import partial
 from random import Random
 
+from msgspec.structs import replace
+
 from airfare.daemon.followers import Followers, Mailbox
 from airfare.daemon.store import Store, StoreError
 from airfare.model.following import Order
+from airfare.model.status import Session
 from airfare.model.stream import KEEPALIVE_S, Cause, Grant, Reply, Request, Result, Start, State, Stop, Why
 from airfare.model.words import grant_words, reply_words
 from airfare.protocol.constants import DISK_RETRY_S
@@ -132,6 +135,17 @@ class Shell:
     def doubted_s(self, stream: str) -> float:
         """For how long its path has been in doubt."""
         return max(0, clock() - self.relay.doubted_since(stream))
+
+    def delivered_kbps(self, stream: str) -> float | None:
+        return self._enforcer.delivered_kbps(stream)
+
+    def measured(self, session: Session) -> Session:
+        return replace(session, delivered_kbps=self.delivered_kbps(session.stream.name))
+
+    def sessions(self) -> list[Session] | None:
+        """With what each delivers. None until the relay is ready."""
+        sessions = self.relay.sessions()
+        return None if sessions is None else [self.measured(session) for session in sessions]
 
     async def await_disk(self) -> None:
         """Finds out when a store that could only be read can be written, even if there is nothing to save."""

@@ -12,6 +12,7 @@ class Session(Struct, frozen=True):
     stream: Stream
     cap: Kbps | None
     grant: Grant
+    delivered_kbps: float | None = None  # over the last few seconds, where it is measured
 
 
 class LinkStatus(Struct, frozen=True):

@@ -1,7 +1,8 @@
 """What a sender asks of its home, and what it is told."""
 
 from enum import StrEnum
-from typing import Annotated, TypeAlias
+from ipaddress import ip_network
+from typing import Annotated, Literal, TypeAlias
 
 from msgspec import Meta, Struct
 
@@ -21,10 +22,30 @@ Version: TypeAlias = tuple[Count, Count]
 NEVER_SAVED: Version = (0, 0)
 """The version of a ledger in which nothing has been written."""
 
+Port: TypeAlias = Annotated[int, Meta(ge=1, le=65535)]
+Prefix: TypeAlias = Annotated[str, Meta(pattern=r"\A[0-9a-fA-F:.]{2,39}(/[0-9]{1,3})?\Z")]
+"""An IPv4 or IPv6 network, or one address."""
+
 KEEPALIVE_S = 0.3
 """A home shows its senders a sign of life this often."""
 QUIET_S = 1.05
 """A sender stalls itself this long after the last was good: with a doubt's way over 8 hops, that is under 3 s."""
+
+
+class Match(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    """Picks out the packets of a stream that adapts its own rate, as TCP and QUIC do. What is left out matches all."""
+
+    protocol: Literal["tcp", "udp"] | None = None
+    source: Prefix | None = None
+    source_port: Port | None = None
+    destination: Prefix | None = None  # by default, the stream's `to`
+    destination_port: Port | None = None
+
+    def __post_init__(self) -> None:
+        if len({ip_network(prefix).version for prefix in (self.source, self.destination) if prefix}) > 1:
+            raise ValueError("the source and the destination must both be IPv4, or both IPv6")
+        if self.protocol is None and (self.source_port or self.destination_port):
+            raise ValueError("a port needs a protocol")
 
 
 class Stream(Struct, frozen=True):
@@ -36,10 +57,13 @@ class Stream(Struct, frozen=True):
     asked_at: Annotated[float, Meta(ge=-1e12, le=1e12)]  # wall time of the first ask; it ranks, and does nothing else
     priority: Annotated[int, Meta(ge=-(2**31), lt=2**31)] = 0
     weight: Annotated[float, Meta(ge=1e-6, le=1e6)] = 1.0
-    port: Annotated[int, Meta(ge=1, le=65535)] | None = None  # at the destination; lets relays pick out its packets
+    port: Port | None = None  # of layered UDP, at the destination: any relay on the way can pick it out, and thin it
+    match: Match | None = None  # of any other traffic, which its home shapes
 
     def __post_init__(self) -> None:
         check_ladder(self.ladder)
+        if self.port and self.match:
+            raise ValueError("field `match` cannot go with `port`, which is for layered UDP")
 
 
 class State(StrEnum):
@@ -148,3 +172,4 @@ class Reply(Struct, frozen=True):
     cause: Cause | None = None
     explanation: Explanation | None = None
     doubted_s: float = 0.0  # with a start's grant: for how long its path has been in doubt
+    delivered_kbps: float | None = None  # with an explanation, where it is measured

@@ -3,6 +3,7 @@
 from airfare.model.stream import Cause, Explanation, Grant, Group, Reply, Result, State, Why
 
 MAX_LINKS_NAMED = 6
+SHORT_SHARE = 0.5  # of a grant: delivering less deserves a remark
 WHYS = {
     Why.FULL: "the base layers do not all fit",
     Why.LIMITED: "a group holds it to its layer",
@@ -66,6 +67,15 @@ def explanation_words(grant: Grant, explanation: Explanation | None) -> list[str
         f" (the path's price is {explanation.path_price:.3g} a Mbps).",
         verdict,
     ]
+
+
+def delivery_words(grant: Grant, delivered_kbps: float | None) -> list[str]:
+    if delivered_kbps is None or grant.state is not State.ACTIVE:
+        return []
+    delivered = f"{delivered_kbps:.0f} kbps are being delivered"
+    if delivered_kbps >= SHORT_SHARE * grant.kbps:
+        return [f"{delivered}."]
+    return [f"Only {delivered}: either its sender has no more to send, or its packets are lost on the way."]
 
 
 def _cap_words(explanation: Explanation) -> str:

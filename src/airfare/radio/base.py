@@ -52,5 +52,9 @@ class Enforcer:
     def thin(self, thin: Thin) -> None:
         """Each change in what this relay may forward of a stream that crosses it."""
 
+    def delivered_kbps(self, stream: str) -> float | None:
+        """What a stream whose home this is has delivered lately; None if that is not known."""
+        return None
+
     async def close(self) -> None:
         """Called before the radio closes."""

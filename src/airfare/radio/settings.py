@@ -5,9 +5,8 @@ from typing import Annotated, TypeAlias
 
 from msgspec import Meta, Struct
 
-from airfare.model.stream import Name
+from airfare.model.stream import Name, Port
 
-Port: TypeAlias = Annotated[int, Meta(ge=1, le=65535)]
 Share: TypeAlias = Annotated[float, Meta(ge=0, le=1)]
 Milliseconds: TypeAlias = Annotated[float, Meta(ge=0, le=10_000)]
 Mbps: TypeAlias = Annotated[float, Meta(gt=0, le=1e5)]
@@ -54,12 +53,20 @@ class InterfaceSettings(Struct, frozen=True, forbid_unknown_fields=True):
         return self.mbps is None and self.capacity_file is None
 
 
+class LightSettings(Struct, frozen=True, forbid_unknown_fields=True):
+    """Air that is kept for traffic too light to ask for a grant. A mesh with no gate keeps none."""
+
+    share: Annotated[float, Meta(ge=0, le=0.5)] = 0  # of every link's capacity
+    kbps: Annotated[float, Meta(ge=8, le=1e5)] = 400  # what one household may draw from it, where a gate runs
+
+
 class LinuxSettings(Struct, frozen=True, forbid_unknown_fields=True, tag="linux", tag_field="kind"):
     """The machine's own interfaces, routes and queues."""
 
     interfaces: Annotated[tuple[InterfaceSettings, ...], Meta(min_length=1)]
     port: Port = 7401
     observe_only: bool = False
+    light: LightSettings = LightSettings()
 
     def __post_init__(self) -> None:
         if len({interface.name for interface in self.interfaces}) < len(self.interfaces):

@@ -3,19 +3,21 @@
 import asyncio
 import contextlib
 import json
+import socket
 import time
 
 import pytest
 import uvloop
 
+from airfare.model.marks import MARKS, traffic_class
 from airfare.model.status import Session
-from airfare.model.stream import Grant, State, Stream
+from airfare.model.stream import Grant, Match, State, Stream
 from airfare.protocol.ports import Thin
 from airfare.radio.linux import enforcer as enforcer_module
 from airfare.radio.linux.enforcer import Observer, TcEnforcer
 from airfare.radio.linux.wire import EVERYONE, Kind, Wire
 from airfare.radio.settings import InterfaceSettings, LinuxSettings
-from tests.radio.linux.traffic import Traffic, until
+from tests.radio.linux.traffic import Download, Traffic, until
 
 pytestmark = pytest.mark.realtime
 
@@ -33,6 +35,19 @@ class Bench:
 
     def traffic(self, address=V4, port=PORT):
         return self._stack.enter_context(contextlib.closing(Traffic(self.here, self.there, address, port)))
+
+    def download(self, address=V4, port=PORT):
+        return self._stack.enter_context(contextlib.closing(Download(self.here, self.there, address, port)))
+
+    def mark_on_arrival(self, port, traffic_class):
+        with self.there.entered(), socket.socket(type=socket.SOCK_DGRAM) as sink:
+            sink.setsockopt(socket.IPPROTO_IP, socket.IP_RECVTOS, 1)
+            sink.bind((V4, port))
+            sink.settimeout(10)
+            with self.here.entered(), socket.socket(type=socket.SOCK_DGRAM) as source:
+                source.setsockopt(socket.IPPROTO_IP, socket.IP_TOS, traffic_class)
+                source.sendto(b"x", (V4, port))
+            return sink.recvmsg(1, 64)[1][0][2][0] >> 2
 
     def qdiscs(self):
         return [each["kind"] for each in json.loads(self.here.run("tc -json qdisc show dev mesh0"))]
@@ -63,6 +78,10 @@ def session(kbps, state=State.ACTIVE, to=V4, port=PORT):
 def grant(enforcer, *arguments, **options):
     granted = session(*arguments, **options)
     enforcer.grant(granted.stream, granted.grant)
+
+
+def matched(name, kbps, to=V4, **match):
+    return Session(Stream(name, to, LADDER, 0, match=Match(**match)), None, Grant(name, (1, 1), State.ACTIVE, kbps))
 
 
 def thin(layers, to=V4):
@@ -188,19 +207,60 @@ def test_rules_that_someone_deletes_come_back(bench, monkeypatch):
         await comes_to_pass(traffic, 1)
         bench.here.run("tc qdisc del dev mesh0 root")
         await comes_to_pass(traffic, 1)
+        bench.here.run("nft flush ruleset")
+        await comes_to_pass(traffic, 1)
 
     monkeypatch.setattr(enforcer_module, "CHECK_S", 0.2)
     bench.run(story)
 
 
-def test_anothers_queue_is_left_alone_and_reported(bench, caplog):
+def test_anothers_queue_stays_and_still_carries_the_traffic_that_is_enforced_before_it(bench):
     async def story(enforcer):
-        enforcer.resume([session(500)])
-        await until(lambda: "not ours (tbf 1:)" in caplog.text, "the complaint")
+        enforcer.resume([session(500), matched("film", 2000, protocol="tcp")])
+        await comes_to_pass(bench.traffic(), 1)
+        download = bench.download()
+        await download.settles_at(2000)
+        assert json.loads(bench.here.run("tc -json -s qdisc show dev mesh0 root"))[0]["bytes"] > 400_000
 
-    bench.here.run("tc qdisc add dev mesh0 root handle 1: tbf rate 1mbit burst 5000 limit 5000")
+    bench.here.run("tc qdisc add dev mesh0 root handle 1: tbf rate 50mbit burst 50000 limit 100000")
+    bench.here.run("tc qdisc add dev mesh0 ingress")
     bench.run(story)
-    assert bench.qdiscs() == ["tbf"]
+    assert bench.qdiscs() == ["tbf", "ingress"]
+    assert "ifb" not in bench.here.run("ip -details link") and not bench.here.run("nft list ruleset")
+
+
+@pytest.mark.parametrize(("to", "prefix"), [(V4, "10.0.0.0/24"), (V6, "fd00::/64")])
+def test_tcp_gets_the_grant_of_the_narrowest_stream_that_matches_it(bench, monkeypatch, to, prefix):
+    async def story(enforcer):
+        film = matched("film", 4000, to, protocol="tcp", source=prefix, destination_port=PORT)
+        enforcer.resume([matched("household", 2000, to, destination=prefix), film])
+        await until(lambda: enforcer.delivered_kbps("film") == 0, "the rules")
+        await asyncio.gather(bench.download(to).settles_at(4000), bench.download(to, PORT + 1).settles_at(2000))
+        await until(lambda: enforcer.delivered_kbps("film") == pytest.approx(4000, rel=0.1), "the delivered rate")
+
+    monkeypatch.setattr(enforcer_module, "CHECK_S", 0.5)
+    bench.run(story)
+
+
+def test_only_granted_traffic_enters_the_mesh_with_a_mark(bench):
+    async def story(enforcer):
+        enforcer.resume([session(500), matched("quic", 500, protocol="udp", destination_port=PORT + 1)])
+        with contextlib.closing(Traffic(bench.here, bench.there, V4, PORT)) as traffic:
+            await comes_to_pass(traffic, 1)
+        marks = [bench.mark_on_arrival(PORT + each, traffic_class(0)) for each in range(3)]
+        assert marks == [MARKS[0], MARKS[1], 0]
+
+    bench.run(story)
+
+
+def test_a_rule_that_the_kernel_refuses_leaves_the_others_in_force(bench, caplog):
+    async def story(enforcer):
+        enforcer.thin(Thin("far", "odd", V4, 70_000, "next", 1, 500))
+        enforcer.resume([session(500), session(1e30, port=PORT + 1)])
+        await comes_to_pass(bench.traffic(), 1)
+        assert "70000" in caplog.text
+
+    bench.run(story)
 
 
 def test_anothers_ingress_rules_stay_beside_ours(bench):

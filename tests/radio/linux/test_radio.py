@@ -8,7 +8,7 @@ import pytest
 import uvloop
 
 from airfare.protocol.ports import Link, Send
-from airfare.radio.linux import discovery
+from airfare.radio import discovery
 from airfare.radio.linux import radio as radio_module
 from airfare.radio.linux.radio import LinuxRadio
 from airfare.radio.settings import InterfaceSettings, LinuxSettings

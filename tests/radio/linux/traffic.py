@@ -4,8 +4,11 @@ import asyncio
 import contextlib
 import socket
 import struct
+import threading
 import time
 from collections import Counter
+
+import pytest
 
 from airfare.model.marks import traffic_class
 
@@ -86,3 +89,51 @@ class Traffic:
     def close(self):
         self._out.close()
         self._in.close()
+
+
+class Download:
+    """One greedy TCP connection, from one namespace to an address in another."""
+
+    def __init__(self, source, sink, address, port, congestion="cubic"):
+        family = socket.AF_INET6 if ":" in address else socket.AF_INET
+        with sink.entered(), socket.create_server((address, port), family=family) as listener:
+            with source.entered():
+                self._out = socket.create_connection((address, port), timeout=30)
+            self._in = listener.accept()[0]
+        self._out.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, congestion.encode())
+        self._out.settimeout(None)
+        self.received = 0
+        self._threads = [threading.Thread(target=work) for work in (self._send, self._receive)]
+        for thread in self._threads:
+            thread.start()
+
+    async def kbps(self, seconds=1.0):
+        before, began = self.received, time.monotonic()
+        await asyncio.sleep(seconds)
+        return (self.received - before) / 125 / (time.monotonic() - began)
+
+    async def settles_at(self, kbps):
+        """Within 10%, for two seconds running."""
+        rates = []
+        while len(rates) < 2 or rates[-2:] != pytest.approx([kbps, kbps], rel=0.1):
+            assert len(rates) < 30, f"it never settled at {kbps} kbps: {rates}"
+            rates.append(await self.kbps())
+
+    def close(self):
+        for end in self._out, self._in:
+            with contextlib.suppress(OSError):
+                end.shutdown(socket.SHUT_RDWR)
+        for thread in self._threads:
+            thread.join()
+        self._out.close()
+        self._in.close()
+
+    def _send(self):
+        with contextlib.suppress(OSError):
+            while True:
+                self._out.sendall(bytes(65536))
+
+    def _receive(self):
+        with contextlib.suppress(OSError):
+            while data := self._in.recv(65536):
+                self.received += len(data)

@@ -12,7 +12,8 @@ from msgspec import Struct
 from airfare.radio.linux import nl80211
 from airfare.radio.linux.capacity import read_capacity_file
 from airfare.radio.linux.kernel import Device, Kernel
-from airfare.radio.linux.tc import TcError, foreign, qdiscs
+from airfare.radio.linux.shaping.programs import ProgramError, run
+from airfare.radio.linux.shaping.queue import foreign, qdiscs
 from airfare.radio.linux.wire import LEAST_MTU
 from airfare.radio.settings import InterfaceSettings, LinuxSettings
 
@@ -97,11 +98,12 @@ def _queue(name: str, observe_only: bool) -> Finding:
     level = Level.WARN if observe_only else Level.FAIL
     try:
         found = asyncio.run(qdiscs(name))
-    except TcError as error:
-        return Finding(level, name, str(error), "Install iproute2.")
+        asyncio.run(run("nft --version"))
+    except ProgramError as error:
+        return Finding(level, name, str(error), "Install iproute2 and nftables.")
     if other := foreign(found):
-        fact = f"grants cannot be enforced: its queue ({other.kind} {other.handle}) is not ours, and is left alone"
-        return Finding(level, name, fact, f"Turn off the tool that made it, then: tc qdisc del dev {name} root")
+        fact = f"it keeps its own queue ({other.kind} {other.handle}); grants are enforced on an IFB device before it"
+        return Finding(Level.OK, name, fact)
     ours = any(qdisc.ours for qdisc in found)
     if ours and observe_only:
         fact = "rules from an earlier run are still shaping it"

@@ -1,23 +1,21 @@
-"""Turns grants and thins into limits on flows. Every mesh interface gets them all, so a new route escapes none."""
+"""Holds traffic to the relay's grants and thins. Every mesh interface gets them all, so a new route escapes none."""
 
 import asyncio
 import contextlib
 import logging
 import math
 import time
-from collections.abc import Sequence
-from itertools import islice
+from collections.abc import Iterable, Sequence
 
-from airfare.model.ladder import layers_under
-from airfare.model.marks import MARKS
 from airfare.model.status import Session
 from airfare.model.stream import Grant, State, Stream
 from airfare.protocol.ports import Thin
 from airfare.radio.base import Enforcer
 from airfare.radio.linux import metrics
-from airfare.radio.linux.routing import parse_address
-from airfare.radio.linux.rules import MAX_FLOWS, Flow, Limit
-from airfare.radio.linux.tc import Queue
+from airfare.radio.linux.shaping.classes import HEADERS
+from airfare.radio.linux.shaping.classifier import Classifier
+from airfare.radio.linux.shaping.limits import Limits
+from airfare.radio.linux.shaping.queue import Queue
 from airfare.radio.settings import LinuxSettings
 
 log = logging.getLogger(__name__)
@@ -26,46 +24,34 @@ CHECK_S = 5.0
 PACE_STEP = 1.03  # paces are rounded up to these steps, so that a jittery figure does not run `tc` all day
 
 
-class Limits:
+class Meter:
+    """Turns readings of byte counters into rates."""
+
     def __init__(self) -> None:
-        self._grants: dict[str, tuple[Flow | None, Limit]] = {}
-        self._thins: dict[tuple[str, str], tuple[Flow, Limit]] = {}
+        self.kbps: dict[int, float] = {}
+        self._bytes: dict[int, int] = {}
+        self._read_at = -math.inf
 
-    def grant(self, stream: Stream, grant: Grant) -> None:
-        flow = _flow(stream.to, stream.port, granted=True)
-        if grant.state is State.STOPPED:
-            self._grants.pop(stream.name, None)
-        else:
-            self._grants[stream.name] = flow, Limit(layers_under(stream.ladder, grant.kbps), grant.kbps)
-        metrics.UNENFORCED_STREAMS.set(sum(flow is None for flow, _ in self._grants.values()))
-
-    def thin(self, thin: Thin) -> None:
-        flow = _flow(thin.to, thin.port, granted=False)
-        if flow is None or thin.layers is None:
-            self._thins.pop((thin.home, thin.stream), None)
-        else:
-            self._thins[thin.home, thin.stream] = flow, Limit(min(thin.layers, len(MARKS) - 1))
-
-    def by_flow(self) -> dict[Flow, Limit]:
-        """Streams that share a port cannot be told apart: they share their rates, and keep the layers of the best."""
-        limits: dict[Flow, Limit] = {}
-        for flow, limit in (*self._thins.values(), *self._grants.values()):
-            if flow:
-                other = limits.get(flow, Limit(0))
-                limits[flow] = Limit(max(limit.layers, other.layers), limit.kbps + other.kbps)
-        return dict(islice(limits.items(), MAX_FLOWS))
+    def read(self, now: float, counts: dict[int, int]) -> None:
+        """A counter has a rate from its second reading on, unless it has been reset."""
+        gains = {number: count - self._bytes[number] for number, count in counts.items() if number in self._bytes}
+        self.kbps = {number: gain / 125 / (now - self._read_at) for number, gain in gains.items() if gain >= 0}
+        self._bytes, self._read_at = counts, now
 
 
 class TcEnforcer(Enforcer):
     """Rules left by a crash stay until the relay knows better: they are the last that it decided."""
 
     def __init__(self, settings: LinuxSettings) -> None:
-        self._queues = {each.name: Queue(each.name) for each in settings.interfaces}
-        self._limits = Limits()
+        self._queues = {each.name: Queue(each.name, settings.light) for each in settings.interfaces}
+        self._classifier = Classifier(list(self._queues))
+        self._limits = Limits(settings.light)
+        self._meter = Meter()
         self._changed = asyncio.Event()
         self._informed = self._closing = False
 
     async def open(self) -> None:
+        self._report()
         self._running = asyncio.create_task(self._run())
         self._running.add_done_callback(lambda task: task.cancelled() or task.result())  # a bug ends the daemon
 
@@ -82,6 +68,10 @@ class TcEnforcer(Enforcer):
         self._limits.thin(thin)
         self._inform()
 
+    def delivered_kbps(self, stream: str) -> float | None:
+        number = self._limits.adaptive_class(stream)
+        return round(self._meter.kbps[number] / HEADERS) if number in self._meter.kbps else None
+
     def pace(self, interface: str, kbps: float | None) -> None:
         stepped = PACE_STEP ** math.ceil(math.log(kbps, PACE_STEP)) if kbps else None
         if self._queues[interface].pace_kbps != stepped:
@@ -92,14 +82,14 @@ class TcEnforcer(Enforcer):
         self._closing = True
         self._changed.set()
         await asyncio.wait([self._running])
-        await asyncio.gather(*(queue.remove() for queue in self._queues.values()))
+        await asyncio.gather(self._classifier.remove(), *(queue.remove() for queue in self._queues.values()))
 
     def _inform(self) -> None:
         self._informed = True
         self._changed.set()
 
     async def _run(self) -> None:
-        """Whatever changes while `tc` runs goes into its next run."""
+        """Whatever changes while the rules are being written goes into the next turn."""
         check_at = 0.0
         while not self._closing:
             self._changed.clear()
@@ -107,10 +97,26 @@ class TcEnforcer(Enforcer):
             if check := now >= check_at:
                 check_at = now + CHECK_S
             if self._informed:
-                limits = self._limits.by_flow()
-                await asyncio.gather(*(queue.apply(limits, check=check) for queue in self._queues.values()))
+                await self._apply(now, check)
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(self._changed.wait(), check_at - time.monotonic())
+
+    async def _apply(self, now: float, check: bool) -> None:
+        """A class is made before packets are sent to it."""
+        plan = self._limits.plan()
+        await asyncio.gather(*(queue.apply(plan.shapers, check=check) for queue in self._queues.values()))
+        await self._classifier.apply(plan.rules, check=check)
+        if check:
+            self._meter.read(now, self._sent_bytes(plan.shapers))
+        self._report()
+
+    def _sent_bytes(self, numbers: Iterable[int]) -> dict[int, int]:
+        return {number: sum(queue.sent_bytes(number) for queue in self._queues.values()) for number in numbers}
+
+    def _report(self) -> None:
+        metrics.UNENFORCED_STREAMS.set(len(self._limits.unenforced))
+        for name, queue in self._queues.items():
+            metrics.ENFORCING.labels(name).set(queue.working and self._classifier.working)
 
 
 class Observer(Enforcer):
@@ -126,8 +132,3 @@ class Observer(Enforcer):
     def thin(self, thin: Thin) -> None:
         if thin.kbps is not None:
             log.info("would thin %s from %s to %g kbps", thin.stream, thin.home, thin.kbps)
-
-
-def _flow(destination: str, port: int | None, *, granted: bool) -> Flow | None:
-    to = parse_address(destination)
-    return Flow(to, port, granted) if to and port else None

@@ -34,6 +34,7 @@ class LinuxRadio:
         self._name = name
         self._port = settings.port
         self._pace = pace
+        self._usable_share = 1 - settings.light.share
         self._interfaces = [Interface(name, each, keys) for each in settings.interfaces]
         self._listener: Listener | None = None
         self._survey = Survey({}, frozenset())
@@ -144,7 +145,7 @@ class LinuxRadio:
         """The allocator knows one link a pair. Of several, it gets the lowest channel and the slowest one in use."""
         hops = self._routing.in_use() if len(ways) > 1 else set()
         used = [link for interface, link in ways.items() if Hop(name, interface) in hops] or ways.values()
-        return Link(min(link.channel for link in ways.values()), min(link.kbps for link in used))
+        return Link(min(link.channel for link in ways.values()), self._usable_share * min(link.kbps for link in used))
 
     def _receive(self) -> None:
         interfaces = {interface.index: interface for interface in self._interfaces}

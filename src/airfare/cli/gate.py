@@ -1,0 +1,19 @@
+"""`airfare gate`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+
+def gate(config: Annotated[Path, typer.Option(help="The relay's TOML file, which has a `gate` table.")]) -> None:
+    """Ask for air on behalf of households, beside a relay where their traffic enters the mesh. SIGTERM stops it."""
+    from airfare.daemon.config import ConfigError, load_config
+    from airfare.daemon.gate import run_gate
+    from airfare.radio.linux.shaping.programs import ProgramError
+
+    try:
+        run_gate(load_config(config))
+    except (ConfigError, ProgramError) as error:
+        typer.echo(f"airfare: {config}: {error}", err=True)
+        raise typer.Exit(2) from None

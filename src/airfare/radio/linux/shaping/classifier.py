@@ -1,0 +1,162 @@
+"""The nftables table that gives a class and a mark to each packet that leaves by a mesh interface.
+
+A packet that came from another relay is classed by its mark. Any other is entering the mesh, and its mark counts for
+nothing: if it belongs to a stream it gets that stream's class and a mark, and if not its mark is cleared.
+
+Flows that name the same fields share one hash table, so a packet costs a few look-ups however many streams there are.
+"""
+
+import logging
+from collections import defaultdict
+from collections.abc import Iterator, Mapping, Sequence
+from functools import cache
+from ipaddress import ip_network
+
+from airfare.model.marks import MARKS
+from airfare.radio.linux.shaping.classes import BASE, CONTROL, DROP, GRANTED, UNGRANTED, class_id
+from airfare.radio.linux.shaping.limits import Flow, Network, Rule
+from airfare.radio.linux.shaping.programs import ProgramError, braced, named, run, succeeds, without_table
+from airfare.radio.linux.wire import NETWORK_CONTROL
+
+log = logging.getLogger(__name__)
+
+TABLE = "inet airfare"
+HOOK_PRIORITY = -150  # before source NAT, so that a household still has its own address
+HEADERS = {4: "ip", 6: "ip6"}
+ADAPTIVE_MARK = MARKS[1]  # ahead of traffic with no grant, and behind base layers, which cannot slow down
+
+
+class Classifier:
+    """The table is replaced whole, in one transaction, so no packet ever meets half a change."""
+
+    def __init__(self, interfaces: Sequence[str]) -> None:
+        self._interfaces = interfaces
+        self._loaded: Mapping[Flow, Rule] | None = None
+        self._refused: set[Flow] = set()
+        self._complaint = ""
+
+    @property
+    def working(self) -> bool:
+        return self._loaded is not None
+
+    async def apply(self, rules: Mapping[Flow, Rule], *, check: bool) -> None:
+        """With `check`, notices a table that has vanished, and tries again where it has failed."""
+        if check and not await succeeds(f"nft list chain {TABLE} transit"):
+            self._loaded = None
+        if rules == self._loaded or (self._complaint and not check):
+            return
+        try:
+            await self._load(rules)
+        except ProgramError as error:
+            if str(error) != self._complaint:
+                log.error("grants are not enforced: %s", error)
+            self._loaded, self._complaint = None, str(error)
+        else:
+            self._loaded, self._complaint = rules, ""
+
+    async def remove(self) -> None:
+        await succeeds("nft -f -", without_table(TABLE))
+
+    async def _load(self, rules: Mapping[Flow, Rule]) -> None:
+        """A rule that the kernel refuses is left out, so that it cannot take the others down with it."""
+        self._refused &= rules.keys()
+        if await succeeds("nft -f -", self._script(rules)):
+            return
+        await run("nft --check -f -", self._script({}))
+        await self._find_refused(list(rules.items()))
+        await run("nft -f -", self._script(rules))
+
+    async def _find_refused(self, suspects: Sequence[tuple[Flow, Rule]]) -> None:
+        if not suspects or await succeeds("nft --check -f -", self._script(dict(suspects))):
+            return
+        if len(suspects) == 1:
+            log.error("nftables refuses the rule for %s, which is not enforced", suspects[0][0])
+            self._refused.add(suspects[0][0])
+        else:
+            await self._find_refused(suspects[: len(suspects) // 2])
+            await self._find_refused(suspects[len(suspects) // 2 :])
+
+    def _script(self, rules: Mapping[Flow, Rule]) -> Iterator[str]:
+        rules = {flow: rule for flow, rule in rules.items() if flow not in self._refused}
+        yield from without_table(TABLE)
+        yield f"table {TABLE} {{"
+        for name, statements in (_fixed_chains() | {"leaving": list(_leaving(self._interfaces, rules))}).items():
+            yield from (f"chain {name} {{", *statements, "}")
+        yield "}"
+
+
+@cache
+def masked(side: str, version: int, length: int) -> str:
+    """The expression for the first `length` bits of a packet's `saddr` or `daddr`."""
+    mask = ip_network(("0.0.0.0" if version == 4 else "::", length)).netmask
+    return f"{HEADERS[version]} {side} & {mask}"
+
+
+def either_header(statement: str) -> list[str]:
+    """A statement about `IP`, once for IPv4 and once for IPv6."""
+    return [statement.replace("IP", header) for header in HEADERS.values()]
+
+
+def _leaving(interfaces: Sequence[str], rules: Mapping[Flow, Rule]) -> Iterator[str]:
+    mesh = named(interfaces)
+    thinned = {flow: f"jump {_keeping(rule.layers)}" for flow, rule in rules.items() if rule.layers is not None}
+    shaped = {flow: class_id(rule.number) for flow, rule in rules.items() if rule.number is not None}
+    yield f"type filter hook postrouting priority {HOOK_PRIORITY};"
+    yield f"oifname != {mesh} accept"
+    yield from either_header(f"iif 0 IP dscp {NETWORK_CONTROL} meta priority set {class_id(CONTROL)} accept")
+    for _, key, entries in _tables(thinned):
+        yield f"{key} vmap {entries}"
+    yield f"iifname {mesh} goto transit"
+    for layered, key, entries in _tables(shaped):
+        yield f"meta priority set {key} map {entries} goto {'layered' if layered else 'adaptive'}"
+    yield f"meta priority set {class_id(UNGRANTED)}"
+    yield from either_header("IP dscp != 0 IP dscp set 0")
+
+
+def _fixed_chains() -> dict[str, list[str]]:
+    drop = f"meta priority set {class_id(DROP)} accept"  # A plain `drop` would give a local sender an error.
+    chains = {
+        "transit": [
+            *either_header(f"IP dscp {MARKS[0]} meta priority set {class_id(BASE)} accept"),
+            *either_header(f"IP dscp {braced(MARKS[1:])} meta priority set {class_id(GRANTED)} accept"),
+            f"meta priority set {class_id(UNGRANTED)}",
+        ],
+        "layered": either_header(f"IP dscp != {braced(MARKS)} IP dscp set {MARKS[0]}"),
+        "adaptive": either_header(f"IP dscp set {ADAPTIVE_MARK}"),
+        _keeping(0): [drop],
+        _keeping(len(MARKS)): [],
+    }
+    for layers in range(1, len(MARKS)):
+        chains[_keeping(layers)] = either_header(f"IP dscp {braced(MARKS[layers:])} {drop}")
+    return chains
+
+
+def _keeping(layers: int) -> str:
+    return f"keep{min(layers, len(MARKS))}"
+
+
+def _tables(values: Mapping[Flow, str]) -> Iterator[tuple[bool, str, str]]:
+    """For each set of fields, the narrowest first: whether its flows are layered, its key, and its entries."""
+    tables: defaultdict[tuple[bool, str], list[str]] = defaultdict(list)
+    for flow in sorted(values, key=_narrowness, reverse=True):
+        fields = _fields(flow)
+        tables[flow.layered, " . ".join(fields)].append(f"{' . '.join(map(str, fields.values()))} : {values[flow]}")
+    for (layered, key), entries in tables.items():
+        yield layered, key, braced(entries)
+
+
+def _fields(flow: Flow) -> dict[str, object]:
+    fields: dict[str, object] = {_address("daddr", flow.destination): flow.destination.network_address}
+    if flow.source:
+        fields[_address("saddr", flow.source)] = flow.source.network_address
+    optional = {"meta l4proto": flow.protocol, "th sport": flow.source_port, "th dport": flow.destination_port}
+    return fields | {field: value for field, value in optional.items() if value}
+
+
+def _address(side: str, network: Network) -> str:
+    return f"({masked(side, network.version, network.prefixlen)})"
+
+
+def _narrowness(flow: Flow) -> tuple[int, ...]:
+    named_fields = sum(field is not None for field in (flow.protocol, flow.source_port, flow.destination_port))
+    return named_fields, flow.destination.prefixlen + (flow.source.prefixlen if flow.source else 0), flow.layered

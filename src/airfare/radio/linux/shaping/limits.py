@@ -1,0 +1,135 @@
+"""What the relay's grants and thins ask of each flow of packets."""
+
+from collections import defaultdict
+from collections.abc import Collection, Iterable
+from ipaddress import IPv4Network, IPv6Network, ip_network
+from itertools import cycle
+from typing import TypeAlias
+
+from msgspec import Struct
+
+from airfare.model.ladder import layers_under
+from airfare.model.marks import MARKS
+from airfare.model.stream import Grant, Match, State, Stream
+from airfare.protocol.ports import Thin
+from airfare.radio.linux.routing import parse_address
+from airfare.radio.linux.shaping.classes import HOUSEHOLDS, STREAMS, Shaper
+from airfare.radio.settings import LightSettings
+
+Network: TypeAlias = IPv4Network | IPv6Network
+
+
+class Flow(Struct, frozen=True, cache_hash=True):
+    """Packets that the kernel can pick out. None matches all."""
+
+    destination: Network
+    source: Network | None = None
+    protocol: str | None = None
+    source_port: int | None = None
+    destination_port: int | None = None
+    layered: bool = False  # its sender marks each packet with its layer
+
+    @property
+    def whole_household(self) -> bool:
+        return self.protocol is None
+
+
+class Rule(Struct, frozen=True):
+    layers: int | None = None  # of a layered flow: the marks of any further layers are dropped
+    number: int | None = None  # of its class, if it starts here
+
+
+class Plan(Struct, frozen=True):
+    rules: dict[Flow, Rule]
+    shapers: dict[int, Shaper]
+
+
+class _Granted(Struct, frozen=True):
+    flow: Flow
+    layers: int
+    kbps: float
+
+
+class Limits:
+    """Streams that name the same flow cannot be told apart: they share their rates, and keep the layers of the best."""
+
+    def __init__(self, light: LightSettings) -> None:
+        self.unenforced: set[str] = set()
+        """Streams from here whose packets cannot be picked out."""
+        self._light_kbps = light.kbps if light.share else 0
+        self._grants: dict[str, _Granted] = {}
+        self._thins: dict[tuple[str, str], tuple[Flow, int]] = {}
+        self._numbers: dict[Flow, int] = {}
+        # Numbers go round, so that packets which are still classed under an old one never join another stream.
+        self._stream_numbers, self._household_numbers = cycle(STREAMS), cycle(HOUSEHOLDS)
+
+    def grant(self, stream: Stream, grant: Grant) -> None:
+        self._grants.pop(stream.name, None)
+        self.unenforced.discard(stream.name)
+        if grant.state is State.STOPPED:
+            return
+        flow = _matched(stream.to, stream.match) if stream.match else _layered(stream.to, stream.port)
+        if flow is None:
+            self.unenforced.add(stream.name)
+        elif self._is_shaped(flow, grant):
+            self._grants[stream.name] = _Granted(flow, layers_under(stream.ladder, grant.kbps), grant.kbps)
+
+    def thin(self, thin: Thin) -> None:
+        flow = _layered(thin.to, thin.port)
+        if flow is None or thin.layers is None:
+            self._thins.pop((thin.home, thin.stream), None)
+        else:
+            self._thins[thin.home, thin.stream] = flow, min(thin.layers, len(MARKS) - 1)
+
+    def plan(self) -> Plan:
+        kbps: defaultdict[Flow, float] = defaultdict(float)
+        for granted in self._grants.values():
+            kbps[granted.flow] += granted.kbps
+        self._number(kbps)
+        granted_layers = _most((each.flow, each.layers) for each in self._grants.values() if each.flow.layered)
+        thinned_layers = _most(self._thins.values())
+        rules = {}
+        for flow in kbps.keys() | thinned_layers.keys():
+            bounds = [layers[flow] for layers in (granted_layers, thinned_layers) if flow in layers]
+            rules[flow] = Rule(min(bounds, default=None), self._numbers.get(flow))
+        return Plan(rules, {number: Shaper(kbps[flow], flow.layered) for flow, number in self._numbers.items()})
+
+    def adaptive_class(self, stream: str) -> int | None:
+        """The class of a stream that slows down when its packets are lost, so that what it sends is what arrives."""
+        granted = self._grants.get(stream)
+        return self._numbers.get(granted.flow) if granted and not granted.flow.layered else None
+
+    def _is_shaped(self, flow: Flow, grant: Grant) -> bool:
+        """A layered stream with no air is silenced. Any other is not cut off, but is then traffic with no grant."""
+        return flow.layered or grant.kbps > (self._light_kbps if flow.whole_household else 0)
+
+    def _number(self, flows: Collection[Flow]) -> None:
+        self._numbers = {flow: number for flow, number in self._numbers.items() if flow in flows}
+        taken = set(self._numbers.values())
+        for flow in flows:
+            if flow not in self._numbers:
+                numbers = self._household_numbers if flow.whole_household else self._stream_numbers
+                self._numbers[flow] = next(number for number in numbers if number not in taken)
+
+
+def _most(layers_by_flow: Iterable[tuple[Flow, int]]) -> dict[Flow, int]:
+    most: dict[Flow, int] = {}
+    for flow, layers in layers_by_flow:
+        most[flow] = max(layers, most.get(flow, 0))
+    return most
+
+
+def _layered(to: str, port: int | None) -> Flow | None:
+    address = parse_address(to)
+    return Flow(ip_network(address), protocol="udp", destination_port=port, layered=True) if address and port else None
+
+
+def _matched(to: str, match: Match) -> Flow | None:
+    address = parse_address(to)
+    if address is None:
+        return None
+    destination = ip_network(match.destination or address)
+    source = ip_network(match.source) if match.source else None
+    if source and source.version != destination.version:
+        return None
+    return Flow(destination, source, match.protocol, match.source_port, match.destination_port)

@@ -1,0 +1,54 @@
+"""Runs `tc`, `nft` and `ip`, whose input an operator can read and try."""
+
+import asyncio
+import os
+import shutil
+import subprocess
+from collections.abc import Iterable
+
+PATIENCE_S = 10.0
+MAX_COMPLAINT = 300  # characters; `nft` quotes the whole of a line that it objects to
+
+
+class ProgramError(Exception):
+    pass
+
+
+async def run(command: str, script: Iterable[str] = ()) -> bytes:
+    """From a thread, since uvloop raises RuntimeError at a child that exits before it has read its input."""
+    name, *arguments = command.split()
+    program = shutil.which(name, path=os.pathsep.join([*os.get_exec_path(), "/usr/sbin", "/sbin"]))
+    if program is None:
+        raise ProgramError(f"`{name}` is not installed")
+    lines = "".join(f"{line}\n" for line in script).encode()
+    try:
+        done = await asyncio.to_thread(
+            subprocess.run, [program, *arguments], input=lines, capture_output=True, timeout=PATIENCE_S
+        )
+    except (OSError, subprocess.TimeoutExpired) as error:
+        raise ProgramError(f"cannot run `{name}`: {error}") from error
+    if done.returncode:
+        raise ProgramError(f"{name}: {' '.join(done.stderr.decode(errors='replace').split())[:MAX_COMPLAINT]}")
+    return done.stdout
+
+
+async def succeeds(command: str, script: Iterable[str] = ()) -> bool:
+    try:
+        await run(command, script)
+    except ProgramError:
+        return False
+    return True
+
+
+def without_table(table: str) -> list[str]:
+    """Lines for `nft` that remove a table, whether or not it exists. What follows them replaces it atomically."""
+    return [f"add table {table}", f"delete table {table}"]
+
+
+def braced(items: Iterable[object]) -> str:
+    """An nftables set or map."""
+    return f"{{ {', '.join(map(str, items))} }}"
+
+
+def named(interfaces: Iterable[str]) -> str:
+    return braced(f'"{name}"' for name in interfaces)

@@ -1,0 +1,149 @@
+"""Keeps one interface's classes true to what is wanted.
+
+Our HTB is the interface's root queue, unless that is someone else's, such as CAKE. It then hangs on an IFB device,
+through which the interface's packets take a detour on their way to that queue.
+"""
+
+import logging
+import re
+import zlib
+from collections.abc import Iterable, Mapping
+
+import msgspec
+
+from airfare.radio.linux.shaping.classes import HANDLE, Classes, Shaper, class_id
+from airfare.radio.linux.shaping.programs import ProgramError, run, succeeds, without_table
+from airfare.radio.settings import LightSettings
+
+log = logging.getLogger(__name__)
+
+KERNELS_OWN = "0:"  # the handle of a queue that nobody configured
+
+
+class Qdisc(msgspec.Struct, frozen=True):
+    kind: str
+    handle: str
+    root: bool = False
+    parent: str = ""
+    bytes: int = 0  # that it has sent
+
+    @property
+    def ours(self) -> bool:
+        return (self.kind, self.handle, self.root) == ("htb", HANDLE, True)
+
+
+async def qdiscs(device: str) -> list[Qdisc]:
+    try:
+        return msgspec.json.decode(await run(f"tc -json -statistics qdisc show dev {device}"), type=list[Qdisc])
+    except msgspec.DecodeError as error:
+        raise ProgramError(f"cannot read what `tc -json` says of {device}") from error
+
+
+def foreign(found: Iterable[Qdisc]) -> Qdisc | None:
+    """Someone else's egress queue, which ours would replace. Ingress rules and `clsact` are not in our way."""
+    found = [qdisc for qdisc in found if qdisc.kind not in ("ingress", "clsact")]
+    if any(qdisc.ours for qdisc in found):
+        return None
+    return next((qdisc for qdisc in found if qdisc.handle != KERNELS_OWN), None)
+
+
+class Detour:
+    """It is nftables that diverts the packets, since SQM's ingress queue leaves no place for a `clsact` filter."""
+
+    def __init__(self, interface: str) -> None:
+        fits = re.fullmatch(r"\w{1,12}", interface)
+        self.device = f"af_{interface}" if fits else f"af_{zlib.crc32(interface.encode()):08x}"
+        self._interface, self._table = interface, f"netdev {self.device}"
+
+    async def lay(self) -> None:
+        await run(f"ip link add {self.device} txqueuelen 1000 up type ifb")
+
+    async def divert(self) -> None:
+        hook = f'type filter hook egress device "{self._interface}" priority 0'
+        await run("nft -f -", [f'table {self._table} {{ chain detour {{ {hook}; fwd to "{self.device}"; }}; }}'])
+
+    async def in_use(self) -> bool:
+        return f'"{self._interface}"'.encode() in await run(f"nft list chain {self._table} detour")
+
+    async def remove(self) -> None:
+        """In this order, or packets would be sent to a device that is gone."""
+        await succeeds("nft -f -", without_table(self._table))
+        await succeeds(f"ip link delete {self.device}")
+
+
+class Queue:
+    """One interface's egress. After any failure its classes are built again from nothing."""
+
+    def __init__(self, interface: str, light: LightSettings) -> None:
+        self.interface = interface
+        self.pace_kbps: float | None = None
+        self._light = light
+        self._detour = Detour(interface)
+        self._classes: Classes | None = None
+        self._sent_bytes: dict[str, int] = {}
+        self._complaint = ""
+
+    @property
+    def working(self) -> bool:
+        return self._classes is not None
+
+    def sent_bytes(self, number: int) -> int:
+        """By one class, as of the last check."""
+        return self._sent_bytes.get(class_id(number), 0)
+
+    async def apply(self, shapers: Mapping[int, Shaper], *, check: bool) -> None:
+        """With `check`, notices classes that have vanished, and tries again where it has failed."""
+        if self._classes:
+            try:
+                await self._keep_up(self._classes, shapers, check)
+                return
+            except ProgramError as error:
+                log.warning("the queue on %s was disturbed, and is being built again: %s", self.interface, error)
+                self._classes = None
+        if check or not self._complaint:
+            try:
+                self._classes, self._complaint = await self._build(shapers), ""
+            except ProgramError as error:
+                if str(error) != self._complaint:
+                    log.error("grants are not enforced on %s: %s", self.interface, error)
+                self._complaint = str(error)
+
+    async def remove(self) -> None:
+        await self._detour.remove()
+        await succeeds(f"tc qdisc del dev {self.interface} root handle {HANDLE}")
+
+    async def _keep_up(self, classes: Classes, shapers: Mapping[int, Shaper], check: bool) -> None:
+        if check:
+            found = await qdiscs(classes.device)
+            on_the_way = classes.device == self.interface or await self._detour.in_use()
+            if not (on_the_way and any(qdisc.ours for qdisc in found)):
+                raise ProgramError("it has been removed")
+            self._sent_bytes = {qdisc.parent: qdisc.bytes for qdisc in found}
+        if script := list(classes.change(self.pace_kbps, shapers)):
+            await run("tc -batch -", script)
+
+    async def _build(self, shapers: Mapping[int, Shaper]) -> Classes:
+        await self._detour.remove()
+        found = await qdiscs(self.interface)
+        if other := foreign(found):
+            await self._detour.lay()
+            classes = await self._fill(self._detour.device, shapers)
+            await self._detour.divert()
+            log.info("enforcing grants on %s, ahead of its own %s queue", self.interface, other.kind)
+        else:
+            clear = [f"qdisc del dev {self.interface} root" for qdisc in found if qdisc.ours]
+            classes = await self._fill(self.interface, shapers, clear)
+            log.info("enforcing grants on %s", self.interface)
+        if not await succeeds(f"tc {classes.share_fairly()}"):
+            log.info("this kernel has no fq_codel, so other traffic on %s shares one queue", self.interface)
+        return classes
+
+    async def _fill(self, device: str, shapers: Mapping[int, Shaper], clear: Iterable[str] = ()) -> Classes:
+        """A stream's class that the kernel refuses is left out, so that it cannot take the others down with it."""
+        classes = Classes(device, self._light)
+        await run("tc -batch -", [*clear, *classes.build()])
+        try:
+            await run("tc -force -batch -", list(classes.change(self.pace_kbps, shapers)))
+        except ProgramError as error:
+            log.error("some streams on %s are not shaped: %s", self.interface, error)
+        return classes
