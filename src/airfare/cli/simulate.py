@@ -1,6 +1,5 @@
 """The commands that run in virtual time."""
 
-from collections import Counter
 from enum import StrEnum
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -50,29 +49,30 @@ def simulate(
 
 @app.command()
 def chaos(
-    runs: Annotated[int, typer.Option(min=1, help="How many seeds to run.")] = 200,
+    runs: Annotated[
+        int, typer.Option(min=1, help="How many seeds to run. A single run that fails tells its story.")
+    ] = 200,
     seed: Annotated[int, typer.Option(help="The first seed.")] = 1,
     jobs: Jobs = None,
     keep: Annotated[Path | None, typer.Option(help="A folder for the scenarios and records of failed runs.")] = None,
 ) -> None:
     """Audit small random meshes under faults that are aimed at the worst moments. Exits 1 if a run fails."""
-    from airfare.lab.chaos import run_many
+    from airfare.lab.chaos import Tally, run_many
 
-    failed = 0
-    broken: Counter[str] = Counter()
+    tally = Tally()
     with _progress_bar() as bar:
         task = bar.add_task("chaos", total=runs)
         for outcome in run_many(range(seed, seed + runs), min(runs, cores(jobs))):
+            tally.add(outcome)
             if outcome.broken:
-                failed += 1
-                broken.update(outcome.broken.keys())
+                if runs == 1:
+                    print(outcome.story())
                 print(outcome.describe(), flush=True)  # print, so that the bar makes way for it
                 if keep:
                     outcome.save(keep)
             bar.update(task, advance=1, refresh=True)
-    tally = ", ".join(f"{promise} in {count}" for promise, count in broken.most_common())
-    typer.echo(f"{failed} of {runs} runs failed: {tally}." if failed else f"All {runs} runs kept their promises.")
-    raise typer.Exit(bool(failed))
+    typer.echo(tally)
+    raise typer.Exit(bool(tally.failed))
 
 
 def _progress_bar() -> "Progress":

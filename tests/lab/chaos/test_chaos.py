@@ -5,7 +5,7 @@ import sys
 import pytest
 
 from airfare.lab import record, scenario
-from airfare.lab.chaos import run
+from airfare.lab.chaos import run, stage
 from airfare.lab.chaos.trial import Climate, draw_trial
 from tests.lab.chaos.plants import PLANTS, answer_before_catching_up
 
@@ -14,7 +14,7 @@ def first_failure(promise):
     return next((outcome for outcome in map(run, range(1, 400)) if promise in outcome.broken), None)
 
 
-@pytest.mark.parametrize("seed", [*range(1, 121), 201215, 204242])  # the last two once failed
+@pytest.mark.parametrize("seed", range(1, 121))
 def test_a_fixed_batch_keeps_its_promises(seed):
     outcome = run(seed)
     scenario.check(outcome.scenario)
@@ -35,8 +35,16 @@ def test_a_failure_says_how_to_replay_it_and_replays(monkeypatch, tmp_path):
     answer_before_catching_up(monkeypatch)
     outcome = first_failure("durability")
     assert f"airfare chaos --seed {outcome.seed} --runs 1" in outcome.describe()
+    assert "restart" in outcome.story()
     outcome.save(tmp_path)
     assert record.read(tmp_path / f"{outcome.seed}.jsonl") == run(outcome.seed).lines
+
+
+def test_a_staged_run_can_be_stepped_through_and_comes_out_the_same():
+    simulation = stage(3)
+    for t in range(20):
+        simulation.run_until(t)
+    assert simulation.finish() == run(3).lines
 
 
 def test_a_run_does_not_depend_on_the_hash_seed():

@@ -28,11 +28,12 @@ class Preemptions:
                 if why := self._why_needless(stream, t):
                     yield Breach(t, f"{stream.name} was preempted, though {why}")
 
-    def resume(self) -> Iterator[Breach]:
+    def resume(self, not_before: float = 0.0) -> Iterator[Breach]:
         for stream in self._run.streams.values():
             for since, until in self._run.spans(stream.preempted):
-                if since + RESUME_S < min(until, stream.stop.sent):
-                    yield from self._needless_wait(stream, since, until)
+                due = Signal.during(max(since + RESUME_S, not_before), min(until, stream.stop.sent))
+                if due.ever():
+                    yield from self._needless_wait(stream, due & could_run(self._run, stream, since, until))
 
     def _why_needless(self, stream: History, t: float) -> str | None:
         last_active = max((end for _, end in stream.active.spans() if end <= t), default=min(t, stream.opening.sent))
@@ -56,8 +57,7 @@ class Preemptions:
         kept_routes = (path for path, routed in stream.route.paths.items() if routed.always(*span))
         return any(self._bases.at_the_best(stream, path, span) > CEILING + ROUNDING for path in kept_routes)
 
-    def _needless_wait(self, stream: History, since: float, until: float) -> Iterator[Breach]:
-        due = Signal.during(since + RESUME_S, min(until, stream.stop.sent)) & could_run(self._run, stream, since, until)
+    def _needless_wait(self, stream: History, due: Signal) -> Iterator[Breach]:
         for path, routed in stream.route.paths.items():
             if not (due & routed).ever():
                 continue

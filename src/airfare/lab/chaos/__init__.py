@@ -1,5 +1,5 @@
 """Small random meshes, with faults aimed at the worst moments, run in the simulator and audited. A seed is a run."""
 
-from airfare.lab.chaos.batch import Outcome, play, run, run_many
+from airfare.lab.chaos.batch import Outcome, Tally, run, run_many, stage
 
-__all__ = ["Outcome", "play", "run", "run_many"]
+__all__ = ["Outcome", "Tally", "run", "run_many", "stage"]

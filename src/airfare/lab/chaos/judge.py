@@ -3,24 +3,25 @@
 from collections.abc import Iterator, Sequence
 
 from airfare.lab.audit import Audit
+from airfare.lab.audit.bases import BaseLoads
+from airfare.lab.audit.preemption import Preemptions
 from airfare.lab.audit.run import Breach, Run
 from airfare.lab.audit.saving import comebacks, prices
-from airfare.lab.chaos.timetable import CALM_S
-from airfare.lab.chaos.trial import AFTERMATH_S, Trial
+from airfare.lab.chaos.trial import AFTERMATH_S, Climate, Trial
 from airfare.lab.record import Line
 from airfare.lab.scenario import Scenario
+
+REPLACING_S = 30.0
 
 
 def judge(trial: Trial, scenario: Scenario, lines: Sequence[Line]) -> dict[str, list[Breach]]:
     """The broken promises."""
-    end = scenario.duration_s
-    ends_calm = trial.timetable.calm_from + CALM_S <= end and not trial.excuses("optimum", end)
-    audit = Audit(scenario, lines, optimum=ends_calm, cores=1)
+    audit = Audit(scenario, lines, optimum=trial.climate not in (Climate.HARSH, Climate.HARSH_STEADY), cores=1)
     breaches = audit.judge(all_promises=True)
     broken = {name: [each for each in cases if not trial.excuses(name, each.t)] for name, cases in breaches.items()}
     broken["prices"] = list(prices(comebacks(audit.run, trial.unable_to_save)))
-    if (trial.hazards.losses or trial.hazards.disks) and not trial.excuses("stall", end):
-        broken["recovery"] = list(_left_hanging(audit.run))
+    if not trial.excuses("stall", scenario.duration_s):
+        broken["recovery"] = [*_left_hanging(audit.run), *_waits_for_the_dead(audit.run)]
     return {promise: cases for promise, cases in broken.items() if cases}
 
 
@@ -34,3 +35,16 @@ def _left_hanging(run: Run) -> Iterator[Breach]:
                 yield Breach(end, f"{stream.name} is still stalled")
             if any(exchange.sent < begin and exchange.answered > end for exchange in stream.exchanges):
                 yield Breach(end, f"{stream.name} still waits for an answer")
+    yield from Preemptions(run, BaseLoads(run)).resume(not_before=end - 1)
+
+
+def _waits_for_the_dead(run: Run) -> Iterator[Breach]:
+    """Any fault nearby excuses a home from `answer`. But one that has kept running must replace its dead witnesses."""
+    begin, end = run.duration_s - REPLACING_S, run.duration_s
+    for stream in run.streams.values():
+        home = stream.start.home
+        has_company = any(run.air.working[link].always(begin, end) for link in run.air.neighbours[home].values())
+        if has_company and run.air.running[home].always(0, end):
+            for exchange in stream.exchanges:
+                if exchange.sent < begin and exchange.answered > end:
+                    yield Breach(end, f"{exchange} has no answer, though {home} never stopped and has a live neighbour")

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable
-from itertools import combinations
+from itertools import combinations, pairwise
 from random import Random
 
 import networkx as nx
@@ -11,6 +11,9 @@ from airfare.lab.chaos.timetable import Span, Timetable
 from airfare.lab.scenario import Hearing, Link, Site
 
 MAX_RELAYS = 12
+
+Factor = tuple[Span, float]
+"""For a span, a link has this multiple of its usual capacity."""
 
 SHAPES: dict[str, Callable[[int, Random], nx.Graph]] = {
     "chain": lambda n, _: nx.path_graph(n),
@@ -45,11 +48,18 @@ def draw_air(
     channels = rng.choice([(1,), (1,), (1, 6), (1, 6, 11)])
     usual_mbps = rng.choice([3, 6, 12, 25, 50]) * (6 if crowded else 1)
     unrest = 0 if steady else rng.choice([0, 0.3, 0.3, 1])
+    wobble = 0 if steady else rng.choice([0, 0, 0.002, 0.009])
+    lopsidedness = rng.choice([0, 0, 0.2, 0.6])
     links = []
     for a, b in graph.edges:
         mbps = round(usual_mbps * rng.lognormvariate(0, 0.5), 2)
-        steps = _weather(rng, mbps, timetable) if rng.random() < unrest else ((0.0, mbps),)
-        links.append(Link(a, b, rng.choice(channels), rng.randint(1, 4), steps))
+        factors = _weather(rng, timetable) if rng.random() < unrest else []
+        if wobble and rng.random() < 0.6:
+            factors += _wobble(rng, wobble, timetable.duration_s)
+        if not steady and rng.random() < 0.04:  # its ends are strangers until then
+            factors.append(((0, round(timetable.moment(rng), 3)), 0))
+        back = round(rng.lognormvariate(0, lopsidedness), 2)
+        links.append(Link(a, b, rng.choice(channels), rng.randint(1, 4), _steps(mbps, factors), back))
     pairs = list(combinations(graph, 2))
     hears = tuple(
         Hearing(a, b, rng.choice(channels), None if steady or rng.random() < 0.4 else _flicker(rng, timetable))
@@ -58,9 +68,9 @@ def draw_air(
     return tuple(links), hears
 
 
-def _weather(rng: Random, mbps: float, timetable: Timetable) -> tuple[tuple[float, float], ...]:
-    """Shadowing, deep fades at any time, and outages in the acts."""
-    factors: list[tuple[Span, float]] = []
+def _weather(rng: Random, timetable: Timetable) -> list[Factor]:
+    """Shadowing, deep fades and brief dips at any time, and outages in the acts."""
+    factors: list[Factor] = []
     if rng.random() < 0.5:
         every_s = rng.choice([0.3, 1.0, 3.0])
         starts = [round(k * every_s, 3) for k in range(int(timetable.calm_from / every_s) + 1)]
@@ -69,8 +79,23 @@ def _weather(rng: Random, mbps: float, timetable: Timetable) -> tuple[tuple[floa
         begin = round(rng.uniform(1, timetable.calm_from), 3)
         end = round(begin + rng.expovariate(1 / 5), 3)
         factors.append(((begin, end if end < timetable.calm_from else math.inf), rng.uniform(0.1, 0.7)))
+    for _ in range(rng.choice([0, 0, 1, 3])):
+        end = round(rng.uniform(3, timetable.calm_from), 3)
+        factors.append(((round(end - rng.choice([0.05, 0.12, 0.5, 1, 2]), 3), end), rng.uniform(0.02, 0.5)))
     if rng.random() < 0.3:
         factors.append((timetable.span(rng, 10), 0))
+    return factors
+
+
+def _wobble(rng: Random, by: float, duration_s: float) -> list[Factor]:
+    """It goes on through a calm, as a real radio's estimate does."""
+    starts = [0.0]
+    while starts[-1] < duration_s:
+        starts.append(round(starts[-1] + rng.uniform(0.5, 4), 3))
+    return [(span, rng.uniform(1 - by, 1 + by)) for span in pairwise([*starts[:-1], math.inf])]
+
+
+def _steps(mbps: float, factors: list[Factor]) -> tuple[tuple[float, float], ...]:
     times = sorted({0.0, *(t for span, _ in factors for t in span if t < math.inf)})
     return tuple((t, round(mbps * math.prod(by for (a, b), by in factors if a <= t < b), 3)) for t in times)
 

@@ -1,5 +1,6 @@
 """When a run may meet faults."""
 
+import math
 from random import Random
 
 from msgspec import Struct
@@ -20,7 +21,7 @@ class Timetable(Struct, frozen=True):
     acts: tuple[Span, ...]  # faults begin and end within these
     calm_from: float  # no capacity, hearing or request changes after this
     duration_s: float
-    late_repair: float | None = None  # if set, what would outlast the last act is left broken until then
+    late_repair: float | None = None  # if set, what would outlast the last act is left broken until then, or for good
 
     def moment(self, rng: Random) -> float:
         return rng.uniform(*rng.choice(self.acts))
@@ -39,6 +40,8 @@ def draw_timetable(rng: Random) -> Timetable:
         acts.append((begin, begin + (LONG_ACT_S if rng.random() < 0.08 else rng.randint(8, 20))))
         begin = acts[-1][1] + RECOVERY_S
     end = acts[-1][1]
+    if rng.random() < 0.1:  # some relays stay dead, and the homes beside them have long to do without them
+        return Timetable(tuple(acts), end + 2, end + 2 + CALM_S, late_repair=math.inf)
     calm_from, end = (end, end + CALM_S) if rng.random() < 0.25 else (end + LAST_WORD_S, end + LAST_WORD_S)
     if rng.random() < 0.15:
         return Timetable(tuple(acts), calm_from, end + LAST_WORD_S, late_repair=end)

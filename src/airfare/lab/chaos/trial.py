@@ -9,21 +9,23 @@ from msgspec import Struct
 from airfare.lab.chaos import meshes, workload
 from airfare.lab.chaos.timetable import Timetable, draw_timetable
 from airfare.lab.scenario import Control, Scenario
-from airfare.lab.simulator.hazards import ClockJump, DiskState, DiskTrouble, Hazards, OneWayLoss
+from airfare.lab.simulator.hazards import ClockJump, DiskState, DiskTrouble, Hazards, OneWayLoss, SlowProcessor
 from airfare.protocol.constants import PROBE_S, SAVE_PERIOD_S
 
 
 class Climate(StrEnum):
     FAIR = "fair"  # within the contract
+    SLOW = "slow processors"  # within the contract too, since the air leaves room for their delay
     BAD_DISKS = "bad disks"  # full, failing and slow
     WILD_CLOCKS = "wild clocks"  # wall clocks jump
     ONE_WAY = "one-way loss"
-    HARSH = "harsh"  # loss and delay beyond the contract's bounds
-    HARSH_STEADY = "harsh but steady"  # the same with no faults and no fades, so only a bad hold can overload a group
+    HARSH = "harsh"  # loss, delay and slow processors beyond the contract's bounds
+    HARSH_STEADY = "harsh but steady"  # the same air with no faults or fades, so only a bad hold can overload
 
 
 _ODDS = {
     Climate.FAIR: 10,
+    Climate.SLOW: 2,
     Climate.BAD_DISKS: 2,
     Climate.WILD_CLOCKS: 1,
     Climate.ONE_WAY: 2,
@@ -38,6 +40,8 @@ _LISTING = frozenset({"driver"})
 """A restarted home owes its listing within 10 s, which it cannot give while its witnesses cannot save or be heard."""
 AFTERMATH_S = 12.0
 """The promises about time look back 10 s, and a relay may take a little longer to find that its trouble is over."""
+LONGEST_POLL_S = 0.02
+"""A datagram waits for the poll that is under way and then for its own. With 140 ms of flight, a hop takes 180 ms."""
 
 
 class Excuse(Struct, frozen=True):
@@ -89,7 +93,7 @@ def draw_trial(seed: int) -> Trial:
         seed=seed,
         duration_s=timetable.duration_s,
         reroute_s=rng.choice([None, None, None, 0.0, 1.0, 4.0]),
-        control=_harsh_control(rng) if climate in (Climate.HARSH, Climate.HARSH_STEADY) else _fair_control(rng),
+        control=_draw_control(rng, climate),
         relays=meshes.sites(graph),
         links=links,
         hears=hears,
@@ -99,8 +103,13 @@ def draw_trial(seed: int) -> Trial:
     return Trial(climate, timetable, scenario, _draw_hazards(rng, climate, scenario, timetable))
 
 
-def _fair_control(rng: Random) -> Control:
-    delay_ms, jitter_ms = rng.choice([(150, 20), (150, 20), (150, 30), (180, 0), (20, 160), (40, 10), (0, 2)])
+def _draw_control(rng: Random, climate: Climate) -> Control:
+    if climate in (Climate.HARSH, Climate.HARSH_STEADY):
+        return _harsh_control(rng)
+    if climate is Climate.SLOW:
+        delay_ms, jitter_ms = rng.choice([(120, 20), (140, 0), (40, 10)])
+    else:
+        delay_ms, jitter_ms = rng.choice([(150, 20), (150, 20), (150, 30), (180, 0), (20, 160), (40, 10), (0, 2)])
     return Control(delay_ms, jitter_ms, rng.choice([0, 0.01, 0.01, 0.05]), rng.choice([0, 0.001, 0.2]))
 
 
@@ -129,4 +138,19 @@ def _draw_hazards(rng: Random, climate: Climate, scenario: Scenario, timetable: 
             by_s = rng.choice([-1, 1]) * rng.choice([5, 3600, 1.7e9])
             jumps.append(ClockJump(rng.choice(relays), timetable.moment(rng), by_s))
     power_cuts, overhearing, replayed = rng.random() < 0.3, rng.random() < 0.3, rng.choice([0, 0, 0.2])
-    return Hazards(tuple(losses), tuple(disks), tuple(jumps), power_cuts, overhearing, replayed)
+    processors = _draw_processors(rng, climate, relays, timetable)
+    return Hazards(tuple(losses), tuple(disks), tuple(jumps), power_cuts, overhearing, replayed, processors)
+
+
+def _draw_processors(
+    rng: Random, climate: Climate, relays: list[str], timetable: Timetable
+) -> tuple[SlowProcessor, ...]:
+    """A server takes about 0.04 ms for an input or an output. In a harsh climate, one poll may outlast a silence."""
+    if climate is Climate.SLOW:
+        slow = rng.sample(relays, rng.randint(1, len(relays)))
+        return tuple(
+            SlowProcessor(each, event_s=rng.choice([2e-4, 1e-3, 5e-3]), longest_s=LONGEST_POLL_S) for each in slow
+        )
+    if climate is Climate.HARSH and rng.random() < 0.5:
+        return (SlowProcessor(rng.choice(relays), *timetable.span(rng, 20), rng.choice([0.01, 0.1]), longest_s=3),)
+    return ()

@@ -50,6 +50,7 @@ class SlowProcessor(Struct, frozen=True):
     end: float = math.inf
     event_s: float = 0.0
     call_s: float = 0.0
+    longest_s: float = math.inf  # the most that is charged for one poll, with the inputs before it
 
 
 class Hazards(Struct, frozen=True):

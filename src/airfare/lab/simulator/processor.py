@@ -39,7 +39,7 @@ class Processor:
         events, calls = self._steps + outputs, self._calls
         self._steps = self._calls = 0
         lasting = (hazard for hazard in self._hazards if hazard.begin <= now < hazard.end)
-        return sum(events * hazard.event_s + calls * hazard.call_s for hazard in lasting)
+        return sum(min(events * each.event_s + calls * each.call_s, each.longest_s) for each in lasting)
 
     def _count_call(self, frame: FrameType, event: str, argument: object) -> None:
         """Python reports each turn of a generator as a call, so a search through a table counts by its length."""

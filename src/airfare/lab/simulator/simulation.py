@@ -3,12 +3,14 @@
 from msgspec.structs import replace
 
 from airfare.lab import air, record
-from airfare.lab.scenario import Event, Heal, Partition, RelayFault, Scenario
+from airfare.lab.scenario import Event, Heal, Link, Partition, RelayFault, Scenario
+from airfare.lab.simulator.agenda import Action
 from airfare.lab.simulator.hazards import NO_HAZARDS, Hazards
 from airfare.lab.simulator.host import Watcher
 from airfare.lab.simulator.shard import Shard, merge
 from airfare.model.stream import Grant
 from airfare.protocol.relay import Relay
+from airfare.radio.script import Steps
 
 
 class Simulation:
@@ -22,7 +24,7 @@ class Simulation:
 
     def __init__(self, scenario: Scenario, hazards: Hazards = NO_HAZARDS, make_relay: type[Relay] = Relay) -> None:
         self.scenario = scenario
-        """With the events that have been added."""
+        """With the events that have been added, and the limits."""
         self._events = list(scenario.events)  # in the order that they were added, which numbers them until the end
         everyone = [site.id for site in scenario.relays]
         self._shard = Shard(scenario, hazards, air.scripts(scenario), [everyone], 0, make_relay)
@@ -50,6 +52,19 @@ class Simulation:
         for host in self.hosts.values():
             host.watcher = watcher
 
+    def at(self, t: float, action: Action) -> None:
+        """Calls `action` when the simulation gets there."""
+        next(iter(self.hosts.values())).at(t, action)
+
+    def limit(self, a: str, b: str, begin: float, end: float, mbps: float) -> None:
+        """Holds a link's capacity to at most `mbps` for a span that is still to come."""
+        assert self.now < begin < end
+        links = (
+            _limited(link, begin, end, mbps) if {link.a, link.b} == {a, b} else link for link in self.scenario.links
+        )
+        self.scenario = replace(self.scenario, links=tuple(links))
+        self._amend_air()
+
     def add(self, *events: Event) -> None:
         """Adds events, for now or later. A fault for now happens before this returns."""
         first = len(self._events)
@@ -57,8 +72,7 @@ class Simulation:
         self.scenario = replace(self.scenario, events=tuple(sorted(self._events, key=lambda event: event.t)))
         moves_routes = self.scenario.reroute_s is not None and any(isinstance(each, RelayFault) for each in events)
         if moves_routes or any(isinstance(event, Partition | Heal) for event in events):
-            for name, script in air.scripts(self.scenario).items():
-                self.hosts[name].follow(script)
+            self._amend_air()
         for index, event in enumerate(events, first):
             assert event.t >= self.now
             if isinstance(event, RelayFault) and event.t == self.now:
@@ -70,3 +84,13 @@ class Simulation:
         """Runs to the scenario's end, and returns the record."""
         self.run_until(self.scenario.duration_s)
         return record.renumbered(merge(self._events, self._shard.finish(), self.now), self._events)
+
+    def _amend_air(self) -> None:
+        for name, script in air.scripts(self.scenario).items():
+            self.hosts[name].follow(script)
+
+
+def _limited(link: Link, begin: float, end: float, mbps: float) -> Link:
+    before = Steps(link.mbps)
+    times = sorted({0.0, *before.changes, begin, end})
+    return replace(link, mbps=tuple((t, min(before.at(t), mbps) if begin <= t < end else before.at(t)) for t in times))
