@@ -10,7 +10,9 @@ if TYPE_CHECKING:
 
 app = typer.Typer()
 
-PRESET_HELP = "evening, calm, drop, crowd, shifting, storm, faults, reroute, thousand or demo."
+PRESET_HELP = (
+    "evening, calm, drop, crowd, shifting, storm, faults, reroute, thousand, rough, gateway, lumpy, blackout or demo."
+)
 Out = Annotated[Path, typer.Argument(metavar="OUT", help="The scenario file to write; gzipped if it ends in .gz.")]
 Seed = Annotated[int, typer.Option(min=0, help="The same seed gives the same scenario.")]
 Streams = Annotated[int | None, typer.Option(min=1, help="Streams at a time.", show_default="in proportion to relays")]

@@ -4,13 +4,25 @@ import os
 from collections.abc import Sequence
 from dataclasses import dataclass
 
+from airfare.lab import generate
 from airfare.lab.audit import Verdict, audit
 from airfare.lab.report import markdown
 from airfare.lab.scenario import WARM_UP_S, Scenario
 from airfare.lab.simulator import simulate
 
-PRESETS = ("evening", "calm", "drop", "crowd", "shifting", "storm", "faults", "reroute", "thousand")
-RESULTS = ("picture", "served", "reaction_s", "overfull", "switches", "start_p99_s", "calm_share", "control_kbps")
+PRESETS = tuple(name for name in generate.PRESETS if name != "demo")
+RESULTS = (
+    "picture",
+    "served",
+    "reaction_s",
+    "overfull",
+    "switches",
+    "undone",
+    "outages",
+    "start_p99_s",
+    "calm_share",
+    "control_kbps",
+)
 SIZES = (300, 600, 1000, 5000)
 SCALE_S = 60.0
 COSTS = ("picture", "served", "control_kbps", "control_kbps_max", "syncs_per_min")

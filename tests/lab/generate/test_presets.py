@@ -3,9 +3,10 @@ from itertools import pairwise
 
 import pytest
 
+from airfare.lab.audit.calms import find_calms
 from airfare.lab.audit.run import Run
 from airfare.lab.generate import PRESETS, generate
-from airfare.lab.scenario import Start, load, save
+from airfare.lab.scenario import Crash, Restart, Start, load, save
 from airfare.model.ladder import slopes
 
 
@@ -48,6 +49,28 @@ def test_the_drop_hits_80_streams_far_from_their_senders():
         i >= 4 for path in routes(scenario) for i, hop in enumerate(pairwise(path)) if {*hop} == {trunk.a, trunk.b}
     )
     assert far[True] >= 75
+
+
+def test_a_rough_valley_has_lopsided_links_and_brief_dips():
+    links = generate("rough", relays=60).links
+    assert min(link.back for link in links) < 0.7 < 1.4 < max(link.back for link in links)
+    assert any(late < early / 4 for link in links for (_, early), (_, late) in pairwise(link.mbps))
+
+
+def test_one_gateway_is_home_to_most_streams():
+    starts = [event for event in generate("gateway", relays=300, streams=100).events if isinstance(event, Start)]
+    assert Counter(start.home for start in starts).most_common(1)[0][1] > 0.7 * len(starts)
+
+
+def test_a_lumpy_hamlet_wobbles_and_is_calm():
+    scenario = generate("lumpy")
+    assert all(len(link.mbps) > 1 for link in scenario.links)
+    assert find_calms(Run(scenario, []))
+
+
+def test_some_rooftops_stay_dark_after_a_blackout():
+    kinds = Counter(type(event) for event in generate("blackout", relays=100).events)
+    assert 85 < kinds[Restart] < kinds[Crash] == 100
 
 
 def test_some_ladders_are_not_concave():

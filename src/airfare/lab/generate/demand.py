@@ -37,6 +37,16 @@ def ladders(rng: Generator) -> dict[str, Ladder]:
     return made
 
 
+def lumpy_ladders(rng: Generator) -> dict[str, Ladder]:
+    """Two to four layers, at any rates. A later step may well be worth more than an earlier one."""
+    made = {}
+    for title in range(TITLES):
+        rates = [500, *sorted(rng.choice(range(900, 8001, 100), rng.integers(1, 4), replace=False).tolist())]
+        quality = sorted(rng.choice(range(30, 99), len(rates), replace=False).tolist())
+        made[f"title{title:02}"] = tuple(zip(rates, map(float, quality), strict=True))
+    return made
+
+
 class Audience:
     """Draws viewers. Paths here only choose who talks to whom; a run finds its own routes."""
 

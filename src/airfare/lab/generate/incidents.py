@@ -16,6 +16,7 @@ FADED = 0.4  # of a link's capacity is left in a drop
 TRUNK_MBPS_PER_STREAM = 3.75  # 300 Mbps for 80 streams: base layers still fit after the drop
 FEEDER_MBPS_PER_STREAM = 10.0
 FAR_HOPS = 4
+STAYS_DARK = 0.05
 
 
 @dataclass
@@ -97,6 +98,14 @@ def faults(stage: Stage) -> None:
     stage.events += [Partition(round(4 * act_s, 2), tuple(west)), Heal(round(4.4 * act_s, 2))]
     for relay in stage.mesh.roofs:
         stage.events += _bounce(relay, 5.3 * act_s, rng.uniform(2, 8))
+
+
+def blackout(stage: Stage) -> None:
+    """A power cut, after which one rooftop in twenty stays dark. Gateways are tended, and all come back."""
+    t = round(stage.duration_s / 4, 2)
+    for roof in stage.mesh.roofs.values():
+        crash, restart = _bounce(roof.name, t, stage.rng.uniform(3, 8))
+        stage.events += [crash, restart] if roof.gateway or stage.rng.random() > STAYS_DARK else [crash]
 
 
 def _bounce(relay: str, t: float, down_s: float, disk: Disk = "kept") -> list[Event]:

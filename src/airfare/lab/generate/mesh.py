@@ -6,6 +6,7 @@ from dataclasses import dataclass, replace
 from itertools import count
 from math import ceil, dist
 
+import msgspec
 import numpy as np
 from numpy.random import Generator
 from scipy.spatial import KDTree
@@ -13,8 +14,11 @@ from scipy.spatial import KDTree
 from airfare.lab.generate import radio
 from airfare.lab.generate.radio import Array, Weather
 from airfare.lab.scenario import Hearing, Link
+from airfare.radio.script import Steps
 
 SENSE_RANGE_M = 1200.0  # no pair farther apart is considered
+DIPS_S = (0.12, 0.3, 0.5, 1.0, 2.0)
+DIPPED = (0.05, 0.5)  # of a link's capacity is left in a dip
 FIRST_PRIVATE_CHANNEL = 1000  # a cable or a dish has a channel of its own
 
 
@@ -80,10 +84,36 @@ def links(mesh: Mesh, weather: Weather, duration_s: float, rng: Generator) -> li
     east = np.array([mesh.roofs[hop.a].position[0] for hop in mesh.hops])
     rain = radio.rain_db((east - east.min()) / (np.ptp(east) or 1), seconds, weather.rain_db)
     shifts = radio.fading_db(rng, len(mesh.hops), seconds, weather.link_db) - rain
-    return [
+    made = [
         Link(hop.a, hop.b, hop.channel or 0, hop.cost, _steps(hop, shift, int(rng.integers(10)) / 10))
         for hop, shift in zip(mesh.hops, shifts, strict=True)
     ]
+    return [
+        link if hop.snr_db is None else _roughened(link, weather, seconds, rng)
+        for hop, link in zip(mesh.hops, made, strict=True)
+    ]
+
+
+def scaled(link: Link, begin: float, end: float, factor: float) -> Link:
+    """With its capacity multiplied for a span."""
+    before = Steps(link.mbps)
+    times = sorted({*(t for t, _ in link.mbps), begin, end})
+    steps = ((t, round(before.at(t) * factor, 2) if begin <= t < end else before.at(t)) for t in times)
+    return msgspec.structs.replace(link, mbps=tuple(steps))
+
+
+def _roughened(link: Link, weather: Weather, seconds: int, rng: Generator) -> Link:
+    """What a radio link suffers besides its fading."""
+    if weather.lopsidedness:
+        link = msgspec.structs.replace(link, back=round(rng.lognormal(0, weather.lopsidedness), 2))
+    if weather.wobble:
+        mbps, errors = Steps(link.mbps), rng.uniform(-weather.wobble, weather.wobble, seconds).tolist()
+        steps = ((t, round(mbps.at(t) * (1 + error), 3)) for t, error in enumerate(errors))
+        link = msgspec.structs.replace(link, mbps=tuple(steps))
+    for _ in range(rng.poisson(weather.dips_per_min * seconds / 60) if weather.dips_per_min else 0):
+        begin = round(rng.uniform(0, seconds), 1)
+        link = scaled(link, begin, round(begin + float(rng.choice(DIPS_S)), 2), rng.uniform(*DIPPED))
+    return link
 
 
 def _steps(hop: Hop, shift_db: Array, phase_s: float) -> tuple[tuple[float, float], ...]:

@@ -3,20 +3,21 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
-import msgspec
 import numpy as np
 
 from airfare.lab.generate import incidents
-from airfare.lab.generate.demand import Audience, ladders
+from airfare.lab.generate.demand import Audience, ladders, lumpy_ladders
 from airfare.lab.generate.incidents import Stage
-from airfare.lab.generate.mesh import Mesh, hearings, links, plan_channels
+from airfare.lab.generate.mesh import Mesh, hearings, links, plan_channels, scaled
 from airfare.lab.generate.radio import CHANNELS, Weather
-from airfare.lab.generate.valley import valley
+from airfare.lab.generate.valley import valley, with_one_gateway
 from airfare.lab.scenario import Control, Link, Scenario, Site, check
+from airfare.model.ladder import Ladder
 
 CONTROL = Control(hop_delay_ms=150, jitter_ms=20, loss=0.01, duplicate=0.001)
 STILL = Weather()
 BREEZE = Weather(link_db=2.0, hearing_db=0.5)
+WOBBLY = Weather(wobble=0.008, lopsidedness=0.3)
 
 
 @dataclass(frozen=True)
@@ -29,6 +30,8 @@ class Preset:
     streams: int = 250
     channels: int = len(CHANNELS)
     reroute_s: float | None = None
+    titles: Callable[[np.random.Generator], dict[str, Ladder]] = ladders
+    one_gateway: bool = False
 
 
 PRESETS = {
@@ -41,6 +44,12 @@ PRESETS = {
     "faults": Preset(duration_s=175, incident=incidents.faults),
     "reroute": Preset(duration_s=175, incident=incidents.faults, reroute_s=4),
     "thousand": Preset(duration_s=120, relays=1000, streams=1000),
+    "rough": Preset(duration_s=120, weather=Weather(3.0, 2.0, dips_per_min=0.4, lopsidedness=0.3), streams=400),
+    "gateway": Preset(duration_s=90, streams=1000, one_gateway=True),
+    "lumpy": Preset(
+        duration_s=75, weather=WOBBLY, churn=False, relays=14, streams=12, channels=2, titles=lumpy_ladders
+    ),
+    "blackout": Preset(duration_s=120, incident=incidents.blackout, reroute_s=4),
     "demo": Preset(duration_s=60, incident=incidents.fade, relays=24, streams=24, channels=3),
 }
 
@@ -61,8 +70,10 @@ def generate(
     preset, rng = PRESETS[name], np.random.default_rng(seed)
     duration_s = duration_s or preset.duration_s
     mesh = Mesh(mesh.roofs, list(mesh.hops)) if mesh else valley(relays or preset.relays, rng)
+    if preset.one_gateway:
+        mesh = with_one_gateway(mesh)
     streams = streams or max(1, round(preset.streams * len(mesh.roofs) / preset.relays))
-    titles, audience = ladders(rng), Audience(mesh, rng)
+    titles, audience = preset.titles(rng), Audience(mesh, rng)
     viewers = audience.churning(streams, duration_s) if preset.churn else audience.steady(streams)
     stage = Stage(mesh, audience, list(viewers), streams, duration_s, rng)
     if preset.incident:
@@ -88,8 +99,4 @@ def _faded(link: Link, stage: Stage) -> Link:
     if stage.fade is None or stage.fade[0] != {link.a, link.b}:
         return link
     _, begin, end = stage.fade
-    steps = dict(link.mbps)
-    for t in (begin, end):
-        steps[t] = [mbps for since, mbps in link.mbps if since <= t][-1]
-    faded = ((t, round(mbps * incidents.FADED, 2) if begin <= t < end else mbps) for t, mbps in sorted(steps.items()))
-    return msgspec.structs.replace(link, mbps=tuple(faded))
+    return scaled(link, begin, end, incidents.FADED)

@@ -24,10 +24,13 @@ FADING_MEMORY_S = 8.0
 
 @dataclass(frozen=True)
 class Weather:
-    """Standard deviations of the fading, in dB. With none, the air stands still."""
+    """With the defaults, the air stands still."""
 
-    link_db: float = 0.0
-    hearing_db: float = 0.0
+    link_db: float = 0.0  # the standard deviation of the fading of links
+    hearing_db: float = 0.0  # and of other pairs that may hear each other
+    wobble: float = 0.0  # the share by which each second's estimate of a capacity may be off, either way
+    dips_per_min: float = 0.0  # on each link, as a passing lorry or a change of modulation makes
+    lopsidedness: float = 0.0  # the spread of ln(capacity one way over capacity the other)
     rain_db: float = 0.0  # the depth of a front that crosses the valley
 
 

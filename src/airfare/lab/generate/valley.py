@@ -1,5 +1,6 @@
 """Larkfield Valley at any size. It grows by adding villages, so its density stays the same."""
 
+from dataclasses import replace
 from math import ceil, dist, sqrt
 
 import networkx as nx
@@ -18,6 +19,7 @@ HOUSEHOLDS_PER_RELAY = 5.0
 LINK_RANGE_M = 4000.0
 LINKS_CHOSEN = 3  # by each relay; others may choose it too
 LINKS_OF_A_GATEWAY = 10
+DISH_MBPS = 400.0
 
 
 def valley(relays: int, rng: Generator) -> Mesh:
@@ -34,6 +36,18 @@ def valley(relays: int, rng: Generator) -> Mesh:
                 chosen.add(tuple(sorted((roof.name, other))))
     hops = [_hop(a, b, graph[a][b]["snr"]) for a, b in sorted(chosen)]
     return Mesh({roof.name: roof for roof in roofs}, hops)
+
+
+def with_one_gateway(mesh: Mesh) -> Mesh:
+    """Only the middlemost gateway has an uplink, and it feeds the others over dishes."""
+    gateways = [roof for roof in mesh.roofs.values() if roof.gateway]
+    middle = min(gateways, key=lambda roof: sum(dist(roof.position, other.position) for other in gateways))
+    dishes = [
+        Hop(middle.name, roof.name, None, DISH_MBPS, airtime_cost(DISH_MBPS)) for roof in gateways if roof is not middle
+    ]
+    replaced = {frozenset((dish.a, dish.b)) for dish in dishes}
+    hops = [hop for hop in mesh.hops if frozenset((hop.a, hop.b)) not in replaced]
+    return Mesh({name: replace(roof, gateway=roof is middle) for name, roof in mesh.roofs.items()}, hops + dishes)
 
 
 def _hop(a: str, b: str, snr_db: float) -> Hop:
