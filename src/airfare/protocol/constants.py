@@ -64,7 +64,6 @@ BEAT_S = PROBE_S - 0.1  # between a busy relay's heartbeats, which leaves room f
 SILENCE_S = PROBE_S + ROUND_TRIP_S + HOP_S  # after two unanswered probes, the neighbour counts as gone
 LINGER_S = STALL_S - SILENCE_S + 0.05  # its air stays taken this much longer, until its senders must have stalled
 BYSTANDER_BEATS = 3  # lost in a row, before we probe a neighbour with which we exchange no stream
-STEADY_S = 30.0  # after losing a neighbour from hearing, before a guard counts on hearing it again
 IDLE_PROBE_S = 15.0  # between probes of a silent neighbour that nothing waits for
 REORDER_S = 0.05  # a gap in a feed that lasts this long is a loss
 ACK_DELAY_S = 0.15  # an acknowledgement waits this long for a datagram to ride in

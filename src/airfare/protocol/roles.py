@@ -1,6 +1,5 @@
 """One life of a relay, from a start to a crash or a long pause: its roles, and who tells whom what."""
 
-from airfare.protocol.constants import MAX_HEARD, STEADY_S
 from airfare.protocol.disk import Disk, Shelf, load_shelves
 from airfare.protocol.guarding.guard import Guard
 from airfare.protocol.guarding.pricebook import PriceBook
@@ -14,7 +13,7 @@ from airfare.protocol.transport.feed import Change, Urgency
 from airfare.protocol.transport.lane import Lane
 from airfare.protocol.transport.message import Ack, Heads
 from airfare.protocol.transport.peers import Peer, Peers
-from airfare.protocol.wire import Filed, Hearing, Kind, Topic
+from airfare.protocol.wire import Filed, Kind, Topic
 
 
 class Roles:
@@ -64,39 +63,24 @@ class Roles:
             channels.setdefault(peer, set()).add(channel)
             heard.setdefault(channel, []).append(peer)
         changed = [peer for peer, now in channels.items() if now != peer.channels]
-        for peer in changed:
-            for channel in sorted(peer.channels - channels[peer]):
-                self.guards[channel].linkstate.lose_hearing(peer)
         for channel, peers in heard.items():
-            self._tell_hearing(self._guard(channel).linkstate, peers)
+            self._guard(channel).linkstate.neighbours.tune(peers)
         for peer in changed:
             peer.tune(frozenset(channels[peer]))
         return changed
-
-    def _tell_hearing(self, linkstate: LinkState, heard: list[Peer]) -> None:
-        steady = {peer.tag: linkstate.board.tie(peer).lost_at + STEADY_S <= self.peers.clock.now for peer in heard}
-        tags = sorted(steady, key=lambda tag: (not steady[tag], tag))[:MAX_HEARD]
-        hearing = Hearing(self.peers.tag, self.peers.name, tuple(tags), sum(steady.values()))
-        linkstate.publish(hearing)
-        for peer in self.peers:
-            if peer.link and peer.link.channel == linkstate.channel:
-                peer.lane(Topic.VIEW, linkstate.channel).feed.put(hearing, Urgency.SOON)
 
     def _introduce(self, peer: Peer, old_channel: int | None) -> None:
         """A linked neighbour is always told whom we hear, and what we keep of its ledger."""
         if old_channel is not None:
             peer.lane(Topic.VIEW, old_channel).feed.drop((Kind.HEARING, self.peers.tag, 0), Urgency.LAZY)
         if peer.link:
-            linkstate = self._guard(peer.link.channel).linkstate
-            linkstate.board.tie(peer)
-            if hearing := linkstate.hearing.get(self.peers.tag):
-                peer.lane(Topic.VIEW, linkstate.channel).feed.put(hearing, Urgency.PROMPT)
+            self._guard(peer.link.channel).linkstate.introduce(peer)
             self.witness.report(peer)
 
     def _heal(self, peer: Peer) -> None:
         peer.heal()
         for guard in self._guards_with(peer):
-            guard.linkstate.board.on_reach(peer, anew=True)
+            guard.linkstate.neighbours.on_reach(peer, anew=True)
 
     def _guard(self, channel: int) -> Guard:
         if channel not in self.guards:
@@ -105,7 +89,7 @@ class Roles:
         return self.guards[channel]
 
     def _guards_with(self, peer: Peer) -> list[Guard]:
-        return [guard for guard in self.guards.values() if peer in guard.linkstate.board.ties]
+        return [guard for guard in self.guards.values() if peer in guard.linkstate.neighbours.adjacencies]
 
     def _calm_streams(self) -> set[int]:
         linkstates = [guard.linkstate for guard in self.guards.values()]
@@ -115,7 +99,7 @@ class Roles:
 
     def heads(self, peer: Peer, in_full: bool) -> Heads:
         linkstates = [guard.linkstate for guard in self._guards_with(peer)]
-        linkstates = [linkstate for linkstate in linkstates if in_full or not linkstate.board.ties[peer].subscribed]
+        linkstates = [linkstate for linkstate in linkstates if in_full or peer not in linkstate.board.subscribers]
         linkstates.sort(key=lambda linkstate: linkstate.channel not in peer.channels)
         return tuple((linkstate.channel, linkstate.board.head) for linkstate in linkstates)
 
@@ -140,8 +124,8 @@ class Roles:
 
     def on_heads(self, peer: Peer, heads: Heads, counter: int, answered: int) -> None:
         for channel, head in heads:
-            if (guard := self.guards.get(channel)) and peer in guard.linkstate.board.ties:
-                guard.linkstate.board.on_head(peer, head, counter, answered)
+            if (guard := self.guards.get(channel)) and peer in guard.linkstate.neighbours.adjacencies:
+                guard.linkstate.neighbours.on_head(peer, head, counter, answered)
 
     def on_gap(self, peer: Peer, ack: Ack) -> None:
         if guard := self.guards.get(ack.channel):

@@ -122,7 +122,7 @@ class Hearing(Value, frozen=True, tag=int(Kind.HEARING)):
     relay: Count
     name: Name
     hears: Annotated[tuple[int, ...], Meta(max_length=MAX_HEARD)]
-    steady: Count = 0  # how many of them, from the first, it counts on reading for itself
+    steady: Count = 0  # how many of them, from the first, it has heard for long enough to count on reading them itself
 
     @property
     def key(self) -> Key:

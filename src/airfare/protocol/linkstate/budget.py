@@ -19,11 +19,11 @@ class LinkBudget:
         self._linkstate = linkstate
         self._on_usable = on_usable
         self._state = kernel.BudgetState()
-        self._voided = False
-        self._born_busy = linkstate.board.busy and linkstate.board.whole
+        self._born_busy = linkstate.board.busy and linkstate.neighbours.whole
         linkstate.budgets[peer] = self
         linkstate.publish(Budget(self.id, 0, 0))
-        linkstate.board.invite(peer, True)
+        linkstate.measure(peer)
+        linkstate.neighbours.invite(peer)
 
     @property
     def announced(self) -> Kbps:
@@ -32,7 +32,7 @@ class LinkBudget:
     @property
     def usable(self) -> Kbps:
         """What holds may be raised to. Nothing, while a busy neighbour's board is missing."""
-        return self._state.echoed if self._linkstate.board.whole else 0
+        return self._state.echoed if self._linkstate.neighbours.whole else 0
 
     @property
     def informed(self) -> bool:
@@ -70,8 +70,8 @@ class LinkBudget:
         """Withdraws the link, with its capacity and its prices."""
         self._state = kernel.start_over(self._state)
         del self._linkstate.budgets[self.peer]
-        self._linkstate.board.invite(self.peer, False)
-        self._linkstate.withdraw([(Kind.PRICES, self.id, 0), (Kind.BUDGET, self.id, 0)])
+        self._linkstate.neighbours.end_invitation(self.peer)
+        self._linkstate.withdraw((kind, self.id, 0) for kind in (Kind.PRICES, Kind.BUDGET, Kind.CAPACITY))
 
     # What the link state tells it.
 
@@ -81,24 +81,19 @@ class LinkBudget:
         stored = self._linkstate.stored_round(self.peer)
         if kernel.awaits_read(self._state, stored):
             self._state = kernel.begin_read(self._state, stored)
-            self._linkstate.board.read(lambda: self._on_read(stored))
+            self._linkstate.neighbours.reader.read(lambda: self._on_read(stored))
         before = self._state
         self._state = kernel.take_echo(before, self._linkstate.echoed_round(self.peer))
         if self._state != before:
-            self._voided = False
             self._on_usable()
 
     def on_receiver_reach(self, restarted: bool) -> None:
         if restarted or not self.works:
-            self._state, self._voided = kernel.start_over(self._state), True
+            self._state = kernel.start_over(self._state)
 
     def on_boards_whole(self) -> None:
         if self._state.echoed:
             self._on_usable()
-
-    def on_hearing_lost(self, steady: bool, shown: bool) -> None:
-        if (self.rounds or not shown) and (steady or not self._voided):
-            self._state, self._voided = self._state._replace(echoed=0, rounds=()), True
 
     def _on_read(self, stored: int) -> None:
         self._state = kernel.end_read(self._state, stored)

@@ -1,0 +1,178 @@
+"""An adjacency: one neighbour on one channel. It is two small state machines.
+
+The first follows the radio, with a hold-down. Two links can conflict through one pair of relays now and through
+another a moment later, and the news of the two changes comes by different ways. Holding on to lost hearing keeps the
+conflict in view between them. The hold-down lasts as long as the air of a silent neighbour stays taken.
+
+    hearing  meaning                                        found  lost  hold-down ends
+    NONE     not heard                                      NEW    -     -
+    NEW      heard, but not for long                        -      HELD  STEADY
+    STEADY   heard, so our receivers need not speak for it  -      HELD  -
+    HELD     lost a moment ago; its conflicts still count   NEW    -     NONE
+
+The second says what our replica of its board is worth. A neighbour is near while it is heard and alive.
+
+    standing   meaning                       says idle  says busy       caught up  comes near  goes away  timeout
+    IDLE       it has no busy link           -          MISSING         -          MISSING     -          -
+    MISSING    it may have; nothing counts   IDLE       -               SHOWN      -           -          -
+    SHOWN      its board counts              IDLE       -               -          -           LINGERING  -
+    LINGERING  so does the last that we had  IDLE       SHOWN, if near  -          -           -          MISSING
+
+Only its own word ends LINGERING, because the radio also finds a relay that is dead. A board that counts also goes back
+to MISSING when the neighbour restarts, or when we turn idle and so stop following it.
+"""
+
+import math
+from collections.abc import Callable
+from enum import Enum, auto
+
+from airfare.protocol.clock import Alarm
+from airfare.protocol.kernel import read
+from airfare.protocol.transport.peers import Peer
+from airfare.protocol.wire import Topic
+
+
+class Heard(Enum):
+    NONE = auto()
+    NEW = auto()
+    STEADY = auto()
+    HELD = auto()
+
+
+class Standing(Enum):
+    IDLE = auto()
+    MISSING = auto()
+    SHOWN = auto()
+    LINGERING = auto()
+
+
+class Adjacency:
+    def __init__(
+        self,
+        peer: Peer,
+        channel: int,
+        on_hearing: Callable[["Adjacency"], None],
+        on_standing: Callable[["Adjacency", bool], None],
+    ) -> None:
+        """`on_hearing` is called when a hold-down ends. `on_standing` is told whether `counts` has changed too."""
+        self.peer = peer
+        self.lane = peer.lane(Topic.BOARD, channel)
+        self.hearing = Heard.NONE
+        self.standing = Standing.MISSING
+        self.near = False
+        self.answers = read.Answers()
+        self._fresh_at = math.inf  # the position that our replica must reach before it is shown
+        self._counter = 0  # of the datagram that last said whether it is busy
+        self._on_hearing = on_hearing
+        self._on_standing = on_standing
+        self._hold_down = Alarm(peer.clock, self._end_hold_down)
+        self._linger = Alarm(peer.clock, self.hide)
+
+    @property
+    def heard(self) -> bool:
+        return self.hearing is Heard.STEADY or self.hearing is Heard.NEW
+
+    @property
+    def busy(self) -> bool:
+        """True until it says otherwise."""
+        return self.standing is not Standing.IDLE
+
+    @property
+    def counts(self) -> bool:
+        """Are the facts on its board believed?"""
+        return self.standing is Standing.SHOWN or self.standing is Standing.LINGERING
+
+    @property
+    def wait(self) -> read.Wait:
+        """A busy neighbour that was lost a moment ago is waited for, while its news comes by another way."""
+        if self.near:
+            return read.Wait.ALWAYS if self.hearing is Heard.STEADY else read.Wait.A_WHILE
+        if self.hearing is Heard.HELD and self.busy:
+            return read.Wait.A_WHILE
+        return read.Wait.NEVER
+
+    # Hearing
+
+    def on_radio(self, heard: bool) -> None:
+        if heard != self.heard:
+            self.hearing = Heard.NEW if heard else Heard.HELD
+            self._hold_down.move(self.peer.clock.now + self.peer.timing.linger_s)
+
+    def _end_hold_down(self) -> None:
+        self.hearing = Heard.STEADY if self.heard else Heard.NONE
+        self._on_hearing(self)
+
+    # Its board
+
+    def come_near(self) -> None:
+        """It may have turned busy while we could not hear it."""
+        self.near = True
+        if self.standing is Standing.IDLE:
+            self._enter(Standing.MISSING)
+
+    def go_away(self) -> None:
+        self.near = False
+        if self.standing is Standing.SHOWN:
+            self._enter(Standing.LINGERING)
+
+    def on_restart(self) -> None:
+        self._counter = 0
+        self.answers = self.answers._replace(pending=())
+        self.hide()
+
+    def on_head(self, head: int, counter: int, following: bool) -> None:
+        """Its datagram `counter` says where its board stands, or by 0 that it is idle.
+
+        Unless we are `following` its board, nobody repairs our replica, which is then good only if it is complete.
+        """
+        if counter <= self._counter:
+            return
+        self._counter = counter
+        if not head:
+            self._enter(Standing.IDLE)
+            return
+        replica = self.lane.replica
+        replica.head = max(replica.head, head)
+        if self.standing is Standing.IDLE:
+            self._enter(Standing.MISSING)
+        elif self.standing is Standing.LINGERING and self.near:
+            self._enter(Standing.SHOWN)
+        if self._fresh_at == math.inf or not following:
+            self._fresh_at = head
+
+    def show_if_caught_up(self) -> None:
+        """One that is only HELD counts too, for hearing may be briefer than a datagram's flight."""
+        caught_up = self.lane.replica.solid >= self._fresh_at
+        if self.standing is Standing.MISSING and caught_up and self.hearing is not Heard.NONE:
+            self._enter(Standing.SHOWN if self.near else Standing.LINGERING)
+
+    def hide(self) -> None:
+        """Our replica counts again only when it has caught up with a head that comes after this."""
+        self._fresh_at = math.inf
+        if self.counts:
+            self._enter(Standing.MISSING)
+
+    def on_answer(self, poll: int, head: int) -> None:
+        self.answers = read.on_answer(self.answers, read.Answer(poll, head))
+
+    def complete_answers(self) -> bool:
+        """Takes in how far our replica has come, and says whether that completes an answer."""
+        before = self.answers
+        if not self.busy:
+            self.answers = read.on_replica(before, math.inf)
+        elif self.counts:
+            self.answers = read.on_replica(before, self.lane.replica.solid)
+        return self.answers.read > before.read
+
+    def _enter(self, standing: Standing) -> None:
+        if standing is self.standing:
+            return
+        counted = self.counts
+        self.standing = standing
+        if standing is Standing.LINGERING:
+            self._linger.within(self.peer.timing.linger_s)
+        else:
+            self._linger.cancel()
+        if standing is Standing.IDLE:
+            self._fresh_at = math.inf
+        self._on_standing(self, self.counts != counted)

@@ -1,0 +1,130 @@
+"""The copies of facts that a relay has, by where each came from; and the passing on of some of them in a feed."""
+
+from collections.abc import Callable, Iterable, Mapping
+from typing import NamedTuple, TypeAlias, cast
+
+from airfare.protocol.constants import MAX_HEARD
+from airfare.protocol.kernel.copies import cautious_budget, cautious_capacity, cautious_hearing
+from airfare.protocol.linkstate.demand import row_urgency
+from airfare.protocol.transport.feed import Feed, Urgency
+from airfare.protocol.wire import Budget, Capacity, Entry, Fact, Hearing, Key, Kind, Prices, Row, Topic, ends_of
+
+
+class Source(NamedTuple):
+    """A neighbour's board or view. Our own facts are from our own board."""
+
+    topic: Topic
+    relay: int
+
+
+Copies: TypeAlias = Mapping[Source, Fact]
+
+
+class FactTable:
+    """A fact's subject, which is the second part of its key, is the link or the relay that it is about."""
+
+    def __init__(self) -> None:
+        self._by_subject: dict[int, dict[Key, dict[Source, Fact]]] = {}
+
+    def copies(self, key: Key) -> Copies:
+        return self._by_subject.get(key[1], {}).get(key, {})
+
+    def keys_about(self, subject: int) -> Iterable[Key]:
+        return self._by_subject.get(subject, ())
+
+    def store(self, source: Source, key: Key, fact: Fact | None) -> Fact | None:
+        """Stores a copy, or with None removes it. Returns the one that it replaces."""
+        subject = key[1]
+        about = self._by_subject.setdefault(subject, {})
+        copies = about.setdefault(key, {})
+        old = copies.get(source)
+        if fact is not None:
+            copies[source] = fact
+            return old
+        copies.pop(source, None)
+        if not copies:
+            del about[key]
+        if not about:
+            del self._by_subject[subject]
+        return old
+
+    def first_hand(self, key: Key) -> Fact | None:
+        """As its author told us. The author of a link's facts is its guard."""
+        kind, subject, _ = key
+        copies = self.copies(key)
+        if kind == Kind.HEARING:
+            return copies.get(Source(Topic.BOARD, subject)) or copies.get(Source(Topic.VIEW, subject))
+        return copies.get(_guards_board(subject))
+
+    def on_boards(self, key: Key) -> Fact | None:
+        """As boards show it. What came in a view is never passed on in another, so nothing goes round in circles."""
+        return merge(key, {source: fact for source, fact in self.copies(key).items() if source.topic is Topic.BOARD})
+
+
+class Export:
+    """Keeps a feed up to date with all the facts about some subjects."""
+
+    def __init__(self, feed: Feed, table: FactTable, find: Callable[[Key], Fact | None]) -> None:
+        self.feed = feed
+        self.subjects: set[int] = set()
+        self._table = table
+        self._find = find
+
+    def refresh(self, key: Key) -> None:
+        fact = self._find(key)
+        if fact is None:
+            self.feed.drop(key, Urgency.SOON)
+        else:
+            self.feed.put(fact, urgency_of(self.feed.entries.get(key), fact))
+
+    def cover(self, links: Iterable[int]) -> None:
+        """From now on its subjects are these links and the relays at their ends."""
+        before = self.subjects
+        self.subjects = {subject for link in links for subject in (link, *ends_of(link))}
+        if gone := before - self.subjects:
+            for key in [key for key in self.feed.entries if key[1] in gone]:
+                self.feed.drop(key, Urgency.SOON)
+        for subject in sorted(self.subjects - before):
+            for key in self._table.keys_about(subject):
+                self.refresh(key)
+
+
+def merge(key: Key, copies: Copies) -> Fact | None:
+    """The copy to believe. Where safety does not depend on it, that is the one nearest to its author."""
+    if not copies:
+        return None
+    kind, subject, _ = key
+    if kind == Kind.HEARING:
+        hearings = cast(list[Hearing], list(copies.values()))
+        return Hearing(subject, hearings[0].name, cautious_hearing(each.hears for each in hearings)[:MAX_HEARD])
+    if len(copies) == 1:
+        return next(iter(copies.values()))
+    if kind == Kind.CAPACITY:
+        capacities = cast(Iterable[Capacity], copies.values())
+        return Capacity(subject, cautious_capacity(each.kbps for each in capacities))
+    if kind == Kind.BUDGET:
+        budgets = cast(list[Budget], list(copies.values()))
+        return Budget(subject, cautious_budget(each.kbps for each in budgets), max(each.round for each in budgets))
+    return copies.get(_guards_board(subject)) or copies[min(copies)]
+
+
+def urgency_of(old: Entry | None, new: Entry | None) -> Urgency:
+    """How much a change of fact matters: most of all when it may have overloaded a group."""
+    if isinstance(new, Row) and isinstance(old, Row):
+        return row_urgency(old, new)
+    if isinstance(new, Capacity):
+        rose = isinstance(old, Capacity) and 0 < old.kbps < new.kbps
+        return Urgency.SOON if rose else Urgency.URGENT
+    if isinstance(new, Budget) and isinstance(old, Budget):
+        raised = new.round > old.round or new.kbps > old.kbps
+        return Urgency.PROMPT if raised else Urgency.SOON
+    if isinstance(new, Hearing):
+        no_new_conflict = isinstance(old, Hearing) and set(old.hears) >= set(new.hears)
+        return Urgency.SOON if no_new_conflict else Urgency.URGENT
+    if isinstance(new or old, Prices):
+        return Urgency.LAZY
+    return Urgency.SOON if new is None else Urgency.PROMPT
+
+
+def _guards_board(link: int) -> Source:
+    return Source(Topic.BOARD, ends_of(link)[0])

@@ -1,0 +1,163 @@
+"""The neighbours on one channel: whom we hear, whose boards count, and who gets ours.
+
+A relay is busy on a channel while a stream's path uses one of its links there. Busy neighbours subscribe to each
+other's boards. An idle one only answers polls, unless it is invited: the guard of a new link sends its board to the
+link's receiver, which finds the link on it and turns busy.
+"""
+
+from collections.abc import Collection
+from typing import Protocol
+
+from airfare.protocol.clock import Alarm
+from airfare.protocol.constants import MAX_HEARD
+from airfare.protocol.linkstate.adjacency import Adjacency, Heard, Standing
+from airfare.protocol.linkstate.board import Board
+from airfare.protocol.linkstate.reader import Reader
+from airfare.protocol.transport.feed import Urgency
+from airfare.protocol.transport.peers import Peer, Peers
+from airfare.protocol.wire import Hearing, Kind, link_of
+
+
+class Listener(Protocol):
+    def on_hearing(self, hearing: Hearing) -> None:
+        """Whom we hear may have changed."""
+
+    def on_board(self, adjacency: Adjacency) -> None:
+        """Its board has begun to count, or has ceased to."""
+
+    def on_whole(self) -> None:
+        """No board is missing any more."""
+
+
+class Neighbours:
+    def __init__(self, peers: Peers, channel: int, board: Board, listener: Listener) -> None:
+        self.adjacencies: dict[Peer, Adjacency] = {}
+        self.reader = Reader(peers, self.adjacencies.values())
+        self._peers = peers
+        self._channel = channel
+        self._board = board
+        self._listener = listener
+        self._missing: set[Adjacency] = set()
+        self._invitations: dict[Peer, Alarm] = {}  # each with the alarm that sends it again
+        self._hearing_alarm = Alarm(peers.clock, self._tell_hearing)
+
+    @property
+    def whole(self) -> bool:
+        """Do we have the board of every neighbour that is near and may be busy?"""
+        return not self._missing
+
+    def adjacency(self, peer: Peer) -> Adjacency:
+        if peer not in self.adjacencies:
+            self.adjacencies[peer] = Adjacency(peer, self._channel, self._on_hold_down, self._on_standing)
+        return self.adjacencies[peer]
+
+    # Whom we hear
+
+    def tune(self, heard: Collection[Peer]) -> None:
+        """Takes in whom the radio hears. `on_reach` must follow, for each of those for whom that has changed."""
+        for peer in heard:
+            self.adjacency(peer)
+        for peer, adjacency in self.adjacencies.items():
+            adjacency.on_radio(peer in heard)
+        self._tell_hearing()
+
+    def _on_hold_down(self, adjacency: Adjacency) -> None:
+        self._hearing_alarm.within(0)
+        self.reader.review_soon()
+
+    def _tell_hearing(self) -> None:
+        def tags(state: Heard) -> list[int]:
+            return sorted(peer.tag for peer, adjacency in self.adjacencies.items() if adjacency.hearing is state)
+
+        steady = tags(Heard.STEADY)
+        hears = (*steady, *tags(Heard.NEW), *tags(Heard.HELD))
+        self._listener.on_hearing(Hearing(self._peers.tag, self._peers.name, hears[:MAX_HEARD], len(steady)))
+
+    # What becomes of a neighbour
+
+    def on_reach(self, peer: Peer, anew: bool = False) -> None:
+        """A neighbour that comes near, or is here `anew`, may have missed anything, and its links may be new rivals."""
+        adjacency = self.adjacency(peer)
+        if not (adjacency.heard and peer.alive):
+            adjacency.go_away()
+            self.reader.review_soon()
+        elif anew or not adjacency.near:
+            adjacency.come_near()
+            self._board.unsubscribe(peer)
+            if self._board.busy:
+                self.reader.poll(peer)
+        self._follow(adjacency, Urgency.URGENT)
+
+    def on_restart(self, peer: Peer) -> None:
+        self.adjacency(peer).on_restart()
+        self.on_reach(peer, anew=True)
+
+    def on_head(self, peer: Peer, head: int, counter: int, answered: int) -> None:
+        """Its datagram `counter` says where its board stands, in answer to our poll `answered` unless that is 0."""
+        adjacency = self.adjacencies[peer]
+        adjacency.on_head(head, counter, following=self._board.busy)
+        if adjacency.standing is Standing.MISSING and (self._board.busy or self._invites_us(adjacency)):
+            adjacency.show_if_caught_up()
+        if answered:
+            adjacency.on_answer(answered, head)
+        if adjacency.answers.pending and adjacency.complete_answers():
+            self.reader.review()
+        adjacency.lane.watch_gap()
+
+    def _invites_us(self, adjacency: Adjacency) -> bool:
+        return (Kind.BUDGET, link_of(adjacency.peer.tag, self._peers.tag), 0) in adjacency.lane.replica.entries
+
+    def _on_standing(self, adjacency: Adjacency, counts_changed: bool) -> None:
+        if counts_changed:
+            self._listener.on_board(adjacency)
+        self._follow(adjacency, Urgency.PROMPT)
+
+    # Who gets our board
+
+    def set_busy(self, busy: bool) -> None:
+        if busy == self._board.busy:
+            return
+        self._board.set_busy(busy)
+        self.reader.abandon()
+        for peer, adjacency in self.adjacencies.items():
+            if not (busy and adjacency.counts):
+                adjacency.hide()  # nobody keeps an idle relay's replicas up to date
+            if busy and peer.channels and not peer.alive:
+                peer.expect()
+            self._follow(adjacency, Urgency.PROMPT)
+
+    def invite(self, peer: Peer) -> None:
+        """It receives a link that we guard, so it has to turn busy."""
+        adjacency = self.adjacency(peer)
+        self._invitations[peer] = Alarm(self._peers.clock, lambda: self._invite_again(adjacency))
+        self._follow(adjacency, Urgency.PROMPT)
+
+    def end_invitation(self, peer: Peer) -> None:
+        self._invitations.pop(peer).cancel()
+        self._follow(self.adjacencies[peer], Urgency.PROMPT)
+
+    def _invite_again(self, adjacency: Adjacency) -> None:
+        """An idle neighbour does not ask for what it has missed."""
+        if not adjacency.busy:
+            self._board.push(adjacency.peer, Urgency.PROMPT)
+            self._follow(adjacency, Urgency.PROMPT)
+
+    def _follow(self, adjacency: Adjacency, urgency: Urgency) -> None:
+        """Brings all that depends on an adjacency's state into line with it."""
+        peer = adjacency.peer
+        invitation = self._invitations.get(peer)
+        in_touch = self._board.busy and adjacency.near
+        adjacency.lane.followed = in_touch and adjacency.busy
+        if in_touch and (adjacency.busy or invitation):
+            self._board.subscribe(peer, urgency)
+        else:
+            self._board.unsubscribe(peer)
+        if in_touch and invitation and not adjacency.busy:
+            invitation.within(peer.retry_s)
+
+        if adjacency.near and adjacency.standing is Standing.MISSING:
+            self._missing.add(adjacency)
+        elif adjacency in self._missing:
+            self._missing.remove(adjacency)
+            if self.whole:
+                self._listener.on_whole()

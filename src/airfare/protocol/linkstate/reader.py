@@ -1,0 +1,91 @@
+"""Reads of the neighbours' boards on one channel. The rule is in `kernel.read`; this sends the polls."""
+
+from collections import deque
+from collections.abc import Callable, Collection
+from dataclasses import dataclass
+
+from airfare.protocol.clock import Alarm
+from airfare.protocol.kernel import read as kernel
+from airfare.protocol.linkstate.adjacency import Adjacency
+from airfare.protocol.transport.feed import Urgency
+from airfare.protocol.transport.peers import Peer, Peers
+
+
+@dataclass(frozen=True)
+class Read:
+    poll: int  # an answer to this poll, or to a later one, counts
+    patient_until: float
+    done: Callable[[], None]
+
+
+class Reader:
+    def __init__(self, peers: Peers, adjacencies: Collection[Adjacency]) -> None:
+        """`adjacencies` is a live view."""
+        self._peers = peers
+        self._adjacencies = adjacencies
+        self._reads: deque[Read] = deque()  # oldest first, which is the order in which they end
+        self._to_poll: dict[Peer, None] = {}
+        self._poll_alarm = Alarm(peers.clock, self._poll)
+        self._retry_alarm = Alarm(peers.clock, self._retry)
+        self._review_alarm = Alarm(peers.clock, self.review)
+
+    def read(self, done: Callable[[], None]) -> None:
+        """Calls back once every neighbour's board is known as it was at some time after now."""
+        peers = self._peers
+        self._reads.append(Read(peers.polls + 1, peers.clock.now + peers.timing.linger_s, done))
+        for adjacency in self._adjacencies:
+            if adjacency.wait is not kernel.Wait.NEVER:
+                self.poll(adjacency.peer)
+        self._retry_alarm.within(peers.timing.round_trip_s)
+        self.review_soon()
+
+    def poll(self, peer: Peer) -> None:
+        """All who are polled in one instant get the same datagram."""
+        self._to_poll[peer] = None
+        self._poll_alarm.within(0)
+
+    def abandon(self) -> None:
+        self._reads.clear()
+        self._to_poll.clear()
+
+    def review_soon(self) -> None:
+        if self._reads:
+            self._review_alarm.within(0)
+
+    def review(self) -> None:
+        """Ends the reads that wait for nobody."""
+        while self._reads:
+            read = self._reads[0]
+            neighbours = ((adjacency.wait, adjacency.answers) for adjacency in self._adjacencies)
+            if not kernel.has_ended(read.poll, self._is_patient(read), neighbours):
+                return
+            self._reads.popleft()
+            self._retry_alarm.cancel()
+            if self._reads:
+                self._retry_alarm.within(self._peers.timing.round_trip_s)
+            read.done()
+
+    def _is_patient(self, read: Read) -> bool:
+        return self._peers.clock.now < read.patient_until
+
+    def _retry(self) -> None:
+        """A neighbour whose answer has come, and waits only for a repair of its board, is not polled again."""
+        self.review()
+        if not self._reads:
+            return
+        read = self._reads[0]
+        for adjacency in self._adjacencies:
+            answers = adjacency.answers
+            if not answers.pending and kernel.holds_up(read.poll, self._is_patient(read), adjacency.wait, answers):
+                self.poll(adjacency.peer)
+        self._retry_alarm.within(self._peers.timing.round_trip_s)
+
+    def _poll(self) -> None:
+        """An answer counts as a read on every channel, so a poll tells of all those on which we are busy."""
+        peers = self._peers
+        polled = [peer for peer in self._to_poll if peer.alive]
+        self._to_poll.clear()
+        if polled:
+            peers.send(polled, peers.listener.busy_heads(), [peers.poll()], Urgency.PROMPT)
+        for peer in polled:
+            peer.expect()
