@@ -5,7 +5,7 @@ from typing import Any
 
 from verify.explorer import Model
 
-MODELS: tuple[str, ...] = ()
+MODELS = ("budget", "read")
 
 
 def cases_of(model: str, quick: bool) -> list[Model[Any]]:
