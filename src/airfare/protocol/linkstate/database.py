@@ -94,7 +94,7 @@ class LinkState:
     def introduce(self, peer: Peer) -> None:
         """A linked neighbour is always told whom we hear, so that it can publish that with the link's first budget."""
         self.neighbours.adjacency(peer)
-        if hearing := self._table.first_hand((Kind.HEARING, self.tag, 0)):
+        if hearing := self.hearing.get(self.tag):
             peer.lane(Topic.VIEW, self.channel).feed.put(hearing, Urgency.PROMPT)
 
     def on_changes(self, peer: Peer, topic: Topic, changes: list[Change]) -> None:
@@ -118,10 +118,11 @@ class LinkState:
     # From the neighbours
 
     def on_hearing(self, hearing: Hearing) -> None:
+        """Linked neighbours get it without who is steady, which matters only to those that have our board."""
         self.publish(hearing)
         for peer in self.neighbours.adjacencies:
             if peer.link and peer.link.channel == self.channel:
-                peer.lane(Topic.VIEW, self.channel).feed.put(hearing, Urgency.SOON)
+                peer.lane(Topic.VIEW, self.channel).feed.put(self.hearing[self.tag], Urgency.SOON)
 
     def on_board(self, adjacency: Adjacency) -> None:
         self._show(Source(Topic.BOARD, adjacency.peer.tag), adjacency.lane.replica, adjacency.counts)
