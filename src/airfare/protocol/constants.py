@@ -68,6 +68,13 @@ IDLE_PROBE_S = 15.0  # between probes of a silent neighbour that nothing waits f
 REORDER_S = 0.05  # a gap in a feed that lasts this long is a loss
 ACK_DELAY_S = 0.15  # an acknowledgement waits this long for a datagram to ride in
 DELAY_SAMPLES = 3  # round trips in a row that must be slow before timeouts follow, since a pause can stretch one
+MIN_RETRY_S = 0.08  # on a fast hop; Wi-Fi's queues and retries stretch a round trip that far
+FAST_RETRY_S = 0.16  # on a hop this fast, asking again takes less time than the promises allow for one flight
+LATE_MEMORY_S = 30.0  # over which we count how often a neighbour was overdue and yet alive
+USUAL_LATES = 10  # in that time. A loss of 5% makes four on average, and this many one time in a thousand
+PATIENCE_PER_LATE_S = 0.1  # for each beyond those, before a neighbour is doubted
+MAX_PATIENCE_S = 1.0  # which still stalls a sender within 3 s across 8 hops of 0.1 s
+BOARD_OVERLAP = 3  # on fast hops, each datagram of a board repeats the news of this many before it
 DEFLATE_BYTES = 100  # a longer message repeats its links and groups enough to be worth the 20 microseconds
 
 # Guards

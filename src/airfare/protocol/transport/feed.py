@@ -4,13 +4,14 @@ Each change takes the next position in the feed. A replica applies entries as th
 later news, and knows separately up to which position it has missed nothing.
 """
 
+from collections import deque
 from collections.abc import Callable, Container, Iterator
 from enum import IntEnum
 from heapq import heappop, heappush
 from itertools import count
 from typing import TypeAlias
 
-from airfare.protocol.constants import MAX_KEYS
+from airfare.protocol.constants import BOARD_OVERLAP, MAX_KEYS
 from airfare.protocol.transport.datagram import ROOM
 from airfare.protocol.transport.message import Delta
 from airfare.protocol.wire import Entry, Gone, Key, Topic, encode
@@ -32,6 +33,7 @@ class Urgency(IntEnum):
 
 DELAY_S = (0.3, 0.02, 0.0, 0.0, 0.0)  # for each urgency, how long a change waits for others to share its datagram
 COPIES = (1, 1, 2, 4, 6)  # and how many times that datagram is sent
+FAST_COPIES = (1, 1, 1, 2, 3)  # or on a fast hop, where there is time to send it again
 
 
 def free_slot(taken: Container[int]) -> int:
@@ -49,6 +51,7 @@ class Feed:
         self.sent = 0  # all changes up to here have been sent once
         self._urgency = Urgency.LAZY  # the highest among the changes after that
         self._positions: dict[Key, int] = {}  # of each key's last change, in rising order
+        self._earlier: deque[int] = deque(maxlen=BOARD_OVERLAP + 1)  # where the last few lots of news began
 
     def put(self, entry: Entry, urgency: Urgency) -> None:
         key = entry.key
@@ -65,9 +68,17 @@ class Feed:
         self.sent = position
         self._urgency = max(self._urgency, urgency)
 
-    def news(self) -> tuple[list[Delta], Urgency]:
-        """Takes what has not been sent yet."""
-        news = list(self.since(self.sent)), self._urgency
+    def news(self, overlap: bool = False) -> tuple[list[Delta], Urgency]:
+        """Takes what has not been sent yet.
+
+        With `overlap`, the last few lots come again, as far as they fit the same datagram. A reader that lost one of
+        them then has no need to ask.
+        """
+        self._earlier.append(self.sent)
+        deltas = list(self.since(self._earlier[0])) if overlap else []
+        if len(deltas) != 1:
+            deltas = list(self.since(self.sent))
+        news = deltas, self._urgency
         self.sent, self._urgency = self.head, Urgency.LAZY
         return news
 

@@ -1,10 +1,14 @@
 """The failure detector for one neighbour.
 
     state      meaning                                       heard   radio finds it   radio loses it   timeout
-    ALIVE      it owes us nothing, or is not overdue         ALIVE   -                SILENT           LATE
-    LATE       it is overdue; homes doubt paths through it   ALIVE   -                SILENT           SILENT
+    ALIVE      it owes us nothing, or is not overdue         ALIVE   -                SILENT           OVERDUE
+    OVERDUE    we probe it, and tell nobody yet              ALIVE   -                SILENT           LATE
+    LATE       homes doubt the paths through it              ALIVE   -                SILENT           SILENT
     SILENT     it counts as gone, but its air stays taken    ALIVE   LATE             SILENT           FORGOTTEN
     FORGOTTEN  its senders must have stalled by now          ALIVE   LATE             FORGOTTEN        -
+
+At the promised delay and loss there is no time to spare, and OVERDUE takes none. It lasts for what a fast hop saves,
+and longer for a neighbour that is so often overdue that its air must be losing far more than the promised 5%.
 
 A neighbour that the radio finds is only LATE, because the radio also finds one whose relay is dead. A neighbour is
 probed in every state but ALIVE, as long as the radio hears it.
@@ -16,15 +20,46 @@ from enum import Enum, auto
 from typing import Protocol
 
 from airfare.protocol.clock import Alarm, Clock
-from airfare.protocol.constants import BEAT_S, IDLE_PROBE_S
+from airfare.protocol.constants import (
+    BEAT_S,
+    IDLE_PROBE_S,
+    LATE_MEMORY_S,
+    MAX_PATIENCE_S,
+    PATIENCE_PER_LATE_S,
+    USUAL_LATES,
+)
 from airfare.protocol.transport.timing import RoundTrips
 
 
 class State(Enum):
     ALIVE = auto()
+    OVERDUE = auto()
     LATE = auto()
     SILENT = auto()
     FORGOTTEN = auto()
+
+
+TRUSTED = State.ALIVE, State.OVERDUE
+GONE = State.SILENT, State.FORGOTTEN
+
+
+class FalseAlarms:
+    """A fading count of the times that a neighbour was overdue and turned out to be alive."""
+
+    def __init__(self) -> None:
+        self._count = 0.0
+        self._counted_at = -math.inf
+
+    def add(self, now: float) -> None:
+        self._count = self._faded(now) + 1
+        self._counted_at = now
+
+    def patience_s(self, now: float) -> float:
+        unusual = max(0, self._faded(now) - USUAL_LATES)
+        return min(unusual * PATIENCE_PER_LATE_S, MAX_PATIENCE_S)
+
+    def _faded(self, now: float) -> float:
+        return self._count * math.exp((self._counted_at - now) / LATE_MEMORY_S)
 
 
 class Watched(Protocol):
@@ -34,8 +69,8 @@ class Watched(Protocol):
     def needed(self) -> bool:
         """Would we act on its coming back?"""
 
-    def challenge(self) -> None:
-        """Polls it in a hurry."""
+    def challenge(self) -> float:
+        """Polls it in a hurry, unless that was done just now. Returns when it may be done again."""
 
     def probe(self) -> None:
         """Polls it at the least cost."""
@@ -47,13 +82,15 @@ class Liveness:
         self.state = State.FORGOTTEN
         self.due_at = math.inf  # when the next datagram is overdue
         self._in_range = False  # the radio hears it
+        self._false_alarms = FalseAlarms()
+        self._patience_s = 0.0  # how long OVERDUE lasts this time
         self._clock, self._trips, self._peer, self._changed = clock, trips, peer, changed
         self._watch_alarm = Alarm(clock, self._watch)
         self._forget_alarm = Alarm(clock, lambda: self._enter(State.FORGOTTEN))
 
     @property
     def alive(self) -> bool:
-        return self.state is State.ALIVE or self.state is State.LATE
+        return self.state not in GONE
 
     def expect(self, within_s: float) -> None:
         """It owes us a datagram."""
@@ -68,6 +105,8 @@ class Liveness:
         self.due_at = self._clock.now + next_within_s
         self._watch_alarm.move(self.due_at)
         if self._in_range and self.state is not State.ALIVE:
+            if self.alive:
+                self._false_alarms.add(self._clock.now)
             self._enter(State.ALIVE)
 
     def on_radio(self, in_range: bool) -> None:
@@ -94,17 +133,21 @@ class Liveness:
         if not self._in_range or self.due_at == math.inf:
             return
         now, timing = self._clock.now, self._trips.timing
-        silent_at = self.due_at + timing.silence_s - timing.probe_s
         if self.state is State.ALIVE and now >= self.due_at:
+            self._patience_s = self._trips.spare_s + self._false_alarms.patience_s(now)
+            self._enter(State.OVERDUE)
+        late_at = self.due_at + self._patience_s
+        if self.state is State.OVERDUE and now >= late_at:
             self._enter(State.LATE)
+        silent_at = late_at + timing.silence_s - timing.probe_s
         if self.state is State.LATE and now >= silent_at:
             self._enter(State.SILENT)
 
         if self.state is State.ALIVE:
             self._watch_alarm.by(self.due_at)
-        elif self.state is State.LATE:
-            self._peer.challenge()
-            self._watch_alarm.by(min(silent_at, now + 0.55 * timing.round_trip_s))
+        elif self.alive:
+            timeout_at = late_at if self.state is State.OVERDUE else silent_at
+            self._watch_alarm.by(min(timeout_at, self._peer.challenge()))
         else:
             self._peer.probe()
             self._watch_alarm.within(BEAT_S if self._peer.needed else IDLE_PROBE_S)

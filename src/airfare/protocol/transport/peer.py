@@ -1,7 +1,7 @@
 """One neighbour: its liveness, its epoch, and the lanes that we share with it."""
 
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from typing import Protocol
 
 from airfare.protocol.clock import Clock
@@ -10,7 +10,7 @@ from airfare.protocol.ports import Link
 from airfare.protocol.transport.feed import Change, Urgency
 from airfare.protocol.transport.handshake import Handshake
 from airfare.protocol.transport.lane import Lane
-from airfare.protocol.transport.liveness import Liveness, State
+from airfare.protocol.transport.liveness import GONE, TRUSTED, Liveness, State
 from airfare.protocol.transport.message import Ack, Heads, Part, Poll
 from airfare.protocol.transport.outbox import Outbox
 from airfare.protocol.transport.timing import RoundTrips, Timing
@@ -67,7 +67,7 @@ class Peer:
         self.liveness = Liveness(clock, self.trips, self, self._on_liveness)
         self.on_word: dict[Callable[[], None], None] = {}
         self._listener, self._new_poll = listener, new_poll
-        self._challenged_at = -math.inf
+        self._challenge_at = -math.inf
 
     @property
     def alive(self) -> bool:
@@ -76,8 +76,8 @@ class Peer:
 
     @property
     def late(self) -> bool:
-        """It is overdue, or worse."""
-        return self.liveness.state is not State.ALIVE
+        """It is so overdue that paths through it are in doubt, or worse."""
+        return self.liveness.state not in TRUSTED
 
     @property
     def forgotten(self) -> bool:
@@ -110,7 +110,7 @@ class Peer:
     @property
     def retry_s(self) -> float:
         """How long to wait for its answer before asking again."""
-        return self.trips.timing.round_trip_s
+        return self.trips.retry_s
 
     def lane(self, topic: Topic, channel: int = 0) -> Lane:
         lane = self.lanes.get((topic, channel))
@@ -129,11 +129,16 @@ class Peer:
     def probe(self) -> None:
         self.post([self._new_poll()], Urgency.LAZY)
 
-    def challenge(self) -> None:
-        """Polls it in a hurry, at most twice in a round trip, since a recording can provoke this."""
-        if self.clock.now >= self._challenged_at + self.retry_s / 2:
-            self._challenged_at = self.clock.now
-            self.post([self._new_poll()], Urgency.URGENT)
+    def challenge(self) -> float:
+        """Polls it in a hurry, unless that was done just now, as a recording can have it. Returns when it next may.
+
+        On a slow hop there is no time to wait for one answer before asking for the next.
+        """
+        if self.clock.now >= self._challenge_at:
+            fast = self.trips.fast
+            self._challenge_at = self.clock.now + (self.retry_s if fast else self.retry_s / 2)
+            self.post([self._new_poll()], Urgency.PROMPT if fast else Urgency.URGENT)
+        return self._challenge_at
 
     def expect(self) -> None:
         """It owes us an answer."""
@@ -167,10 +172,14 @@ class Peer:
 
     def _on_liveness(self, left: State) -> None:
         entered = self.liveness.state
-        came_back = self.alive and left in (State.SILENT, State.FORGOTTEN)
+        came_back = self.alive and left in GONE
         if came_back:
             self.resend(Urgency.URGENT)
         if came_back or not self.alive:
             self._listener.on_reach(self)
-        if State.ALIVE in (left, entered):
+        if (left in TRUSTED) != (entered in TRUSTED):
             self._listener.on_late(self)
+
+
+def mostly_fast(peers: Collection[Peer]) -> bool:
+    return 2 * sum(peer.trips.fast for peer in peers) > len(peers)

@@ -6,7 +6,7 @@ from collections.abc import Collection, Iterator, Sequence
 from airfare.protocol.clock import Clock
 from airfare.protocol.ports import Output
 from airfare.protocol.transport.datagram import Dropped, Header, Keyring, header_of
-from airfare.protocol.transport.feed import COPIES, Urgency
+from airfare.protocol.transport.feed import COPIES, FAST_COPIES, Urgency
 from airfare.protocol.transport.handshake import Trust
 from airfare.protocol.transport.message import (
     ANYONE,
@@ -83,7 +83,8 @@ class Peers:
                     peer.trips.on_poll(part.number, self.clock.now)
         names = tuple([peer.name for peer in to])
         with_epoch = any(peer.handshake.state is not Trust.MUTUAL for peer in to)
-        self.transmitter.send(names, bodies(address, heads, parts), COPIES[urgency], with_epoch)
+        copies = (FAST_COPIES if all(peer.trips.fast for peer in to) else COPIES)[urgency]
+        self.transmitter.send(names, bodies(address, heads, parts), copies, with_epoch)
 
     def flush(self) -> None:
         """Empties the outboxes."""

@@ -2,14 +2,17 @@
 
 from collections import deque
 from dataclasses import dataclass
+from statistics import median_high
 from typing import Self
 
 from airfare.model.stream import MAX_HOPS
 from airfare.protocol.constants import (
     BEAT_S,
     DELAY_SAMPLES,
+    FAST_RETRY_S,
     HOP_S,
     LINGER_S,
+    MIN_RETRY_S,
     PROBE_S,
     ROUND_TRIP_S,
     SILENCE_S,
@@ -57,9 +60,20 @@ class RoundTrips:
 
     def __init__(self) -> None:
         self.timing = PROMISED
+        self.retry_s = ROUND_TRIP_S  # how long to wait for an answer before asking again
         self._sent_at: dict[int, float] = {}  # of the polls that are not answered yet, oldest first
-        self._samples = deque([2 * HOP_S] * DELAY_SAMPLES, maxlen=DELAY_SAMPLES)
+        self._samples = deque([2 * HOP_S], maxlen=2 * DELAY_SAMPLES - 1)
         self._sampled_at = float("-inf")
+
+    @property
+    def fast(self) -> bool:
+        """There is time to send again what turns out to be lost, and so less need for copies."""
+        return self.retry_s <= FAST_RETRY_S
+
+    @property
+    def spare_s(self) -> float:
+        """How much less a flight takes than the promises allow for."""
+        return max(0, HOP_S - self.retry_s / 2)
 
     @property
     def unsure(self) -> bool:
@@ -78,6 +92,7 @@ class RoundTrips:
             return False
         self._sampled_at = now
         self._samples.append(min(now - sent_at, 2 * MAX_HOP_S))
-        shortest = min(self._samples)
+        shortest = min(list(self._samples)[-DELAY_SAMPLES:])
         self.timing = PROMISED if shortest <= ROUND_TRIP_S else Timing.at(JITTER * shortest / 2)
+        self.retry_s = min(max(2 * median_high(self._samples), MIN_RETRY_S), self.timing.round_trip_s)
         return True
