@@ -34,6 +34,8 @@ class RelayStatus(Struct, frozen=True):
     links: tuple[LinkStatus, ...]
     price_total: float
     dropped: dict[str, int]  # datagrams, by reason
+    unreadable: tuple[str, ...] = ()  # members in earshot whose datagrams it cannot decode, and whose air it cannot see
+    formats: dict[str, int] = {}  # the newest wire format that each neighbour reads
 
 
 class Problem(Struct, frozen=True):

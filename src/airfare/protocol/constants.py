@@ -65,6 +65,7 @@ SILENCE_S = PROBE_S + ROUND_TRIP_S + HOP_S  # after two unanswered probes, the n
 LINGER_S = STALL_S - SILENCE_S + 0.05  # its air stays taken this much longer, until its senders must have stalled
 BYSTANDER_BEATS = 3  # lost in a row, before we probe a neighbour with which we exchange no stream
 IDLE_PROBE_S = 15.0  # between probes of a silent neighbour that nothing waits for
+UNREADABLE_S = 3 * IDLE_PROBE_S  # a neighbour is reported for this long after a datagram that we could not decode
 REORDER_S = 0.05  # a gap in a feed that lasts this long is a loss
 ACK_DELAY_S = 0.15  # an acknowledgement waits this long for a datagram to ride in
 DELAY_SAMPLES = 3  # round trips in a row that must be slow before timeouts follow, since a pause can stretch one

@@ -112,6 +112,8 @@ class Relay:
             tuple(link for guard in life.guards.values() for link in guard.status()),
             self.price_total,
             dict(life.peers.dropped),
+            unreadable=tuple(peer.name for peer in life.peers if peer.unreadable),
+            formats={peer.name: peer.newest_format for peer in life.peers if peer.channels and peer.newest_format},
         )
 
     def _begin(self, keyring: Keyring) -> Roles:

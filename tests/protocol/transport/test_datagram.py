@@ -14,7 +14,7 @@ from airfare.lab.simulator import Simulation
 from airfare.lab.simulator.host import KEYS
 from airfare.model.stream import State
 from airfare.protocol.ports import Send
-from airfare.protocol.transport.datagram import FORMAT, ROOM, Dropped, Header, Keyring, header_of, message_in
+from airfare.protocol.transport.datagram import ROOM, Dropped, Header, Keyring, header_of, message_in
 from airfare.protocol.transport.handshake import WINDOW, ReplayWindow
 from airfare.protocol.transport.message import Message, Poll
 from airfare.protocol.wire import encode, tag_of
@@ -56,7 +56,7 @@ def damage(rng, datagram, epoch):
     flipped = datagram[:at] + bytes([datagram[at] ^ 1 << rng.randrange(8)]) + datagram[at + 1 :]
     header = Header(header_of(datagram).tag, epoch, 2**32 - 1)
     forged = Keyring([NEW_KEY]).seal(header, encode(message_in(datagram)), rng.random() < 0.5)
-    return [flipped, datagram[:at], datagram + b"\0", forged, rng.randbytes(at), bytes([FORMAT]) + rng.randbytes(2000)]
+    return [flipped, datagram[:at], datagram + b"\0", forged, rng.randbytes(at), datagram[:1] + rng.randbytes(2000)]
 
 
 def test_damaged_forged_and_repeated_datagrams_are_counted_and_change_nothing():

@@ -2,7 +2,8 @@
 
     format and flags (1) | sender's tag (4) | counter (4) | epoch (8, optional) | message | MAC (12)
 
-The MAC always covers the sender's whole epoch, which is spelt out only for receivers that may not know it.
+The MAC always covers the sender's whole epoch, which is spelt out only for receivers that may not know it. This layout
+is the same in every format, so that a relay can tell a member whom it does not understand from a stranger.
 """
 
 import struct
@@ -12,15 +13,14 @@ from hashlib import blake2b
 from hmac import compare_digest
 from typing import NamedTuple
 
-from msgspec import DecodeError, msgpack
+from msgspec import DecodeError
 
 from airfare.protocol.constants import DEFLATE_BYTES, MAX_DATAGRAM
-from airfare.protocol.transport.message import Message
+from airfare.protocol.transport.message import FORMAT, Message, decode
 
-FORMAT = 4  # the first byte, without its two flags
+FLAG_BITS = 2  # of the first byte, below the format
 HAS_EPOCH = 2
 DEFLATED = 1
-FLAGS = HAS_EPOCH | DEFLATED
 
 HEADER = struct.Struct("!BII")
 EPOCH = struct.Struct("!Q")
@@ -29,11 +29,13 @@ ROOM = MAX_DATAGRAM - HEADER.size - EPOCH.size - MAC_BYTES  # for a message
 MAX_COUNTER = (1 << 32) - (1 << 20)  # a relay takes a new epoch well before its counter would wrap
 RAW_2_KB = -11  # zlib's name for no header, and a window that holds any message
 
-_decode = msgpack.Decoder(Message).decode
-
 
 class Dropped(Exception):
     """A datagram is of no use; the argument says why, in one word."""
+
+
+class Unreadable(Dropped):
+    """A member of the mesh sealed it, and yet it cannot be decoded."""
 
 
 class Header(NamedTuple):
@@ -49,7 +51,7 @@ class Keyring:
         self._macs = [blake2b(key=blake2b(key).digest(), digest_size=MAC_BYTES) for key in keys]
 
     def seal(self, header: Header, body: bytes, with_epoch: bool = True) -> bytes:
-        first = FORMAT | (HAS_EPOCH if with_epoch else 0)
+        first = FORMAT << FLAG_BITS | (HAS_EPOCH if with_epoch else 0)
         if len(body) > DEFLATE_BYTES and len(deflated := _deflate(body)) < len(body):
             first |= DEFLATED
             body = deflated
@@ -75,22 +77,22 @@ def header_of(datagram: bytes) -> Header:
     if not HEADER.size + MAC_BYTES < len(datagram) <= MAX_DATAGRAM:
         raise Dropped("malformed")
     first, tag, counter = HEADER.unpack_from(datagram)
-    if first & ~FLAGS != FORMAT:
-        raise Dropped("malformed")
     epoch = EPOCH.unpack_from(datagram, HEADER.size)[0] if first & HAS_EPOCH else 0
     return Header(tag, epoch, counter)
 
 
 def message_in(datagram: bytes) -> Message:
     """What a datagram says, whoever sent it."""
+    if datagram[0] >> FLAG_BITS != FORMAT:
+        raise Unreadable("incompatible")
     start = HEADER.size + EPOCH.size if datagram[0] & HAS_EPOCH else HEADER.size
     body = datagram[start:-MAC_BYTES]
     try:
         if datagram[0] & DEFLATED:
             body = zlib.decompressobj(RAW_2_KB).decompress(body, ROOM)
-        return _decode(body)
-    except (DecodeError, UnicodeDecodeError, RecursionError, zlib.error):
-        raise Dropped("malformed") from None
+        return decode(body)
+    except (DecodeError, ValueError, TypeError, OverflowError, RecursionError, zlib.error):
+        raise Unreadable("malformed") from None
 
 
 def _deflate(body: bytes) -> bytes:

@@ -1,12 +1,19 @@
-"""What one datagram says: changes to feeds, acknowledgements, and polls with their answers."""
+"""What one datagram says: changes to feeds, acknowledgements, and polls with their answers.
 
-from typing import TypeAlias
+A later version may add fields at the end of anything, and new kinds of part, topic and entry: a reader skips those that
+it does not know. Any other change needs a new `FORMAT`.
+"""
 
-from airfare.protocol.wire import Count, Entry, Gone, Serial, Topic, Value
+from typing import TypeAlias, get_args
+
+from msgspec import ValidationError, msgpack
+
+from airfare.protocol.wire import Count, Entry, Gone, Serial, Topic, Value, encode
 
 Heads: TypeAlias = tuple[tuple[int, Count], ...]
 """For each channel, the position that the sender's board has reached, or 0 if the sender is idle there."""
 
+FORMAT = 2  # the one that this version reads and writes
 ANYONE = 0  # the address of a message for several neighbours
 
 
@@ -47,6 +54,7 @@ class Poll(Value, frozen=True, tag=2):
 class Pong(Value, frozen=True, tag=3):
     epoch: Count  # of the relay that polled
     number: Count
+    newest_format: Count = FORMAT  # that the sender reads; a later version must write to it in no newer one
 
 
 class Multicast(Value, frozen=True, tag=4):
@@ -85,3 +93,42 @@ class Message(Value, frozen=True):
 def address_of(epoch: int) -> int:
     """The low half of an epoch, which is enough to tell one life of a relay from another."""
     return epoch & 0xFFFFFFFF
+
+
+_decode = msgpack.Decoder(Message).decode
+_PART_TAGS = [part.__struct_config__.tag for part in get_args(Part)]
+_ENTRY_TAGS = [entry.__struct_config__.tag for entry in get_args(Entry | Gone)]
+
+
+def decode(body: bytes) -> Message:
+    """Raises DecodeError for what is wrong in a way that no later version explains."""
+    try:
+        return _decode(body)
+    except ValidationError:
+        match msgpack.decode(body):
+            case [to, heads, [*parts], *_]:
+                return _decode(encode([to, heads, [known for part in parts if (known := _known_of(part))]]))
+        raise
+
+
+def _known_of(part: object) -> object:
+    """A part without the entries of unknown kinds; or None if its own kind or its topic is unknown."""
+    match part:
+        case [int(tag), *_] if tag not in _PART_TAGS:
+            return None
+        case [int(tag), *fields]:
+            names = get_args(Part)[_PART_TAGS.index(tag)].__struct_fields__
+            values = dict(zip(names, fields, strict=False))
+            if "topic" in values and values["topic"] not in list(Topic):
+                return None
+            if isinstance(entries := values.get("entries"), list):
+                values["entries"] = [entry for entry in entries if not _is_unknown(entry)]
+            return [tag, *values.values()]
+    return part
+
+
+def _is_unknown(entry: object) -> bool:
+    match entry:
+        case [int(tag), *_]:
+            return tag not in _ENTRY_TAGS
+    return False

@@ -5,7 +5,7 @@ from collections.abc import Callable, Collection, Iterable
 from typing import Protocol
 
 from airfare.protocol.clock import Clock
-from airfare.protocol.constants import BEAT_S, BYSTANDER_BEATS
+from airfare.protocol.constants import BEAT_S, BYSTANDER_BEATS, UNREADABLE_S
 from airfare.protocol.ports import Link
 from airfare.protocol.transport.feed import Change, Urgency
 from airfare.protocol.transport.handshake import Handshake
@@ -68,6 +68,8 @@ class Peer:
         self.on_word: dict[Callable[[], None], None] = {}
         self._listener, self._new_poll = listener, new_poll
         self._challenge_at = -math.inf
+        self.newest_format = 0  # that it reads, once it has said
+        self.unreadable_at = -math.inf  # when it last sent what we could not decode
 
     @property
     def alive(self) -> bool:
@@ -93,6 +95,11 @@ class Peer:
     def reachable(self) -> bool:
         """Would it read what we sent it?"""
         return self.handshake.epoch != 0 and self.liveness.alive
+
+    @property
+    def unreadable(self) -> bool:
+        """It is a member in earshot that we do not understand, so it may be using air that we know nothing of."""
+        return bool(self.channels) and self.clock.now < self.unreadable_at + UNREADABLE_S
 
     @property
     def needed(self) -> bool:

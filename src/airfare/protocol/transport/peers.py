@@ -5,7 +5,7 @@ from collections.abc import Collection, Iterator, Sequence
 
 from airfare.protocol.clock import Clock
 from airfare.protocol.ports import Output
-from airfare.protocol.transport.datagram import Dropped, Header, Keyring, header_of
+from airfare.protocol.transport.datagram import Dropped, Header, Keyring, Unreadable, header_of
 from airfare.protocol.transport.feed import COPIES, FAST_COPIES, Urgency
 from airfare.protocol.transport.handshake import Trust
 from airfare.protocol.transport.message import (
@@ -128,15 +128,24 @@ class Peers:
                 self.dropped["repeated"] += 1  # as common as not, so not worth an exception
                 return False
             else:
-                message = self.transmitter.keyring.open(datagram, epoch)
+                message = self._open(peer, datagram, epoch)
                 peer.handshake.window.add(header.counter)
                 self._read(peer, header.counter, message)
         except Dropped as reason:
             self.dropped[reason.args[0]] += 1
         return True
 
+    def _open(self, peer: Peer | None, datagram: bytes, epoch: int) -> Message:
+        try:
+            return self.transmitter.keyring.open(datagram, epoch)
+        except Unreadable:
+            # A recording of an earlier life says nothing against a neighbour that we are talking to.
+            if peer and (epoch == peer.epoch or not peer.reachable):
+                peer.unreadable_at = self.clock.now
+            raise
+
     def _receive_unverified(self, peer: Peer | None, header: Header, datagram: bytes) -> None:
-        message = self.transmitter.keyring.open(datagram, header.epoch) if header.epoch else None
+        message = self._open(peer, datagram, header.epoch) if header.epoch else None
         if peer is None:
             raise Dropped("stranger")
         if message is None:  # it left out its epoch, which only our last life knew
@@ -190,14 +199,15 @@ class Peers:
             case Poll():
                 peer.post([Pong(peer.epoch, part.number)], Urgency.PROMPT)
             case Pong() if part.epoch == self.epoch:
-                self._time(peer, part)
+                self._on_pong(peer, part)
 
     def _apply(self, peer: Peer, delta: Delta) -> None:
         if len(peer.lanes) < MAX_LANES or (delta.topic, delta.channel) in peer.lanes:
             lane = peer.lane(delta.topic, delta.channel)
             self.listener.on_changes(lane, lane.on_delta(delta))
 
-    def _time(self, peer: Peer, pong: Pong) -> None:
+    def _on_pong(self, peer: Peer, pong: Pong) -> None:
+        peer.newest_format = pong.newest_format
         before = peer.timing
         if peer.trips.on_pong(pong.number, self.clock.now) and peer.trips.unsure:
             peer.post([self.poll()], Urgency.PROMPT)
