@@ -12,7 +12,7 @@ from airfare.protocol.transport.message import FORMAT, Ack, Delta, Message, Mult
 from airfare.protocol.wire import Capacity, Gone, Topic, encode
 from tests.protocol.meshes import epoch_of, mesh, start
 
-GOLDEN = "0a00000001000000030000000000000002930791922409939501020005c39202039403080402e28bb51fbae99b902c8e9237"
+GOLDEN = "0a00000001000000030000000000000002930791922409939501020005c3930203c29403080402ad6cd8eec547fe33eb31d1f8"
 
 
 def test_the_layout_of_a_datagram_has_not_changed():

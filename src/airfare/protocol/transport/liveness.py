@@ -23,10 +23,10 @@ from airfare.protocol.clock import Alarm, Clock
 from airfare.protocol.constants import (
     BEAT_S,
     IDLE_PROBE_S,
-    LATE_MEMORY_S,
+    LAPSE_MEMORY_S,
     MAX_PATIENCE_S,
-    PATIENCE_PER_LATE_S,
-    USUAL_LATES,
+    PATIENCE_PER_LAPSE_S,
+    USUAL_LAPSES,
 )
 from airfare.protocol.transport.timing import RoundTrips
 
@@ -43,8 +43,8 @@ TRUSTED = State.ALIVE, State.OVERDUE
 GONE = State.SILENT, State.FORGOTTEN
 
 
-class FalseAlarms:
-    """A fading count of the times that a neighbour was overdue and turned out to be alive."""
+class Lapses:
+    """A fading count of the times that a neighbour was overdue."""
 
     def __init__(self) -> None:
         self._count = 0.0
@@ -55,11 +55,11 @@ class FalseAlarms:
         self._counted_at = now
 
     def patience_s(self, now: float) -> float:
-        unusual = max(0, self._faded(now) - USUAL_LATES)
-        return min(unusual * PATIENCE_PER_LATE_S, MAX_PATIENCE_S)
+        unusual = max(0, self._faded(now) - USUAL_LAPSES)
+        return min(unusual * PATIENCE_PER_LAPSE_S, MAX_PATIENCE_S)
 
     def _faded(self, now: float) -> float:
-        return self._count * math.exp((self._counted_at - now) / LATE_MEMORY_S)
+        return self._count * math.exp((self._counted_at - now) / LAPSE_MEMORY_S)
 
 
 class Watched(Protocol):
@@ -82,7 +82,7 @@ class Liveness:
         self.state = State.FORGOTTEN
         self.due_at = math.inf  # when the next datagram is overdue
         self._in_range = False  # the radio hears it
-        self._false_alarms = FalseAlarms()
+        self._lapses = Lapses()
         self._patience_s = 0.0  # how long OVERDUE lasts this time
         self._clock, self._trips, self._peer, self._changed = clock, trips, peer, changed
         self._watch_alarm = Alarm(clock, self._watch)
@@ -105,8 +105,6 @@ class Liveness:
         self.due_at = self._clock.now + next_within_s
         self._watch_alarm.move(self.due_at)
         if self._in_range and self.state is not State.ALIVE:
-            if self.alive:
-                self._false_alarms.add(self._clock.now)
             self._enter(State.ALIVE)
 
     def on_radio(self, in_range: bool) -> None:
@@ -115,6 +113,7 @@ class Liveness:
         self._in_range = in_range
         if in_range:
             self.due_at = self._clock.now + self._trips.timing.probe_s
+            self._patience_s = 0.0
             self._enter(State.LATE)
             self._watch()
         elif self.alive:
@@ -134,7 +133,8 @@ class Liveness:
             return
         now, timing = self._clock.now, self._trips.timing
         if self.state is State.ALIVE and now >= self.due_at:
-            self._patience_s = self._trips.spare_s + self._false_alarms.patience_s(now)
+            self._lapses.add(now)
+            self._patience_s = self._trips.spare_s + self._lapses.patience_s(now)
             self._enter(State.OVERDUE)
         late_at = self.due_at + self._patience_s
         if self.state is State.OVERDUE and now >= late_at:
@@ -150,4 +150,5 @@ class Liveness:
             self._watch_alarm.by(min(timeout_at, self._peer.challenge()))
         else:
             self._peer.probe()
-            self._watch_alarm.within(BEAT_S if self._peer.needed else IDLE_PROBE_S)
+            backoff_s = min(max((now - silent_at) / 4, BEAT_S), MAX_BACKOFF_S)
+            self._watch_alarm.within(backoff_s if self._peer.needed else IDLE_PROBE_S)

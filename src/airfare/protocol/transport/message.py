@@ -49,6 +49,7 @@ class Poll(Value, frozen=True, tag=2):
     """Serves as a probe for life, a challenge against replay, and a read of the boards."""
 
     number: Count
+    urgent: bool = False  # there is no time to ask again, so the answer needs as many copies as the poll had
 
 
 class Pong(Value, frozen=True, tag=3):

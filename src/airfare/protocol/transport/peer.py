@@ -53,7 +53,12 @@ class Listener(Protocol):
 
 class Peer:
     def __init__(
-        self, name: str, clock: Clock, listener: Listener, new_poll: Callable[[], Poll], wake: Callable[["Peer"], None]
+        self,
+        name: str,
+        clock: Clock,
+        listener: Listener,
+        new_poll: Callable[[bool], Poll],
+        wake: Callable[["Peer"], None],
     ) -> None:
         """`wake` is called when there is something in its outbox."""
         self.name, self.tag, self.clock = name, tag_of(name), clock
@@ -134,7 +139,7 @@ class Peer:
             lane.resend(urgency)
 
     def probe(self) -> None:
-        self.post([self._new_poll()], Urgency.LAZY)
+        self.post([self._new_poll(False)], Urgency.LAZY)
 
     def challenge(self) -> float:
         """Polls it in a hurry, unless that was done just now, as a recording can have it. Returns when it next may.
@@ -142,9 +147,9 @@ class Peer:
         On a slow hop there is no time to wait for one answer before asking for the next.
         """
         if self.clock.now >= self._challenge_at:
-            fast = self.trips.fast
-            self._challenge_at = self.clock.now + (self.retry_s if fast else self.retry_s / 2)
-            self.post([self._new_poll()], Urgency.PROMPT if fast else Urgency.URGENT)
+            urgent = not self.trips.fast
+            self._challenge_at = self.clock.now + (self.retry_s / 2 if urgent else self.retry_s)
+            self.post([self._new_poll(urgent)], Urgency.URGENT if urgent else Urgency.PROMPT)
         return self._challenge_at
 
     def expect(self) -> None:

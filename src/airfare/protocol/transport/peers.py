@@ -62,7 +62,7 @@ class Peers:
 
     def meet(self, name: str) -> Peer:
         if name not in self.by_name:
-            peer = Peer(name, self.clock, self.listener, self.poll, self._waiting.setdefault)
+            peer = Peer(name, self.clock, self.listener, self.transmitter.poll, self._waiting.setdefault)
             self.by_name[name] = self.by_tag[peer.tag] = peer
         return self.by_name[name]
 
@@ -197,7 +197,7 @@ class Peers:
             case Multicast() if delta := part.delta_for(address_of(self.epoch)):
                 self._apply(peer, delta)
             case Poll():
-                peer.post([Pong(peer.epoch, part.number)], Urgency.PROMPT)
+                peer.post([Pong(peer.epoch, part.number)], Urgency.URGENT if part.urgent else Urgency.PROMPT)
             case Pong() if part.epoch == self.epoch:
                 self._on_pong(peer, part)
 

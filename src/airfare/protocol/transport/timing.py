@@ -62,7 +62,7 @@ class RoundTrips:
         self.timing = PROMISED
         self.retry_s = ROUND_TRIP_S  # how long to wait for an answer before asking again
         self._sent_at: dict[int, float] = {}  # of the polls that are not answered yet, oldest first
-        self._samples = deque([2 * HOP_S], maxlen=2 * DELAY_SAMPLES - 1)
+        self._samples: deque[float] = deque(maxlen=2 * DELAY_SAMPLES - 1)
         self._sampled_at = float("-inf")
 
     @property
@@ -92,7 +92,8 @@ class RoundTrips:
             return False
         self._sampled_at = now
         self._samples.append(min(now - sent_at, 2 * MAX_HOP_S))
-        shortest = min(list(self._samples)[-DELAY_SAMPLES:])
-        self.timing = PROMISED if shortest <= ROUND_TRIP_S else Timing.at(JITTER * shortest / 2)
+        latest = list(self._samples)[-DELAY_SAMPLES:]
+        slow = len(latest) == DELAY_SAMPLES and min(latest) > ROUND_TRIP_S
+        self.timing = Timing.at(JITTER * min(latest) / 2) if slow else PROMISED
         self.retry_s = min(max(2 * median_high(self._samples), MIN_RETRY_S), self.timing.round_trip_s)
         return True

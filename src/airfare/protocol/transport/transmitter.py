@@ -16,9 +16,9 @@ class Transmitter:
         self.polls = 0  # the number of the last poll
         self._tag, self._epoch, self._clock, self._outputs = tag, epoch, clock, outputs
 
-    def poll(self) -> Poll:
+    def poll(self, urgent: bool = False) -> Poll:
         self.polls += 1
-        return Poll(self.polls)
+        return Poll(self.polls, urgent)
 
     def send(self, to: tuple[str, ...], bodies: Iterable[bytes], copies: int, with_epoch: bool) -> None:
         sends = []
