@@ -73,7 +73,6 @@ def stalls_when_datagrams_are_lost(in_a_row, lost_from):
     return State.STALLED in [rate.state for rate in rates(simulation.finish(), "s")]
 
 
-@pytest.mark.xfail(strict=True, reason="not yet kept")
 def test_six_datagrams_lost_in_a_row_stall_nothing():
     """At a loss of 5%, that happens somewhere in a valley every few hours."""
     assert not any(stalls_when_datagrams_are_lost(6, 10 + n / 20) for n in range(7))

@@ -24,6 +24,7 @@ from airfare.protocol.constants import (
     BEAT_S,
     IDLE_PROBE_S,
     LAPSE_MEMORY_S,
+    MAX_BACKOFF_S,
     MAX_PATIENCE_S,
     PATIENCE_PER_LAPSE_S,
     USUAL_LAPSES,

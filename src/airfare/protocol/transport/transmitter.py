@@ -8,6 +8,8 @@ from airfare.protocol.ports import Output, Send
 from airfare.protocol.transport.datagram import Header, Keyring
 from airfare.protocol.transport.message import Poll
 
+COPY_AFTER = (1, 2, 3, 7, 13)  # gaps after the original. The last two outlast a burst that takes all the others
+
 
 class Transmitter:
     def __init__(self, tag: int, epoch: int, clock: Clock, keyring: Keyring, outputs: list[Output]) -> None:
@@ -26,9 +28,6 @@ class Transmitter:
             self.counter += 1
             header = Header(self._tag, self._epoch, self.counter)
             sends.append(Send(self.keyring.seal(header, body, with_epoch), to))
-        self._repeat(sends, copies)
-
-    def _repeat(self, sends: list[Send], copies: int) -> None:
         self._outputs += sends
-        if copies > 1:
-            Alarm(self._clock, lambda: self._repeat(sends, copies - 1)).within(COPY_GAP_S)
+        for gaps in COPY_AFTER[: copies - 1]:
+            Alarm(self._clock, lambda: self._outputs.extend(sends)).within(gaps * COPY_GAP_S)
