@@ -75,7 +75,7 @@ FAST_RETRY_S = 0.16  # on a hop this fast, asking again takes less time than the
 LAPSE_MEMORY_S = 30.0  # over which we count how often a neighbour was overdue
 USUAL_LAPSES = 9  # in that time. A loss of 5% makes four on average, and hardly ever this many
 PATIENCE_PER_LAPSE_S = 0.25  # for each beyond those, before a neighbour is doubted
-MAX_PATIENCE_S = 1.0  # which still stalls a sender within 3 s across 8 hops of 0.1 s
+MAX_PATIENCE_S = 1.5  # which still stalls a sender within 3 s across 8 hops of real Wi-Fi
 BOARD_OVERLAP = 3  # on fast hops, each datagram of a board repeats the news of this many before it
 DEFLATE_BYTES = 100  # a longer message repeats its links and groups enough to be worth the 20 microseconds
 
