@@ -74,6 +74,7 @@ MIN_RETRY_S = 0.08  # on a fast hop; Wi-Fi's queues and retries stretch a round 
 FAST_RETRY_S = 0.16  # on a hop this fast, asking again takes less time than the promises allow for one flight
 LAPSE_MEMORY_S = 30.0  # over which we count how often a neighbour was overdue
 USUAL_LAPSES = 9  # in that time. A loss of 5% makes four on average, and hardly ever this many
+LOST_PROBE_LAPSES = 4  # for an urgent probe that is never answered, as at that loss one in 80,000 is
 PATIENCE_PER_LAPSE_S = 0.25  # for each beyond those, before a neighbour is doubted
 MAX_PATIENCE_S = 1.5  # which still stalls a sender within 3 s across 8 hops of real Wi-Fi
 BOARD_OVERLAP = 3  # on fast hops, each datagram of a board repeats the news of this many before it

@@ -8,7 +8,7 @@
     FORGOTTEN  its senders must have stalled by now          ALIVE   LATE             FORGOTTEN        -
 
 At the promised delay and loss there is no time to spare, and OVERDUE takes none. It lasts for what a fast hop saves,
-and longer for a neighbour that is so often overdue that its air must be losing far more than the promised 5%.
+and longer in bad air (see `patience`).
 
 A neighbour that the radio finds is only LATE, because the radio also finds one whose relay is dead. A neighbour is
 probed in every state but ALIVE, as long as the radio hears it.
@@ -23,12 +23,9 @@ from airfare.protocol.clock import Alarm, Clock
 from airfare.protocol.constants import (
     BEAT_S,
     IDLE_PROBE_S,
-    LAPSE_MEMORY_S,
     MAX_BACKOFF_S,
-    MAX_PATIENCE_S,
-    PATIENCE_PER_LAPSE_S,
-    USUAL_LAPSES,
 )
+from airfare.protocol.transport.patience import Patience
 from airfare.protocol.transport.timing import RoundTrips
 
 
@@ -42,25 +39,6 @@ class State(Enum):
 
 TRUSTED = State.ALIVE, State.OVERDUE
 GONE = State.SILENT, State.FORGOTTEN
-
-
-class Lapses:
-    """A fading count of the times that a neighbour was overdue."""
-
-    def __init__(self) -> None:
-        self._count = 0.0
-        self._counted_at = -math.inf
-
-    def add(self, now: float) -> None:
-        self._count = self._faded(now) + 1
-        self._counted_at = now
-
-    def patience_s(self, now: float) -> float:
-        unusual = max(0, self._faded(now) - USUAL_LAPSES)
-        return min(unusual * PATIENCE_PER_LAPSE_S, MAX_PATIENCE_S)
-
-    def _faded(self, now: float) -> float:
-        return self._count * math.exp((self._counted_at - now) / LAPSE_MEMORY_S)
 
 
 class Watched(Protocol):
@@ -82,9 +60,9 @@ class Liveness:
         """`changed` is called with the state that has just been left."""
         self.state = State.FORGOTTEN
         self.due_at = math.inf  # when the next datagram is overdue
+        self.patience = Patience()
         self._in_range = False  # the radio hears it
-        self._lapses = Lapses()
-        self._patience_s = 0.0  # how long OVERDUE lasts this time
+        self._grace_s = 0.0  # how long OVERDUE lasts this time
         self._clock, self._trips, self._peer, self._changed = clock, trips, peer, changed
         self._watch_alarm = Alarm(clock, self._watch)
         self._forget_alarm = Alarm(clock, lambda: self._enter(State.FORGOTTEN))
@@ -114,7 +92,7 @@ class Liveness:
         self._in_range = in_range
         if in_range:
             self.due_at = self._clock.now + self._trips.timing.probe_s
-            self._patience_s = 0.0
+            self._grace_s = 0.0
             self._enter(State.LATE)
             self._watch()
         elif self.alive:
@@ -123,6 +101,7 @@ class Liveness:
     def _enter(self, state: State) -> None:
         left, self.state = self.state, state
         if state is State.SILENT:
+            self.patience.on_outage()
             self._forget_alarm.within(self._trips.timing.linger_s)
         else:
             self._forget_alarm.cancel()
@@ -134,10 +113,10 @@ class Liveness:
             return
         now, timing = self._clock.now, self._trips.timing
         if self.state is State.ALIVE and now >= self.due_at:
-            self._lapses.add(now)
-            self._patience_s = self._trips.spare_s + self._lapses.patience_s(now)
+            self.patience.on_lapse(now)
+            self._grace_s = self._trips.spare_s + self.patience.seconds(now)
             self._enter(State.OVERDUE)
-        late_at = self.due_at + self._patience_s
+        late_at = self.due_at + self._grace_s
         if self.state is State.OVERDUE and now >= late_at:
             self._enter(State.LATE)
         silent_at = late_at + timing.silence_s - timing.probe_s

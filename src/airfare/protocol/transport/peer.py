@@ -149,7 +149,10 @@ class Peer:
         if self.clock.now >= self._challenge_at:
             urgent = not self.trips.fast
             self._challenge_at = self.clock.now + (self.retry_s / 2 if urgent else self.retry_s)
-            self.post([self._new_poll(urgent)], Urgency.URGENT if urgent else Urgency.PROMPT)
+            poll = self._new_poll(urgent)
+            self.post([poll], Urgency.URGENT if urgent else Urgency.PROMPT)
+            if urgent and self.reachable:
+                self.liveness.patience.on_probe(poll.number, self.clock.now + self.timing.round_trip_s)
         return self._challenge_at
 
     def expect(self) -> None:
@@ -166,6 +169,7 @@ class Peer:
 
     def heal(self) -> None:
         """The radio says that it is back in reach, and either of us may have missed anything meanwhile."""
+        self.liveness.patience.on_outage()
         self.heard()
         self.challenge()
         self.expect()

@@ -166,6 +166,7 @@ class Peers:
         early = peer.handshake.on_proof(header, self.polls)
         if restarted:
             peer.outbox.forget_acks()
+            peer.liveness.patience.on_outage()
             self.listener.on_restart(peer)
             for lane in list(peer.lanes.values()):
                 self.listener.on_changes(lane, lane.restart())
@@ -208,6 +209,7 @@ class Peers:
 
     def _on_pong(self, peer: Peer, pong: Pong) -> None:
         peer.newest_format = pong.newest_format
+        peer.liveness.patience.on_pong(pong.number, self.clock.now)
         before = peer.timing
         if peer.trips.on_pong(pong.number, self.clock.now) and peer.trips.unsure:
             peer.post([self.poll()], Urgency.PROMPT)
