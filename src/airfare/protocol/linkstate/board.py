@@ -1,7 +1,8 @@
 """Our board on one channel: the facts about our busy links there, and their way to the neighbours that subscribe.
 
 It is one feed for all of them. Nobody acknowledges it: a heartbeat tells where it stands, and a subscriber that has
-missed something asks for a repair.
+missed something asks for a repair. Wi-Fi loses so many broadcasts that those requests would swamp it, so there each
+datagram repeats the last few.
 """
 
 import math
@@ -10,6 +11,7 @@ from airfare.protocol.clock import Alarm
 from airfare.protocol.constants import BEAT_S
 from airfare.protocol.transport.feed import DELAY_S, Feed, Urgency
 from airfare.protocol.transport.message import Delta
+from airfare.protocol.transport.peer import mostly_fast
 from airfare.protocol.transport.peers import Peer, Peers
 from airfare.protocol.wire import Topic
 
@@ -80,14 +82,13 @@ class Board:
 
     def _send(self, beat: bool = False) -> None:
         self._send_alarm.cancel()
-        deltas, urgency = self.feed.news()
-        if not self.busy:
-            return
-        if deltas or beat:
+        if beat or self.feed.sent < self.feed.head:
             self._beat_alarm.cancel()
-            if self.subscribers:
+            deltas, urgency = self.feed.news(overlap=mostly_fast(self.subscribers))
+            if self.busy and self.subscribers:
                 self._send_to_all(deltas, urgency)
-        self._beat_alarm.within(BEAT_S)
+        if self.busy:
+            self._beat_alarm.within(BEAT_S)
 
     def _send_to_all(self, deltas: list[Delta], urgency: Urgency) -> None:
         """A delta says by itself where the board stands."""
