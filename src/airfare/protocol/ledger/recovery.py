@@ -110,7 +110,13 @@ def _in_force(disks: Disks) -> tuple[Manifest, ...]:
 
 
 def _has_quorum(disks: Disks) -> bool:
-    """A witness that has lost its disk has forgotten what it acknowledged, so it has no vote until it is refilled."""
+    """A witness that has lost its disk has forgotten what it acknowledged, so it has no vote until it is refilled.
+
+    Witnesses that are up are waited for even when a quorum has reported, in case more disks are old than should be.
+    """
+    awaited = disks.alive - disks.reported.keys()
+    if not awaited.isdisjoint(members(disks.newest)):
+        return False
     voters = {name for name, manifest in disks.reported.items() if manifest.version > NEVER_SAVED}
     sets = [witnesses for manifest in _in_force(disks) for witnesses in configurations(manifest)]
     return all(has_read_quorum(witnesses, voters) for witnesses in sets)

@@ -142,7 +142,7 @@ def _leave_joint(writer: Writer, view: View) -> Writer | None:
 def _change_witnesses(writer: Writer, view: View) -> Writer | None:
     """Keeps the witnesses that work, and makes up their number from neighbours that have reported."""
     manifest = writer.manifest
-    if manifest.former or configurations(view.synced) != configurations(manifest):
+    if manifest.former:
         return None  # One change at a time.
     failing = {name for name, report in view.reports.items() if report.disk is DiskState.FAILING}
     usable = [name for name in view.reachable if name not in failing]

@@ -1,0 +1,340 @@
+"""A home and its neighbours' disks, under the real functions of `airfare.protocol.ledger`.
+
+Checked in every state: a recovery finds every change that was acknowledged, and no committed version goes back.
+Checked after every crash: once everything works, the home commits again with no timeout and no operator.
+
+A feed delivers the latest value of each entry, in order, so loss, duplication and reordering come down to this: any
+neighbour may miss any offer, and take a later one at any time or never. That includes the last offer of a home that has
+crashed. A neighbour may report an offer that is not synced, and then lose it. With `lag`, its report travels apart from
+its storing. At any moment the home may take the next of a case's sets of neighbours for the reachable ones, rightly or
+not. A neighbour that crashes and keeps its disk is only one that is slow.
+
+Left out: the feeds themselves and the shells, which the simulator tests; `--trust-disk` after a ledger's first start;
+and senders that go away. Time appears only as "`ROLLBACK_S` has passed", which no old disk of the home's outlasts.
+"""
+
+import math
+from collections.abc import Iterator
+from dataclasses import dataclass
+from itertools import product
+from typing import NamedTuple, TypeAlias
+
+from airfare.model.stream import NEVER_SAVED, Version
+from airfare.protocol.constants import ABANDON_AFTER_S, ROLL_CALL_S, ROLLBACK_S
+from airfare.protocol.ledger import recovery, writer
+from airfare.protocol.ledger.recovery import Disks, Senders
+from airfare.protocol.ledger.witness import accept
+from airfare.protocol.ledger.writer import View, Writer
+from airfare.protocol.wire import DiskState, Manifest, Report
+
+NAMES = "hxyzvw"
+HOME = 0
+NO_SENDERS = Senders(frozenset(), {}, 0.0, ABANDON_AFTER_S)
+
+
+class Copy(NamedTuple):
+    manifest: Manifest = Manifest()
+    changes: int = 0  # stands for the sessions: a bit for each change that they include
+
+
+class Heard(NamedTuple):
+    report: Report
+    changes: int
+
+
+class Backup(NamedTuple):
+    """What a disk will come back as."""
+
+    relay: int
+    copy: Copy
+    during_notice: bool  # taken after the change of witnesses that is under way had reached the home's disk
+
+
+class Bounds(NamedTuple):
+    """What may still happen."""
+
+    restarts: int
+    changes: int  # to the sessions
+    reachable: tuple[str, ...] = ()  # each set in turn is what the home may find, and take for its witnesses
+    losses: tuple[str, ...] = ()  # in this order, such as "home old" or "neighbour empty"; or "rest" between two
+
+
+class World(NamedTuple):
+    disks: tuple[Copy, ...]  # the home's comes first
+    heard: tuple[Heard | None, ...]
+    left: Bounds
+    writer: Writer | None = None  # None while the home recovers
+    changes: int = 0
+    pending: tuple[Version, int] | None = None  # the change that is not yet committed
+    acknowledged: int = 0
+    committed: Version = NEVER_SAVED  # in any life
+    backup: Backup | None = None
+
+
+Moves: TypeAlias = Iterator[tuple[object, World]]
+
+
+@dataclass(frozen=True)
+class LedgerModel:
+    neighbours: int
+    witnesses: str  # at first; with none, the founding is explored too
+    bounds: Bounds
+    lag: bool = False
+    discovers: bool = False  # the radio knows only neighbours that have answered, and the last has never met the home
+    senders: bool = False  # a sender follows throughout, so the proofs that rest on its word are tried too
+    past_limit: bool = False  # several disks are lost at once, but never the last that has the last commit
+
+    @property
+    def name(self) -> str:
+        restarts, changes, reachable, losses = self.bounds
+        options = [option for option in ("lag", "discovers", "senders", "past_limit") if getattr(self, option)]
+        witnesses = " > ".join([self.witnesses or "none", *reachable])
+        counts = f"{self.neighbours} neighbours, {restarts} restarts, {changes} changes"
+        return ", ".join([f"ledger: witnesses {witnesses}", counts, *losses, *options])
+
+    def initial(self) -> list[World]:
+        relays = self.neighbours + 1
+        world = World((Copy(),) * relays, (None,) * relays, self.bounds)
+        world = self._recover(world, NO_SENDERS, trust_disk=True)
+        if not self.witnesses:
+            return [world]
+        world = _reconfigure(world, self.witnesses)
+        return [self._settle(world, range(1, relays - self.discovers))]
+
+    def check(self, world: World) -> None:
+        if world.writer:
+            assert world.changes & world.acknowledged == world.acknowledged, "an acknowledged change is lost"
+            in_use = world.committed[0] if world.writer.committed == NEVER_SAVED else 0
+            assert world.writer.manifest.fence > in_use, "an incarnation is used again"
+        elif not any(world.heard) and any(copy.manifest.fence for copy in world.disks):
+            self._settle(world, self._everyone)
+
+    def moves(self, world: World) -> Moves:
+        if world.writer and not world.left.restarts:
+            return  # No recovery is to come, which could show a mistake.
+        for neighbour in self._everyone:
+            yield from self._exchanges(world, neighbour)
+        if world.writer:
+            yield from self._own_moves(world, world.writer)
+            yield from self._crashes(world, world.writer)
+        elif self.senders:
+            for waited_s in (ROLL_CALL_S, ABANDON_AFTER_S):
+                senders = Senders({"stream"}, {"stream": world.committed}, waited_s, ABANDON_AFTER_S)
+                yield ("the sender vouches after", waited_s, "s"), self._recover(world, senders)
+        yield from self._losses(world)
+
+    @property
+    def _everyone(self) -> range:
+        return range(1, self.neighbours + 1)
+
+    def _exchanges(self, world: World, neighbour: int) -> Moves:
+        name, heard = NAMES[neighbour], world.heard[neighbour]
+        if self.lag or not heard:
+            yield (name, "reports"), self._hear(world, neighbour)
+        if heard and (copy := _offered(world, neighbour)):
+            for stored in _stores(world, neighbour, copy):
+                yield (name, "stores", copy.manifest), stored if self.lag else self._hear(stored, neighbour)
+            # An honest home ignores this report, so it is explored only if it makes a difference.
+            unsynced = _with_report(world, neighbour, Heard(Report(copy.manifest, DiskState.WRITING), copy.changes))
+            if (after := _advance(unsynced)).writer != world.writer:
+                yield (name, "reports, before it syncs,", copy.manifest), after
+
+    def _own_moves(self, world: World, state: Writer) -> Moves:
+        left = world.left
+        if world.disks[HOME].manifest != state.manifest:
+            for stored in _stores(world, HOME, Copy(state.manifest, world.changes)):
+                yield ("h syncs", state.manifest), _advance(stored)
+        if left.changes and not world.pending and state.committed > NEVER_SAVED:
+            changed, version = writer.write(state)
+            bit = 1 << left.changes
+            after = world._replace(writer=changed, changes=world.changes | bit, pending=(version, bit))
+            yield "a session changes", after._replace(left=left._replace(changes=left.changes - 1))
+        if left.reachable and not state.manifest.former:
+            after = world._replace(left=left._replace(reachable=left.reachable[1:]))
+            yield ("h finds reachable only", left.reachable[0]), _reconfigure(after, left.reachable[0])
+        if state.joint_since < math.inf and self._may_outwait(world):
+            yield "ROLLBACK_S passes", _advance(world, now=ROLLBACK_S)
+
+    def _may_outwait(self, world: World) -> bool:
+        """The two cases that docs/ledger.md puts past the bound are left out."""
+        backup = world.backup
+        too_old = backup is not None and backup.relay == HOME and not backup.during_notice
+        undiscoverable = self.discovers and "home empty" in world.left.losses
+        return not (too_old or undiscoverable)
+
+    def _crashes(self, world: World, state: Writer) -> Moves:
+        """What the home last sent may still arrive, and so may its last write to its own disk, as a move before."""
+        left = world.left._replace(restarts=world.left.restarts - 1)
+        backup = world.backup and world.backup._replace(during_notice=False)
+        fates = [{world.disks[each], _offered(world, each) or world.disks[each]} for each in self._everyone]
+        for disks in product(*fates):
+            down = World((world.disks[HOME], *disks), (None,) * len(world.disks), left)
+            yield (
+                ("h crashes, leaving versions", *(copy.manifest.version for copy in down.disks)),
+                down._replace(acknowledged=world.acknowledged, committed=world.committed, backup=backup),
+            )
+
+    def _losses(self, world: World) -> Moves:
+        if not world.left.losses:
+            return
+        loss, *later = world.left.losses
+        after = world._replace(left=world.left._replace(losses=tuple(later)))
+        if loss == "rest":
+            yield "everything works for a while", self._settle(after, self._everyone)
+            return
+        who, fate = loss.split()
+        just_crashed = world.writer is None and not any(world.heard)
+        for relay in [HOME] * just_crashed if who == "home" else self._everyone:
+            if fate == "empty":
+                lost = _with_disk(after, relay, Copy())
+            elif world.backup and world.backup.relay == relay:
+                lost = _with_disk(after, relay, world.backup.copy)._replace(backup=None)
+            else:
+                continue
+            if not self.past_limit or _has_intact_replica(lost):
+                yield (NAMES[relay], "comes back", fate), lost
+                yield (NAMES[relay], "comes back", fate, "and says so"), _with_report(lost, relay, None)
+
+    def _hear(self, world: World, neighbour: int) -> World:
+        world = _with_report(world, neighbour, _report_on(world.disks[neighbour]))
+        return _advance(world) if world.writer else self._recover(world, NO_SENDERS)
+
+    def _recover(self, world: World, senders: Senders, trust_disk: bool = False) -> World:
+        heard = {NAMES[each]: heard for each, heard in enumerate(world.heard) if heard}
+        reported = {name: each.report.manifest for name, each in heard.items()}
+        linked = set(reported if self.discovers else NAMES[1 : self.neighbours + 1])
+        disks = Disks(world.disks[HOME].manifest, reported, linked, alive=set(reported))
+        proof = recovery.prove(disks, senders, trust_disk)
+        if proof is None:
+            return world
+        copies = [world.disks[HOME], *(Copy(each.report.manifest, each.changes) for each in heard.values())]
+        changes = next(copy.changes for copy in copies if copy.manifest is disks.replica)
+        return _advance(world._replace(writer=writer.begin(recovery.recovered(disks, proof)), changes=changes))
+
+    def _settle(self, world: World, neighbours: range) -> World:
+        """Lets every message arrive and every disk sync, until nothing changes."""
+        before = None
+        while world != before:
+            before = world
+            for neighbour in neighbours:
+                world = self._hear(_with_disk(world, neighbour, _offered(world, neighbour)), neighbour)
+            if world.writer and not world.writer.manifest.witnesses:
+                world = _reconfigure(world, NAMES[neighbours.start : neighbours.stop])
+            if world.writer:
+                world = _advance(_with_disk(world, HOME, Copy(world.writer.manifest, world.changes)))
+        state = world.writer
+        assert state and state.committed == state.manifest.version > NEVER_SAVED, "stuck although everything works"
+        assert not state.manifest.former, "a change of witnesses never ends"
+        return world
+
+
+def _advance(world: World, reachable: str = "", now: float = 0.0) -> World:
+    """Runs the home's steps until none is due. With no neighbour taken for reachable, it keeps its witnesses."""
+    state = before = world.writer
+    assert state and before
+    reports = {NAMES[each]: heard.report for each, heard in enumerate(world.heard) if heard}
+    view = View(world.disks[HOME].manifest, reports, reachable, now)
+    while (after := writer.advance(state, view)) is not state:
+        state, view = after, view._replace(now=0.0)
+    if state is before:
+        return world
+    world = world._replace(writer=state)
+    if world.backup and state.joint_since == math.inf:
+        world = world._replace(backup=world.backup._replace(during_notice=False))
+    return _acknowledge(world, state.committed) if state.committed != before.committed else world
+
+
+def _acknowledge(world: World, committed: Version) -> World:
+    """What a home has recovered counts too, since it now tells its senders of it."""
+    assert committed > world.committed, "a committed version went back"
+    pending = world.pending if world.pending and world.pending[0] > committed else None
+    acknowledged = world.changes & ~pending[1] if pending else world.changes
+    return world._replace(committed=committed, pending=pending, acknowledged=world.acknowledged | acknowledged)
+
+
+def _reconfigure(world: World, reachable: str) -> World:
+    for neighbour in map(NAMES.index, reachable):
+        if not world.heard[neighbour]:
+            world = _with_report(world, neighbour, _report_on(world.disks[neighbour]))
+    return _advance(world, reachable)
+
+
+def _offered(world: World, neighbour: int) -> Copy | None:
+    """What a neighbour would have if it took the home's present offer, unless it has that already."""
+    heard, stored = world.heard[neighbour], world.disks[neighbour]
+    offer = world.writer and writer.offer(world.writer, NAMES[neighbour], heard.report if heard else None)
+    if not offer or (kept := accept(stored.manifest, offer)) == stored.manifest:
+        return None
+    if kept.version == stored.manifest.version:
+        return Copy(kept, stored.changes)
+    return Copy(kept, 0 if kept.signpost else world.changes)
+
+
+def _stores(world: World, relay: int, copy: Copy) -> Iterator[World]:
+    """A disk takes a write. If one is still to come back old, this may be the first write that it will forget."""
+    stored = _with_disk(world, relay, copy)
+    yield stored
+    until_rest = " ".join(world.left.losses).partition("rest")[0]
+    if not world.backup and ("home old" if relay == HOME else "neighbour old") in until_rest:
+        during_notice = world.writer is not None and world.writer.joint_since < math.inf
+        yield stored._replace(backup=Backup(relay, world.disks[relay], during_notice))
+
+
+def _has_intact_replica(world: World) -> bool:
+    return any(copy.manifest.version >= world.committed and not copy.manifest.signpost for copy in world.disks)
+
+
+def _with_disk(world: World, relay: int, copy: Copy | None) -> World:
+    return world._replace(disks=(*world.disks[:relay], copy, *world.disks[relay + 1 :])) if copy else world
+
+
+def _with_report(world: World, relay: int, heard: Heard | None) -> World:
+    return world._replace(heard=(*world.heard[:relay], heard, *world.heard[relay + 1 :]))
+
+
+def _report_on(copy: Copy) -> Heard:
+    return Heard(Report(copy.manifest, DiskState.SYNCED), copy.changes)
+
+
+def cases(quick: bool) -> list[LedgerModel]:
+    old, empty = ("home old",), ("home empty",)
+    wipe = ("neighbour empty",)
+    small = [
+        LedgerModel(2, "xy", Bounds(1, 1, ("x",), old), lag=True),
+        LedgerModel(2, "xy", Bounds(1, 1, ("x",), empty), senders=True),
+        LedgerModel(2, "x", Bounds(1, 1, ("y",), old)),
+        LedgerModel(2, "x", Bounds(1, 1, (), empty), discovers=True),
+        LedgerModel(1, "x", Bounds(2, 1, (), ("neighbour old",))),
+        LedgerModel(2, "", Bounds(1, 1, ("xy",), old)),
+        LedgerModel(3, "xyz", Bounds(1, 1, (), old)),
+        LedgerModel(3, "xyz", Bounds(1, 1, (), old + wipe), past_limit=True),
+    ]
+    if quick:
+        return small
+    large = [
+        LedgerModel(2, "xy", Bounds(2, 1, ("x", "y"), old)),
+        LedgerModel(3, "xyz", Bounds(2, 1, ("x",), old)),
+        LedgerModel(3, "xyz", Bounds(3, 1, (), old)),
+        LedgerModel(3, "xyz", Bounds(1, 1, ("x",), old), lag=True),
+        LedgerModel(2, "xy", Bounds(2, 1, ("x",), ("neighbour old", "rest", *old))),
+        LedgerModel(2, "xy", Bounds(2, 1, ("x",), (*wipe, "rest", *empty))),
+        LedgerModel(2, "xy", Bounds(2, 1, ("x",), old * 2)),
+        LedgerModel(2, "xy", Bounds(2, 1, ("x",), empty * 2), senders=True),
+        LedgerModel(2, "x", Bounds(2, 1, ("y",), empty * 2), senders=True),
+        LedgerModel(2, "xy", Bounds(2, 1, ("x",), old), senders=True),
+        LedgerModel(2, "xy", Bounds(1, 2, ("x", "xy"), old), lag=True),
+        LedgerModel(2, "", Bounds(2, 1, ("x", "xy"), empty)),
+        LedgerModel(2, "", Bounds(2, 1, ("x", "xy"), old)),
+        LedgerModel(3, "x", Bounds(1, 1, ("y", "xy"), empty), discovers=True),
+        LedgerModel(3, "xyz", Bounds(1, 1, ("x",), old + wipe * 2), past_limit=True),
+        LedgerModel(3, "xyz", Bounds(2, 1, (), old + wipe * 2), past_limit=True),
+        LedgerModel(3, "xyz", Bounds(1, 1, ("x",), empty + wipe * 2), past_limit=True),
+        LedgerModel(3, "xyz", Bounds(1, 1, ("xy",), ("neighbour old",))),
+    ]
+    # Up to symmetry, these are all the ways to replace some of three witnesses with a fourth neighbour, or with none.
+    replacements = [
+        LedgerModel(4, "xyz", Bounds(1, 1, (reachable,), loss), senders=loss is empty)
+        for reachable in ("xyv", "xv", "v", "xy", "x")
+        for loss in (old, empty)
+    ]
+    return [*large, *replacements, *small]
