@@ -2,7 +2,7 @@ PYTHON ?= python3
 BIN := .venv/bin
 PLAYER := shaka-player@5.2.12
 
-.PHONY: setup player browser babeld ns3 lint test verify demo bench
+.PHONY: setup player browser babeld ns3 lint test verify mutants demo bench
 
 setup: .venv/installed
 
@@ -52,6 +52,9 @@ test: lint player browser babeld
 
 verify: setup
 	$(BIN)/python -m verify
+
+mutants: setup
+	$(BIN)/python -m verify.mutants $(FILES)
 
 demo: setup player
 	$(BIN)/airfare demo

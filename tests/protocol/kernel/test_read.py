@@ -1,0 +1,34 @@
+"""The steps of a read, one by one. `verify.read` explores them together."""
+
+import pytest
+
+from airfare.protocol.kernel import read as kernel
+from airfare.protocol.kernel.read import Answer, Answers, Wait
+
+
+def test_an_answer_counts_once_the_replica_has_reached_its_head():
+    answers = kernel.on_answer(kernel.on_answer(Answers(read=1), Answer(2, 7)), Answer(3, 9))
+    assert kernel.on_replica(answers, 6) == answers
+    assert kernel.on_replica(answers, 7) == Answers(2, (Answer(3, 9),))
+    assert kernel.on_replica(answers, 9) == Answers(3)
+
+
+def test_a_late_answer_takes_nothing_back():
+    assert kernel.on_replica(kernel.on_answer(Answers(read=5), Answer(2, 0)), 0) == Answers(read=5)
+
+
+def test_only_the_latest_answers_are_kept():
+    answers = Answers()
+    for poll in range(100):
+        answers = kernel.on_answer(answers, Answer(poll, 1))
+    assert [answer.poll for answer in answers.pending] == list(range(100 - kernel.MAX_PENDING, 100))
+
+
+@pytest.mark.parametrize(
+    ("wait", "ends_while_patient", "ends_later"),
+    [(Wait.NEVER, True, True), (Wait.A_WHILE, False, True), (Wait.ALWAYS, False, False)],
+)
+def test_how_long_a_read_waits_for_a_neighbour_that_has_not_answered(wait, ends_while_patient, ends_later):
+    neighbours = [(Wait.ALWAYS, Answers(read=4)), (wait, Answers(read=3))]
+    assert kernel.has_ended(4, True, neighbours) == ends_while_patient
+    assert kernel.has_ended(4, False, neighbours) == ends_later

@@ -1,0 +1,151 @@
+"""A budget becomes usable only when its guard has seen every rival's, whichever datagrams are lost."""
+
+from airfare.protocol.wire import Budget, Capacity, tag_of
+from tests.protocol.linkstate.bench import Bench, entries
+
+
+def rivals(*hears):
+    """Two links that have announced nothing yet."""
+    bench = Bench(["aA", "bB"], hears)
+    ours, theirs = bench.open("aA"), bench.open("bB")
+    bench.wait(1)
+    return bench, ours, theirs
+
+
+def carries(message, kind, link):
+    return any(isinstance(entry, kind) and entry.link == link for entry in entries(message))
+
+
+def test_a_raise_is_usable_after_one_round_and_a_cut_at_once():
+    calls = []
+    bench = Bench(["aA"], [])
+    budget = bench.open("aA", 500, on_usable=lambda: calls.append(budget.usable))
+    assert (budget.announced, budget.usable, budget.informed, budget.rounds) == (500, 0, False, 1)
+    bench.wait(0.1)
+    assert (calls, budget.informed, budget.rounds) == ([500], True, 0)
+    budget.announce(200)
+    assert (budget.usable, budget.rounds) == (200, 0)
+
+
+def test_a_link_that_is_closed_leaves_every_view():
+    bench, _, theirs = rivals("AB")
+    assert bench.sees("a", "bB") == 0
+    theirs.close()
+    bench.wait(0.5)
+    assert bench.sees("a", "bB") is None
+    assert not bench.linkstate("b").links
+
+
+def test_an_echo_waits_for_what_the_receiver_passed_on_before_it():
+    bench, ours, theirs = rivals("AB")
+    bench.lost = lambda way, message: way == "Aa" and carries(message, Budget, theirs.id)
+    theirs.announce(500)
+    bench.wait(0.1)
+    ours.announce(500)
+    bench.wait(0.2)
+    assert (ours.usable, bench.sees("a", "bB")) == (0, 0)
+    bench.lost = lambda way, message: False
+    bench.wait(1)
+    assert (ours.usable, bench.sees("a", "bB")) == (500, 500)
+
+
+def test_a_round_is_not_stored_while_the_receiver_shows_the_link_as_down():
+    bench, ours, _ = rivals("AB")
+    for kbps in (0, 10_000):
+        bench.kbps["aA"] = kbps
+        bench.survey()
+        bench.wait(0.1)
+        bench.lost = lambda way, message: way == "aA" and carries(message, Capacity, ours.id)
+    ours.announce(500)
+    bench.wait(0.1)
+    assert bench.sees("A", "aA") == 500
+    assert bench.linkstate("a").stored_round(ours.peer) == 0
+
+
+def test_nothing_is_usable_while_a_new_neighbours_board_is_missing():
+    calls = []
+    bench = Bench(["aA", "bB"], [])
+    ours = bench.open("aA", 500, on_usable=lambda: calls.append(ours.usable))
+    bench.open("bB", 500)
+    bench.wait(1)
+    bench.toggle_hearing("ab")
+    assert ours.usable == 0
+    bench.wait(0.2)
+    assert (calls, bench.sees("a", "bB")) == ([500, 500], 500)
+
+
+def test_a_receivers_restart_voids_the_echoes():
+    bench = Bench(["aA"], [])
+    budget = bench.open("aA", 500)
+    bench.wait(1)
+    bench.boot("A")
+    bench.wait(0.9)
+    assert (budget.usable, budget.informed) == (0, False)
+    budget.announce(500)
+    bench.wait(1)
+    assert budget.usable == 500
+
+
+def test_three_links_do_not_all_commit_when_one_guard_has_not_heard_that_another_is_busy():
+    """There is room for two. If c took a for idle and did not read it, each would see only the one before it."""
+    bench = Bench(["aA", "bB", "cC"], ["ab", "bc", "ca"])
+    budgets = {"bB": bench.open("bB"), "cC": bench.open("cC")}
+    bench.wait(1)
+    deaf, without_news, committed = {"ac"}, set(), set()
+    bench.lost = lambda way, message: way in deaf or (way in without_news and bool(entries(message)))
+
+    def commit():
+        for ends, budget in budgets.items():
+            seen = sum(bench.sees(ends[0], other) or 0 for other in budgets)
+            if budget.usable and seen <= 1000:
+                committed.add(ends)
+
+    budgets["aA"] = bench.open("aA", 500)
+    bench.wait(0.1, commit)
+    for ends, way in (("bB", "ba"), ("cC", "cb")):
+        without_news.add(way)
+        budgets[ends].announce(500)
+        bench.wait(0.1, commit)
+    deaf.clear()
+    bench.wait(0.6, commit)
+    assert len(committed) == 2
+
+
+def test_a_rival_that_is_lost_from_hearing_during_a_read_is_seen_through_the_receiver():
+    bench, ours, theirs = rivals("ab", "Ab")
+    bench.lost = lambda way, message: way == "ba"
+    theirs.announce(500)
+    bench.wait(0.1)
+    ours.announce(500)
+    bench.wait(0.1)
+    bench.toggle_hearing("ab")
+
+    def never_blind():
+        assert not ours.usable or bench.sees("a", "bB") == 500
+
+    bench.wait(2.1, never_blind)
+    assert ours.usable == 500
+
+
+def test_a_conflict_stays_in_view_while_it_passes_from_the_guards_to_the_receivers():
+    """The guards know at once that they have lost each other. They learn only later that their receivers have met."""
+    bench, _, _ = rivals("ab")
+    bench.toggle_hearing("ab", "AB")
+    hearing = bench.linkstate("a").hearing
+    bench.wait(1.9)
+    assert tag_of("b") in hearing[tag_of("a")].hears
+    bench.wait(0.2)
+    assert tag_of("b") not in hearing[tag_of("a")].hears
+    assert tag_of("B") in hearing[tag_of("A")].hears
+    assert bench.sees("a", "bB") == 0
+
+
+def test_a_silent_neighbours_air_stays_taken_until_its_senders_must_have_stalled():
+    bench, _, theirs = rivals("ab")
+    theirs.announce(500)
+    bench.wait(1)
+    del bench.relays["b"]
+    bench.wait(2.7)
+    assert bench.sees("a", "bB") == 500
+    bench.wait(2)
+    assert bench.sees("a", "bB") is None
