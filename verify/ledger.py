@@ -156,7 +156,7 @@ class LedgerModel:
             yield "ROLLBACK_S passes", _advance(world, now=ROLLBACK_S)
 
     def _may_outwait(self, world: World) -> bool:
-        """The two cases that docs/ledger.md puts past the bound are left out."""
+        """Cases 2 and 3 of those that docs/ledger.md puts past the bound are left out."""
         backup = world.backup
         too_old = backup is not None and backup.relay == HOME and not backup.during_notice
         undiscoverable = self.discovers and "home empty" in world.left.losses
@@ -312,6 +312,9 @@ def cases(quick: bool) -> list[LedgerModel]:
     if quick:
         return small
     large = [
+        LedgerModel(4, "xyz", Bounds(1, 1, ("xv", "v"), old)),
+        LedgerModel(2, "xy", Bounds(3, 1, ("x",), old)),
+        LedgerModel(2, "xy", Bounds(3, 1, ("x",), empty), senders=True),
         LedgerModel(2, "xy", Bounds(2, 1, ("x", "y"), old)),
         LedgerModel(3, "xyz", Bounds(2, 1, ("x",), old)),
         LedgerModel(3, "xyz", Bounds(3, 1, (), old)),

@@ -21,7 +21,7 @@ def relay(
         typer.Option(
             "--trust-disk",
             help="For this start only, vouch that the disk is current, and do not wait for witnesses to say so."
-            " Use it when they are gone for good; it still needs one live neighbour. Never put it in a service file.",
+            " Use it for a new relay, or when they are gone for good. Never put it in a service file.",
         ),
     ] = False,
 ) -> None:

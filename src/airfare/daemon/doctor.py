@@ -100,7 +100,7 @@ def _daemon(config: Config) -> Finding:
         mend = "Neighbours need the same key and radio.port, and a firewall that lets that UDP port in over IPv6."
         return Finding(Level.FAIL, "relay", "it hears no other relay", mend)
     if not status.ready:
-        mend = "Bring the relays around it back up. It carries others' streams meanwhile."
+        mend = "Bring the relays around it back up, or wait for abandon_after_s. It carries others' streams."
         return Finding(Level.WARN, "relay", "it is still catching up from its witnesses", mend)
     return Finding(Level.OK, "relay", f"ready, and hears {', '.join(sorted(status.neighbours))}")
 
