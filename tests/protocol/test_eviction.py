@@ -55,15 +55,15 @@ def unwitnessed_detour(*events, until):
     return simulation.grant("s"), [reply.result for reply in replies(lines)]
 
 
-def test_a_preemption_that_is_not_saved_yet_falls_with_the_detour_that_it_was_for():
+def test_a_preemption_ends_with_the_detour_that_it_was_for():
     assert unwitnessed_detour(until=16)[0].state is State.ACTIVE
 
 
-def test_a_lasting_detour_preempts_however_long_that_takes_to_save():
-    assert unwitnessed_detour(until=39)[0].state is State.PREEMPTED
+def test_a_lasting_detour_preempts_although_nothing_can_be_saved():
+    assert unwitnessed_detour(until=41)[0].state is State.PREEMPTED
 
 
-def test_a_stop_is_not_lost_with_a_preemption_that_is_withdrawn():
+def test_a_stop_is_not_lost_when_a_preemption_ends():
     grant, results = unwitnessed_detour(Stop(14, "s"), until=16)
     assert (grant.state, results) == (State.STOPPED, ["ok", "ok"])
 

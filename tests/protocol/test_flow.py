@@ -28,6 +28,6 @@ def outputs_of_the_last_guard(capacity):
 def test_a_cut_is_urgent_and_thins_even_if_the_sender_has_yet_to_say_that_it_went_up(after_s):
     confirmed_at = next(t for t, offer in outputs_of_the_last_guard(40)[1] if offer.held == 4)
     outputs, offers = outputs_of_the_last_guard(((0, 40), (confirmed_at + after_s, 1.5)))
-    cuts = [t for t, offer in offers if offer.offer == 2]
+    cuts = [t for t, offer in offers if offer.limit.layers == 2]
     assert cuts[COPIES[Urgency.URGENT] - 1] < confirmed_at + after_s + 0.2
     assert [output.kbps for _, output in outputs if isinstance(output, Thin)][-2:] == [1000, None]

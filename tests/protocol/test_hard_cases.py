@@ -47,7 +47,6 @@ def test_stalled_streams_do_not_bid_against_a_newcomer():
     assert simulation.grant("new").kbps == 4000
 
 
-@pytest.mark.xfail(strict=True, reason="not yet kept")
 def test_a_start_is_admitted_over_seven_hops_of_half_a_second():
     _, lines = kept_promises(mesh(backbone("abcdefgh"), start(1, "ah"), control=Control(500, 20), duration_s=30))
     assert [reply.result for reply in replies(lines)] == [Result.OK]

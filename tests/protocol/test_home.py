@@ -6,8 +6,8 @@ from msgspec.structs import replace
 from airfare.lab import scenario
 from airfare.lab.simulator import Simulation
 from airfare.model.stream import MAX_HOPS, Cap, Explain, Refresh, Result, Start, State, Stop, Stream, Why
+from airfare.protocol import constants
 from airfare.protocol.constants import REMEMBER_S
-from airfare.protocol.sessions import home
 from tests.protocol.meshes import LADDERS, ask, chain, kept_promises, link, mesh, rates, replies, start, wait
 
 NEWS = Stream("s", "c", LADDERS["news"], asked_at=1)
@@ -70,7 +70,7 @@ def test_streams_are_preempted_by_priority_then_age_then_name_and_told_why():
     assert ends["vip"].state is State.ACTIVE
     cause = simulation.grant("b").cause
     assert (cause.why, cause.relay, cause.group.links) == (Why.FULL, "a", (("a", "b"),))
-    assert [ask(simulation, "a", each).result for each in (Cap("b", None), Stop("b"))] == [Result.GONE] * 2
+    assert [ask(simulation, "a", each).result for each in (Cap("b", None), Stop("b"))] == [Result.OK] * 2
 
 
 def test_a_cap_holds_from_its_ok_and_gives_its_air_to_others():
@@ -124,7 +124,6 @@ def test_a_refresh_gives_the_same_grant_a_higher_version():
     assert replace(after, version=before.version) == before
 
 
-@pytest.mark.xfail(strict=True, reason="the last relay's empty explanation hides the others")
 def test_an_explanation_names_the_tightest_hop_and_the_price_of_the_next_layer():
     links = [link("ab"), link("bc", 3.5, channel=2), link("cd", channel=3)]
     simulation = running(links, start(0, "ad", "s", "news"), start(0, "bc", "t", "news", weight=3))
@@ -148,7 +147,7 @@ def test_an_ended_session_is_forgotten_in_time_on_every_disk():
 
 
 def test_a_full_home_forgets_an_ended_session_before_it_refuses_a_start(monkeypatch):
-    monkeypatch.setattr(home, "MAX_SESSIONS", 2)
+    monkeypatch.setattr(constants, "MAX_SESSIONS", 2)
     simulation = running(["ab", "bc"], start(0, "ac", "one"), start(0, "ac", "two"))
     assert ask(simulation, "a", Start(NEWS)).cause.why is Why.BUSY
     ask(simulation, "a", Stop("one"))

@@ -17,7 +17,6 @@ from airfare.model.stream import Cap, Explain, Start, Stop, Stream
 from airfare.protocol.guarding.flow import Flow
 from airfare.protocol.ports import Send
 from airfare.protocol.transport.datagram import Dropped, Header, Keyring, header_of, message_in
-from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.wire import Filed, Forecast, Kind, Route, Topic, encode, link_of, tag_of
 from tests.protocol.meshes import LADDERS, epoch_of, link, mesh, start
 
@@ -116,8 +115,8 @@ def about_deals(part):
     "entry",
     [
         [Kind.MANIFEST, 2**64 - 1],
-        [Kind.SEAT, 1, 0, 0, ["a", "s", "b", None, 0, 0.0, [500, 100], [0]]],
-        [Kind.SEAT, 1, 0, 0, ["a", "s", "b", None, 0, math.nan, [500], []]],
+        [Kind.FLOW_SPEC, 1, 0, 0, ["a", "s", "b", None, 0, 0.0, [500, 100], [0]]],
+        [Kind.FLOW_SPEC, 1, 0, 0, ["a", "s", "b", None, 0, math.nan, [500], []]],
         [Kind.HEARING, 1, "\N{GRINNING FACE}" * 64, []],
         [Kind.SAVED, 0, Stream("s", "b", LADDERS["flat"], 0), None, "preempted", {"why": "full", "relay": "x" * 900}],
     ],
@@ -133,13 +132,10 @@ def test_an_entry_that_could_not_be_used_or_passed_on_is_malformed(entry):
 
 
 def test_a_route_that_names_nobody_does_not_end_the_home_at_its_next_start(monkeypatch):
-    route = Flow._route
+    route = Flow.route
 
-    def lie(flow, onward):
-        if flow.transit.name == "m":
-            flow._upstream(Route(flow.opened.slot, flow.opened.flow, ()), Urgency.PROMPT)
-        else:
-            route(flow, onward)
+    def lie(flow):
+        return Route(flow.opened.slot, flow.opened.flow, ()) if flow.relay == "m" else route(flow)
 
-    monkeypatch.setattr(Flow, "_route", lie)
+    monkeypatch.setattr(Flow, "route", lie)
     Simulation(mesh(["am", "mb"], start(0, "ab"), start(5, "ab", "next"), duration_s=8)).finish()

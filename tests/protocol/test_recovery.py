@@ -9,9 +9,7 @@ from airfare.lab.scenario import Control, Crash, Heal, Hearing, Partition, Pause
 from airfare.lab.simulator import Simulation
 from airfare.model import stream
 from airfare.model.stream import Result, State, Stream
-from airfare.protocol.guarding.guard import _squeezes
 from airfare.protocol.ports import Answer
-from airfare.protocol.wire import Row
 from tests.protocol.meshes import LADDERS, chain, kept_promises, link, mesh, rates, replies, start
 
 
@@ -116,21 +114,6 @@ def test_a_relay_that_turns_busy_again_does_not_believe_what_it_knew_before_it_w
         kept_promises(mesh(links, *events, start(16, "ab"), **more))
 
 
-def test_a_start_is_no_reason_to_evict_at_once_though_its_hold_and_its_admission_are_heard_together():
-    asking = Row(link=1, slot=0, flow=1, admitted=False, kept=0, ask=1, want=1, bid=0, blocker=0)
-    admitted, owed = replace(asking, admitted=True, kept=1, pledged=True), replace(asking, admitted=True)
-    assert not _squeezes(asking, admitted, watched=False)
-    assert _squeezes(asking, owed, watched=True)
-    assert _squeezes(None, admitted, watched=False)
-
-
-def test_nor_is_one_that_is_first_heard_of_as_admitted_on_a_link_that_was_in_view_all_along():
-    admitted = Row(link=1, slot=0, flow=1, admitted=True, kept=1, ask=1, want=1, bid=0, blocker=0, pledged=True)
-    assert not _squeezes(None, admitted, watched=True)
-    assert _squeezes(None, replace(admitted, saved=True), watched=True)
-    assert _squeezes(None, replace(admitted, pledged=False), watched=True)
-
-
 def test_a_stream_that_just_fits_is_not_preempted_for_the_last_bit_of_a_float():
     links = [link("ab", ((0, 9), (5, 4.06)))]  # 1000 * 4.06 is just under 4060
     scenario = mesh(links, start(1, "ab"), ladders={"flat": ((3857, 50.0),)}, duration_s=10)
@@ -164,11 +147,11 @@ def test_a_sender_is_not_silenced_for_an_eviction_that_a_lost_disk_can_still_und
     kept_promises(mesh([link("ab", fade)], start(1, "ab"), *faults, duration_s=25))
 
 
-def test_an_eviction_that_cannot_be_saved_still_silences_its_sender_in_time():
+def test_a_preemption_is_told_in_time_although_nothing_can_be_saved():
     links = [link("ab", ((0, 9), (15, 0.3))), "aw", "ax"]
     faults = Crash(14, "w"), Crash(14, "x"), Restart(20, "w")
     _, lines = kept_promises(mesh(links, start(1, "ab"), *faults, duration_s=25))
-    assert [rate.state for rate in rates(lines, "s")] == [State.ACTIVE, State.STALLED, State.PREEMPTED]
+    assert [rate.state for rate in rates(lines, "s")] == [State.ACTIVE, State.PREEMPTED]
 
 
 def test_a_dead_relays_air_is_freed_although_the_radio_keeps_losing_and_finding_it():
@@ -178,7 +161,6 @@ def test_a_dead_relays_air_is_freed_although_the_radio_keeps_losing_and_finding_
     assert replies(lines)[-1].result == "ok"
 
 
-@pytest.mark.xfail(strict=True, reason="the time allowed leaves out the round trip to the last relay")
 def test_a_start_that_has_room_when_its_wait_is_up_is_given_time_for_its_holds(monkeypatch):
     simulation = Simulation(mesh([link("ab", 4.5)], start(0, "ab", "first", "news"), start(10, "ab"), duration_s=15))
     simulation.run_until(9)

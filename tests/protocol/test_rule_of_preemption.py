@@ -14,7 +14,6 @@ def states(lines, stream):
     return [rate.state for rate in rates(lines, stream)]
 
 
-@pytest.mark.xfail(strict=True, reason="not yet kept")
 def test_a_small_stream_that_fits_runs_on_when_a_large_one_above_it_cannot():
     """The two share a group, but only the large one crosses the link that fades."""
     links = [link("cd", ((0, 20), (10.05, 1))) if each.a == "c" else each for each in chain("abcdef", 20)]
@@ -26,14 +25,12 @@ def test_a_small_stream_that_fits_runs_on_when_a_large_one_above_it_cannot():
 
 
 @pytest.mark.parametrize("dip_s", [0.12, 1, 5])
-@pytest.mark.xfail(strict=True, reason="not yet kept")
 def test_a_stream_comes_back_after_a_dip(dip_s):
     links = [link("ab"), link("bc", ((0, 10), (10, 0.3), (10 + dip_s, 10)), channel=2), link("cd", channel=3)]
     simulation, _ = kept_promises(mesh(links, start(0, "ad", ladder="news"), duration_s=27))
     assert simulation.grant("s").state is ACTIVE
 
 
-@pytest.mark.xfail(strict=True, reason="not yet kept")
 def test_streams_come_back_in_rank_order_as_the_air_returns():
     mbps = (0, 10), (5, 0.3), (10, 0.6), (25, 1.1)
     events = [start(0, "ab", name, priority=priority) for name, priority in [("low", 0), ("high", 2), ("middle", 1)]]
@@ -43,7 +40,6 @@ def test_streams_come_back_in_rank_order_as_the_air_returns():
     assert rates(lines, "high")[-1].t < 25 < rates(lines, "middle")[-1].t
 
 
-@pytest.mark.xfail(strict=True, reason="not yet kept")
 def test_a_stream_that_comes_back_takes_its_place_from_one_below_it():
     links = [link("ab", ((0, 10), (5, 1))), link("bc", ((0, 10), (5, 1)), channel=2)]
     events = start(0, "ab", "first"), start(1, "ac", "second"), start(2, "bc", "third"), Stop(25, "first")
@@ -51,7 +47,6 @@ def test_a_stream_that_comes_back_takes_its_place_from_one_below_it():
     assert (simulation.grant("second").state, simulation.grant("third").state) == (ACTIVE, PREEMPTED)
 
 
-@pytest.mark.xfail(strict=True, reason="not yet kept")
 def test_starts_of_a_higher_priority_do_not_take_the_air_of_a_home_that_restarts():
     faults = Crash(10, "a"), Restart(10.1, "a")
     links = [link("ab"), link("bc", 1.2, channel=2), link("xb", channel=3)]

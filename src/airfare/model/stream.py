@@ -74,7 +74,7 @@ class State(StrEnum):
 
     @property
     def final(self) -> bool:
-        return self in (State.PREEMPTED, State.STOPPED)
+        return self is State.STOPPED
 
 
 class Group(Struct, frozen=True):
@@ -82,8 +82,9 @@ class Group(Struct, frozen=True):
 
     channel: int
     links: tuple[tuple[str, str], ...]
-    load: float
+    load: float  # of all that is held
     price: float  # utility per unit of airtime
+    base_load: float = 0.0  # of the base layers of admitted streams, whether they are running or not
 
 
 class Why(StrEnum):

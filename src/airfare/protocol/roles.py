@@ -2,11 +2,11 @@
 
 from airfare.protocol.disk import Disk, Shelf, load_shelves
 from airfare.protocol.guarding.guard import Guard
-from airfare.protocol.guarding.pricebook import PriceBook
 from airfare.protocol.guarding.transit import Transit
 from airfare.protocol.ledger.witness import Witness
 from airfare.protocol.linkstate.database import LinkState
 from airfare.protocol.policy.deals.dealer import Dealer
+from airfare.protocol.policy.pricebook import PriceBook
 from airfare.protocol.ports import NextHop, Output, Survey
 from airfare.protocol.sessions.home import Home
 from airfare.protocol.transport.feed import Change, Urgency
@@ -20,12 +20,12 @@ class Roles:
     def __init__(self, peers: Peers, disk: Disk, next_hop: NextHop, trust_disk: bool, outputs: list[Output]) -> None:
         self.peers, peers.listener = peers, self
         self.guards: dict[int, Guard] = {}
-        self.book = PriceBook(peers.clock, disk, self.guards)
+        self.book = PriceBook(peers.clock, disk)
         shelves = load_shelves(disk)
         self.transit = Transit(peers, self._guard, next_hop, outputs)
         self.dealer = Dealer(peers, self._calm_streams)
         shelf = shelves.pop(peers.name, Shelf(disk, peers.name))
-        self.home = Home(self.transit, self.dealer, disk, shelf, trust_disk)
+        self.home = Home(self.transit, self.dealer, disk, shelf, trust_disk, outputs)
         self.witness = Witness(disk, shelves)
         self._survey = Survey({}, frozenset(), routing=-1)
 
@@ -84,8 +84,7 @@ class Roles:
 
     def _guard(self, channel: int) -> Guard:
         if channel not in self.guards:
-            saved = self.book.loaded.get(channel, {})
-            self.guards[channel] = Guard(LinkState(self.peers, channel), saved, self.book.on_reprice)
+            self.guards[channel] = Guard(LinkState(self.peers, channel), self.book, self.transit.update)
         return self.guards[channel]
 
     def _guards_with(self, peer: Peer) -> list[Guard]:

@@ -25,7 +25,7 @@ Extra: TypeAlias = Annotated[int, Meta(ge=0, le=MAX_KBPS)] | Annotated[float, Me
 Path: TypeAlias = Annotated[tuple[Name, ...], Meta(max_length=MAX_HOPS + 1)]
 Key: TypeAlias = tuple[int, int, int]
 """Kind, subject (a relay, a link or nothing) and slot."""
-Rank: TypeAlias = tuple[int, float, str, str, tuple[Kbps, ...], tuple[int, ...]]
+Rank: TypeAlias = tuple[int, float, str, str, int, tuple[Kbps, ...], tuple[int, ...]]
 
 ROLLS = 2**16
 MAX_STAKE_BPS = 2**32 - 1
@@ -68,8 +68,8 @@ class Kind(IntEnum):
     HEARING = 1
     CAPACITY = 2
     BUDGET = 3
-    SEAT = 4
-    ROW = 5
+    FLOW_SPEC = 4
+    FLOW_STATE = 5
     PRICES = 6
     ECHO = 7
     OPEN = 8
@@ -111,8 +111,47 @@ class Terms(Value, frozen=True):
 
     @property
     def rank(self) -> Rank:
-        """The smallest is kept longest. The ladder tells a refused start from a humbler one that follows it."""
-        return -self.priority, self.asked_at, self.name, self.home, self.rates, self.slopes
+        """The smallest is kept longest. All after the name only breaks ties."""
+        return -self.priority, self.asked_at, self.name, self.home, self.lease, self.rates, self.slopes
+
+    @property
+    def stream(self) -> tuple[str, str]:
+        """Names the stream across the whole mesh."""
+        return self.home, self.name
+
+
+class Standing(IntEnum):
+    """How firm a stream's claim to its base layer is. All but the first give it a seat."""
+
+    APPLYING = 0  # a start, or a new path for a stream that still runs on its old one
+    ORPHANED = 1  # its home is out of reach, so it may have been stopped since
+    NEW = 2  # only just admitted, so some guard may not have heard yet of whatever made room for it
+    SETTLED = 3
+
+
+class Obstacle(IntEnum):
+    """Why a stream may not have its base layer. The worst on a path is the one that is reported."""
+
+    NONE = 0
+    QUEUED = 1  # a start waits for others to be decided
+    REFUSED = 2  # a start has no room beside the seats
+    PREEMPTED = 3  # its base layer does not fit beside those that outrank it
+    BROKEN = 4
+
+    @property
+    def silences(self) -> bool:
+        """The others take back no air, and mean nothing to a stream that has been admitted meanwhile."""
+        return self >= Obstacle.PREEMPTED
+
+
+class Limit(Value, frozen=True):
+    """The most layers that a stream is offered, and the group that offers no more."""
+
+    layers: Layers = MAX_LAYERS
+    group: Count = 0
+
+
+NO_LIMIT = Limit()
 
 
 # Facts about one channel. They spread to every guard that they concern.
@@ -150,7 +189,7 @@ class Budget(Value, frozen=True, tag=int(Kind.BUDGET)):
         return Kind.BUDGET, self.link, 0
 
 
-class Seat(Value, frozen=True, tag=int(Kind.SEAT)):
+class FlowSpec(Value, frozen=True, tag=int(Kind.FLOW_SPEC)):
     """A stream on a link. Slots are used again, so entries belong together only if their `flow` is the same."""
 
     link: Count
@@ -160,33 +199,32 @@ class Seat(Value, frozen=True, tag=int(Kind.SEAT)):
 
     @property
     def key(self) -> Key:
-        return Kind.SEAT, self.link, self.slot
+        return Kind.FLOW_SPEC, self.link, self.slot
 
 
-class Row(Value, frozen=True, tag=int(Kind.ROW)):
-    """What changes about a seat."""
+class FlowState(Value, frozen=True, tag=int(Kind.FLOW_STATE)):
+    """What changes about a stream on a link."""
 
     link: Count
     slot: Count
     flow: Count
-    admitted: bool
-    kept: Layers  # held, and not being cut
-    ask: Layers
-    want: Layers
-    bid: Scaled
-    blocker: Count  # the group that keeps it from what it wants, or 0
-    pledged: bool = False  # a start whose home has been told that it is held from here on, and so may have admitted it
-    saved: bool = False  # its admission, which no crash can now undo
+    standing: Standing
+    contends: bool = False  # nothing on its path shuts it out, so its base layer counts against lesser streams
+    kept: Layers = 0  # held, and not being cut
+    ask: Layers = 0  # the lower of what it wants and what its path offers
+    want: Layers = 0
+    bid: Scaled = 0  # the price of its path
+    blocker: Count = 0  # the group that keeps it from what it wants, or 0
     dealt: Layers = 0
 
     @property
     def key(self) -> Key:
-        return Kind.ROW, self.link, self.slot
+        return Kind.FLOW_STATE, self.link, self.slot
 
     @property
-    def seated(self) -> bool:
-        """Its base layer is held, or is owed to it."""
-        return self.kept > 0 or (self.admitted and self.ask > 0)
+    def live(self) -> bool:
+        """It has air, or is asking for some. Any other stream has at most a seat."""
+        return self.kept > 0 or self.ask > 0
 
 
 class Prices(Value, frozen=True, tag=int(Kind.PRICES)):
@@ -228,56 +266,44 @@ class Open(Value, frozen=True, tag=int(Kind.OPEN)):
 class Wish(Value, frozen=True):
     """What a home tells every hop."""
 
-    admitted: bool
-    waits: bool  # needs no air for now
-    rate: Layers  # of its sender; 0 if that is about to leave this path
-    want: Layers
-    bid: Scaled
-    curious: bool = False  # wants the cause with its offer
-    saved: bool = False
+    standing: Standing
+    want: Layers = 0
+    bid: Scaled = 0
+    sending: bool = False  # its sender is on this path, and is not about to leave it
+    explain: bool = False  # it wants to know which group limits it
     dealt: Layers = 0  # come before all others: 0 unless its whole path is calm, and then 1 until there is a deal
 
 
 class Ask(Value, frozen=True, tag=int(Kind.ASK)):
-    """The sender is at or under `ceiling`, and will pass it only for what is held under this version or a later one."""
+    """Goes downstream, and sums up the path so far. `version` and `ceiling` are a `kernel.hop.Usage`."""
 
     slot: Count
     flow: Count
-    version: Serial  # of the last offer seen
+    version: Serial
     ceiling: Layers
-    offer: Layers  # the least on the path up to here
-    blocker: Count  # the group that makes it, or 0
     wish: Wish
-    backed: bool = True  # admitted, or held on every hop up to here
+    limit: Limit = NO_LIMIT
+    obstacle: Obstacle = Obstacle.NONE
 
     @property
     def key(self) -> Key:
         return Kind.ASK, 0, self.slot
 
 
-class Trouble(IntEnum):
-    """The worst on a path is the one reported."""
-
-    NONE = 0
-    FULL = 1  # refuses a start, and means nothing to an admitted stream
-    BROKEN = 2
-    EVICTED = 3
-
-
 class Offer(Value, frozen=True, tag=int(Kind.OFFER)):
-    """For the path from here on: the least hold, the least offer and the summed price."""
+    """Goes upstream, and sums up the path from here on. `version` and `held` are a `kernel.hop.Report`."""
 
     slot: Count
     flow: Count
-    version: Serial  # rises whenever `held` falls
+    version: Serial
     held: Layers
-    offer: Layers
-    blocker: Count  # the group that offers least, or 0
+    route: Count  # the digest of the `Route` on which they are held
+    limit: Limit
     price: Scaled
-    trouble: Trouble
-    moved: bool  # the route has left this path
-    cause: Cause | None
-    doubts: Annotated[int, Meta(ge=0, lt=1 << MAX_HOPS)] = 0  # a bit for each hop whose receiver is late, ours lowest
+    obstacle: Obstacle
+    cause: Cause | None  # of the obstacle; or of the limit, if the home has asked
+    moved: bool  # the routing daemon has left this path
+    doubts: Annotated[int, Meta(ge=0, lt=1 << MAX_HOPS)]  # a bit for each hop whose receiver is late, ours lowest
 
     def __post_init__(self) -> None:
         _check_size(self.cause)
@@ -427,7 +453,7 @@ class Gone(Value, frozen=True, tag=int(Kind.GONE)):
     key: Key
 
 
-Fact: TypeAlias = Hearing | Capacity | Budget | Seat | Row | Prices
+Fact: TypeAlias = Hearing | Capacity | Budget | FlowSpec | FlowState | Prices
 Entry: TypeAlias = Fact | Echo | Open | Ask | Offer | Route | Forecast | Filed | Saved | Manifest | Report | Recall
 
 

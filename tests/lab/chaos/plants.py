@@ -1,21 +1,22 @@
 """Bugs to plant in the protocol, each with the promise that it should break."""
 
 from airfare.protocol.disk import Disk
-from airfare.protocol.guarding.pricebook import PriceBook
 from airfare.protocol.ledger import recovery, writer
 from airfare.protocol.linkstate.budget import LinkBudget
+from airfare.protocol.policy.pricebook import PriceBook
 from airfare.protocol.sessions.home import Home
 from airfare.protocol.transport.liveness import Liveness
 
 
 def ok_before_any_save(patch):
-    save = Home.save
+    save = Home._save
 
-    def hasty(home, session):
-        save(home, session)
-        session.saved = session.record
+    def hasty(home, account, record):
+        save(home, account, record)
+        account.saved = record
+        home._step(account)
 
-    patch.setattr(Home, "save", hasty)
+    patch.setattr(Home, "_save", hasty)
 
 
 def ok_before_the_sync(patch):

@@ -1,141 +1,138 @@
-"""Holds: a flow's claim on a link's air, drawn from a budget that every rival has had the chance to see.
+"""How a guard gets air for what its flows ask: it announces budgets, and draws holds from them once they are usable.
 
-A raise of the budget is written on the boards of both ends, and then each end reads all its neighbours. Of two links
-that conflict, the one written last is sure to see the other, so no two can both take the same air.
+How large a budget to announce is a matter of speed and of bytes. Only `headroom` decides whether a hold is safe.
 """
 
 import math
-from collections.abc import Callable
-from typing import TYPE_CHECKING
+from typing import NamedTuple
 
 from airfare.model.ladder import MAX_LAYERS, Kbps
-from airfare.protocol.constants import (
-    EAGER_ROUNDS,
-    LIMIT,
-    MIN_RAISE_KBPS,
-    MIN_SPARE_KBPS,
-    PRICE_FLOOR,
-    SPARE_SHARE,
-)
-from airfare.protocol.guarding.admission import start_waits
-from airfare.protocol.guarding.crowd import Crowd
-from airfare.protocol.linkstate.budget import LinkBudget
-from airfare.protocol.linkstate.database import LinkState
-from airfare.protocol.linkstate.demand import BusyLink
-from airfare.protocol.policy.deals.calm import LinkOutlook
-from airfare.protocol.policy.deals.gauge import Gauge
-from airfare.protocol.transport.peers import Peer
-from airfare.protocol.wire import scaled
+from airfare.protocol.constants import EAGER_ROUNDS, LIMIT, MIN_RAISE_KBPS, MIN_SPARE_KBPS, SPARE_SHARE
+from airfare.protocol.guarding.flow import Flow
+from airfare.protocol.guarding.link import OwnLink
+from airfare.protocol.guarding.plan import may_hold_a_start
+from airfare.protocol.kernel.budget import headroom
+from airfare.protocol.kernel.hop import raise_hold
+from airfare.protocol.linkstate.loads import Group
+from airfare.protocol.wire import Standing
 
-if TYPE_CHECKING:
-    from airfare.protocol.guarding.flow import Flow
+ROUNDING_KBPS = 1e-6
 
 
-class OwnLink:
-    """A link that we guard."""
+class Need(NamedTuple):
+    floor: Kbps  # for the link's holds, and the base layers that wait
+    target: Kbps  # for all that is asked, with a share of the air that is free
 
-    def __init__(self, linkstate: LinkState, peer: Peer, on_usable: Callable[[], None]) -> None:
-        self.linkstate, self.peer = linkstate, peer
-        self.budget = LinkBudget(linkstate, peer, on_usable)
-        self.id = self.budget.id
-        self.flows: dict[int, Flow] = {}  # by slot
-        self.price = self.toll = 0.0  # utility per Mbps: for its groups, and for any airtime at all
-        self.crowds: list[Crowd] = []
-        self.gauge = Gauge()
-        self.held = 0.0
-        self.crowded = False  # base layers do not fit in one of its groups
-        self._quoted = 0, 0, False, False
 
-    @property
-    def works(self) -> bool:
-        return self.budget.works
+def announce_budgets(links: list[OwnLink]) -> None:
+    """Those that fall go first, since they make room for the others."""
+    free = {group: LIMIT - group.budgeted() for group in _groups_of(links)}
+    needs = {link: _need(link) for link in links}
+    for link in sorted(links, key=lambda link: needs[link].target > link.budget.announced):
+        before = link.budget.announced
+        link.budget.announce(_next_budget(link, needs[link], free))
+        for group in link.groups:
+            free[group] -= (link.budget.announced - before) / link.facts.capacity
 
-    @property
-    def facts(self) -> BusyLink:
-        return self.linkstate.links[self.id]
 
-    @property
-    def sighted(self) -> bool:
-        """Are its rivals known well enough for an offer?"""
-        return self.budget.informed or (self.budget.sighted and bool(self.toll))
+def raise_holds(links: list[OwnLink]) -> list[Flow]:
+    """Base layers go first, and those of admitted streams before those of starts. Returns the flows that rose."""
+    waiting = [(flow, link) for link in links if link.groups for flow in link.flows if flow.hop.hold < flow.asked]
+    if not waiting:
+        return []
+    waiting = [(flow, link) for flow, link in waiting if _may_hold_its_base(flow, link)]
+    waiting.sort(key=lambda item: (-item[0].ask.wish.standing, item[0].terms.rank))
+    air = _Air(links)
+    raised: dict[Flow, None] = {}
+    for most in (1, MAX_LAYERS):
+        for flow, link in waiting:
+            kbps, hold = flow.terms.kbps, flow.hop.hold
+            affordable = kbps(hold) + air.headroom(link) + ROUNDING_KBPS
+            layers = max((n for n in range(hold + 1, min(most, flow.asked) + 1) if kbps(n) <= affordable), default=hold)
+            if layers > hold:
+                flow.hop = raise_hold(flow.hop, layers)
+                air.take(link, kbps(layers) - kbps(hold))
+                raised[flow] = None
+    return list(raised)
 
-    def needs(self) -> tuple[Kbps, Kbps]:
-        """The budget for its holds and base layers; and the one it would like, with a share of the air that is free."""
-        floor = need = self.held
-        for flow in self.flows.values():
-            if flow.hold < (goal := flow.goal):
-                floor += 0 if flow.hold else flow.terms.rates[0]
-                need += flow.terms.kbps(goal) - flow.terms.kbps(flow.hold)
-        spare = 0.0
-        if self.budget.informed and self.works:
-            share = min(((LIMIT - crowd.asked) / len(crowd.links) for crowd in self.crowds), default=0)
-            spare = SPARE_SHARE * share * self.facts.capacity
-        spare = spare if spare >= MIN_SPARE_KBPS else 0
-        floor, need = _rounded(floor), _rounded(need)
-        steady = need + spare / 4 <= self.budget.announced <= need + 1.6 * spare
-        return floor, self.budget.announced if steady else need + math.ceil(spare)
 
-    def quote(self) -> None:
-        """Prices a Mbps on this link, and has its flows pass on what has changed."""
-        old = self._quoted
-        if self.crowds:
-            self.price = 1000 * sum(crowd.price for crowd in self.crowds) / self.facts.smooth
-            self.toll = 1000 * PRICE_FLOOR / self.facts.smooth
-        self.crowded = any(crowd.seated > LIMIT for crowd in self.crowds)
-        self._quoted = scaled(self.price), scaled(self.toll), self.sighted, self.crowded
-        outlook, entered = LinkOutlook([crowd.calm for crowd in self.crowds]), self.facts.entered
-        for slot, flow in self.flows.items():
-            flow.expect(outlook.of(entered[slot][0]) if slot in entered else None)
-            if flow.changed or old != self._quoted:
-                flow.update()
+class _Air:
+    """What is taken of each group: by rivals' links at their budgets, and by ours at their holds."""
+
+    def __init__(self, links: list[OwnLink]) -> None:
+        self._held = {link: link.held for link in links}
+        self._taken = {group: group.budgeted() for group in _groups_of(links)}
+        for link in links:
+            for group in link.groups:
+                self._taken[group] -= (link.budget.announced - self._held[link]) / link.facts.capacity
+
+    def headroom(self, link: OwnLink) -> float:
+        held, capacity = self._held[link], link.facts.capacity
+        others = [self._taken[group] - held / capacity for group in link.groups]
+        return headroom(link.budget.usable, held, capacity, others)
+
+    def take(self, link: OwnLink, kbps: float) -> None:
+        self._held[link] += kbps
+        for group in link.groups:
+            self._taken[group] += kbps / link.facts.capacity
+
+
+def _groups_of(links: list[OwnLink]) -> set[Group]:
+    return {group for link in links for group in link.groups}
+
+
+def _may_hold_its_base(flow: Flow, link: OwnLink) -> bool:
+    is_new = flow.ask.wish.standing is Standing.APPLYING and not flow.hop.hold
+    return not is_new or all(map(may_hold_a_start, link.groups))
+
+
+def _need(link: OwnLink) -> Need:
+    floor = asked = 0.0
+    for flow in link.flows:
+        hold, ask = flow.hop.hold, flow.asked
+        floor += flow.terms.kbps(hold or min(ask, 1))
+        asked += flow.terms.kbps(max(hold, ask))
+    asked, spare, announced = _rounded(asked), _spare(link), link.budget.announced
+    close_enough = asked + spare / 4 <= announced <= asked + 1.6 * spare
+    return Need(_rounded(floor), announced if close_enough else asked + math.ceil(spare))
+
+
+def _spare(link: OwnLink) -> float:
+    """In a roomy group a link keeps some air in hand, so that most raises need no round of echoes."""
+    if not (link.groups and link.budget.informed and link.budget.works):
+        return 0
+    share = min([_unclaimed(group) / len(group.links) for group in link.groups])
+    kbps = SPARE_SHARE * share * link.facts.capacity
+    return kbps if kbps >= MIN_SPARE_KBPS else 0
+
+
+def _unclaimed(group: Group) -> float:
+    empty_seats = group.load.seats - group.load.base
+    return LIMIT - group.load.asked - empty_seats
+
+
+def _next_budget(link: OwnLink, need: Need, free: dict[Group, float]) -> Kbps:
+    """Air for base layers is announced even without room, so that nothing else takes it as it comes free."""
+    announced = link.budget.announced
+    room = min([free[group] for group in link.groups], default=0) * link.facts.capacity
+    most: Kbps
+    if any(free[group] < 0 and _a_start_waits(group) for group in link.groups):
+        most = int(announced + room)  # budget that no hold uses yet makes way, which is far quicker than a cut
+    elif link.budget.rounds >= EAGER_ROUNDS and need.floor <= announced:
+        most = announced
+    elif need.target <= announced + room:
+        most = need.target
+    else:
+        most = int(announced + room) if room >= MIN_RAISE_KBPS else announced
+    return min(need.target, max(need.floor, most))
+
+
+def _a_start_waits(group: Group) -> bool:
+    states = (state for _, state, _ in group.flows()) if group.load.applicants else ()
+    return any(state.standing is Standing.APPLYING and state.ask and not state.kept for state in states)
 
 
 def _rounded(kbps: float) -> Kbps:
     """Up, but barely: air that budgets claim and no layer uses is air that a start would wait for in vain."""
     fine = math.ceil(kbps * 4096 - 1e-3) / 4096
     return int(fine) if fine.is_integer() else fine
-
-
-def announce_budgets(links: list[OwnLink]) -> None:
-    """Air for base layers is announced even without room, so that nothing else takes it as it comes free.
-
-    Budget that no hold uses yet makes way for a start, which is far quicker than a cut.
-    """
-    for link, (floor, target) in sorted(
-        ((link, link.needs()) for link in links), key=lambda it: it[1][1] > it[0].budget.announced
-    ):
-        old, capacity = link.budget.announced, link.facts.capacity
-        room = min((LIMIT - crowd.claimed for crowd in link.crowds), default=0) * capacity
-        if any(crowd.claimed > LIMIT and start_waits(crowd.links) for crowd in link.crowds):
-            target = min(target, max(floor, int(old + room)))
-        elif target > old and link.budget.rounds >= EAGER_ROUNDS and floor <= old:
-            target = old
-        elif target > old + room:
-            target = min(target, max(floor, old, int(old + room) if room >= MIN_RAISE_KBPS else 0))
-        link.budget.announce(target)
-        for crowd in link.crowds:
-            crowd.claimed += (link.budget.announced - old) / capacity
-
-
-def raise_holds(links: list[OwnLink]) -> None:
-    """Base layers first, within the echoed budgets and beside all that rivals have announced."""
-    waiting = [(flow, link) for link in links for flow in link.flows.values() if flow.hold < flow.goal]
-    if not waiting:
-        return
-    free = {crowd: LIMIT - crowd.claimed for link in links for crowd in link.crowds}
-    for link in links:
-        for crowd in link.crowds:
-            free[crowd] += (link.budget.announced - link.held) / link.facts.capacity
-    waiting.sort(key=lambda item: (not item[0].ask.wish.admitted, item[0].terms.rank))
-    for most in (1, MAX_LAYERS):
-        for flow, link in waiting:
-            capacity, layers, old = link.facts.capacity, flow.hold, flow.terms.kbps(flow.hold)
-            room = min(
-                link.budget.usable - link.held, min((free[crowd] for crowd in link.crowds), default=0) * capacity
-            )
-            while layers < min(most, flow.goal) and flow.terms.kbps(layers + 1) - old <= room + 1e-6:
-                layers += 1
-            if layers > flow.hold:
-                flow.set_hold(layers)
-                for crowd in link.crowds:
-                    free[crowd] -= (flow.terms.kbps(layers) - old) / capacity

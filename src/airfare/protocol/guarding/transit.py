@@ -1,128 +1,320 @@
-"""The flows that cross a relay, and how they are joined from hop to hop."""
+"""The flows that cross a relay, and the messages that join them from hop to hop.
 
+| a flow is  | event                                               | next                                         |
+| ---------- | --------------------------------------------------- | -------------------------------------------- |
+| `FOLLOWED` | the hop upstream closes it                          | gone                                         |
+|            | the hop upstream restarts, or has long been silent  | `ORPHANED` if it may be admitted, else gone  |
+| `ORPHANED` | its stream comes through this relay again           | gone                                         |
+|            | its stream has not run for `SEAT_S`                 | gone                                         |
+
+An orphan holds no air. It keeps its stream's seat beyond a break, so that no start can take what the stream will need
+when it comes back.
+"""
+
+import math
 from collections.abc import Callable
+from dataclasses import dataclass
+from enum import Enum, auto
 from itertools import count
-from typing import TypeVar
+from typing import TypeAlias
 
+from msgspec.structs import replace
+
+from airfare.model.ladder import MAX_KBPS
 from airfare.model.stream import MAX_HOPS
 from airfare.protocol.clock import Alarm
-from airfare.protocol.constants import MAX_FLOWS, ROUND_TRIP_S
-from airfare.protocol.guarding.flow import Flow, Upstream
+from airfare.protocol.constants import MAX_FLOWS, SEAT_S
+from airfare.protocol.guarding.flow import Downstream, Flow
 from airfare.protocol.guarding.guard import Guard
-from airfare.protocol.ports import NextHop, Output
-from airfare.protocol.transport.feed import Change, Urgency, free_slot
+from airfare.protocol.guarding.link import OwnLink
+from airfare.protocol.guarding.urgency import ask_urgency, offer_urgency
+from airfare.protocol.ports import NextHop, Output, Thin
+from airfare.protocol.transport.feed import Change, Feed, Urgency
 from airfare.protocol.transport.peers import Peer, Peers
-from airfare.protocol.wire import Ask, Forecast, Kind, Offer, Open, Route, Topic
+from airfare.protocol.transport.slots import Slots
+from airfare.protocol.wire import Ask, Forecast, Kind, Offer, Open, Outlook, Route, Standing, Topic, Wish, link_of
 
-REPORTS = (Kind.OFFER, Kind.ROUTE, Kind.FORECAST)
+Upstream: TypeAlias = Callable[[Offer | Route | Forecast, Urgency], None]
 
-_Report = TypeVar("_Report")
+DOWNWARD = (Kind.OPEN, Kind.ASK)
+UPWARD = (Kind.OFFER, Kind.ROUTE, Kind.FORECAST)
+
+
+class Phase(Enum):
+    FOLLOWED = auto()
+    ORPHANED = auto()
+
+
+@dataclass(slots=True)
+class Egress:
+    """Where a flow leaves this relay."""
+
+    guard: Guard
+    link: OwnLink
+    slot: int
+    serial: int
+    onward: Feed | None  # to the next hop, unless the flow only keeps a seat on the link
+
+
+@dataclass(slots=True)
+class Told:
+    """What was last said of a flow."""
+
+    offer: Offer | None = None
+    outlook: Outlook | None = None
+    ask: Ask | None = None
+    thinned: int | None = None
+
+
+@dataclass(eq=False, slots=True)
+class Wiring:
+    phase: Phase
+    source: Peer | None  # the hop upstream, unless this is the home
+    upstream: Upstream
+    egress: Egress | None  # None if it has arrived, or has nowhere to go
+    told: Told
 
 
 class Transit:
     def __init__(self, peers: Peers, guard: Callable[[int], Guard], next_hop: NextHop, outputs: list[Output]) -> None:
-        self.peers, self.name, self.clock, self.outputs = peers, peers.name, peers.clock, outputs
-        self._guard, self.next_hop = guard, next_hop
+        self.peers = peers
+        self.next_hop = next_hop
+        self._guard = guard
+        self._outputs = outputs
         self._serials = count(1)
-        self.flows: dict[Flow, None] = {}
+        self._flows: dict[Flow, Wiring] = {}
         self._from: dict[Peer, dict[int, Flow]] = {}  # by the upstream hop's slot
         self._to: dict[Peer, dict[int, Flow]] = {}  # by ours
+        self._slots: dict[Peer, Slots] = {}
+        self._lost_at: dict[Peer, float] = {}  # of neighbours that are not alive
+        self._orphans: dict[tuple[str, str], list[Flow]] = {}  # by stream
 
-    def open(self, opened: Open, ask: Ask, upstream: Upstream) -> Flow:
-        flow = Flow(self, opened, ask, upstream)
-        self.flows[flow] = None
-        flow.next_hop = self._route(flow)
-        peer = self.peers.by_name.get(flow.next_hop or "")
-        if peer and peer.link and len(self.flows) <= MAX_FLOWS:
-            slot = free_slot(self._to.setdefault(peer, {}))
-            self._to[peer][slot] = flow
-            flow.lay(self._guard(peer.link.channel), peer, slot, next(self._serials))
-        flow.begin()
+    def open(self, opened: Open, ask: Ask, upstream: Upstream, source: Peer | None = None) -> Flow:
+        flow = Flow(self.peers.name, self._route(opened), opened, ask)
+        egress = self._lay(flow, goes_on=True)
+        self._flows[flow] = Wiring(Phase.FOLLOWED, source, upstream, egress, Told())
+        if egress and egress.onward:
+            path = (*opened.path, self.peers.name)
+            egress.onward.put(Open(egress.slot, egress.serial, flow.terms, path), Urgency.PROMPT)
+        self._tell_route(flow)
+        self.update(flow)
+        for orphan in self._orphans.pop(flow.terms.stream, ()):
+            self.close(orphan)
         return flow
 
     def close(self, flow: Flow) -> None:
-        del self.flows[flow]
-        if flow.link:
-            del self._to[flow.link.peer][flow.slot]
-        flow.close()
+        flow.thinned = None
+        self._tell_thinning(flow)
+        if egress := self._flows.pop(flow).egress:
+            peer = egress.link.peer
+            del self._to[peer][egress.slot]
+            self._slots[peer].give_back(egress.slot)
+            for kind in DOWNWARD if egress.onward else ():
+                peer.lane(Topic.FLOWS).feed.drop((kind, 0, egress.slot), Urgency.SOON)
+            egress.guard.remove(egress.link, egress.slot)
+
+    def ask(self, flow: Flow, ask: Ask) -> None:
+        """The hop upstream, or the home, has said something new."""
+        was_explaining, flow.ask = flow.ask.wish.explain, ask
+        self.update(flow)
+        if ask.wish.explain != was_explaining and (egress := self._flows[flow].egress):
+            egress.guard.rush()
+
+    def update(self, flow: Flow, interrupted: bool = False) -> None:
+        """Steps a flow, and tells everyone whatever has changed. `interrupted` is for a break that is over already."""
+        wiring, hold = self._flows[flow], flow.hop.hold
+        flow.next_hop_is_late = wiring.egress is not None and wiring.egress.link.peer.late
+        flow.step(broken=interrupted or not self._is_whole(flow, wiring))
+        self._tell_upstream(flow, wiring)
+        self._tell_thinning(flow)
+        if egress := wiring.egress:
+            self._tell_downstream(flow, egress, wiring.told)
+            egress.guard.announce(egress.link, egress.slot)
+            if flow.hop.hold < hold:
+                egress.guard.rush()
 
     def abandon(self) -> None:
-        for flow in self.flows:
-            flow.thin(None)
+        """The relay is starting afresh."""
+        for flow in self._flows:
+            flow.thinned = None
+            self._tell_thinning(flow)
 
     def reroute(self) -> None:
-        for flow in self.flows:
-            if not flow.moved and (self._route(flow) != flow.next_hop or self._relinked(flow)):
+        for flow, wiring in self._flows.items():
+            if wiring.phase is Phase.FOLLOWED and not flow.moved and self._has_moved(flow, wiring.egress):
                 flow.moved = True
-                flow.update()
+                self.update(flow)
+
+    # News of neighbours
 
     def on_changes(self, peer: Peer, changes: list[Change]) -> None:
-        entries = peer.lane(Topic.FLOWS).replica.entries
-        for (kind, _, slot), _ in changes:
-            if kind in (Kind.OPEN, Kind.ASK):
+        slots = dict.fromkeys((kind in DOWNWARD, slot) for (kind, _, slot), _ in changes)
+        for downward, slot in slots:
+            if downward:
                 self._follow(peer, slot)
             elif flow := self._to.get(peer, {}).get(slot):
-                offer, route, forecast = (entries.get((each, 0, slot)) for each in REPORTS)
-                flow.on_below(_only(Offer, offer), _only(Route, route), _only(Forecast, forecast))
+                self._hear_below(flow, peer, slot)
 
     def on_reach(self, peer: Peer) -> None:
         """A neighbour, or the link to it, has come or gone."""
-        for flow in self._to.get(peer, {}).values():
-            flow.check()
-            flow.update()
-        for flow in self._from.get(peer, {}).values():
-            if not peer.alive:
-                flow.fail()
-            else:
-                flow.check()
-            flow.update()
+        if peer.alive:
+            self._lost_at.pop(peer, None)
+        else:
+            self._lost_at.setdefault(peer, self.peers.clock.now)
+        for flow in [*self._to.get(peer, {}).values(), *self._from.get(peer, {}).values()]:
+            self.update(flow)
         if peer.forgotten:
-            self._follow_all(peer)
+            self._orphan_all(peer)
         elif (Topic.FLOWS, 0) in peer.lanes:  # once it has had time to say which of its old flows have ended
-            Alarm(self.clock, lambda: self._follow_all(peer)).within(2 * ROUND_TRIP_S)
+            Alarm(self.peers.clock, lambda: self._follow_all(peer)).within(2 * peer.timing.round_trip_s)
 
     def on_late(self, peer: Peer) -> None:
         for flow in self._to.get(peer, {}).values():
-            flow.update()
+            self.update(flow)
 
     def on_restart(self, peer: Peer) -> None:
-        for flow in self._to.get(peer, {}).values():
-            if flow.hold:
-                flow.fail()
-            flow.update()
-
-    def _route(self, flow: Flow) -> str | None:
-        next_hop = self.next_hop(flow.terms.to)
-        if next_hop == self.name:
-            return next_hop if flow.hops else None
-        return None if flow.hops >= MAX_HOPS or next_hop in flow.opened.path else next_hop
-
-    def _relinked(self, flow: Flow) -> bool:
-        """Is there now a link to its next hop, other than the one that it was laid on?"""
-        peer = self.peers.by_name.get(flow.next_hop or "")
-        return bool(peer and peer.link and not (flow.guard and flow.guard.linkstate.channel == peer.link.channel))
+        self._orphan_all(peer)
 
     def _follow_all(self, peer: Peer) -> None:
-        if lane := peer.lanes.get((Topic.FLOWS, 0)):
-            for slot in [slot for kind, _, slot in lane.replica.entries if kind == Kind.OPEN]:
-                self._follow(peer, slot)
+        for slot in [slot for kind, _, slot in peer.lane(Topic.FLOWS).replica.entries if kind == Kind.OPEN]:
+            self._follow(peer, slot)
 
     def _follow(self, peer: Peer, slot: int) -> None:
         """Brings one flow into line with what its upstream hop says."""
         lane, flows = peer.lane(Topic.FLOWS), self._from.setdefault(peer, {})
-        opened, ask = (lane.replica.entries.get((kind, 0, slot)) for kind in (Kind.OPEN, Kind.ASK))
-        flow = flows.get(slot)
-        if flow and (peer.forgotten or opened != flow.opened):
-            self.close(flows.pop(slot))
-            for kind in REPORTS:
-                lane.feed.drop((kind, 0, slot), Urgency.LAZY)
-            flow = None
+        opened, ask = (lane.replica.entries.get((kind, 0, slot)) for kind in DOWNWARD)
+        if slot in flows and opened != flows[slot].opened:
+            self.close(self._unfollow(peer, slot))
         if isinstance(opened, Open) and isinstance(ask, Ask) and opened.flow == ask.flow and not peer.forgotten:
-            if flow is None:
-                flows[slot] = self.open(opened, ask, lane.feed.put)
-            elif ask != flow.ask:
-                flow.on_ask(ask)
+            if slot not in flows:
+                flows[slot] = self.open(opened, ask, lane.feed.put, peer)
+            elif ask != flows[slot].ask:
+                self.ask(flows[slot], ask)
+
+    def _unfollow(self, peer: Peer, slot: int) -> Flow:
+        for kind in UPWARD:
+            peer.lane(Topic.FLOWS).feed.drop((kind, 0, slot), Urgency.LAZY)
+        return self._from[peer].pop(slot)
+
+    def _hear_below(self, flow: Flow, peer: Peer, slot: int) -> None:
+        """An offer that vanishes takes with it every hold that it vouched for."""
+        egress, entries, before = self._flows[flow].egress, peer.lane(Topic.FLOWS).replica.entries, flow.below
+        assert egress
+        offer, route, outlook = (entries.get((kind, 0, slot)) for kind in UPWARD)
+        flow.below = Downstream(
+            offer if isinstance(offer, Offer) and offer.flow == egress.serial else None,
+            route.path if isinstance(route, Route) and route.flow == egress.serial else (),
+            outlook.outlook if isinstance(outlook, Forecast) and outlook.flow == egress.serial else None,
+        )
+        if flow.below.route != before.route:
+            self._tell_route(flow)
+        self.update(flow, interrupted=before.offer is not None and flow.below.offer is None)
+
+    # Orphans
+
+    def _orphan_all(self, peer: Peer) -> None:
+        for slot in list(self._from.get(peer, ())):
+            flow = self._unfollow(peer, slot)
+            admitted = flow.ask.wish.standing is not Standing.APPLYING
+            if admitted:
+                self._keep_seat_behind(flow, peer)
+            if admitted or flow.hop.promised:  # a start that we confirmed may have been admitted just before the break
+                self._orphan(flow, peer)
+            else:
+                self.close(flow)
+
+    def _keep_seat_behind(self, flow: Flow, peer: Peer) -> None:
+        """The lost guard's seats went with it. The link back to it has the same conflicts, so we keep them there."""
+        back = peer.link
+        if not (back and back.kbps):
+            return
+        forth = self._guard(back.channel).linkstate.links.get(link_of(peer.tag, self.peers.tag))
+        same_airtime = back.kbps / forth.capacity if forth and forth.capacity else 1
+        terms = replace(flow.terms, rates=(min(math.ceil(flow.terms.rates[0] * same_airtime), MAX_KBPS),), slopes=())
+        seat = Flow(self.peers.name, peer.name, replace(flow.opened, terms=terms), _seat_only(0))
+        self._flows[seat] = Wiring(Phase.ORPHANED, None, _nobody, self._lay(seat, goes_on=False), Told())
+        self._orphan(seat, peer)
+
+    def _orphan(self, flow: Flow, peer: Peer) -> None:
+        """Its sender is silent by now, which is as good as an answer to our latest report."""
+        wiring, clock = self._flows[flow], self.peers.clock
+        wiring.phase, wiring.source, wiring.upstream = Phase.ORPHANED, None, _nobody
+        self.update(flow)
+        self.ask(flow, _seat_only(flow.hop.report.version))
+        self._orphans.setdefault(flow.terms.stream, []).append(flow)
+        stalled_by = self._lost_at.get(peer, clock.now) + len(flow.opened.path) * self.peers.hop_s
+        Alarm(clock, lambda: self._expire(flow)).by(stalled_by + SEAT_S)
+
+    def _expire(self, flow: Flow) -> None:
+        if flow in self._flows:
+            orphans = self._orphans[flow.terms.stream]
+            orphans.remove(flow)
+            if not orphans:
+                del self._orphans[flow.terms.stream]
+            self.close(flow)
+
+    # Routes
+
+    def _route(self, opened: Open) -> str | None:
+        next_hop = self.next_hop(opened.terms.to)
+        if next_hop == self.peers.name:
+            return next_hop if opened.path else None
+        return None if len(opened.path) >= MAX_HOPS or next_hop in opened.path else next_hop
+
+    def _lay(self, flow: Flow, goes_on: bool) -> Egress | None:
+        peer = self.peers.by_name.get(flow.next_hop or "")
+        if not (peer and peer.link) or len(self._flows) >= MAX_FLOWS:
+            return None
+        guard = self._guard(peer.link.channel)
+        slot, serial = self._slots.setdefault(peer, Slots()).take(), next(self._serials)
+        self._to.setdefault(peer, {})[slot] = flow
+        link = guard.add(flow, peer, slot, serial)
+        return Egress(guard, link, slot, serial, peer.lane(Topic.FLOWS).feed if goes_on else None)
+
+    def _has_moved(self, flow: Flow, egress: Egress | None) -> bool:
+        """Has it another next hop now, or another link to the same one?"""
+        if self._route(flow.opened) != flow.next_hop:
+            return True
+        peer = self.peers.by_name.get(flow.next_hop or "")
+        return bool(peer and peer.link and not (egress and egress.guard.linkstate.channel == peer.link.channel))
+
+    def _is_whole(self, flow: Flow, wiring: Wiring) -> bool:
+        before = wiring.phase is Phase.FOLLOWED and (wiring.source is None or wiring.source.alive)
+        return before and (wiring.egress.link.budget.works if wiring.egress else flow.arrived)
+
+    # Telling
+
+    def _tell_route(self, flow: Flow) -> None:
+        if route := flow.route():
+            self._flows[flow].upstream(route, Urgency.PROMPT)
+
+    def _tell_upstream(self, flow: Flow, wiring: Wiring) -> None:
+        told = wiring.told
+        offer = flow.offer(told.offer)
+        if offer and offer != told.offer:
+            wiring.upstream(offer, offer_urgency(told.offer, offer, flow.hop.promised, flow.ask.wish.sending))
+            told.offer = offer
+        if (outlook := flow.outlook()) != told.outlook:
+            wiring.upstream(Forecast(flow.opened.slot, flow.opened.flow, outlook), Urgency.SOON)
+            told.outlook = outlook
+
+    def _tell_downstream(self, flow: Flow, egress: Egress, told: Told) -> None:
+        ask = flow.onward_ask(egress.slot, egress.serial)
+        if egress.onward and ask != told.ask:
+            egress.onward.put(ask, ask_urgency(told.ask, ask, flow.below.offer))
+            told.ask = ask
+
+    def _tell_thinning(self, flow: Flow) -> None:
+        told, terms, layers = self._flows[flow].told, flow.terms, flow.thinned
+        if layers != told.thinned and flow.next_hop:
+            kbps = None if layers is None else terms.kbps(layers)
+            self._outputs.append(Thin(terms.home, terms.name, terms.to, terms.port, flow.next_hop, layers, kbps))
+            told.thinned = layers
 
 
-def _only(kind: type[_Report], entry: object) -> _Report | None:
-    return entry if isinstance(entry, kind) else None
+def _seat_only(version: int) -> Ask:
+    return Ask(0, 0, version, 0, Wish(Standing.ORPHANED))
+
+
+def _nobody(entry: Offer | Route | Forecast, urgency: Urgency) -> None:
+    """Is upstream of an orphan."""

@@ -178,7 +178,7 @@ class LinkState:
         else:
             self._believed[key] = new
         if kind != Kind.HEARING:
-            self.demand.file(key, new, self.peers.clock.now)
+            self.demand.file(key, new)
         elif isinstance(new, Hearing):
             self.hearing[subject] = new
         else:

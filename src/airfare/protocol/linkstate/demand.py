@@ -1,6 +1,7 @@
-"""The streams on the links around a guard, kept up to date from the announced rows."""
+"""The streams on the links around a guard, kept up to date from what those links' guards announce."""
 
 import math
+from collections import Counter
 from dataclasses import dataclass, field
 from itertools import chain
 from operator import attrgetter
@@ -9,36 +10,58 @@ from zlib import crc32
 
 from airfare.protocol.constants import DEALT_BONUS, FADE_CLIP, FADE_MEMORY_S, HELD_BONUS, PRICE_PERIOD_S, SMOOTHING_S
 from airfare.protocol.transport.feed import Urgency
-from airfare.protocol.wire import Budget, Capacity, Fact, Key, Kind, Prices, Rank, Row, Seat, Terms, stream_tag
+from airfare.protocol.wire import (
+    Budget,
+    Capacity,
+    Fact,
+    FlowSpec,
+    FlowState,
+    Key,
+    Kind,
+    Prices,
+    Rank,
+    Standing,
+    Terms,
+    stream_tag,
+)
 
 Layer: TypeAlias = tuple[float, int, Rank, "Bidder"]
 """Its worth, negated so that the best sorts first; its number; its stream's rank; and whose it is."""
 
-_demand = attrgetter("admitted", "saved", "kept", "ask", "want", "dealt", "bid", "blocker")
-_standing = attrgetter("kept", "ask", "seated", "dealt")
+_summed_up = attrgetter("standing", "kept", "ask", "want", "dealt", "bid", "blocker")
+_steps = attrgetter("standing", "contends", "kept", "ask", "dealt")
 
 
 class Bidder:
-    """A stream, as the rows on all its links show it."""
+    """A stream on one path, as the announcements of all its links show it."""
 
     def __init__(self, terms: Terms) -> None:
-        self.terms, self.rank, self.tag = terms, terms.rank, stream_tag(terms.home, terms.name)
+        self.terms = terms
+        self.rank = terms.rank
+        self.tag = stream_tag(terms.home, terms.name)
         self.tiebreak = crc32(terms.name.encode()) / 2**32  # so that equal streams do not move together
-        self.rows: dict[tuple[int, int], Row] = {}
-        self.admitted = self.saved = self.seated = False
-        self.kept = self.ask = self.asked = self.want = self.dealt = self.bid = 0
+        self.states: dict[tuple[int, int], FlowState] = {}  # by link and slot
+        self.standing = Standing.APPLYING
+        self.kept = self.ask = self.want = self.dealt = self.bid = 0
         self.blockers: set[int] = set()
         self._layers: dict[bool, list[Layer]] = {}
 
+    @property
+    def live(self) -> bool:
+        return self.kept > 0 or self.ask > 0
+
+    @property
+    def asked(self) -> int:
+        """The layers that it has or is asking for, and at least its base."""
+        return max(self.kept, self.ask, 1)
+
     def refresh(self) -> None:
-        admitted, saved, kept, ask, want, dealt, bid, blockers = zip(*map(_demand, self.rows.values()), strict=True)
-        self.admitted, self.saved, self.dealt, self.bid = any(admitted), any(saved), min(dealt), min(bid)
+        standing, kept, ask, want, dealt, bid, blockers = zip(*map(_summed_up, self.states.values()), strict=True)
+        self.standing, self.dealt, self.bid = min(standing), min(dealt), min(bid)
         self.ask = min(max(ask), max(min(ask), 1))  # a cut on one link is as good as made on all
         self.kept = min(max(kept), max(self.ask, 1))
         self.want = min(max(self.kept, self.ask, *want), len(self.terms.rates))
-        self.asked = max(self.kept, self.ask, 1)
         self.blockers = set(blockers)
-        self.seated = self.admitted and (self.kept > 0 or self.ask > 0)
         self._layers.clear()
 
     def layers(self, favoured: bool) -> list[Layer]:
@@ -47,7 +70,8 @@ class Bidder:
         If `favoured`, those that are held have a bonus, and those that were dealt come before all.
         """
         if favoured not in self._layers:
-            price, (dealt, kept) = self.bid + self.tiebreak, (self.dealt, self.kept) if favoured else (0, 0)
+            price = self.bid + self.tiebreak
+            dealt, kept = (self.dealt, self.kept) if favoured else (0, 0)
             self._layers[favoured] = [
                 (price - slope - HELD_BONUS * (n <= kept) - DEALT_BONUS * (n <= dealt), n, self.rank, self)
                 for n, slope in enumerate(self.terms.slopes[: max(self.want - 1, 0)], 2)
@@ -63,37 +87,57 @@ Costs: TypeAlias = dict[Bidder, float]
 """The airtime that a kbps of each stream takes in one group."""
 
 
-@dataclass(eq=False, slots=True)
-class BusyLink:
-    """The facts about one link, and their sums in kbps."""
+@dataclass(slots=True)
+class Totals:
+    """The sums over one link's flows, in kbps."""
 
-    id: int
-    capacity: int = 0
-    budget: float | None = None  # None until it is announced
-    prices: dict[int, int] = field(default_factory=dict)
-    seats: dict[int, Seat] = field(default_factory=dict)
-    rows: dict[int, Row] = field(default_factory=dict)
-    entered: dict[int, tuple[Bidder, Row]] = field(default_factory=dict)  # slots whose seat and row have both come
-    bidders: tuple[Bidder, ...] = ()  # each once, though an old flow may linger beside a new one
-    seated: float = 0
+    seats: float = 0  # base layers of admitted streams, whether they run or not
+    firm_seats: float = 0  # without the orphans
+    base: float = 0  # base layers of admitted streams that are live
     kept: float = 0
     asked: float = 0
     wanted: float = 0
-    seen_at: float = -math.inf  # when it came into view
+    applicants: int = 0  # a count
+    _seated: Counter[tuple[str, str]] = field(default_factory=Counter)  # flows, by stream
+
+    def count(self, terms: Terms, state: FlowState, sign: int) -> None:
+        self.kept += sign * terms.kbps(state.kept)
+        self.asked += sign * terms.kbps(max(state.kept, state.ask))
+        self.wanted += sign * terms.kbps(max(state.kept, state.ask, state.want))
+        if state.standing is Standing.APPLYING:
+            self.applicants += sign
+            return
+        base = sign * terms.rates[0]
+        self.base += base if state.live else 0
+        self.firm_seats += base if state.standing >= Standing.NEW else 0
+        self._count_seat(terms.stream, base, sign)
+
+    def _count_seat(self, stream: tuple[str, str], kbps: float, sign: int) -> None:
+        """A stream has one seat on a link, even while the flow of an old path lingers beside that of a new one."""
+        before = self._seated.pop(stream, 0)
+        if after := before + sign:
+            self._seated[stream] = after
+        if not (before and after):
+            self.seats += kbps
+
+
+@dataclass(eq=False, slots=True)
+class BusyLink:
+    """What is known of one link."""
+
+    id: int
+    capacity: int = 0
     firm_kbps: int = 0  # the capacity that a calm may count on
+    budget: float | None = None  # None until it is announced
+    prices: dict[int, int] = field(default_factory=dict)
+    specs: dict[int, FlowSpec] = field(default_factory=dict)  # by slot
+    states: dict[int, FlowState] = field(default_factory=dict)
+    flows: dict[int, tuple[Bidder, FlowState]] = field(default_factory=dict)  # slots whose spec and state have come
+    bidders: tuple[Bidder, ...] = ()  # each once
+    totals: Totals = field(default_factory=Totals)
     smooth: float = 0  # capacity, for pricing
     sampled: float = 0
     variance: float = 0  # of a period's step in ln(capacity)
-
-    def count(self, terms: Terms, row: Row, sign: int) -> None:
-        self.seated += sign * terms.rates[0] * row.seated
-        self.kept += sign * terms.kbps(row.kept)
-        self.asked += sign * terms.kbps(max(row.kept, row.ask))
-        self.wanted += sign * terms.kbps(max(row.kept, row.ask, row.want))
-
-    def unpledged(self) -> set[Bidder]:
-        rows = self.entered.values()
-        return {bidder for bidder, _ in rows} - {bidder for bidder, row in rows if row.pledged}
 
     def sample(self) -> None:
         """Once a price period, notes how its capacity is behaving."""
@@ -104,26 +148,28 @@ class BusyLink:
 
 
 class Demand:
+    """Facts are filed as they come, and summed up only when `settle` is called."""
+
     def __init__(self) -> None:
         self.links: dict[int, BusyLink] = {}
         self.bidders: dict[Rank, Bidder] = {}
         self._changed: dict[BusyLink, set[int]] = {}  # slots
         self._order: list[Layer] | None = None
 
-    def file(self, key: Key, fact: Fact | None, now: float) -> None:
+    def file(self, key: Key, fact: Fact | None) -> None:
         """Takes in a fact about a link, or None if it is withdrawn."""
         kind, subject, slot = key
         link = self.links.get(subject)
         if link is None:
-            link = self.links[subject] = BusyLink(subject, seen_at=now)
-        if isinstance(fact, Row):
-            link.rows[slot] = fact
-        elif isinstance(fact, Seat):
-            link.seats[slot] = fact
-        elif kind == Kind.ROW:
-            del link.rows[slot]
-        elif kind == Kind.SEAT:
-            del link.seats[slot]
+            link = self.links[subject] = BusyLink(subject)
+        if isinstance(fact, FlowState):
+            link.states[slot] = fact
+        elif isinstance(fact, FlowSpec):
+            link.specs[slot] = fact
+        elif kind == Kind.FLOW_STATE:
+            del link.states[slot]
+        elif kind == Kind.FLOW_SPEC:
+            del link.specs[slot]
         elif kind == Kind.CAPACITY:
             link.capacity = fact.kbps if isinstance(fact, Capacity) else 0
         elif kind == Kind.BUDGET:
@@ -131,37 +177,32 @@ class Demand:
         else:
             link.prices = dict(fact.prices) if isinstance(fact, Prices) else {}
             link.firm_kbps = fact.firm_kbps if isinstance(fact, Prices) else 0
-        if kind in (Kind.ROW, Kind.SEAT):
-            self.touch(link, slot)
-        if link.budget is None and not (link.capacity or link.seats or link.rows or link.prices or link.firm_kbps):
-            self.forget(self.links.pop(subject))
+        if kind in (Kind.FLOW_STATE, Kind.FLOW_SPEC):
+            self._changed.setdefault(link, set()).add(slot)
+        if link.budget is None and not (link.capacity or link.specs or link.states or link.prices or link.firm_kbps):
+            del self.links[subject]
+
+    def settle(self) -> None:
+        """Sums up the flows that have changed."""
+        touched: dict[Bidder | None, None] = {}
+        for link, slots in self._changed.items():
+            for slot in slots:
+                touched[self._leave(link, slot)] = None
+                touched[self._enter(link, slot)] = None
+            link.bidders = tuple(dict(link.flows.values()))
+        self._changed.clear()
+        for bidder in filter(None, touched):
+            self._order = None
+            if bidder.states:
+                bidder.refresh()
+            else:
+                del self.bidders[bidder.rank]
 
     def calm_streams(self, links: set[int]) -> set[int]:
         """The tags of the streams on these links whose whole paths are calm."""
         self.settle()
         known = [self.links[link] for link in links & self.links.keys()]
-        return {bidder.tag for link in known for bidder, row in link.entered.values() if row.dealt}
-
-    def touch(self, link: BusyLink, slot: int) -> None:
-        self._changed.setdefault(link, set()).add(slot)
-
-    def forget(self, link: BusyLink) -> None:
-        for slot in self._changed.pop(link, ()):
-            if bidder := self._leave(link, slot):
-                self._refresh(bidder)
-        link.bidders = ()
-
-    def settle(self) -> None:
-        """Takes in the rows that have changed."""
-        bidders: dict[Bidder | None, None] = {}
-        for link, slots in self._changed.items():
-            for slot in slots:
-                bidders[self._leave(link, slot)] = bidders[self._enter(link, slot)] = None
-            link.bidders = tuple(dict(link.entered.values()))
-        self._changed.clear()
-        for bidder in bidders:
-            if bidder:
-                self._refresh(bidder)
+        return {bidder.tag for link in known for bidder, state in link.flows.values() if state.dealt}
 
     def blockers(self) -> set[int]:
         """The groups that some stream waits for."""
@@ -173,35 +214,28 @@ class Demand:
             self._order = sorted(chain.from_iterable([each.layers(favoured=True) for each in self.bidders.values()]))
         return self._order
 
-    def _refresh(self, bidder: Bidder) -> None:
-        self._order = None
-        if bidder.rows:
-            bidder.refresh()
-        else:
-            del self.bidders[bidder.rank]
-
     def _leave(self, link: BusyLink, slot: int) -> Bidder | None:
-        if slot not in link.entered:
+        if slot not in link.flows:
             return None
-        bidder, row = link.entered.pop(slot)
-        del bidder.rows[link.id, slot]
-        link.count(bidder.terms, row, -1)
+        bidder, state = link.flows.pop(slot)
+        del bidder.states[link.id, slot]
+        link.totals.count(bidder.terms, state, -1)
         return bidder
 
     def _enter(self, link: BusyLink, slot: int) -> Bidder | None:
-        seat, row = link.seats.get(slot), link.rows.get(slot)
-        if not (seat and row and seat.flow == row.flow):
+        spec, state = link.specs.get(slot), link.states.get(slot)
+        if not (spec and state and spec.flow == state.flow):
             return None
-        rank = seat.terms.rank
-        bidder = self.bidders.get(rank) or self.bidders.setdefault(rank, Bidder(seat.terms))
-        bidder.rows[link.id, slot], link.entered[slot] = row, (bidder, row)
-        link.count(bidder.terms, row, +1)
+        rank = spec.terms.rank
+        bidder = self.bidders.get(rank) or self.bidders.setdefault(rank, Bidder(spec.terms))
+        bidder.states[link.id, slot] = state
+        link.flows[slot] = bidder, state
+        link.totals.count(bidder.terms, state, +1)
         return bidder
 
 
-def row_urgency(old: Row, new: Row) -> Urgency:
-    """How soon rivals must hear of a change to a row."""
-    held = new.kept and not old.kept and new.admitted  # a start's hold matters once it is pledged
-    if held or (new.ask and not old.ask) or new.pledged > old.pledged:
+def flow_urgency(old: FlowState, new: FlowState) -> Urgency:
+    """How soon rivals must hear of a change: at once if it decides whose base layer runs."""
+    if new.contends != old.contends or (new.ask and not old.ask):
         return Urgency.PROMPT
-    return Urgency.LAZY if _standing(new) == _standing(old) else Urgency.SOON
+    return Urgency.LAZY if _steps(new) == _steps(old) else Urgency.SOON

@@ -5,9 +5,9 @@ from typing import NamedTuple, TypeAlias, cast
 
 from airfare.protocol.constants import MAX_HEARD
 from airfare.protocol.kernel.copies import cautious_budget, cautious_capacity, cautious_hearing
-from airfare.protocol.linkstate.demand import row_urgency
+from airfare.protocol.linkstate.demand import flow_urgency
 from airfare.protocol.transport.feed import Feed, Urgency
-from airfare.protocol.wire import Budget, Capacity, Entry, Fact, Hearing, Key, Kind, Prices, Row, Topic, ends_of
+from airfare.protocol.wire import Budget, Capacity, Entry, Fact, FlowState, Hearing, Key, Kind, Prices, Topic, ends_of
 
 
 class Source(NamedTuple):
@@ -110,8 +110,8 @@ def merge(key: Key, copies: Copies) -> Fact | None:
 
 def urgency_of(old: Entry | None, new: Entry | None) -> Urgency:
     """How much a change of fact matters: most of all when it may have overloaded a group."""
-    if isinstance(new, Row) and isinstance(old, Row):
-        return row_urgency(old, new)
+    if isinstance(new, FlowState) and isinstance(old, FlowState):
+        return flow_urgency(old, new)
     if isinstance(new, Capacity):
         rose = isinstance(old, Capacity) and 0 < old.kbps < new.kbps
         return Urgency.SOON if rose else Urgency.URGENT

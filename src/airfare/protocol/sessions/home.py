@@ -2,17 +2,18 @@
 
 import math
 from collections import deque
-from dataclasses import dataclass
+from functools import partial
+from itertools import count
 
 from msgspec.structs import replace
 
 from airfare.model import status
 from airfare.model.ladder import layers_under
 from airfare.model.stream import (
+    NEVER_SAVED,
     Cap,
     Cause,
     Explain,
-    Grant,
     Refresh,
     Reply,
     Request,
@@ -20,275 +21,262 @@ from airfare.model.stream import (
     Start,
     State,
     Stop,
-    Stream,
-    Version,
     Why,
 )
+from airfare.protocol import constants as c
 from airfare.protocol.clock import Alarm
-from airfare.protocol.constants import (
-    EXPLAIN_S,
-    HOP_S,
-    MAX_ENDED,
-    MAX_REQUESTS,
-    MAX_SESSIONS,
-    REFUSAL_S,
-    REMEMBER_S,
-    REQUEST_S,
-    SAVING_AGAIN_S,
-    SAVING_S,
-)
 from airfare.protocol.disk import Disk, Shelf
 from airfare.protocol.guarding.transit import Transit
 from airfare.protocol.ledger.ledger import Ledger
-from airfare.protocol.policy.deals.dealer import Dealer
-from airfare.protocol.ports import Answer
-from airfare.protocol.sessions.session import Session
-from airfare.protocol.transport.feed import free_slot
-from airfare.protocol.wire import Saved, Terms
+from airfare.protocol.policy.buyer import Buyer, PriceGuide
+from airfare.protocol.policy.deals.dealer import Claimant, Dealer
+from airfare.protocol.ports import Output
+from airfare.protocol.sessions.account import Account
+from airfare.protocol.sessions.lease import Lease
+from airfare.protocol.sessions.session import Orders, Phase, Session
+from airfare.protocol.sessions.waiters import Waiter, Waiters
+from airfare.protocol.transport.slots import Slots
+from airfare.protocol.wire import Saved, Standing, stream_tag
 
-
-@dataclass(eq=False)
-class Waiter:
-    ticket: int
-    request: Request
-    timeout: Alarm
-    session: Session | None = None  # None until the home is ready for it
+LEASE_NUMBERS = 2**16
 
 
 class Home:
-    def __init__(self, transit: Transit, dealer: Dealer, disk: Disk, shelf: Shelf, trust_disk: bool) -> None:
-        self.transit, self.dealer, self.name, self.clock = transit, dealer, transit.name, transit.clock
+    def __init__(
+        self, transit: Transit, dealer: Dealer, disk: Disk, shelf: Shelf, trust_disk: bool, outputs: list[Output]
+    ) -> None:
+        self.name = transit.peers.name
+        self.ready = False  # it has caught up with its witnesses
         self.ledger = Ledger(transit.peers, disk, shelf, trust_disk, self._on_progress)
-        self.ready = False
-        self._sessions: dict[str, Session] = {}
-        self._unsaved: dict[Session, None] = {}
-        self._withdrawal: Version | None = None  # until this is safe, a crash may bring back a start that was withdrawn
-        self._patient_until = -math.inf  # a withdrawal has just been saved, so the disks are at worst slow
-        self._ended: dict[Session, float] = {}  # until when, oldest first
-        self._expiry = Alarm(self.clock, self._expire)
-        self._waiters: dict[str, deque[Waiter]] = {}  # by stream
-        self._waiting = 0
+        self._transit, self._dealer, self._outputs = transit, dealer, outputs
+        self._clock = transit.peers.clock
+        self._accounts: dict[str, Account] = {}
+        self._slots = Slots()
+        self._waiters = Waiters(self._clock, outputs, self._give_up)
+        self._unsaved: dict[Account, float] = {}  # since when, oldest first
+        self._stopped: dict[Account, float] = {}  # until when each is remembered, oldest first
+        self._expiry = Alarm(self._clock, self._expire)
+        self._to_reopen: deque[Account] = deque()
+        self._reopening = Alarm(self._clock, self._reopen_some)
+        self._guide = PriceGuide()
+        self._leases = count(transit.peers.epoch % LEASE_NUMBERS)  # unlike those that an earlier life left behind
 
     def request(self, ticket: int, request: Request) -> None:
-        waiter = Waiter(ticket, request, Alarm(self.clock, lambda: self._give_up(waiter)))
-        self._waiters.setdefault(_name(request), deque()).append(waiter)
-        self._waiting += 1
-        if self._waiting > MAX_REQUESTS:
-            self._answer(waiter, Reply(Result.UNAVAILABLE, cause=Cause(Why.BUSY, self.name)))
-            return
-        waiter.timeout.within(REQUEST_S)
-        if self.ready:
+        waiter = self._waiters.add(ticket, request)
+        if len(self._waiters) > c.MAX_REQUESTS:
+            self._waiters.answer(waiter, Reply(Result.UNAVAILABLE, cause=Cause(Why.BUSY, self.name)))
+        elif self.ready:
             self._take_up(waiter)
 
     def listing(self) -> list[status.Session]:
-        return [described for name in self._sessions if (described := self.describe(name))]
+        return [described for name in self._accounts if (described := self.describe(name))]
 
     def describe(self, name: str) -> status.Session | None:
-        session = self._sessions.get(name)
-        if session and session.saved and session.grant:
-            return status.Session(session.stream, session.saved.cap, session.grant)
+        account = self._accounts.get(name)
+        if account and account.saved and account.grant:
+            return status.Session(account.stream, account.saved.cap, account.grant)
         return None
 
     def doubted_since(self, name: str) -> float:
-        session = self._sessions.get(name)
-        return session.lease.doubted_since if session and session.lease else math.inf
+        lease = self._accounts[name].session.lease if name in self._accounts else None
+        return lease.doubted_since if lease else math.inf
 
     def fail_writes(self) -> None:
-        for waiter in self._all_waiters():
-            if waiter.session in self._unsaved if waiter.session else self._withdrawal:
+        """Our own disk has refused a write, so those who wait for it are told to ask again."""
+        for waiter in self._waiters:
+            if waiter.account in self._unsaved:
                 self._give_up(waiter)
 
     def abandon(self) -> None:
-        for session in self._sessions.values():
-            session.abandon()
-        for waiter in self._all_waiters():
-            self._answer(waiter, Reply(Result.UNAVAILABLE))
+        """The relay is starting afresh."""
+        for waiter in self._waiters:
+            self._waiters.answer(waiter, Reply(Result.UNAVAILABLE))
 
     def resume(self, old: "Home") -> None:
-        """Takes over the sessions of a life that was paused, and finds their paths again."""
-        self.ready, self._withdrawal = True, old._withdrawal
+        """Takes over the streams of a life that was paused. Memory, unlike a disk, cannot be old."""
+        self.ready = True
         self.ledger.resume(old.ledger)
-        for name, was in old._sessions.items():
-            if was.admitted:
-                session = self._sessions[name] = Session(self, was.record, saved=True)
-                session.saved, session.written = was.saved, was.written
-                session.evicted, session.grant = was.evicted, was.grant
-                session.alarm.within(0)
-                if was in old._unsaved:
-                    self._await_save(session)
+        self._unsaved = dict(old._unsaved)
+        kept = [account for account in old._accounts.values() if account.in_ledger]
+        self._adopt({account: account.session.phase_after_a_pause for account in kept})
 
-    def save(self, session: Session) -> None:
-        session.written = self.ledger.put(session.record.slot, session.record)
-        self._await_save(session)
+    # Requests
 
-    def guess(self, terms: Terms) -> int:
-        """What a path will cost: what our streams pay that set out the same way, or else a middle layer's worth."""
-        hop = self.transit.next_hop(terms.to)
-        leases = [s.lease for s in self._sessions.values() if s.lease and s.lease.rate and s.lease.path[1] == hop]
-        bids = sorted(lease.offer.price for lease in leases if lease.offer) or terms.slopes or (0,)
-        return bids[len(bids) // 2]
-
-    def next_version(self) -> Version:
-        return self.ledger.next_version()
-
-    def issue(self, grant: Grant) -> Grant:
-        grant = replace(grant, version=self.next_version())
-        self.transit.outputs.append(grant)
-        return grant
-
-    def on_step(self, session: Session) -> None:
-        name = session.stream.name
-        if self._sessions.get(name) is not session:
+    def _take_up(self, waiter: Waiter) -> None:
+        request, account = waiter.request, self._accounts.get(waiter.stream)
+        if isinstance(request, Start) and _is_new(request, account):
+            if self._save_by() <= self._clock.now:
+                return
+            account = self._open_account(request, waiter.timeout.at)
+        if account is None:
+            self._waiters.answer(waiter, _no_such_stream(request))
             return
-        if session.refusal:
-            Alarm(self.clock, lambda: self._forget_refusal(session)).within(REFUSAL_S)
-        elif session.saved and session.saved.end and session not in self._ended:
-            self._ended[session] = self.clock.now + REMEMBER_S
-            self._expiry.within(REMEMBER_S)
-        for waiter in list(self._waiters.get(name, ())):
-            if waiter.session is session and (reply := _reply(waiter.request, session)):
-                self._answer(waiter, reply)
-
-    def _all_waiters(self) -> list[Waiter]:
-        return [waiter for waiters in self._waiters.values() for waiter in waiters]
-
-    def _await_save(self, session: Session) -> None:
-        if not (session.saved or session in self._unsaved):
-            patience_s = SAVING_AGAIN_S if self.clock.now < self._patient_until else SAVING_S
-            Alarm(self.clock, lambda: self._withdraw(session)).within(patience_s)
-        self._unsaved[session] = None
-
-    def _withdraw(self, session: Session) -> None:
-        """A start that cannot be saved gives up its air. It may be on a disk, so it is not refused, but taken back.
-
-        So are those that wait behind it, or each in turn would keep the air from other homes' starts.
-        """
-        if session.saved:
+        if objection := _objection(request, account):
+            self._waiters.answer(waiter, objection)
             return
-        del self._unsaved[session]
-        self._withdrawal = self.ledger.put(session.record.slot, None)
-        for each in [session, *(each for each in self._sessions.values() if not (each.admitted or each.refusal))]:
-            del self._sessions[each.stream.name]
-            for waiter in self._waiters.get(each.stream.name, ()):
-                waiter.session = None
-            each.refuse(Cause(Why.CANCELLED))
+        waiter.account = account
+        match request:
+            case Stop() if not account.in_ledger:
+                account.session.end(Phase.REFUSED, Cause(Why.CANCELLED))
+            case Stop():
+                self._amend(account, end=State.STOPPED, cause=Cause(request.why) if request.why else None)
+            case Cap():
+                self._amend(account, cap=request.kbps)
+            case Refresh():
+                account.grant = None  # so that it is issued again, under a new version
+            case Explain():
+                waiter.timeout.within(c.EXPLAIN_S)
+        self._step(account)
+
+    def _save_by(self) -> float:
+        """Once one start is overdue, no other may take air, or each in turn would keep it from other homes."""
+        return next((since for account, since in self._unsaved.items() if account.saved is None), math.inf) + c.SAVING_S
+
+    def _open_account(self, start: Start, answer_by: float) -> Account | None:
+        if refused := self._accounts.get(start.stream.name):
+            self._forget(refused)
+        if len(self._stopped) >= c.MAX_ENDED or (len(self._accounts) >= c.MAX_SESSIONS and self._stopped):
+            self._forget(next(iter(self._stopped)))
+        if len(self._accounts) >= c.MAX_SESSIONS:
+            return None
+        account = self._accounts[start.stream.name] = Account(self.name, Saved(self._slots.take(), start.stream), None)
+        self._begin_session(account, Phase.APPLYING, answer_by)
+        return account
+
+    def _give_up(self, waiter: Waiter) -> None:
+        account = waiter.account
+        if isinstance(waiter.request, Explain) and account and account.saved:
+            self._waiters.answer(waiter, Reply(Result.OK, account.grant, explanation=account.explanation()))
+            self._step(account)
+        else:
+            self._waiters.answer(waiter, Reply(Result.UNAVAILABLE))
+
+    # Sessions
+
+    def _begin_session(self, account: Account, phase: Phase, answer_by: float = 0) -> None:
+        wake = Alarm(self._clock, partial(self._step, account))
+        open_lease = partial(self._open_lease, account, wake)
+        account.session = Session(phase, self._transit.peers, open_lease, wake, answer_by)
+
+    def _open_lease(self, account: Account, wake: Alarm, standing: Standing) -> Lease:
+        terms = replace(account.terms, lease=next(self._leases) % LEASE_NUMBERS)
+        claimant = Claimant(
+            self._dealer, stream_tag(self.name, terms.name), account.stream, self.ledger.next_version, wake
+        )
+        buyer = Buyer(terms, self._transit.next_hop(terms.to), self._guide, claimant)
+        return Lease(self._transit, terms, standing, buyer, wake)
+
+    def _step(self, account: Account) -> None:
+        """Moves a stream on, and tells its sender and its waiting requests whatever follows."""
+        if self._accounts.get(account.stream.name) is not account:
+            return
+        waiters = self._waiters.on(account)
+        explain = any(isinstance(waiter.request, Explain) for waiter in waiters)
+        saved = account.saved is not None
+        account.session.step(Orders(account.top, saved, math.inf if saved else self._save_by(), explain))
+        phase = account.session.phase
+        if phase is Phase.SAVING and not account.in_ledger:
+            self._save(account, account.record)
+        elif phase is Phase.REFUSED and account.saved:
+            account.saved = None
+            self._save(account, None)
+        elif account.refused:
+            Alarm(self._clock, partial(self._forget, account)).within(c.REFUSAL_S)
+        self._issue_grant(account)
+        for waiter in waiters:
+            if reply := account.reply(waiter.request):
+                self._waiters.answer(waiter, reply)
+        if explain and not self._waiters.on(account):
+            self._step(account)
+
+    def _issue_grant(self, account: Account) -> None:
+        due = account.due_grant(account.grant.version if account.grant else NEVER_SAVED)
+        if due and due != account.grant:
+            account.grant = replace(due, version=self.ledger.next_version())
+            self._outputs.append(account.grant)
+
+    def _adopt(self, accounts: dict[Account, Phase]) -> None:
+        """Every sender is told at once that it is stalled. Paths are found a few at a time, to hold nothing up."""
+        self._accounts = {account.stream.name: account for account in accounts}
+        self._slots = Slots(account.record.slot for account in accounts)
+        for account, phase in accounts.items():
+            self._begin_session(account, phase)
+            self._end_if_stopped(account)
+            self._issue_grant(account)
+        self._to_reopen.extend(sorted(accounts, key=lambda each: (-each.stream.priority, each.stream.asked_at)))
+        self._reopening.within(0)
+
+    def _reopen_some(self) -> None:
+        for _ in range(min(c.REOPEN_SLICE, len(self._to_reopen))):
+            self._step(self._to_reopen.popleft())
+        if self._to_reopen:
+            self._reopening.within(c.REOPEN_GAP_S)
+
+    # The ledger
+
+    def _amend(self, account: Account, **changes: object) -> None:
+        """A stop is the last change that a stream takes."""
+        record = replace(account.record, **changes)
+        if record != account.record and account.record.end is None and account.session.phase is not Phase.REFUSED:
+            account.record = record
+            if account.in_ledger:
+                self._save(account, record)
+
+    def _save(self, account: Account, record: Saved | None) -> None:
+        """None takes back a start that was refused after it had been saved."""
+        account.written = self.ledger.put(account.record.slot, record)
+        self._unsaved.setdefault(account, self._clock.now)
 
     def _on_progress(self) -> None:
         if not self.ready:
             self.ready = True
-            for record in self.ledger.sessions.values():
-                self._sessions[record.stream.name] = Session(self, record, saved=True)
-            for session in list(self._sessions.values()):
-                session.step()
-            for waiter in self._all_waiters():
-                self._take_up(waiter)
-        for session in [session for session in self._unsaved if session.written <= self.ledger.committed]:
-            del self._unsaved[session]
-            session.saved, session.grant = session.record, None
-            session.step()
-        if self._withdrawal and self._withdrawal <= self.ledger.committed:
-            self._withdrawal, self._patient_until = None, self.clock.now + REQUEST_S
-            for waiter in [waiter for waiter in self._all_waiters() if not waiter.session]:
+            self._adopt({Account(self.name, each, each): Phase.STALLED for each in self.ledger.sessions.values()})
+        for account in list(self._unsaved):
+            if account.written and account.written <= self.ledger.committed:
+                del self._unsaved[account]
+                account.saved = None if account.session.phase is Phase.REFUSED else account.record
+                account.written = None
+                account.grant = None  # its next version tells the sender which version of the ledger it has seen
+                self._end_if_stopped(account)
+                self._step(account)
+        for waiter in self._waiters:
+            if waiter.account is None:
                 self._take_up(waiter)
 
-    def _take_up(self, waiter: Waiter) -> None:
-        request = waiter.request
-        session = self._sessions.get(_name(request))
-        if self._withdrawal and (not session or session.refusal):
-            return
-        if isinstance(request, Start) and (not session or (session.refusal and request.stream != session.stream)):
-            session = self._start(request.stream, waiter.timeout.at)
-        if objection := _objection(request, session):
-            self._answer(waiter, objection)
-            return
-        assert session
-        waiter.session = session
-        if isinstance(request, Stop) and not session.admitted:
-            session.refuse(Cause(Why.CANCELLED))
-        elif isinstance(request, Stop) and not session.ending:
-            session.amend(end=State.STOPPED, cause=Cause(request.why) if request.why else None)
-        elif isinstance(request, Cap) and not session.ending:
-            session.amend(cap=request.kbps)
-        elif isinstance(request, Refresh):
-            session.announce(afresh=True)
-        elif isinstance(request, Explain):
-            session.curious = True
-            waiter.timeout.within(EXPLAIN_S)
-        session.step()
-
-    def _start(self, stream: Stream, answer_by: float) -> Session | None:
-        if len(self._ended) >= MAX_ENDED or (len(self._sessions) >= MAX_SESSIONS and self._ended):
-            self._forget(next(iter(self._ended)))
-        if len(self._sessions) >= MAX_SESSIONS:
-            return None
-        slot = free_slot({session.record.slot for session in self._sessions.values()})
-        session = self._sessions[stream.name] = Session(self, Saved(slot, stream), saved=False)
-        session.last_call = answer_by - HOP_S
-        return session
-
-    def _forget_refusal(self, session: Session) -> None:
-        if self._sessions.get(session.stream.name) is session:
-            del self._sessions[session.stream.name]
+    def _end_if_stopped(self, account: Account) -> None:
+        if account.stopped:
+            account.session.end()
+            self._stopped[account] = self._clock.now + c.REMEMBER_S
+            self._expiry.within(c.REMEMBER_S)
 
     def _expire(self) -> None:
-        for session, until in list(self._ended.items()):
-            if until > self.clock.now:
+        for account, until in list(self._stopped.items()):
+            if until > self._clock.now:
                 self._expiry.by(until)
                 return
-            self._forget(session)
+            self._forget(account)
 
-    def _forget(self, session: Session) -> None:
-        del self._ended[session], self._sessions[session.stream.name]
-        self.ledger.put(session.record.slot, None)
-
-    def _give_up(self, waiter: Waiter) -> None:
-        session = waiter.session
-        if isinstance(waiter.request, Explain) and session and session.saved:
-            self._answer(waiter, Reply(Result.OK, session.grant, explanation=session.explain()))
-        else:
-            self._answer(waiter, Reply(Result.UNAVAILABLE))
-
-    def _answer(self, waiter: Waiter, reply: Reply) -> None:
-        name = _name(waiter.request)
-        waiter.timeout.cancel()
-        self._waiting -= 1
-        self._waiters[name].remove(waiter)
-        if isinstance(waiter.request, Explain) and waiter.session:
-            waiter.session.curious = any(isinstance(other.request, Explain) for other in self._waiters[name])
-            waiter.session.alarm.within(0)
-        if not self._waiters[name]:
-            del self._waiters[name]
-        self.transit.outputs.append(Answer(waiter.ticket, reply))
+    def _forget(self, account: Account) -> None:
+        """One that was refused, or that has stopped."""
+        if self._accounts.get(account.stream.name) is account:
+            del self._accounts[account.stream.name]
+            self._slots.give_back(account.record.slot)
+            if self._stopped.pop(account, None) is not None:
+                self.ledger.put(account.record.slot, None)
 
 
-def _name(request: Request) -> str:
-    return request.stream.name if isinstance(request, Start) else request.stream
+def _is_new(start: Start, account: Account | None) -> bool:
+    """A refusal is remembered for a moment, for a retry of the very same start that was already on its way."""
+    return account is None or (account.refused and start.stream != account.stream)
 
 
-def _objection(request: Request, session: Session | None) -> Reply | None:
-    if session is None:
-        return Reply(Result.REFUSED, cause=Cause(Why.BUSY)) if isinstance(request, Start) else Reply(Result.UNKNOWN)
-    if isinstance(request, Start) and replace(request.stream, asked_at=session.stream.asked_at) != session.stream:
+def _no_such_stream(request: Request) -> Reply:
+    return Reply(Result.REFUSED, cause=Cause(Why.BUSY)) if isinstance(request, Start) else Reply(Result.UNKNOWN)
+
+
+def _objection(request: Request, account: Account) -> Reply | None:
+    if isinstance(request, Start) and replace(request.stream, asked_at=account.stream.asked_at) != account.stream:
         return Reply(Result.CONFLICT)
-    if isinstance(request, Cap) and not layers_under(session.stream.ladder, request.kbps):
-        return Reply(Result.INVALID, session.grant)
+    if isinstance(request, Cap) and not layers_under(account.stream.ladder, request.kbps):
+        return Reply(Result.INVALID, account.grant)
     return None
-
-
-def _reply(request: Request, session: Session) -> Reply | None:
-    """None while it has to wait."""
-    if session.refusal:
-        results = {Start: Result.REFUSED, Stop: Result.OK}
-        return Reply(results.get(type(request), Result.UNKNOWN), cause=session.refusal)
-    if not session.saved or (isinstance(request, Start) and session.searching):
-        return None
-    grant, end = session.grant, session.saved.end
-    if isinstance(request, Explain):
-        explanation = session.explain()
-        return Reply(Result.OK, grant, explanation=explanation) if explanation.limit or end else None
-    if isinstance(request, Start | Refresh):
-        return Reply(Result.OK, grant)
-    if not session.settled:
-        return None
-    gone = end is State.PREEMPTED or (end and isinstance(request, Cap))
-    return Reply(Result.GONE, grant, session.saved.cause) if gone else Reply(Result.OK, grant)

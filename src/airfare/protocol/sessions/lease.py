@@ -3,43 +3,54 @@
 import math
 from itertools import pairwise
 
-from airfare.model.ladder import MAX_LAYERS
 from airfare.model.stream import Cause, Why
 from airfare.protocol.clock import Alarm
-from airfare.protocol.constants import APPLY_S, DOUBT_S, HOP_S, MENDING_S, TURN_TRIPS, WANT_WORTH
+from airfare.protocol.constants import APPLY_S, MENDING_S, TURN_TRIPS
+from airfare.protocol.guarding.flow import Block, route_digest
 from airfare.protocol.guarding.transit import Transit
-from airfare.protocol.policy.deals.dealer import Claimant
+from airfare.protocol.kernel.hop import NO_REPORT, Report, Source, steer
+from airfare.protocol.policy.buyer import Buyer
 from airfare.protocol.transport.feed import Urgency
-from airfare.protocol.wire import Ask, Forecast, Offer, Open, Outlook, Route, Terms, Trouble, Wish
+from airfare.protocol.wire import Ask, Forecast, Obstacle, Offer, Open, Outlook, Route, Standing, Terms
+
+
+class Doubts:
+    """The hops of a path whose receivers are late. Each is timed apart, for they often overlap.
+
+    Times are on a clock that stops while this relay is not listening, since an all-clear may be waiting to be read.
+    """
+
+    def __init__(self) -> None:
+        self._since: dict[tuple[str, str], float] = {}
+
+    def note(self, bits: int, path: tuple[str, ...], now: float) -> None:
+        hops = [hop for n, hop in enumerate(pairwise(path)) if bits >> n & 1] if bits else []
+        self._since = {hop: self._since.get(hop, now) for hop in hops}
+
+    @property
+    def oldest(self) -> tuple[float, tuple[str, str]] | None:
+        return min(((since, hop) for hop, since in self._since.items()), default=None)
 
 
 class Lease:
-    def __init__(
-        self, transit: Transit, terms: Terms, admitted: bool, wake: Alarm, guess: int, claimant: Claimant
-    ) -> None:
-        """`wake` rings when it needs to be steered. A `guess` at the price lets it ask for its layer at once."""
-        self._transit, self._terms, self._wake, self._claimant = transit, terms, wake, claimant
-        self.opened_at = transit.clock.now
-        self._broken_at = self.opened_at  # when the news of its latest break came
+    def __init__(self, transit: Transit, terms: Terms, standing: Standing, buyer: Buyer, wake: Alarm) -> None:
+        """`wake` rings when there is news for `confirm` and `tell`."""
         self.offer: Offer | None = None
-        self.path: tuple[str, ...] = ()
+        self.path: tuple[str, ...] = ()  # on which the confirmed layers are held
+        self.block = Block()
+        self._transit, self._peers, self._buyer, self._wake = transit, transit.peers, buyer, wake
+        self._source = Source()
+        self._route: tuple[str, ...] = ()  # as last reported
         self._outlook: Outlook | None = None
-        self.confirmed = 0  # layers held on every hop
-        self.rate = 0
-        self._sent_until = -math.inf  # the sender may be above `rate` until then
-        self._turn_s = 0.0  # for a start to hold the whole path, and hear of it
-        self._too_late = False  # for that
-        self._doubts: dict[tuple[str, str], float] = {}  # hops, and when each must have been cleared
-        self._ask = Ask(0, 0, 0, 0, MAX_LAYERS, 0, Wish(admitted, False, 0, self._want(guess), guess))
-        self._flow = transit.open(Open(0, 0, terms, ()), self._ask, self._on_report)
+        self._doubts = Doubts()
+        self.opened_at = self._broken_at = self._now
+        self.turn_s = 0.0  # for a start to get its holds on the whole path, and to hear of them
+        self._flow = transit.open(Open(0, 0, terms, ()), Ask(0, 0, 0, 0, buyer.wish(standing)), self._on_report)
 
     @property
-    def trouble(self) -> Trouble:
-        return self.offer.trouble if self.offer else Trouble.NONE
-
-    @property
-    def cause(self) -> Cause | None:
-        return self.offer.cause if self.offer else None
+    def confirmed(self) -> int:
+        """The layers that are held on every hop."""
+        return self._source.confirmed
 
     @property
     def moved(self) -> bool:
@@ -53,87 +64,67 @@ class Lease:
     @property
     def doubted_since(self) -> float:
         """When the oldest doubt that still stands came; infinite if none does."""
-        return min(self._doubts.values(), default=math.inf) - DOUBT_S + self._transit.peers.excused_s
+        oldest = self._doubts.oldest
+        return oldest[0] + self._peers.excused_s if oldest else math.inf
 
-    @property
-    def doubted_too_long(self) -> bool:
-        return self.doubted_since + DOUBT_S <= self._transit.clock.now + 1e-9
+    def confirm(self, top: int) -> None:
+        """Takes in the latest offer. The sender may have at most `top` layers."""
+        offer, now = self.offer, self._now
+        if not self.confirmed:
+            self.path = self._route
+        self.block = self._break_by_doubt() or (Block(offer.obstacle, offer.cause) if offer else Block())
+        self._buyer.choose(offer, self._outlook, top, self.confirmed, self.path)
+        usable = offer.limit.layers if offer and not self.block.obstacle.silences else 0
+        self._source = steer(self._source, self._report(), min(self._buyer.want, usable), now, APPLY_S)
+        if now < self._source.slowed_by:
+            self._wake.by(self._source.slowed_by)
 
-    def has_turn(self, by: float) -> bool:
-        """A start that is still waiting when it could no longer be held `by` then stops asking.
-
-        A turn that came so late would only keep the air from all that wait behind it.
-        """
-        if not (self.offer and self.offer.offer) or self.trouble:
-            if self._transit.clock.now >= by - self._turn_s:
-                self._too_late = True
-            else:
-                self._wake.by(by - self._turn_s)
-            return False
-        return not self._too_late
-
-    def take_stock(self) -> None:
-        """Takes in what the last offer confirms."""
-        self._weigh_doubts()
-        offer = self.offer
-        if self.trouble >= Trouble.BROKEN:
-            self.confirmed = 0
-        elif offer and self.path and (self.confirmed or not offer.moved):
-            self.confirmed = max(self.confirmed, offer.held)
-
-    def steer(self, top: int, admitted: bool, saved: bool, curious: bool = False, leaving: bool = False) -> None:
-        """Sets `rate`, to at most `top` layers, and tells the path."""
-        old, offer, now = self._ask, self.offer, self._transit.clock.now
-        bid, want, waits = old.wish.bid, min(top, old.wish.want), False
-        advice = self._claimant.advise(self._outlook if offer else None, top, self.rate)
-        if offer:
-            bid = offer.price
-            want = min(top, advice.want or max(self.rate, self._want(bid)))
-            waits = offer.trouble >= Trouble.BROKEN or (self._too_late and not admitted)
-            self.confirmed = min(self.confirmed, want, max(offer.offer, 1))
-        rate = self.confirmed if saved else 0
-        if rate < self.rate:
-            self._sent_until = now + APPLY_S
-        self.rate, ceiling = rate, self.confirmed
-        if now < self._sent_until:
-            rate, ceiling = max(rate, old.wish.rate), max(ceiling, old.ceiling)
-            self._wake.by(self._sent_until)
-        wish = Wish(admitted, waits, 0 if leaving else rate, want, bid, curious, saved, advice.dealt)
-        self._ask = Ask(0, 0, offer.version if offer else 0, ceiling, MAX_LAYERS, 0, wish)
-        if self._ask != old:
-            self._flow.on_ask(self._ask)
+    def tell(self, standing: Standing, sending: bool = False, explain: bool = False) -> None:
+        """Tells the path what `confirm` has decided."""
+        version = self.offer.version if self.offer else 0
+        wish = self._buyer.wish(standing, sending, explain)
+        obstacle = Obstacle.BROKEN if self._break_by_doubt() else Obstacle.NONE
+        ask = Ask(0, 0, version, self._source.ceiling, wish, obstacle=obstacle)
+        if ask != self._flow.ask:
+            self._transit.ask(self._flow, ask)
 
     def close(self) -> None:
         """Its air is freed once the sender has had time to fall silent."""
-        self._claimant.close()
-        delay = APPLY_S if self._ask.wish.saved and self._ask.ceiling else 0
-        Alarm(self._transit.clock, lambda: self._transit.close(self._flow)).within(delay)
+        self._buyer.close()
+        delay = APPLY_S if self._source.ceiling else 0
+        Alarm(self._peers.clock, lambda: self._transit.close(self._flow)).within(delay)
 
-    def _weigh_doubts(self) -> None:
-        """A doubt that is not cleared in time is a break. Each hop's is timed apart, for they often overlap."""
-        doubts, excused_s = self.offer.doubts if self.offer else 0, self._transit.peers.excused_s
-        now = self._transit.clock.now - excused_s
-        hops = [hop for n, hop in enumerate(pairwise(self.path)) if doubts >> n & 1] if doubts else []
-        self._doubts = {hop: self._doubts.get(hop, now + DOUBT_S) for hop in hops}
-        for hop, due in self._doubts.items():
-            if now + 1e-9 < due:
-                self._wake.by(due + excused_s)
-            else:
-                self._flow.suffer(Trouble.BROKEN, Cause(Why.UNREACHABLE, *hop))
-                self._flow.update()
+    @property
+    def _now(self) -> float:
+        return self._peers.clock.now
 
-    def _want(self, bid: int) -> int:
-        return max((n for n, slope in enumerate(self._terms.slopes, 2) if slope - bid >= WANT_WORTH), default=1)
+    def _report(self) -> Report:
+        """Holds are no use on a route that is not the one we know, or that a silent stream has no longer got."""
+        offer = self.offer
+        if not offer or offer.route != route_digest(self.path) or (offer.moved and not self.confirmed):
+            return NO_REPORT
+        return Report(offer.version, offer.held)
+
+    def _break_by_doubt(self) -> Block | None:
+        """A doubt that is not cleared in time is taken for a break."""
+        self._doubts.note(self.offer.doubts if self.offer else 0, self.path, self._now - self._peers.excused_s)
+        oldest, due = self._doubts.oldest, self.doubted_since + self._peers.timing.doubt_s
+        if oldest and due <= self._now + 1e-9:
+            return Block(Obstacle.BROKEN, Cause(Why.UNREACHABLE, *oldest[1]))
+        self._wake.by(due)
+        return None
 
     def _on_report(self, report: Offer | Route | Forecast, _: Urgency) -> None:
-        if isinstance(report, Offer):
-            if report.trouble is Trouble.BROKEN and self.trouble is not Trouble.BROKEN:
-                self._broken_at = self._transit.clock.now
-            self.offer = report
-        elif isinstance(report, Forecast):
-            self._outlook = report.outlook
-        elif report.path != self.path:
-            self.path, hops = report.path, max(len(report.path) - 1, 1)
-            trip_s = min((self._transit.clock.now - self.opened_at) / hops, 2 * HOP_S)
-            self._turn_s = (hops + TURN_TRIPS) * trip_s
+        match report:
+            case Offer():
+                was_broken = self.offer is not None and self.offer.obstacle is Obstacle.BROKEN
+                if report.obstacle is Obstacle.BROKEN and not was_broken:
+                    self._broken_at = self._now
+                self.offer = report
+            case Forecast():
+                self._outlook = report.outlook
+            case Route():
+                self._route, hops = report.path, max(len(report.path) - 1, 1)
+                trip_s = min((self._now - self.opened_at) / hops, 2 * self._peers.hop_s)
+                self.turn_s = (hops + TURN_TRIPS) * trip_s
         self._wake.within(0)

@@ -30,10 +30,10 @@ class Calm:
 
     def watch(self, now: float, links: Sequence[BusyLink]) -> None:
         """To be called at every plan. In fading air it returns at once."""
-        if not all(_is_firm(link) for link in links if link.seated):
+        if not all(_is_firm(link) for link in links if link.totals.base):
             self.holds, self._streams = False, None
             return
-        streams = {(link.id, bidder, bidder.seated) for link in links for bidder in link.bidders}
+        streams = {(link.id, bidder, bidder.live) for link in links for bidder in link.bidders}
         if streams != self._streams:
             self._streams, self._since, self._capacities = streams, now, []
         self.holds = now >= self._since + CALM_S
@@ -46,12 +46,12 @@ class Calm:
         if capacities == self._capacities:
             return
         self._capacities, self.stakes = capacities, None
-        self.loaded = frozenset(link.id for link in links if any(row.seated for _, row in link.entered.values()))
+        self.loaded = frozenset(link.id for link in links if any(bidder.live for bidder in link.bidders))
         self.has_idle = len(self.loaded) < len(links)
         base_load = 0.0
         airtimes: dict[Bidder, float] = {}
         for link, kbps in zip(links, capacities, strict=True):
-            base_load += link.seated / kbps
+            base_load += link.totals.base / kbps
             for bidder in link.bidders:
                 airtimes[bidder] = airtimes.get(bidder, 0) + 1 / kbps
         self._rooms = {bidder: max(LIMIT - base_load, 1e-12) / airtime for bidder, airtime in airtimes.items()}
@@ -59,7 +59,7 @@ class Calm:
 
     def _weigh_stakes(self) -> None:
         """A group in which all that is wanted fits gives no stakes, and so joins no streams into a cluster."""
-        running = [bidder for bidder in self._rooms if bidder.seated]
+        running = [bidder for bidder in self._rooms if bidder.live]
         wants = [bidder.want for bidder in running]
         if not all(bidder.dealt for bidder in running):
             self.stakes = None

@@ -7,8 +7,8 @@ from msgspec import DecodeError, msgpack
 from airfare.protocol.clock import Alarm, Clock
 from airfare.protocol.constants import PRICE_PERIOD_S, SAVE_CHANGE, SAVE_PERIOD_S, SAVE_SAMPLES, WARM_S
 from airfare.protocol.disk import Disk
-from airfare.protocol.guarding.guard import Guard
 from airfare.protocol.linkstate.groups import Members
+from airfare.protocol.policy.advisor import Advisor
 
 Book = list[tuple[int, Members, float]]
 """Each group's channel, links and price."""
@@ -19,34 +19,40 @@ _decode_prices = msgpack.Decoder(Book).decode
 class PriceBook:
     """Saves the guards' prices when they have moved, and hands them back after a restart."""
 
-    def __init__(self, clock: Clock, disk: Disk, guards: dict[int, Guard]) -> None:
-        self._clock, self._disk, self._guards = clock, disk, guards
-        self.loaded: dict[int, dict[Members, float]] = {}
+    def __init__(self, clock: Clock, disk: Disk) -> None:
+        self._clock, self._disk = clock, disk
+        self._advisors: dict[int, Advisor] = {}  # by channel
+        self._loaded: dict[int, dict[Members, float]] = {}
         try:
             for channel, members, price in _decode_prices(disk.image.get("prices", b"\x90")):
-                self.loaded.setdefault(channel, {})[members] = price
+                self._loaded.setdefault(channel, {})[members] = price
         except DecodeError as error:
             raise ValueError(f"the prices are damaged: {error}") from None
         self._saved_total, self._saved_at = self.total, clock.now - SAVE_PERIOD_S
         self._samples = deque([self._prices()] * SAVE_SAMPLES, SAVE_SAMPLES)
         self._alarm = Alarm(clock, self._sample)
-        if self.loaded:
+        if self._loaded:
             Alarm(clock, self._let_go).within(WARM_S)
 
     @property
     def total(self) -> float:
         return _total(self._prices())
 
+    def advisor(self, channel: int) -> Advisor:
+        """For the guard of a channel, which resumes from the saved prices."""
+        self._advisors[channel] = Advisor(self._loaded.get(channel, {}))
+        return self._advisors[channel]
+
     def on_reprice(self) -> None:
         self._alarm.within(PRICE_PERIOD_S)
 
     def _prices(self) -> Book:
         """Until it has groups again, a channel's prices are the ones that were loaded."""
-        books = self.loaded | {channel: guard.prices for channel, guard in self._guards.items() if not guard.saved}
+        books = self._loaded | {channel: each.prices for channel, each in self._advisors.items() if not each.saved}
         return [(channel, *priced) for channel, prices in books.items() for priced in prices.items() if priced[1]]
 
     def _let_go(self) -> None:
-        for prices in self.loaded.values():
+        for prices in self._loaded.values():
             prices.clear()
         self._alarm.within(PRICE_PERIOD_S)
 

@@ -1,45 +1,50 @@
-"""The price of a group, in utility per unit of airtime."""
+"""The price of a group, in utility per unit of airtime. docs/protocol.md relates its law to Kelly's and Low's."""
 
 import math
 from collections.abc import Collection, Iterable
 
 from airfare.protocol.constants import DORMANT_S, PRICE_CLIP, PRICE_GAIN, PRICE_SEED, SCALE, WANT_WORTH
-from airfare.protocol.guarding.crowd import Crowd
+from airfare.protocol.linkstate.demand import Bidder
 from airfare.protocol.linkstate.groups import Members
+from airfare.protocol.policy.market import Market
 from airfare.protocol.wire import unscaled
 
 
-def next_price(crowd: Crowd) -> float:
+def next_price(market: Market) -> float:
     """Moves the price toward the one at which the first layer that does not fit is worth 1.
 
     The step is a share of the price, so ten overlapping groups move a path's price no further than one does.
     """
-    if not crowd.price and sum([link.wanted / link.smooth for link in crowd.links]) <= crowd.limit:
+    group, target = market.group, market.target
+    if not market.price and sum([link.totals.wanted / link.smooth for link in group.links]) <= target:
         return 0.0
-    costs = crowd.costs(lambda link: link.smooth)
-    load = base = sum([cost * bidder.terms.rates[0] for bidder, cost in costs.items() if bidder.seated])
+    costs = group.costs(lambda link: link.smooth)
+    load = base = sum([cost * bidder.terms.rates[0] for bidder, cost in costs.items() if bidder.live])
     levels = dict.fromkeys(costs, 1)
     error = marginal = 0.0
     for worth, number, _, bidder in sorted(layer for each in costs for layer in each.layers(favoured=False)):
         rates, cost = bidder.terms.rates, costs[bidder]
-        hopeless = base + cost * (rates[number - 1] - rates[0]) > crowd.limit  # so no price would bring it in or out
-        # A blocker is old news in fading air, but in a calm it shows that this demand will never come.
-        elsewhere = crowd.calm.holds and number > max(bidder.kept, bidder.ask) and not bidder.blockers & {0, crowd.name}
-        if number > levels[bidder] and not hopeless and not elsewhere:
+        hopeless = base + cost * (rates[number - 1] - rates[0]) > target  # so no price would bring it in or out
+        if number > levels[bidder] and not hopeless and not _blocked_elsewhere(bidder, number, market):
             load += cost * (rates[number - 1] - rates[levels[bidder] - 1])
             levels[bidder], error = number, -worth / SCALE
             marginal = unscaled(bidder.terms.slopes[number - 2]) / (1000 * cost)
-            if load > crowd.limit:
+            if load > target:
                 break
-    if load <= crowd.limit:
-        error = min(error, WANT_WORTH / SCALE) + 2 * math.log(max(load, 1e-9) / crowd.limit)
+    if load <= target:
+        error = min(error, WANT_WORTH / SCALE) + 2 * math.log(max(load, 1e-9) / target)
     if not marginal:
         return 0.0
     seed = PRICE_SEED * marginal
-    return max(0.0, (crowd.price + seed) * math.exp(PRICE_GAIN * max(-PRICE_CLIP, min(error, PRICE_CLIP))) - seed)
+    return max(0.0, (market.price + seed) * math.exp(PRICE_GAIN * max(-PRICE_CLIP, min(error, PRICE_CLIP))) - seed)
 
 
-class Estate:
+def _blocked_elsewhere(bidder: Bidder, layer: int, market: Market) -> bool:
+    """In fading air a blocker is old news, but in a calm it shows that this demand will never come."""
+    return market.calm.holds and layer > bidder.asked and not bidder.blockers & {0, market.group.name}
+
+
+class PriceMemory:
     """The price of a group that has gone passes to the most similar one that shares one of our links with it.
 
     With no such heir it lies dormant for a while, in case one turns up.
@@ -48,7 +53,7 @@ class Estate:
     def __init__(self) -> None:
         self._dormant: dict[Members, tuple[float, float]] = {}  # a price, and when it lapses
 
-    def bequeath(
+    def inherit_prices(
         self, now: float, prices: dict[Members, float], groups: Iterable[Members], own: Collection[int]
     ) -> dict[Members, float]:
         dormant, self._dormant = {group: it for group, it in self._dormant.items() if now < it[1]}, {}

@@ -1,0 +1,143 @@
+"""A guard's plan: a function from what it can see to a ruling on each of its streams.
+
+It only gathers figures. The rules that it applies to them are the kernel's, and the limits are the advisor's.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Mapping
+from itertools import pairwise
+from typing import NamedTuple, TypeAlias
+
+from airfare.protocol.constants import LIMIT, RESUME_LIMIT
+from airfare.protocol.guarding.history import History
+from airfare.protocol.kernel import admission, preemption
+from airfare.protocol.kernel.cuts import Layer, cuts
+from airfare.protocol.kernel.hop import UNCUT
+from airfare.protocol.linkstate.demand import Bidder
+from airfare.protocol.linkstate.loads import Group
+from airfare.protocol.policy.shares import Bases
+from airfare.protocol.wire import NO_LIMIT, Limit, Obstacle, Standing
+
+
+class Own(NamedTuple):
+    """One of the streams that this guard transmits."""
+
+    link: int
+    history: History
+
+
+class View(NamedTuple):
+    now: float
+    groups: list[Group]  # weighed
+    own: Mapping[Bidder, Own]
+    air_has_worsened: bool  # lately, so that holds which fitted when they were given may no longer
+
+
+class Ruling(NamedTuple):
+    limit: Limit = NO_LIMIT  # policy's
+    obstacle: Obstacle = Obstacle.NONE  # to its base layer
+    group: Group | None = None  # in which that is
+    thin_to: int = UNCUT  # a group is overloaded now, so the relay forwards no more than this
+
+
+UNHINDERED = Ruling()
+
+Advice: TypeAlias = Callable[[Mapping[Group, Bases]], Mapping[Bidder, Limit]]
+"""Given what has become of the base layers, limits the layers above them."""
+
+_OBSTACLES = {admission.Verdict.WAIT: Obstacle.QUEUED, admission.Verdict.REFUSE: Obstacle.REFUSED}
+
+
+def plan(view: View, advise: Advice) -> dict[Bidder, Ruling]:
+    """A stream that is not listed is `UNHINDERED`. Where groups differ, the strictest counts."""
+    rulings: dict[Bidder, Ruling] = defaultdict(Ruling)
+    bases: dict[Group, Bases] = {}
+    for group in view.groups:
+        obstacles = _admit(group) | _preempt(view, group)
+        bases[group] = Bases(_base_load(group, obstacles), obstacles)
+        for bidder, obstacle in obstacles.items():
+            if _is_ours(view, bidder, group) and obstacle > rulings[bidder].obstacle:
+                rulings[bidder] = rulings[bidder]._replace(obstacle=obstacle, group=group)
+        if group.load.kept > LIMIT:
+            for bidder, layers in _cut(view, group, obstacles).items():
+                rulings[bidder] = rulings[bidder]._replace(thin_to=min(layers, rulings[bidder].thin_to))
+    for bidder, limit in advise(bases).items():
+        rulings[bidder] = rulings[bidder]._replace(limit=limit)
+    return dict(rulings)
+
+
+def may_hold_a_start(group: Group) -> bool:
+    starts = [
+        bidder.terms.rates[0] * airtime
+        for bidder, state, airtime in group.flows()
+        if state.standing is Standing.APPLYING and state.live
+    ]
+    return admission.may_hold(_seats(group), sum(starts))
+
+
+def _is_ours(view: View, bidder: Bidder, group: Group) -> bool:
+    return bidder in view.own and view.own[bidder].link in group.members
+
+
+def _seats(group: Group) -> admission.Seats:
+    return admission.Seats(group.load.seats, group.firm_seats())
+
+
+def _admit(group: Group) -> dict[Bidder, Obstacle]:
+    """Starts queue by the second in which they were asked for, so that later ones cannot starve them, then by rank."""
+    if not group.load.applicants:
+        return {}
+    airtimes: dict[Bidder, float] = defaultdict(float)
+    for bidder, state, airtime in group.flows():
+        if state.standing is Standing.APPLYING:
+            airtimes[bidder] += bidder.terms.rates[0] * airtime
+    queue = sorted(airtimes, key=lambda bidder: (bidder.terms.asked_at // 1, bidder.rank))
+    verdicts = admission.judge(_seats(group), [admission.Applicant(airtimes[each], each.live) for each in queue])
+    return {each: _OBSTACLES[verdict] for each, verdict in zip(queue, verdicts, strict=True) if verdict in _OBSTACLES}
+
+
+def _preempt(view: View, group: Group) -> dict[Bidder, Obstacle]:
+    """A start takes part once it is held, since from then on its home may admit it at any moment.
+
+    Holds never overload a group. So unless the air has worsened, a newcomer that seems to is only news that has
+    overtaken the news of whatever made room for it, and nobody gives way to it.
+    """
+    if _everything_fits(group):
+        return {}
+    airtimes: dict[Bidder, float] = defaultdict(float)
+    contending: dict[Bidder, float] = defaultdict(float)
+    for bidder, state, airtime in group.flows():
+        if state.standing is Standing.APPLYING and not state.kept:
+            continue
+        airtimes[bidder] += bidder.terms.rates[0] * airtime
+        if state.contends and (state.standing is Standing.SETTLED or view.air_has_worsened):
+            contending[bidder] += bidder.terms.rates[0] * airtime
+    ranked = sorted(airtimes, key=lambda bidder: bidder.rank)
+    bases = [preemption.Base(airtimes[each], contending[each], held=each.kept > 0) for each in ranked]
+    return {each: Obstacle.PREEMPTED for each, runs in zip(ranked, preemption.runs(bases), strict=True) if not runs}
+
+
+def _everything_fits(group: Group) -> bool:
+    """Seats bound the base layers of admitted streams, and holds bound those of starts."""
+    load = group.load
+    return load.seats <= RESUME_LIMIT and not (load.applicants and load.seats + load.kept > RESUME_LIMIT)
+
+
+def _base_load(group: Group, left_out: Mapping[Bidder, Obstacle]) -> float:
+    if not (left_out or group.load.applicants):
+        return group.load.base
+    flows = [(bidder, airtime) for bidder, state, airtime in group.flows() if state.live and bidder not in left_out]
+    return sum([bidder.terms.rates[0] * airtime for bidder, airtime in flows])
+
+
+def _cut(view: View, group: Group, obstacles: Mapping[Bidder, Obstacle]) -> dict[Bidder, int]:
+    """The layers that each of our streams keeps in an overloaded group."""
+    airtimes: dict[tuple[Bidder, int], float] = defaultdict(float)
+    for bidder, state, airtime in group.flows():
+        for number, (low, high) in enumerate(pairwise(bidder.terms.rates[: state.kept]), 2):
+            airtimes[bidder, number] += (high - low) * airtime
+    layers = [Layer(bidder, number, bidder.step_worth(number), air) for (bidder, number), air in airtimes.items()]
+    ours = [bidder for bidder in view.own if _is_ours(view, bidder, group)]
+    lags = {bidder: view.own[bidder].history.lag(view.now, bidder.bid) for bidder in ours}
+    silenced = [bidder for bidder in ours if obstacles.get(bidder, Obstacle.NONE).silences]
+    return cuts(layers, group.load.kept, lags) | dict.fromkeys(silenced, 0)

@@ -1,0 +1,30 @@
+"""How soon the next hop, or the last, must hear of a change to a flow."""
+
+from airfare.protocol.transport.feed import Urgency
+from airfare.protocol.wire import NO_LIMIT, Ask, Offer
+
+
+def offer_urgency(old: Offer | None, new: Offer, promised: int, sending: bool) -> Urgency:
+    if promised and old:
+        if old.doubts & ~new.doubts:
+            return Urgency.SURE  # an all-clear that is lost stalls a stream for nothing
+        is_cut = new.limit.layers < min(promised, old.limit.layers)
+        if is_cut or (new.obstacle.silences and not old.obstacle.silences) or new.doubts > old.doubts:
+            return Urgency.URGENT
+    if old is None or (new.obstacle, new.moved) != (old.obstacle, old.moved):
+        return Urgency.PROMPT
+    if (new.held, new.limit.layers, new.cause) != (old.held, old.limit.layers, old.cause):
+        return Urgency.SOON if sending else Urgency.PROMPT
+    return Urgency.LAZY
+
+
+def ask_urgency(old: Ask | None, new: Ask, below: Offer | None) -> Urgency:
+    if old is None or new.obstacle != old.obstacle:
+        return Urgency.PROMPT
+    was, now = old.wish, new.wish
+    further_on = (below.limit if below else NO_LIMIT).layers
+    if min(now.want, new.limit.layers, further_on) != min(was.want, old.limit.layers, further_on):
+        return Urgency.SOON if now.sending else Urgency.PROMPT
+    frees_air = new.version != old.version or new.ceiling < old.ceiling
+    flags_changed = (now.standing, now.sending, now.explain) != (was.standing, was.sending, was.explain)
+    return Urgency.SOON if frees_air or flags_changed or now.dealt != was.dealt else Urgency.LAZY

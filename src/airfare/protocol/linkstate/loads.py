@@ -1,0 +1,74 @@
+"""A group of conflicting links, and how much of its air the streams on them take."""
+
+from collections.abc import Callable, Iterator
+from operator import attrgetter
+from typing import NamedTuple
+
+from airfare.protocol.constants import LIMIT
+from airfare.protocol.linkstate.demand import Bidder, BusyLink, Costs
+from airfare.protocol.linkstate.groups import Members, digest
+from airfare.protocol.wire import FlowState
+
+_measured = attrgetter("capacity")
+
+
+class Load(NamedTuple):
+    """Shares of a group's air. `demand.Totals` says what each is the sum of."""
+
+    seats: float = 0
+    base: float = 0
+    kept: float = 0
+    asked: float = 0
+    wanted: float = 0
+    applicants: int = 0  # a count
+
+
+class Group:
+    def __init__(self, members: Members, links: list[BusyLink]) -> None:
+        self.members = members
+        self.name = digest(members)
+        self.links = links
+        self.load = Load()  # as of the last `weigh`
+
+    @property
+    def overloaded(self) -> bool:
+        """A quick look, as of now."""
+        return sum([link.totals.kept / link.capacity for link in self.links]) > LIMIT
+
+    def weigh(self) -> None:
+        self.load = self.load_at(_measured)
+
+    def load_at(self, capacity: Callable[[BusyLink], float]) -> Load:
+        seats = base = kept = asked = wanted = 0.0
+        applicants = 0
+        for link in self.links:
+            totals, airtime = link.totals, 1 / capacity(link)
+            seats += totals.seats * airtime
+            base += totals.base * airtime
+            kept += totals.kept * airtime
+            asked += totals.asked * airtime
+            wanted += totals.wanted * airtime
+            applicants += totals.applicants
+        return Load(seats, base, kept, asked, wanted, applicants)
+
+    def budgeted(self) -> float:
+        """The share that its links have announced budgets for."""
+        return sum([(link.budget or 0) / link.capacity for link in self.links])
+
+    def firm_seats(self) -> float:
+        return sum([link.totals.firm_seats / link.capacity for link in self.links])
+
+    def flows(self) -> Iterator[tuple[Bidder, FlowState, float]]:
+        """Each stream on each link, with the airtime of a kbps there."""
+        for link in self.links:
+            airtime = 1 / link.capacity
+            for bidder, state in dict(link.flows.values()).items():
+                yield bidder, state, airtime
+
+    def costs(self, capacity: Callable[[BusyLink], float]) -> Costs:
+        costs: Costs = {}
+        for link in self.links:
+            airtime = 1 / capacity(link)
+            for bidder in link.bidders:
+                costs[bidder] = costs.get(bidder, 0) + airtime
+        return costs

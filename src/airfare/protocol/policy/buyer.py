@@ -1,0 +1,52 @@
+"""A home's seam with policy: how many layers a sender wants, from its path's price and its own quality curve."""
+
+from collections import deque
+from statistics import median_high
+
+from airfare.protocol.constants import GUESSED_FROM, WANT_WORTH
+from airfare.protocol.policy.deals.dealer import Claimant
+from airfare.protocol.wire import Offer, Outlook, Standing, Terms, Wish
+
+
+class PriceGuide:
+    """What paths have lately cost, by their first hop. With a guess, a new stream can ask for its layer at once."""
+
+    def __init__(self) -> None:
+        self._prices: dict[str | None, deque[int]] = {}
+
+    def note(self, first_hop: str, price: int) -> None:
+        self._prices.setdefault(first_hop, deque(maxlen=GUESSED_FROM)).append(price)
+
+    def guess(self, first_hop: str | None, terms: Terms) -> int:
+        """With nothing to go by, the price at which a middle layer is just worth having."""
+        return median_high(self._prices.get(first_hop) or terms.slopes or (0,))
+
+
+class Buyer:
+    """One stream, on one path."""
+
+    def __init__(self, terms: Terms, first_hop: str | None, guide: PriceGuide, claimant: Claimant) -> None:
+        self._terms, self._guide, self._claimant = terms, guide, claimant
+        self._bid = guide.guess(first_hop, terms)
+        self._dealt = 0
+        self.want = self._worth_having()
+
+    def choose(self, offer: Offer | None, outlook: Outlook | None, top: int, held: int, path: tuple[str, ...]) -> None:
+        """On a calm path it wants all that is in reach, and leaves the choice to a deal."""
+        if offer:
+            if held and offer.price != self._bid:
+                self._guide.note(path[1], offer.price)
+            self._bid = offer.price
+        deal = self._claimant.advise(outlook if offer and not offer.obstacle else None, top, held)
+        self.want = min(top, deal.want or max(held, self._worth_having()))
+        self._dealt = deal.dealt
+
+    def wish(self, standing: Standing, sending: bool = False, explain: bool = False) -> Wish:
+        return Wish(standing, self.want, self._bid, sending, explain, self._dealt)
+
+    def close(self) -> None:
+        self._claimant.close()
+
+    def _worth_having(self) -> int:
+        slopes = enumerate(self._terms.slopes, 2)
+        return max((layers for layers, slope in slopes if slope - self._bid >= WANT_WORTH), default=1)

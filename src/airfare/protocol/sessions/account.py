@@ -1,0 +1,101 @@
+"""What a home keeps for one stream: what its sender asked for, how much of that is saved, and its latest grant."""
+
+from functools import cached_property
+
+from airfare.model.ladder import layers_under, slopes
+from airfare.model.stream import (
+    Cap,
+    Explain,
+    Explanation,
+    Grant,
+    Reply,
+    Request,
+    Result,
+    Start,
+    State,
+    Stop,
+    Version,
+    Why,
+)
+from airfare.protocol.sessions.session import UNDECIDED, Phase, Session
+from airfare.protocol.wire import Saved, Terms, scaled, unscaled
+
+
+class Account:
+    session: Session  # a new one at each fresh start of the relay
+
+    def __init__(self, home: str, record: Saved, saved: Saved | None) -> None:
+        self.home = home
+        self.stream = record.stream
+        self.record = record  # as its sender last asked
+        self.saved = saved  # as it is sure to be after any crash
+        self.written: Version | None = None  # of `record` in the ledger, until that is committed
+        self.grant: Grant | None = None
+
+    @cached_property
+    def terms(self) -> Terms:
+        stream = self.stream
+        rates = tuple(kbps for kbps, _ in stream.ladder)
+        per_mbps = tuple(scaled(1000 * slope) for slope in slopes(stream.ladder, stream.weight))
+        return Terms(self.home, stream.name, stream.to, stream.port, stream.priority, stream.asked_at, rates, per_mbps)
+
+    @property
+    def in_ledger(self) -> bool:
+        """Is it on some disk, or may it be?"""
+        return self.saved is not None or self.written is not None
+
+    @property
+    def refused(self) -> bool:
+        """For good: no crash can bring it back."""
+        return self.session.phase is Phase.REFUSED and not self.in_ledger
+
+    @property
+    def stopped(self) -> bool:
+        return self.saved is not None and self.saved.end is not None
+
+    @property
+    def top(self) -> int:
+        """The most layers that it may have. A new cap binds at once, and an old one until the new one is saved."""
+        if self.record.end and not self.session.layers:
+            return 0  # it is being stopped, so it is not worth bringing back
+        return min(layers_under(self.stream.ladder, each.cap) for each in (self.record, self.saved) if each)
+
+    def due_grant(self, version: Version) -> Grant | None:
+        """What the sender should be doing. It is told nothing until its start is admitted."""
+        name, session = self.stream.name, self.session
+        if self.saved is None or session.phase in (*UNDECIDED, Phase.REFUSED):
+            return None
+        if self.stopped:
+            return Grant(name, version, State.STOPPED, cause=self.saved.cause)
+        if session.lease and session.layers:
+            return Grant(name, version, State.ACTIVE, self.terms.kbps(session.layers), session.lease.path)
+        state = State.PREEMPTED if session.phase is Phase.PREEMPTED else State.STALLED
+        return Grant(name, version, state, cause=session.cause)
+
+    def reply(self, request: Request) -> Reply | None:
+        """None while the request has to wait."""
+        if self.refused:
+            result = {Start: Result.REFUSED, Stop: Result.OK}.get(type(request), Result.UNKNOWN)
+            return Reply(result, cause=self.session.cause)
+        if self.saved is None or self.grant is None:
+            return None
+        match request:
+            case Start() if self.grant.cause and self.grant.cause.why is Why.RESTARTED:
+                return None  # its sender should not be told of a stall before it is known whether the path works
+            case Cap() | Stop() if self.saved is not self.record:
+                return None
+            case Cap() if self.stopped:
+                return Reply(Result.GONE, self.grant, self.saved.cause)
+            case Explain():
+                explanation = self.explanation()
+                is_complete = explanation.limit or self.stopped
+                return Reply(Result.OK, self.grant, explanation=explanation) if is_complete else None
+        return Reply(Result.OK, self.grant)
+
+    def explanation(self) -> Explanation:
+        terms, layers, lease = self.terms, self.session.layers, self.session.lease
+        offer = lease.offer if lease else None
+        next_kbps = terms.rates[layers] if layers < len(terms.rates) else None
+        next_value = unscaled(max(terms.slopes[layers - 1 :])) if layers and next_kbps else None
+        limit = offer.cause if offer and layers else self.session.cause
+        return Explanation(self.record.cap, unscaled(offer.price) if offer else 0.0, next_kbps, next_value, limit)

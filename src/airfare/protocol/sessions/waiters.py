@@ -1,0 +1,53 @@
+"""The requests that a home has yet to answer. Each gets exactly one answer."""
+
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+
+from airfare.model.stream import Reply, Request, Start
+from airfare.protocol.clock import Alarm, Clock
+from airfare.protocol.constants import REQUEST_S
+from airfare.protocol.ports import Answer, Output
+from airfare.protocol.sessions.account import Account
+
+
+@dataclass(eq=False)
+class Waiter:
+    ticket: int
+    request: Request
+    timeout: Alarm
+    account: Account | None = None  # None until the home has taken it up
+
+    @property
+    def stream(self) -> str:
+        return self.request.stream.name if isinstance(self.request, Start) else self.request.stream
+
+
+class Waiters:
+    def __init__(self, clock: Clock, outputs: list[Output], on_timeout: Callable[[Waiter], None]) -> None:
+        self._clock, self._outputs, self._on_timeout = clock, outputs, on_timeout
+        self._all: dict[Waiter, None] = {}  # oldest first
+        self._by_stream: dict[str, dict[Waiter, None]] = {}
+
+    def __len__(self) -> int:
+        return len(self._all)
+
+    def __iter__(self) -> Iterator[Waiter]:
+        """Any may be answered on the way."""
+        return (waiter for waiter in list(self._all) if waiter in self._all)
+
+    def add(self, ticket: int, request: Request) -> Waiter:
+        waiter = Waiter(ticket, request, Alarm(self._clock, lambda: self._on_timeout(waiter)))
+        waiter.timeout.within(REQUEST_S)
+        self._all[waiter] = None
+        self._by_stream.setdefault(waiter.stream, {})[waiter] = None
+        return waiter
+
+    def on(self, account: Account) -> list[Waiter]:
+        return [waiter for waiter in self._by_stream.get(account.stream.name, ()) if waiter.account is account]
+
+    def answer(self, waiter: Waiter, reply: Reply) -> None:
+        waiter.timeout.cancel()
+        del self._all[waiter], self._by_stream[waiter.stream][waiter]
+        if not self._by_stream[waiter.stream]:
+            del self._by_stream[waiter.stream]
+        self._outputs.append(Answer(waiter.ticket, reply))
