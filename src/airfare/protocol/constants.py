@@ -62,6 +62,7 @@ ROUND_TRIP_S = 2 * HOP_S + 4 * COPY_GAP_S  # to a neighbour and back, even if th
 PROBE_S = ROUND_TRIP_S + 2 * COPY_GAP_S  # a neighbour that owes us a datagram for this long is probed
 BEAT_S = PROBE_S - 0.1  # between a busy relay's heartbeats, which leaves room for jitter
 SILENCE_S = PROBE_S + ROUND_TRIP_S + HOP_S  # after two unanswered probes, the neighbour counts as gone
+DOUBT_S = SILENCE_S - PROBE_S + 0.02  # a home waits this long for an all-clear: a little longer than the doubting hop
 LINGER_S = STALL_S - SILENCE_S + 0.05  # its air stays taken this much longer, until its senders must have stalled
 BYSTANDER_BEATS = 3  # lost in a row, before we probe a neighbour with which we exchange no stream
 MAX_BACKOFF_S = 4 * BEAT_S  # between probes of a silent neighbour; one that restarts polls us of its own accord
@@ -90,7 +91,6 @@ SPREAD_S = 1.0  # for a new layer to reach every rival
 BID_SPREAD_S = 2.5  # for a new bid, which waits for company at each of three hops, and may be lost at one
 
 # Homes
-DOUBT_S = 0.62  # for an all-clear. A little past the silence, and two doubts in a row still fit 8 hops into 3 s
 APPLY_S = 0.15  # for a sender to apply a lower grant, before its air is given up
 ADMISSION_S = 7.5  # leaves time, within 10 s, to catch up before it and to save after it
 SAVING_S = 5.0  # for a start to be saved, before it gives up its air. It takes 0.4 s, and seconds on a worn card

@@ -109,17 +109,17 @@ class Roles:
         witness = self.home.ledger.waits_for(peer)
         return witness or any(guard.linkstate.board.busy for guard in self._guards_with(peer))
 
-    def on_changes(self, lane: Lane, changes: list[Change]) -> None:
+    def on_changes(self, peer: Peer, lane: Lane, changes: list[Change]) -> None:
         if lane.topic is Topic.FLOWS:
-            self.transit.on_changes(lane.peer, changes)
+            self.transit.on_changes(peer, changes)
         elif lane.topic is Topic.LEDGER:
-            self.witness.on_ledger(lane.peer)
+            self.witness.on_ledger(peer)
         elif lane.topic is Topic.COPY:
             self.home.ledger.wake()
         elif lane.topic is Topic.CLAIMS:
             self.dealer.register.file(entry.claim for _, entry in changes if isinstance(entry, Filed))
         elif guard := self.guards.get(lane.channel):
-            guard.linkstate.on_changes(lane.peer, lane.topic, changes)
+            guard.linkstate.on_changes(peer, lane.topic, changes)
 
     def on_heads(self, peer: Peer, heads: Heads, counter: int, answered: int) -> None:
         for channel, head in heads:

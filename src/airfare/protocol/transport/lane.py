@@ -2,7 +2,7 @@
 
 import math
 from collections import deque
-from typing import Any, Protocol
+from typing import Protocol
 
 from airfare.protocol.clock import Alarm, Clock
 from airfare.protocol.constants import ACK_DELAY_S, REORDER_S
@@ -36,7 +36,6 @@ class Lane:
 
     def __init__(self, peer: FarEnd, topic: Topic, channel: int) -> None:
         self.topic, self.channel, self._peer = topic, channel, peer
-        self.peer: Any = peer
         self.feed = Feed(topic, channel, lambda urgency: self._send_alarm.within(DELAY_S[urgency]))
         self.replica = Replica()
         self.followed = topic is not Topic.BOARD  # gaps in the replica are worth repairing

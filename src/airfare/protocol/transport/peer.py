@@ -32,7 +32,7 @@ class Listener(Protocol):
     def needs(self, peer: "Peer") -> bool:
         """Would we act on its coming back?"""
 
-    def on_changes(self, lane: Lane, changes: list[Change]) -> None:
+    def on_changes(self, peer: "Peer", lane: Lane, changes: list[Change]) -> None:
         """Our replica of one of its feeds has changed."""
 
     def on_heads(self, peer: "Peer", heads: Heads, counter: int, answered: int) -> None:
@@ -70,7 +70,6 @@ class Peer:
         self.handshake = Handshake()
         self.trips = RoundTrips()
         self.liveness = Liveness(clock, self.trips, self, self._on_liveness)
-        self.on_word: dict[Callable[[], None], None] = {}
         self._listener, self._new_poll = listener, new_poll
         self._challenge_at = -math.inf
         self.newest_format = 0  # that it reads, once it has said

@@ -169,7 +169,7 @@ class Peers:
             peer.liveness.patience.on_outage()
             self.listener.on_restart(peer)
             for lane in list(peer.lanes.values()):
-                self.listener.on_changes(lane, lane.restart())
+                self.listener.on_changes(peer, lane, lane.restart())
         peer.resend(Urgency.URGENT if restarted else Urgency.PROMPT)
         for held, message in [*early, (header, proof)]:
             self._read(peer, held.counter, message)
@@ -184,8 +184,6 @@ class Peers:
         self.listener.on_heads(peer, message.all_heads(), counter, self._answered(message) if for_us else 0)
         if counter >= peer.handshake.window.top:  # one that was overtaken is no sign of life
             peer.heard()
-            while peer.on_word:
-                peer.on_word.popitem()[0]()
 
     def _read_part(self, peer: Peer, part: Part, for_us: bool) -> None:
         match part:
@@ -205,7 +203,7 @@ class Peers:
     def _apply(self, peer: Peer, delta: Delta) -> None:
         if len(peer.lanes) < MAX_LANES or (delta.topic, delta.channel) in peer.lanes:
             lane = peer.lane(delta.topic, delta.channel)
-            self.listener.on_changes(lane, lane.on_delta(delta))
+            self.listener.on_changes(peer, lane, lane.on_delta(delta))
 
     def _on_pong(self, peer: Peer, pong: Pong) -> None:
         peer.newest_format = pong.newest_format

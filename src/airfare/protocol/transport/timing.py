@@ -9,6 +9,7 @@ from airfare.model.stream import MAX_HOPS
 from airfare.protocol.constants import (
     BEAT_S,
     DELAY_SAMPLES,
+    DOUBT_S,
     FAST_RETRY_S,
     HOP_S,
     LINGER_S,
@@ -42,7 +43,7 @@ class Timing:
             round_trip_s=ROUND_TRIP_S + 2 * slower_s,
             probe_s=PROBE_S + 2 * slower_s,
             silence_s=SILENCE_S + 5 * slower_s,
-            doubt_s=SILENCE_S - PROBE_S + 0.02 + 3 * slower_s,
+            doubt_s=DOUBT_S + 3 * slower_s,
             linger_s=LINGER_S + MAX_HOPS * slower_s,
         )
 
@@ -50,8 +51,8 @@ class Timing:
 PROMISED = Timing.at(HOP_S)
 
 assert BEAT_S < PROBE_S, "a neighbour that beats on time is never probed"
-assert PROMISED.probe_s + PROMISED.doubt_s > PROMISED.silence_s, "a home gives up no sooner than the doubting hop"
-assert 2 * PROBE_S + PROMISED.doubt_s + MAX_HOPS * HOP_S <= STALL_S, "a relay may die with the news of a break in hand"
+assert PROBE_S + DOUBT_S > SILENCE_S, "a home gives up no sooner than the doubting hop"
+assert 2 * PROBE_S + DOUBT_S + MAX_HOPS * HOP_S <= STALL_S, "a relay may die with the news of a break in hand"
 assert SILENCE_S + LINGER_S >= STALL_S, "air is not handed on while a sender may still be using it"
 
 
