@@ -300,6 +300,7 @@ def cases(quick: bool) -> list[LedgerModel]:
     old, empty = ("home old",), ("home empty",)
     wipe = ("neighbour empty",)
     small = [
+        LedgerModel(2, "xy", Bounds(3, 1, (), old)),
         LedgerModel(2, "xy", Bounds(1, 1, ("x",), old), lag=True),
         LedgerModel(2, "xy", Bounds(1, 1, ("x",), empty), senders=True),
         LedgerModel(2, "x", Bounds(1, 1, ("y",), old)),

@@ -7,13 +7,6 @@ from tests.protocol.ledger.stars import STARTS, crash, play, restart, star
 from tests.protocol.meshes import ask, wait
 
 
-def test_grants_count_on_from_the_last_commit():
-    first = versions.next_grant_version((2, 99_000_005), committed=(3, 41))
-    second = versions.next_grant_version(first, committed=(3, 41))
-    assert (first, second) == ((3, 41_000_000), (3, 41_000_001))
-    assert versions.ledger_version_of(second) == (3, 41)
-
-
 def test_a_home_that_grants_much_and_saves_little_still_restarts(monkeypatch):
     monkeypatch.setattr(versions, "GRANTS_PER_WRITE", 10)
     simulation = play(star("d", *STARTS, *crash(20, "h"), *restart(21, "h")))
