@@ -69,6 +69,7 @@ class World(NamedTuple):
     acknowledged: int = 0
     committed: Version = NEVER_SAVED  # in any life
     backup: Backup | None = None
+    syncing: tuple[tuple[int, Copy], ...] = ()  # writes of a life that has crashed, which neighbours have yet to sync
 
 
 Moves: TypeAlias = Iterator[tuple[object, World]]
@@ -131,8 +132,11 @@ class LedgerModel:
         name, heard = NAMES[neighbour], world.heard[neighbour]
         if self.lag or not heard:
             yield (name, "reports"), self._hear(world, neighbour)
+        others = tuple(each for each in world.syncing if each[0] != neighbour)
+        if late := dict(world.syncing).get(neighbour):
+            yield (name, "syncs at last", late.manifest), _with_disk(world, neighbour, late)._replace(syncing=others)
         if heard and (copy := _offered(world, neighbour)):
-            for stored in _stores(world, neighbour, copy):
+            for stored in _stores(world._replace(syncing=others), neighbour, copy):
                 yield (name, "stores", copy.manifest), stored if self.lag else self._hear(stored, neighbour)
             # An honest home ignores this report, so it is explored only if it makes a difference.
             unsynced = _with_report(world, neighbour, Heard(Report(copy.manifest, DiskState.WRITING), copy.changes))
@@ -163,15 +167,19 @@ class LedgerModel:
         return not (too_old or undiscoverable)
 
     def _crashes(self, world: World, state: Writer) -> Moves:
-        """What the home last sent may still arrive, and so may its last write to its own disk, as a move before."""
+        """What the home last sent may still be stored: at once, or with `lag` even after its next life has asked."""
         left = world.left._replace(restarts=world.left.restarts - 1)
         backup = world.backup and world.backup._replace(during_notice=False)
-        fates = [{world.disks[each], _offered(world, each) or world.disks[each]} for each in self._everyone]
-        for disks in product(*fates):
-            down = World((world.disks[HOME], *disks), (None,) * len(world.disks), left)
+        down = World(world.disks, (None,) * len(world.disks), left, backup=backup)
+        down = down._replace(acknowledged=world.acknowledged, committed=world.committed)
+        sent = {each: copy for each in self._everyone if (copy := _offered(world, each))}
+        if self.lag:
+            yield "h crashes", down._replace(syncing=tuple(sorted((dict(world.syncing) | sent).items())))
+            return
+        for disks in product(*({disk, sent.get(each, disk)} for each, disk in enumerate(world.disks))):
             yield (
-                ("h crashes, leaving versions", *(copy.manifest.version for copy in down.disks)),
-                down._replace(acknowledged=world.acknowledged, committed=world.committed, backup=backup),
+                ("h crashes, leaving versions", *(copy.manifest.version for copy in disks)),
+                down._replace(disks=disks),
             )
 
     def _losses(self, world: World) -> Moves:
@@ -320,6 +328,8 @@ def cases(quick: bool) -> list[LedgerModel]:
         LedgerModel(3, "xyz", Bounds(2, 1, ("x",), old)),
         LedgerModel(3, "xyz", Bounds(3, 1, (), old)),
         LedgerModel(3, "xyz", Bounds(1, 1, ("x",), old), lag=True),
+        LedgerModel(2, "xy", Bounds(3, 1, (), old), lag=True),
+        LedgerModel(2, "xy", Bounds(2, 1, ("x",), old), lag=True),
         LedgerModel(2, "xy", Bounds(2, 1, ("x",), ("neighbour old", "rest", *old))),
         LedgerModel(2, "xy", Bounds(2, 1, ("x",), (*wipe, "rest", *empty))),
         LedgerModel(2, "xy", Bounds(2, 1, ("x",), old * 2)),

@@ -175,6 +175,7 @@ def test_witnesses_that_were_given_up_for_lost_do_not_undo_what_has_been_saved_s
 @pytest.mark.parametrize("remember_s", [5 + n / 5 for n in range(10)])
 def test_a_session_that_is_forgotten_while_its_home_fences_again_is_forgotten_everywhere(remember_s, monkeypatch):
     monkeypatch.setattr("airfare.protocol.constants.REMEMBER_S", remember_s)
+    monkeypatch.setattr("airfare.protocol.ledger.recovery.INCARNATION_LEAP", 1)  # so that it has to be outbid
     simulation = lose_disk_while_the_witnesses_are_off(trust_disk=True)
     simulation.run_until(20)
     simulation.add(start(20, "hd", "new"), Stop(24, "new"))

@@ -9,6 +9,7 @@ from airfare.model.stream import Request
 from airfare.protocol.clock import Clock
 from airfare.protocol.constants import ABANDON_AFTER_S, HOP_S, MAX_PEERS, SILENCE_S
 from airfare.protocol.disk import Disk
+from airfare.protocol.ledger.recall import Patience
 from airfare.protocol.ports import NextHop, Output, Survey
 from airfare.protocol.roles import Roles
 from airfare.protocol.transport.datagram import MAX_COUNTER, Keyring
@@ -42,7 +43,7 @@ class Relay:
         self._survey: Survey | None = None
         self._clock = Clock(now)
         self._disk = Disk(self._clock, saved)
-        self._trust_disk, self._abandon_after_s = trust_disk, abandon_after_s
+        self._patience = Patience(trust_disk, abandon_after_s)
         self._roles = self._begin(Keyring(keys))
 
     def survey(self, now: float, survey: Survey) -> None:
@@ -58,8 +59,6 @@ class Relay:
     def request(self, now: float, ticket: int, request: Request) -> None:
         """Answered within 10 s, with `unavailable` if need be."""
         self._wake(now)
-        if not self.ready:
-            self._roles.home.ledger.recall.on_request(request)
         self._roles.home.request(ticket, request)
 
     def written(self, now: float, ok: bool) -> None:
@@ -119,9 +118,7 @@ class Relay:
     def _begin(self, keyring: Keyring) -> Roles:
         epoch = self._rng.getrandbits(63) | 1
         peers = Peers(self.name, epoch, self._clock, keyring, self._outputs)
-        roles = Roles(peers, self._disk, self._next_hop, self._trust_disk, self._outputs)
-        roles.home.ledger.recall.abandon_after_s = self._abandon_after_s
-        return roles
+        return Roles(peers, self._disk, self._next_hop, self._patience, self._outputs)
 
     def _wake(self, now: float) -> None:
         """A relay that finds it has been away trusts nothing from before but its own sessions.

@@ -3,6 +3,7 @@
 from airfare.protocol.disk import Disk, Shelf, load_shelves
 from airfare.protocol.guarding.guard import Guard
 from airfare.protocol.guarding.transit import Transit
+from airfare.protocol.ledger.recall import Patience
 from airfare.protocol.ledger.witness import Witness
 from airfare.protocol.linkstate.database import LinkState
 from airfare.protocol.policy.deals.dealer import Dealer
@@ -17,7 +18,7 @@ from airfare.protocol.wire import Filed, Kind, Topic
 
 
 class Roles:
-    def __init__(self, peers: Peers, disk: Disk, next_hop: NextHop, trust_disk: bool, outputs: list[Output]) -> None:
+    def __init__(self, peers: Peers, disk: Disk, next_hop: NextHop, patience: Patience, outputs: list[Output]) -> None:
         self.peers, peers.listener = peers, self
         self.guards: dict[int, Guard] = {}
         self.book = PriceBook(peers.clock, disk)
@@ -25,7 +26,7 @@ class Roles:
         self.transit = Transit(peers, self._guard, next_hop, outputs)
         self.dealer = Dealer(peers, self._calm_streams)
         shelf = shelves.pop(peers.name, Shelf(disk, peers.name))
-        self.home = Home(self.transit, self.dealer, disk, shelf, trust_disk, outputs)
+        self.home = Home(self.transit, self.dealer, disk, shelf, patience, outputs)
         self.witness = Witness(disk, shelves)
         self._survey = Survey({}, frozenset(), routing=-1)
 

@@ -140,3 +140,16 @@ def test_witnesses_that_a_home_has_overruled_do_not_undo_what_it_has_saved_since
     assert listing(simulation, t + 5) == {"capped": 1000, "stopped": None}
     versions = [rate.version for rate in rates(simulation.hosts["h"].lines, "capped")]
     assert versions == sorted(versions)
+
+
+def test_a_sender_that_waits_for_an_answer_is_not_taken_for_gone(monkeypatch):
+    monkeypatch.setattr("tests.protocol.ledger.stars.ABANDON_AFTER_S", 1)
+    assert listing(without_a_quorum(), SERVING_AT) == {"capped": None, "stopped": None}
+
+
+def test_a_home_that_is_paused_before_it_is_founded_still_trusts_its_disk():
+    simulation = play(star("d", duration_s=10))
+    simulation.run_until(-4.6)
+    assert simulation.relay("h").sessions() is None
+    simulation.add(Pause(-4.6, "h"), Resume(-2, "h"))
+    assert listing(simulation, 1) == {}

@@ -80,7 +80,9 @@ def test_a_new_incarnation_passes_every_fence_and_leaps_unless_the_proof_is_exac
     found = disks(OLD, x=NEW, y=Manifest(7))
     assert recovered(found, Proof.QUORUM) == recovered(found, Proof.CENSUS) == Manifest(8, (3, 41), XYZ)
     assert recovered(found, Proof.SENDERS) == Manifest(7 + INCARNATION_LEAP, (3, 41), XYZ)
-    assert recovered(found, Proof.OPERATOR) == Manifest(8, (3, 41))
+    assert recovered(found, Proof.OPERATOR) == Manifest(7 + INCARNATION_LEAP, (3, 41))
+    assert recovered(disks(EMPTY), Proof.OPERATOR) == Manifest(1)
+    assert recovered(disks(EMPTY), Proof.ABANDONMENT) == Manifest(INCARNATION_LEAP)
 
 
 def test_a_signpost_gives_the_witnesses_and_never_the_sessions():

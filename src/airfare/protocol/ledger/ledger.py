@@ -6,14 +6,14 @@ under it. Only when that is committed does it answer.
 
 from collections.abc import Callable
 
-from airfare.model.stream import NEVER_SAVED, Version
+from airfare.model.stream import NEVER_SAVED, Request, Version
 from airfare.protocol.clock import Alarm
 from airfare.protocol.constants import ROLLBACK_S
 from airfare.protocol.disk import Disk, Shelf
 from airfare.protocol.ledger import versions, writer
 from airfare.protocol.ledger.feeds import MANIFEST, put_session, put_sessions, report_of
 from airfare.protocol.ledger.quorum import members
-from airfare.protocol.ledger.recall import Recall
+from airfare.protocol.ledger.recall import Patience, Recall
 from airfare.protocol.ledger.writer import Phase, View, Writer
 from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.transport.peers import Peer, Peers
@@ -22,13 +22,13 @@ from airfare.protocol.wire import Manifest, Report, Saved, Topic
 
 class Ledger:
     def __init__(
-        self, peers: Peers, disk: Disk, shelf: Shelf, trust_disk: bool, on_progress: Callable[[], None]
+        self, peers: Peers, disk: Disk, shelf: Shelf, patience: Patience, on_progress: Callable[[], None]
     ) -> None:
         self._peers, self._disk, self._shelf, self._on_progress = peers, disk, shelf, on_progress
         self.ready = False
         self.sessions: dict[int, Saved] = {}
         self._alarm = Alarm(peers.clock, self._advance)
-        self.recall = Recall(peers, shelf, trust_disk, self._alarm)
+        self._recall = Recall(peers, shelf, patience, self._alarm)
         self._writer: Writer | None = None  # until the ledger is recovered
         self._synced = Manifest()  # on our own disk
         self._last_grant = NEVER_SAVED
@@ -53,6 +53,10 @@ class Ledger:
     def wake(self) -> None:
         """A neighbour has said something, or has come or gone."""
         self._alarm.within(0)
+
+    def on_request(self, request: Request) -> None:
+        """A sender has asked before the ledger is ready. What it has seen may prove a replica right or wrong."""
+        self._recall.on_request(request)
 
     def next_version(self) -> Version:
         """For a grant. It is higher than any that this home has given, in this life or another."""
@@ -80,7 +84,7 @@ class Ledger:
 
     def _advance(self) -> None:
         if self._writer is None:
-            recovered = self.recall.attempt()
+            recovered = self._recall.attempt()
             if recovered is None:
                 return
             manifest, self.sessions = recovered

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from airfare.model.stream import NEVER_SAVED, Cause, Refresh, Request, Start, State, Version, Why
 from airfare.protocol import wire
 from airfare.protocol.clock import Alarm
-from airfare.protocol.constants import ABANDON_AFTER_S, MAX_SESSIONS, RECALL_PERIOD_S
+from airfare.protocol.constants import MAX_SESSIONS, RECALL_PERIOD_S, REQUEST_S
 from airfare.protocol.disk import Shelf
 from airfare.protocol.ledger import recovery
 from airfare.protocol.ledger.feeds import RECALL, report_of, sessions_in
@@ -18,15 +18,24 @@ from airfare.protocol.transport.peers import Peers
 from airfare.protocol.wire import Manifest, Saved, Topic
 
 
+class Patience(NamedTuple):
+    """What the operator lets a recovery do when the disks prove nothing."""
+
+    trust_disk: bool
+    abandon_after_s: float
+
+
 class _Follower(NamedTuple):
     seen: Version | None
     heard_at: float
 
 
 class Recall:
-    def __init__(self, peers: Peers, shelf: Shelf, trust_disk: bool, alarm: Alarm) -> None:
-        self._peers, self._shelf, self._trust_disk, self._alarm = peers, shelf, trust_disk, alarm
-        self.abandon_after_s = ABANDON_AFTER_S
+    def __init__(self, peers: Peers, shelf: Shelf, patience: Patience, alarm: Alarm) -> None:
+        self._peers, self._shelf, self._alarm = peers, shelf, alarm
+        self._trust_disk = patience.trust_disk
+        # A sender asks again only once its last request has timed out, and must not seem absent in between.
+        self._abandon_after_s = max(patience.abandon_after_s, 2 * REQUEST_S)
         self._began_at = peers.clock.now
         self._followers: dict[str, _Follower] = {}  # by stream
 
@@ -89,8 +98,8 @@ class Recall:
 
     def _senders(self, sessions: dict[int, Saved]) -> Senders:
         now = self._peers.clock.now
-        followed_since = now - self.abandon_after_s
+        followed_since = now - self._abandon_after_s
         self._followers = {name: each for name, each in self._followers.items() if each.heard_at > followed_since}
         live = {saved.stream.name for saved in sessions.values() if not saved.end}
         seen = {name: follower.seen for name, follower in self._followers.items()}
-        return Senders(live, seen, now - self._began_at, self.abandon_after_s)
+        return Senders(live, seen, now - self._began_at, self._abandon_after_s)

@@ -95,10 +95,11 @@ def unproven(senders: Senders) -> set[str]:
 def recovered(disks: Disks, proof: Proof) -> Manifest:
     """The newest replica, under an incarnation that no earlier life has used."""
     fence = max(manifest.fence for manifest in disks.manifests)
-    if proof is Proof.OPERATOR:
-        return Manifest(fence + 1, disks.replica.version)  # Its witnesses are given up for lost.
     exact = proof in (Proof.QUORUM, Proof.CENSUS)
-    incarnation = fence + (1 if exact else INCARNATION_LEAP)
+    founding = proof is Proof.OPERATOR and fence == 0
+    incarnation = fence + (1 if exact or founding else INCARNATION_LEAP)
+    if proof is Proof.OPERATOR:
+        return Manifest(incarnation, disks.replica.version)  # Its witnesses are given up for lost.
     return replace(disks.newest, fence=incarnation, version=disks.replica.version, signpost=False)
 
 

@@ -28,6 +28,7 @@ from airfare.protocol.clock import Alarm
 from airfare.protocol.disk import Disk, Shelf
 from airfare.protocol.guarding.transit import Transit
 from airfare.protocol.ledger.ledger import Ledger
+from airfare.protocol.ledger.recall import Patience
 from airfare.protocol.policy.buyer import Buyer, PriceGuide
 from airfare.protocol.policy.deals.dealer import Claimant, Dealer
 from airfare.protocol.ports import Output
@@ -43,11 +44,11 @@ LEASE_NUMBERS = 2**16
 
 class Home:
     def __init__(
-        self, transit: Transit, dealer: Dealer, disk: Disk, shelf: Shelf, trust_disk: bool, outputs: list[Output]
+        self, transit: Transit, dealer: Dealer, disk: Disk, shelf: Shelf, patience: Patience, outputs: list[Output]
     ) -> None:
         self.name = transit.peers.name
         self.ready = False  # it has caught up with its witnesses
-        self.ledger = Ledger(transit.peers, disk, shelf, trust_disk, self._on_progress)
+        self.ledger = Ledger(transit.peers, disk, shelf, patience, self._on_progress)
         self._transit, self._dealer, self._outputs = transit, dealer, outputs
         self._clock = transit.peers.clock
         self._accounts: dict[str, Account] = {}
@@ -67,6 +68,8 @@ class Home:
             self._waiters.answer(waiter, Reply(Result.UNAVAILABLE, cause=Cause(Why.BUSY, self.name)))
         elif self.ready:
             self._take_up(waiter)
+        else:
+            self.ledger.on_request(request)
 
     def listing(self) -> list[status.Session]:
         return [described for name in self._accounts if (described := self.describe(name))]
