@@ -1,25 +1,33 @@
 """A stand-in for a relay's API, whose grants the test decides, with an origin in front of it."""
 
+import asyncio
+import functools
 import itertools
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, suppress
+from contextlib import AsyncExitStack, aclosing, asynccontextmanager, suppress
 from pathlib import Path
 
 import msgspec
-from aiohttp import web
-from aiohttp.test_utils import TestClient, TestServer
+from aiohttp import ClientSession, web
+from aiohttp.test_utils import TestServer
 
 from airfare.client import Client
 from airfare.model.following import Bulletin, Order
 from airfare.model.stream import Cause, Grant, Reply, Result, State, Why
-from airfare.video.library import Library
-from airfare.video.origin import Audience, Origin
-from airfare.video.viewer import Terms
+from airfare.video.origin.app import Origin, Settings
+from airfare.video.origin.asking import Places
+from airfare.video.origin.serving import listening
+from airfare.video.sources.folder import Folder
+from airfare.video.sources.server import Server
+from airfare.video.viewers.booking import Terms
 
 
 class Home:
     def __init__(self) -> None:
         self.kbps: float | None = 4000  # for a new stream; None refuses it
+        self.refusal = Why.FULL
+        self.decides = asyncio.Event()
+        self.decides.set()
         self.amnesic = False
         self.starts: dict[str, dict] = {}
         self.grants: dict[str, Grant] = {}
@@ -33,6 +41,10 @@ class Home:
         for name in self.grants:
             self._set(name, state, kbps, cause)
 
+    def running(self) -> list[dict]:
+        """The starts of the streams that have not been stopped."""
+        return [self.starts[name] for name, grant in self.grants.items() if grant.state is not State.STOPPED]
+
     def _set(self, name: str, state: State, kbps: float = 0, cause: Cause | None = None) -> Grant:
         self.grants[name] = Grant(name, (1, next(self._counter)), state, kbps, ("a", "b"), cause)
         return self.grants[name]
@@ -40,8 +52,9 @@ class Home:
     async def _start(self, request: web.Request) -> web.Response:
         name = request.match_info["name"]
         self.starts[name] = await request.json()
+        await self.decides.wait()
         if self.kbps is None:
-            return _reply(Reply(Result.REFUSED, cause=Cause(Why.FULL, "a", "b")), 409)
+            return _reply(Reply(Result.REFUSED, cause=Cause(self.refusal, "a", "b")), 409)
         return _reply(Reply(Result.OK, self._set(name, State.ACTIVE, self.kbps)))
 
     async def _stop(self, request: web.Request) -> web.Response:
@@ -70,8 +83,40 @@ def _reply(reply: Reply, status: int = 200) -> web.Response:
 
 
 @asynccontextmanager
-async def origin(folder: Path, home: Home, audience: Audience | None = None, **terms) -> AsyncIterator[TestClient]:
-    async with TestServer(home.app) as relay, Client(str(relay.make_url(""))) as client:
-        app = Origin(Library(folder), client, audience or Audience(any_relay=True), Terms(**terms)).app()
-        async with TestClient(TestServer(app)) as player:
-            yield player
+async def origin(
+    source: Path | str, home: Home, places: Places | None = None, terms: Terms | None = None, port: int = 0, **settings
+) -> AsyncIterator[ClientSession]:
+    """Gives a player's session, whose URLs are relative to the origin's root."""
+    async with AsyncExitStack() as stack:
+        relay = await stack.enter_async_context(TestServer(home.app))
+        client = await stack.enter_async_context(Client(str(relay.make_url(""))))
+        if isinstance(source, str):
+            files = await stack.enter_async_context(aclosing(Server(source, settings.pop("silence_s", 60))))
+        else:
+            files = Folder(source)
+        app = Origin(files, client, Settings(places or Places(any_relay=True), terms or Terms(), **settings)).app()
+        port = await stack.enter_async_context(listening(app, "127.0.0.1", port))
+        yield await stack.enter_async_context(ClientSession(f"http://127.0.0.1:{port}"))
+
+
+def root(player: ClientSession) -> str:
+    return str(player._base_url)
+
+
+async def fetch(player: ClientSession, url: str, **options) -> bytes:
+    async with player.get(url, raise_for_status=True, **options) as response:
+        return await response.read()
+
+
+async def until_told(player: ClientSession, header: str, value: str, url: str = "/manifest.mpd") -> None:
+    while value not in (await player.head(url)).headers[header]:
+        await asyncio.sleep(0.02)
+
+
+async def until(condition) -> None:
+    while not condition():
+        await asyncio.sleep(0.01)
+
+
+def in_a_loop(test):
+    return functools.wraps(test)(lambda **fixtures: asyncio.run(asyncio.wait_for(test(**fixtures), 60)))

@@ -1,8 +1,9 @@
 import subprocess
 import time
 
-from airfare.video.clip import LAYERS, cached_clip, channel
-from airfare.video.title import MANIFEST, read_title
+from airfare.video.manifests.title import MANIFEST
+from airfare.video.packager.clip import LAYERS, cached_clip, channel
+from tests.video.titles import read_title, steers_to_each_rendition
 
 
 def test_the_demos_clip_becomes_a_live_channel_with_a_layer_for_each_rendition(tmp_path):
@@ -11,7 +12,7 @@ def test_the_demos_clip_becomes_a_live_channel_with_a_layer_for_each_rendition(t
         while not (tmp_path / MANIFEST).exists() and feed.poll() is None:
             time.sleep(0.05)
         feed.kill()
-    title = read_title(tmp_path / MANIFEST)
+    title = read_title(tmp_path)
     assert 'type="dynamic"' in (tmp_path / MANIFEST).read_text()
-    assert len(title.ladder) == len(LAYERS) and title.manifest.has_audio
-    assert tuple(title.max_bitrate(kbps) for kbps, _ in title.ladder) == title.manifest.media_kbps
+    assert len(title.ladder) == len(LAYERS) and title.sounds
+    assert steers_to_each_rendition(title)

@@ -1,10 +1,11 @@
 import pytest
 
 from airfare.model.ladder import check_ladder
-from airfare.video import ffmpeg
-from airfare.video.encode import Encoder
 from airfare.video.errors import VideoError
-from airfare.video.title import read_title
+from airfare.video.manifests import mp4
+from airfare.video.packager import ffmpeg
+from airfare.video.packager.encode import Encoder
+from tests.video.titles import read_title, steers_to_each_rendition
 
 LAYERS = {500: 90, 1000: 136, 2000: 180}
 
@@ -18,7 +19,7 @@ def make_title(tmp_path, *inputs):
     encoder = Encoder(ffmpeg.probe(video), 1, "veryfast")
     ladder = encoder.make_title(tmp_path / "title", lambda _, share: steps.append(share), LAYERS)
     assert steps == sorted(steps) and steps[-1] == 1
-    title = read_title(tmp_path / "title/manifest.mpd")
+    title = read_title(tmp_path / "title")
     assert title.ladder == ladder
     return title
 
@@ -27,13 +28,20 @@ def test_each_layer_has_a_measured_quality_and_steers_to_its_own_rendition(tmp_p
     title = make_title(tmp_path, "testsrc2=s=320x180,noise=c0s=20:c0f=t", "sine")
     check_ladder(title.ladder)
     assert [kbps for kbps, _ in title.ladder] == pytest.approx(list(LAYERS), rel=0.2)
-    assert tuple(title.max_bitrate(kbps) for kbps, _ in title.ladder) == title.manifest.media_kbps
+    assert steers_to_each_rendition(title)
+
+    low, high = (title.renditions[index].playlist(0) for index in (0, -1))
+    low_init, high_init, segment = (
+        (tmp_path / "title" / part.ref[1:]).read_bytes() for part in (low.init, high.init, high.segments[1].part)
+    )
+    assert mp4.is_initialization(high_init) and not mp4.is_initialization(segment)
+    assert mp4.can_follow(segment[: mp4.HEAD_BYTES], high_init, low_init)
 
 
 def test_a_still_silent_video_gets_one_cheap_layer_and_an_audio_track(tmp_path):
     title = make_title(tmp_path, "color=gray:s=320x180")
     assert len(title.ladder) == 1 and title.ladder[0][0] < 500
-    assert title.manifest.has_audio
+    assert title.sounds
 
 
 def test_a_file_that_is_no_video_is_named(tmp_path):

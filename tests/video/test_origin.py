@@ -1,62 +1,55 @@
 import asyncio
-import functools
 import socket
 import time
-from contextlib import suppress
 from ipaddress import ip_network
+from pathlib import Path
 
-import aiohttp
 import pytest
 from yarl import URL
 
-from airfare.model.stream import Cause, State, Why
-from airfare.video import viewer
-from airfare.video.origin import MAX_VIEWERS_AN_ADDRESS, Audience
-from tests.video.home import Home, origin
+from airfare.model.stream import State
+from airfare.video.origin.asking import Places
+from airfare.video.viewers.booking import Terms
+from tests.video.home import Home, fetch, in_a_loop, origin, root, until, until_told
+from tests.video.titles import segment
 
 ANN = {"CMCD": 'br=340,cid="a,sid=\\"not this\\"",sid="ann",su'}
-
-
-def in_a_loop(test):
-    return functools.wraps(test)(lambda **fixtures: asyncio.run(asyncio.wait_for(test(**fixtures), 60)))
-
-
-async def until(condition):
-    while not condition():
-        await asyncio.sleep(0.01)
-
-
-async def first_failure(player):
-    while (response := await player.get("/small.m4s")).ok:
-        with suppress(aiohttp.ClientPayloadError):
-            await response.read()
-    return response
 
 
 @in_a_loop
 async def test_a_first_request_starts_a_stream_to_the_viewers_relay_with_the_measured_ladder(title):
     (title / "ladder.json").write_text("[[500, 40], [1000, 75], [3950, 90]]")
-    async with origin(title, home := Home(), priority=2) as player:
+    async with origin(title, home := Home(), terms=Terms(priority=2)) as player:
         response = await player.get("/to/mill/small.m4s")
         assert await response.read() == (title / "small.m4s").read_bytes()
     start = home.starts[response.headers["Airfare-Stream"]]
     assert (start["to"], start["priority"], start["ladder"]) == ("mill", 2, [[500, 40], [1000, 75], [3950, 90]])
+    assert start["match"] == {"protocol": "tcp", "source_port": response.url.port, "destination": "127.0.0.1"}
 
 
 @in_a_loop
-async def test_a_viewer_is_known_by_its_session_id_in_the_query_or_a_header(title):
+async def test_a_viewer_is_known_by_its_session_id_in_the_query_a_header_or_the_path(title):
     async with origin(title, home := Home()) as player:
         await asyncio.gather(player.head("/manifest.mpd", params=ANN), player.head("/small.m4s", params=ANN))
         await player.head("/small.m4s", headers={"CMCD-Session": 'sf=d,sid="ann"'})
         assert len(home.starts) == 1
         await player.head("/small.m4s", headers={"CMCD-Session": 'sid="bob"'})
-        assert len(home.starts) == 2
+        await player.head("/screen/kitchen/small.m4s")
+        assert len(home.starts) == 3
+
+
+@pytest.mark.parametrize(("trusted", "to"), [("127.0.0.1/32", "10.0.0.7"), ("10.9.9.9/32", "127.0.0.1")])
+@in_a_loop
+async def test_a_forwarded_address_is_believed_only_from_a_trusted_proxy(title, trusted, to):
+    async with origin(title, home := Home(), Places(proxies=[ip_network(trusted)])) as player:
+        await player.head("/small.m4s", headers={"X-Forwarded-For": "10.6.6.6, 10.0.0.7"})
+    assert [start["to"] for start in home.starts.values()] == [to]
 
 
 @in_a_loop
 async def test_a_viewer_is_placed_by_its_narrowest_subnet_and_may_not_choose(title):
     subnets = {ip_network("127.0.0.0/8"): "valley", ip_network("127.0.0.0/24"): "mill", ip_network("::/0"): "six"}
-    async with origin(title, home := Home(), Audience(subnets)) as player:
+    async with origin(title, home := Home(), Places(subnets)) as player:
         assert (await player.head("/to/church/small.m4s")).status == 404
         await player.head("/small.m4s")
     assert [start["to"] for start in home.starts.values()] == ["mill"]
@@ -96,43 +89,59 @@ async def test_a_greedy_player_gets_no_more_than_its_grant_over_all_its_connecti
 
 
 @in_a_loop
-async def test_a_refusal_says_why_and_stands_until_its_retry_after(title, monkeypatch):
+async def test_manifests_and_initialization_segments_but_no_media_are_served_while_the_start_is_decided(title):
     async with origin(title, home := Home()) as player:
-        home.kbps = None
-        response = await player.get("/manifest.mpd")
-        assert (response.status, response.headers["Retry-After"]) == (503, "10")
-        assert (await response.json())["cause"]["why"] == "full"
-        home.kbps = 500
-        assert (await player.head("/manifest.mpd")).status == 503
-        assert len(home.starts) == 1
-        monkeypatch.setitem(viewer.RETRY_AFTER_S, viewer.Outage.REFUSED, 0)
-        assert (await player.head("/manifest.mpd")).status == 200
+        home.decides.clear()
+        assert b'target="389000"' in await fetch(player, "/manifest.mpd")
+        assert await fetch(player, "/init-low.m4s") == (title / "init-low.m4s").read_bytes()
+        media = asyncio.create_task(fetch(player, "/low-01.m4s"))
+        await until(lambda: home.starts)
+        assert not (await asyncio.wait([media], timeout=0.2))[0]
+        home.decides.set()
+        assert await media == segment("low", 1)
 
 
 @in_a_loop
-async def test_a_preemption_ends_the_download_and_the_next_request_is_told(title):
-    async with origin(title, home := Home()) as player:
-        download = await player.get("/large.m4s")
-        home.grant(State.PREEMPTED, cause=Cause(Why.FULL))
-        with pytest.raises(aiohttp.ClientPayloadError):
-            await download.read()
-        response = await player.get("/small.m4s")
-        assert (response.status, (await response.json())["state"]) == (409, "preempted")
-        assert 0 < int(response.headers["Retry-After"]) <= 15
+async def test_a_dash_title_is_also_served_as_hls_from_the_same_segments_lowest_first(title):
+    async with origin(title, Home()) as player:
+        lines = (await fetch(player, "/manifest.m3u8")).decode().splitlines()
+        variants = [line for line in lines if line.startswith("#EXT-X-STREAM-INF")]
+        assert variants[0].endswith('=389000,RESOLUTION=480x270,CODECS="avc1.64001f,mp4a.40.2",AUDIO="sound"')
+        playlist = (await fetch(player, f"/{lines[-1]}")).decode()
+    assert len(variants) == 3
+    assert '#EXT-X-MAP:URI="init-high.m4s"\n#EXTINF:2.00000,\nhigh-01.m4s\n' in playlist
+    assert playlist.endswith("#EXTINF:0.50000,\nhigh-09.m4s\n#EXT-X-ENDLIST\n")
 
 
 @in_a_loop
-async def test_a_stalled_viewer_is_told_and_resumes_on_the_same_stream(title, monkeypatch):
-    monkeypatch.setattr(viewer, "STALL_WAIT_S", 0.3)
+async def test_the_origin_chooses_each_segments_rendition_from_the_grant_if_it_can_stand_alone(title):
     async with origin(title, home := Home()) as player:
-        await player.head("/small.m4s")
-        home.grant(State.STALLED)
-        response = await first_failure(player)
-        assert (response.status, response.headers["Retry-After"]) == (504, "2")
-        home.grant(State.ACTIVE, 500)
-        while (await player.head("/small.m4s")).status != 200:
-            pass
-        assert len(home.starts) == 1
+        *_, playlist = (await fetch(player, "/manifest.auto.m3u8")).decode().splitlines()
+        urls = [f"/{line}" for line in (await fetch(player, f"/{playlist}")).decode().split() if line[0] != "#"]
+        assert await fetch(player, urls[0]) == segment("low", 1)
+        assert await fetch(player, urls[3]) == segment("high", 4)
+        home.grant(State.ACTIVE, 1000)
+        await until_told(player, "CMSD-Dynamic", "mb=789")
+        assert await fetch(player, urls[1]) == segment("middle", 2)
+        (title / "middle-03.m4s").write_bytes(b"It does not repeat its parameters.")
+        assert await fetch(player, urls[2]) == segment("low", 3)
+        assert (await player.get("/manifest.mpd.auto-10.m4s")).status == 404
+
+
+@in_a_loop
+async def test_the_page_lists_the_titles_that_can_be_served(title, channel):
+    (title.parent / "broken").mkdir()
+    (title.parent / "broken/manifest.mpd").write_text("<MPD")
+    async with origin(title.parent, home := Home()) as player:
+        assert b"<video" in await fetch(player, "/")
+        titles = await (await player.get("/titles")).json()
+        broken = await player.get("/broken/manifest.m3u8")
+        assert (broken.status, "not a DASH manifest" in await broken.text()) == (502, True)
+    assert [(each["name"], each["live"], each["hls"]) for each in titles] == [
+        ("channel", True, "channel/manifest.m3u8"),
+        ("title", False, "title/manifest.m3u8"),
+    ]
+    assert not home.starts
 
 
 @pytest.mark.parametrize("how", ["silence", "goodbye", "the origin closes"])
@@ -141,8 +150,8 @@ async def test_leaving_stops_the_stream(title, how):
     def stopped():
         return [grant.state for grant in home.grants.values()] == [State.STOPPED]
 
-    async with origin(title, home := Home(), idle_s=0.5 if how == "silence" else 600) as player:
-        await player.head("/manifest.mpd", params=ANN)
+    async with origin(title, home := Home(), terms=Terms(idle_s=0.5 if how == "silence" else 600)) as player:
+        await player.head("/small.m4s", params=ANN)
         if how == "goodbye":
             await player.post("/manifest.mpd", params=ANN)
         if how != "the origin closes":
@@ -163,8 +172,8 @@ async def test_nothing_is_served_from_outside_the_folder_nor_anything_but_media(
     async with origin(title, home := Home()) as player:
         for path in [*paths, "loop.mp4", "notes.txt", ".hidden.mp4", "a%00.mp4", "a" * 300 + ".mp4"]:
             for prefix in ("", "to/mill/"):
-                url = URL(f"{player.make_url('/')}{prefix}{path}", encoded=True)
-                assert (await player.session.get(url)).status == 404, path
+                url = URL(f"{root(player)}/{prefix}{path}", encoded=True)
+                assert (await player.get(url)).status == 404, path
     assert not home.starts
 
 
@@ -179,31 +188,16 @@ async def test_byte_ranges_are_served(title):
 
 
 @in_a_loop
-async def test_one_address_cannot_collect_streams_without_end(title):
-    async with origin(title, home := Home()) as player:
-        for sid in range(MAX_VIEWERS_AN_ADDRESS + 1):
-            response = await player.head("/small.m4s", params={"CMCD": f'sid="{sid}"'})
-        assert (response.status, len(home.starts)) == (429, MAX_VIEWERS_AN_ADDRESS)
-
-
-@in_a_loop
-async def test_a_viewer_whose_stream_the_relay_has_forgotten_gets_a_new_one(title):
-    async with origin(title, home := Home()) as player:
-        await player.head("/small.m4s")
-        home.amnesic = True
-        while len(home.starts) < 2:
-            await player.head("/small.m4s")
-
-
-@in_a_loop
 async def test_a_player_that_never_reads_loses_its_connection(title, monkeypatch):
-    monkeypatch.setattr("airfare.video.origin.UNREAD_MS", 500)
-    (title / "long.m4s").write_bytes(bytes(10**7))
-    async with origin(title, Home()) as player:
-        server = player.server.runner.server
+    monkeypatch.setattr("airfare.video.origin.delivery.UNREAD_S", 0.5)
+    async with origin(title, home := Home()) as player:
         with socket.socket() as deaf:
             deaf.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
-            deaf.connect((player.host, player.port))
-            deaf.sendall(b"GET /long.m4s HTTP/1.1\r\nHost: x\r\n\r\n")
-            await until(lambda: server.connections)
-            await until(lambda: not server.connections)
+            deaf.connect(("127.0.0.1", URL(root(player)).port))
+            deaf.sendall(b"GET /large.m4s HTTP/1.1\r\nHost: x\r\n\r\n")
+            await until(lambda: home.starts)
+            await until(lambda: not is_open(title / "large.m4s"))
+
+
+def is_open(path):
+    return any(descriptor.resolve() == path for descriptor in Path("/proc/self/fd").iterdir())

@@ -5,17 +5,15 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from ipaddress import IPv4Network, IPv6Network, ip_network
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Literal
-from urllib.parse import quote
+from typing import Annotated, Literal
 
 import typer
 
 from airfare.cli.stream import HOME, Token
 
-if TYPE_CHECKING:
-    from airfare.video.library import Library
-
 app = typer.Typer()
+
+WHERE, VILLAGES = "Where viewers are", "One copy of a live channel"
 
 
 @app.command()
@@ -25,11 +23,11 @@ def ladder(
     segment_s: Annotated[float, typer.Option(min=0.5, max=6, help="The length of a segment.")] = 2.0,
     preset: Annotated[Literal["veryfast", "fast", "medium", "slow"], typer.Option(help="x264's effort.")] = "medium",
 ) -> None:
-    """Encode a video from 0.5 to 8 Mbps as DASH, measure each rendition with VMAF, and write its ladder."""
-    from airfare.video import ffmpeg
-    from airfare.video.encode import Encoder
-    from airfare.video.progress import progress_bar
-    from airfare.video.title import LADDER
+    """Encode a video from 0.5 to 8 Mbps, measure each rendition with VMAF, and write its ladder."""
+    from airfare.video.manifests.title import LADDER
+    from airfare.video.packager import ffmpeg
+    from airfare.video.packager.encode import Encoder
+    from airfare.video.packager.progress import progress_bar
 
     folder = out or Path(video.stem)
     with _one_line_errors(), progress_bar() as on_progress:
@@ -44,45 +42,60 @@ def ladder(
 
 @app.command()
 def origin(
-    folder: Annotated[Path, typer.Argument(exists=True, file_okay=False, help="One title, or a tree of them.")],
+    source: Annotated[str, typer.Argument(metavar="FOLDER|URL", help="Titles, or an HLS or DASH server.")],
     relay: Annotated[str, typer.Option(envvar="AIRFARE_RELAY", help="The API of the relay beside the origin.")] = HOME,
     token: Token = None,
     host: Annotated[str, typer.Option(help="The address to serve at.")] = "127.0.0.1",
     port: Annotated[int, typer.Option(min=0, max=65535, help="0 takes a free one.")] = 7480,
-    subnet: Annotated[list[str] | None, typer.Option(metavar="CIDR=RELAY", help="Where viewers are.")] = None,
-    any_relay: Annotated[bool, typer.Option("--any-relay", help="Let viewers say where: /to/RELAY/...")] = False,
     priority: Annotated[int, typer.Option(min=-(2**31), max=2**31 - 1, help="Higher is kept longer.")] = 0,
     weight: Annotated[float, typer.Option(min=1e-6, max=1e6, help="Scales the streams' utility.")] = 1.0,
     idle_s: Annotated[float, typer.Option(min=10, help="A viewer that fetches nothing for so long has left.")] = 15,
+    subnet: Annotated[
+        list[str] | None, typer.Option(metavar="CIDR=RELAY", help="The relay of a subnet.", rich_help_panel=WHERE)
+    ] = None,
+    any_relay: Annotated[
+        bool, typer.Option("--any-relay", help="Let viewers say where: /to/RELAY/...", rich_help_panel=WHERE)
+    ] = False,
+    trust_proxy: Annotated[
+        list[str] | None, typer.Option(metavar="CIDR", help="Believe its X-Forwarded-For.", rich_help_panel=WHERE)
+    ] = None,
+    unmanaged_kbps: Annotated[
+        int | None,
+        typer.Option(min=1, help="For viewers whose path has no relays.", rich_help_panel=WHERE),
+    ] = None,
+    village: Annotated[
+        list[str] | None,
+        typer.Option(metavar="CIDR=URL", help="Send a subnet's live viewers to that origin.", rich_help_panel=VILLAGES),
+    ] = None,
+    in_village: Annotated[
+        bool, typer.Option("--in-village", help="Be such an origin; URL is the one upstream.", rich_help_panel=VILLAGES)
+    ] = False,
+    cache_mb: Annotated[int, typer.Option(min=32, help="The size of its cache.", rich_help_panel=VILLAGES)] = 256,
 ) -> None:
-    """Serve DASH, on demand or live, at the rates that the mesh grants to each viewer."""
+    """Serve HLS and DASH, on demand or live, at the rates that the mesh grants to each viewer."""
     import logging
 
     import uvloop
 
     from airfare.daemon.logs import is_our_fault
     from airfare.daemon.main import raise_file_limit
-    from airfare.video.library import Library
-    from airfare.video.origin import Audience, Origin
-    from airfare.video.serving import serve
-    from airfare.video.viewer import Terms
+    from airfare.video.origin.app import Settings
+    from airfare.video.origin.asking import Places
+    from airfare.video.origin.main import serve
+    from airfare.video.viewers.booking import Terms
 
-    def announce(url: str) -> None:
-        typer.echo(f"Serving at {url}")
-        _list_titles(library, f"{url}/to/RELAY" if any_relay else url)
-
-    async def run() -> None:
-        from airfare.client import Client
-
-        async with Client(relay, token) as client:
-            await serve(Origin(library, client, audience, Terms(priority, weight, idle_s)).app(), host, port, announce)
-
-    library, audience = Library(folder), Audience(dict(map(_read_subnet, subnet or ())), any_relay)
+    proxies = [_read_subnet(cidr, "--trust-proxy") for cidr in trust_proxy or ()]
+    settings = Settings(
+        places=Places(_read_table(subnet, "--subnet", "mill"), any_relay, proxies),
+        terms=Terms(priority, weight, idle_s, unmanaged_kbps),
+        villages=_read_table(village, "--village", "http://10.4.7.2:7480"),
+        village_cache_bytes=cache_mb * 1_000_000 if in_village else None,
+    )
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s", datefmt="%X")
     logging.getLogger("aiohttp.server").addFilter(is_our_fault)
     raise_file_limit()
     with _one_line_errors():
-        uvloop.run(run())
+        uvloop.run(serve(source, relay, token, settings, (host, port), typer.echo))
 
 
 @contextmanager
@@ -96,27 +109,18 @@ def _one_line_errors() -> Iterator[None]:
         raise typer.Exit(2) from None
 
 
-def _read_subnet(text: str) -> tuple[IPv4Network | IPv6Network, str]:
-    cidr, _, relay = text.partition("=")
+def _read_table(entries: list[str] | None, option: str, example: str) -> dict[IPv4Network | IPv6Network, str]:
+    table = {}
+    for entry in entries or ():
+        cidr, _, value = entry.partition("=")
+        if not value:
+            raise typer.BadParameter(f"expected something like 10.4.7.0/24={example}", param_hint=option)
+        table[_read_subnet(cidr, option)] = value
+    return table
+
+
+def _read_subnet(cidr: str, option: str) -> IPv4Network | IPv6Network:
     try:
-        if not relay:
-            raise ValueError("expected something like 10.4.7.0/24=mill")
-        return ip_network(cidr), relay
+        return ip_network(cidr)
     except ValueError as error:
-        raise typer.BadParameter(str(error), param_hint="--subnet") from None
-
-
-def _list_titles(library: "Library", url: str) -> None:
-    from airfare.video.errors import VideoError
-    from airfare.video.title import read_title
-
-    manifests = library.manifests()
-    if not manifests:
-        typer.echo("  There is no .mpd manifest yet. `airfare ladder` makes one.")
-    for manifest in manifests:
-        typer.echo(f"  {url}/{quote(str(manifest.relative_to(library.folder)))}")
-        try:
-            if not read_title(manifest).manifest.has_audio:
-                typer.echo("    It has no audio, so dash.js will ignore the suggested bitrate. It is still paced.")
-        except VideoError as error:
-            typer.echo(f"    It cannot be served: {error}")
+        raise typer.BadParameter(str(error), param_hint=option) from None

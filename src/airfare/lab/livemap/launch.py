@@ -25,10 +25,10 @@ from airfare.lab.livemap.brief import PLAYER, Brief, Layout, Link, Relay, Video
 from airfare.lab.livemap.places import Places
 from airfare.lab.livemap.viewers import Viewers
 from airfare.lab.scenario import Scenario
-from airfare.video import ffmpeg
-from airfare.video.clip import cached_clip, channel
 from airfare.video.errors import VideoError
-from airfare.video.progress import progress_bar
+from airfare.video.packager import ffmpeg
+from airfare.video.packager.clip import cached_clip, channel
+from airfare.video.packager.progress import progress_bar
 
 HOST = "127.0.0.1"
 MAP_NICENESS = 10  # the map only watches, so it gives way to the relays

@@ -4,7 +4,11 @@ import { $, html, show } from "./dom.js";
 import { address, button, mbps, relayLink } from "./words.js";
 
 const DELAY_S = 8; // behind the live edge: enough to ride out a cut, and little enough that a step shows soon
-const OUTAGES = { 503: "Refused", 409: "Preempted", 504: "Stalled", 410: "Stopped" };
+const OUTAGES = { 503: "Refused", 410: "Stopped" };
+const PAUSES = {
+  stalled: ["Stalled", "Its path is broken. It goes on by itself once that is mended."],
+  preempted: ["Preempted", "The base layers do not all fit. It goes on by itself once there is room."],
+};
 
 const settings = (sessionId, failureCallback) => ({
   cmcd: { enabled: true, sessionId },
@@ -14,7 +18,7 @@ const settings = (sessionId, failureCallback) => ({
     bufferingGoal: DELAY_S - 2,
     updateIntervalSeconds: 0.1, // time spent idle is air that a paced viewer never gets back
     maxDisabledTime: 0, // Shaka throws if it has disabled every rendition under the suggested bitrate
-    retryParameters: { maxAttempts: 4, baseDelay: 300 },
+    retryParameters: { maxAttempts: 4, baseDelay: 300, stallTimeout: 0 }, // the origin holds a download through an outage
     failureCallback,
   },
   // A paced delivery is steady, so a short memory of it is enough, and a cut is seen within a segment.
@@ -125,6 +129,8 @@ export class Player {
       const wait_s = Math.ceil((this.#outage.until - Date.now()) / 1000);
       return html`<b>${this.#outage.title}</b><p>${this.#outage.message}</p><p>Trying again${wait_s > 0 ? ` in ${wait_s} s` : "…"}</p>`;
     }
+    const pause = PAUSES[this.stream?.state];
+    if (pause) return html`<b>${pause[0]}</b><p>${pause[1]}</p>`;
     if (!this.#name) return html`<p>Tuning in…</p>`;
     return (this.#video.paused || this.#shaka.isBuffering()) && html`<p>Buffering…</p>`;
   }

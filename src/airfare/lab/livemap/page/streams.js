@@ -5,7 +5,7 @@ import { MARKS, address, count, meter, stateOf } from "./words.js";
 
 const MOST_ROWS = 150;
 const MOST_RELAYS = 5;
-const ORDER = ["stalled", "active", "preempted", "stopped"];
+const ORDER = ["stalled", "preempted", "active", "stopped"];
 const byName = new Intl.Collator("en", { numeric: true }).compare;
 
 export function showStreams(valley, wantedState) {

@@ -3,7 +3,7 @@
 import { html } from "./dom.js";
 
 export const LIMIT = 0.95;
-export const MARKS = { active: "●", stalled: "◐", preempted: "✕", stopped: "○" };
+export const MARKS = { active: "●", stalled: "◐", preempted: "‖", stopped: "○" };
 
 export const mbps = (kbps) => `${Number((kbps / 1000).toPrecision(3))} Mbps`;
 export const percent = (share) => `${Math.round(100 * share)}%`;

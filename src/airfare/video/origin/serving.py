@@ -1,13 +1,11 @@
 """Runs a web application that anyone may connect to, with bounds on what they can make it hold."""
 
 import asyncio
-import signal
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, closing
 from typing import cast
 
 from aiohttp import web
-from yarl import URL
 
 from airfare.video.errors import VideoError
 
@@ -20,14 +18,15 @@ MAX_HEADERS, MAX_LINE_BYTES = 40, 4096  # by default, one request could hold 1 M
 class _Connections:
     """At a bound, the address with the most gives up the one on which it has been silent longest."""
 
-    def __init__(self) -> None:
+    def __init__(self, is_proxy: Callable[[str], bool]) -> None:
+        self._is_proxy = is_proxy
         self._by_address: dict[str, dict[asyncio.Transport, None]] = {}
         self._count = 0
 
     def add(self, address: str, transport: asyncio.Transport) -> None:
         self._by_address.setdefault(address, {})[transport] = None
         self._count += 1
-        if len(self._by_address[address]) > MAX_CONNECTIONS_AN_ADDRESS:
+        if len(self._by_address[address]) > MAX_CONNECTIONS_AN_ADDRESS and not self._is_proxy(address):
             self._hang_up_on(address)
         elif self._count > MAX_CONNECTIONS:
             self._hang_up_on(max(self._by_address, key=lambda each: len(self._by_address[each])))
@@ -78,9 +77,13 @@ class _Counted(web.RequestHandler):
 
 
 @asynccontextmanager
-async def listening(app: web.Application, host: str, port: int) -> AsyncIterator[int]:
-    """Gives the port that it listens on."""
-    runner, connections = web.AppRunner(app, shutdown_timeout=0.5), _Connections()
+async def listening(
+    app: web.Application, host: str, port: int, is_proxy: Callable[[str], bool] = lambda address: False
+) -> AsyncIterator[int]:
+    """Gives the port that it listens on. A proxy speaks for many, so the bound on one address does not apply to it."""
+    # A request may be held for minutes, so its handler must end when its player hangs up.
+    runner = web.AppRunner(app, shutdown_timeout=0.5, handler_cancellation=True)
+    connections = _Connections(is_proxy)
     await runner.setup()
     server, loop = cast(web.Server, runner.server), asyncio.get_running_loop()
     try:
@@ -92,13 +95,3 @@ async def listening(app: web.Application, host: str, port: int) -> AsyncIterator
             yield listener.sockets[0].getsockname()[1]
     finally:
         await runner.cleanup()
-
-
-async def serve(app: web.Application, host: str, port: int, on_listening: Callable[[str], None]) -> None:
-    """Until it is told to stop."""
-    stop = asyncio.Event()
-    for number in (signal.SIGINT, signal.SIGTERM):
-        asyncio.get_running_loop().add_signal_handler(number, stop.set)
-    async with listening(app, host, port) as chosen:
-        on_listening(str(URL.build(scheme="http", host=host, port=chosen)))
-        await stop.wait()

@@ -9,11 +9,14 @@ from functools import partial
 from pathlib import Path
 from typing import TypeAlias
 
+import msgspec
+
 from airfare.model.ladder import Ladder
-from airfare.video import ffmpeg
 from airfare.video.errors import VideoError
-from airfare.video.ffmpeg import Source
-from airfare.video.title import HEADROOM, MANIFEST, layer_kbps, read_manifest, write_ladder
+from airfare.video.manifests import dash
+from airfare.video.manifests.title import HEADROOM, LADDER, MANIFEST, layer_kbps
+from airfare.video.packager import ffmpeg
+from airfare.video.packager.ffmpeg import Source
 
 LINES = {500: 270, 1000: 360, 1500: 480, 2000: 540, 3000: 720, 4000: 720, 6000: 1080, 8000: 1080}
 """For each layer's kbps, the shorter side of its picture, if the source has that much."""
@@ -81,14 +84,15 @@ class Encoder:
         return kept
 
     def pack(self, renditions: Sequence[Rendition], folder: Path) -> Ladder:
-        """Writes the manifest and segments. The ladder's rates follow from what the manifest declares."""
+        """Writes the segments, and manifests for any web server. The ladder's rates follow from the manifest's."""
         sound = (
             ["-i", str(self.source.path)] if self.source.has_audio else ["-t", str(self.source.duration_s), *SILENCE]
         )
         inputs = [word for rendition in renditions for word in ("-i", str(rendition.path))]
         manifest = folder.resolve() / MANIFEST
-        ffmpeg.run([*inputs, *sound, *dash_output(len(renditions), self.segment_s), str(manifest)])
-        rates = map(layer_kbps, read_manifest(manifest).media_kbps)
+        packing = [*dash_output(len(renditions), self.segment_s), "-hls_playlist", "1"]
+        ffmpeg.run([*inputs, *sound, *packing, str(manifest)])
+        rates = map(layer_kbps, dash.read(MANIFEST, manifest.read_bytes()).media_kbps)
         return tuple(zip(rates, (rendition.quality for rendition in renditions), strict=True))
 
     def _size(self, lines: int) -> tuple[int, int]:
@@ -103,7 +107,7 @@ class Encoder:
             *("-aspect", f"{self.source.width}:{self.source.height}", "-c:v", "libx264", "-preset", self.preset),
             *("-b:v", f"{rate}k", "-maxrate", f"{rate}k", "-bufsize", f"{round(rate * self.segment_s / 2)}k"),
             *("-force_key_frames", f"expr:gte(t,n_forced*{self.segment_s})", "-sc_threshold", "0", "-g", "100000"),
-            *("-x264-params", "repeat-headers=1"),  # dash.js may append a segment after another rendition's header
+            *("-x264-params", "repeat-headers=1"),  # so that it plays after any rendition's header
             str(path),
         ]
 
@@ -122,6 +126,10 @@ def dash_output(renditions: int, segment_s: float) -> list[str]:
         *("-map", f"{renditions}:a:0", "-c:v", "copy", "-c:a", "aac", "-ac", "2", "-b:a", f"{AUDIO_KBPS}k"),
         *("-f", "dash", "-seg_duration", str(segment_s), "-adaptation_sets", "id=0,streams=v id=1,streams=a"),
     ]
+
+
+def write_ladder(folder: Path, ladder: Ladder) -> None:
+    (folder / LADDER).write_bytes(msgspec.json.encode(ladder) + b"\n")
 
 
 def _score(log: str) -> float:

@@ -23,5 +23,31 @@ class Pacer:
             if not bytes_per_s:
                 return 0
             allowed = min(wanted, max(1, int(bytes_per_s * SLICE_S)))
-            self._free_at = max(self._free_at, time.monotonic() - CREDIT_S) + allowed / bytes_per_s
+            self.charge(allowed)
             return allowed
+
+    def charge(self, sent: int) -> None:
+        if self.kbps:
+            self._free_at = max(self._free_at, time.monotonic() - CREDIT_S) + sent / (self.kbps * 125)
+
+
+class Allowance:
+    """A token bucket, which begins full."""
+
+    def __init__(self, most: float, per_s: float) -> None:
+        self._most = most
+        self._per_s = per_s
+        self._full_at = 0.0
+
+    @property
+    def full(self) -> bool:
+        return self._full_at <= time.monotonic()
+
+    def spend(self, amount: float) -> bool:
+        """Spends all of the amount, or none."""
+        now = time.monotonic()
+        full_at = max(self._full_at, now) + amount / self._per_s
+        if full_at > now + self._most / self._per_s:
+            return False
+        self._full_at = full_at
+        return True

@@ -6,9 +6,9 @@ import tempfile
 from contextlib import suppress
 from pathlib import Path
 
-from airfare.video import ffmpeg
-from airfare.video.encode import SILENCE, Encoder, OnProgress, dash_output
-from airfare.video.title import LADDER, MANIFEST, write_ladder
+from airfare.video.manifests.title import LADDER, MANIFEST
+from airfare.video.packager import ffmpeg
+from airfare.video.packager.encode import SILENCE, Encoder, OnProgress, dash_output, write_ladder
 
 CLIP_S = 6
 SEGMENT_S = 1.0
@@ -57,5 +57,5 @@ def channel(clip: Path, folder: Path) -> list[str]:
         *("-loglevel", "error"),
         *(word for path in renditions for word in ("-re", "-stream_loop", "-1", "-i", str(path))),
         *("-re", *SILENCE, *dash_output(len(renditions), SEGMENT_S)),
-        *("-use_timeline", "0", "-window_size", "30", "-utc_timing_url", "/time", str(folder / MANIFEST)),
+        *("-use_timeline", "0", "-window_size", "30", str(folder / MANIFEST)),
     )

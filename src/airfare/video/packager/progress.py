@@ -6,7 +6,7 @@ from contextlib import contextmanager
 from rich.console import Console
 from rich.progress import BarColumn, Progress, TaskProgressColumn, TextColumn, TimeRemainingColumn
 
-from airfare.video.encode import OnProgress
+from airfare.video.packager.encode import OnProgress
 
 
 @contextmanager

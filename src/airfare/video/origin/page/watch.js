@@ -1,0 +1,144 @@
+// Lists the origin's titles, plays one, and says in a sentence why the picture is low or paused.
+
+const $ = (selector) => document.querySelector(selector);
+const make = (tag, properties) => Object.assign(document.createElement(tag), properties);
+
+const ASK_EVERY_MS = 2000;
+const LOW_FOR_MS = 6000; // Every stream begins low, which is not worth a remark.
+const RETRY_MS = 3000;
+const NO_ANSWER = "The video's server cannot be reached just now. The video goes on by itself when it can.";
+const NO_PLAYER = "This browser cannot play the video. Try another, or one of the addresses below.";
+
+const video = $("video");
+const screenName = Math.random().toString(36).slice(2); // It tells this screen from others in the same house.
+
+class Viewing {
+  #hls = null;
+  #timer = 0;
+  #over = false;
+  #failedAt = null;
+  #resumeAt = 0;
+  #lowSince = null;
+
+  constructor(title) {
+    this.title = title;
+    this.url = new URL(`screen/${screenName}/${title.hls}`, location.href);
+    this.#open();
+    this.#check();
+  }
+
+  close() {
+    this.#over = true;
+    clearTimeout(this.#timer);
+    this.#detach();
+    navigator.sendBeacon(this.url);
+  }
+
+  #open() {
+    this.#detach();
+    this.#failedAt = null;
+    if (window.Hls?.isSupported()) {
+      this.#hls = new Hls({ startPosition: this.#resumeAt || -1 });
+      this.#hls.on(Hls.Events.ERROR, (_, { fatal }) => fatal && this.#fail());
+      this.#hls.loadSource(this.url.href);
+      this.#hls.attachMedia(video);
+    } else {
+      video.onerror = () => this.#fail();
+      video.src = this.#resumeAt ? `${this.url}#t=${this.#resumeAt}` : this.url;
+    }
+    video.play().catch(() => {}); // If the browser wants a tap first, its own button shows.
+  }
+
+  #detach() {
+    this.#hls?.destroy();
+    this.#hls = video.onerror = null;
+    video.removeAttribute("src");
+    video.load();
+  }
+
+  #fail() {
+    this.#failedAt ??= Date.now();
+    if (!this.title.live) this.#resumeAt = video.currentTime || this.#resumeAt;
+  }
+
+  async #check() {
+    const report = await this.#report();
+    if (this.#over) return;
+    this.#say(report);
+    const mayRetry = !["refused", "stopped"].includes(report.state);
+    if (report.state === "stopped") return; // An operator meant it, so the page does not start again by itself.
+    if (this.#failedAt && mayRetry && Date.now() > this.#failedAt + RETRY_MS) this.#open();
+    this.#timer = setTimeout(() => this.#check(), ASK_EVERY_MS);
+  }
+
+  async #report() {
+    const url = `${this.url}${this.url.search ? "&" : "?"}airfare-status`;
+    try {
+      return await (await fetch(url, { signal: AbortSignal.timeout?.(8000) })).json();
+    } catch {
+      return { message: NO_ANSWER };
+    }
+  }
+
+  #say({ state, message }) {
+    const low = state === "active" && message;
+    this.#lowSince = low ? (this.#lowSince ?? Date.now()) : null;
+    const tooSoon = low && Date.now() < this.#lowSince + LOW_FOR_MS;
+    const unplayable = !this.#hls && !video.canPlayType("application/vnd.apple.mpegurl");
+    const failed = this.#failedAt ? "The video could not be played. Trying again…" : "";
+    $("#notice").textContent = unplayable ? NO_PLAYER : (!tooSoon && message) || failed;
+  }
+}
+
+function showAddresses(title) {
+  const addresses = { "For phones, televisions and VLC": title.hls, "For mpv and ffplay": title.auto };
+  if (title.manifest !== title.hls) addresses["As DASH"] = title.manifest;
+  const entry = ([use, url]) => [make("dt", { textContent: use }), make("dd", { textContent: new URL(url, location.href) })];
+  $("#addresses").replaceChildren(...Object.entries(addresses).flatMap(entry));
+}
+
+function showTitles(titles) {
+  const item = ({ name, hls }) => {
+    const li = make("li");
+    li.append(make("a", { href: `#${hls}`, textContent: name }));
+    return li;
+  };
+  for (const [section, live] of [[$("#channels"), true], [$("#films"), false]]) {
+    const items = titles.filter((title) => title.live === live).map(item);
+    section.querySelector("ul").replaceChildren(...items);
+    section.hidden = !items.length;
+  }
+  $("#empty").textContent = titles.length ? "" : "There is nothing to watch yet.";
+}
+
+let viewing = null;
+
+function tuneIn(titles) {
+  viewing?.close();
+  const title = titles.find(({ hls }) => `#${hls}` === location.hash);
+  $("#watching").hidden = !title;
+  $("#notice").textContent = "";
+  for (const link of document.querySelectorAll("nav a")) link.setAttribute("aria-current", link.hash === location.hash);
+  viewing = title && new Viewing(title);
+  if (!title) return;
+  document.title = $("#name").textContent = title.name;
+  showAddresses(title);
+  scrollTo(0, 0);
+}
+
+// Phones play HLS by themselves, so only other browsers are made to fetch a player.
+function loadPlayer() {
+  if (matchMedia("(pointer: coarse)").matches && video.canPlayType("application/vnd.apple.mpegurl")) return;
+  return new Promise((done) => document.head.append(make("script", { src: "hls.js", onload: done, onerror: done })));
+}
+
+try {
+  const [titles] = await Promise.all([fetch("titles").then((response) => response.json()), loadPlayer()]);
+  showTitles(titles);
+  tuneIn(titles);
+  addEventListener("hashchange", () => tuneIn(titles));
+  addEventListener("pagehide", () => viewing?.close());
+  addEventListener("pageshow", ({ persisted }) => persisted && tuneIn(titles));
+} catch {
+  $("#empty").textContent = "The list of videos could not be fetched. Try again in a moment.";
+}

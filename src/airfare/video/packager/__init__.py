@@ -1,0 +1,1 @@
+"""Makes titles and channels with ffmpeg."""

@@ -1,0 +1,1 @@
+"""Where an origin gets its bytes."""

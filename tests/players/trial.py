@@ -1,0 +1,177 @@
+"""Some players, each on a 6 Mbps path of seven hops, through a fade, a relay's restart and an outage."""
+
+import asyncio
+import time
+from contextlib import AsyncExitStack
+from dataclasses import dataclass
+from pathlib import Path
+
+from airfare.client import Client
+from airfare.lab.emulator import Mesh
+from airfare.lab.scenario import Crash, Restart
+from tests.players import footage
+from tests.players.meshes import AMPLE_MBPS, PATH_MBPS, TRUNK, valley
+from tests.players.processes import free_port, nginx, origin, running
+from tests.players.screens import Screen
+from tests.players.wire import Wire
+
+FADE_AT, FADE_S, FADE_FACTOR = 30, 35, 0.4
+RESTART_AT, RESTART_S = 75, 2
+OUTAGE_AT, OUTAGE_S = 100, 30
+END_AT = 170
+PHASES = {"start": (-60, FADE_AT), "fade": (FADE_AT, RESTART_AT), "restart": (RESTART_AT, OUTAGE_AT)}
+PHASES["outage"] = OUTAGE_AT, END_AT
+"""Times are seconds after the last player has started."""
+MOST_FROZEN_IN_FADE_S = 2.0
+LAST_S = 15
+"""A player has come through if it plays within this long of the end."""
+STAGGER_S = 1.5
+CHANNEL_AGE_S = 16
+
+FROM_ORIGIN = {"HLS": "manifest.m3u8", "DASH": "manifest.mpd", "server-chosen": "manifest.auto.m3u8"}
+FROM_NGINX = {"HLS": "master.m3u8", "DASH": "manifest.mpd", "server-chosen": "master.m3u8"}
+
+
+@dataclass(frozen=True)
+class Case:
+    player: str
+    form: str  # of the URL
+    live: bool
+    proxied: bool = False  # through `airfare origin URL`, in front of nginx
+
+    def __str__(self) -> str:
+        return f"{self.player}, {self.form}, {'live' if self.live else 'on demand'}" + ", proxied" * self.proxied
+
+    def path(self, plain: bool) -> str:
+        names = FROM_NGINX if plain or (self.proxied and self.form == "HLS") else FROM_ORIGIN
+        return f"{'channel' if self.live else 'film'}/{names[self.form]}"
+
+
+@dataclass(frozen=True)
+class Outcome:
+    admitted_s: float | None
+    first_frame_s: float | None
+    frozen_s: dict[str, float]  # by phase
+    died_in: str | None  # the phase after which it never played again
+    mbps: float  # received before the outage
+
+    @property
+    def failures(self) -> set[str]:
+        """The phases that it failed."""
+        too_frozen = self.frozen_s["fade"] > MOST_FROZEN_IN_FADE_S
+        return ({"fade"} if too_frozen else set()) | ({self.died_in} if self.died_in else set())
+
+
+def run(cases: list[Case], plain: bool, folder: Path) -> dict[Case, Outcome]:
+    """With `plain`, the players fetch from nginx, over the same wires."""
+    houses = {f"house-{number}": case for number, case in enumerate(cases)}
+    folder.mkdir(parents=True)
+    with Mesh(valley(list(houses), AMPLE_MBPS, PATH_MBPS)) as mesh:
+        return asyncio.run(_Trial(mesh, houses, plain, folder).run())
+
+
+class _Trial:
+    def __init__(self, mesh: Mesh, houses: dict[str, Case], plain: bool, folder: Path) -> None:
+        self._mesh, self._houses, self._plain, self._folder = mesh, houses, plain, folder
+        self._wires = {house: Wire(1000 * PATH_MBPS, f"127.0.1.{n}") for n, house in enumerate(houses, 1)}
+        self._grants: dict[str, list[tuple[float, str]]] = {house: [] for house in houses}
+        self._zero = 0.0
+
+    async def run(self) -> dict[Case, Outcome]:
+        screens = {house: Screen(case.player, self._folder / f"{case}.log") for house, case in self._houses.items()}
+        async with AsyncExitStack() as stack:
+            await self._mesh.start()
+            urls = await self._serve(stack)
+            channel_ready_at = time.monotonic() + CHANNEL_AGE_S
+            for screen in screens.values():
+                await stack.enter_async_context(screen.switched_on())
+            await self._mesh.until(0)
+            await asyncio.sleep(channel_ready_at - time.monotonic())
+
+            stack.callback(asyncio.create_task(self._note_grants()).cancel)
+            for house, screen in screens.items():
+                await asyncio.sleep(STAGGER_S)
+                screen.play(urls[house])
+            self._zero = time.monotonic()
+            carried = await self._make_trouble()
+            for house, screen in screens.items():
+                self._write_story(house, screen)
+            return {self._houses[house]: self._outcome(house, screens[house], carried[house]) for house in screens}
+
+    async def _serve(self, stack: AsyncExitStack) -> dict[str, str]:
+        """Starts the servers, and gives each house its URL."""
+        root, relay = self._folder / "titles", self._mesh.url(TRUNK[0])
+        footage.copy_film(root / "film")
+        stack.enter_context(running(footage.channel(root / "channel"), self._folder / "channel.log"))
+        nginx_port, ports = await stack.enter_async_context(nginx(root, self._folder)), {}
+        for proxied, source in ((False, root), (True, f"http://127.0.0.1:{nginx_port}")):
+            ports[proxied], log = free_port(), self._folder / "origin.log"
+            await stack.enter_async_context(origin(source, relay, ports[proxied], log, "--any-relay"))
+        urls = {}
+        for house, case in self._houses.items():
+            server, prefix = (nginx_port, "") if self._plain else (ports[case.proxied], f"/to/{house}")
+            port = await stack.enter_async_context(self._wires[house].to(server))
+            urls[house] = f"http://127.0.0.1:{port}{prefix}/{case.path(self._plain)}"
+        return urls
+
+    async def _note_grants(self) -> None:
+        async with Client(self._mesh.url(TRUNK[0])) as home:
+            last: dict[str, str] = {}
+            while True:
+                for session in await home.sessions():
+                    words = f"grant: {session.grant.state} at {session.grant.kbps:g} kbps"
+                    if last.get(session.stream.name) != words:
+                        last[session.stream.name] = words
+                        self._grants[session.stream.to].append((time.monotonic(), words))
+                await asyncio.sleep(0.1)
+
+    async def _make_trouble(self) -> dict[str, int]:
+        """Gives the bytes that each house had received when the outage began."""
+        for at, factor in ((FADE_AT, FADE_FACTOR), (FADE_AT + FADE_S, 1)):
+            await self._until(at)
+            for house, wire in self._wires.items():
+                self._mesh.fade(TRUNK[-1], house, factor)
+                wire.kbps = 1000 * PATH_MBPS * factor
+        await self._break_path(RESTART_AT, RESTART_S)
+        await self._until(OUTAGE_AT)
+        carried = {house: wire.carried for house, wire in self._wires.items()}
+        await self._break_path(OUTAGE_AT, OUTAGE_S)
+        await self._until(END_AT)
+        return carried
+
+    async def _break_path(self, at: float, for_s: float) -> None:
+        await self._until(at)
+        await self._mesh.apply(Crash(0, TRUNK[3]))
+        for wire in self._wires.values():
+            wire.whole.clear()
+        await self._until(at + for_s)
+        await self._mesh.apply(Restart(0, TRUNK[3]))
+        for wire in self._wires.values():
+            wire.whole.set()
+
+    async def _until(self, at: float) -> None:
+        await asyncio.sleep(self._zero + at - time.monotonic())
+
+    def _write_story(self, house: str, screen: Screen) -> None:
+        """Its requests, grants and freezes in order, for whoever must find out why it failed."""
+        freezes = [(last, f"frozen for {new - last:.1f} s") for last, new in screen.freezes()]
+        first = [(at, "first frame") for at in screen.changes[:1]]
+        events = sorted([*self._wires[house].requests, *self._grants[house], *freezes, *first])
+        story = "".join(f"{at - self._zero:6.1f} {words}\n" for at, words in events)
+        (self._folder / f"{self._houses[house]}.story").write_text(story)
+
+    def _outcome(self, house: str, screen: Screen, carried: int) -> Outcome:
+        def frozen_s(begin: float, end: float) -> float:
+            return screen.frozen_s(self._zero + begin, self._zero + end)
+
+        played_until = screen.played_until() - self._zero
+        died = played_until < END_AT - LAST_S
+        died_in = next(phase for phase, (_, end) in PHASES.items() if played_until < end) if died else None
+        admitted_at = next((at for at, words in self._grants[house] if "active" in words), None)
+        return Outcome(
+            admitted_s=admitted_at and admitted_at - screen.asked_at,
+            first_frame_s=screen.changes[0] - screen.asked_at if screen.changes else None,
+            frozen_s={phase: frozen_s(*span) for phase, span in PHASES.items()},
+            died_in=died_in,
+            mbps=8e-6 * carried / (self._zero + OUTAGE_AT - screen.asked_at),
+        )

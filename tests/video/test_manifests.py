@@ -1,0 +1,66 @@
+import pytest
+
+from airfare.model.ladder import check_ladder
+from airfare.video.errors import VideoError
+from airfare.video.manifests import dash, hls
+from airfare.video.manifests.title import Part
+from tests.video.titles import read_title
+
+
+def test_an_unmeasured_title_gets_a_typical_curve_with_headroom_over_its_renditions(title):
+    ladder = read_title(title).ladder
+    check_ladder(ladder)
+    assert [kbps for kbps, _ in ladder] == [500, 1000, 3950]
+
+
+@pytest.mark.parametrize(
+    ("file", "text", "complaint"),
+    [
+        ("ladder.json", "[[500, 60], [1000, 50]]", "must both rise"),
+        ("ladder.json", "[[300, 60]]", "cannot carry the lowest rendition"),
+        ("ladder.json", "{", "ladder.json"),
+        ("manifest.mpd", "<MPD", "not a DASH manifest"),
+        ("manifest.mpd", '<!DOCTYPE a [<!ENTITY b "c">]><MPD/>', "DOCTYPE"),
+        ("manifest.mpd", "<MPD/>", "needs video renditions"),
+    ],
+)
+def test_a_damaged_title_is_named(title, file, text, complaint):
+    (title / file).write_text(text)
+    with pytest.raises(VideoError, match=complaint):
+        read_title(title)
+
+
+def playlist_of(template, now=0, **attributes):
+    settings = " ".join(f'{name}="{value}"' for name, value in attributes.items())
+    video = '<AdaptationSet contentType="video"><Representation id="v" bandwidth="1000"/></AdaptationSet>'
+    text = f"<MPD {settings}><BaseURL>media/</BaseURL><Period>{template}{video}</Period></MPD>"
+    return dash.read("/film/a.mpd", text.encode()).renditions[0].playlist(now)
+
+
+def test_a_live_template_with_no_timeline_lists_the_whole_segments_in_its_window():
+    template = '<SegmentTemplate duration="2" media="$Number$.m4s"/>'
+    live = {"type": "dynamic", "availabilityStartTime": "1970-01-01T00:00:00Z", "timeShiftBufferDepth": "PT10S"}
+    playlist = playlist_of(template, now=101, **live)
+    assert [segment.part.ref for segment in playlist.segments] == [f"/film/media/{n}.m4s" for n in range(46, 50)]
+    assert playlist.began_at == 90
+
+
+def test_a_repeat_count_cannot_fill_the_memory():
+    timeline = '<SegmentTimeline><S d="1" r="999999999"/></SegmentTimeline>'
+    with pytest.raises(VideoError, match="too high"):
+        playlist_of(f'<SegmentTemplate media="a">{timeline}</SegmentTemplate>')
+
+
+def test_an_hls_playlist_of_byte_ranges_is_read_and_written_back():
+    text = b"""#EXTM3U
+#EXT-X-MAP:URI="all.mp4",BYTERANGE="100@0"
+#EXTINF:4,
+#EXT-X-BYTERANGE:500@100
+all.mp4
+#EXTINF:4,
+#EXT-X-BYTERANGE:300
+all.mp4
+#EXT-X-ENDLIST"""
+    playlist = hls.read_playlist("/a/720.m3u8", text, str)
+    assert playlist.segment(1).part == Part("/a/all.mp4", "bytes=600-899")
+    assert hls.read_playlist("/b.m3u8", hls.write_playlist(playlist, str), str) == playlist

@@ -1,0 +1,131 @@
+"""What becomes of a viewer when the mesh says no, or its stream is interrupted."""
+
+import asyncio
+from ipaddress import ip_network
+
+import pytest
+
+from airfare.model.stream import State, Why
+from airfare.video.origin.asking import Places
+from airfare.video.viewers import viewer
+from airfare.video.viewers.audience import MAX_STREAMS_AN_ADDRESS, STARTS_AT_ONCE
+from airfare.video.viewers.booking import Status, Terms
+from tests.video.home import Home, fetch, in_a_loop, origin, until, until_told
+from tests.video.titles import segment
+
+
+async def report(player):
+    return await (await player.get("/manifest.m3u8?airfare-status")).json()
+
+
+@in_a_loop
+async def test_a_refusal_says_why_and_stands_until_its_retry_after(title, monkeypatch):
+    monkeypatch.setitem(viewer.RETRY_AFTER_S, Status.REFUSED, 600)
+    async with origin(title, home := Home()) as player:
+        home.kbps = None
+        response = await player.get("/small.m4s")
+        assert response.status == 503 and 500 < int(response.headers["Retry-After"]) <= 600
+        assert (await response.json())["cause"]["why"] == "full"
+        home.kbps = 500
+        assert (await player.head("/manifest.mpd")).status == 503
+        assert len(home.starts) == 1
+        monkeypatch.setitem(viewer.RETRY_AFTER_S, Status.REFUSED, 0)
+        assert (await player.head("/small.m4s")).status == 200
+
+
+@pytest.mark.parametrize("outage", [State.STALLED, State.PREEMPTED])
+@in_a_loop
+async def test_a_request_is_held_through_an_outage_and_goes_on_with_the_same_stream(title, outage):
+    async with origin(title, home := Home()) as player:
+        await player.head("/small.m4s")
+        home.grant(outage)
+        await until_told(player, "Airfare-State", outage)
+        response = await player.get("/low-01.m4s")
+        held = asyncio.create_task(response.read())
+        assert response.status == 200 and not (await asyncio.wait([held], timeout=0.3))[0]
+        assert "goes on by itself" in (await report(player))["message"]
+        home.grant(State.ACTIVE, 500)
+        assert await held == segment("low", 1)
+        assert "picture is lower" in (await report(player))["message"]
+        assert len(home.starts) == 1
+
+
+@in_a_loop
+async def test_a_player_that_falls_silent_in_an_outage_keeps_its_stream(title):
+    async with origin(title, home := Home(), terms=Terms(idle_s=0.3)) as player:
+        download = await player.get("/large.m4s")
+        home.grant(State.STALLED)
+        await until_told(player, "Airfare-State", "stalled")
+        download.close()
+        await asyncio.sleep(0.8)
+        assert home.running()
+
+
+@in_a_loop
+async def test_a_download_outlives_a_stream_that_the_relay_has_forgotten(title, monkeypatch):
+    monkeypatch.setitem(viewer.ASK_AGAIN_S, Status.STALLED, 0)
+    async with origin(title, home := Home()) as player:
+        download = await player.get("/large.m4s")
+        home.amnesic, home.kbps = True, 10**6
+        await until(lambda: len(home.starts) > 1)
+        home.amnesic = False
+        assert len(await download.read()) == 5_000_000
+
+
+@in_a_loop
+async def test_a_stream_that_an_operator_stops_is_not_held(title):
+    async with origin(title, home := Home()) as player:
+        await player.head("/small.m4s")
+        home.grant(State.STOPPED)
+        await until_told(player, "Airfare-State", "stopped")
+        assert (await player.get("/small.m4s")).status == 410
+
+
+@pytest.mark.parametrize(
+    ("why", "unmanaged_kbps", "answer"),
+    [
+        (Why.UNREACHABLE, 1000, (200, "unmanaged")),
+        (Why.UNREACHABLE, None, (503, "refused")),
+        (Why.FULL, 1000, (503, "refused")),
+        (Why.BUSY, 1000, (503, "refused")),
+    ],
+)
+@in_a_loop
+async def test_only_a_viewer_with_no_path_is_served_unmanaged_and_only_by_choice(title, why, unmanaged_kbps, answer):
+    async with origin(title, home := Home(), terms=Terms(unmanaged_kbps=unmanaged_kbps)) as player:
+        home.kbps, home.refusal = None, why
+        response = await player.head("/small.m4s")
+        assert (response.status, response.headers["Airfare-State"]) == answer
+
+
+@pytest.mark.parametrize(("kbps", "state"), [(500, "active"), (None, "refused")])
+@in_a_loop
+async def test_an_unmanaged_viewer_obeys_the_mesh_once_its_path_has_relays(title, monkeypatch, kbps, state):
+    async with origin(title, home := Home(), terms=Terms(unmanaged_kbps=1000)) as player:
+        home.kbps, home.refusal = None, Why.UNREACHABLE
+        assert await fetch(player, "/low-01.m4s") == segment("low", 1)
+        await until_told(player, "CMSD-Dynamic", "mb=789")
+        home.kbps, home.refusal = kbps, Why.FULL
+        monkeypatch.setitem(viewer.ASK_AGAIN_S, Status.UNMANAGED, 0)
+        await until_told(player, "Airfare-State", state)
+
+
+@in_a_loop
+async def test_one_address_cannot_collect_streams_without_end(title):
+    async with origin(title, home := Home(), terms=Terms(idle_s=600)) as player:
+        for sid in range(MAX_STREAMS_AN_ADDRESS + 1):
+            response = await player.head(f"/screen/{sid}/small.m4s")
+        assert (response.status, len(home.starts)) == (429, MAX_STREAMS_AN_ADDRESS)
+
+
+@in_a_loop
+async def test_a_viewer_who_starts_and_leaves_in_a_loop_is_told_to_wait_and_others_are_served(title, monkeypatch):
+    monkeypatch.setattr("airfare.video.viewers.audience.STARTS_PER_S", 0.001)
+    places = Places(proxies=[ip_network("127.0.0.1")])
+    async with origin(title, home := Home(), places) as player:
+        while (response := await player.get("/low-01.m4s")).ok:
+            await response.read()
+            await player.post("/manifest.mpd")
+        assert response.status == 429 and "too many videos" in await response.text()
+        assert STARTS_AT_ONCE - 1 <= len(home.starts) <= STARTS_AT_ONCE
+        assert await fetch(player, "/low-01.m4s", headers={"X-Forwarded-For": "10.0.0.2"})

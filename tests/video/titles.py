@@ -1,0 +1,53 @@
+"""A made-up title, whose segments say what they are. Its layers are 500, 1000 and 3950 kbps."""
+
+import asyncio
+from pathlib import Path
+
+from airfare.video.manifests.title import Title
+from airfare.video.sources.catalogue import Catalogue
+from airfare.video.sources.folder import Folder
+from airfare.video.viewers.bid import Bid
+
+MANIFEST = """<MPD xmlns="urn:mpeg:dash:schema:mpd:2011" type="{type}" availabilityStartTime="2020-01-01T00:00:00Z">
+<Period>
+  <SegmentTemplate timescale="10" initialization="init-$RepresentationID$.m4s"
+      media="$RepresentationID$-$Number%02d$.m4s">
+    <SegmentTimeline><S t="0" d="20" r="7"/><S d="5"/></SegmentTimeline>
+  </SegmentTemplate>
+  <AdaptationSet mimeType="video/mp4" codecs="avc1.64001f">
+    <Representation id="high" bandwidth="3100000" width="1280" height="720"/>
+    <Representation id="low" bandwidth="340000" width="480" height="270"/>
+    <Representation id="middle" bandwidth="740000" width="640" height="360"/>
+  </AdaptationSet>
+  <AdaptationSet contentType="audio">
+    <Representation id="sound" bandwidth="48000" codecs="mp4a.40.2"/>
+  </AdaptationSet>
+</Period></MPD>"""
+
+
+def write_title(folder: Path, live: bool = False) -> Path:
+    folder.mkdir()
+    (folder / "manifest.mpd").write_text(MANIFEST.format(type="dynamic" if live else "static"))
+    for track in ("low", "middle", "high", "sound"):
+        parameters = f"parameters of {track}".encode()
+        record = b"avcC" + bytes(6) + len(parameters).to_bytes(2) + parameters
+        (folder / f"init-{track}.m4s").write_bytes(box(b"ftyp", b"") + box(b"moov", record))
+        for number in range(1, 10):
+            (folder / f"{track}-{number:02}.m4s").write_bytes(segment(track, number))
+    return folder
+
+
+def read_title(folder: Path) -> Title:
+    return asyncio.run(Catalogue(Folder(folder)).title("/manifest.mpd", {}))
+
+
+def steers_to_each_rendition(title: Title) -> bool:
+    return [Bid.of_player(title).rendition(kbps) for kbps, _ in title.ladder] == list(range(len(title.renditions)))
+
+
+def segment(track: str, number: int) -> bytes:
+    return box(b"moof", b"") + box(b"mdat", f"parameters of {track}, picture {number}".encode())
+
+
+def box(kind: bytes, content: bytes) -> bytes:
+    return (8 + len(content)).to_bytes(4) + kind + content
