@@ -17,6 +17,7 @@ def test_a_preempted_viewer_is_told_so_and_goes_on_with_the_same_stream_when_air
     expect(curtain).to_contain_text("Preempted")
     page.locator("#list a", has_text="preempted").click()
     expect(page.locator("#details .why")).to_contain_text("the base layers do not all fit")
+    expect(page.locator("#details .why")).to_contain_text("comes back by itself")
 
     fade(1)
     expect(curtain).to_be_empty()

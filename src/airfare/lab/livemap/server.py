@@ -21,6 +21,7 @@ from airfare.lab.livemap.figures import Figures
 from airfare.lab.livemap.view import view
 from airfare.lab.livemap.watcher import Ends, Watched, Watcher
 from airfare.model.status import Session
+from airfare.model.stream import State
 from airfare.model.words import explanation_words
 
 PAGE = Path(__file__).with_name("page")
@@ -93,7 +94,8 @@ class Server:
             reply = await home.client.why(session.stream.name)
             grant, explanation = reply.grant or grant, reply.explanation
         sentences = explanation_words(grant, explanation)
-        return json_response(sentences[1:] or sentences)  # The page shows the grant itself.
+        says_only_the_rate = grant.state is State.ACTIVE and len(sentences) > 1  # The page shows that already.
+        return json_response(sentences[1:] if says_only_the_rate else sentences)
 
     async def _stop(self, request: web.Request) -> web.Response:
         stream = await read_body(request, StreamName)
