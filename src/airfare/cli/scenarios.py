@@ -7,6 +7,7 @@ import typer
 
 if TYPE_CHECKING:
     from airfare.lab.generate.mesh import Mesh
+    from airfare.lab.scenario import Scenario
 
 app = typer.Typer()
 
@@ -30,6 +31,31 @@ def generate(
 ) -> None:
     """Write a scenario of Larkfield Valley, from a radio model."""
     _write(preset, out, seed, streams, duration, relays=relays)
+
+
+@app.command()
+def village(
+    out: Out,
+    relays: Annotated[int, typer.Option(min=3, help="The village's size.")] = 30,
+    streams: Streams = None,
+    duration: Annotated[float, typer.Option(min=1, help="In seconds.")] = 60,
+    seed: Seed = 1,
+    fade: Annotated[bool, typer.Option("--fade", help="The busiest link loses 60% for a quarter of the run.")] = False,
+    churn: Annotated[bool, typer.Option("--churn", help="Viewers come and go.")] = False,
+    minstrel: Annotated[bool, typer.Option("--minstrel", help="Minstrel-HT chooses the rates.")] = False,
+    rts: Annotated[bool, typer.Option("--rts", help="RTS/CTS goes before long frames.")] = False,
+    bridged: Annotated[bool, typer.Option("--bridged", help="Relays cannot read their radios' counters.")] = False,
+) -> None:
+    """Write a scenario of a dense village, for `simulate --air wifi`."""
+    from msgspec.structs import replace
+
+    from airfare.lab.generate.village import Village
+
+    try:
+        made = Village(seed, relays, streams or relays * 4 // 5, duration, fade, churn).scenario()
+    except ValueError as error:
+        raise typer.BadParameter(str(error)) from None
+    _save(replace(made, minstrel=minstrel, rts=rts, bridged=bridged), out)
 
 
 @app.command("import")
@@ -57,7 +83,6 @@ def _write(
     mesh: "Mesh | None" = None,
 ) -> None:
     from airfare.lab.generate import PRESETS, generate
-    from airfare.lab.scenario import Start, save
 
     if preset not in PRESETS:
         raise typer.BadParameter(f"there is no preset {preset!r}. Choose {PRESET_HELP}")
@@ -65,6 +90,12 @@ def _write(
         made = generate(preset, seed=seed, relays=relays, streams=streams, duration_s=duration_s, mesh=mesh)
     except ValueError as error:
         raise typer.BadParameter(str(error)) from None
+    _save(made, out)
+
+
+def _save(made: "Scenario", out: Path) -> None:
+    from airfare.lab.scenario import Start, save
+
     save(made, out)
     starts = sum(isinstance(event, Start) for event in made.events)
     typer.echo(f"{out}: {len(made.relays)} relays, {len(made.links)} links, {starts} streams, {made.duration_s:g} s")

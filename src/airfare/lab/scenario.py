@@ -43,11 +43,11 @@ class Site(Struct, frozen=True):
 
 
 class Fade(Struct, frozen=True):
-    """From `t` on, a link has this signal and this fixed rate. Only the 802.11 air knows of it."""
+    """From `t` on, a link has this signal and this fixed rate. None is what it began with."""
 
     t: Amount
-    dbm: Dbm
-    mcs: Mcs
+    dbm: Dbm | None = None
+    mcs: Mcs | None = None
 
 
 class Signal(Struct, frozen=True):

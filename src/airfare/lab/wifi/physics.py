@@ -4,6 +4,7 @@ SENSED_DBM = -82.0  # ns-3 neither decodes nor defers to anything weaker
 NOISE_FLOOR_DBM = -101.0  # ... and it ignores anything weaker than this
 SILENT_DBM = -200.0
 MCS_DBM = (-82, -79, -77, -74, -70, -66, -65, -64)  # the standard's least sensitivities
+ALONE_MBPS = {3: 23.8, 4: 35.8, 5: 47.6, 6: 53.4, 7: 59.4}  # by MCS: the payload that ns-3 carries on a lone link
 
 _RFC_8325 = {10: 0, 12: 0, 14: 0, 16: 0, 18: 3, 20: 3, 22: 3, 24: 4, 26: 4, 28: 4, 30: 4, 44: 6, 46: 6, 48: 7}
 
