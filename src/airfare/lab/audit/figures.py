@@ -8,6 +8,7 @@ import numpy as np
 from msgspec import Struct
 
 from airfare.lab.audit.load import Loads, Queues
+from airfare.lab.audit.packets import delivery, on_wifi
 from airfare.lab.audit.run import ROUNDING, Run
 from airfare.lab.audit.saving import comebacks
 from airfare.lab.audit.signal import Signal
@@ -27,6 +28,10 @@ class Figures(Struct, frozen=True, kw_only=True):
 
     picture: float | None = None
     served: float | None = None
+    loss: float | None = None
+    base_loss: float | None = None
+    delivered_mbps: float | None = None
+    control_air: float | None = None
     queue_s: float | None = None
     reaction_s: float | None = None
     overfull: float | None = None
@@ -58,9 +63,7 @@ def measure(run: Run, loads: Loads, queues: Queues, utility: Utility | None) -> 
     streams = run.streams.values()
     measured = {
         "served": _served(run),
-        "queue_s": max((backlog_s for backlog_s, _ in queues.peaks.values()), default=0.0),
-        "reaction_s": loads.reaction_s(),
-        "overfull": _overfull(run),
+        **(delivery(run) if on_wifi(run) else _crowding(run, loads, queues)),
         "switches": _switches(run),
         "undone": _undone(run),
         "outages": _outages(run),
@@ -77,6 +80,14 @@ def measure(run: Run, loads: Loads, queues: Queues, utility: Utility | None) -> 
         stranded=sum(_is_stranded(stream, run.duration_s) for stream in streams),
         priced_restarts=sum(comeback.priced for comeback in comebacks(run)),
     )
+
+
+def _crowding(run: Run, loads: Loads, queues: Queues) -> dict[str, float | None]:
+    return {
+        "queue_s": max((backlog_s for backlog_s, _ in queues.peaks.values()), default=0.0),
+        "reaction_s": loads.reaction_s(),
+        "overfull": _overfull(run),
+    }
 
 
 def _efficiency(utility: Utility) -> dict[str, float | None]:

@@ -30,6 +30,10 @@ PROMISES = {
 FIGURES = {
     "picture": "delivered utility over the all-knowing optimum's",
     "served": "share of wanted stream-time spent active",
+    "loss": "share of video packets that did not arrive within 1 s",
+    "base_loss": "the same, of base layers",
+    "delivered_mbps": "video that reached viewers",
+    "control_air": "share of the mean relay's busiest channel taken by control",
     "queue_s": "longest backlog",
     "reaction_s": "slowest reaction to a fall in capacity",
     "overfull": "share of stream-time in a group loaded over 1",

@@ -12,11 +12,12 @@ from airfare.lab.audit.bases import BaseLoads
 from airfare.lab.audit.driver import driver
 from airfare.lab.audit.figures import Figures, measure
 from airfare.lab.audit.load import Loads, Queues
+from airfare.lab.audit.packets import on_wifi
 from airfare.lab.audit.preemption import Preemptions
 from airfare.lab.audit.run import Breach, Run
 from airfare.lab.audit.utility import Utility
 from airfare.lab.record import Line
-from airfare.lab.scenario import Control, Scenario
+from airfare.lab.scenario import Scenario
 
 MAX_LOSS = 0.05
 MAX_HOP_MS = 180
@@ -43,11 +44,11 @@ class Audit:
         self.run = Run(scenario, lines)
         self.loads = Loads(self.run)
         self.queues = Queues(self.run)
-        self.utility = Utility(self.run, cores or os.cpu_count() or 1) if optimum else None
+        self.utility = Utility(self.run, cores or os.cpu_count() or 1) if optimum and not on_wifi(self.run) else None
 
     @cached_property
     def verdict(self) -> Verdict:
-        breaches = self.judge(all_promises=_is_timely(self.run.scenario.control))
+        breaches = self.judge(all_promises=_is_timely(self.run))
         return Verdict(self.run.scenario.name, breaches, measure(self.run, self.loads, self.queues, self.utility))
 
     def judge(self, *, all_promises: bool) -> dict[str, list[Breach]]:
@@ -73,8 +74,9 @@ class Audit:
         return {name: sorted(set(cases)) for name, cases in judges.items() if all_promises or name in TIMELESS}
 
 
-def _is_timely(control: Control) -> bool:
-    return control.loss <= MAX_LOSS and control.hop_delay_ms + control.jitter_ms <= MAX_HOP_MS
+def _is_timely(run: Run) -> bool:
+    control = run.scenario.control
+    return not on_wifi(run) and control.loss <= MAX_LOSS and control.hop_delay_ms + control.jitter_ms <= MAX_HOP_MS
 
 
 def audit(scenario: Scenario, lines: Sequence[Line], *, optimum: bool = True, cores: int | None = None) -> Verdict:
@@ -83,5 +85,6 @@ def audit(scenario: Scenario, lines: Sequence[Line], *, optimum: bool = True, co
 
 def check(scenario: Scenario, lines: Sequence[Line], *, all_promises: bool = False) -> dict[str, list[Breach]]:
     """The broken promises, quickly: no optimum and no figures. `all_promises` judges even under heavy loss or delay."""
-    breaches = Audit(scenario, lines, optimum=False).judge(all_promises=all_promises or _is_timely(scenario.control))
+    audited = Audit(scenario, lines, optimum=False)
+    breaches = audited.judge(all_promises=all_promises or _is_timely(audited.run))
     return {promise: cases for promise, cases in breaches.items() if cases}

@@ -1,8 +1,11 @@
 """The plots of one run. Colours are Okabe and Ito's, which the colour-blind can tell apart."""
 
+from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 from math import inf
+from statistics import fmean
+from typing import TypeVar
 
 import numpy as np
 from matplotlib.axes import Axes
@@ -10,13 +13,17 @@ from matplotlib.collections import LineCollection
 from matplotlib.figure import Figure
 
 from airfare.lab.audit import Audit
+from airfare.lab.audit.packets import BASE, UPPER, delivered_mbit, loss, on_wifi
 from airfare.lab.audit.run import CEILING, Run
 from airfare.lab.audit.signal import Array, Signal, greatest, total
+from airfare.lab.record import Airtime, Packets
 from airfare.model.stream import State
 
 BLUE, ORANGE, RED, SKY, GREY = "#0072b2", "#e69f00", "#d55e00", "#56b4e9", "#777777"
 POINTS = 900  # along a time axis
 WIDE = (10.0, 2.8)  # inches
+
+_Line = TypeVar("_Line", Packets, Airtime)
 
 
 @dataclass(frozen=True)
@@ -29,10 +36,17 @@ class Plot:
 def plots(audit: Audit) -> Iterator[Plot]:
     run = audit.run
     marks = " Dotted lines mark faults." if run.air.faults else ""
-    yield Plot(
-        "Utility", "What viewers received, beside the best that anyone could have given them." + marks, _utility(audit)
-    )
-    yield Plot("The fullest group", "A fade may push it over 95% for up to 2 s. Raises never may.", _fullest(run))
+    if on_wifi(run):
+        yield Plot("Video", "What reached viewers within a second of being sent." + marks, _delivered(run))
+        yield Plot("Loss", "The share of each second's packets that did not.", _loss(run))
+        yield Plot("Control", "Its share of the air, on each relay's busiest channel.", _control(run))
+    else:
+        yield Plot(
+            "Utility",
+            "What viewers received, beside the best that anyone could have given them." + marks,
+            _utility(audit),
+        )
+        yield Plot("The fullest group", "A fade may push it over 95% for up to 2 s. Raises never may.", _fullest(run))
     yield Plot("Streams", "How many were in each state.", _states(run))
     yield Plot(
         "Rates", "Of the active streams: the median, the middle half, and all but a tenth at each end.", _rates(run)
@@ -77,6 +91,38 @@ def _utility(audit: Audit) -> Figure:
     times = timeline(audit.run.duration_s)
     axes.plot(times, audit.utility.optimum.sample(times), color=ORANGE, label="optimum")
     axes.plot(times, audit.utility.delivered.sample(times), color=BLUE, label="delivered")
+    return _finish(figure, axes)
+
+
+def _by_second(run: Run, kind: type[_Line]) -> dict[float, list[_Line]]:
+    seconds: dict[float, list[_Line]] = defaultdict(list)
+    for line in run.each(kind):
+        seconds[line.t].append(line)
+    return seconds
+
+
+def _delivered(run: Run) -> Figure:
+    figure, axes = _over_time(run, "Mbps")
+    seconds = _by_second(run, Packets)
+    axes.plot(list(seconds), list(map(delivered_mbit, seconds.values())), color=BLUE, label="delivered")
+    return _finish(figure, axes)
+
+
+def _loss(run: Run) -> Figure:
+    figure, axes = _over_time(run, "% lost")
+    seconds = _by_second(run, Packets)
+    for layers, colour, label in (UPPER, ORANGE, "upper layers"), (BASE, RED, "base layers"):
+        percent = [100 * (loss(lines, layers) or 0) for lines in seconds.values()]
+        axes.plot(list(seconds), percent, color=colour, label=label)
+    return _finish(figure, axes)
+
+
+def _control(run: Run) -> Figure:
+    figure, axes = _over_time(run, "% of the air")
+    seconds = _by_second(run, Airtime)
+    percents = [[100 * line.control for line in lines] for lines in seconds.values()]
+    axes.plot(list(seconds), list(map(max, percents)), color=ORANGE, label="busiest relay")
+    axes.plot(list(seconds), list(map(fmean, percents)), color=BLUE, label="mean")
     return _finish(figure, axes)
 
 
