@@ -12,14 +12,14 @@
 //   signal A B DBM              what each receives of the other; with none, they are far or on other channels
 //   mcs A B N                   the fixed rate from A to B
 //   power A ON                  a radio that is off neither sends nor passes on anything
-//   queues A B TID...           the priority of each layer from A to B; higher layers share the last
+//   queues A TID...             the priority with which A sends each layer; higher layers share the last
 //   route STREAM A B [A B]...   the sending and the receiving radio of each hop
 //   layers STREAM KBPS...       the constant rate of each layer, in UDP payload; 0 stops it
 //   thin STREAM A LAYERS        A forwards only so many layers
 //   send A B ID BYTES TID       a datagram; B = -1 broadcasts it
 // Each of these answers with a line of JSON:
 //   run T                       [[time, radio, ID], ...]: the datagrams that arrive until then
-//   stations                    [[A, B, acked, attempts, lost, backlog, bitrate in kbps], ...] for each primed pair
+//   stations                    [[A, B, acked, lost, backlog, bitrate in kbps], ...] for each primed pair
 //   airtime                     the microseconds that each radio's datagrams have taken so far
 //   tally SECOND                [[STREAM, layer, sent, arrived within 1 s], ...] of what was sent in that second
 
@@ -95,7 +95,7 @@ class Console
         {"signal", [this](auto& n) { radios.SetSignal(n.at(0), n.at(1), n.at(2)); }},
         {"mcs", [this](auto& n) { radios.SetMcs(n.at(0), n.at(1), n.at(2)); }},
         {"power", [this](auto& n) { n.at(1) ? void(traffic.dead.erase(n[0])) : void(traffic.dead.insert(n[0])); }},
-        {"queues", [this](auto& n) { traffic.tids[{n.at(0), n.at(1)}].assign(n.begin() + 2, n.end()); }},
+        {"queues", [this](auto& n) { traffic.tids[n.at(0)].assign(n.begin() + 1, n.end()); }},
         {"route", [this](auto& n) { Route(n); }},
         {"layers", [this](auto& n) { Layers(n); }},
         {"thin", [this](auto& n) { traffic.thinned[{n.at(0), n.at(1)}] = n.at(2); }},
@@ -146,7 +146,7 @@ class Console
             {
                 if (radio.primed.contains(to))
                 {
-                    answer.Row(number, to, s.acked, s.attempts, s.lost, radios.Backlog(radio, to), s.bitrateKbps);
+                    answer.Row(number, to, s.acked, s.lost, radios.Backlog(radio, to), s.bitrateKbps);
                 }
             }
             number++;

@@ -14,6 +14,7 @@
 #include <functional>
 #include <map>
 #include <set>
+#include <utility>
 
 namespace air
 {
@@ -60,9 +61,9 @@ struct NavMender : FrameExchangeManager
 // Running totals for one neighbour, over every queue but voice.
 struct Station
 {
-    uint64_t acked = 0, attempts = 0, lost = 0;
+    uint64_t acked = 0, lost = 0;
     uint64_t bitrateKbps = 0; // of the last frame that was acknowledged
-    uint64_t triedKbps = 0;
+    uint64_t triedKbps = 0, lastLost = 0;
 };
 
 struct Radio
@@ -238,7 +239,6 @@ class Radios
         }
         if (Station* station = StationOf(radio, header))
         {
-            station->attempts += psdu.GetNMpdus();
             station->triedKbps = vector.GetMode().GetDataRate(vector) / 1000;
         }
     }
@@ -252,12 +252,13 @@ class Radios
         }
     }
 
-    // ns-3 reports a frame that it has given up on a second time, as "old".
-    void Dropped(int radio, WifiMacDropReason reason, Ptr<const WifiMpdu> mpdu)
+    // ns-3 reports a frame that it has given up on once or twice in a row, and often only as "old".
+    void Dropped(int radio, WifiMacDropReason, Ptr<const WifiMpdu> mpdu)
     {
         if (Station* station = StationOf(radio, mpdu->GetHeader()))
         {
-            station->lost += reason != WIFI_MAC_DROP_QOS_OLD_PACKET;
+            uint64_t packet = mpdu->GetPacket()->GetUid();
+            station->lost += std::exchange(station->lastLost, packet) != packet;
         }
     }
 };

@@ -68,7 +68,7 @@ class Traffic
     std::vector<Arrival> arrivals;                         // of datagrams
     std::map<std::tuple<int, int, int>, Tally> tallies;    // by the second that it was sent in, stream and layer
     std::map<std::pair<int, int>, int> thinned;            // the layers that are forwarded, by stream and radio
-    std::map<std::pair<int, int>, std::vector<int>> tids;  // the priority of each layer, by radio and neighbour
+    std::map<int, std::vector<int>> tids;                  // the priority of each layer, by radio
     std::set<int> dead;                                    // radios that carry nothing
 
     explicit Traffic(Radios& radios)
@@ -166,7 +166,7 @@ class Traffic
         auto limit = thinned.find({route.stream, hop.from});
         if (limit == thinned.end() || label.is.layer < limit->second)
         {
-            const std::vector<int>& queues = tids.at({hop.from, hop.to});
+            const std::vector<int>& queues = tids.at(hop.from);
             int tid = queues[std::min<size_t>(label.is.layer, queues.size() - 1)];
             Send(hop, label, PAYLOAD_BYTES + IPV4_UDP_BYTES, VIDEO, tid);
         }

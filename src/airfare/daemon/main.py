@@ -54,7 +54,7 @@ def build_radio(config: Config) -> tuple[Radio, Enforcer]:
     if settings.observe_only:
         return LinuxRadio(config.name, settings, keys), Observer()
     enforcer = TcEnforcer(settings)
-    return LinuxRadio(config.name, settings, keys, enforcer.pace), enforcer
+    return LinuxRadio(config.name, settings, keys, enforcer), enforcer
 
 
 def raise_file_limit() -> int:

@@ -69,8 +69,10 @@ def _delivery_metrics(sessions: Sequence[Session]) -> Iterable[Metric]:
 def _link_metrics(links: Sequence[LinkStatus]) -> Iterable[Metric]:
     loads = {link.to: max((group.load for group in link.groups), default=0) for link in links}
     prices = {link.to: sum(group.price for group in link.groups) for link in links}
+    guesses = {link.to: link.guess_kbps for link in links if link.guess_kbps}
     return (
         _gauge("link_capacity_kbps", "A busy link's capacity", "to", {link.to: link.capacity_kbps for link in links}),
+        _gauge("link_guess_kbps", "The first guess from which that was learned", "to", guesses),
         _gauge("link_held_kbps", "Air held for streams", "to", {link.to: link.held_kbps for link in links}),
         _gauge("link_streams", "Streams crossing a link", "to", {link.to: link.streams for link in links}),
         _gauge("link_load", "Load of the link's fullest group", "to", loads),

@@ -21,7 +21,7 @@ from airfare.model.status import Session
 from airfare.model.stream import KEEPALIVE_S, Cause, Grant, Reply, Request, Result, Start, State, Stop, Why
 from airfare.model.words import grant_words, reply_words
 from airfare.protocol.constants import DISK_RETRY_S
-from airfare.protocol.ports import Answer, Output, Send, Survey, Thin, Write
+from airfare.protocol.ports import Answer, LinkUse, Output, Send, Survey, Thin, Write
 from airfare.protocol.relay import Relay
 from airfare.radio.base import TIMER_GRAIN_S, Enforcer, Radio
 
@@ -90,6 +90,9 @@ class Shell:
 
     def surveyed(self, survey: Survey) -> None:
         self._step(lambda now: self.relay.survey(now, survey))
+
+    def uses(self) -> dict[str, LinkUse]:
+        return self.relay.uses()
 
     def received(self, datagrams: Sequence[bytes]) -> None:
         def receive(now: float) -> bool:

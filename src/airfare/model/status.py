@@ -24,6 +24,7 @@ class LinkStatus(Struct, frozen=True):
     held_kbps: float
     streams: int
     groups: tuple[Group, ...]
+    guess_kbps: float | None = None  # what its driver or its operator says, if `capacity_kbps` was learned from that
 
 
 class RelayStatus(Struct, frozen=True):

@@ -97,11 +97,19 @@ class Why(StrEnum):
     BUSY = "busy"  # a relay's tables are full, or the mesh did not decide in time
 
 
+class Learned(Struct, frozen=True, array_like=True):
+    """What a link has been found to carry, beside what its driver or its operator says."""
+
+    kbps: int
+    guess_kbps: int
+
+
 class Cause(Struct, frozen=True):
     why: Why
     relay: str | None = None  # where
     next_hop: str | None = None
     group: Group | None = None
+    learned: Learned | None = None  # of the hop, if its capacity is learned
 
 
 class Grant(Struct, frozen=True):

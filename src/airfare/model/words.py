@@ -63,6 +63,7 @@ def explanation_words(grant: Grant, explanation: Explanation | None) -> list[str
     return [
         *sentences,
         _limit_words(explanation.limit),
+        *_learned_words(explanation.limit),
         f"The next layer, {explanation.next_kbps:g} kbps, would cost {cost:.3g} and add {gain:.3g} of utility"
         f" (the path's price is {explanation.path_price:.3g} a Mbps).",
         verdict,
@@ -87,6 +88,13 @@ def _limit_words(limit: Cause | None) -> str:
         return "Its path did not say which hop limits it."
     where = f"It is limited at {_hop_words(limit)}"
     return f"{where}, by {group_words(limit.group)}." if limit.group else f"{where}."
+
+
+def _learned_words(limit: Cause | None) -> list[str]:
+    if limit is None or limit.learned is None:
+        return []
+    mbps, guess_mbps = limit.learned.kbps / 1000, limit.learned.guess_kbps / 1000
+    return [f"That hop is taken to carry {mbps:.3g} Mbps, learned from a first guess of {guess_mbps:.3g}."]
 
 
 def _hop_words(cause: Cause) -> str:

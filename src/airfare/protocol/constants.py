@@ -131,5 +131,5 @@ MAX_ROUNDS = 8  # of echoes, under way on one link
 MAX_CLAIMS = 320  # at one relay, beside those of its own streams; of a larger cluster, it deals the nearest part
 MAX_STAKES = 82  # of one stream, less 1.5 for each of its layers
 MAX_PRICES = 48  # announced for one link
-MAX_GROUP_BYTES = 250  # of the names that a cause lists
-MAX_CAUSE_BYTES = MAX_GROUP_BYTES + 240  # with the rest of it, so that the largest session fits in a datagram
+MAX_GROUP_BYTES = 230  # of the names that a cause lists
+MAX_CAUSE_BYTES = MAX_GROUP_BYTES + 260  # with the rest of it, so that the largest session fits in a datagram

@@ -15,6 +15,16 @@ NextHop: TypeAlias = Callable[[str], str | None]
 class Link(Struct, frozen=True):
     channel: int
     kbps: float  # 0 while it is down
+    guess_kbps: float | None = None  # what its driver or its operator says, if `kbps` was learned from that
+
+
+class LinkUse(Struct, frozen=True):
+    """What the relay sends on a link, for a radio that learns its capacity."""
+
+    held_kbps: float
+    base_kbps: float  # of the admitted streams, whether they run or not
+    load: float  # of its fullest group
+    base_load: float  # likewise, of those base layers alone
 
 
 class Survey(Struct, frozen=True):

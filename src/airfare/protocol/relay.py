@@ -10,7 +10,7 @@ from airfare.protocol.clock import Clock
 from airfare.protocol.constants import ABANDON_AFTER_S, HOP_S, MAX_PEERS, SILENCE_S
 from airfare.protocol.disk import Disk
 from airfare.protocol.ledger.recall import Patience
-from airfare.protocol.ports import NextHop, Output, Survey
+from airfare.protocol.ports import LinkUse, NextHop, Output, Survey
 from airfare.protocol.roles import Roles
 from airfare.protocol.transport.datagram import MAX_COUNTER, Keyring
 from airfare.protocol.transport.peers import Peers
@@ -100,6 +100,10 @@ class Relay:
     def doubted_since(self, stream: str) -> float:
         """A sign of life to its sender is good only as of then, so that the news of a break outlives this relay."""
         return self._roles.home.doubted_since(stream)
+
+    def uses(self) -> dict[str, LinkUse]:
+        """Of the links on which it sends streams, by neighbour."""
+        return {name: use for guard in self._roles.guards.values() for name, use in guard.uses()}
 
     def status(self) -> RelayStatus:
         life = self._roles

@@ -168,9 +168,10 @@ class Hearing(Value, frozen=True, tag=int(Kind.HEARING)):
         return Kind.HEARING, self.relay, 0
 
 
-class Capacity(Value, frozen=True, tag=int(Kind.CAPACITY)):
+class Capacity(Value, frozen=True, omit_defaults=True, tag=int(Kind.CAPACITY)):
     link: Count
     kbps: Count
+    learned: bool = False  # then it moves in deliberate steps, and already leaves room for fading
 
     @property
     def key(self) -> Key:

@@ -1,11 +1,11 @@
 """What a daemon needs of the machine that it runs on. Every method is called on the event loop, and must not block."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Protocol
 
 from airfare.model.status import Session
 from airfare.model.stream import Grant, Stream
-from airfare.protocol.ports import Send, Survey, Thin
+from airfare.protocol.ports import LinkUse, Send, Survey, Thin
 
 TIMER_GRAIN_S = 0.001  # the loop's timers may fire this early
 
@@ -19,6 +19,9 @@ class Listener(Protocol):
 
     def received(self, datagrams: Sequence[bytes]) -> None:
         """Everything that has arrived, so that the relay thinks once for all of it."""
+
+    def uses(self) -> Mapping[str, LinkUse]:
+        """Of the links on which the relay sends streams, by neighbour."""
 
 
 class Radio(Protocol):

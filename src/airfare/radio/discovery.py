@@ -8,21 +8,27 @@ we believe, so a replayed beacon proves nothing new, and no counter has to survi
 import math
 import os
 from collections.abc import Callable, Sequence
-from typing import Annotated
+from typing import Annotated, TypeAlias
 
 from msgspec import Meta, Struct
 
 from airfare.model.stream import Name
+from airfare.radio.capacity.health import Strain
 from airfare.radio.frames import BadFrame, seal, unseal
 from airfare.radio.settings import MAX_CHANNEL
 
 BEACON_S = 1.0
 HURRIED_BEACON_S = 0.2  # while someone is waiting for our echo
-HEARING_S = 10.0  # multicast is never retried, and a proof takes two beacons: ride out a run of losses
+HEARING_S = 40.0  # a proof takes two beacons, and beside video most of a faint neighbour's are lost
 MAX_NEIGHBOURS = 180  # their echoes fill a datagram
 MAX_ADDRESSES = 6
 TOKEN_BYTES = 6
 PURPOSE = b"airfare beacon"
+
+Strains: TypeAlias = tuple[Strain, Strain]
+"""The worst among a relay's own links on the channel, and the worst that its neighbours say of theirs."""
+
+NO_STRAIN = Strain.SLACK, Strain.SLACK
 
 
 class Self(Struct, frozen=True, array_like=True):
@@ -38,7 +44,7 @@ class _Beacon(Struct, frozen=True, array_like=True):
     sender: Self
     token: Annotated[bytes, Meta(min_length=TOKEN_BYTES, max_length=TOKEN_BYTES)]
     echoes: bytes
-    strain: int = 0  # how its queues on this channel are doing: a `Strain`
+    strains: Strains = NO_STRAIN
 
 
 class Neighbour(Struct, frozen=True):
@@ -47,7 +53,7 @@ class Neighbour(Struct, frozen=True):
     token: bytes
     heard_at: float
     proven_at: float
-    strain: int
+    strains: Strains
 
 
 class Discovery:
@@ -63,14 +69,14 @@ class Discovery:
     def neighbours(self, now: float) -> dict[str, Neighbour]:
         return {name: each for name, each in self._table.items() if now - each.proven_at < HEARING_S}
 
-    def beacon(self, now: float, says: Self, strain: int = 0) -> bytes:
+    def beacon(self, now: float, says: Self, strains: Strains = NO_STRAIN) -> bytes:
         self._tokens = {token: at for token, at in self._tokens.items() if now - at < HEARING_S}
         self._table = {name: each for name, each in self._table.items() if now - each.heard_at < HEARING_S}
         token = self._random_bytes(TOKEN_BYTES)
         self._tokens[token] = self._sent_at = now
         self.deadline = now + BEACON_S * (1 - token[0] / 1024)  # jittered, or neighbours would fall into step
         echoes = b"".join(each.token for each in self._table.values())
-        return seal(self.keys, PURPOSE, _Beacon(says, token, echoes, strain))
+        return seal(self.keys, PURPOSE, _Beacon(says, token, echoes, strains))
 
     def hear(self, now: float, source: bytes, datagram: bytes) -> None:
         beacon = self._verify(source, datagram)
@@ -86,7 +92,7 @@ class Discovery:
         if not proven or now - proven_at >= HEARING_S:
             self.hurry()
         if known is None or not proven or proven_at >= known.proven_at:
-            self._table[name] = Neighbour(beacon.sender, source, beacon.token, now, proven_at, beacon.strain)
+            self._table[name] = Neighbour(beacon.sender, source, beacon.token, now, proven_at, beacon.strains)
 
     def hurry(self) -> None:
         self.deadline = min(self.deadline, self._sent_at + HURRIED_BEACON_S)

@@ -1,17 +1,27 @@
 """All that one interface does on the air, free of sockets and clocks. Linux and ns-3 both run it."""
 
 import os
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Mapping, Sequence
 
-from airfare.model.status import LinkStatus
-from airfare.protocol.ports import Send
+from airfare.model.marks import MARKS
+from airfare.protocol.ports import Link, LinkUse, Send
 from airfare.radio.capacity.estimator import Estimator
-from airfare.radio.capacity.readings import Counters, Reading, between
+from airfare.radio.capacity.health import Strain
+from airfare.radio.capacity.probes import PURPOSE_OF_PROBE, PURPOSE_OF_RECEIPT, Probe, Prober, Receipt
+from airfare.radio.capacity.readings import Counters, Meter, Reading
 from airfare.radio.discovery import Discovery, Neighbour, Self
-from airfare.radio.frames import Frame, Kind
+from airfare.radio.frames import Frame, Kind, seal, unseal
 
 TICK_S = 0.1
-"""Between calls of `look_around` and of `measure`."""
+"""Between calls of `look_around`, and of `learn`."""
+SETTLE_S = 2.5
+"""Before the first survey. A relay that has lost its disk asks the neighbours in it, so that must be whole."""
+
+PROBE_MARK = MARKS[-1]
+RECEIPT_MARK = MARKS[0]  # best effort is retried for longer than voice, which hidden senders often drown
+NONCE_BYTES = 4
+IDLE = Reading(delay_s=0, delivered=0, lost=0)
 
 
 class Neighbourhood:
@@ -21,20 +31,29 @@ class Neighbourhood:
         self,
         relay: str,
         keys: Sequence[bytes],
-        estimator: Estimator,
         random_bytes: Callable[[int], bytes] = os.urandom,
+        make_estimator: type[Estimator] = Estimator,
     ) -> None:
         self.discovery = Discovery(relay, keys, random_bytes)
         self.neighbours: dict[str, Neighbour] = {}  # as of the last look around
-        self.estimator = estimator
-        self._counters: Mapping[str, Counters] = {}
-        self._counted_at = 0.0
+        self.estimators: dict[str, Estimator] = {}
+        self._random_bytes = random_bytes
+        self._make_estimator = make_estimator
+        self._meters: dict[str, Meter] = {}
+        self._probers: dict[str, Prober] = defaultdict(Prober)
+        self._announced = Strain.SLACK
 
-    def look_around(self, now: float, says: Self) -> list[Frame]:
+    def look_around(self, now: float, says: Self | None) -> list[Frame]:
+        """Returns a beacon if one is due. An interface that is missing has nothing to say."""
         self.neighbours = self.discovery.neighbours(now)
-        if now < self.discovery.deadline:
+        own, heard = self._own_strain(), self._heard_strain()
+        worst = max(own, heard)
+        if worst is Strain.CONGESTED and self._announced is not worst:
+            self.discovery.hurry()
+        if says is None or now < self.discovery.deadline:
             return []
-        return [Frame(Kind.BEACON, None, self.discovery.beacon(now, says, self.estimator.strain))]
+        self._announced = worst
+        return [Frame(Kind.BEACON, None, self.discovery.beacon(now, says, (own, heard)))]
 
     def address(self, send: Send) -> list[Frame]:
         """Wi-Fi retries a unicast and sends it faster, so multicast is kept for datagrams with several readers."""
@@ -47,17 +66,63 @@ class Neighbourhood:
         """Takes any frame but the relay's own datagrams, and returns what answers it. Raises BadFrame."""
         if kind == Kind.BEACON:
             self.discovery.hear(now, source, payload)
+            return []
+        keys = self.discovery.keys
+        sender = next((name for name, each in self.neighbours.items() if each.source == source), None)
+        if sender and kind == Kind.PROBE:
+            receipt = self._probers[sender].answer(now, unseal(keys, PURPOSE_OF_PROBE, payload, Probe))
+            return [Frame(Kind.RECEIPT, source, seal(keys, PURPOSE_OF_RECEIPT, receipt), RECEIPT_MARK)]
+        if sender and kind == Kind.RECEIPT:
+            self._probers[sender].take(unseal(keys, PURPOSE_OF_RECEIPT, payload, Receipt))
         return []
 
-    def measure(
-        self, now: float, guesses: Mapping[str, float], counters: Mapping[str, Counters], uses: Iterable[LinkStatus]
-    ) -> None:
-        """`guesses` are the driver's or the operator's, in kbps. Everything is by neighbour."""
-        readings: dict[str, Reading] = {}
-        for name, after in counters.items():
-            before = self._counters.get(name)
-            if before and (reading := between(before, after, now - self._counted_at)):
-                readings[name] = reading
-        self._counters, self._counted_at = counters, now
-        nearby = max((each.strain for each in self.neighbours.values()), default=0)
-        self.estimator.update(now, guesses, readings, {use.to: use for use in uses}, nearby)
+    def learn(
+        self, now: float, claims: Mapping[str, float], counters: Mapping[str, Counters], busy: Mapping[str, LinkUse]
+    ) -> list[Frame]:
+        """Updates `estimators`, and returns probes for the busy links that have no counters.
+
+        `claims` are the driver's or the operator's capacities, in kbps. Everything is by neighbour.
+        """
+        names = [name for name in claims if name in self.neighbours]
+        for table in self.estimators, self._meters, self._probers:
+            for gone in table.keys() - self.neighbours.keys():
+                del table[gone]
+        relayed = max((each.strains[1] for each in self.neighbours.values()), default=Strain.SLACK)
+        nearby = max(self._own_strain(), self._heard_strain(), relayed)
+        for name in names:
+            if name not in self.estimators:
+                self.estimators[name] = self._make_estimator(now, claims[name])
+            estimator, reading = self.estimators[name], self._read(now, name, counters.get(name), name in busy)
+            estimator.guess.follow(now, claims[name], reading.bitrate_kbps if name in busy else 0)
+            estimator.update(now, reading, busy.get(name), nearby)
+        unmetered = [name for name in names if name in busy and name not in counters]
+        return [self._probe(now, name) for name in unmetered if now >= self._probers[name].due]
+
+    @property
+    def demoting(self) -> bool:
+        """Whether upper layers should leave this interface under their `DEMOTED_MARKS`."""
+        return any(estimator.health.overflowing for estimator in self.estimators.values())
+
+    def link(self, name: str, channel: int) -> Link | None:
+        """None until the neighbour has been found and its link guessed at."""
+        estimator = self.estimators.get(name)
+        return Link(channel, estimator.kbps, estimator.guess.kbps) if estimator else None
+
+    def _read(self, now: float, name: str, counters: Counters | None, busy: bool) -> Reading:
+        if counters is None:
+            return self._probers[name].read(now) if busy else IDLE
+        if name not in self._meters:
+            self._meters[name] = Meter(now, counters)
+        return self._meters[name].read(now, counters)
+
+    def _probe(self, now: float, name: str) -> Frame:
+        probe = self._probers[name].probe(now, int.from_bytes(self._random_bytes(NONCE_BYTES)))
+        sealed = seal(self.discovery.keys, PURPOSE_OF_PROBE, probe)
+        return Frame(Kind.PROBE, self.neighbours[name].source, sealed, PROBE_MARK)
+
+    def _own_strain(self) -> Strain:
+        return max((estimator.strain for estimator in self.estimators.values()), default=Strain.SLACK)
+
+    def _heard_strain(self) -> Strain:
+        """Passing it on reaches the senders that are hidden from the strained link's own."""
+        return max((each.strains[0] for each in self.neighbours.values()), default=Strain.SLACK)

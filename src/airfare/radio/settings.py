@@ -43,6 +43,7 @@ class InterfaceSettings(Struct, frozen=True, forbid_unknown_fields=True):
     capacity_file: Path | None = None
     unknown_mbps: Mbps = 5  # assumed of a link until its first estimate
     pace: bool = True  # send no faster than `mbps` or the file says, so that the queue forms where we can order it
+    learn: bool = True  # on a radio channel, take its capacity as a first guess, and correct it by queues and losses
 
     def __post_init__(self) -> None:
         if self.mbps and self.capacity_file:

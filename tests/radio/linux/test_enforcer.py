@@ -13,9 +13,10 @@ from airfare.model.marks import MARKS, traffic_class
 from airfare.model.status import Session
 from airfare.model.stream import Grant, Match, State, Stream
 from airfare.protocol.ports import Thin
+from airfare.radio.frames import Kind
 from airfare.radio.linux import enforcer as enforcer_module
 from airfare.radio.linux.enforcer import Observer, TcEnforcer
-from airfare.radio.linux.wire import EVERYONE, Kind, Wire
+from airfare.radio.linux.wire import Wire
 from airfare.radio.settings import InterfaceSettings, LinuxSettings
 from tests.radio.linux.traffic import Download, Traffic, until
 
@@ -170,7 +171,7 @@ def test_control_datagrams_pass_a_full_queue_of_video(bench):
             far.move(None, json.loads(bench.there.run("ip -json link show mesh0"))[0]["ifindex"])
         with wire.socket, far.socket:
             wire.send(
-                json.loads(bench.here.run("ip -json link show mesh0"))[0]["ifindex"], EVERYONE, Kind.CONTROL, b"x"
+                json.loads(bench.here.run("ip -json link show mesh0"))[0]["ifindex"], Frame(Kind.CONTROL, None, b"x")
             )
             await until(lambda: list(far.arrivals()), "the datagram")
         assert len(traffic.arrivals()) < 50

@@ -7,12 +7,12 @@ import threading
 import pytest
 import uvloop
 
-from airfare.protocol.ports import Link, Send
+from airfare.protocol.ports import Link, LinkUse, Send
 from airfare.radio import discovery
 from airfare.radio.linux import radio as radio_module
 from airfare.radio.linux.radio import LinuxRadio
 from airfare.radio.settings import InterfaceSettings, LinuxSettings
-from tests.radio.linux.traffic import until
+from tests.radio.linux.traffic import Traffic, until
 
 pytestmark = pytest.mark.realtime
 
@@ -21,7 +21,7 @@ KEY = b"k" * 16
 
 class Station:
     def __init__(self, name, namespace, *interfaces, key=KEY):
-        self.surveys, self.datagrams = [], []
+        self.surveys, self.datagrams, self.busy = [], [], {}
         self._radio = LinuxRadio(name, LinuxSettings(interfaces), [key])
         self._loop = uvloop.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever)
@@ -34,6 +34,9 @@ class Station:
 
     def received(self, datagrams):
         self.datagrams += datagrams
+
+    def uses(self):
+        return self.busy
 
     @property
     def survey(self):
@@ -75,7 +78,7 @@ def test_relays_on_one_channel_meet_before_their_first_survey_and_an_outsider_is
     for name, host in hosts.items():
         host.join("wlan0", air, f"to-{name}")
         air.run(f"ip link set to-{name} master air")
-    wlan = InterfaceSettings("wlan0", channel=36, mbps=20)
+    wlan = InterfaceSettings("wlan0", channel=36, mbps=20, learn=False)
     a, b, c = (station(name, hosts[name], wlan) for name in "abc")
     station("x", hosts["x"], wlan, key=b"another mesh key")
     assert a.survey.links == {"b": Link(36, 20_000), "c": Link(36, 20_000)}
@@ -151,7 +154,7 @@ def test_of_two_links_to_one_neighbour_the_one_in_use_gives_the_capacity(namespa
         here.join(interface, there, interface)
         there.run(f"ip address add fe80::1{net}/64 dev {interface}")
     here.run("ip route add fd01::/64 via fe80::10 dev fast")
-    interfaces = InterfaceSettings("fast", mbps=900), InterfaceSettings("slow", channel=44, mbps=30)
+    interfaces = InterfaceSettings("fast", mbps=900), InterfaceSettings("slow", channel=44, mbps=30, learn=False)
     a = station("a", here, *interfaces)
     station("b", there, *interfaces)
     assert a.survey.links == {"b": Link(44, 30_000)}
@@ -159,3 +162,26 @@ def test_of_two_links_to_one_neighbour_the_one_in_use_gives_the_capacity(namespa
     wait(lambda: a.survey.links == {"b": Link(44, 900_000)}, "the fast link")
     here.run("ip route replace fd01::/64 via fe80::11 dev slow")
     wait(lambda: a.survey.links == {"b": Link(44, 30_000)}, "the slow link")
+
+
+def test_behind_a_bridged_radio_a_queue_that_only_probes_can_see_lowers_the_capacity(namespace, station):
+    air, here, there = namespace(), namespace(), namespace()
+    air.run("ip link add air type bridge", "ip link set air up")
+    for number, host in enumerate((here, there), 1):
+        host.join("eth0", air, f"at-{number}")
+        host.run(f"ip address add 10.0.0.{number}/24 dev eth0")
+        air.run(f"ip link set at-{number} master air")
+    air.run("tc qdisc add dev at-2 root tbf rate 1mbit burst 5000 latency 500ms")
+    claim = InterfaceSettings("eth0", channel=149, mbps=10)
+    a, _ = station("a", here, claim), station("b", there, claim)
+    wait(lambda: "b" in a.survey.links, "the neighbour")
+    assert a.survey.links["b"].guess_kbps == 10_000
+    a.busy = {"b": LinkUse(held_kbps=2000, base_kbps=100, load=0.3, base_load=0.02)}
+
+    async def overload():
+        with contextlib.closing(Traffic(here, there, "10.0.0.2", 5000)) as traffic:
+            playing = asyncio.create_task(traffic.play([(2000, 50)], lambda: 2000))
+            await until(lambda: 0 < a.survey.links["b"].kbps < 5000, "the capacity to fall")
+            playing.cancel()
+
+    asyncio.run(overload())

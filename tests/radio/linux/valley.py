@@ -109,8 +109,8 @@ class Valley(dict):
             self[a].namespace.join(f"to-{b}", self[b].namespace, f"to-{a}")
             self[a].add(f"to-{b}", "mbps = 100")
             self[b].add(f"to-{a}", "mbps = 100")
-        self._share("wlan0", SHARED, "channel = 36\nmbps = 30")
-        self._share("radio0", BRIDGED, f'channel = 149\ncapacity_file = "{self._capacity_file}"')
+        self._share("wlan0", SHARED, "channel = 36\nmbps = 30\nlearn = false")
+        self._share("radio0", BRIDGED, f'channel = 149\ncapacity_file = "{self._capacity_file}"\nlearn = false')
         self.set_bridged_mbps(BRIDGED_MBPS)
 
     def set_bridged_mbps(self, mbps):

@@ -80,7 +80,8 @@ class Server:
         ways = self._watcher.links().get(Ends(request.query.get(end, "") for end in "ab"), [])
         groups = {frozenset(group.links): group for way in ways for group in way.groups}
         fullest_first = sorted(groups.values(), key=lambda group: (-group.load, group.links))
-        return json_response({"capacity_kbps": ways[0].capacity_kbps if ways else None, "groups": fullest_first})
+        capacity_kbps, guess_kbps = (ways[0].capacity_kbps, ways[0].guess_kbps) if ways else (None, None)
+        return json_response({"capacity_kbps": capacity_kbps, "guess_kbps": guess_kbps, "groups": fullest_first})
 
     async def _show_stream(self, request: web.Request) -> web.Response:
         home, session = self._find(request.query.get("home", ""), request.query.get("name", ""))

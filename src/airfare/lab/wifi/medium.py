@@ -8,9 +8,10 @@ from typing import TypeVar
 
 from msgspec import Struct
 
-from airfare.lab.scenario import WARM_UP_S, Heal, Link, Partition, Scenario
+from airfare.lab.scenario import WARM_UP_S, Fade, Heal, Link, Partition, Scenario
 from airfare.lab.wifi.ns3 import CannotPlay, Ns3
 from airfare.lab.wifi.physics import SENSED_DBM, SILENT_DBM, best_mcs, priority_of
+from airfare.model.marks import DEMOTED_MARKS, MARKS
 from airfare.radio.capacity.readings import Counters
 from airfare.radio.frames import HEADER_BYTES, Frame
 
@@ -27,6 +28,16 @@ class Antenna(Struct, frozen=True, order=True):
     channel: int
 
 
+class Queues(Struct, frozen=True):
+    """The 802.11 priority of each layer, base first."""
+
+    usual: tuple[int, ...]
+    demoted: tuple[int, ...]  # while a radio's queue overflows
+
+
+MARKED = Queues(tuple(map(priority_of, MARKS)), tuple(priority_of(DEMOTED_MARKS.get(mark, mark)) for mark in MARKS))
+
+
 class Flight(Struct, frozen=True):
     sent_at: float
     sender: Antenna
@@ -34,10 +45,11 @@ class Flight(Struct, frozen=True):
 
 
 class Medium:
-    def __init__(self, ns3: Ns3, scenario: Scenario, priorities: Sequence[int]) -> None:
-        """`priorities` has the 802.11 priority of each layer of video."""
+    def __init__(self, ns3: Ns3, scenario: Scenario, queues: Queues) -> None:
         self.antennas = sorted({Antenna(end, link.channel) for link in scenario.links for end in (link.a, link.b)})
         self._ns3 = ns3
+        self._queues = queues
+        self._demoting: set[Antenna] = set()
         self._numbers = {antenna: number for number, antenna in enumerate(self.antennas)}
         self._of_relay: dict[str, list[int]] = defaultdict(list)
         self._links = {frozenset((link.a, link.b)): link for link in scenario.links}
@@ -56,7 +68,7 @@ class Medium:
             self._of_relay[antenna.relay].append(number)
             ns3.tell("radio")
         self._pairs = [pair for signal in scenario.signals for pair in self._facing(signal.a, signal.b)]
-        self._build(priorities)
+        self._build()
 
     def radios_of(self, relay: str) -> list[int]:
         return self._of_relay[relay]
@@ -72,7 +84,14 @@ class Medium:
         number = next(self._flight_numbers)
         self._flights[number] = Flight(t, sender, frame)
         size = HEADER_BYTES + len(frame.payload)
-        self._ns3.tell("at", t, "send", self._numbers[sender], to, number, size, priority_of(frame.dscp))
+        priorities = self._priorities(sender)
+        priority = priorities[: MARKS.index(frame.dscp) + 1][-1] if frame.dscp in MARKS else priority_of(frame.dscp)
+        self._ns3.tell("at", t, "send", self._numbers[sender], to, number, size, priority)
+
+    def demote(self, t: float, antenna: Antenna, demoting: bool) -> None:
+        if demoting != (antenna in self._demoting):
+            self._demoting ^= {antenna}
+            self._ns3.tell("at", t, "queues", self._numbers[antenna], *self._priorities(antenna))
 
     def run_until(self, end: float) -> list[tuple[float, Antenna, Flight]]:
         """Returns the frames that arrive meanwhile: when, and where."""
@@ -102,14 +121,18 @@ class Medium:
                 total[other] += own[one]
         return {relay: max(total[radio] for radio in radios) for relay, radios in self._of_relay.items() if radios}
 
-    def _build(self, priorities: Sequence[int]) -> None:
+    def _priorities(self, antenna: Antenna) -> tuple[int, ...]:
+        return self._queues.demoted if antenna in self._demoting else self._queues.usual
+
+    def _build(self) -> None:
         """Block acks are agreed while every link is whole, and only then does the scenario's air take over."""
         for one, other in self._pairs:
             self._ns3.tell("signal", one, other, self._signals[self._ends(one, other)])
+        for radio in self._numbers.values():
+            self._ns3.tell("queues", radio, *self._queues.usual)
         for link in self._links.values():
             for hop in self.hop(link.a, link.b), self.hop(link.b, link.a):
-                self._ns3.tell("queues", *hop, *priorities)
-                for priority in sorted(set(priorities)):
+                for priority in sorted({*self._queues.usual, *self._queues.demoted}):
                     self._ns3.tell("prime", *hop, priority)
         self._ns3.tell("begin", -WARM_UP_S)
         for one, other in self._pairs:
@@ -144,15 +167,20 @@ class Medium:
         parted = len(ends & side) == 1
         if parted or (link and _latest(link.mbps, max(t, 0)) == 0):
             return SILENT_DBM
-        fades = link.fades if link else ()
-        return _latest([(-math.inf, self._signals[ends]), *((fade.t, fade.dbm) for fade in fades)], t)
+        dbm = _fade(link, t).dbm if link else None
+        return self._signals[ends] if dbm is None else dbm
 
     def _mcs(self, one: int, other: int, t: float) -> int:
         """Relays that hear each other without a link talk at the rate that their signal allows."""
         link = self._link(one, other)
         if link is None or link.mcs is None:
             return best_mcs(self._signals[self._ends(one, other)])
-        return _latest([(-math.inf, link.mcs), *((fade.t, fade.mcs) for fade in link.fades)], t)
+        mcs = _fade(link, t).mcs
+        return link.mcs if mcs is None else mcs
+
+
+def _fade(link: Link, t: float) -> Fade:
+    return max((fade for fade in link.fades if fade.t <= t), key=lambda fade: fade.t, default=Fade(0))
 
 
 def _side(event: Partition | Heal) -> frozenset[str]:

@@ -5,7 +5,7 @@ the other's future.
 """
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from contextlib import closing
 from functools import partial
 
@@ -13,7 +13,7 @@ from airfare.lab import air, record
 from airfare.lab.scenario import WARM_UP_S, Scenario
 from airfare.lab.simulator.hazards import NO_HAZARDS
 from airfare.lab.simulator.shard import Shard, merge
-from airfare.lab.wifi.medium import Medium
+from airfare.lab.wifi.medium import MARKED, Medium, Queues
 from airfare.lab.wifi.ns3 import Ns3
 from airfare.lab.wifi.rooftop import Rooftop
 from airfare.lab.wifi.video import Video
@@ -23,7 +23,6 @@ from airfare.radio.capacity.estimator import Estimator
 STEPS_PER_S = 200
 STEPS_PER_COUNT = 20  # between readings of the drivers' counters
 IN_TIME_S = 1  # a packet that takes longer is lost
-PRIORITIES = (0,)
 
 
 class World:
@@ -32,14 +31,14 @@ class World:
     def __init__(
         self,
         scenario: Scenario,
-        priorities: Sequence[int] = PRIORITIES,
-        make_estimator: Callable[[], Estimator] = Estimator,
+        queues: Queues = MARKED,
+        make_estimator: type[Estimator] = Estimator,
     ) -> None:
-        """`priorities` and `make_estimator` are for trying other designs than the relay's own."""
+        """`queues` and `make_estimator` are for trying other designs than the relay's own."""
         self._scenario = scenario
         self._ns3 = Ns3(scenario.seed, scenario.rts, scenario.minstrel)
         try:
-            self.medium = Medium(self._ns3, scenario, priorities)
+            self.medium = Medium(self._ns3, scenario, queues)
         except BaseException:
             self.close()
             raise

@@ -7,7 +7,7 @@ from operator import attrgetter
 
 from airfare.model import stream as model
 from airfare.model.status import LinkStatus
-from airfare.model.stream import Cause, Why
+from airfare.model.stream import Cause, Learned, Why
 from airfare.protocol import constants as c
 from airfare.protocol.clock import Alarm
 from airfare.protocol.guarding.flow import Advice, Block, Flow
@@ -22,6 +22,7 @@ from airfare.protocol.linkstate.groups import groups_around
 from airfare.protocol.linkstate.loads import Group
 from airfare.protocol.policy.advisor import Quote
 from airfare.protocol.policy.pricebook import PriceBook
+from airfare.protocol.ports import Link, LinkUse
 from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.transport.peers import Peer
 from airfare.protocol.wire import (
@@ -98,8 +99,15 @@ class Guard:
     def status(self) -> Iterator[LinkStatus]:
         for link in self._links.values():
             groups = tuple(self._describe(group, math.inf) for group in link.groups)
-            kbps = link.peer.link.kbps if link.peer.link else 0
-            yield LinkStatus(link.peer.name, self.linkstate.channel, kbps, link.held, len(link.places), groups)
+            channel, radio = self.linkstate.channel, link.peer.link or Link(self.linkstate.channel, 0)
+            yield LinkStatus(link.peer.name, channel, radio.kbps, link.held, len(link.places), groups, radio.guess_kbps)
+
+    def uses(self) -> Iterator[tuple[str, LinkUse]]:
+        """As of the last plan."""
+        for link in self._links.values():
+            if loads := [group.load for group in link.groups]:
+                load, base_load = max(each.kept for each in loads), max(each.seats for each in loads)
+                yield link.peer.name, LinkUse(link.held, link.facts.totals.seats, load, base_load)
 
     # When to plan
 
@@ -214,7 +222,9 @@ class Guard:
         return max(link.groups, key=tightness)
 
     def _cause(self, why: Why, link: OwnLink, group: Group) -> Cause:
-        return Cause(why, self.linkstate.peers.name, link.peer.name, self._describe(group, c.MAX_GROUP_BYTES))
+        radio = link.peer.link
+        learned = Learned(round(radio.kbps), round(radio.guess_kbps)) if radio and radio.guess_kbps else None
+        return Cause(why, self.linkstate.peers.name, link.peer.name, self._describe(group, c.MAX_GROUP_BYTES), learned)
 
     def _describe(self, group: Group, room: float) -> model.Group:
         """Lists its heaviest links, as far as there is `room` in bytes."""

@@ -73,7 +73,8 @@ class LinkState:
         """Only a link's guard publishes its capacity, which is that of the direction in which it transmits."""
         if peer in self.budgets:
             kbps = peer.link.kbps if peer.link and peer.link.channel == self.channel else 0
-            self.publish(Capacity(link_of(self.tag, peer.tag), int(round(kbps, 6))))
+            learned = bool(peer.link and peer.link.guess_kbps)
+            self.publish(Capacity(link_of(self.tag, peer.tag), int(round(kbps, 6)), learned))
 
     def stored_round(self, peer: Peer) -> int:
         """The round of our budget that the link's receiver shows. Rivals can weigh it only beside a capacity."""

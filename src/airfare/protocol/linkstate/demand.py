@@ -127,6 +127,7 @@ class BusyLink:
 
     id: int
     capacity: int = 0
+    learned: bool = False  # its capacity
     firm_kbps: int = 0  # the capacity that a calm may count on
     budget: float | None = None  # None until it is announced
     prices: dict[int, int] = field(default_factory=dict)
@@ -141,7 +142,7 @@ class BusyLink:
 
     def sample(self) -> None:
         """Once a price period, notes how its capacity is behaving."""
-        step = min(abs(math.log(self.capacity / self.sampled)), FADE_CLIP)
+        step = 0 if self.learned else min(abs(math.log(self.capacity / self.sampled)), FADE_CLIP)
         self.variance += (step * step - self.variance) * PRICE_PERIOD_S / FADE_MEMORY_S
         self.smooth += (self.capacity - self.smooth) * PRICE_PERIOD_S / SMOOTHING_S
         self.sampled = self.capacity
@@ -172,6 +173,7 @@ class Demand:
             del link.specs[slot]
         elif kind == Kind.CAPACITY:
             link.capacity = fact.kbps if isinstance(fact, Capacity) else 0
+            link.learned = isinstance(fact, Capacity) and fact.learned
         elif kind == Kind.BUDGET:
             link.budget = fact.kbps if isinstance(fact, Budget) else None
         else:

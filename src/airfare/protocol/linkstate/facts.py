@@ -100,8 +100,8 @@ def merge(key: Key, copies: Copies) -> Fact | None:
     if len(copies) == 1:
         return next(iter(copies.values()))
     if kind == Kind.CAPACITY:
-        capacities = cast(Iterable[Capacity], copies.values())
-        return Capacity(subject, cautious_capacity(each.kbps for each in capacities))
+        capacities = cast(list[Capacity], list(copies.values()))
+        return Capacity(subject, cautious_capacity(each.kbps for each in capacities), capacities[0].learned)
     if kind == Kind.BUDGET:
         budgets = cast(list[Budget], list(copies.values()))
         return Budget(subject, cautious_budget(each.kbps for each in budgets), max(each.round for each in budgets))

@@ -1,24 +1,177 @@
-"""Corrects a first guess at each link's capacity."""
+"""Learns what share of its guessed capacity a link really has, beside its neighbours.
 
-from collections.abc import Mapping
+When a queue stands or overflows, its link and the links around it all lower their capacities, and the allocator then
+lowers their load. A link raises its capacity only while that limits someone and every queue around it is short. In
+between it holds still, so that the mesh can settle.
 
-from airfare.model.status import LinkStatus
+Caution alone never preempts a base layer. Only a link that goes on losing packets does that.
+"""
+
+import math
+
+from airfare.protocol.ports import LinkUse
+from airfare.radio.capacity.guess import Guess
+from airfare.radio.capacity.health import Health, Strain
 from airfare.radio.capacity.readings import Reading
 
-FIRST_SHARE = 0.7
+FIRST_SHARE = 0.74  # most meshes are clean up to about this much of what their links carry alone
+LEAST_SHARE, MOST_SHARE = 0.05, 1.0
+LEAST_CHANGE = 0.025  # a smaller one is not worth the control traffic
+
+CUTS = (0.92, 0.85, 0.65)  # as factors. While a queue goes on overflowing, each is deeper than the last
+FULL_QUEUE_S = 0.45
+CUT_TAKES_S = 0.6  # to reach the senders and show in the queue
+STANDING_CUT_GAP_S = 2.0  # for a queue that is long but not overflowing
+DRAINING = 0.8  # a queue that has shrunk by this factor since the last cut needs no other yet
+MAKE_WAY = 0.94  # the cut for another link's queue
+MAKE_WAY_GAP_S = 3.0
+
+BASE_LOAD = 0.9  # the highest to which caution may take a group's base layers
+REAL_LOSS = 0.03
+HELP_S = 2.5  # for the links around to make way, before a link that loses packets preempts base layers
+
+BINDING_LOAD = 0.7  # in an emptier group, more capacity would go unused and so untested
+FIRST_RAISE, LARGEST_RAISE = 0.06, 0.2
+RAISE_GAP_S = 3.0  # of slack all around. It takes about that long for a raise to be used in full
+SAFE = 0.95  # of a share that was too much. The cuts go deeper, to drain the queue, and then the link returns to this
+RETURN_GAP_S = 1.5
+FIRST_PATIENCE_S, MOST_PATIENCE_S = 10.0, 120.0  # of slack, before a share that was too much is tried again
+BACK_OFF = 4  # of that patience, when congestion comes back within the longest
+FORGET_S = 60.0  # what was learned of a link that has been idle this long
 
 
 class Estimator:
-    """For the links of one interface."""
+    """For one link, in the direction in which this relay sends."""
 
-    strain = 0
+    def __init__(self, now: float, claimed_kbps: float) -> None:
+        self.guess = Guess(claimed_kbps)
+        self.health = Health(now)
+        self.share = FIRST_SHARE
+        self.strain = Strain.SLACK  # as the links around are told
+        self._used_at = now
+        self._cut_at = -math.inf
+        self._delay_at_cut_s = 0.0
+        self._cuts_in_a_row = 0
+        self._floored_since = math.inf  # congested, with only base layers left to give up
+        self._slack_since = now
+        self._raise = FIRST_RAISE
+        self._climbed = True
+        self._too_much = math.inf  # the share that was last cut
+        self._patience_s = FIRST_PATIENCE_S
 
-    def update(
-        self,
-        now: float,
-        guesses: Mapping[str, float],
-        readings: Mapping[str, Reading],
-        uses: Mapping[str, LinkStatus],
-        nearby: int,
-    ) -> None:
-        self.kbps = {name: FIRST_SHARE * guess for name, guess in guesses.items()}
+    @property
+    def kbps(self) -> float:
+        return self.share * self.guess.kbps
+
+    def update(self, now: float, reading: Reading, use: LinkUse | None, nearby: Strain) -> None:
+        """`use` is None while the link carries no stream. `nearby` is the worst that is known of the links around."""
+        self.health.take(now, reading)
+        if now < self._cut_at + CUT_TAKES_S:
+            self.health.forget_losses()
+        # After a cut the air is slack for a while, but that air is owed to the links that gave it up.
+        recovering = now < self._cut_at + self._patience_s
+        self.strain = max(self.health.strain, Strain.EASY if recovering else Strain.SLACK)
+        if self.strain is not Strain.CONGESTED:
+            self._cuts_in_a_row, self._floored_since = 0, math.inf
+        if use is None:
+            self._rest(now)
+            return
+        self._used_at = now
+        if self.strain is Strain.CONGESTED:
+            self._relieve(now, use)
+        elif nearby is Strain.CONGESTED:
+            self._make_way(now, use)
+        if self._may_climb(use, nearby):
+            self._climb(now, use)
+        else:
+            self._slack_since = now
+
+    def _rest(self, now: float) -> None:
+        self._slack_since = now
+        if now > self._used_at + FORGET_S:
+            self.share, self._too_much, self._patience_s = FIRST_SHARE, math.inf, FIRST_PATIENCE_S
+
+    # Down
+
+    def _relieve(self, now: float, use: LinkUse) -> None:
+        health = self.health
+        gap_s = CUT_TAKES_S if health.urgent else STANDING_CUT_GAP_S
+        if now < self._cut_at + gap_s:
+            return
+        if self._cuts_in_a_row and health.delay_s < DRAINING * self._delay_at_cut_s:
+            self._delay_at_cut_s, self._cut_at = health.delay_s, now
+            return
+        wanted = self.share * self._depth()
+        floor = self._floor(use)
+        if floor > wanted:
+            self._floored_since = min(self._floored_since, now)
+        if now >= self._floored_since + HELP_S and health.loss > REAL_LOSS:
+            wanted, floor, self._floored_since = self.share * CUTS[1], LEAST_SHARE, math.inf
+        if self._cut(now, max(wanted, floor)):
+            self._cuts_in_a_row += 1
+
+    def _depth(self) -> float:
+        """A queue that stays full after a cut is far over its capacity, as in a fade."""
+        if not self.health.urgent:
+            return CUTS[0]
+        full = self._cuts_in_a_row and self.health.delay_s > FULL_QUEUE_S
+        return CUTS[-1 if full else min(self._cuts_in_a_row, len(CUTS) - 1)]
+
+    def _make_way(self, now: float, use: LinkUse) -> None:
+        has_layers_to_give = use.held_kbps > use.base_kbps
+        if has_layers_to_give and use.load >= BINDING_LOAD and now >= self._cut_at + MAKE_WAY_GAP_S:
+            self._cut(now, max(self.share * MAKE_WAY, self._floor(use)))
+
+    def _floor(self, use: LinkUse) -> float:
+        """The share at which base layers still fit, whether this link is the only one to cut or they all do."""
+        return max(self.share * use.base_load / BASE_LOAD, LEAST_SHARE)
+
+    def _cut(self, now: float, share: float) -> bool:
+        if share > self.share * (1 - LEAST_CHANGE):
+            return False
+        if self._climbed:  # so this is a new spell of congestion, and not more of the last
+            failed_again = now < self._cut_at + MOST_PATIENCE_S
+            self._patience_s = min(BACK_OFF * self._patience_s, MOST_PATIENCE_S) if failed_again else FIRST_PATIENCE_S
+            self._too_much, self._climbed = self.share, False
+        self.share, self._raise = share, FIRST_RAISE
+        self._cut_at, self._delay_at_cut_s = now, self.health.delay_s
+        return True
+
+    # Up
+
+    @property
+    def _returning(self) -> bool:
+        return self.share < self._too_much * SAFE * (1 - LEAST_CHANGE) < math.inf
+
+    def _may_climb(self, use: LinkUse, nearby: Strain) -> bool:
+        if use.base_load > BASE_LOAD:
+            bearable = Strain.FULL  # room for base layers comes before the comfort of a short queue
+        else:
+            bearable = Strain.EASY if self._returning or self.share < FIRST_SHARE * SAFE else Strain.SLACK
+        return max(self.strain, nearby) <= bearable and max(use.load, use.base_load) >= BINDING_LOAD
+
+    def _climb(self, now: float, use: LinkUse) -> None:
+        """Quickly to just under the share that was too much, and past it only after a long wait."""
+        waited_s = now - self._slack_since
+        if self.share > self._too_much or self._too_much == math.inf or use.base_load > BASE_LOAD:
+            if waited_s >= self._hastened(RAISE_GAP_S):
+                self._explore(now)
+        elif self._returning:
+            if waited_s >= RETURN_GAP_S:
+                self._raise_to(now, min(self.share * (1 + LARGEST_RAISE), self._too_much * SAFE))
+        elif waited_s >= self._hastened(self._patience_s):
+            self._raise_to(now, self._too_much * (1 + LEAST_CHANGE))
+
+    def _explore(self, now: float) -> None:
+        """Far below the first share, each raise is twice the last."""
+        self._raise_to(now, self.share * (1 + self._raise))
+        self._too_much = math.inf
+        room = FIRST_SHARE / self.share - 1
+        self._raise = max(min(2 * self._raise, LARGEST_RAISE, room), FIRST_RAISE)
+
+    def _raise_to(self, now: float, share: float) -> None:
+        self.share, self._slack_since, self._climbed = min(share, MOST_SHARE), now, True
+
+    def _hastened(self, wait_s: float) -> float:
+        """A link that is far below its guess has more to gain, and has probably just been fading."""
+        return max(wait_s * min(self.share / FIRST_SHARE, 1) ** 3, RETURN_GAP_S)

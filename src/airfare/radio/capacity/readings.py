@@ -1,32 +1,52 @@
-"""What can be seen of a link from its sending end."""
+"""What can be seen of a link from its sending end, and how to see it in a Wi-Fi driver's counters."""
+
+import math
 
 from msgspec import Struct
 
-
-class Counters(Struct, frozen=True):
-    """What a Wi-Fi driver keeps for one station. The first three are running totals of packets."""
-
-    acked: int
-    attempts: int
-    lost: int  # given up on, or dropped from the queue
-    backlog: int  # the packets that are waiting now
-    bitrate_kbps: int  # of the modulation in use; 0 if it is not known
+RATE_MEMORY_S = 0.5
+LEAST_RATE = 40.0  # packets a second. One packet that waits on an idle link is no long queue
 
 
 class Reading(Struct, frozen=True):
     """How a link has done since the last reading, whether that was seen from counters or from probes."""
 
     delay_s: float  # for which a packet waits in its queue
-    delivered: int
+    delivered: int  # packets
     lost: int
-    bitrate_kbps: int = 0
-    attempts: int = 0
+    bitrate_kbps: int = 0  # 0 if it is not known
 
 
-def between(before: Counters, after: Counters, seconds: float) -> Reading | None:
-    """None if the driver has reset its totals."""
-    delivered, lost = after.acked - before.acked, after.lost - before.lost
-    if delivered < 0 or lost < 0:
-        return None
-    delay_s = after.backlog * seconds / max(delivered, 4)  # Little's law
-    return Reading(delay_s, delivered, lost, after.bitrate_kbps, after.attempts - before.attempts)
+class Counters(Struct, frozen=True):
+    """What a Wi-Fi driver keeps for one station, over the queues that video uses."""
+
+    acked: int  # packets, in all
+    lost: int  # packets that were given up on or dropped from the queue, in all
+    backlog: int  # the packets that are waiting now
+    bitrate_kbps: int = 0  # of the modulation in use; 0 if it is not known
+
+
+class Meter:
+    """Turns one station's counters into readings."""
+
+    def __init__(self, now: float, counters: Counters) -> None:
+        self._last, self._last_at = counters, now
+        self._bitrate_kbps = 0  # a driver's is stale while nothing is sent, so this is the last that was in use
+        self._rate = 0.0  # at which packets leave the queue
+
+    def read(self, now: float, counters: Counters) -> Reading:
+        seconds = now - self._last_at
+        delivered = max(counters.acked - self._last.acked, 0)  # a driver may reset its totals
+        lost = max(counters.lost - self._last.lost, 0)
+        self._last, self._last_at = counters, now
+        if delivered:
+            self._bitrate_kbps = counters.bitrate_kbps
+        if seconds > 0:
+            self._rate += (delivered / seconds - self._rate) * weight(seconds, RATE_MEMORY_S)
+        rate = max(self._rate, delivered / seconds if seconds > 0 else 0, LEAST_RATE)
+        return Reading(counters.backlog / rate, delivered, lost, self._bitrate_kbps)  # Little's law
+
+
+def weight(seconds: float, memory_s: float) -> float:
+    """Of a new sample, in an average that forgets exponentially."""
+    return 1 - math.exp(-seconds / memory_s)

@@ -1,9 +1,10 @@
-"""What each link of an interface can carry. A missing or zero estimate means unknown, never down."""
+"""The first guess at what each link of an interface can carry. A missing or zero estimate means unknown, never down."""
 
 import math
 from collections.abc import Mapping
 from pathlib import Path
 
+from airfare.radio.capacity.readings import Counters
 from airfare.radio.linux import nl80211
 from airfare.radio.settings import InterfaceSettings
 
@@ -38,11 +39,16 @@ class Gauge:
 
     def __init__(self, settings: InterfaceSettings) -> None:
         self.channel = settings.channel
+        self.counters: dict[str, Counters] = {}  # as of the last measurement, by neighbour
         self._settings = settings
         self._window_start: nl80211.Airtime | None = None
         self._free_share = 1.0
-        self._ask_radio_at = -math.inf if settings.measured or settings.channel is None else math.inf
+        self._ask_radio_at = -math.inf if self._watches_radio or settings.channel is None else math.inf
         self._radio_period_s = NO_RADIO_S
+
+    @property
+    def _watches_radio(self) -> bool:
+        return self._settings.measured or self._settings.learn
 
     def due(self, now: float) -> bool:
         return self._settings.capacity_file is not None or now >= self._ask_radio_at
@@ -51,6 +57,8 @@ class Gauge:
         """Kbps for those of these neighbours that have an estimate. It can block."""
         settings = self._settings
         reading = self._ask_radio(now, index) if now >= self._ask_radio_at else None
+        counters = reading.counters if reading else {}
+        self.counters = {name: counters[mac] for name, mac in macs.items() if mac in counters}
         if settings.capacity_file:
             figures = read_capacity_file(settings.capacity_file)
             return {name: kbps for name in macs if (kbps := figures.get(name) or figures.get(EVERYONE))}
@@ -62,7 +70,7 @@ class Gauge:
 
     def _ask_radio(self, now: float, index: int) -> nl80211.Reading | None:
         if reading := nl80211.read(index):
-            self._radio_period_s = 0 if self._settings.measured else CHANNEL_S
+            self._radio_period_s = 0 if self._watches_radio else CHANNEL_S
             if self._settings.channel is None:
                 self.channel = reading.channel or self.channel
         self._ask_radio_at = now + self._radio_period_s

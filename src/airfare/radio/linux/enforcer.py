@@ -14,6 +14,7 @@ from airfare.radio.base import Enforcer
 from airfare.radio.linux import metrics
 from airfare.radio.linux.shaping.classes import HEADERS
 from airfare.radio.linux.shaping.classifier import Classifier
+from airfare.radio.linux.shaping.demoter import Demoter
 from airfare.radio.linux.shaping.limits import Limits
 from airfare.radio.linux.shaping.queue import Queue
 from airfare.radio.settings import LinuxSettings
@@ -45,6 +46,8 @@ class TcEnforcer(Enforcer):
     def __init__(self, settings: LinuxSettings) -> None:
         self._queues = {each.name: Queue(each.name, settings.light) for each in settings.interfaces}
         self._classifier = Classifier(list(self._queues))
+        self._demoter = Demoter(list(self._queues))
+        self._congested: set[str] = set()
         self._limits = Limits(settings.light)
         self._meter = Meter()
         self._changed = asyncio.Event()
@@ -78,10 +81,16 @@ class TcEnforcer(Enforcer):
             self._queues[interface].pace_kbps = stepped
             self._changed.set()
 
+    def demote(self, interface: str, congested: bool) -> None:
+        if congested != (interface in self._congested):
+            self._congested ^= {interface}
+            self._changed.set()
+
     async def close(self) -> None:
         self._closing = True
         self._changed.set()
         await asyncio.wait([self._running])
+        await self._demoter.remove()
         await asyncio.gather(self._classifier.remove(), *(queue.remove() for queue in self._queues.values()))
 
     def _inform(self) -> None:
@@ -103,6 +112,7 @@ class TcEnforcer(Enforcer):
 
     async def _apply(self, now: float, check: bool) -> None:
         """A class is made before packets are sent to it."""
+        await self._demoter.apply(self._congested, check=check)
         plan = self._limits.plan()
         await asyncio.gather(*(queue.apply(plan.shapers, check=check) for queue in self._queues.values()))
         await self._classifier.apply(plan.rules, check=check)

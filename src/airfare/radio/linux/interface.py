@@ -2,12 +2,14 @@
 
 import asyncio
 import zlib
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
-from airfare.protocol.ports import Link
-from airfare.radio.discovery import MAX_ADDRESSES, Discovery, Neighbour, Self
+from airfare.protocol.ports import Link, LinkUse
+from airfare.radio.discovery import MAX_ADDRESSES, Neighbour, Self
+from airfare.radio.frames import Frame
 from airfare.radio.linux.capacity import Gauge
 from airfare.radio.linux.kernel import Address, Device
+from airfare.radio.neighbourhood import Neighbourhood
 from airfare.radio.settings import MAX_CHANNEL, InterfaceSettings
 
 WIRE_CHANNELS = 60_000
@@ -17,8 +19,7 @@ class Interface:
     def __init__(self, relay: str, settings: InterfaceSettings, keys: Sequence[bytes]) -> None:
         self.settings = settings
         self.device: Device | None = None
-        self.discovery = Discovery(relay, keys)
-        self.neighbours: dict[str, Neighbour] = {}  # as of the last survey
+        self.neighbourhood = Neighbourhood(relay, keys)
         self._relay = relay
         self._gauge = Gauge(settings)
         self._kbps: dict[str, float] = {}  # the last estimate stands while there is no new one
@@ -27,10 +28,23 @@ class Interface:
     def index(self) -> int | None:
         return self.device.index if self.device else None
 
-    def beacon(self, now: float, device: Device) -> bytes:
-        addresses = sorted(device.addresses, key=lambda address: (not address.is_link_local, address.version))
+    @property
+    def neighbours(self) -> dict[str, Neighbour]:
+        """As of the last survey."""
+        return self.neighbourhood.neighbours
+
+    def look_around(self, now: float, uses: Mapping[str, LinkUse]) -> list[Frame]:
+        """Returns the beacon and the probes that are due."""
+        frames = self.neighbourhood.look_around(now, self._says())
+        claims = {name: link.kbps for name, link in self._claimed().items() if self._learns(link)}
+        return frames + self.neighbourhood.learn(now, claims, self._gauge.counters, uses)
+
+    def _says(self) -> Self | None:
+        if self.device is None:
+            return None
+        addresses = sorted(self.device.addresses, key=lambda address: (not address.is_link_local, address.version))
         packed = tuple(address.packed for address in addresses[:MAX_ADDRESSES])
-        return self.discovery.beacon(now, Self(self._relay, self._gauge.channel, device.mac, packed))
+        return Self(self._relay, self._gauge.channel, self.device.mac, packed)
 
     def measurement_due(self, now: float) -> bool:
         return self._gauge.due(now)
@@ -42,6 +56,13 @@ class Interface:
             self._kbps = {name: kbps for name, kbps in self._kbps.items() if name in macs} | estimates
 
     def links(self) -> dict[str, Link]:
+        return {name: self.neighbourhood.link(name, link.channel) or link for name, link in self._claimed().items()}
+
+    def _learns(self, link: Link) -> bool:
+        """A wire carries what it says."""
+        return self.settings.learn and link.channel <= MAX_CHANNEL
+
+    def _claimed(self) -> dict[str, Link]:
         assumed = 1000 * (self.settings.mbps or self.settings.unknown_mbps)
         return {
             name: Link(self._channel(neighbour.says), self._kbps.get(name, assumed))

@@ -6,13 +6,18 @@ from contextlib import closing
 
 from msgspec import Struct
 
-from airfare.radio.linux.netlink import GENERIC, Netlink, attribute, attributes, number
+from airfare.radio.capacity.readings import Counters
+from airfare.radio.linux.netlink import GENERIC, Attributes, Netlink, attribute, attributes, number
 
 _HEADER = struct.Struct("=BB2x")  # command, version
 _CONTROLLER, _GET_FAMILY, _FAMILY_ID, _FAMILY_NAME = 16, 3, 1, 2
 _GET_INTERFACE, _GET_STATION, _GET_SURVEY = 5, 17, 50
 _INDEX, _MAC, _STATION, _FREQUENCY, _SURVEY = 3, 6, 21, 38, 84
-_EXPECTED_KBPS = 27
+_TX_BITRATE, _EXPECTED_KBPS, _PRIORITIES = 8, 27, 31
+_BITRATE_100_KBPS = 5
+_FAILED, _QUEUE = 4, 6
+_BACKLOG, _DROPPED, _DEQUEUED = 2, 4, 10
+_VIDEO_PRIORITIES = (1, 2)  # 0 and 1, which nl80211 numbers from 1
 _IN_USE, _TIME, _TIME_BUSY, _TIME_RX, _TIME_TX, _TIME_OUR_RX = 3, 4, 5, 7, 8, 11
 
 
@@ -26,6 +31,7 @@ class Airtime(Struct, frozen=True):
 class Reading(Struct, frozen=True):
     channel: int | None
     expected_kbps: dict[bytes, int]  # by MAC address, for the stations that have an estimate
+    counters: dict[bytes, Counters]  # likewise, for those whose queues the driver shows
     airtime: Airtime | None
 
 
@@ -43,12 +49,14 @@ def _read(netlink: Netlink, index: int) -> Reading:
     family = number(attributes(reply[_HEADER.size :]), _FAMILY_ID)
     about = attribute(_INDEX, struct.pack("=I", index))
     interface = netlink.get(family, _HEADER.pack(_GET_INTERFACE, 0) + about)
-    stations = netlink.dump(family, _HEADER.pack(_GET_STATION, 0) + about)
+    stations = _by_mac(netlink.dump(family, _HEADER.pack(_GET_STATION, 0) + about))
     try:
         surveys = netlink.dump(family, _HEADER.pack(_GET_SURVEY, 0) + about)
     except OSError:
         surveys = []  # not every driver keeps one
-    return Reading(_channel(interface), _expected_kbps(stations), _airtime(surveys))
+    expected = {mac: kbps for mac, station in stations.items() if (kbps := number(station, _EXPECTED_KBPS))}
+    counters = {mac: counted for mac, station in stations.items() if (counted := _counters(station))}
+    return Reading(_channel(interface), expected, counters, _airtime(surveys))
 
 
 def _channel(interface: bytes) -> int | None:
@@ -65,10 +73,28 @@ def _channel(interface: bytes) -> int | None:
     return (mhz - (4000 if mhz < 5000 else 5000 if mhz < 5950 else 5950)) // 5
 
 
-def _expected_kbps(stations: Iterable[bytes]) -> dict[bytes, int]:
-    found = (attributes(station[_HEADER.size :]) for station in stations)
-    estimates = {each.get(_MAC, b""): number(attributes(each.get(_STATION, b"")), _EXPECTED_KBPS) for each in found}
-    return {mac: kbps for mac, kbps in estimates.items() if kbps}
+def _by_mac(replies: Iterable[bytes]) -> dict[bytes, Attributes]:
+    found = (attributes(reply[_HEADER.size :]) for reply in replies)
+    return {each.get(_MAC, b""): _nested(each, _STATION) for each in found}
+
+
+def _counters(station: Attributes) -> Counters | None:
+    """Of the queues that video is marked for. None if the driver keeps its queues out of mac80211's sight."""
+    priorities = [_nested(_nested(station, _PRIORITIES), index) for index in _VIDEO_PRIORITIES]
+    queues = [_nested(priority, _QUEUE) for priority in priorities]
+    if not any(queues):
+        return None
+    failed = sum(number(priority, _FAILED) for priority in priorities)
+    return Counters(
+        acked=sum(number(queue, _DEQUEUED) for queue in queues) - failed,
+        lost=sum(number(queue, _DROPPED) for queue in queues) + failed,
+        backlog=sum(number(queue, _BACKLOG) for queue in queues),
+        bitrate_kbps=100 * number(_nested(station, _TX_BITRATE), _BITRATE_100_KBPS),
+    )
+
+
+def _nested(outer: Attributes, kind: int) -> Attributes:
+    return attributes(outer.get(kind, b""))
 
 
 def _airtime(surveys: Iterable[bytes]) -> Airtime | None:
@@ -77,7 +103,7 @@ def _airtime(surveys: Iterable[bytes]) -> Airtime | None:
     A driver that does not say which frames were for our network gets the benefit of the doubt for all it decoded.
     """
     for reply in surveys:
-        survey = attributes(attributes(reply[_HEADER.size :]).get(_SURVEY, b""))
+        survey = _nested(attributes(reply[_HEADER.size :]), _SURVEY)
         if {_IN_USE, _TIME, _TIME_BUSY, _TIME_TX, _TIME_RX} <= survey.keys():
             ours = number(survey, _TIME_TX) + number(survey, _TIME_OUR_RX if _TIME_OUR_RX in survey else _TIME_RX)
             return Airtime(number(survey, _TIME), number(survey, _TIME_BUSY) - ours)

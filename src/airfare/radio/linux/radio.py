@@ -5,35 +5,41 @@ import contextlib
 import logging
 import math
 import time
-from collections.abc import Callable, Sequence
-from typing import TypeAlias
+from collections.abc import Sequence
+from typing import Protocol
 
 from airfare.protocol.ports import Link, Send, Survey
 from airfare.radio.base import Listener
-from airfare.radio.frames import BadFrame, Kind
+from airfare.radio.frames import BadFrame, Frame, Kind
 from airfare.radio.linux import metrics
 from airfare.radio.linux.interface import Interface
 from airfare.radio.linux.kernel import Kernel, routing_news
 from airfare.radio.linux.routing import Hop, Routing
-from airfare.radio.linux.wire import EVERYONE, Arrival, Wire
+from airfare.radio.linux.wire import Arrival, Wire
+from airfare.radio.neighbourhood import SETTLE_S, TICK_S
 from airfare.radio.settings import LinuxSettings
 
 log = logging.getLogger(__name__)
 
-Pace: TypeAlias = Callable[[str, float | None], None]
-"""Is told how fast an interface should send, in kbps."""
-
-SURVEY_S = 0.1
-SETTLE_S = 2.5  # a relay that has lost its disk asks the neighbours of its first survey, so that must be whole
-REMEMBER_S = 600.0  # ... and it goes on waiting for one that has only just fallen silent
+REMEMBER_S = 600.0  # a relay that has lost its disk goes on waiting for a neighbour that has only just fallen silent
 COMPLAIN_S = 60.0
 
 
+class Queues(Protocol):
+    """What orders the packets that leave by each interface."""
+
+    def pace(self, interface: str, kbps: float | None) -> None:
+        """How fast it should send."""
+
+    def demote(self, interface: str, congested: bool) -> None:
+        """Whether upper layers should make way for base layers in the radio's own queue."""
+
+
 class LinuxRadio:
-    def __init__(self, name: str, settings: LinuxSettings, keys: Sequence[bytes], pace: Pace | None = None) -> None:
+    def __init__(self, name: str, settings: LinuxSettings, keys: Sequence[bytes], queues: Queues | None = None) -> None:
         self._name = name
         self._port = settings.port
-        self._pace = pace
+        self._queues = queues
         self._usable_share = 1 - settings.light.share
         self._interfaces = [Interface(name, each, keys) for each in settings.interfaces]
         self._listener: Listener | None = None
@@ -62,19 +68,15 @@ class LinuxRadio:
         listener.surveyed(self._survey)
 
     def send(self, send: Send) -> None:
-        """Wi-Fi retries a unicast and sends it faster, so multicast is kept for datagrams with several readers."""
         for interface in self._interfaces:
-            readers = [interface.neighbours[name] for name in send.to if name in interface.neighbours]
-            if readers and interface.index:
-                to = readers[0].source if len(readers) == 1 else EVERYONE
-                self._wire.send(interface.index, to, Kind.CONTROL, send.datagram)
+            self._transmit(interface, interface.neighbourhood.address(send))
 
     def next_hop(self, destination: str) -> str | None:
         return self._routing.next_hop(destination)
 
     def rekey(self, keys: Sequence[bytes]) -> None:
         for interface in self._interfaces:
-            interface.discovery.keys = keys
+            interface.neighbourhood.discovery.keys = keys
 
     async def close(self) -> None:
         self._running.cancel()
@@ -92,30 +94,30 @@ class LinuxRadio:
                     if interface not in measuring and interface.measurement_due(now):
                         measuring[interface] = tasks.create_task(interface.measure(now))
                 if measuring:
-                    await asyncio.wait(measuring.values(), timeout=SURVEY_S)
+                    await asyncio.wait(measuring.values(), timeout=TICK_S)
                 now = time.monotonic()
                 for interface in self._interfaces:
                     self._look_around(now, interface)
                 self._take_survey(now)
-                await asyncio.sleep(SURVEY_S)
+                await asyncio.sleep(TICK_S)
 
     def _look_around(self, now: float, interface: Interface) -> None:
-        name, discovery = interface.settings.name, interface.discovery
+        name, discovery = interface.settings.name, interface.neighbourhood.discovery
         if self._listener is None:
             discovery.hurry()
         if now >= discovery.deadline:
             before, interface.device = interface.index, self._kernel.device(name)
             if interface.index != before:
                 self._wire.move(before, interface.index)
-            if device := interface.device:
-                self._wire.send(device.index, EVERYONE, Kind.BEACON, interface.beacon(now, device))
-        old, new = interface.neighbours, discovery.neighbours(now)
+        old = interface.neighbours
+        self._transmit(interface, interface.look_around(now, self._listener.uses() if self._listener else {}))
+        new = interface.neighbours
         for neighbour in new.keys() ^ old.keys():
             log.info("%s is %s on %s", neighbour, "in reach" if neighbour in new else "out of reach", name)
         self._routes_moved |= [each.says for each in old.values()] != [each.says for each in new.values()]
-        interface.neighbours = new
-        if self._pace:
-            self._pace(name, interface.pace_kbps())
+        if self._queues:
+            self._queues.pace(name, interface.pace_kbps())
+            self._queues.demote(name, interface.neighbourhood.demoting)
         metrics.UNMEASURED_LINKS.labels(name).set(interface.unmeasured())
 
     def _take_survey(self, now: float) -> None:
@@ -145,7 +147,13 @@ class LinuxRadio:
         """The allocator knows one link a pair. Of several, it gets the lowest channel and the slowest one in use."""
         hops = self._routing.in_use() if len(ways) > 1 else set()
         used = [link for interface, link in ways.items() if Hop(name, interface) in hops] or ways.values()
-        return Link(min(link.channel for link in ways.values()), self._usable_share * min(link.kbps for link in used))
+        slowest = min(used, key=lambda link: link.kbps)
+        return Link(min(link.channel for link in ways.values()), self._usable_share * slowest.kbps, slowest.guess_kbps)
+
+    def _transmit(self, interface: Interface, frames: Sequence[Frame]) -> None:
+        if interface.index:
+            for frame in frames:
+                self._wire.send(interface.index, frame)
 
     def _receive(self) -> None:
         interfaces = {interface.index: interface for interface in self._interfaces}
@@ -156,19 +164,19 @@ class LinuxRadio:
             elif arrival.kind == Kind.CONTROL:
                 datagrams.append(arrival.datagram)
             else:
-                self._hear_beacon(interfaces[arrival.interface], arrival)
+                self._hear(interfaces[arrival.interface], arrival)
         if datagrams and self._listener:
             self._listener.received(datagrams)
 
-    def _hear_beacon(self, interface: Interface, arrival: Arrival) -> None:
+    def _hear(self, interface: Interface, arrival: Arrival) -> None:
         now = time.monotonic()
         try:
-            interface.discovery.hear(now, arrival.source, arrival.datagram)
+            self._transmit(interface, interface.neighbourhood.hear(now, arrival.source, arrival.kind, arrival.datagram))
         except BadFrame as reason:
             metrics.BAD_BEACONS.labels(interface.settings.name).inc()
             if now - self._complained_at > COMPLAIN_S:
                 self._complained_at = now
-                log.warning("dropped a beacon on %s: %s", interface.settings.name, reason)
+                log.warning("dropped a beacon or a probe on %s: %s", interface.settings.name, reason)
 
     def _hear_routing_news(self) -> None:
         """What changed is not read: even an overflow just means "look again"."""

@@ -8,12 +8,11 @@ from collections.abc import Iterator
 from msgspec import Struct
 
 from airfare.radio.base import RadioError
-from airfare.radio.frames import Kind
+from airfare.radio.frames import Frame
 
 log = logging.getLogger(__name__)
 
 EVERYONE = socket.inet_pton(socket.AF_INET6, "ff02::a1f")
-NETWORK_CONTROL = 48  # the DSCP of routing daemons, which Wi-Fi and bridged radios send first
 LEAST_MTU = 1400 + 1 + 48  # a control datagram, its kind, and the headers
 BATCH = 256  # a flood must not keep the relay from its timers
 
@@ -34,7 +33,6 @@ class Wire:
             raise RadioError(f"relays talk over link-local IPv6, which is off: {error.strerror}") from error
         self.socket.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 1)
         self.socket.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_MULTICAST_LOOP, 0)
-        self.socket.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_TCLASS, NETWORK_CONTROL << 2)
         self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 20)
         self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 20)  # datagrams for a dead neighbour linger
         try:
@@ -52,10 +50,11 @@ class Wire:
             except OSError as error:
                 log.warning("cannot change multicast membership on interface %d: %s", index, error.strerror)
 
-    def send(self, interface: int, to: bytes, kind: Kind, datagram: bytes) -> None:
-        address = socket.inet_ntop(socket.AF_INET6, to), self._port, 0, interface
+    def send(self, interface: int, frame: Frame) -> None:
+        address = socket.inet_ntop(socket.AF_INET6, frame.to or EVERYONE), self._port, 0, interface
+        mark = socket.IPPROTO_IPV6, socket.IPV6_TCLASS, struct.pack("=i", frame.dscp << 2)
         try:
-            self.socket.sendto(bytes([kind]) + datagram, address)
+            self.socket.sendmsg([bytes([frame.kind]), frame.payload], [mark], 0, address)
         except OSError as error:
             log.debug("cannot send to %s: %s", address[0], error.strerror)
 

@@ -51,7 +51,7 @@ class Overview {
 }
 
 class LinkPanel {
-  facts = { capacity_kbps: null, groups: [] };
+  facts = { capacity_kbps: null, guess_kbps: null, groups: [] };
   pointedAt = 0;
 
   constructor(valley, link) {
@@ -74,7 +74,7 @@ class LinkPanel {
 
   show() {
     const { a, b, channel, fade, cut, broken } = this.link;
-    const { capacity_kbps, groups } = this.facts;
+    const { capacity_kbps, guess_kbps, groups } = this.facts;
     const streams = this.valley.crossing(this.link);
     const carried = streams.reduce((sum, { kbps }) => sum + kbps, 0);
     const groupRow = (group, index) => [
@@ -84,6 +84,7 @@ class LinkPanel {
     ];
     show($("#details"), html`${heading(html`Link ${relayLink(a)} – ${relayLink(b)}`)}
       <p>Channel ${channel}. ${capacity_kbps ? `Carries ${mbps(carried)}; alone in the air it could carry ${mbps(capacity_kbps)}.` : "Idle."}
+        ${guess_kbps ? `That was learned; the first guess was ${mbps(guess_kbps)}.` : ""}
         ${broken ? html`<b class="bad">${cut ? "Cut by the partition." : fade ? "One of its relays is down." : "Taken down."}</b>`
           : fade < 1 && html`<b>Faded by ${percent(1 - fade)}.</b>`}</p>
       <div class="row">${fade > 0 && [button("fade", "Fade by 60%", { a, b }), button("break", "Take down", { a, b })]}

@@ -13,10 +13,10 @@ from functools import cache
 from ipaddress import ip_network
 
 from airfare.model.marks import MARKS
+from airfare.radio.frames import NETWORK_CONTROL
 from airfare.radio.linux.shaping.classes import BASE, CONTROL, DROP, GRANTED, UNGRANTED, class_id
 from airfare.radio.linux.shaping.limits import Flow, Network, Rule
 from airfare.radio.linux.shaping.programs import ProgramError, braced, named, run, succeeds, without_table
-from airfare.radio.linux.wire import NETWORK_CONTROL
 
 log = logging.getLogger(__name__)
 
@@ -104,6 +104,7 @@ def _leaving(interfaces: Sequence[str], rules: Mapping[Flow, Rule]) -> Iterator[
     yield f"type filter hook postrouting priority {HOOK_PRIORITY};"
     yield f"oifname != {mesh} accept"
     yield from either_header(f"iif 0 IP dscp {NETWORK_CONTROL} meta priority set {class_id(CONTROL)} accept")
+    yield "iif 0 ip6 saddr fe80::/10 goto transit"  # a probe goes where the video that it is marked as would
     for _, key, entries in _tables(thinned):
         yield f"{key} vmap {entries}"
     yield f"iifname {mesh} goto transit"

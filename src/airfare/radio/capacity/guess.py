@@ -1,0 +1,29 @@
+"""What a link would carry with the air to itself, as far as its driver or its operator knows."""
+
+from collections import deque
+
+BITRATE_SHARE = 0.92  # of the modulation's rate, the most that is left for payload
+NEWS = 1.2  # a smaller change is wobble. Passing it on would cost control traffic, and keep the mesh from a calm
+FALL_S = 0.35  # for which a change must last
+RISE_S = 1.5
+
+
+class Guess:
+    """Follows a figure that may move with every frame, in steps that are few and prompt."""
+
+    def __init__(self, kbps: float) -> None:
+        self.kbps = kbps
+        self._figures: deque[tuple[float, float]] = deque()
+
+    def follow(self, now: float, claimed_kbps: float, bitrate_kbps: float) -> None:
+        figure = min(claimed_kbps, BITRATE_SHARE * bitrate_kbps) if bitrate_kbps else claimed_kbps
+        self._figures.append((now, figure))
+        while self._figures[0][0] < now - RISE_S:
+            self._figures.popleft()
+        highest_lately = max(kbps for t, kbps in self._figures if t >= now - FALL_S)
+        figures = sorted(kbps for _, kbps in self._figures)
+        usual = figures[len(figures) // 3]
+        if highest_lately * NEWS < self.kbps:
+            self.kbps = highest_lately
+        elif min(usual, highest_lately) > self.kbps * NEWS or figures[0] == figures[-1]:
+            self.kbps = usual

@@ -1,0 +1,77 @@
+"""Sees a link's queue and losses with the neighbour's help, for a radio that shows no counters.
+
+A probe is marked as video, so it waits and is lost as video does. The neighbour answers with the time, by its own
+clock, at which each of the last few arrived. The two clocks differ by an unknown amount, but the quickest recent
+probe met an empty queue, so any other's excess over it is its wait.
+"""
+
+import math
+from collections import deque
+
+from msgspec import Struct
+
+from airfare.radio.capacity.readings import Reading
+
+PROBE_S = 0.19  # between probes on a link that carries video
+PURPOSE_OF_PROBE, PURPOSE_OF_RECEIPT = b"airfare probe", b"airfare receipt"
+LISTED = 3  # probes in each receipt, so that a lost receipt is not taken for a lost probe
+OVERDUE_S = 0.3  # a probe that has gone unanswered this long is taken to be waiting still
+GIVE_UP_S = 2.0
+QUICKEST_OF = 300  # probes, which is a minute: in that time, clocks drift apart by a few milliseconds at most
+CLOCK_STEP_S = 10.0  # no queue is this long, so the neighbour's clock has started again
+
+
+class Probe(Struct, frozen=True, array_like=True):
+    nonce: int
+
+
+class Receipt(Struct, frozen=True, array_like=True):
+    arrivals: tuple[tuple[int, int], ...]  # a nonce and its time in milliseconds, oldest first
+
+
+class Prober:
+    """Both ends' parts, for one neighbour. Only a receipt for a probe that is still out counts, so replays do not."""
+
+    def __init__(self) -> None:
+        self.due = -math.inf
+        self._out: dict[int, float] = {}  # when each was sent, oldest first
+        self._transits: deque[float] = deque(maxlen=QUICKEST_OF)
+        self._delay_s = 0.0
+        self._delivered = self._lost = 0
+        self._arrivals: deque[tuple[int, int]] = deque(maxlen=LISTED)
+
+    def probe(self, now: float, nonce: int) -> Probe:
+        self.due = now + PROBE_S
+        self._out[nonce] = now
+        return Probe(nonce)
+
+    def answer(self, now: float, probe: Probe) -> Receipt:
+        self._arrivals.append((probe.nonce, round(now * 1000)))
+        return Receipt(tuple(self._arrivals))
+
+    def take(self, receipt: Receipt) -> None:
+        """A queue keeps its order, so a probe that a later one has overtaken is lost."""
+        for nonce, arrived_ms in receipt.arrivals:
+            if (sent_at := self._out.pop(nonce, None)) is not None:
+                self._give_up(sent_before=sent_at)
+                self._time(arrived_ms / 1000 - sent_at)
+
+    def read(self, now: float) -> Reading:
+        self._give_up(sent_before=now - GIVE_UP_S)
+        waited_s = now - next(iter(self._out.values()), now)
+        delay_s = max(self._delay_s, waited_s) if waited_s > OVERDUE_S else self._delay_s
+        reading = Reading(delay_s, self._delivered, self._lost)
+        self._delivered = self._lost = 0
+        return reading
+
+    def _give_up(self, sent_before: float) -> None:
+        still_out = {nonce: sent_at for nonce, sent_at in self._out.items() if sent_at >= sent_before}
+        self._lost += len(self._out) - len(still_out)
+        self._out = still_out
+
+    def _time(self, transit_s: float) -> None:
+        if self._transits and abs(transit_s - self._transits[-1]) > CLOCK_STEP_S:
+            self._transits.clear()
+        self._transits.append(transit_s)
+        self._delay_s = transit_s - min(self._transits)
+        self._delivered += 1

@@ -1,0 +1,47 @@
+"""The nftables table that makes base layers the last to be lost in a radio's own queue.
+
+That queue is beyond our classes, and only a packet's mark has a say there. So while it overflows, upper layers cross
+that one hop under background marks, and the next relay gives them back their own.
+"""
+
+from collections.abc import Collection, Iterator, Sequence
+
+from airfare.model.marks import DEMOTED_MARKS
+from airfare.radio.linux.shaping.classifier import HOOK_PRIORITY, either_header
+from airfare.radio.linux.shaping.programs import named, succeeds, without_table
+
+TABLE = "inet airfare_demotion"
+
+
+class Demoter:
+    def __init__(self, interfaces: Sequence[str]) -> None:
+        self._interfaces = interfaces
+        self._loaded: frozenset[str] | None = None
+
+    async def apply(self, congested: Collection[str], *, check: bool) -> None:
+        """With `check`, puts back a table that has vanished. If `nft` fails, the classifier is the one to complain."""
+        if frozenset(congested) != self._loaded or (check and not await succeeds(f"nft list table {TABLE}")):
+            self._loaded = frozenset(congested)
+            await succeeds("nft -f -", self._script(sorted(self._loaded)))
+
+    async def remove(self) -> None:
+        await succeeds("nft -f -", without_table(TABLE))
+
+    def _script(self, congested: Sequence[str]) -> Iterator[str]:
+        restored = {demoted: mark for mark, demoted in DEMOTED_MARKS.items()}
+        yield from without_table(TABLE)
+        yield f"table {TABLE} {{"
+        yield from _remarking("prerouting", f"iifname != {named(self._interfaces)}", restored)
+        if congested:
+            yield from _remarking("postrouting", f"oifname != {named(congested)}", DEMOTED_MARKS)
+        yield "}"
+
+
+def _remarking(hook: str, exempt: str, marks: dict[int, int]) -> Iterator[str]:
+    """It comes after the classifier, which knows only the layers' own marks."""
+    yield f"chain {hook} {{"
+    yield f"type filter hook {hook} priority {HOOK_PRIORITY + 1};"
+    yield f"{exempt} accept"
+    for old, new in marks.items():
+        yield from either_header(f"IP dscp {old} IP dscp set {new}")
+    yield "}"
