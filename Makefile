@@ -3,7 +3,7 @@ BIN := .venv/bin
 PLAYERS := shaka-player@5.2.12 hls.js@1.7.5 dashjs@5.3.0
 HAVE_PLAYERS := .venv/$(subst $() ,+,$(PLAYERS))
 
-.PHONY: setup player players browser babeld ns3 lint test verify mutants demo bench
+.PHONY: setup player players browser babeld ns3 hwsim lint test verify mutants demo bench
 
 setup: .venv/installed
 
@@ -67,6 +67,11 @@ verify: setup
 
 mutants: setup
 	$(BIN)/python -m verify.mutants $(FILES)
+
+# Real relays on the kernel's own Wi-Fi stack, under QEMU: Linux 6.1, and 6.12, which marks and queues differently.
+hwsim: setup
+	tests/hwsim/boot.sh linux-image-amd64
+	tests/hwsim/boot.sh linux-image-6.12-amd64
 
 demo: setup player
 	$(BIN)/airfare demo

@@ -1,0 +1,225 @@
+"""Runs inside the guest that boot.sh starts: three 802.11s stations on mac80211_hwsim, routed as a chain."""
+
+import asyncio
+import contextlib
+import json
+import os
+import platform
+import re
+import socket
+import struct
+import subprocess
+import sys
+import time
+import urllib.request
+from collections import defaultdict
+from pathlib import Path
+
+import pytest
+
+from airfare.lab.wifi.physics import priority_of
+from airfare.model.marks import DEMOTED_MARKS, MARKS
+from airfare.radio.frames import NETWORK_CONTROL
+from airfare.radio.linux import nl80211
+from airfare.radio.linux.shaping.demoter import Demoter
+from tests.radio.linux.namespaces import Namespace
+from tests.radio.linux.traffic import Traffic, until
+
+KERNEL = tuple(int(part) for part in re.findall(r"\d+", platform.release())[:2])
+SHOWS_QUEUES = KERNEL >= (6, 2)  # before that, hwsim's queues are out of mac80211's sight
+BEST_EFFORT, BACKGROUND, VOICE = 0, 1, (6, 7)
+LADDER = [[50, 55], [100, 70], [200, 82]]  # an emulated processor forwards little
+PATIENCE_S = 240
+RELAY_TOML = """
+name = "r{number}"
+key_file = "../mesh.key"
+data_dir = "data"
+
+[radio]
+kind = "linux"
+
+[[radio.interfaces]]
+name = "wlan{number}"
+"""
+
+
+class Station:
+    def __init__(self, number):
+        self.number, self.interface, self.address = number, f"wlan{number}", f"192.0.2.{number + 1}"
+        self.mac = bytes([2, 0, 0, 0, number, 0])
+        self.namespace = Namespace()
+        holder = self.namespace.spawn(["sleep", "infinity"], Path(os.devnull))
+        subprocess.run(["iw", "phy", f"phy{number}", "set", "netns", str(holder.pid)], check=True)
+        self.namespace.run(
+            f"iw dev {self.interface} set type mp",
+            f"ip link set {self.interface} up",
+            f"iw dev {self.interface} mesh join valley freq 2437 HT20 mesh_fwding=0",
+            f"ip address add {self.address}/24 dev {self.interface}",
+        )
+        self.namespace.set("ipv4/ip_forward", 1)
+        for scope in "all", self.interface:
+            self.namespace.set(f"ipv4/conf/{scope}/send_redirects", 0)
+
+    def read(self):
+        with self.namespace.entered():
+            return nl80211.read(socket.if_nametoindex(self.interface))
+
+    def start_relay(self, folder):
+        folder.mkdir()
+        (folder / "relay.toml").write_text(RELAY_TOML.format(number=self.number))
+        command = [sys.executable, "-m", "airfare", "relay", "--config", folder / "relay.toml", "--trust-disk"]
+        return self.namespace.spawn(command, folder / "relay.log")
+
+    def ask(self, path, method="GET", body=None):
+        """Empty until the relay answers with success."""
+        request = urllib.request.Request(
+            f"http://127.0.0.1:7400{path}", body and json.dumps(body).encode(), method=method
+        )
+        try:
+            with self.namespace.entered(), urllib.request.urlopen(request, timeout=30) as response:
+                return response.read().decode()
+        except OSError:
+            return ""
+
+
+class Monitor:
+    """Sees every frame on the air."""
+
+    def __init__(self):
+        subprocess.run(["ip", "link", "set", "hwsim0", "up"], check=True)
+        self._socket = socket.socket(socket.AF_PACKET, socket.SOCK_RAW | socket.SOCK_NONBLOCK, socket.htons(3))
+        self._socket.bind(("hwsim0", 0))
+
+    def priorities(self, sender):
+        """The 802.11 priorities of the IPv4 packets that a station has sent since the last call, by mark."""
+        found = defaultdict(set)
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                frame = self._socket.recv(4096)
+                frame = frame[struct.unpack_from("<H", frame, 2)[0] :]  # past the radiotap header
+                _, is_ipv4, packet = frame.partition(b"\xaa\xaa\3\0\0\0\x08\0")
+                is_unicast_data = frame[0] == 0x88 and not frame[4] & 1
+                if is_ipv4 and is_unicast_data and frame[10:16] == sender.mac:
+                    found[packet[1] >> 2].add(frame[30] & 15)
+        return found
+
+    def close(self):
+        self._socket.close()
+
+
+def wait(condition, what):
+    asyncio.run(until(condition, what, PATIENCE_S))
+
+
+@pytest.fixture(scope="module")
+def chain():
+    first, middle, last = stations = [Station(number) for number in range(3)]
+    first.namespace.run(f"ip route add {last.address} via {middle.address}")
+    last.namespace.run(f"ip route add {first.address} via {middle.address}")
+    peers = f"iw dev {middle.interface} station dump"
+    wait(lambda: middle.namespace.run(peers).count("ESTAB") == 2, "the stations to peer")
+    return stations
+
+
+@pytest.fixture
+def traffic(chain):
+    """From one end to the other, on a path that has been found."""
+    first, _, last = chain
+    with contextlib.closing(Traffic(first.namespace, last.namespace, last.address, 5000)) as traffic:
+        wait(lambda: traffic.send(0) or traffic.arrivals(), "a packet to cross")
+        yield traffic
+
+
+def send_every_layer(traffic):
+    before = len(traffic.arrivals())
+    for layer in range(len(MARKS)):
+        traffic.send(layer)
+    wait(lambda: len(traffic.arrivals()) >= before + len(MARKS), "every layer to cross")
+
+
+def wait_until_just_these_pass(traffic, layers):
+    deadline = time.monotonic() + PATIENCE_S
+    while (passed := asyncio.run(traffic.layers_that_pass(len(LADDER)))) != layers:
+        assert time.monotonic() < deadline, f"layers {passed} pass"
+
+
+def test_each_mark_takes_the_queue_that_the_simulated_air_gives_it(chain, traffic):
+    first, middle, _ = chain
+    with (
+        contextlib.closing(Monitor()) as monitor,
+        first.namespace.entered(),
+        socket.socket(type=socket.SOCK_DGRAM) as out,
+    ):
+        seen = {}
+        for mark in range(64):
+            out.setsockopt(socket.IPPROTO_IP, socket.IP_TOS, mark << 2)
+            out.sendto(b"mark", (middle.address, 9))
+            wait(lambda mark=mark: seen.update(monitor.priorities(first)) or mark in seen, f"mark {mark}")
+    assert seen == {mark: {priority_of(mark, before_linux_6_8=KERNEL < (6, 8))} for mark in range(64)}
+    assert all(seen[mark] == {BEST_EFFORT} for mark in MARKS)
+    assert all(seen[mark] == {BACKGROUND} for mark in DEMOTED_MARKS.values())
+    assert seen[NETWORK_CONTROL] <= set(VOICE)
+
+
+def test_the_reader_finds_the_channel_and_what_iw_finds_of_a_station(chain, traffic):
+    first, middle, _ = chain
+    wait(lambda: traffic.send(0) or middle.mac in first.read().expected_kbps, "an estimate")
+    time.sleep(2)  # for rate control to take in the last packets
+    shown = first.namespace.run(f"iw dev {first.interface} station get {middle.mac.hex(':')}")
+    mbps = float(re.search(r"expected throughput:\s*([\d.]+)", shown)[1])
+    assert first.read().channel == 6
+    assert first.read().expected_kbps[middle.mac] == pytest.approx(1000 * mbps, rel=0.05)
+
+
+def test_a_stations_counters_count_its_video_where_the_driver_shows_its_queues(chain, traffic):
+    first, middle, _ = chain
+    before = first.read().counters.get(middle.mac)
+    if not SHOWS_QUEUES:
+        assert before is None
+        return
+    for _ in range(10):
+        send_every_layer(traffic)
+    after = first.read().counters[middle.mac]
+    assert 10 * len(MARKS) <= after.acked - before.acked <= 12 * len(MARKS)
+    assert (after.lost, after.backlog) == (before.lost, 0)
+    assert after.bitrate_kbps >= 1000
+
+
+def test_upper_layers_are_background_on_a_congested_hop_and_on_no_other(chain, traffic):
+    first, middle, _ = chain
+    for station, congested in (first, [first.interface]), (middle, []):
+        with station.namespace.entered():
+            asyncio.run(Demoter([station.interface]).apply(congested, check=False))
+    with contextlib.closing(Monitor()) as congested_hop, contextlib.closing(Monitor()) as next_hop:
+        send_every_layer(traffic)
+        demoted = {mark: {BACKGROUND} for mark in DEMOTED_MARKS.values()}
+        assert congested_hop.priorities(first) == {MARKS[0]: {BEST_EFFORT}} | demoted
+        assert next_hop.priorities(middle) == {mark: {BEST_EFFORT} for mark in MARKS}
+    with first.namespace.entered():
+        asyncio.run(Demoter([]).remove())
+
+
+def test_real_relays_learn_their_links_and_hold_a_stream_to_its_grant(chain, traffic, tmp_path):
+    first, _, last = chain
+    (tmp_path / "mesh.key").write_text(os.urandom(32).hex())
+    (tmp_path / "mesh.key").chmod(0o600)
+    for station in chain:
+        station.start_relay(tmp_path / station.interface)
+    wait(lambda: all(station.ask("/healthz") for station in chain), "the relays to be ready")
+
+    def granted_kbps():
+        return json.loads(first.ask("/v1/streams/news") or "{}").get("grant", {}).get("kbps")
+
+    stream = {"to": last.address, "port": 5000, "ladder": LADDER}
+    wait(lambda: first.ask("/v1/streams/news", "PUT", stream), "the start")
+    wait(lambda: granted_kbps() == 200, "the top layer")
+    wait_until_just_these_pass(traffic, [0, 1, 2])
+    wait(lambda: first.ask("/v1/streams/news/cap", "PUT", {"kbps": 100}), "the cap")
+    wait_until_just_these_pass(traffic, [0, 1])
+
+    metrics = dict(line.rsplit(" ", 1) for line in first.ask("/metrics").splitlines() if line.startswith("airfare"))
+    assert float(metrics[f'airfare_enforcing{{interface="{first.interface}"}}']) == 1
+    assert (
+        0 < float(metrics['airfare_link_capacity_kbps{to="r1"}']) < float(metrics['airfare_link_guess_kbps{to="r1"}'])
+    )
+    assert "htb af:" in first.namespace.run(f"tc qdisc show dev {first.interface}")
