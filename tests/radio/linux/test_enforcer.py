@@ -13,7 +13,7 @@ from airfare.model.marks import MARKS, traffic_class
 from airfare.model.status import Session
 from airfare.model.stream import Grant, Match, State, Stream
 from airfare.protocol.ports import Thin
-from airfare.radio.frames import Kind
+from airfare.radio.frames import Frame, Kind
 from airfare.radio.linux import enforcer as enforcer_module
 from airfare.radio.linux.enforcer import Observer, TcEnforcer
 from airfare.radio.linux.wire import Wire
