@@ -85,7 +85,6 @@ def test_a_start_is_not_refused_because_its_route_flaps_between_two_that_have_ro
     assert [reply.result for reply in replies(lines)] == [Result.OK]
 
 
-@pytest.mark.xfail(strict=True, reason="not yet kept")
 def test_a_blink_of_a_partition_does_not_lose_the_news_of_a_break():
     """It takes every copy of the news that the last relay but one sends home."""
     for tenths in range(3, 12):

@@ -1,9 +1,9 @@
 """The failure detector for one neighbour.
 
     state      meaning                                       heard   radio finds it   radio loses it   timeout
-    ALIVE      it owes us nothing, or is not overdue         ALIVE   -                SILENT           OVERDUE
-    OVERDUE    we probe it, and tell nobody yet              ALIVE   -                SILENT           LATE
-    LATE       homes doubt the paths through it              ALIVE   -                SILENT           SILENT
+    ALIVE      it owes us nothing, or is not overdue         ALIVE   ALIVE            SILENT           OVERDUE
+    OVERDUE    we probe it, and tell nobody yet              ALIVE   OVERDUE          SILENT           LATE
+    LATE       homes doubt the paths through it              ALIVE   LATE             SILENT           SILENT
     SILENT     it counts as gone, but its air stays taken    ALIVE   LATE             SILENT           FORGOTTEN
     FORGOTTEN  its senders must have stalled by now          ALIVE   LATE             FORGOTTEN        -
 
@@ -91,12 +91,20 @@ class Liveness:
             return
         self._in_range = in_range
         if in_range:
-            self.due_at = self._clock.now + self._trips.timing.probe_s
-            self._grace_s = 0.0
-            self._enter(State.LATE)
-            self._watch()
+            self.on_found()
         elif self.alive:
             self._enter(State.SILENT)
+
+    def on_found(self) -> None:
+        """The radio has found it, or says that it is back in reach. It gets a whole timeout in which to speak."""
+        self.patience.on_outage()
+        if not self._in_range or self.state in TRUSTED:
+            return
+        self.due_at = self._clock.now + self._trips.timing.probe_s
+        self._grace_s = 0.0
+        if self.state is not State.LATE:
+            self._enter(State.LATE)
+        self._watch()
 
     def _enter(self, state: State) -> None:
         left, self.state = self.state, state

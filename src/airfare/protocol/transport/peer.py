@@ -168,8 +168,7 @@ class Peer:
 
     def heal(self) -> None:
         """The radio says that it is back in reach, and either of us may have missed anything meanwhile."""
-        self.liveness.patience.on_outage()
-        self.heard()
+        self.liveness.on_found()
         self.challenge()
         self.expect()
         self.resend(Urgency.URGENT)
