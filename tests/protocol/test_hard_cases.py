@@ -93,7 +93,6 @@ def test_a_blink_of_a_partition_does_not_lose_the_news_of_a_break():
         kept_promises(mesh(backbone("abcdefgh"), *events, control=Control(170, 10), duration_s=15))
 
 
-@pytest.mark.xfail(strict=True, reason="not yet kept")
 def test_a_busy_home_brings_all_its_streams_back_after_a_pause():
     """A tenth of 3,500 streams, on a processor ten times slower than a server's."""
     streams = [start(n / 100, "ab", f"s{n}", "tiny") for n in range(350)]

@@ -11,13 +11,14 @@ class Clock:
         self._due: list[tuple[float, int, Alarm]] = []
         self._count = self._swept = 0
 
-    def ring(self) -> None:
-        """Runs what is due, and whatever that makes due."""
+    def ring(self, most: float = math.inf) -> None:
+        """Runs what is due, and whatever that makes due, up to `most` alarms."""
         due = self._due
-        while due and due[0][0] <= self.now:
+        while most and due and due[0][0] <= self.now:
             at, _, alarm = heapq.heappop(due)
             if alarm.at == at:
                 alarm.at = math.inf
+                most -= 1
                 alarm.action()
 
     def deadline(self) -> float:

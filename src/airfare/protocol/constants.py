@@ -119,6 +119,11 @@ DISK_RETRY_S = 1.0
 
 # Bounds
 MAX_DATAGRAM = 1400
+STEP_BYTES = 4096  # of input, read between two polls of the relay: about 30 ms of a server's core at most
+STEP_ALARMS = 64  # that ring in one poll
+REQUEST_BYTES = 64  # a sender's request takes as long as a datagram of this size
+BACKLOG_FIRST_S = 0.1  # for which alarms wait while inputs do; a heartbeat may be that late
+MAX_BACKLOG = 4096  # inputs that wait for a later step; a datagram beyond those is dropped, as by a full socket
 MAX_PEERS = 1024  # ever heard; a relay that passes this starts afresh
 MAX_SHELVES = 1024  # ledgers of others on one disk, which outlive every start
 MAX_HEARD = 224  # on one channel, so that the list fits in a datagram

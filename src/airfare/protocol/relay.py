@@ -2,12 +2,22 @@
 
 import math
 from collections.abc import Mapping, Sequence
+from functools import partial
 from random import Random
 
 from airfare.model.status import RelayStatus, Session
 from airfare.model.stream import Request
+from airfare.protocol.backlog import Backlog
 from airfare.protocol.clock import Clock
-from airfare.protocol.constants import ABANDON_AFTER_S, HOP_S, MAX_PEERS, SILENCE_S
+from airfare.protocol.constants import (
+    ABANDON_AFTER_S,
+    HOP_S,
+    MAX_BACKLOG,
+    MAX_PEERS,
+    REQUEST_BYTES,
+    SILENCE_S,
+    STEP_ALARMS,
+)
 from airfare.protocol.disk import Disk
 from airfare.protocol.ledger.recall import Patience
 from airfare.protocol.ports import LinkUse, NextHop, Output, Survey
@@ -41,6 +51,7 @@ class Relay:
         self.name, self.deadline, self._rng, self._next_hop = name, math.inf, rng, next_hop
         self._outputs: list[Output] = []
         self._survey: Survey | None = None
+        self._backlog = Backlog()
         self._clock = Clock(now)
         self._disk = Disk(self._clock, saved)
         self._patience = Patience(trust_disk, abandon_after_s)
@@ -54,12 +65,20 @@ class Relay:
     def receive(self, now: float, datagram: bytes) -> bool:
         """False for a copy of one that it has had, after which it needs no poll."""
         self._wake(now)
-        return self._roles.peers.receive(datagram)
+        if self._backlog.has_time:
+            is_new = self._receive(datagram)
+            self._backlog.spend(len(datagram) if is_new else 0)
+            return is_new
+        if len(self._backlog) < MAX_BACKLOG:
+            self._backlog.defer(len(datagram), partial(self._receive, datagram))
+        else:
+            self._roles.peers.dropped["overrun"] += 1
+        return True
 
     def request(self, now: float, ticket: int, request: Request) -> None:
         """Answered within 10 s, with `unavailable` if need be."""
         self._wake(now)
-        self._roles.home.request(ticket, request)
+        self._backlog.defer(REQUEST_BYTES, partial(self._request, ticket, request))
 
     def written(self, now: float, ok: bool) -> None:
         self._wake(now)
@@ -73,11 +92,12 @@ class Relay:
 
     def poll(self, now: float) -> list[Output]:
         self._wake(now)
-        self._clock.ring()
+        if self._backlog.end_step(now):
+            self._clock.ring(STEP_ALARMS)
         self._roles.peers.flush()
         if write := self._disk.next_write():
             self._outputs.append(write)
-        self.deadline = self._clock.deadline()
+        self.deadline = now if self._backlog else self._clock.deadline()
         outputs = self._outputs.copy()
         self._outputs.clear()
         return outputs
@@ -118,6 +138,12 @@ class Relay:
             unreadable=tuple(peer.name for peer in life.peers if peer.unreadable),
             formats={peer.name: peer.newest_format for peer in life.peers if peer.channels and peer.newest_format},
         )
+
+    def _receive(self, datagram: bytes) -> bool:
+        return self._roles.peers.receive(datagram)
+
+    def _request(self, ticket: int, request: Request) -> None:
+        self._roles.home.request(ticket, request)
 
     def _begin(self, keyring: Keyring) -> Roles:
         epoch = self._rng.getrandbits(63) | 1

@@ -33,8 +33,11 @@ class Board:
 
     @property
     def head(self) -> int:
-        """0 says that we are idle. News that a raise depends on is never held back, so a read needs no more."""
-        return self.feed.sent if self.busy else 0
+        """0 says that we are idle. It leaves out only news that is waiting for company, on which no raise depends."""
+        if not self.busy:
+            return 0
+        is_due = self._send_alarm.at <= self._peers.clock.now
+        return self.feed.head if is_due else self.feed.sent
 
     def set_busy(self, busy: bool) -> None:
         self.busy = busy
