@@ -49,7 +49,8 @@ def test_an_echo_waits_for_what_the_receiver_passed_on_before_it():
     assert (ours.usable, bench.sees("a", "bB")) == (500, 500)
 
 
-def test_a_round_is_not_stored_while_the_receiver_shows_the_link_as_down():
+def test_a_round_is_not_stored_while_the_receiver_shows_the_link_as_down(monkeypatch):
+    monkeypatch.setattr("airfare.protocol.transport.feed.BOARD_OVERLAP", 0)  # or the capacity rides with the budget
     bench, ours, _ = rivals("AB")
     for kbps in (0, 10_000):
         bench.kbps["aA"] = kbps
