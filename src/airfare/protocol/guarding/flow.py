@@ -117,7 +117,7 @@ class Flow:
         elif self.hop.cut == 0 and not self._block.obstacle.silences:
             self._block = self._break()
 
-        if self.arrived and self.asked and self.hop.phase is kernel.Phase.EMPTY:
+        if self.arrived and self.asked and self.hop.hold < MAX_LAYERS <= self.hop.cut:
             self.hop = kernel.raise_hold(self.hop, MAX_LAYERS)  # it needs no air, and vouches only for being alive
             self._step_hold()
 

@@ -5,7 +5,7 @@ It only gathers figures. The rules that it applies to them are the kernel's, and
 
 from collections import defaultdict
 from collections.abc import Callable, Mapping
-from itertools import pairwise
+from itertools import groupby, pairwise
 from typing import NamedTuple, TypeAlias
 
 from airfare.protocol.constants import LIMIT, RESUME_LIMIT
@@ -113,8 +113,9 @@ def _preempt(view: View, group: Group) -> dict[Bidder, Obstacle]:
         if state.contends and (state.standing is Standing.SETTLED or view.air_has_worsened):
             contending[bidder] += bidder.terms.rates[0] * airtime
     ranked = sorted(airtimes, key=lambda bidder: bidder.rank)
-    bases = [preemption.Base(airtimes[each], contending[each], held=each.kept > 0) for each in ranked]
-    return {each: Obstacle.PREEMPTED for each, runs in zip(ranked, preemption.runs(bases), strict=True) if not runs}
+    bases = {each: preemption.Base(airtimes[each], contending[each], held=each.kept > 0) for each in ranked}
+    streams = [[bases[each] for each in paths] for _, paths in groupby(ranked, lambda bidder: bidder.terms.stream)]
+    return {each: Obstacle.PREEMPTED for each, runs in zip(ranked, preemption.runs(streams), strict=True) if not runs}
 
 
 def _everything_fits(group: Group) -> bool:

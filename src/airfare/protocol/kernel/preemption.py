@@ -6,27 +6,30 @@ there is exactly one outcome in which all groups agree, whatever the order of me
 at once, so they come back together.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from airfare.protocol.constants import LIMIT, RESUME_LIMIT
 
 
 class Base(NamedTuple):
-    """A stream's base layer in one group, in shares of the group's air."""
+    """A stream's base layer on one path. Its figures are shares of one group's air."""
 
     airtime: float  # on all of the stream's links in the group
     contending: float  # the part of that on links where it contends
     held: bool  # it has its air already, so it needs no margin against flapping
 
 
-def runs(ranked: Iterable[Base]) -> list[bool]:
-    """Says of each base layer whether the group has room for it."""
+def runs(ranked: Iterable[Sequence[Base]]) -> list[bool]:
+    """Says of each base layer, in the order given, whether the group has room for it.
+
+    A stream that is changing paths has one for each. Only one path carries it at a time, so each is judged alone, and
+    the larger counts against the streams below.
+    """
     load, verdicts = 0.0, []
-    for base in ranked:
-        fits = load + base.airtime <= (LIMIT if base.held else RESUME_LIMIT)
-        verdicts.append(fits)
-        if fits:
-            load += base.contending
+    for paths in ranked:
+        fitting = [load + base.airtime <= (LIMIT if base.held else RESUME_LIMIT) for base in paths]
+        load += max([base.contending for base, fits in zip(paths, fitting, strict=True) if fits], default=0)
+        verdicts += fitting
     assert load <= LIMIT + 1e-9
     return verdicts
