@@ -26,6 +26,7 @@ class Blows:
         scenario = simulation.scenario
         self.near = nx.Graph([(link.a, link.b) for link in scenario.links] + [(p.a, p.b) for p in scenario.hears])
         self.hop_s = (scenario.control.hop_delay_ms + scenario.control.jitter_ms) / 1000
+        self._founders = {end for link in scenario.links if link.mbps[0][1] for end in (link.a, link.b)}
         self._back_at: dict[str, float] = defaultdict(lambda: -math.inf)
         self._healed_at = -math.inf
         self._lost_disks: list[str] = []
@@ -105,8 +106,13 @@ class Blows:
         return back if back <= self._act_ends else self._repair_at
 
     def _disk(self, relay: str, lose: bool) -> Disk:
+        """A relay that nobody remembers keeps its disk. Else it would rightly wait minutes for its witnesses."""
         near = nx.ego_graph(self.near, relay, DISK_LOSS_HOPS)
-        if not lose or any(other in near for other in self._lost_disks if other != relay):
+        if (
+            not lose
+            or relay not in self._founders
+            or any(other in near for other in self._lost_disks if other != relay)
+        ):
             return "kept"
         self._lost_disks.append(relay)
         return "empty" if self._rng.random() < 0.5 else "old"

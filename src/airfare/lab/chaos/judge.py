@@ -20,8 +20,11 @@ def judge(trial: Trial, scenario: Scenario, lines: Sequence[Line]) -> dict[str, 
     breaches = audit.judge(all_promises=True)
     broken = {name: [each for each in cases if not trial.excuses(name, each.t)] for name, cases in breaches.items()}
     broken["prices"] = list(prices(comebacks(audit.run, trial.unable_to_save)))
+    broken["recovery"] = []
     if not trial.excuses("stall", scenario.duration_s):
-        broken["recovery"] = [*_left_hanging(audit.run), *_waits_for_the_dead(audit.run)]
+        broken["recovery"] += [*_left_hanging(audit.run), *_waits_for_the_dead(audit.run)]
+    if not trial.excuses("resume", scenario.duration_s):
+        broken["recovery"] += Preemptions(audit.run, BaseLoads(audit.run)).resume(not_before=scenario.duration_s - 1)
     return {promise: cases for promise, cases in broken.items() if cases}
 
 
@@ -35,7 +38,6 @@ def _left_hanging(run: Run) -> Iterator[Breach]:
                 yield Breach(end, f"{stream.name} is still stalled")
             if any(exchange.sent < begin and exchange.answered > end for exchange in stream.exchanges):
                 yield Breach(end, f"{stream.name} still waits for an answer")
-    yield from Preemptions(run, BaseLoads(run)).resume(not_before=end - 1)
 
 
 def _waits_for_the_dead(run: Run) -> Iterator[Breach]:
