@@ -78,6 +78,7 @@ class Flow:
         self.below = Downstream()
         self.advice = Advice()
         self.hop = kernel.opened(Usage(ask.version, ask.ceiling))
+        self.asked = 0  # the layers that it would hold, as of its last step
         self.next_hop_is_late = False
         self.moved = False  # the routing daemon has chosen another next hop since
         self.thinned: int | None = None  # layers, until the sender is known to be down to them
@@ -99,10 +100,6 @@ class Flow:
         """The tightest on the whole path."""
         return self._tightest(self.ask.limit, self.below.offer)
 
-    @property
-    def asked(self) -> int:
-        return 0 if self.obstacle else min(self.ask.wish.want, self.limit.layers)
-
     def step(self, broken: bool) -> None:
         """Brings the hold into line with all that it has heard. `broken` says that a link on either side is."""
         block = self._break() if broken else self.advice.block
@@ -111,11 +108,14 @@ class Flow:
         if block.obstacle.silences or self.hop.cut > 0:
             self._block = block
 
+        cut = self.hop.cut
         self._step_hold()
         if self.hop.cut == UNCUT:
             self._block, self.thinned = block, None
         elif self.hop.cut == 0 and not self._block.obstacle.silences:
-            self._block = self._break()
+            self._block = self._break()  # the kernel has found that the hop upstream counts on a hold that we lack
+        if self.hop.cut != cut:
+            self._review_ask()
 
         if self.arrived and self.asked and self.hop.hold < MAX_LAYERS <= self.hop.cut:
             self.hop = kernel.raise_hold(self.hop, MAX_LAYERS)  # it needs no air, and vouches only for being alive
@@ -176,7 +176,11 @@ class Flow:
             self._doubts() if self.hop.promised else 0,
         )
 
+    def _review_ask(self) -> None:
+        self.asked = 0 if self.obstacle else min(self.ask.wish.want, self.limit.layers)
+
     def _step_hold(self) -> None:
+        self._review_ask()
         upstream, downstream, wanted = Usage(self.ask.version, self.ask.ceiling), self.below.report, self.asked
         if self.arrived:
             downstream, wanted = Report(0, MAX_LAYERS), MAX_LAYERS if wanted else 0

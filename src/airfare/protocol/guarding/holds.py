@@ -10,7 +10,7 @@ from airfare.model.ladder import MAX_LAYERS, Kbps
 from airfare.protocol.constants import EAGER_ROUNDS, LIMIT, MIN_RAISE_KBPS, MIN_SPARE_KBPS, SPARE_SHARE
 from airfare.protocol.guarding.flow import Flow
 from airfare.protocol.guarding.link import OwnLink
-from airfare.protocol.guarding.plan import may_hold_a_start
+from airfare.protocol.kernel.admission import may_hold
 from airfare.protocol.kernel.budget import headroom
 from airfare.protocol.kernel.hop import raise_hold
 from airfare.protocol.linkstate.loads import Group
@@ -40,6 +40,8 @@ def raise_holds(links: list[OwnLink]) -> list[Flow]:
     waiting = [(flow, link) for link in links if link.groups for flow in link.flows if flow.hop.hold < flow.asked]
     if not waiting:
         return []
+    for group in _groups_of([link for flow, link in waiting if not flow.hop.hold]):
+        group.weigh()  # so that a start which this plan has let ask is counted
     waiting = [(flow, link) for flow, link in waiting if _may_hold_its_base(flow, link)]
     waiting.sort(key=lambda item: (-item[0].ask.wish.standing, item[0].terms.rank))
     air = _Air(links)
@@ -82,8 +84,9 @@ def _groups_of(links: list[OwnLink]) -> set[Group]:
 
 
 def _may_hold_its_base(flow: Flow, link: OwnLink) -> bool:
-    is_new = flow.ask.wish.standing is Standing.APPLYING and not flow.hop.hold
-    return not is_new or all(map(may_hold_a_start, link.groups))
+    if flow.ask.wish.standing is not Standing.APPLYING or flow.hop.hold:
+        return True
+    return all(may_hold(group.load.seats, group.load.starting) for group in link.groups)
 
 
 def _need(link: OwnLink) -> Need:
@@ -128,7 +131,7 @@ def _next_budget(link: OwnLink, need: Need, free: dict[Group, float]) -> Kbps:
 
 
 def _a_start_waits(group: Group) -> bool:
-    states = (state for _, state, _ in group.flows()) if group.load.applicants else ()
+    states = (state for _, state, _ in group.flows()) if group.load.starting else ()
     return any(state.standing is Standing.APPLYING and state.ask and not state.kept for state in states)
 
 

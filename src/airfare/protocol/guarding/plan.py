@@ -8,7 +8,7 @@ from collections.abc import Callable, Mapping
 from itertools import groupby, pairwise
 from typing import NamedTuple, TypeAlias
 
-from airfare.protocol.constants import LIMIT, RESUME_LIMIT
+from airfare.protocol.constants import ADMIT_LIMIT, LIMIT, RESUME_LIMIT
 from airfare.protocol.guarding.history import History
 from airfare.protocol.kernel import admission, preemption
 from airfare.protocol.kernel.cuts import Layer, cuts
@@ -66,33 +66,22 @@ def plan(view: View, advise: Advice) -> dict[Bidder, Ruling]:
     return dict(rulings)
 
 
-def may_hold_a_start(group: Group) -> bool:
-    starts = [
-        bidder.terms.rates[0] * airtime
-        for bidder, state, airtime in group.flows()
-        if state.standing is Standing.APPLYING and state.live
-    ]
-    return admission.may_hold(_seats(group), sum(starts))
-
-
 def _is_ours(view: View, bidder: Bidder, group: Group) -> bool:
     return bidder in view.own and view.own[bidder].link in group.members
 
 
-def _seats(group: Group) -> admission.Seats:
-    return admission.Seats(group.load.seats, group.firm_seats())
-
-
 def _admit(group: Group) -> dict[Bidder, Obstacle]:
     """Starts queue by the second in which they were asked for, so that later ones cannot starve them, then by rank."""
-    if not group.load.applicants:
+    load = group.load
+    if not load.applying or load.seats + load.applying <= ADMIT_LIMIT:
         return {}
     airtimes: dict[Bidder, float] = defaultdict(float)
     for bidder, state, airtime in group.flows():
         if state.standing is Standing.APPLYING:
             airtimes[bidder] += bidder.terms.rates[0] * airtime
     queue = sorted(airtimes, key=lambda bidder: (bidder.terms.asked_at // 1, bidder.rank))
-    verdicts = admission.judge(_seats(group), [admission.Applicant(airtimes[each], each.live) for each in queue])
+    seats = admission.Seats(load.seats, group.firm_seats())
+    verdicts = admission.judge(seats, [admission.Applicant(airtimes[each], each.live) for each in queue])
     return {each: _OBSTACLES[verdict] for each, verdict in zip(queue, verdicts, strict=True) if verdict in _OBSTACLES}
 
 
@@ -102,7 +91,7 @@ def _preempt(view: View, group: Group) -> dict[Bidder, Obstacle]:
     Holds never overload a group. So unless the air has worsened, a newcomer that seems to is only news that has
     overtaken the news of whatever made room for it, and nobody gives way to it.
     """
-    if _everything_fits(group):
+    if group.load.seats + group.load.starting <= RESUME_LIMIT:
         return {}
     airtimes: dict[Bidder, float] = defaultdict(float)
     contending: dict[Bidder, float] = defaultdict(float)
@@ -118,15 +107,9 @@ def _preempt(view: View, group: Group) -> dict[Bidder, Obstacle]:
     return {each: Obstacle.PREEMPTED for each, runs in zip(ranked, preemption.runs(streams), strict=True) if not runs}
 
 
-def _everything_fits(group: Group) -> bool:
-    """Seats bound the base layers of admitted streams, and holds bound those of starts."""
-    load = group.load
-    return load.seats <= RESUME_LIMIT and not (load.applicants and load.seats + load.kept > RESUME_LIMIT)
-
-
 def _base_load(group: Group, left_out: Mapping[Bidder, Obstacle]) -> float:
-    if not (left_out or group.load.applicants):
-        return group.load.base
+    if not left_out:
+        return group.load.base + group.load.starting
     flows = [(bidder, airtime) for bidder, state, airtime in group.flows() if state.live and bidder not in left_out]
     return sum([bidder.terms.rates[0] * airtime for bidder, airtime in flows])
 

@@ -46,10 +46,10 @@ def judge(seats: Seats, queue: Iterable[Applicant]) -> list[Verdict]:
     return verdicts
 
 
-def may_hold(seats: Seats, starting: float) -> bool:
+def may_hold(seats: float, starting: float) -> bool:
     """May a start's base layer be held? `starting` is the base load of all starts that ask or hold, its own included.
 
     Budgets keep holds apart, but an empty seat has no budget. This test does the same for seats: a start asks before
     its guard reads the rivals, so of two that race, the later sees the earlier.
     """
-    return seats.total + starting <= LIMIT
+    return seats + starting <= LIMIT

@@ -97,17 +97,19 @@ class Totals:
     kept: float = 0
     asked: float = 0
     wanted: float = 0
-    applicants: int = 0  # a count
+    applying: float = 0  # base layers of starts
+    starting: float = 0  # of those that are live
     _seated: Counter[tuple[str, str]] = field(default_factory=Counter)  # flows, by stream
 
     def count(self, terms: Terms, state: FlowState, sign: int) -> None:
         self.kept += sign * terms.kbps(state.kept)
         self.asked += sign * terms.kbps(max(state.kept, state.ask))
         self.wanted += sign * terms.kbps(max(state.kept, state.ask, state.want))
-        if state.standing is Standing.APPLYING:
-            self.applicants += sign
-            return
         base = sign * terms.rates[0]
+        if state.standing is Standing.APPLYING:
+            self.applying += base
+            self.starting += base if state.live else 0
+            return
         self.base += base if state.live else 0
         self.firm_seats += base if state.standing >= Standing.NEW else 0
         self._count_seat(terms.stream, base, sign)

@@ -20,7 +20,8 @@ class Load(NamedTuple):
     kept: float = 0
     asked: float = 0
     wanted: float = 0
-    applicants: int = 0  # a count
+    applying: float = 0
+    starting: float = 0
 
 
 class Group:
@@ -39,8 +40,7 @@ class Group:
         self.load = self.load_at(_measured)
 
     def load_at(self, capacity: Callable[[BusyLink], float]) -> Load:
-        seats = base = kept = asked = wanted = 0.0
-        applicants = 0
+        seats = base = kept = asked = wanted = applying = starting = 0.0
         for link in self.links:
             totals, airtime = link.totals, 1 / capacity(link)
             seats += totals.seats * airtime
@@ -48,8 +48,10 @@ class Group:
             kept += totals.kept * airtime
             asked += totals.asked * airtime
             wanted += totals.wanted * airtime
-            applicants += totals.applicants
-        return Load(seats, base, kept, asked, wanted, applicants)
+            if totals.applying:
+                applying += totals.applying * airtime
+                starting += totals.starting * airtime
+        return Load(seats, base, kept, asked, wanted, applying, starting)
 
     def budgeted(self) -> float:
         """The share that its links have announced budgets for."""
