@@ -5,6 +5,7 @@ from random import Random
 
 import pytest
 
+from airfare.lab import record
 from airfare.lab.audit import audit
 from airfare.lab.scenario import Control, Crash, Heal, Partition, Pause, Restart, Resume
 from airfare.lab.simulator import Hazards, Simulation
@@ -53,13 +54,18 @@ def test_a_start_is_admitted_over_seven_hops_of_half_a_second():
     assert [rate.state for rate in rates(lines, "s")] == [State.ACTIVE]
 
 
-@pytest.mark.parametrize(("relay", "after_s", "pause_s"), [("h", 0.1, 0.7), ("g", 0, 1), ("d", 0.8, 1)])
-@pytest.mark.xfail(strict=True, reason="not yet kept")
+@pytest.mark.parametrize(("relay", "after_s", "pause_s"), [("h", 0.1, 0.7), ("h", 0.08, 1), ("g", 0, 1), ("d", 0.8, 1)])
 def test_a_fade_on_the_eighth_hop_is_cut_in_time_although_a_relay_pauses_with_the_news(relay, after_s, pause_s):
+    """The guard relieves the group by itself. The sender can hear only through the relay that is paused."""
     links = [*backbone("abcdefgh"), link("hi", ((0, 40), (10.01, 2)), channel=9)]
     pause = Pause(10 + after_s, relay), Resume(10 + after_s + pause_s, relay)
     _, lines = kept_promises(mesh(links, start(0, "ai", ladder="news"), *pause, control=Control(180, 0), duration_s=14))
-    assert [rate.kbps for rate in rates(lines, "s") if rate.t <= 12.01][-1] < 2000
+    thinned, *later = (line for line in lines if isinstance(line, record.Thin))
+    slowed = next(rate for rate in rates(lines, "s") if rate.t > 10 and rate.kbps < 2000)
+    assert (thinned.relay, thinned.kbps) == ("h", 1000)
+    assert thinned.t <= 10.15 + (pause_s if relay == "h" else 0)
+    assert all(line.t >= slowed.t for line in later if line.kbps is None)
+    assert slowed.t <= 10.11 + pause_s + 7 * 0.18
 
 
 def stalls_when_datagrams_are_lost(in_a_row, lost_from):

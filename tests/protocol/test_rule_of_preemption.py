@@ -2,7 +2,7 @@
 
 import pytest
 
-from airfare.lab.scenario import Control, Crash, Restart, Stop
+from airfare.lab.scenario import Control, Crash, Hearing, Pause, Restart, Resume, Stop
 from airfare.model.stream import Result, State
 from tests.protocol.meshes import LADDERS, chain, kept_promises, link, mesh, rates, replies, start
 
@@ -55,3 +55,49 @@ def test_starts_of_a_higher_priority_do_not_take_the_air_of_a_home_that_restarts
     simulation, lines = kept_promises(mesh(links, *old, *new, *faults, duration_s=28))
     assert [reply.result for reply in replies(lines)] == [Result.OK] * 2 + [Result.REFUSED] * 12
     assert [simulation.grant(each.stream).state for each in old] == [ACTIVE] * 2
+
+
+def test_a_home_that_restarts_keeps_its_seats_on_its_own_link():
+    """Its announcements go with it, so the receiver keeps the seats, on the link back."""
+    links = [link("ab", 1.2, back=0.5), link("xy", 1.2)]
+    old = [start(0, "ab", f"old{n}") for n in range(2)]
+    new = [start(10.1 + n / 4, "xy", f"new{n}", priority=5) for n in range(20)]
+    events = *old, *new, Crash(10, "a"), Restart(13.5, "a")
+    simulation, lines = kept_promises(mesh(links, *events, hears=(Hearing("b", "x", 1),), duration_s=28))
+    assert [reply.result for reply in replies(lines)] == [Result.OK] * 2 + [Result.REFUSED] * 20
+    assert [simulation.grant(each.stream).state for each in old] == [ACTIVE] * 2
+
+
+def test_the_seat_of_a_stream_whose_home_is_gone_is_freed_for_a_start_that_waits():
+    links = [link("ab"), link("bc", 0.8, channel=2), link("xb", channel=3)]
+    _, lines = kept_promises(mesh(links, start(0, "ac", "old"), Crash(10, "a"), start(17, "xc")))
+    assert [(reply.result, reply.t > 20) for reply in replies(lines)] == [(Result.OK, False), (Result.OK, True)]
+
+
+def test_many_streams_come_back_together():
+    links = [*(link(ends, 100, channel=n) for n, ends in enumerate(["ab", "bc", "cd", "de", "ef", "fg"]))]
+    links.append(link("gh", ((0, 12), (10, 0.3), (20, 12)), channel=9))
+    streams = [start(n / 10, "ah", f"s{n}") for n in range(20)]
+    _, lines = kept_promises(mesh(links, *streams, duration_s=25))
+    assert {tuple(states(lines, each.stream)) for each in streams} == {(ACTIVE, PREEMPTED, ACTIVE)}
+
+
+def test_a_stream_that_is_shut_out_of_one_group_takes_no_room_in_another():
+    links = [link("ab", ((0, 10), (5, 0.3))), link("bc", ((0, 10), (5, 0.8)), channel=2)]
+    simulation, _ = kept_promises(mesh(links, start(0, "ac", "first"), start(1, "bc", "second")))
+    assert (simulation.grant("first").state, simulation.grant("second").state) == (PREEMPTED, ACTIVE)
+
+
+def test_a_start_is_refused_if_the_air_fades_while_it_is_being_saved():
+    links = [link("ab", ((0, 10), (12, 0.8))), link("aw", channel=2)]
+    events = start(0, "ab", "old"), Pause(10, "w"), start(10, "ab", priority=5), Resume(14.5, "w")
+    simulation, lines = kept_promises(mesh(links, *events, Crash(20, "a"), Restart(21, "a")))
+    assert [reply.result for reply in replies(lines)] == [Result.OK, Result.REFUSED]
+    assert [(each.stream.name, each.grant.state) for each in simulation.relay("a").sessions()] == [("old", ACTIVE)]
+
+
+@pytest.mark.parametrize("down_s", [0.3, 0.5, 0.7, 0.9, 1.1])
+def test_a_stream_climbs_again_after_a_short_stall(down_s):
+    links = [link("ab"), link("bc", ((0, 40), (10, 0.3), (10 + down_s, 40)), channel=2)]
+    simulation, _ = kept_promises(mesh(links, start(0, "ac", ladder="news"), duration_s=25))
+    assert simulation.grant("s").kbps == 4000

@@ -1,4 +1,15 @@
-"""Every number of the protocol, with its unit and its reason. A hop takes up to 0.18 s."""
+"""Every number of the protocol, with its unit and its reason. Times follow from the promises, or are checked below."""
+
+from airfare.model.stream import MAX_HOPS
+
+# The promises about time
+HOP_S = 0.18  # the longest flight of a datagram for which they hold
+SURVEY_S = 0.1  # between a radio's readings
+REACTION_S = 2.0  # senders have ended an overload this soon after the air changes
+STALL_S = 3.0  # a sender stops this soon after its path breaks
+ANSWER_S = 10.0  # a request is answered this soon
+SEAT_KEPT_S = 10.0  # no start takes the air of a stream that was running this lately
+SEAT_FREED_S = 15.0  # nor is one refused for a stream that was stopped this long ago
 
 # Loads, as shares of a group's air
 LIMIT = 0.95 + 1e-12  # the promise. A load of just that fits, however its sum is rounded
@@ -55,8 +66,6 @@ COOLING = 0.85  # of the loss that is accepted, from one round to the next
 BLUR = 0.15  # a move weighs each choice by this plus a random number up to 1
 
 # Neighbours. These are the times at the promised hop delay; `transport.timing` stretches them on slower hops.
-HOP_S = 0.18  # the longest flight of a datagram for which the promises about time hold
-STALL_S = 3.0  # the promise: a sender stops this soon after its path breaks
 COPY_GAP_S = 0.015  # between the copies of an urgent datagram, so that one burst of noise does not take them all
 ROUND_TRIP_S = 2 * HOP_S + 4 * COPY_GAP_S  # to a neighbour and back, even if the first copies are lost
 PROBE_S = ROUND_TRIP_S + 2 * COPY_GAP_S  # a neighbour that owes us a datagram for this long is probed
@@ -87,24 +96,26 @@ RUSH_GAP_S = 0.015  # between plans, for a guard's own streams
 IDLE_GAP_S = 0.5  # between plans, for new bids and capacities
 EAGER_ROUNDS = 2  # with this many under way, only a base layer starts another
 PLAN_GAP_PER_STREAM_S = 0.0002  # so that planning for many streams never takes most of a core
-SPREAD_S = 1.0  # for a new layer to reach every rival
-BID_SPREAD_S = 2.5  # for a new bid, which waits for company at each of three hops, and may be lost at one
+RETRY_S = ROUND_TRIP_S + 4 * REORDER_S  # what the loss of a datagram adds to its news
+SPREAD_S = 2 * HOP_S + RETRY_S  # for a new layer to reach every rival, two hops away
+BID_SPREAD_S = 3 * (HOP_S + 0.45) + RETRY_S  # for a new bid, which waits for company at each of three hops
+PROBATION_S = BID_SPREAD_S  # for every guard to hear of what made room for a start, before that may preempt others
+WORSENED_S = 2 * PROBATION_S  # after the air has worsened, by when all streams that were new then have settled
+SEAT_S = SEAT_KEPT_S + 0.5  # beyond a break, for the seat of a stream that has stalled
 
 # Homes
 APPLY_S = 0.15  # for a sender to apply a lower grant, before its air is given up
-ADMISSION_S = 7.5  # leaves time, within 10 s, to catch up before it and to save after it
+REQUEST_S = ANSWER_S - 1  # and then a request is answered `unavailable`
+ADMISSION_S = REQUEST_S - 1.5  # for a start to wait its turn; that leaves time to catch up before and to save after
 SAVING_S = 5.0  # for a start to be saved, before it gives up its air. It takes 0.4 s, and seconds on a worn card
 TURN_TRIPS = 3  # to a neighbour and back, that a turn takes besides the path: two for the echo, and one for a loss
+PATH_TRIP_S = 2 * MAX_HOPS * HOP_S  # along the longest path and back
+MOVE_S = PATH_TRIP_S + TURN_TRIPS * 2 * HOP_S  # for a new path to be held while the old one still carries the stream
+EXPLAIN_S = PATH_TRIP_S + 2 * RETRY_S  # for a path to say what limits a stream
 MENDING_S = 1.0  # from a break, before a start is refused as unreachable: the relay may be only just back
-MOVE_S = 4.0  # for a new path to be held while the old one still carries the stream
-PROBATION_S = BID_SPREAD_S  # for every guard to hear of what made room for a start, before it may preempt
-WORSENED_S = 2 * PROBATION_S  # after the air has worsened, by when all streams that were new then have settled
-SEAT_S = 10.5  # beyond a break, a stream keeps its seat this long after it has stalled: the promised 10 s, and slack
 REOPEN_SLICE = 32  # streams whose paths a home looks for at one go, after a restart or a pause
-REOPEN_GAP_S = 0.01
+REOPEN_GAP_S = 0.01  # between goes, for heartbeats and answers
 GUESSED_FROM = 9  # recent prices of paths, of which a new stream bids the median
-EXPLAIN_S = 4.0
-REQUEST_S = 9.0
 REMEMBER_S = 600.0  # a session that has ended, so that late retries find it
 REFUSAL_S = 1.0  # is remembered this long, so that a retry that was already on its way is not admitted unawares
 
@@ -138,3 +149,10 @@ MAX_STAKES = 82  # of one stream, less 1.5 for each of its layers
 MAX_PRICES = 48  # announced for one link
 MAX_GROUP_BYTES = 230  # of the names that a cause lists
 MAX_CAUSE_BYTES = MAX_GROUP_BYTES + 260  # with the rest of it, so that the largest session fits in a datagram
+
+# A cut crosses two hops to the guard, and then the rest of the path. `transport.timing` checks the stall likewise.
+assert SURVEY_S + 2 * HOP_S + RUSH_GAP_S + (MAX_HOPS - 1) * HOP_S + APPLY_S < REACTION_S
+assert MOVE_S < ADMISSION_S, "a start that has room on the longest path gets its holds in time"
+assert SAVING_S < ADMISSION_S, "one that cannot be saved gives up its air before those behind it time out"
+assert SILENCE_S + MAX_HOPS * HOP_S + SEAT_S + MAX_HOPS * HOP_S < SEAT_FREED_S, "an orphan's seat is freed in time"
+assert 0.9 < REFUSE_LIMIT < ADMIT_LIMIT < 0.945 < RESUME_LIMIT < LIMIT
