@@ -5,7 +5,7 @@ from typing import Any
 
 from verify.explorer import Model
 
-MODELS = ("budget", "read", "ledger")
+MODELS = ("path", "budget", "read", "ledger")
 
 
 def cases_of(model: str, quick: bool) -> list[Model[Any]]:
