@@ -1,7 +1,7 @@
 """A budget becomes usable only when its guard has seen every rival's, whichever datagrams are lost."""
 
 from airfare.protocol.wire import Budget, Capacity, tag_of
-from tests.protocol.linkstate.bench import Bench, entries
+from tests.protocol.linkstate.bench import HOP_S, Bench, entries
 
 
 def rivals(*hears):
@@ -150,3 +150,13 @@ def test_a_silent_neighbours_air_stays_taken_until_its_senders_must_have_stalled
     assert bench.sees("a", "bB") == 500
     bench.wait(2)
     assert bench.sees("a", "bB") is None
+
+
+def test_rivals_meet_even_if_they_never_hear_each_other_for_a_whole_round_trip():
+    bench, _, _ = rivals()
+    for _ in range(5):
+        bench.toggle_hearing("ab")
+        bench.wait(HOP_S)
+        bench.toggle_hearing("ab")
+        bench.wait(0.3)
+    assert bench.sees("a", "bB") == 0

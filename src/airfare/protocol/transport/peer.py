@@ -11,7 +11,7 @@ from airfare.protocol.transport.feed import Change, Urgency
 from airfare.protocol.transport.handshake import Handshake
 from airfare.protocol.transport.lane import Lane
 from airfare.protocol.transport.liveness import GONE, TRUSTED, Liveness, State
-from airfare.protocol.transport.message import Ack, Heads, Part, Poll
+from airfare.protocol.transport.message import Ack, Heads, Part, Poll, Pong
 from airfare.protocol.transport.outbox import Outbox
 from airfare.protocol.transport.timing import RoundTrips, Timing
 from airfare.protocol.wire import Topic, tag_of
@@ -72,6 +72,7 @@ class Peer:
         self.liveness = Liveness(clock, self.trips, self, self._on_liveness)
         self._listener, self._new_poll = listener, new_poll
         self._challenge_at = -math.inf
+        self._last_pong: Pong | None = None
         self.newest_format = 0  # that it reads, once it has said
         self.unreadable_at = -math.inf  # when it last sent what we could not decode
 
@@ -132,6 +133,10 @@ class Peer:
     def post(self, parts: Iterable[Part], urgency: Urgency) -> None:
         self.outbox.post(parts, urgency)
 
+    def answer(self, pong: Pong, urgency: Urgency) -> None:
+        self._last_pong = pong
+        self.post([pong], urgency)
+
     def resend(self, urgency: Urgency) -> None:
         """Sends again all that it has not acknowledged."""
         for lane in self.lanes.values():
@@ -159,7 +164,15 @@ class Peer:
         self.liveness.expect(self.timing.probe_s)
 
     def tune(self, channels: frozenset[int]) -> None:
-        """The radio now hears it on these channels."""
+        """The radio now hears it on these channels.
+
+        Hearing may be briefer than a round trip, so a neighbour that is found again gets our last answer again.
+        Otherwise the two might never verify each other. A trip that spans such a gap says nothing of the delay.
+        """
+        if bool(channels) != bool(self.channels):
+            self.trips.forget_polls()
+            if channels and self._last_pong:
+                self.post([self._last_pong], Urgency.URGENT)
         self.channels = channels
         self.liveness.on_radio(bool(channels))
 

@@ -157,7 +157,7 @@ class Peers:
         if peer.handshake.on_other_epoch(header, message):
             for part in message.parts:
                 if isinstance(part, Poll):
-                    peer.post([Pong(header.epoch, part.number)], Urgency.URGENT)
+                    peer.answer(Pong(header.epoch, part.number), Urgency.URGENT)
             peer.challenge()
         raise Dropped("unverified")
 
@@ -196,7 +196,7 @@ class Peers:
             case Multicast() if delta := part.delta_for(address_of(self.epoch)):
                 self._apply(peer, delta)
             case Poll():
-                peer.post([Pong(peer.epoch, part.number)], Urgency.URGENT if part.urgent else Urgency.PROMPT)
+                peer.answer(Pong(peer.epoch, part.number), Urgency.URGENT if part.urgent else Urgency.PROMPT)
             case Pong() if part.epoch == self.epoch:
                 self._on_pong(peer, part)
 

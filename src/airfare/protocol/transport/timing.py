@@ -86,6 +86,9 @@ class RoundTrips:
         if len(self._sent_at) > MAX_OPEN_POLLS:
             del self._sent_at[next(iter(self._sent_at))]
 
+    def forget_polls(self) -> None:
+        self._sent_at.clear()
+
     def on_pong(self, number: int, now: float) -> bool:
         """True if it gave a sample. Polls that overlap give only one, since one pause holds them all up."""
         sent_at = self._sent_at.pop(number, None)
