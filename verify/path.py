@@ -121,6 +121,8 @@ class Path:
     def _steps(self, world: World, index: int, hop: Hop, label: tuple[object, ...]) -> Moves:
         below = _report_for(world.stages, index, self.layers)
         for wanted, stage in _stepped(self, world.stages[index], hop, below):
+            if stage.hop.cut > hop.cut and index < world.intact:
+                assert world.rate <= hop.cut, f"hop {index} ends a cut to {hop.cut} before the sender is down to it"
             yield ("hop", index, *label, "and wants", wanted), _put(world, index, stage)
 
     def _restart(self, world: World, index: int) -> World:

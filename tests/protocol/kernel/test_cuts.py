@@ -1,0 +1,80 @@
+"""Guards that cut without agreeing, each on its own view, cut enough between them."""
+
+from random import Random
+from typing import NamedTuple
+
+from airfare.protocol.constants import LIMIT
+from airfare.protocol.kernel.cuts import Lag, Layer, cuts
+
+KNOWN = Lag(known_layers=9, worth=0)
+
+
+class Stream(NamedTuple):
+    guard: int
+    layers: list[Layer]
+    lag: Lag
+
+
+def random_group(rng):
+    """Worths are often close, and equal only within a stream, as the bidders' tie-breaks see to."""
+    streams = []
+    for name in range(rng.randint(2, 5)):
+        worths = sorted((rng.randrange(6) + name / 10 for _ in range(rng.randint(1, 3))), reverse=True)
+        layers = [Layer(name, number, worth, rng.uniform(0.02, 0.25)) for number, worth in enumerate(worths, 2)]
+        known_layers = rng.randint(1, len(layers)) if rng.random() < 0.15 else 9
+        streams.append(Stream(rng.randrange(3), layers, Lag(known_layers, rng.randrange(3))))
+    return streams
+
+
+def view_of(guard, streams, rng):
+    """Of another guard's stream, it may miss the newest layers, and may believe any worth within the lag or above."""
+    view = []
+    for stream in streams:
+        error, top = rng.randint(-stream.lag.worth, 2), rng.randint(stream.lag.known_layers, 9)
+        if stream.guard == guard:
+            error, top = 0, 9
+        view += [layer._replace(worth=layer.worth + error) for layer in stream.layers if layer.number <= top]
+    rng.shuffle(view)
+    return view
+
+
+def test_any_views_within_the_lag_cut_enough():
+    """The exception is two guards that each keep a layer that the other has yet to hear of. They cut again then."""
+    rng, overloaded = Random(1), 0
+    for _ in range(3000):
+        streams, base_load, kept = random_group(rng), rng.uniform(0.1, 0.9), {}
+        for guard in range(3):
+            view = view_of(guard, streams, rng)
+            own = {name: stream.lag for name, stream in enumerate(streams) if stream.guard == guard}
+            kept |= cuts(view, base_load + sum(layer.airtime for layer in view), own)
+
+        layers = [layer for stream in streams for layer in stream.layers]
+        left = [layer for layer in layers if layer.number <= kept.get(layer.stream, 9)]
+        unheard_of = {
+            streams[each.stream].guard for each in left if each.number > streams[each.stream].lag.known_layers
+        }
+        assert base_load + sum(layer.airtime for layer in left) <= LIMIT or len(unheard_of) > 1
+        overloaded += base_load + sum(layer.airtime for layer in layers) > LIMIT
+    assert overloaded > 2000
+
+
+def test_the_least_worth_goes_first_and_no_more_goes_than_must():
+    layers = [Layer("a", 2, 5, 0.1), Layer("a", 3, 1, 0.1), Layer("b", 2, 3, 0.1), Layer("b", 3, 2, 0.1)]
+    own = {"a": KNOWN, "b": KNOWN}
+    assert cuts(layers, LIMIT, own) == {}
+    assert cuts(layers, 1.0, own) == {"a": 2}
+    assert cuts(layers, 1.2, own) == {"a": 2, "b": 1}
+    assert cuts(layers, 1.2, {"b": KNOWN}) == {"b": 1}
+
+
+def test_of_layers_of_equal_worth_the_highest_goes_first():
+    ours = [Layer("a", 2, 1, 0.1), Layer("a", 3, 1, 0.1)]
+    assert cuts(ours, 1.0, {"a": KNOWN}) == {"a": 2}
+    assert cuts([ours[0], Layer("b", 3, 1, 0.1)], 1.0, {"a": KNOWN}) == {}
+
+
+def test_a_guard_takes_its_own_layers_at_the_least_that_a_rival_could_believe():
+    layers = [Layer("ours", 2, 5, 0.1), Layer("theirs", 2, 4, 0.1)]
+    assert cuts(layers, 1.0, {"ours": Lag(known_layers=2, worth=0.5)}) == {}
+    assert cuts(layers, 1.0, {"ours": Lag(known_layers=2, worth=1.5)}) == {"ours": 1}
+    assert cuts(layers, 1.0, {"ours": Lag(known_layers=1, worth=0)}) == {"ours": 1}
