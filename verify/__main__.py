@@ -4,7 +4,7 @@ import argparse
 import gc
 import os
 import sys
-from multiprocessing import Pool
+from concurrent.futures import ProcessPoolExecutor, as_completed
 
 from verify.explorer import explore
 from verify.models import MODELS, cases_of
@@ -22,8 +22,9 @@ def main() -> int:
     cases = [case for model in options.models or MODELS for case in cases_of(model, options.quick)]
     states = failures = 0
     # States hold no cycles, so the collector would only walk millions of them in vain.
-    with Pool(options.jobs, initializer=gc.disable) as pool:
-        for result in pool.imap_unordered(explore, cases):
+    with ProcessPoolExecutor(options.jobs, initializer=gc.disable) as pool:
+        for finished in as_completed([pool.submit(explore, case) for case in cases]):
+            result = finished.result()
             verdict = "FAILED" if result.failure else "ok"
             print(f"{verdict:6} {result.states:>11,} states {result.seconds:6.1f} s  {result.name}", flush=True)
             if result.failure:

@@ -32,9 +32,9 @@ def test_a_start_that_does_not_fit_beside_firm_seats_is_refused_and_blocks_nobod
 def test_each_limit_may_be_reached():
     assert judge(Seats(0, 0), [Applicant(ADMIT_LIMIT, True)]) == [PROCEED]
     assert judge(Seats(0.5, 0), [Applicant(REFUSE_LIMIT, True)]) == [WAIT]
-    assert may_hold(Seats(0, 0), LIMIT)
+    assert may_hold(0, LIMIT)
 
 
 def test_a_start_is_not_held_in_the_air_of_an_empty_seat():
-    assert may_hold(Seats(0.6, 0), 0.3)
-    assert not may_hold(Seats(0.7, 0), 0.3)
+    assert may_hold(0.6, 0.3)
+    assert not may_hold(0.7, 0.3)
