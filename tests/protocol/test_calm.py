@@ -11,7 +11,7 @@ from airfare.lab.scenario import Cap, Crash, Hearing, Partition, Restart, Stop
 from airfare.lab.simulator import Simulation
 from airfare.lab.simulator.hazards import DiskState, DiskTrouble, Hazards
 from airfare.protocol.constants import KEEP_CLAIM_S
-from airfare.protocol.policy.deals import register
+from airfare.protocol.policy.deals import pages, register
 from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.wire import Claim, Filed, Topic, stream_tag
 from tests.protocol.meshes import LADDERS, kept_promises, link, mesh, rates, start
@@ -94,6 +94,13 @@ def test_streams_that_share_no_group_trade_together():
 def test_a_new_deal_follows_a_change(events, best):
     simulation, _ = kept_promises(five_in_a_row(*events, duration_s=events[-1].t + 31))
     assert raised(simulation) == best
+
+
+def test_a_stream_whose_stakes_fill_several_pages_is_dealt_like_any_other(monkeypatch):
+    monkeypatch.setattr(pages, "STAKES_PER_PAGE", 1)
+    simulation, _ = kept_promises(five_in_a_row(duration_s=36))
+    assert any(page for feed in claim_feeds(simulation) for _, page, _ in feed.entries)
+    assert raised(simulation) == ["bc", "ce", "ef"]
 
 
 def test_claims_stop_travelling_in_a_calm_and_are_forgotten_after_their_streams():

@@ -9,10 +9,11 @@ from scipy.sparse import csr_array
 
 from airfare.lab.audit.optimum import Problem, solve
 from airfare.model.ladder import MAX_LAYERS
-from airfare.protocol.constants import MAX_CLAIMS, MAX_STAKES
+from airfare.protocol.constants import MAX_CLAIMS, MAX_PAGES, STAKES_PER_PAGE
+from airfare.protocol.policy.deals.pages import claim_pages, read_claim
 from airfare.protocol.policy.deals.search import search
 from airfare.protocol.transport.feed import DELTA_ROOM
-from airfare.protocol.wire import MAX_STAKE_BPS, ROLLS, Claim, Filed, Stake, encode
+from airfare.protocol.wire import MAX_STAKE_BPS, ROLLS, Claim, Stake, encode
 
 
 def draw_claims(rng, streams, groups):
@@ -55,11 +56,14 @@ def test_a_deal_fits_and_is_close_to_the_optimum(streams, groups):
     assert min(share_of_optimum(draw_claims(Random(seed), streams, groups)) for seed in range(10)) > 0.98
 
 
-@pytest.mark.parametrize("layers", [2, MAX_LAYERS])
-def test_the_largest_claim_fits_in_a_datagram(layers):
-    stakes = tuple(Stake(2**32 - 1 - n, ROLLS - 1, MAX_STAKE_BPS) for n in range(int(MAX_STAKES - 1.5 * layers)))
-    claim = Claim(2**32 - 1, (2**52, 2**52), tuple((n / 10, n / 10) for n in range(layers)), stakes)
-    assert len(encode(Filed(MAX_CLAIMS, claim))) <= DELTA_ROOM
+def test_the_largest_claim_travels_in_pages_that_each_fit_in_a_datagram():
+    stakes = tuple(Stake(2**32 - n, ROLLS - 1, MAX_STAKE_BPS) for n in range(MAX_PAGES * STAKES_PER_PAGE, 0, -1))
+    claim = Claim(2**32 - 1, (2**52, 2**52), tuple((n / 10, n / 10) for n in range(MAX_LAYERS)), stakes, MAX_LAYERS)
+    pages = {page.key: page for page in claim_pages(MAX_CLAIMS, claim)}
+    assert max(len(encode(page)) for page in pages.values()) <= DELTA_ROOM
+    assert read_claim(pages, MAX_CLAIMS) == claim
+    del pages[max(pages)]
+    assert read_claim(pages, MAX_CLAIMS) is None
 
 
 @pytest.mark.parametrize(

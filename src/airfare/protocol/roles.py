@@ -14,7 +14,7 @@ from airfare.protocol.transport.feed import Change, Urgency
 from airfare.protocol.transport.lane import Lane
 from airfare.protocol.transport.message import Ack, Heads
 from airfare.protocol.transport.peers import Peer, Peers
-from airfare.protocol.wire import Filed, Kind, Topic
+from airfare.protocol.wire import Kind, Topic
 
 
 class Roles:
@@ -118,7 +118,7 @@ class Roles:
         elif lane.topic is Topic.COPY:
             self.home.ledger.wake()
         elif lane.topic is Topic.CLAIMS:
-            self.dealer.register.file(entry.claim for _, entry in changes if isinstance(entry, Filed))
+            self.dealer.register.on_changes(peer, changes)
         elif guard := self.guards.get(lane.channel):
             guard.linkstate.on_changes(peer, lane.topic, changes)
 

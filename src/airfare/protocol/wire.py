@@ -14,7 +14,7 @@ from msgspec import Meta, Struct, msgpack
 
 from airfare.model.ladder import MAX_KBPS, MAX_LAYERS, Kbps
 from airfare.model.stream import MAX_HOPS, Cause, Name, State, Stream
-from airfare.protocol.constants import MAX_CAUSE_BYTES, MAX_HEARD, MAX_PRICES, MAX_STAKES, SCALE
+from airfare.protocol.constants import MAX_CAUSE_BYTES, MAX_HEARD, MAX_PAGES, MAX_PRICES, SCALE, STAKES_PER_PAGE
 
 Count: TypeAlias = Annotated[int, Meta(ge=0)]
 Serial: TypeAlias = Annotated[int, Meta(ge=0, lt=2**53)]
@@ -336,33 +336,31 @@ class Stake(Value, frozen=True):
         return self.group, self.roll
 
 
+Stakes: TypeAlias = Annotated[tuple[Stake, ...], Meta(max_length=STAKES_PER_PAGE)]
+"""The bound is on what one message holds. More travel in pages."""
+Page: TypeAlias = Annotated[int, Meta(ge=0, lt=MAX_PAGES)]
+
+
 class Outlook(Value, frozen=True):
     """What a stream can expect of some calm groups."""
 
     reach: Annotated[int, Meta(ge=1, le=MAX_LAYERS)]  # the layers that would fit beside base layers alone
-    stakes: Annotated[tuple[Stake, ...], Meta(max_length=MAX_STAKES)] | None  # None while a rival's path is not calm
-
-    def __post_init__(self) -> None:
-        if self.stakes and len({stake.group for stake in self.stakes}) < len(self.stakes):
-            raise ValueError("two stakes in one group")
+    stakes: Stakes | None  # None while a rival's path is not calm
 
 
 class Forecast(Value, frozen=True, tag=int(Kind.FORECAST)):
     slot: Count
     flow: Count
     outlook: Outlook | None  # from here to the end of the path, if all of that is calm
+    page: Page = 0
+    more: bool = False
 
     @property
     def key(self) -> Key:
-        return Kind.FORECAST, 0, self.slot
+        return Kind.FORECAST, self.page, self.slot
 
 
 # Claims spread to every relay that carries a stream of their cluster.
-
-
-def most_stakes(layers: int) -> int:
-    """That fit in a datagram, in a claim of so many layers."""
-    return MAX_STAKES - math.ceil(1.5 * layers)
 
 
 class Claim(Value, frozen=True):
@@ -370,26 +368,27 @@ class Claim(Value, frozen=True):
 
     stream: Annotated[int, Meta(ge=0, lt=2**32)]
     version: tuple[Serial, Serial]
-    layers: tuple[tuple[Extra, Extra], ...]  # kbps and utility, above the base layer's
-    stakes: tuple[Stake, ...]
+    layers: Annotated[tuple[tuple[Extra, Extra], ...], Meta(max_length=MAX_LAYERS)]  # kbps and utility above the base
+    stakes: Stakes
     held: Layers = 0  # when the claim was made
 
     def __post_init__(self) -> None:
         rising = all(low <= high for (low, _), (high, _) in pairwise(self.layers))  # rounding may make two equal
         if self.stakes and not (rising and len(self.layers) > 1 and self.layers[0] == (0, 0)):
             raise ValueError("not a ladder")
-        repeats = len({stake.key for stake in self.stakes}) < len(self.stakes)
-        if repeats or len(self.stakes) > most_stakes(len(self.layers)):
+        if len({stake.key for stake in self.stakes}) < len(self.stakes):
             raise ValueError("not a stream's stakes")
 
 
 class Filed(Value, frozen=True, tag=int(Kind.FILED)):
     slot: Count
     claim: Claim
+    page: Page = 0
+    more: bool = False
 
     @property
     def key(self) -> Key:
-        return Kind.FILED, 0, self.slot
+        return Kind.FILED, self.page, self.slot
 
 
 # A home's ledger, as sent to a witness and as sent back.

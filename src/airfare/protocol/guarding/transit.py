@@ -28,6 +28,7 @@ from airfare.protocol.guarding.flow import Downstream, Flow
 from airfare.protocol.guarding.guard import Guard
 from airfare.protocol.guarding.link import OwnLink
 from airfare.protocol.guarding.urgency import ask_urgency, offer_urgency
+from airfare.protocol.policy.deals.pages import outlook_keys, outlook_pages, read_outlook
 from airfare.protocol.ports import NextHop, Output, Thin
 from airfare.protocol.transport.feed import Change, Feed, Urgency
 from airfare.protocol.transport.peers import Peer, Peers
@@ -37,7 +38,6 @@ from airfare.protocol.wire import Ask, Forecast, Kind, Offer, Open, Outlook, Rou
 Upstream: TypeAlias = Callable[[Offer | Route | Forecast, Urgency], None]
 
 DOWNWARD = (Kind.OPEN, Kind.ASK)
-UPWARD = (Kind.OFFER, Kind.ROUTE, Kind.FORECAST)
 
 
 class Phase(Enum):
@@ -192,19 +192,20 @@ class Transit:
                 self.ask(flows[slot], ask)
 
     def _unfollow(self, peer: Peer, slot: int) -> Flow:
-        for kind in UPWARD:
-            peer.lane(Topic.FLOWS).feed.drop((kind, 0, slot), Urgency.LAZY)
+        feed = peer.lane(Topic.FLOWS).feed
+        for key in [(Kind.OFFER, 0, slot), (Kind.ROUTE, 0, slot), *outlook_keys(feed.entries, slot)]:
+            feed.drop(key, Urgency.LAZY)
         return self._from[peer].pop(slot)
 
     def _hear_below(self, flow: Flow, peer: Peer, slot: int) -> None:
         """An offer that vanishes takes with it every hold that it vouched for."""
         egress, entries, before = self._flows[flow].egress, peer.lane(Topic.FLOWS).replica.entries, flow.below
         assert egress
-        offer, route, outlook = (entries.get((kind, 0, slot)) for kind in UPWARD)
+        offer, route = entries.get((Kind.OFFER, 0, slot)), entries.get((Kind.ROUTE, 0, slot))
         flow.below = Downstream(
             offer if isinstance(offer, Offer) and offer.flow == egress.serial else None,
             route.path if isinstance(route, Route) and route.flow == egress.serial else (),
-            outlook.outlook if isinstance(outlook, Forecast) and outlook.flow == egress.serial else None,
+            read_outlook(entries, slot, egress.serial),
         )
         if flow.below.route != before.route:
             self._tell_route(flow)
@@ -295,7 +296,8 @@ class Transit:
             wiring.upstream(offer, offer_urgency(told.offer, offer, flow.hop.promised, flow.ask.wish.sending))
             told.offer = offer
         if (outlook := flow.outlook()) != told.outlook:
-            wiring.upstream(Forecast(flow.opened.slot, flow.opened.flow, outlook), Urgency.SOON)
+            for page in outlook_pages(flow.opened.slot, flow.opened.flow, outlook):
+                wiring.upstream(page, Urgency.SOON)
             told.outlook = outlook
 
     def _tell_downstream(self, flow: Flow, egress: Egress, told: Told) -> None:

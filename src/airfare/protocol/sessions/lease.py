@@ -10,8 +10,9 @@ from airfare.protocol.guarding.flow import Block, route_digest
 from airfare.protocol.guarding.transit import Transit
 from airfare.protocol.kernel.hop import NO_REPORT, Report, Source, steer
 from airfare.protocol.policy.buyer import Buyer
+from airfare.protocol.policy.deals.pages import read_outlook
 from airfare.protocol.transport.feed import Urgency
-from airfare.protocol.wire import Ask, Forecast, Obstacle, Offer, Open, Outlook, Route, Standing, Terms
+from airfare.protocol.wire import Ask, Forecast, Key, Obstacle, Offer, Open, Outlook, Route, Standing, Terms
 
 
 class Doubts:
@@ -41,6 +42,7 @@ class Lease:
         self._transit, self._peers, self._buyer, self._wake = transit, transit.peers, buyer, wake
         self._source = Source()
         self._route: tuple[str, ...] = ()  # as last reported
+        self._forecasts: dict[Key, Forecast] = {}
         self._outlook: Outlook | None = None
         self._doubts = Doubts()
         self.opened_at = self._broken_at = self._now
@@ -122,7 +124,8 @@ class Lease:
                     self._broken_at = self._now
                 self.offer = report
             case Forecast():
-                self._outlook = report.outlook
+                self._forecasts[report.key] = report
+                self._outlook = read_outlook(self._forecasts, report.slot, report.flow)
             case Route():
                 self._route, hops = report.path, max(len(report.path) - 1, 1)
                 trip_s = min((self._now - self.opened_at) / hops, 2 * self._peers.hop_s)

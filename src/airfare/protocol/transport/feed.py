@@ -5,10 +5,9 @@ later news, and knows separately up to which position it has missed nothing.
 """
 
 from collections import deque
-from collections.abc import Callable, Container, Iterator
+from collections.abc import Callable, Iterator
 from enum import IntEnum
 from heapq import heappop, heappush
-from itertools import count
 from typing import TypeAlias
 
 from airfare.protocol.constants import BOARD_OVERLAP, MAX_KEYS
@@ -34,11 +33,6 @@ class Urgency(IntEnum):
 DELAY_S = (0.3, 0.02, 0.0, 0.0, 0.0)  # for each urgency, how long a change waits for others to share its datagram
 COPIES = (1, 1, 2, 4, 6)  # and how many times that datagram is sent
 FAST_COPIES = (1, 1, 1, 2, 3)  # or on a fast hop, where there is time to send it again
-
-
-def free_slot(taken: Container[int]) -> int:
-    """The lowest, so that a feed never has more keys than it needed at its busiest."""
-    return next(slot for slot in count() if slot not in taken)
 
 
 class Feed:

@@ -4,9 +4,10 @@ import math
 from collections.abc import Sequence
 
 from airfare.model.ladder import MAX_LAYERS
-from airfare.protocol.constants import CALM_S, LIMIT, MAX_STAKES, WOBBLE
+from airfare.protocol.constants import CALM_S, LIMIT, WOBBLE
 from airfare.protocol.linkstate.demand import Bidder, BusyLink
 from airfare.protocol.linkstate.groups import digest
+from airfare.protocol.policy.deals.pages import distinct
 from airfare.protocol.wire import MAX_STAKE_BPS, ROLLS, Outlook, Stake
 
 END_OF_PATH = Outlook(MAX_LAYERS, ())
@@ -87,7 +88,7 @@ class LinkOutlook:
         known = [calm.stakes for calm in self._calms if calm.stakes is not None]
         if len(known) < len(self._calms):
             return Outlook(reach, None)
-        return Outlook(reach, tightest([stakes[bidder] for stakes in known if bidder in stakes], MAX_STAKES))
+        return Outlook(reach, distinct([stakes[bidder] for stakes in known if bidder in stakes]))
 
 
 def join(own: Outlook | None, below: Outlook | None) -> Outlook | None:
@@ -97,13 +98,7 @@ def join(own: Outlook | None, below: Outlook | None) -> Outlook | None:
     reach = min(own.reach, below.reach)
     if own.stakes is None or below.stakes is None:
         return Outlook(reach, None)
-    return Outlook(reach, tightest([*below.stakes, *own.stakes], MAX_STAKES))
-
-
-def tightest(stakes: Sequence[Stake], most: int) -> tuple[Stake, ...]:
-    """One for each group, since two hops in a group have the same. Of too many, those with the least room."""
-    distinct = {stake.group: stake for stake in stakes}.values()
-    return tuple(sorted(distinct, key=lambda stake: (stake.bps, stake.group))[:most])
+    return Outlook(reach, distinct([*below.stakes, *own.stakes]))
 
 
 def planned_kbps(link: BusyLink) -> int:

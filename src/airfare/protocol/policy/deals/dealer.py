@@ -9,11 +9,10 @@ from airfare.model.ladder import Kbps, utilities
 from airfare.model.stream import Stream, Version
 from airfare.protocol.clock import Alarm, Clock
 from airfare.protocol.constants import PATIENCE_S, SEARCH_GAP_S
-from airfare.protocol.policy.deals.calm import tightest
 from airfare.protocol.policy.deals.register import Cluster, Register
 from airfare.protocol.policy.deals.search import search
 from airfare.protocol.transport.peers import Peers
-from airfare.protocol.wire import ROLLS, Claim, Outlook, Stake, most_stakes
+from airfare.protocol.wire import ROLLS, Claim, Outlook, Stake
 
 
 class Advice(NamedTuple):
@@ -91,7 +90,7 @@ class Claimant:
         if outlook.stakes is None:
             self.close()
         else:
-            self._file(tightest(outlook.stakes, most_stakes(want)) if want > 1 else (), want, rate)
+            self._file(outlook.stakes if want > 1 else (), want, rate)
         return Advice(want, min(self._dealt, want))
 
     def close(self) -> None:

@@ -10,8 +10,10 @@ from typing import TypeAlias
 
 from airfare.protocol.clock import Alarm
 from airfare.protocol.constants import FLOOD_GAP_S, KEEP_CLAIM_S, MAX_CLAIMS, REVIEW_S
-from airfare.protocol.transport.feed import Urgency, free_slot
+from airfare.protocol.policy.deals.pages import claim_pages, read_claim
+from airfare.protocol.transport.feed import Change, Urgency
 from airfare.protocol.transport.peers import Peer, Peers
+from airfare.protocol.transport.slots import Slots
 from airfare.protocol.wire import Claim, Filed, Topic
 
 Cluster: TypeAlias = dict[int, Claim]
@@ -25,6 +27,7 @@ class Register:
         self.clusters: list[Cluster] = []
         self._latest: dict[int, Claim] = {}  # of each stream that we or a neighbour have on file
         self._slots: dict[int, int] = {}  # of those that we have
+        self._free_slots = Slots()
         self._spare: dict[int, float] = {}  # of those, the ones that are in none of our clusters, and until when
         self._interests: tuple[set[int], list[Peer]] | None = None  # as last reviewed; None after news
         self._alarm = Alarm(peers.clock, self._review)
@@ -36,6 +39,11 @@ class Register:
                 self._latest[claim.stream] = claim
         self._interests = None
         self._alarm.within(FLOOD_GAP_S)
+
+    def on_changes(self, peer: Peer, changes: list[Change]) -> None:
+        entries = peer.lane(Topic.CLAIMS).replica.entries
+        claims = [read_claim(entries, slot) for slot in {slot for (_, _, slot), _ in changes}]
+        self.file([claim for claim in claims if claim])
 
     def _review(self) -> None:
         carried, readers = interests = self._carried(), [peer for peer in self._peers if peer.subscriptions]
@@ -59,16 +67,15 @@ class Register:
         spare = sorted(self._slots.keys() - found)
         self._spare = {stream: self._spare.get(stream, self._peers.clock.now + KEEP_CLAIM_S) for stream in spare}
         self._forget(spare[: max(0, len(found) + len(spare) - MAX_CLAIMS)])
-        taken = set(self._slots.values())
         for stream in found:
-            if stream not in self._slots and (len(taken) < MAX_CLAIMS or stream in carried):
-                self._slots[stream] = free_slot(taken)
-                taken.add(self._slots[stream])
+            if stream not in self._slots and (len(self._slots) < MAX_CLAIMS or stream in carried):
+                self._slots[stream] = self._free_slots.take()
         self.clusters = list(_clusters({stream: self._latest[stream] for stream in self._slots}, sorted(carried)))
 
     def _forget(self, streams: list[int]) -> None:
         for stream in streams:
-            del self._slots[stream], self._spare[stream]
+            self._free_slots.give_back(self._slots.pop(stream))
+            del self._spare[stream]
 
     def _due(self, theirs: Cluster, carried: set[int]) -> set[int]:
         """A neighbour sees the claims of our own streams, and all that it lacks of any cluster that it is in."""
@@ -82,12 +89,14 @@ class Register:
             if due is None or not isinstance(filed, Filed) or self._slots.get(filed.claim.stream) != filed.slot:
                 feed.drop(key, Urgency.LAZY)
         for stream in sorted(self._slots.keys() & (due or ())):
-            feed.put(Filed(self._slots[stream], self._latest[stream]), Urgency.SOON)
+            for page in claim_pages(self._slots[stream], self._latest[stream]):
+                feed.put(page, Urgency.SOON)
 
 
 def _shown(peer: Peer) -> Cluster:
-    entries = peer.lane(Topic.CLAIMS).replica.entries.values()
-    return {entry.claim.stream: entry.claim for entry in entries if isinstance(entry, Filed)}
+    entries = peer.lane(Topic.CLAIMS).replica.entries
+    claims = [read_claim(entries, slot) for _, page, slot in entries if page == 0]
+    return {claim.stream: claim for claim in claims if claim}
 
 
 def _clusters(claims: dict[int, Claim], streams: Iterable[int]) -> Iterator[Cluster]:
