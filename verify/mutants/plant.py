@@ -1,5 +1,6 @@
 """Makes mutants: with mutmut's operators, and from the hand-written list in catalogue.toml."""
 
+import re
 import tomllib
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -75,6 +76,8 @@ def by_operators(target: Target) -> Iterator[Mutant]:
         for kind, _, operator in mutation_operators:
             for replacement in operator(node) if isinstance(node, kind) else ():
                 mutated = libcst.ensure_type(module.deep_replace(node, replacement), libcst.Module).code
+                if _without_strict(mutated) == _without_strict(source):
+                    continue
                 line, name = _first_difference(source, mutated)
                 yield Mutant(target.file, line, name, mutated, checks, target.equivalent.get(name))
 
@@ -87,6 +90,11 @@ def _mutable_nodes(node: libcst.CSTNode, in_function: bool) -> Iterator[libcst.C
         yield node
     for child in node.children:
         yield from _mutable_nodes(child, in_function or isinstance(node, libcst.FunctionDef))
+
+
+def _without_strict(source: str) -> str:
+    """The `strict` of a `zip` is an assertion too."""
+    return re.sub(r", (strict=\w+)?\)", ")", source)
 
 
 def _first_difference(source: str, mutated: str) -> tuple[int, str]:

@@ -16,8 +16,9 @@ from airfare.protocol.guarding.holds import announce_budgets, raise_holds
 from airfare.protocol.guarding.link import OwnLink, Place
 from airfare.protocol.guarding.plan import UNHINDERED, Own, Ruling, View, plan
 from airfare.protocol.kernel.hop import UNCUT
-from airfare.protocol.linkstate.database import LinkState, urgency_of
+from airfare.protocol.linkstate.database import LinkState
 from airfare.protocol.linkstate.demand import Bidder
+from airfare.protocol.linkstate.facts import urgency_of
 from airfare.protocol.linkstate.groups import groups_around
 from airfare.protocol.linkstate.loads import Group
 from airfare.protocol.policy.advisor import Quote

@@ -12,14 +12,12 @@ from typing import Protocol, cast
 from airfare.protocol.linkstate.adjacency import Adjacency
 from airfare.protocol.linkstate.board import Board
 from airfare.protocol.linkstate.demand import Demand
-from airfare.protocol.linkstate.facts import Export, FactTable, Source, merge, urgency_of
+from airfare.protocol.linkstate.facts import Export, FactTable, Source, merge
 from airfare.protocol.linkstate.neighbours import Neighbours
 from airfare.protocol.linkstate.view import ECHO, View
 from airfare.protocol.transport.feed import Change, Replica, Urgency
 from airfare.protocol.transport.peers import Peer, Peers
 from airfare.protocol.wire import Budget, Capacity, Echo, Entry, Fact, Hearing, Key, Kind, Topic, ends_of, link_of
-
-__all__ = ["LinkState", "urgency_of"]
 
 FACT_KINDS = range(Kind.HEARING, Kind.PRICES + 1)
 

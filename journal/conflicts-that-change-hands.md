@@ -1,0 +1,33 @@
+# Conflicts that change hands
+
+**The problem.** Two links can conflict all the time, but through a different pair of relays every 0.2 s. Then both guards could raise
+before either saw the other. It was a known limit, at 2 of 3,000 runs, after three patches: a list of steady neighbours, rounds that were
+voided when hearing was lost, and a flag so that they were voided only once.
+
+**A sharper test first.** In whole runs the old code failed 1 of 1,500 and my first fix 0 of 1,500, which shows nothing.
+`experiments/changing_hands.py` has both guards ask for the same air at once, and counts the runs in which both commit, whether or not a sender
+would have used it. Each pair hears the other for 0.1 to 0.2 s, a hop takes 0.18 s, and 5% are lost.
+
+| design | both commit, of 3,000 | the slower round: median, longest |
+| --- | --- | --- |
+| voided rounds, as it was (`6a7bc06`, with the newer transport) | 23 | 1.3 s, over 8 s |
+| a lost conflict counts for 2 s more | 73 | 1.0 s, 2.2 s |
+| a read waits up to 2 s for a lost neighbour | 13 | 2.6 s, 3.2 s |
+| both | 7 | 2.6 s, 3.3 s |
+| **both, and the last answer is sent again at each contact** | **0** | 2.0 s, 2.9 s |
+
+**Two wrong guesses.** The first was that a hold-down of the conflict would do by itself. It is worse than what it replaces, for a guard cannot
+hold on to a rival that it has never seen. The second was that waiting would close the rest. In the two failures that I looked into, half of the pairs
+had still not verified each other's epoch after 6 s. A handshake takes a round trip, and the answer was always sent just after
+hearing had gone, so the boards that did get through were not believed. Now a relay sends its last answer again when the radio finds
+the neighbour. Such a trip is not timed, or it would lengthen every timeout.
+
+**What it deleted.** Hearing is one state machine with one timer (`linkstate/adjacency.py`). Voiding, its flag, the time of the last loss
+and the 30 s before a neighbour was steady again are gone, and a read no longer keeps a list of its own. The list of steady neighbours stays.
+Without it, a receiver would stay quiet for 2 s about a rival that its guard can no longer hear, and a fade there would be cut for too late.
+
+**What is left.** This is a measurement and not a proof. A read must give up in the end, or hearing that flickers would stop all starts. A
+round next to a busy neighbour that has just been lost takes up to 2 s longer. The 2 s of a hold-down, with the time that news takes, are
+well within the 6 s that `refusal` and `preemption` look back.
+
+The second and third designs are kept as planted bugs in `verify/mutants/catalogue.toml`.
