@@ -11,7 +11,7 @@ every time: `test_three_links_do_not_all_commit_when_one_guard_has_not_heard_tha
 
 | option | cost | |
 | --- | --- | --- |
-| leave it | none; it takes about eight chosen losses at once | a wrong answer, however rare |
+| leave it | none; it takes many chosen losses at once | a wrong answer, however rare |
 | a relay that turns busy tells everyone, and only then reads | two more hops, 0.3 s, on nearly every start | not built |
 | an answer says how old the neighbour's last read is, and the newcomer reads again if it may have been skipped | a field, a comparison of durations, and a second round across both ends | not built |
 | **read everyone** | 7.36 to 7.55 kbps of control a relay; starts 2.23 s at the median either way | chosen |
