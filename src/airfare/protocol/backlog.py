@@ -15,35 +15,31 @@ class Backlog:
     """Inputs that wait for a later step. The work that one takes is reckoned from its size in bytes."""
 
     def __init__(self) -> None:
-        self._waiting: deque[tuple[int, Callable[[], object]]] = deque()
+        self.waiting: deque[tuple[int, Callable[[], object]]] = deque()
         self._spent = 0  # in this step
         self._ring_by = math.inf
 
-    def __len__(self) -> int:
-        return len(self._waiting)
-
-    @property
-    def has_time(self) -> bool:
-        """May an input be taken at once?"""
-        return not self._waiting and self._spent < STEP_BYTES
-
-    def spend(self, size: int) -> None:
+    def admit(self, size: int) -> bool:
+        """Spends time on an input at once, if this step has any left."""
+        if self.waiting or self._spent >= STEP_BYTES:
+            return False
         self._spent += size
+        return True
 
     def defer(self, size: int, take: Callable[[], object]) -> None:
-        self._waiting.append((size, take))
+        self.waiting.append((size, take))
 
     def end_step(self, now: float) -> bool:
         """Takes as many of the waiting inputs as there is still time for, and says whether alarms may ring.
 
         They wait a little for a backlog to be read, since a guard's plan can take longer than a step's inputs.
         """
-        while self._waiting and self._spent < STEP_BYTES:
-            size, take = self._waiting.popleft()
+        while self.waiting and self._spent < STEP_BYTES:
+            size, take = self.waiting.popleft()
             self._spent += size
             take()
         self._spent = 0
-        if not self._waiting:
+        if not self.waiting:
             self._ring_by = math.inf
             return True
         self._ring_by = min(self._ring_by, now + BACKLOG_FIRST_S)

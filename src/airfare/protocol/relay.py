@@ -64,12 +64,12 @@ class Relay:
 
     def receive(self, now: float, datagram: bytes) -> bool:
         """False for a copy of one that it has had, after which it needs no poll."""
+        if self._roles.peers.is_repeat(datagram):
+            return False
         self._wake(now)
-        if self._backlog.has_time:
-            is_new = self._receive(datagram)
-            self._backlog.spend(len(datagram) if is_new else 0)
-            return is_new
-        if len(self._backlog) < MAX_BACKLOG:
+        if self._backlog.admit(len(datagram)):
+            self._roles.peers.receive(datagram)
+        elif len(self._backlog.waiting) < MAX_BACKLOG:
             self._backlog.defer(len(datagram), partial(self._receive, datagram))
         else:
             self._roles.peers.dropped["overrun"] += 1
@@ -97,7 +97,7 @@ class Relay:
         self._roles.peers.flush()
         if write := self._disk.next_write():
             self._outputs.append(write)
-        self.deadline = now if self._backlog else self._clock.deadline()
+        self.deadline = now if self._backlog.waiting else self._clock.deadline()
         outputs = self._outputs.copy()
         self._outputs.clear()
         return outputs
@@ -139,8 +139,8 @@ class Relay:
             formats={peer.name: peer.newest_format for peer in life.peers if peer.channels and peer.newest_format},
         )
 
-    def _receive(self, datagram: bytes) -> bool:
-        return self._roles.peers.receive(datagram)
+    def _receive(self, datagram: bytes) -> None:
+        self._roles.peers.receive(datagram)
 
     def _request(self, ticket: int, request: Request) -> None:
         self._roles.home.request(ticket, request)
@@ -156,8 +156,11 @@ class Relay:
         One that has verified no neighbour yet has nothing to distrust. That matters because starting afresh is a busy
         home's longest step, and would otherwise look like the next pause.
         """
-        away_s = now - max(self.deadline, self._clock.now)
-        self._clock.now = now
+        clock = self._clock
+        if now == clock.now:
+            return
+        away_s = now - max(self.deadline, clock.now)
+        clock.now = now
         peers = self._roles.peers
         given_up_on = away_s >= SILENCE_S and any(peer.epoch for peer in peers)
         worn_out = peers.transmitter.counter > MAX_COUNTER or len(peers.by_name) > MAX_PEERS

@@ -20,6 +20,7 @@ from airfare.protocol.transport.peers import Peer, Peers
 from airfare.protocol.wire import Budget, Capacity, Echo, Entry, Fact, Hearing, Key, Kind, Topic, ends_of, link_of
 
 FACT_KINDS = range(Kind.HEARING, Kind.PRICES + 1)
+MERGED_KINDS = Kind.CAPACITY, Kind.BUDGET  # of these the most cautious copy counts
 
 
 class BudgetListener(Protocol):
@@ -146,9 +147,9 @@ class LinkState:
             kind = key[0]
             if kind not in FACT_KINDS:
                 continue
-            fact = cast(Fact | None, entry)
+            fact = cast("Fact | None", entry)
             old = self._table.store(source, key, fact)
-            if old == fact:
+            if old == fact or self._is_hearsay(source, key):
                 continue
             self._believe(key)
             self._pass_on(key)
@@ -162,6 +163,14 @@ class LinkState:
         if budget_changed:
             for view in self._views.values():
                 view.echo_new_round()
+
+    def _is_hearsay(self, source: Source, key: Key) -> bool:
+        """Is it a copy of a link's fact that changes nothing, because we go by its guard's own word? Half of all are."""
+        kind, subject, _ = key
+        guard = ends_of(subject)[0]
+        if kind == Kind.HEARING or source.relay == guard:
+            return False
+        return guard == self.tag or (kind not in MERGED_KINDS and (Topic.BOARD, guard) in self._table.copies(key))
 
     def _believe(self, key: Key) -> None:
         """Works out which copy of a fact counts, and tells the guard if that is news."""

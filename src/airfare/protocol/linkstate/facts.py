@@ -95,15 +95,15 @@ def merge(key: Key, copies: Copies) -> Fact | None:
         return None
     kind, subject, _ = key
     if kind == Kind.HEARING:
-        hearings = cast(list[Hearing], list(copies.values()))
+        hearings = cast("list[Hearing]", list(copies.values()))
         return Hearing(subject, hearings[0].name, cautious_hearing(each.hears for each in hearings)[:MAX_HEARD])
     if len(copies) == 1:
         return next(iter(copies.values()))
     if kind == Kind.CAPACITY:
-        capacities = cast(list[Capacity], list(copies.values()))
+        capacities = cast("list[Capacity]", list(copies.values()))
         return Capacity(subject, cautious_capacity(each.kbps for each in capacities), capacities[0].learned)
     if kind == Kind.BUDGET:
-        budgets = cast(list[Budget], list(copies.values()))
+        budgets = cast("list[Budget]", list(copies.values()))
         return Budget(subject, cautious_budget(each.kbps for each in budgets), max(each.round for each in budgets))
     return copies.get(_guards_board(subject)) or copies[min(copies)]
 

@@ -24,6 +24,7 @@ DEFLATED = 1
 
 HEADER = struct.Struct("!BII")
 EPOCH = struct.Struct("!Q")
+LONG_HEADER = struct.Struct("!BIIQ")  # both
 MAC_BYTES = 12
 ROOM = MAX_DATAGRAM - HEADER.size - EPOCH.size - MAC_BYTES  # for a message
 MAX_COUNTER = (1 << 32) - (1 << 20)  # a relay takes a new epoch well before its counter would wrap

@@ -5,7 +5,7 @@ from collections.abc import Collection, Iterator, Sequence
 
 from airfare.protocol.clock import Clock
 from airfare.protocol.ports import Output
-from airfare.protocol.transport.datagram import Dropped, Header, Keyring, Unreadable, header_of
+from airfare.protocol.transport.datagram import HAS_EPOCH, LONG_HEADER, Dropped, Header, Keyring, Unreadable, header_of
 from airfare.protocol.transport.feed import COPIES, FAST_COPIES, Urgency
 from airfare.protocol.transport.handshake import Trust
 from airfare.protocol.transport.message import (
@@ -88,6 +88,8 @@ class Peers:
 
     def flush(self) -> None:
         """Empties the outboxes."""
+        if not self._waiting:
+            return
         if len(self._waiting) > 1:
             self._multicast_alike()
         for peer in self._waiting:
@@ -116,8 +118,20 @@ class Peers:
 
     # Receiving
 
-    def receive(self, datagram: bytes) -> bool:
-        """False for a copy of a datagram that has come already."""
+    def is_repeat(self, datagram: bytes) -> bool:
+        """A quick look, since every other datagram is a copy of one that has come already. Counts it if so."""
+        if len(datagram) < LONG_HEADER.size:
+            return False
+        first, tag, counter, epoch = LONG_HEADER.unpack_from(datagram)
+        peer = self.by_tag.get(tag)
+        if peer is None or not peer.handshake.window.seen(counter):
+            return False
+        if first & HAS_EPOCH and epoch != peer.handshake.epoch:
+            return False
+        self.dropped["repeated"] += 1
+        return True
+
+    def receive(self, datagram: bytes) -> None:
         try:
             header = header_of(datagram)
             peer = self.by_tag.get(header.tag)
@@ -125,15 +139,13 @@ class Peers:
             if not peer or not epoch or header.epoch not in (0, epoch):
                 self._receive_unverified(peer, header, datagram)
             elif peer.handshake.window.seen(header.counter):
-                self.dropped["repeated"] += 1  # as common as not, so not worth an exception
-                return False
+                raise Dropped("repeated")
             else:
                 message = self._open(peer, datagram, epoch)
                 peer.handshake.window.add(header.counter)
                 self._read(peer, header.counter, message)
         except Dropped as reason:
             self.dropped[reason.args[0]] += 1
-        return True
 
     def _open(self, peer: Peer | None, datagram: bytes, epoch: int) -> Message:
         try:
