@@ -88,6 +88,7 @@ LOST_PROBE_LAPSES = 4  # for an urgent probe that is never answered, as at that 
 PATIENCE_PER_LAPSE_S = 0.25  # for each beyond those, before a neighbour is doubted
 MAX_PATIENCE_S = 1.5  # which still stalls a sender within 3 s across 8 hops of real Wi-Fi
 BOARD_OVERLAP = 3  # on fast hops, each datagram of a board repeats the news of this many before it
+CROWD = 4  # when so many neighbours on fast hops are polled at once, their answers wait for their heartbeats
 DEFLATE_BYTES = 100  # a longer message repeats its links and groups enough to be worth the 20 microseconds
 
 # Guards

@@ -12,7 +12,7 @@ from airfare.protocol.ports import NextHop, Output, Survey
 from airfare.protocol.sessions.home import Home
 from airfare.protocol.transport.feed import Change, Urgency
 from airfare.protocol.transport.lane import Lane
-from airfare.protocol.transport.message import Ack, Heads
+from airfare.protocol.transport.message import Ack, Heads, Poll
 from airfare.protocol.transport.peers import Peer, Peers
 from airfare.protocol.wire import Kind, Topic
 
@@ -126,6 +126,10 @@ class Roles:
         for channel, head in heads:
             if (guard := self.guards.get(channel)) and peer in guard.linkstate.neighbours.adjacencies:
                 guard.linkstate.neighbours.on_head(peer, head, counter, answered)
+
+    def answer_on_board(self, peer: Peer, poll: Poll) -> bool:
+        guard = None if poll.board is None else self.guards.get(poll.board)
+        return guard is not None and guard.linkstate.board.answer(peer, poll)
 
     def on_gap(self, peer: Peer, ack: Ack) -> None:
         if guard := self.guards.get(ack.channel):

@@ -62,6 +62,17 @@ def test_a_neighbour_that_the_radio_finds_is_in_doubt_until_it_speaks():
     assert peer.liveness.state is State.ALIVE
 
 
+def test_a_dead_neighbour_is_forgotten_and_stays_so_although_the_radio_keeps_finding_it():
+    pair = met()
+    peer, forgotten = pair.peer_of("a"), []
+    pair.delays = lambda sender: []
+    for step in range(20):
+        peer.tune(CHANNEL if step % 2 else frozenset())
+        pair.run(0.6)
+        forgotten.append(peer.forgotten)
+    assert forgotten == [False] * 3 + [True] * 17
+
+
 @pytest.mark.parametrize("hop_s", [0.001, 0.15, HOP_S])
 def test_timeouts_are_the_promised_ones_on_hops_that_are_fast_enough(hop_s):
     assert met(hop_s).ends["a"].hop_s == HOP_S

@@ -12,7 +12,7 @@ from airfare.protocol.transport.message import FORMAT, Ack, Delta, Message, Mult
 from airfare.protocol.wire import Capacity, Gone, Topic, encode
 from tests.protocol.meshes import epoch_of, mesh, start
 
-GOLDEN = "0a00000001000000030000000000000002930791922409939501020005c3930203c29403080402ad6cd8eec547fe33eb31d1f8"
+GOLDEN = "0a00000001000000030000000000000002930791922409939501020005c3940203c2c095030804c20255cde12a15dc83c2691ca98a"
 
 
 def test_the_layout_of_a_datagram_has_not_changed():

@@ -8,9 +8,9 @@ datagram repeats the last few.
 import math
 
 from airfare.protocol.clock import Alarm
-from airfare.protocol.constants import BEAT_S
+from airfare.protocol.constants import BEAT_S, BOARD_OVERLAP
 from airfare.protocol.transport.feed import DELAY_S, Feed, Urgency
-from airfare.protocol.transport.message import Delta
+from airfare.protocol.transport.message import Delta, Poll, Pong
 from airfare.protocol.transport.peer import mostly_fast
 from airfare.protocol.transport.peers import Peer, Peers
 from airfare.protocol.wire import Topic
@@ -26,6 +26,7 @@ class Board:
         self._peers = peers
         self._channel = channel
         self._gaps: dict[Peer, int] = {}  # how far each has the board, of those that wait for a repair
+        self._answers: dict[Peer, tuple[Pong, int]] = {}  # each with the broadcasts that it is still to ride on
         self._next_repair_at = -math.inf
         self._repair_alarm = Alarm(peers.clock, self._repair)
         self._send_alarm = Alarm(peers.clock, self._send)
@@ -67,6 +68,15 @@ class Board:
         else:
             self.on_gap(peer, 0)
 
+    def answer(self, peer: Peer, poll: Poll) -> bool:
+        """Answers a subscriber's poll in the next few broadcasts. A read by each of n neighbours then costs n polls,
+        and not n squared answers.
+        """
+        if not (self.busy and peer in self.subscribers):
+            return False
+        self._answers[peer] = Pong(peer.epoch, poll.number, on_board=True), BOARD_OVERLAP
+        return True
+
     def on_gap(self, peer: Peer, have: int) -> None:
         self._gaps[peer] = have
         self._repair_alarm.by(max(self._peers.clock.now, self._next_repair_at))
@@ -96,4 +106,6 @@ class Board:
     def _send_to_all(self, deltas: list[Delta], urgency: Urgency) -> None:
         """A delta says by itself where the board stands."""
         heads = () if deltas else ((self._channel, self.head),)
-        self._peers.send(self.subscribers, heads, deltas, urgency)
+        pongs = [pong for pong, _ in self._answers.values()]
+        self._answers = {peer: (pong, rides - 1) for peer, (pong, rides) in self._answers.items() if rides > 1}
+        self._peers.send(self.subscribers, heads, [*deltas, *pongs], urgency)

@@ -165,7 +165,7 @@ class LinkState:
                 view.echo_new_round()
 
     def _is_hearsay(self, source: Source, key: Key) -> bool:
-        """Is it a copy of a link's fact that changes nothing, because we go by its guard's own word? Half of all are."""
+        """Is it a copy of a link's fact that changes nothing, because we go by its guard's own word?"""
         kind, subject, _ = key
         guard = ends_of(subject)[0]
         if kind == Kind.HEARING or source.relay == guard:

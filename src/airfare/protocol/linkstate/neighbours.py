@@ -32,7 +32,7 @@ class Listener(Protocol):
 class Neighbours:
     def __init__(self, peers: Peers, channel: int, board: Board, listener: Listener) -> None:
         self.adjacencies: dict[Peer, Adjacency] = {}
-        self.reader = Reader(peers, self.adjacencies.values())
+        self.reader = Reader(peers, channel, self.adjacencies.values())
         self._peers = peers
         self._channel = channel
         self._board = board

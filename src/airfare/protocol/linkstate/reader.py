@@ -5,9 +5,11 @@ from collections.abc import Callable, Collection
 from dataclasses import dataclass
 
 from airfare.protocol.clock import Alarm
+from airfare.protocol.constants import CROWD
 from airfare.protocol.kernel import read as kernel
 from airfare.protocol.linkstate.adjacency import Adjacency
 from airfare.protocol.transport.feed import Urgency
+from airfare.protocol.transport.peer import mostly_fast
 from airfare.protocol.transport.peers import Peer, Peers
 
 
@@ -19,9 +21,10 @@ class Read:
 
 
 class Reader:
-    def __init__(self, peers: Peers, adjacencies: Collection[Adjacency]) -> None:
+    def __init__(self, peers: Peers, channel: int, adjacencies: Collection[Adjacency]) -> None:
         """`adjacencies` is a live view."""
         self._peers = peers
+        self._channel = channel
         self._adjacencies = adjacencies
         self._reads: deque[Read] = deque()  # oldest first, which is the order in which they end
         self._to_poll: dict[Peer, None] = {}
@@ -86,6 +89,8 @@ class Reader:
         polled = [peer for peer in self._to_poll if peer.alive]
         self._to_poll.clear()
         if polled:
-            peers.send(polled, peers.listener.busy_heads(), [peers.poll()], Urgency.PROMPT)
+            can_wait = len(polled) >= CROWD and mostly_fast(polled)  # a beat takes no longer than a promised round trip
+            poll = peers.poll(self._channel if can_wait else None)
+            peers.send(polled, peers.listener.busy_heads(), [poll], Urgency.PROMPT)
         for peer in polled:
             peer.expect()

@@ -1,17 +1,19 @@
 """The failure detector for one neighbour.
 
-    state      meaning                                       heard   radio finds it   radio loses it   timeout
-    ALIVE      it owes us nothing, or is not overdue         ALIVE   ALIVE            SILENT           OVERDUE
-    OVERDUE    we probe it, and tell nobody yet              ALIVE   OVERDUE          SILENT           LATE
-    LATE       homes doubt the paths through it              ALIVE   LATE             SILENT           SILENT
-    SILENT     it counts as gone, but its air stays taken    ALIVE   LATE             SILENT           FORGOTTEN
-    FORGOTTEN  its senders must have stalled by now          ALIVE   LATE             FORGOTTEN        -
+    state      meaning                                       radio finds it   radio loses it   timeout
+    ALIVE      it owes us nothing, or is not overdue         -                SILENT           OVERDUE
+    OVERDUE    we probe it, and tell nobody yet              -                SILENT           LATE
+    LATE       homes doubt the paths through it              LATE             SILENT           SILENT
+    SILENT     it counts as gone, but its air stays taken    LATE             -                FORGOTTEN
+    FORGOTTEN  its senders must have stalled by now          FOUND            -                -
+    FOUND      we talk to it, but believe nothing old        FOUND            FORGOTTEN        FORGOTTEN
+
+Any new datagram from it leads to ALIVE, and nothing else does, because the radio also finds a relay that is dead. For
+the same reason the time to forget runs from its first silence, and takes it from LATE to FOUND if need be. It is probed
+in every other state, as long as the radio hears it.
 
 At the promised delay and loss there is no time to spare, and OVERDUE takes none. It lasts for what a fast hop saves,
 and longer in bad air (see `patience`).
-
-A neighbour that the radio finds is only LATE, because the radio also finds one whose relay is dead. A neighbour is
-probed in every state but ALIVE, as long as the radio hears it.
 """
 
 import math
@@ -35,10 +37,12 @@ class State(Enum):
     LATE = auto()
     SILENT = auto()
     FORGOTTEN = auto()
+    FOUND = auto()
 
 
 TRUSTED = State.ALIVE, State.OVERDUE
 GONE = State.SILENT, State.FORGOTTEN
+VOID = State.FORGOTTEN, State.FOUND  # what it last told us counts for nothing
 
 
 class Watched(Protocol):
@@ -65,7 +69,7 @@ class Liveness:
         self._grace_s = 0.0  # how long OVERDUE lasts this time
         self._clock, self._trips, self._peer, self._changed = clock, trips, peer, changed
         self._watch_alarm = Alarm(clock, self._watch)
-        self._forget_alarm = Alarm(clock, lambda: self._enter(State.FORGOTTEN))
+        self._forget_alarm = Alarm(clock, lambda: self._enter(State.FOUND if self.alive else State.FORGOTTEN))
 
     @property
     def alive(self) -> bool:
@@ -93,7 +97,7 @@ class Liveness:
         if in_range:
             self.on_found()
         elif self.alive:
-            self._enter(State.SILENT)
+            self._give_up()
 
     def on_found(self) -> None:
         """The radio has found it, or says that it is back in reach. It gets a whole timeout in which to speak."""
@@ -102,16 +106,20 @@ class Liveness:
             return
         self.due_at = self._clock.now + self._trips.timing.probe_s
         self._grace_s = 0.0
-        if self.state is not State.LATE:
-            self._enter(State.LATE)
+        self._enter(State.FOUND if self.state in VOID else State.LATE)
         self._watch()
 
+    def _give_up(self) -> None:
+        self._enter(State.FORGOTTEN if self.state in VOID else State.SILENT)
+
     def _enter(self, state: State) -> None:
+        if state is self.state:
+            return
         left, self.state = self.state, state
         if state is State.SILENT:
             self.patience.on_outage()
             self._forget_alarm.within(self._trips.timing.linger_s)
-        else:
+        elif state is State.ALIVE:
             self._forget_alarm.cancel()
         self._changed(left)
 
@@ -128,8 +136,8 @@ class Liveness:
         if self.state is State.OVERDUE and now >= late_at:
             self._enter(State.LATE)
         silent_at = late_at + timing.silence_s - timing.probe_s
-        if self.state is State.LATE and now >= silent_at:
-            self._enter(State.SILENT)
+        if self.state in (State.LATE, State.FOUND) and now >= silent_at:
+            self._give_up()
 
         if self.state is State.ALIVE:
             self._watch_alarm.by(self.due_at)

@@ -50,11 +50,13 @@ class Poll(Value, frozen=True, tag=2):
 
     number: Count
     urgent: bool = False  # there is no time to ask again, so the answer needs as many copies as the poll had
+    board: int | None = None  # the channel of a board whose next broadcasts may bring the answer
 
 
 class Pong(Value, frozen=True, tag=3):
     epoch: Count  # of the relay that polled
     number: Count
+    on_board: bool = False  # it waited for a broadcast, so it times no round trip
     newest_format: Count = FORMAT  # that the sender reads; a later version must write to it in no newer one
 
 

@@ -10,7 +10,7 @@ from airfare.protocol.ports import Link
 from airfare.protocol.transport.feed import Change, Urgency
 from airfare.protocol.transport.handshake import Handshake
 from airfare.protocol.transport.lane import Lane
-from airfare.protocol.transport.liveness import GONE, TRUSTED, Liveness, State
+from airfare.protocol.transport.liveness import GONE, TRUSTED, VOID, Liveness, State
 from airfare.protocol.transport.message import Ack, Heads, Part, Poll, Pong
 from airfare.protocol.transport.outbox import Outbox
 from airfare.protocol.transport.timing import RoundTrips, Timing
@@ -37,6 +37,9 @@ class Listener(Protocol):
 
     def on_heads(self, peer: "Peer", heads: Heads, counter: int, answered: int) -> None:
         """Its datagram `counter` says where its boards stand, in answer to our poll `answered` unless that is 0."""
+
+    def answer_on_board(self, peer: "Peer", poll: Poll) -> bool:
+        """Has the answer ride on the board that the poll names. False if there is none that goes to this neighbour."""
 
     def on_gap(self, peer: "Peer", ack: Ack) -> None:
         """It has missed part of one of our boards."""
@@ -89,7 +92,7 @@ class Peer:
     @property
     def forgotten(self) -> bool:
         """It has been gone for so long that its senders must have stalled."""
-        return self.liveness.state is State.FORGOTTEN
+        return self.liveness.state in VOID
 
     @property
     def linked(self) -> bool:
@@ -199,10 +202,9 @@ class Peer:
 
     def _on_liveness(self, left: State) -> None:
         entered = self.liveness.state
-        came_back = self.alive and left in GONE
-        if came_back:
+        if left in GONE and entered not in GONE:
             self.resend(Urgency.URGENT)
-        if came_back or not self.alive:
+        if (left in GONE, left in VOID) != (entered in GONE, entered in VOID):
             self._listener.on_reach(self)
         if (left in TRUSTED) != (entered in TRUSTED):
             self._listener.on_late(self)

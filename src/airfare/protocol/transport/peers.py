@@ -57,8 +57,8 @@ class Peers:
     def polls(self) -> int:
         return self.transmitter.polls
 
-    def poll(self) -> Poll:
-        return self.transmitter.poll()
+    def poll(self, board: int | None = None) -> Poll:
+        return self.transmitter.poll(board=board)
 
     def meet(self, name: str) -> Peer:
         if name not in self.by_name:
@@ -163,7 +163,8 @@ class Peers:
         if message is None:  # it left out its epoch, which only our last life knew
             peer.challenge()
             raise Dropped("unverified")
-        if peer.handshake.is_proof(self._answered(message)):
+        pongs = [part for part in message.parts if isinstance(part, Pong) and part.epoch == self.epoch]
+        if any(peer.handshake.is_proof(pong.number) for pong in pongs):
             self._verify(peer, header, message)
             return
         if peer.handshake.on_other_epoch(header, message):
@@ -190,10 +191,13 @@ class Peers:
         for_us = message.to == address_of(self.epoch)
         if for_us:
             peer.handshake.on_addressed()
+        answered = 0
         for part in message.parts:
             self._read_part(peer, part, for_us)
-        # A pong is a read only if its sender had verified us, and so took note that we are busy.
-        self.listener.on_heads(peer, message.all_heads(), counter, self._answered(message) if for_us else 0)
+            # A pong is a read only if its sender had verified us, and so took note that we are busy.
+            if isinstance(part, Pong) and part.epoch == self.epoch and (for_us or part.on_board):
+                answered = max(answered, part.number)
+        self.listener.on_heads(peer, message.all_heads(), counter, answered)
         if counter >= peer.handshake.window.top:  # one that was overtaken is no sign of life
             peer.heard()
 
@@ -208,14 +212,21 @@ class Peers:
             case Multicast() if delta := part.delta_for(address_of(self.epoch)):
                 self._apply(peer, delta)
             case Poll():
-                peer.answer(Pong(peer.epoch, part.number), Urgency.URGENT if part.urgent else Urgency.PROMPT)
-            case Pong() if part.epoch == self.epoch:
+                self._on_poll(peer, part)
+            case Pong() if part.epoch == self.epoch and not part.on_board:
                 self._on_pong(peer, part)
 
     def _apply(self, peer: Peer, delta: Delta) -> None:
         if len(peer.lanes) < MAX_LANES or (delta.topic, delta.channel) in peer.lanes:
             lane = peer.lane(delta.topic, delta.channel)
             self.listener.on_changes(peer, lane, lane.on_delta(delta))
+
+    def _on_poll(self, peer: Peer, poll: Poll) -> None:
+        if poll.board is not None and not peer.trips.fast:
+            peer.probe()  # it finds its hops fast, so our measure may be old
+        elif self.listener.answer_on_board(peer, poll):
+            return
+        peer.answer(Pong(peer.epoch, poll.number), Urgency.URGENT if poll.urgent else Urgency.PROMPT)
 
     def _on_pong(self, peer: Peer, pong: Pong) -> None:
         peer.newest_format = pong.newest_format
@@ -226,14 +237,6 @@ class Peers:
         if peer.timing is not before:
             timings = (each.timing for each in self if each is peer or each.alive)
             self.timing = max(timings, key=lambda timing: timing.hop_s)
-
-    def _answered(self, message: Message) -> int:
-        """The latest of our polls that a message answers, or 0."""
-        answered = 0
-        for part in message.parts:
-            if isinstance(part, Pong) and part.epoch == self.epoch:
-                answered = max(answered, part.number)
-        return answered
 
 
 def _concerns_boards(part: Part) -> bool:

@@ -18,9 +18,9 @@ class Transmitter:
         self.polls = 0  # the number of the last poll
         self._tag, self._epoch, self._clock, self._outputs = tag, epoch, clock, outputs
 
-    def poll(self, urgent: bool = False) -> Poll:
+    def poll(self, urgent: bool = False, board: int | None = None) -> Poll:
         self.polls += 1
-        return Poll(self.polls, urgent)
+        return Poll(self.polls, urgent, board)
 
     def send(self, to: tuple[str, ...], bodies: Iterable[bytes], copies: int, with_epoch: bool) -> None:
         sends = []
