@@ -10,7 +10,7 @@ from airfare.radio.capacity.estimator import Estimator
 from airfare.radio.capacity.health import Strain
 from airfare.radio.capacity.probes import PURPOSE_OF_PROBE, PURPOSE_OF_RECEIPT, Probe, Prober, Receipt
 from airfare.radio.capacity.readings import Counters, Meter, Reading
-from airfare.radio.discovery import Discovery, Neighbour, Self
+from airfare.radio.discovery import Discovery, Neighbour, Self, Strains
 from airfare.radio.frames import Frame, Kind, seal, unseal
 
 TICK_S = 0.1
@@ -21,6 +21,7 @@ SETTLE_S = 2.5
 PROBE_MARK = MARKS[-1]
 RECEIPT_MARK = MARKS[0]  # best effort is retried for longer than voice, which hidden senders often drown
 NONCE_BYTES = 4
+FRESH_S, STALE_S = 0.7, 5.0
 IDLE = Reading(delay_s=0, delivered=0, lost=0)
 
 
@@ -46,7 +47,7 @@ class Neighbourhood:
     def look_around(self, now: float, says: Self | None) -> list[Frame]:
         """Returns a beacon if one is due. An interface that is missing has nothing to say."""
         self.neighbours = self.discovery.neighbours(now)
-        own, heard = self._own_strain(), self._heard_strain()
+        own, heard = self._own_strain(), self._told(now)[0]
         worst = max(own, heard)
         if worst is Strain.CONGESTED and self._announced is not worst:
             self.discovery.hurry()
@@ -87,8 +88,7 @@ class Neighbourhood:
         for table in self.estimators, self._meters, self._probers:
             for gone in table.keys() - self.neighbours.keys():
                 del table[gone]
-        relayed = max((each.strains[1] for each in self.neighbours.values()), default=Strain.SLACK)
-        nearby = max(self._own_strain(), self._heard_strain(), relayed)
+        nearby = max(self._own_strain(), *self._told(now))
         for name in names:
             if name not in self.estimators:
                 self.estimators[name] = self._make_estimator(now, claims[name])
@@ -101,7 +101,7 @@ class Neighbourhood:
     @property
     def demoting(self) -> bool:
         """Whether upper layers should leave this interface under their `DEMOTED_MARKS`."""
-        return any(estimator.health.overflowing for estimator in self.estimators.values())
+        return any(estimator.health.backed_up for estimator in self.estimators.values())
 
     def link(self, name: str, channel: int) -> Link | None:
         """None until the neighbour has been found and its link guessed at."""
@@ -123,6 +123,21 @@ class Neighbourhood:
     def _own_strain(self) -> Strain:
         return max((estimator.strain for estimator in self.estimators.values()), default=Strain.SLACK)
 
-    def _heard_strain(self) -> Strain:
-        """Passing it on reaches the senders that are hidden from the strained link's own."""
-        return max((each.strains[0] for each in self.neighbours.values()), default=Strain.SLACK)
+    def _told(self, now: float) -> Strains:
+        """The worst that neighbours say of their own links, and of their neighbours'.
+
+        We pass on the first, which so reaches the senders that are hidden from the strained link's own.
+        """
+        own = heard = Strain.SLACK
+        for neighbour in self.neighbours.values():
+            credible = _credible(now - neighbour.heard_at)
+            own = max(own, min(neighbour.strains[0], credible))
+            heard = max(heard, min(neighbour.strains[1], credible))
+        return own, heard
+
+
+def _credible(age_s: float) -> Strain:
+    """The most that a beacon of this age can prove. Many are lost, and old congestion is no reason for a new cut."""
+    if age_s < FRESH_S:
+        return Strain.CONGESTED
+    return Strain.FULL if age_s < STALE_S else Strain.SLACK

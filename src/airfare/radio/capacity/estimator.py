@@ -18,19 +18,21 @@ FIRST_SHARE = 0.74  # most meshes are clean up to about this much of what their 
 LEAST_SHARE, MOST_SHARE = 0.05, 1.0
 LEAST_CHANGE = 0.025  # a smaller one is not worth the control traffic
 
-CUTS = (0.92, 0.85, 0.65)  # as factors. While a queue goes on overflowing, each is deeper than the last
-FULL_QUEUE_S = 0.45
+FIRST_CUT = 0.92  # as a factor
+SECOND_CUT = 0.88  # for a queue that goes on overflowing
+FADE_CUT = 0.65  # for one that is far over its capacity
 CUT_TAKES_S = 0.6  # to reach the senders and show in the queue
 STANDING_CUT_GAP_S = 2.0  # for a queue that is long but not overflowing
 DRAINING = 0.8  # a queue that has shrunk by this factor since the last cut needs no other yet
 MAKE_WAY = 0.94  # the cut for another link's queue
 MAKE_WAY_GAP_S = 3.0
+CROWDED_LOAD = 0.7  # in an emptier group, that cut would free no air
 
 BASE_LOAD = 0.9  # the highest to which caution may take a group's base layers
 REAL_LOSS = 0.03
 HELP_S = 2.5  # for the links around to make way, before a link that loses packets preempts base layers
 
-BINDING_LOAD = 0.7  # in an emptier group, more capacity would go unused and so untested
+BINDING_LOAD = 0.8  # in an emptier group, more capacity would go unused and so untested
 FIRST_RAISE, LARGEST_RAISE = 0.06, 0.2
 RAISE_GAP_S = 3.0  # of slack all around. It takes about that long for a raise to be used in full
 SAFE = 0.95  # of a share that was too much. The cuts go deeper, to drain the queue, and then the link returns to this
@@ -66,6 +68,8 @@ class Estimator:
     def update(self, now: float, reading: Reading, use: LinkUse | None, nearby: Strain) -> None:
         """`use` is None while the link carries no stream. `nearby` is the worst that is known of the links around."""
         self.health.take(now, reading)
+        if self.guess.fell_at == now:  # that is a cut too, and the queue has yet to feel it
+            self._cut_at, self._cuts_in_a_row = now + CUT_TAKES_S, 0
         if now < self._cut_at + CUT_TAKES_S:
             self.health.forget_losses()
         # After a cut the air is slack for a while, but that air is owed to the links that gave it up.
@@ -106,20 +110,18 @@ class Estimator:
         if floor > wanted:
             self._floored_since = min(self._floored_since, now)
         if now >= self._floored_since + HELP_S and health.loss > REAL_LOSS:
-            wanted, floor, self._floored_since = self.share * CUTS[1], LEAST_SHARE, math.inf
+            wanted, floor, self._floored_since = self.share * SECOND_CUT, LEAST_SHARE, math.inf
         if self._cut(now, max(wanted, floor)):
             self._cuts_in_a_row += 1
 
     def _depth(self) -> float:
-        """A queue that stays full after a cut is far over its capacity, as in a fade."""
-        if not self.health.urgent:
-            return CUTS[0]
-        full = self._cuts_in_a_row and self.health.delay_s > FULL_QUEUE_S
-        return CUTS[-1 if full else min(self._cuts_in_a_row, len(CUTS) - 1)]
+        if not (self.health.urgent and self._cuts_in_a_row):
+            return FIRST_CUT
+        return FADE_CUT if self.health.swamped else SECOND_CUT
 
     def _make_way(self, now: float, use: LinkUse) -> None:
         has_layers_to_give = use.held_kbps > use.base_kbps
-        if has_layers_to_give and use.load >= BINDING_LOAD and now >= self._cut_at + MAKE_WAY_GAP_S:
+        if has_layers_to_give and use.load >= CROWDED_LOAD and now >= self._cut_at + MAKE_WAY_GAP_S:
             self._cut(now, max(self.share * MAKE_WAY, self._floor(use)))
 
     def _floor(self, use: LinkUse) -> float:
@@ -144,11 +146,12 @@ class Estimator:
         return self.share < self._too_much * SAFE * (1 - LEAST_CHANGE) < math.inf
 
     def _may_climb(self, use: LinkUse, nearby: Strain) -> bool:
+        binding = max(use.load, use.base_load) >= BINDING_LOAD
         if use.base_load > BASE_LOAD:
             bearable = Strain.FULL  # room for base layers comes before the comfort of a short queue
         else:
             bearable = Strain.EASY if self._returning or self.share < FIRST_SHARE * SAFE else Strain.SLACK
-        return max(self.strain, nearby) <= bearable and max(use.load, use.base_load) >= BINDING_LOAD
+        return max(self.strain, nearby) <= bearable and (binding or self._returning)
 
     def _climb(self, now: float, use: LinkUse) -> None:
         """Quickly to just under the share that was too much, and past it only after a long wait."""

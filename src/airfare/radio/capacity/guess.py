@@ -1,5 +1,6 @@
 """What a link would carry with the air to itself, as far as its driver or its operator knows."""
 
+import math
 from collections import deque
 
 BITRATE_SHARE = 0.92  # of the modulation's rate, the most that is left for payload
@@ -13,6 +14,7 @@ class Guess:
 
     def __init__(self, kbps: float) -> None:
         self.kbps = kbps
+        self.fell_at = -math.inf
         self._figures: deque[tuple[float, float]] = deque()
 
     def follow(self, now: float, claimed_kbps: float, bitrate_kbps: float) -> None:
@@ -24,6 +26,6 @@ class Guess:
         figures = sorted(kbps for _, kbps in self._figures)
         usual = figures[len(figures) // 3]
         if highest_lately * NEWS < self.kbps:
-            self.kbps = highest_lately
+            self.kbps, self.fell_at = highest_lately, now
         elif min(usual, highest_lately) > self.kbps * NEWS or figures[0] == figures[-1]:
             self.kbps = usual

@@ -10,6 +10,9 @@ SLACK_S = 0.010  # a shorter wait shows that there is air to spare
 EASY_S = 0.025  # ... and this one, that there is a little
 LONG_S = 0.080  # a longer one must not last
 URGENT_S = 0.200  # and this one is acted on at once, since radios drop what has waited about 0.5 s
+BACKED_UP_S = 0.100
+FULL_S = 0.400
+HEAVY_LOSS = 0.15
 LASTING_S = 0.25
 QUICK_MEMORY_S, SLOW_MEMORY_S = 0.2, 1.0
 BEARABLE_LOSS = 0.002
@@ -26,10 +29,12 @@ class Strain(IntEnum):
 
 class Health:
     def __init__(self, now: float) -> None:
+        self.backed_up = False  # by the last reading alone, since base layers must not wait for an average
         self.delay_s = 0.0
         self.usual_delay_s = 0.0
         self._overflowing_since = math.inf
         self._delivered = self._lost = 0.0
+        self._counted = False
         self._read_at = now
 
     @property
@@ -43,9 +48,9 @@ class Health:
         return self.delay_s > URGENT_S and self._read_at >= self._overflowing_since + LASTING_S
 
     @property
-    def overflowing(self) -> bool:
-        """From when the queue is on its way to dropping packets, until it is short again."""
-        return self._overflowing_since < math.inf
+    def swamped(self) -> bool:
+        """Probes are too few to measure loss quickly, so without counters a full queue has to be proof enough."""
+        return self.loss > HEAVY_LOSS or (not self._counted and self.delay_s > FULL_S)
 
     @property
     def strain(self) -> Strain:
@@ -60,6 +65,8 @@ class Health:
         seconds, self._read_at = now - self._read_at, now
         if seconds <= 0:
             return
+        self._counted = reading.bitrate_kbps > 0
+        self.backed_up = reading.delay_s > (BACKED_UP_S / 2 if self.backed_up else BACKED_UP_S)
         self.delay_s += (reading.delay_s - self.delay_s) * weight(seconds, QUICK_MEMORY_S)
         self.usual_delay_s += (min(reading.delay_s, URGENT_S) - self.usual_delay_s) * weight(seconds, SLOW_MEMORY_S)
         if self.delay_s > URGENT_S:
