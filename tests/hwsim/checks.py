@@ -29,7 +29,7 @@ KERNEL = tuple(int(part) for part in re.findall(r"\d+", platform.release())[:2])
 SHOWS_QUEUES = KERNEL >= (6, 2)  # before that, hwsim's queues are out of mac80211's sight
 BEST_EFFORT, BACKGROUND, VOICE = 0, 1, (6, 7)
 LADDER = [[50, 55], [100, 70], [200, 82]]  # an emulated processor forwards little
-PATIENCE_S = 240
+PATIENCE_S = 90
 RELAY_TOML = """
 name = "r{number}"
 key_file = "../mesh.key"
@@ -199,13 +199,21 @@ def test_upper_layers_are_background_on_a_congested_hop_and_on_no_other(chain, t
         asyncio.run(Demoter([]).remove())
 
 
-def test_real_relays_learn_their_links_and_hold_a_stream_to_its_grant(chain, traffic, tmp_path):
-    first, _, last = chain
+@pytest.fixture
+def relays(chain, tmp_path):
+    """Their logs are shown if the test fails."""
     (tmp_path / "mesh.key").write_text(os.urandom(32).hex())
     (tmp_path / "mesh.key").chmod(0o600)
     for station in chain:
         station.start_relay(tmp_path / station.interface)
-    wait(lambda: all(station.ask("/healthz") for station in chain), "the relays to be ready")
+    yield chain
+    for log in sorted(tmp_path.glob("*/relay.log")):
+        print(log.read_text())
+
+
+def test_real_relays_learn_their_links_and_hold_a_stream_to_its_grant(relays, traffic):
+    first, _, last = relays
+    wait(lambda: all(station.ask("/healthz") for station in relays), "the relays to be ready")
 
     def granted_kbps():
         return json.loads(first.ask("/v1/streams/news") or "{}").get("grant", {}).get("kbps")

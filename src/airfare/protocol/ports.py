@@ -25,6 +25,7 @@ class LinkUse(Struct, frozen=True):
     base_kbps: float  # of the admitted streams, whether they run or not
     load: float  # of its fullest group
     base_load: float  # likewise, of those base layers alone
+    admitting: bool = False  # a start is being decided in one of its groups
 
 
 class Survey(Struct, frozen=True):

@@ -82,7 +82,7 @@ def test_it_makes_way_for_a_congested_neighbour_but_not_with_its_base_layers():
     hop = Hop(CLAIM, base_kbps=20_000)
     hop.nearby = Strain.CONGESTED
     hop.run(120)
-    assert 0.85 < hop.base_kbps / hop.estimator.kbps <= 0.9
+    assert 0.8 < hop.base_kbps / hop.estimator.kbps <= 0.85
 
 
 def test_it_does_not_climb_into_air_that_a_neighbour_needs():

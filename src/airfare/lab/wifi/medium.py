@@ -16,7 +16,7 @@ from airfare.radio.capacity.readings import Counters
 from airfare.radio.frames import HEADER_BYTES, Frame
 
 EVERYONE = -1
-LONGEST_FLIGHT_S = 5.0  # far longer than ns-3 keeps a frame queued
+LONGEST_FLIGHT_S = 5.0  # a receiver may hold a frame for longer, to put it in order, but then it counts as lost
 
 _Value = TypeVar("_Value")
 
@@ -95,7 +95,8 @@ class Medium:
 
     def run_until(self, end: float) -> list[tuple[float, Antenna, Flight]]:
         """Returns the frames that arrive meanwhile: when, and where."""
-        return [(t, self.antennas[radio], self._flights[number]) for t, radio, number in self._ns3.ask("run", end)]
+        arrivals = self._ns3.ask("run", end)
+        return [(t, self.antennas[radio], self._flights[n]) for t, radio, n in arrivals if n in self._flights]
 
     def forget_flights(self, now: float) -> None:
         self._flights = {n: flight for n, flight in self._flights.items() if flight.sent_at > now - LONGEST_FLIGHT_S}

@@ -28,7 +28,7 @@ MAKE_WAY = 0.94  # the cut for another link's queue
 MAKE_WAY_GAP_S = 3.0
 CROWDED_LOAD = 0.7  # in an emptier group, that cut would free no air
 
-BASE_LOAD = 0.9  # the highest to which caution may take a group's base layers
+BASE_LOAD = 0.85  # the highest to which caution may take a group's base layers. It leaves room for a start
 REAL_LOSS = 0.03
 HELP_S = 2.5  # for the links around to make way, before a link that loses packets preempts base layers
 
@@ -125,7 +125,12 @@ class Estimator:
             self._cut(now, max(self.share * MAKE_WAY, self._floor(use)))
 
     def _floor(self, use: LinkUse) -> float:
-        """The share at which base layers still fit, whether this link is the only one to cut or they all do."""
+        """The share at which base layers still fit, whether this link is the only one to cut or they all do.
+
+        A start's base layer is not counted yet, and its control traffic lengthens queues for a moment.
+        """
+        if use.admitting:
+            return self.share
         return max(self.share * use.base_load / BASE_LOAD, LEAST_SHARE)
 
     def _cut(self, now: float, share: float) -> bool:
