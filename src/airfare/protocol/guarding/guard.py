@@ -108,7 +108,7 @@ class Guard:
         for link in self._links.values():
             if loads := [group.load for group in link.groups]:
                 load, base_load = max(each.kept for each in loads), max(each.seats for each in loads)
-                admitting = any(each.applicants for each in loads)
+                admitting = any(each.applying > 0 for each in loads)
                 yield link.peer.name, LinkUse(link.held, link.facts.totals.seats, load, base_load, admitting)
 
     # When to plan

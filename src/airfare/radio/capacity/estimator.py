@@ -51,7 +51,7 @@ class Estimator:
         self.share = FIRST_SHARE
         self.strain = Strain.SLACK  # as the links around are told
         self._used_at = now
-        self._cut_at = -math.inf
+        self._cut_at = self._cut_into_bases_at = -math.inf
         self._delay_at_cut_s = 0.0
         self._cuts_in_a_row = 0
         self._floored_since = math.inf  # congested, with only base layers left to give up
@@ -85,7 +85,7 @@ class Estimator:
             self._relieve(now, use)
         elif nearby is Strain.CONGESTED:
             self._make_way(now, use)
-        if self._may_climb(use, nearby):
+        if self._may_climb(now, use, nearby):
             self._climb(now, use)
         else:
             self._slack_since = now
@@ -110,7 +110,8 @@ class Estimator:
         if floor > wanted:
             self._floored_since = min(self._floored_since, now)
         if now >= self._floored_since + HELP_S and health.loss > REAL_LOSS:
-            wanted, floor, self._floored_since = self.share * SECOND_CUT, LEAST_SHARE, math.inf
+            self._cut_into_bases_at, floor = now, LEAST_SHARE
+            wanted = self.share * FIRST_CUT if _has_upper_layers(use) else wanted
         if self._cut(now, max(wanted, floor)):
             self._cuts_in_a_row += 1
 
@@ -120,8 +121,7 @@ class Estimator:
         return FADE_CUT if self.health.swamped else SECOND_CUT
 
     def _make_way(self, now: float, use: LinkUse) -> None:
-        has_layers_to_give = use.held_kbps > use.base_kbps
-        if has_layers_to_give and use.load >= CROWDED_LOAD and now >= self._cut_at + MAKE_WAY_GAP_S:
+        if _has_upper_layers(use) and use.load >= CROWDED_LOAD and now >= self._cut_at + MAKE_WAY_GAP_S:
             self._cut(now, max(self.share * MAKE_WAY, self._floor(use)))
 
     def _floor(self, use: LinkUse) -> float:
@@ -150,9 +150,13 @@ class Estimator:
     def _returning(self) -> bool:
         return self.share < self._too_much * SAFE * (1 - LEAST_CHANGE) < math.inf
 
-    def _may_climb(self, use: LinkUse, nearby: Strain) -> bool:
+    def _bases_need_room(self, now: float, use: LinkUse) -> bool:
+        """Unless they have lately been seen not to fit."""
+        return use.base_load > BASE_LOAD * (1 + LEAST_CHANGE) and now > self._cut_into_bases_at + self._patience_s
+
+    def _may_climb(self, now: float, use: LinkUse, nearby: Strain) -> bool:
         binding = max(use.load, use.base_load) >= BINDING_LOAD
-        if use.base_load > BASE_LOAD:
+        if self._bases_need_room(now, use):
             bearable = Strain.FULL  # room for base layers comes before the comfort of a short queue
         else:
             bearable = Strain.EASY if self._returning or self.share < FIRST_SHARE * SAFE else Strain.SLACK
@@ -161,7 +165,7 @@ class Estimator:
     def _climb(self, now: float, use: LinkUse) -> None:
         """Quickly to just under the share that was too much, and past it only after a long wait."""
         waited_s = now - self._slack_since
-        if self.share > self._too_much or self._too_much == math.inf or use.base_load > BASE_LOAD:
+        if self.share > self._too_much or self._too_much == math.inf or self._bases_need_room(now, use):
             if waited_s >= self._hastened(RAISE_GAP_S):
                 self._explore(now)
         elif self._returning:
@@ -183,3 +187,7 @@ class Estimator:
     def _hastened(self, wait_s: float) -> float:
         """A link that is far below its guess has more to gain, and has probably just been fading."""
         return max(wait_s * min(self.share / FIRST_SHARE, 1) ** 3, RETURN_GAP_S)
+
+
+def _has_upper_layers(use: LinkUse) -> bool:
+    return use.held_kbps > use.base_kbps
