@@ -52,6 +52,7 @@ CALM_S = 6.0  # with firm capacities and the same streams in a group
 DEALT_BONUS = 1000 * SCALE  # more than any worth
 HELD_SHARE = 0.01  # of the utility that a stream holds, which counts twice; a deal can be this far from the best
 FLOOD_GAP_S = 0.1  # for claims that come together to go on together
+FLOOD_TURN_S = 0.4  # between the neighbours on fast hops to which claims are passed on
 REVIEW_S = 0.5  # between looks at which streams we carry, while there are claims about
 KEEP_CLAIM_S = 60.0  # after its cluster has fallen apart, as it does for a while at every change
 PATIENCE_S = 7.0  # for a cluster to be whole; by then claims have come from 25 hops around

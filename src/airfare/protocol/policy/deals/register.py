@@ -9,7 +9,7 @@ from itertools import chain
 from typing import TypeAlias
 
 from airfare.protocol.clock import Alarm
-from airfare.protocol.constants import FLOOD_GAP_S, KEEP_CLAIM_S, MAX_CLAIMS, REVIEW_S
+from airfare.protocol.constants import FLOOD_GAP_S, FLOOD_TURN_S, KEEP_CLAIM_S, MAX_CLAIMS, REVIEW_S
 from airfare.protocol.policy.deals.pages import claim_pages, read_claim
 from airfare.protocol.transport.feed import Change, Urgency
 from airfare.protocol.transport.peers import Peer, Peers
@@ -30,6 +30,7 @@ class Register:
         self._free_slots = Slots()
         self._spare: dict[int, float] = {}  # of those, the ones that are in none of our clusters, and until when
         self._interests: tuple[set[int], list[Peer]] | None = None  # as last reviewed; None after news
+        self._next_turn_at = peers.clock.now
         self._alarm = Alarm(peers.clock, self._review)
 
     def file(self, claims: Iterable[Claim]) -> None:
@@ -53,8 +54,11 @@ class Register:
             self._interests = interests
             self._gather(carried)
             shown = {peer: _shown(peer) for peer in self._peers if peer in readers or (Topic.CLAIMS, 0) in peer.lanes}
-            for peer, theirs in shown.items():
-                self._tell(peer, self._due(theirs, carried) if peer.subscriptions else None)
+            for peer in sorted(shown, key=lambda peer: peer.link is None):
+                due = self._due(shown[peer], carried) if peer.subscriptions else None
+                if due and not self._may_pass_on(peer, due - carried):
+                    due, self._interests = carried, None
+                self._tell(peer, due)
             alive = set(self._slots).union(*shown.values())
             self._latest = {stream: claim for stream, claim in self._latest.items() if stream in alive}
             self._on_change()
@@ -81,6 +85,18 @@ class Register:
         """A neighbour sees the claims of our own streams, and all that it lacks of any cluster that it is in."""
         shared = chain.from_iterable(each.items() for each in self.clusters if not each.keys().isdisjoint(theirs))
         return carried | {stream for stream, claim in shared if theirs.get(stream) != claim}
+
+    def _may_pass_on(self, peer: Peer, streams: set[int]) -> bool:
+        """Neighbours on fast hops take turns. All who share a channel flood at once, and would hold up its video."""
+        sent = peer.lane(Topic.CLAIMS).feed.entries.values()
+        versions = {(filed.claim.stream, filed.claim.version) for filed in sent if isinstance(filed, Filed)}
+        news = any((stream, self._latest[stream].version) not in versions for stream in streams & self._slots.keys())
+        if not (news and peer.trips.fast):
+            return True
+        if self._peers.clock.now < self._next_turn_at:
+            return False
+        self._next_turn_at = self._peers.clock.now + FLOOD_TURN_S
+        return True
 
     def _tell(self, peer: Peer, due: set[int] | None) -> None:
         """What has been sent stays while we have it, or two that had crossed would each be taken back."""
