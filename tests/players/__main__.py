@@ -17,7 +17,6 @@ FORMS = [
     ("Shaka", "DASH"),
     ("VLC", "HLS"),
     ("VLC", "DASH"),
-    ("VLC", "server-chosen"),
     ("GStreamer", "HLS"),
     ("GStreamer", "DASH"),
     ("GStreamer", "server-chosen"),

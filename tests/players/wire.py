@@ -4,6 +4,7 @@ It passes no more than the path's capacity, and nothing at all while the path is
 """
 
 import asyncio
+import re
 import socket
 import time
 from collections.abc import AsyncIterator
@@ -25,7 +26,7 @@ class Wire:
         self.carried = 0
         """Bytes, towards the players."""
         self.requests: list[tuple[float, str]] = []
-        """The time and the first line of each."""
+        """When each was made, and for what."""
         self._free_at = 0.0
 
     @asynccontextmanager
@@ -62,7 +63,8 @@ class Wire:
     async def _up(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with suppress(OSError):
             while chunk := await reader.read(CHUNK_BYTES):
-                self.requests.append((time.monotonic(), chunk.partition(b"\r")[0].decode(errors="replace")))
+                asked = re.findall(r"^(?:GET|Range:) \S+", chunk.decode(errors="replace"), re.MULTILINE)
+                self.requests.append((time.monotonic(), " ".join(asked)))
                 await self.whole.wait()
                 writer.write(chunk)
 

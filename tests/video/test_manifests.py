@@ -64,3 +64,11 @@ all.mp4
     playlist = hls.read_playlist("/a/720.m3u8", text, str)
     assert playlist.segment(1).part == Part("/a/all.mp4", "bytes=600-899")
     assert hls.read_playlist("/b.m3u8", hls.write_playlist(playlist, str), str) == playlist
+
+
+def test_a_live_manifest_is_given_the_origins_clock_a_safe_delay_and_a_short_first_tag(channel):
+    schema = f'<MPD xmlns:xsi="xsi" xsi:schemaLocation="{"x" * 500}" suggestedPresentationDelay="PT2S" '
+    text = (channel / "manifest.mpd").read_text().replace("<MPD ", schema)
+    edited = dash.edit(text.replace("</MPD>", '<UTCTiming value="http://a.example"/></MPD>').encode(), str, 400)
+    assert b'value="/time"' in edited and b"a.example" not in edited
+    assert b'suggestedPresentationDelay="PT8S"' in edited[:512] and b"schemaLocation" not in edited

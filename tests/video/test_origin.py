@@ -118,14 +118,27 @@ async def test_the_origin_chooses_each_segments_rendition_from_the_grant_if_it_c
     async with origin(title, home := Home()) as player:
         *_, playlist = (await fetch(player, "/manifest.auto.m3u8")).decode().splitlines()
         urls = [f"/{line}" for line in (await fetch(player, f"/{playlist}")).decode().split() if line[0] != "#"]
-        assert await fetch(player, urls[0]) == segment("low", 1)
-        assert await fetch(player, urls[3]) == segment("high", 4)
+        first = [segment("low", 1), segment("low", 2), segment("low", 3), segment("high", 4)]
+        assert [await fetch(player, url) for url in urls[:4]] == first
         home.grant(State.ACTIVE, 1000)
         await until_told(player, "CMSD-Dynamic", "mb=789")
+        assert await fetch(player, urls[3], headers={"Range": "bytes=20-"}) == segment("high", 4)[20:]
         assert await fetch(player, urls[1]) == segment("middle", 2)
         (title / "middle-03.m4s").write_bytes(b"It does not repeat its parameters.")
         assert await fetch(player, urls[2]) == segment("low", 3)
         assert (await player.get("/manifest.mpd.auto-10.m4s")).status == 404
+
+
+@in_a_loop
+async def test_a_player_that_does_not_adapt_gets_no_higher_a_rendition_than_its_grant_carries(title, monkeypatch):
+    monkeypatch.setattr("airfare.video.viewers.chooser.STEADY_SEGMENTS", 0)
+    async with origin(title, home := Home()) as player:
+        home.kbps, vlc = 1000, {"User-Agent": "VLC/3.0.21 LibVLC/3.0.21"}
+        assert await fetch(player, "/high-02.m4s", headers=vlc) == segment("middle", 2)
+        assert await fetch(player, "/high-02.m4s", headers=vlc | {"Range": "bytes=9-"}) == segment("middle", 2)[9:]
+        assert await fetch(player, "/low-03.m4s", headers=vlc) == segment("low", 3)
+        assert await fetch(player, "/sound-03.m4s", headers=vlc) == segment("sound", 3)
+        assert await fetch(player, "/high-04.m4s") == segment("high", 4)
 
 
 @in_a_loop

@@ -64,6 +64,12 @@ def _edit(document: minidom.Document, relink: Callable[[str], str], start_kbps: 
             element.setAttribute(attribute, value)
         return element
 
+    # GStreamer 1.22 knows a manifest only if its first tag ends within 512 bytes, and no player reads a schema.
+    if mpd.hasAttribute("xsi:schemaLocation"):
+        mpd.removeAttribute("xsi:schemaLocation")
+    if mpd.hasAttribute("xmlns:xsi") and " xsi:" not in mpd.toxml():
+        mpd.removeAttribute("xmlns:xsi")
+
     for base in find("BaseURL"):
         if isinstance(base.firstChild, minidom.Text):
             base.firstChild.data = relink(base.firstChild.data.strip())

@@ -158,9 +158,17 @@ class Origin:
         if viewer is None:
             viewer = self._audience.viewer(ask.screen, await self._catalogue.title(ask.referral.title, {AUDIENCE: ""}))
         await viewer.admitted()
-        asked = ask.referral.most
-        rendition = viewer.rendition if asked is None else min(asked, viewer.rendition)
-        body = await village.open(ask.part, ask.referral, rendition, self._audience.watching(viewer.title))
+        _, number, asked = ask.referral
+        audience = self._audience.watching(viewer.title)
+        if number is None:
+            return await delivery.send_file(ask, viewer, await village.file(ask.part, viewer.title.ref, audience))
+
+        resumes = ask.resumes and number in viewer.chooser.chosen
+        if not resumes:
+            viewer.chooser.remember(number, viewer.rendition if asked is None else min(asked, viewer.rendition))
+        body = await village.segment(viewer.title.ref, number, viewer.chooser.chosen[number], audience)
+        if resumes:
+            await body.narrow(ask.part.byte_range)
         return await delivery.send_file(ask, viewer, body)
 
     def _find_viewer(self, ask: Ask) -> Viewer | None:

@@ -38,6 +38,11 @@ class Ask:
     def part(self) -> Part:
         return Part(self.ref, self.request.headers.get("Range"))
 
+    @property
+    def resumes(self) -> bool:
+        """It asks for the rest of a file, whose first bytes it already has."""
+        return self.part.byte_range not in (None, "bytes=0-")
+
 
 @dataclass(frozen=True)
 class Places:

@@ -112,7 +112,7 @@ class Answer:
         media_type = (MEDIA_TYPES | MANIFEST_TYPES).get(suffix_of(ask.ref), "application/octet-stream")
         self.response = web.StreamResponse(
             status=HTTPStatus.PARTIAL_CONTENT if "Content-Range" in headers else HTTPStatus.OK,
-            headers={"Content-Type": media_type, **_about(viewer), **headers},
+            headers={"Content-Type": media_type, "Accept-Ranges": "bytes", **_about(viewer), **headers},
         )
         self.response.content_length = size
         self._request = ask.request
@@ -136,13 +136,13 @@ class Answer:
     async def pour(self, body: Body) -> None:
         if self._request.method == "HEAD":
             return
-        sent = 0
-        while ready := await body.ready():
-            chunk = body.take(await self._viewer.take(ready))
+        left = math.inf if body.size is None else body.size
+        while left and (ready := await body.ready()):
+            chunk = body.take(await self._viewer.take(int(min(ready, left))))
             await self.response.write(chunk)
-            sent += len(chunk)
-        if body.size is not None and sent != body.size:
-            raise VideoError("the file has changed its size")
+            left -= len(chunk)
+        if 0 < left < math.inf:
+            raise VideoError("the file has ended early")
 
 
 def _about(viewer: Viewer) -> dict[str, str]:

@@ -1,8 +1,7 @@
 """Answers a player's requests for manifests and segments."""
 
 import asyncio
-from collections.abc import AsyncIterator
-from contextlib import AbstractAsyncContextManager, asynccontextmanager
+from contextlib import nullcontext, suppress
 from dataclasses import replace
 from functools import partial
 from urllib.parse import urljoin, urlsplit
@@ -18,10 +17,14 @@ from airfare.video.origin import delivery
 from airfare.video.origin.asking import Ask
 from airfare.video.origin.villages import Villages
 from airfare.video.sources.catalogue import Catalogue
-from airfare.video.sources.source import MANIFEST_TYPES, Body
+from airfare.video.sources.renditions import Renditions
+from airfare.video.sources.source import MANIFEST_TYPES
 from airfare.video.sources.village import AUDIENCE, RENDITION, Referral
 from airfare.video.viewers.audience import Audience
 from airfare.video.viewers.viewer import Viewer
+
+POOR_ADAPTERS = ("VLC", "Lavf", "mpv")
+"""User agents that keep to a rendition which their path cannot carry, and that can decode any that they are given."""
 
 
 class Playback:
@@ -92,76 +95,41 @@ class Playback:
         return hls.write_multivariant(renditions, sounds)
 
     async def _track_playlist(self, ask: Ask, name: TrackName) -> web.StreamResponse:
-        title = await self._catalogue.title(name.manifest, ask.credentials)
-        playlist = await self._playlist(ask, title, name.track or 0)
+        renditions = await self._renditions(ask, name.manifest)
+        playlist = await renditions.playlist(name.track or 0)
         if name.track is None:
-            playlist = _left_to_the_origin(title, playlist)
+            playlist = _left_to_the_origin(renditions.title, playlist)
         text = await asyncio.to_thread(hls.write_playlist, playlist, partial(_link, ask))
-        return await delivery.send_manifest(ask, self._viewer(ask, title), text)
+        return await delivery.send_manifest(ask, self._viewer(ask, renditions.title), text)
 
     async def _file(self, ask: Ask) -> web.StreamResponse:
         viewer = await self._viewer_of_file(ask)
-        if village := await self.village_for(ask, viewer.title):
-            raise refer(ask, village, await self._referral(ask, viewer.title.ref))
+        village = await self.village_for(ask, viewer.title)
+        segment = None
+        if viewer.title.renditions and (village or _adapts_poorly(ask)):
+            renditions = await self._renditions(ask, viewer.title.ref)
+            with suppress(Missing):  # Then its segments cannot be listed, and none can stand in for another.
+                segment = await renditions.identify(ask.ref)
+        if village:
+            raise refer(ask, village, Referral(viewer.title.ref, *segment or ()))
+        if segment:
+            return await _send_chosen(ask, viewer, renditions, *segment)
         async with self._source.open(ask.part, ask.credentials) as body:
             return await delivery.send_file(ask, viewer, body)
 
     async def _auto_segment(self, ask: Ask, name: AutoSegmentName) -> web.StreamResponse:
-        title = await self._catalogue.title(name.manifest, ask.credentials)
-        if not (await self._playlist(ask, title, 0)).segment(name.number):
+        renditions = await self._renditions(ask, name.manifest)
+        if not (await renditions.playlist(0)).segment(name.number):
             raise Missing
-        viewer = self._viewer(ask, title)
-        if village := await self.village_for(ask, title):
-            raise refer(ask, village, Referral(title.ref, name.number))
-        await viewer.admitted()
+        viewer = self._viewer(ask, renditions.title)
+        if village := await self.village_for(ask, viewer.title):
+            raise refer(ask, village, Referral(viewer.title.ref, name.number))
+        if (most := ask.request.headers.get(RENDITION, "")).isdecimal():
+            return await _send_to_village(ask, viewer, renditions, name.number, int(most))
+        return await _send_chosen(ask, viewer, renditions, name.number, len(viewer.title.renditions))
 
-        if (most := ask.request.headers.get(RENDITION, "")).isdecimal():  # A village must know what it is given.
-            async with self._best_segment(ask, title, name.number, min(int(most), viewer.rendition)) as (chosen, body):
-                return await delivery.send_media(ask, viewer, body, {RENDITION: str(chosen)})
-
-        # ffmpeg asks for a segment while it is still reading the one before. It is given the headers at once, and
-        # the rendition is chosen only when that one has gone, from the grant as it is then.
-        async with delivery.Answer(ask, viewer, None, {}) as answer, viewer.turn:
-            await viewer.flowing()
-            async with self._best_segment(ask, title, name.number, viewer.choose_rendition()) as (_, body):
-                await answer.pour(body)
-        return answer.response
-
-    @asynccontextmanager
-    async def _best_segment(self, ask: Ask, title: Title, number: int, most: int) -> AsyncIterator[tuple[int, Body]]:
-        """In that rendition if a player that was set up for the lowest can play it, and otherwise in the lowest."""
-        lowest, best = await self._playlist(ask, title, 0), await self._playlist(ask, title, most)
-        if most > 0 and best.segment(number):
-            async with self._open(ask, best, number) as body:
-                if await self._catalogue.can_replace(body, best, lowest, ask.credentials):
-                    yield most, body
-                    return
-        async with self._open(ask, lowest, number) as body:
-            yield 0, body
-
-    async def _referral(self, ask: Ask, manifest: str) -> Referral:
-        """Says which segment of which rendition is asked for, if the village may answer with another rendition's."""
-        title = await self._catalogue.title(manifest, ask.credentials)
-        lowest = await self._playlist(ask, title, 0)
-        for rendition in range(len(title.renditions)):
-            playlist = await self._playlist(ask, title, rendition)
-            number = playlist.number_of(Part(ask.ref))
-            if number is not None and lowest.segment(number):
-                async with self._open(ask, lowest, number) as body:
-                    if await self._catalogue.can_replace(body, lowest, playlist, ask.credentials):
-                        return Referral(manifest, number, rendition)
-        return Referral(manifest)
-
-    def _open(self, ask: Ask, playlist: Playlist, number: int) -> AbstractAsyncContextManager[Body]:
-        segment = playlist.segment(number)
-        if segment is None:
-            raise Missing
-        return self._source.open(segment.part, ask.credentials)
-
-    async def _playlist(self, ask: Ask, title: Title, track: int) -> Playlist:
-        if track >= len(title.tracks):
-            raise Missing
-        return await self._catalogue.playlist(title.tracks[track], ask.credentials)
+    async def _renditions(self, ask: Ask, manifest: str) -> Renditions:
+        return Renditions(self._catalogue, await self._catalogue.title(manifest, ask.credentials), ask.credentials)
 
     def _viewer(self, ask: Ask, title: Title) -> Viewer:
         viewer = self._audience.viewer(ask.screen, title)
@@ -185,6 +153,44 @@ def refer(ask: Ask, village: str, referral: Referral) -> web.HTTPTemporaryRedire
     """Sends the request on to a village as it was made, with the referral added."""
     url = URL(village + referral.added_to(ask.request.raw_path), encoded=True)
     return web.HTTPTemporaryRedirect(url, text="")
+
+
+async def _send_chosen(ask: Ask, viewer: Viewer, renditions: Renditions, number: int, most: int) -> web.StreamResponse:
+    """Sends a segment in the rendition that suits the grant, but none above `most`."""
+
+    def choice() -> int:
+        return chooser.chosen[number] if resumes else chooser.choose(min(most, viewer.rendition))
+
+    await viewer.admitted()
+    chooser = viewer.chooser
+    resumes = ask.resumes and number in chooser.chosen
+    if chooser.busy and not resumes:
+        # ffmpeg asks for a segment while it is still reading the one before, and reads on only once it has the
+        # headers. So they go at once, with no length, and the choice waits for its turn.
+        async with delivery.Answer(ask, viewer, None, {}) as answer, chooser.turn():
+            await viewer.flowing()
+            async with renditions.open(number, choice()) as (rendition, body):
+                chooser.remember(number, rendition)
+                await answer.pour(body)
+        return answer.response
+    async with nullcontext() if resumes else chooser.turn(), renditions.open(number, choice()) as (rendition, body):
+        chooser.remember(number, rendition)
+        if resumes:
+            await body.narrow(ask.part.byte_range)
+        return await delivery.send_media(ask, viewer, body, {})
+
+
+async def _send_to_village(
+    ask: Ask, village: Viewer, renditions: Renditions, number: int, most: int
+) -> web.StreamResponse:
+    await village.admitted()
+    async with renditions.open(number, min(most, village.rendition)) as (rendition, body):
+        return await delivery.send_media(ask, village, body, {RENDITION: str(rendition)})
+
+
+def _adapts_poorly(ask: Ask) -> bool:
+    """If so, it is given no higher a rendition than its grant carries, whichever it asks for."""
+    return any(name in ask.request.headers.get("User-Agent", "") for name in POOR_ADAPTERS)
 
 
 def _link(ask: Ask, ref: str) -> str:

@@ -7,10 +7,10 @@ from dataclasses import replace
 from functools import lru_cache, partial
 
 from airfare.video.errors import BadManifest, Missing
-from airfare.video.manifests import dash, hls, mp4
+from airfare.video.manifests import dash, hls
 from airfare.video.manifests.title import PAYLOAD, Part, Playlist, Title, Track, suffix_of
 from airfare.video.sources.cache import Cache
-from airfare.video.sources.source import Body, Source
+from airfare.video.sources.source import Source
 
 MAX_MANIFEST_BYTES = 4_000_000
 CACHE_BYTES = 64_000_000
@@ -59,13 +59,6 @@ class Catalogue:
             return bool(title.renditions) and (await self.playlist(title.renditions[0], headers)).live
         except Missing:
             return False
-
-    async def can_replace(self, body: Body, own: Playlist, other: Playlist, headers: Mapping[str, str]) -> bool:
-        """Whether a segment of one rendition can be played by a player that was set up for another."""
-        if own.init is None or other.init is None:
-            return own.init is other.init  # MPEG-TS segments always stand alone.
-        head = await body.peek(mp4.HEAD_BYTES)
-        return mp4.can_follow(head, await self.read(own.init, headers), await self.read(other.init, headers))
 
     def locate(self, url: str) -> str:
         ref = self.source.ref_of(url)

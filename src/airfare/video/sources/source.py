@@ -7,6 +7,7 @@ from contextlib import AbstractAsyncContextManager
 from airfare.model.ladder import Ladder
 from airfare.video.errors import SourceError
 from airfare.video.manifests.title import Part
+from airfare.video.sources.ranges import select
 
 MANIFEST_TYPES = {".mpd": "application/dash+xml", ".m3u8": "application/vnd.apple.mpegurl"}
 MEDIA_TYPES = {
@@ -49,6 +50,16 @@ class Body:
         taken = bytes(self._buffer[:count])
         del self._buffer[:count]
         return taken
+
+    async def narrow(self, byte_range: str | None) -> None:
+        """Leaves only the bytes that a Range header asks for. With no known size, it leaves all."""
+        if byte_range is None or self.size is None:
+            return
+        span, self.headers = select(byte_range, self.size)
+        skipped = 0
+        while skipped < span.start and await self.ready():
+            skipped += len(self.take(span.start - skipped))
+        self.size = len(span)
 
     async def whole(self, most_bytes: int) -> bytes:
         content = await self.peek(most_bytes + 1)

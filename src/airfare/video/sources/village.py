@@ -56,20 +56,20 @@ class Village:
     async def close(self) -> None:
         await self._cache.close()
 
-    async def open(self, part: Part, referral: Referral, rendition: int, audience: int) -> Body:
-        """Gives what was asked for; or for a picture, the village's copy if that is no higher than `rendition`.
+    async def file(self, part: Part, title: str, audience: int) -> Body:
+        """For what nothing can stand in for, such as sound."""
+        asked = Part(Referral(title).added_to(part.ref), part.byte_range)
+        return await self._cache.open(part, partial(self._upstream.open, asked, {AUDIENCE: str(audience)}))
 
-        Only two renditions ever cross the mesh: the best that is wanted and that the grant carries, and the lowest.
+    async def segment(self, title: str, number: int, rendition: int, audience: int) -> Body:
+        """The village's copy if that is no higher than `rendition`, and otherwise the lowest.
+
+        Only those two ever cross the mesh. The copy is the best that a viewer wants and that the grant carries.
         """
-        title, number = referral.title, referral.number
-        headers = {AUDIENCE: str(audience)}
-        if number is None:
-            asked = Part(Referral(title).added_to(part.ref), part.byte_range)
-            return await self._cache.open(part, partial(self._upstream.open, asked, headers))
 
         async def copy(kind: str, most: int) -> Body:
             asked = Part(AutoSegmentName(title, number).ref)
-            fetch = partial(self._upstream.open, asked, headers | {RENDITION: str(most)})
+            fetch = partial(self._upstream.open, asked, {AUDIENCE: str(audience), RENDITION: str(most)})
             return await self._cache.open((asked, kind), fetch)
 
         if rendition > 0:

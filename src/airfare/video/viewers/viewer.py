@@ -19,6 +19,7 @@ from airfare.model.stream import Cause, Why
 from airfare.video.manifests.title import Title
 from airfare.video.viewers.bid import Bid
 from airfare.video.viewers.booking import Booking, Bookings, Screen, Status
+from airfare.video.viewers.chooser import Chooser
 from airfare.video.viewers.pacer import Allowance, Pacer
 
 HOLD_S = 600.0
@@ -50,8 +51,7 @@ class Viewer:
         self.title = title
         self.village_audience: int | None = None
         self.allowance = Allowance(MANIFEST_BYTES, MANIFEST_BYTES_PER_S)
-        self.turn = asyncio.Lock()
-        """Held by the segment that is being sent in a rendition of the origin's choice."""
+        self.chooser = Chooser()
         self.seen_at = time.monotonic()
         """When it last asked for anything, or took bytes."""
         self._screen = screen
@@ -64,7 +64,6 @@ class Viewer:
         self._successor: Booking | None = None  # It takes over once the mesh has decided on it.
         self._predecessor: Booking | None = None
         self._was_admitted = False
-        self._starved = True  # It has had no segment of the origin's choice since it was last without a grant.
         self._dismissed = False
         self._idle_since = self.seen_at
         self._manifest_at: float | None = None
@@ -109,11 +108,6 @@ class Viewer:
         if self._booking is None or not self.status.ended:
             return 0
         return self._booking.changed_at + RETRY_AFTER_S[self.status] - time.monotonic()
-
-    def choose_rendition(self) -> int:
-        """For a player that leaves the choice to the origin. With an empty buffer, the lowest fills it soonest."""
-        starved, self._starved = self._starved, False
-        return 0 if starved else self.rendition
 
     def reads_manifest(self) -> None:
         """A player that opens a title is about to watch it. One that only keeps a live manifest fresh may be paused."""
@@ -217,7 +211,8 @@ class Viewer:
 
     def _announce(self) -> None:
         self._pacer.kbps = self._booking.bid.pace_kbps(self.kbps) if self._booking else 0
-        self._starved |= not self.kbps
+        if not self.kbps:
+            self.chooser.begin_again()
         self._changed.set()
         self._changed = asyncio.Event()
 

@@ -1,0 +1,54 @@
+"""Chooses renditions for a player that does not choose well for itself."""
+
+import asyncio
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
+
+STEADY_SEGMENTS = 3
+"""A rendition is kept for this many before it is raised. Low ones fill the buffer, and VLC stumbles at each change."""
+REMEMBERED_SEGMENTS = 16
+TURN_S = 10.0
+"""The longest that a segment waits for the one before, whose connection may be dead."""
+
+
+class Chooser:
+    def __init__(self) -> None:
+        self.chosen: dict[int, int] = {}
+        """By segment number. A player that resumes a download must get the rest of the same rendition."""
+        self._rendition = 0
+        self._kept_for = 0
+        self._latest_turn: asyncio.Event | None = None
+
+    @property
+    def busy(self) -> bool:
+        """A segment is being sent."""
+        return self._latest_turn is not None and not self._latest_turn.is_set()
+
+    def begin_again(self) -> None:
+        """The player's buffer is empty, or soon will be."""
+        self._rendition = self._kept_for = 0
+
+    def choose(self, most: int) -> int:
+        may_rise = self._kept_for >= STEADY_SEGMENTS
+        if most < self._rendition or (most > self._rendition and may_rise):
+            self._rendition, self._kept_for = most, 0
+        self._kept_for += 1
+        return self._rendition
+
+    def remember(self, number: int, rendition: int) -> None:
+        self.chosen[number] = rendition
+        if len(self.chosen) > REMEMBERED_SEGMENTS:
+            del self.chosen[next(iter(self.chosen))]
+
+    @asynccontextmanager
+    async def turn(self) -> AsyncIterator[None]:
+        """Segments go one at a time, so that each is chosen from the grant as it is when its bytes begin."""
+        before = self._latest_turn
+        done = self._latest_turn = asyncio.Event()
+        try:
+            if before is not None:
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(before.wait(), TURN_S)
+            yield
+        finally:
+            done.set()

@@ -1,0 +1,47 @@
+"""The page to watch on, in a real browser with a phone's screen."""
+
+import shutil
+
+import pytest
+from playwright.async_api import async_playwright, expect
+
+from airfare.model.stream import State
+from airfare.video.origin.app import PAGE_FILES
+from airfare.video.packager import ffmpeg
+from airfare.video.packager.encode import Encoder
+from tests.video.home import Home, in_a_loop, origin, root, until
+
+pytestmark = pytest.mark.realtime
+
+PATIENCE_MS = 40_000
+
+
+@pytest.fixture
+def television(tmp_path):
+    if not shutil.which("chromium") or not PAGE_FILES["/hls.js"].exists():
+        pytest.skip("there is no chromium, or no hls.js: `make browser player` installs them")
+    ffmpeg.run(["-f", "lavfi", "-i", "testsrc2=s=160x90", "-t", "4", str(tmp_path / "video.mp4")])
+    encoder = Encoder(ffmpeg.probe(tmp_path / "video.mp4"), 1, "veryfast")
+    encoder.make_title(tmp_path / "television/Harvest fair", lambda step, share: None, {500: 90})
+    return tmp_path / "television"
+
+
+@in_a_loop
+async def test_the_page_plays_a_title_says_why_it_is_paused_and_frees_the_air_when_left(television):
+    async with origin(television, home := Home()) as player, async_playwright() as playwright:
+        browser = await playwright.chromium.launch(executable_path=shutil.which("chromium"))
+        page, errors, urls = await browser.new_page(viewport={"width": 360, "height": 640}), [], []
+        page.on("pageerror", lambda error: errors.append(error))
+        page.on("request", lambda request: urls.append(request.url))
+        await page.goto(root(player))
+        await page.get_by_role("link", name="Harvest fair").click()
+        await page.wait_for_function("document.querySelector('video').currentTime > 0.5", timeout=PATIENCE_MS)
+        assert await page.evaluate("document.documentElement.scrollWidth") <= 360
+
+        home.grant(State.PREEMPTED)
+        await expect(page.get_by_role("status")).to_contain_text("too little air", timeout=PATIENCE_MS)
+        await page.go_back()
+        await until(lambda: not home.running())
+        await browser.close()
+    assert not errors
+    assert all(url.removeprefix("blob:").startswith((root(player), "data:")) for url in urls)
