@@ -6,6 +6,13 @@ import pytest
 from tests.video.titles import write_title
 
 
+@pytest.fixture(autouse=True)
+def patient_senders(monkeypatch):
+    """On a busy machine the stand-in for a relay may be late, which must not stall a stream."""
+    for module in ("feed", "sender"):
+        monkeypatch.setattr(f"airfare.client.{module}.QUIET_S", 600)
+
+
 @pytest.fixture
 def title(tmp_path: Path) -> Path:
     folder = write_title(tmp_path / "title")

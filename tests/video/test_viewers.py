@@ -8,7 +8,7 @@ import pytest
 from airfare.model.stream import State, Why
 from airfare.video.origin.asking import Places
 from airfare.video.viewers import viewer
-from airfare.video.viewers.audience import MAX_STREAMS_AN_ADDRESS, STARTS_AT_ONCE
+from airfare.video.viewers.audience import MAX_STREAMS_AN_ADDRESS, REVIEW_S, STARTS_AT_ONCE
 from airfare.video.viewers.booking import Status, Terms
 from tests.video.home import Home, fetch, in_a_loop, origin, until, until_told
 from tests.video.titles import segment
@@ -51,13 +51,13 @@ async def test_a_request_is_held_through_an_outage_and_goes_on_with_the_same_str
 
 
 @in_a_loop
-async def test_a_player_that_falls_silent_in_an_outage_keeps_its_stream(title):
-    async with origin(title, home := Home(), terms=Terms(idle_s=0.3)) as player:
-        download = await player.get("/large.m4s")
+async def test_a_player_that_falls_silent_in_an_outage_keeps_its_stream(title, monkeypatch):
+    async with origin(title, home := Home(), terms=(terms := Terms())) as player:
+        await player.head("/small.m4s")
         home.grant(State.STALLED)
         await until_told(player, "Airfare-State", "stalled")
-        download.close()
-        await asyncio.sleep(0.8)
+        monkeypatch.setitem(vars(terms), "idle_s", 0.01)
+        await asyncio.sleep(3 * REVIEW_S)
         assert home.running()
 
 

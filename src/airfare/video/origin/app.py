@@ -19,11 +19,12 @@ from airfare.video.manifests import names
 from airfare.video.manifests.title import MANIFEST, path_of
 from airfare.video.origin import delivery
 from airfare.video.origin.asking import Ask, Places, Subnet
+from airfare.video.origin.in_village import VillagePlayback
 from airfare.video.origin.playback import Playback, refer
 from airfare.video.origin.villages import Villages
 from airfare.video.sources.catalogue import Catalogue
 from airfare.video.sources.source import Source
-from airfare.video.sources.village import AUDIENCE, Referral, Village
+from airfare.video.sources.village import Referral
 from airfare.video.viewers.audience import Audience, TooMany
 from airfare.video.viewers.booking import Bookings, Status, Terms
 from airfare.video.viewers.viewer import NoVideo, Viewer
@@ -73,7 +74,8 @@ class Origin:
         self._audience = Audience(self._bookings)
         self._villages = Villages(settings.villages)
         self._playback = Playback(self._catalogue, self._audience, self._villages)
-        self._village = Village(source, settings.village_cache_bytes) if settings.village_cache_bytes else None
+        cache_bytes = settings.village_cache_bytes
+        self._village = VillagePlayback(self._catalogue, self._audience, cache_bytes) if cache_bytes else None
 
     def app(self) -> web.Application:
         app = web.Application()
@@ -133,7 +135,7 @@ class Origin:
         if ask.request.method == "POST" or "airfare-status" in ask.request.query:
             return await self._about_viewer(ask)
         if self._village:
-            return await self._serve_in_village(ask, self._village)
+            return await self._village.serve(ask)
         if path in PAGE_FILES:
             return web.FileResponse(PAGE_FILES[path])
         if path == "/titles":
@@ -150,26 +152,6 @@ class Origin:
         if viewer:
             self._audience.dismiss(ask.screen, viewer)
         return web.Response(status=HTTPStatus.NO_CONTENT)
-
-    async def _serve_in_village(self, ask: Ask, village: Village) -> web.StreamResponse:
-        if ask.referral is None:
-            raise web.HTTPFound(self._catalogue.source.url_of(ask.ref))
-        viewer = self._find_viewer(ask)
-        if viewer is None:
-            viewer = self._audience.viewer(ask.screen, await self._catalogue.title(ask.referral.title, {AUDIENCE: ""}))
-        await viewer.admitted()
-        _, number, asked = ask.referral
-        audience = self._audience.watching(viewer.title)
-        if number is None:
-            return await delivery.send_file(ask, viewer, await village.file(ask.part, viewer.title.ref, audience))
-
-        resumes = ask.resumes and number in viewer.chooser.chosen
-        if not resumes:
-            viewer.chooser.remember(number, viewer.rendition if asked is None else min(asked, viewer.rendition))
-        body = await village.segment(viewer.title.ref, number, viewer.chooser.chosen[number], audience)
-        if resumes:
-            await body.narrow(ask.part.byte_range)
-        return await delivery.send_file(ask, viewer, body)
 
     def _find_viewer(self, ask: Ask) -> Viewer | None:
         """Of the title that the request names, in any of its forms."""

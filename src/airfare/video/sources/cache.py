@@ -9,7 +9,7 @@ from typing import TypeAlias
 from airfare.video.errors import SourceError
 from airfare.video.sources.source import CHUNK_BYTES, Body
 
-MAX_FILES = 4096
+MAX_FILES = 2048
 
 Opener: TypeAlias = Callable[[], AbstractAsyncContextManager[Body]]
 

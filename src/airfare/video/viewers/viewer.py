@@ -132,7 +132,7 @@ class Viewer:
 
     async def flowing(self) -> None:
         """Waits through any outage. Raises NoVideo."""
-        await self._wait_until(lambda: self.kbps > 0)
+        await self._wait_until(lambda: self._pacer.kbps > 0)
 
     async def take(self, wanted: int) -> int:
         """Waits until some of the wanted bytes may go, and says how many. Raises NoVideo."""

@@ -91,7 +91,7 @@ class Viewing {
 }
 
 function showAddresses(title) {
-  const addresses = { "For phones, televisions and VLC": title.hls, "For mpv and ffplay": title.auto };
+  const addresses = { "For phones, televisions and VLC": title.hls, "For mpv, ffplay and GStreamer": title.auto };
   if (title.manifest !== title.hls) addresses["As DASH"] = title.manifest;
   const entry = ([use, url]) => [make("dt", { textContent: use }), make("dd", { textContent: new URL(url, location.href) })];
   $("#addresses").replaceChildren(...Object.entries(addresses).flatMap(entry));
