@@ -27,6 +27,7 @@ CASES = [
     *(Case(player, form, live=False) for player, form in FORMS),
     Case("hls.js", "HLS", live=False, proxied=True),
     *(Case(player, form, live=True) for player, form in FORMS),
+    Case("GStreamer", "DASH", live=True, timeline=False),
 ]
 PLAYERS_A_CORE = 8
 
@@ -70,7 +71,7 @@ def _run(cases: list[Case], logs: Path, plain: bool) -> dict[Case, Outcome]:
     outcomes: dict[Case, Outcome] = {}
     for number in range(rounds):
         some = cases[number * len(cases) // rounds : (number + 1) * len(cases) // rounds]
-        print(f"Playing {len(some)} cases from {logs.name}, for about 4 minutes.", file=sys.stderr)
+        print(f"Playing {len(some)} cases from {logs.name}, for about 5 minutes.", file=sys.stderr)
         outcomes |= trial.run(some, plain, logs / str(number + 1))
         for case in some:
             print(_row(str(case), outcomes[case], _failed(outcomes[case].failures)), file=sys.stderr)
@@ -79,7 +80,7 @@ def _run(cases: list[Case], logs: Path, plain: bool) -> dict[Case, Outcome]:
 
 def _unexcused(case: Case, outcome: Outcome, plain: Outcome | None) -> set[str]:
     """What a player also fails from nginx is its own fault, except a fade in which the origin chose for it."""
-    excused = plain.failures if plain else set()
+    excused = plain.excuses if plain else set()
     return outcome.failures - (excused - {"fade"} if case.form == "server-chosen" else excused)
 
 

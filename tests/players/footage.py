@@ -31,7 +31,7 @@ def copy_film(folder: Path) -> None:
     shutil.copytree(KEPT / "film", folder)
 
 
-def channel(folder: Path) -> list[str]:
+def channel(folder: Path, timeline: bool = True) -> list[str]:
     """The command that feeds a live channel into a new folder, packed as docs/video.md advises."""
     folder.mkdir()
     shutil.copy(KEPT / "film" / LADDER, folder)
@@ -39,7 +39,8 @@ def channel(folder: Path) -> list[str]:
     return ffmpeg.command(
         *(word for path in renditions for word in ("-re", "-stream_loop", "-1", "-i", str(path))),
         *("-re", *SILENCE, *dash_output(len(renditions), Encoder.segment_s)),
-        *("-window_size", "45", "-utc_timing_url", "/time", "-hls_playlist", "1", str(folder / MANIFEST)),
+        *("-window_size", "45", "-use_timeline", str(int(timeline)), "-utc_timing_url", "/time"),
+        *("-hls_playlist", "1", str(folder / MANIFEST)),
     )
 
 

@@ -1,7 +1,15 @@
-"""Some players, each on a 6 Mbps path of seven hops, through a fade, a relay's restart and an outage."""
+"""Some players, each on a 6 Mbps path of seven hops, through four kinds of trouble.
+
+fade      The last link loses 60% of its capacity for 35 s.
+restart   A relay on the way is down for 2 s, and nothing passes.
+outage    That relay is down for 30 s, while its router still forwards. The origin has no grant, and holds the
+          video. nginx knows of no relays, so it is frozen for as long.
+blackout  That relay is down for 35 s and nothing passes, from the middle of a download on.
+"""
 
 import asyncio
 import time
+from collections.abc import Callable
 from contextlib import AsyncExitStack
 from dataclasses import dataclass
 from pathlib import Path
@@ -18,9 +26,15 @@ from tests.players.wire import Wire
 FADE_AT, FADE_S, FADE_FACTOR = 30, 35, 0.4
 RESTART_AT, RESTART_S = 75, 2
 OUTAGE_AT, OUTAGE_S = 100, 30
-END_AT = 170
-PHASES = {"start": (-60, FADE_AT), "fade": (FADE_AT, RESTART_AT), "restart": (RESTART_AT, OUTAGE_AT)}
-PHASES["outage"] = OUTAGE_AT, END_AT
+BLACKOUT_AT, BLACKOUT_S = 160, 35
+END_AT = 235
+PHASES = {
+    "start": (-60, FADE_AT),
+    "fade": (FADE_AT, RESTART_AT),
+    "restart": (RESTART_AT, OUTAGE_AT),
+    "outage": (OUTAGE_AT, BLACKOUT_AT),
+    "blackout": (BLACKOUT_AT, END_AT),
+}
 """Times are seconds after the last player has started."""
 MOST_FROZEN_IN_FADE_S = 2.0
 LAST_S = 15
@@ -38,13 +52,16 @@ class Case:
     form: str  # of the URL
     live: bool
     proxied: bool = False  # through `airfare origin URL`, in front of nginx
+    timeline: bool = True  # of a live manifest
 
     def __str__(self) -> str:
-        return f"{self.player}, {self.form}, {'live' if self.live else 'on demand'}" + ", proxied" * self.proxied
+        words = [self.player, self.form, "live" if self.live else "on demand"]
+        return ", ".join(words + ["proxied"] * self.proxied + ["no timeline"] * (not self.timeline))
 
     def path(self, plain: bool) -> str:
         names = FROM_NGINX if plain or (self.proxied and self.form == "HLS") else FROM_ORIGIN
-        return f"{'channel' if self.live else 'film'}/{names[self.form]}"
+        channel = "channel" if self.timeline else "plain-channel"
+        return f"{channel if self.live else 'film'}/{names[self.form]}"
 
 
 @dataclass(frozen=True)
@@ -60,6 +77,14 @@ class Outcome:
         """The phases that it failed."""
         too_frozen = self.frozen_s["fade"] > MOST_FROZEN_IN_FADE_S
         return ({"fade"} if too_frozen else set()) | ({self.died_in} if self.died_in else set())
+
+    @property
+    def excuses(self) -> set[str]:
+        """Of a run from nginx: the phases that the player failed, or did not live to see."""
+        phases = list(PHASES)
+        if self.died_in in ("start", "fade"):  # It dies with no break in its path, and the moment is chance.
+            return set(phases)
+        return self.failures | set(phases[phases.index(self.died_in) :] if self.died_in else ())
 
 
 def run(cases: list[Case], plain: bool, folder: Path) -> dict[Case, Outcome]:
@@ -102,7 +127,8 @@ class _Trial:
         """Starts the servers, and gives each house its URL."""
         root, relay = self._folder / "titles", self._mesh.url(TRUNK[0])
         footage.copy_film(root / "film")
-        stack.enter_context(running(footage.channel(root / "channel"), self._folder / "channel.log"))
+        for name, timeline in (("channel", True), ("plain-channel", False)):
+            stack.enter_context(running(footage.channel(root / name, timeline), self._folder / f"{name}.log"))
         nginx_port, ports = await stack.enter_async_context(nginx(root, self._folder)), {}
         for proxied, source in ((False, root), (True, f"http://127.0.0.1:{nginx_port}")):
             ports[proxied], log = free_port(), self._folder / "origin.log"
@@ -132,22 +158,23 @@ class _Trial:
             for house, wire in self._wires.items():
                 self._mesh.fade(TRUNK[-1], house, factor)
                 wire.kbps = 1000 * PATH_MBPS * factor
-        await self._break_path(RESTART_AT, RESTART_S)
+        await self._kill_relay(RESTART_AT, RESTART_S, Wire.cut)
         await self._until(OUTAGE_AT)
         carried = {house: wire.carried for house, wire in self._wires.items()}
-        await self._break_path(OUTAGE_AT, OUTAGE_S)
+        await self._kill_relay(OUTAGE_AT, OUTAGE_S, Wire.cut if self._plain else lambda wire: None)
+        await self._kill_relay(BLACKOUT_AT, BLACKOUT_S, Wire.cut_in_a_download)
         await self._until(END_AT)
         return carried
 
-    async def _break_path(self, at: float, for_s: float) -> None:
+    async def _kill_relay(self, at: float, for_s: float, harm: Callable[[Wire], None]) -> None:
         await self._until(at)
         await self._mesh.apply(Crash(0, TRUNK[3]))
         for wire in self._wires.values():
-            wire.whole.clear()
+            harm(wire)
         await self._until(at + for_s)
-        await self._mesh.apply(Restart(0, TRUNK[3]))
         for wire in self._wires.values():
-            wire.whole.set()
+            wire.mend()
+        await self._mesh.apply(Restart(0, TRUNK[3]))
 
     async def _until(self, at: float) -> None:
         await asyncio.sleep(self._zero + at - time.monotonic())

@@ -13,6 +13,10 @@ from contextlib import asynccontextmanager, closing, suppress
 from airfare.video.manifests.title import PAYLOAD
 
 CHUNK_BYTES = 16_384
+MEDIA_BYTES = 2000
+"""A chunk of more than this, after the headers, is taken for the middle of a segment."""
+LONGEST_WAIT_S = 3.0
+"""For a download to cut."""
 CREDIT_S = 0.03
 
 
@@ -21,13 +25,30 @@ class Wire:
         """`address` is where the server sees the players come from."""
         self.address = address
         self.kbps = kbps
-        self.whole = asyncio.Event()
-        self.whole.set()
+        self._whole = asyncio.Event()
+        self._whole.set()
         self.carried = 0
         """Bytes, towards the players."""
         self.requests: list[tuple[float, str]] = []
         """When each was made, and for what."""
         self._free_at = 0.0
+        self._cut_is_due = False
+
+    def cut(self) -> None:
+        self._whole.clear()
+
+    def cut_in_a_download(self) -> None:
+        """That is the worst moment for a player, so it is not left to chance."""
+        self._cut_is_due = True
+        asyncio.get_running_loop().call_later(LONGEST_WAIT_S, self._cut_if_due)
+
+    def mend(self) -> None:
+        self._whole.set()
+
+    def _cut_if_due(self) -> None:
+        if self._cut_is_due:
+            self._cut_is_due = False
+            self.cut()
 
     @asynccontextmanager
     async def to(self, port: int) -> AsyncIterator[int]:
@@ -65,16 +86,18 @@ class Wire:
             while chunk := await reader.read(CHUNK_BYTES):
                 asked = re.findall(r"^(?:GET|Range:) \S+", chunk.decode(errors="replace"), re.MULTILINE)
                 self.requests.append((time.monotonic(), " ".join(asked)))
-                await self.whole.wait()
+                await self._whole.wait()
                 writer.write(chunk)
 
     async def _down(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with suppress(OSError):
             while chunk := await reader.read(CHUNK_BYTES):
-                await self.whole.wait()
+                await self._whole.wait()
                 now = time.monotonic()
                 self._free_at = max(self._free_at, now - CREDIT_S) + len(chunk) / (self.kbps * PAYLOAD * 125)
                 await asyncio.sleep(self._free_at - now)
                 writer.write(chunk)
                 self.carried += len(chunk)
+                if len(chunk) > MEDIA_BYTES and not chunk.startswith(b"HTTP/"):
+                    self._cut_if_due()
                 await writer.drain()
