@@ -38,3 +38,5 @@ loaded prices used or thrown away. Three seeds, over the whole run:
 
 That is 0.4 point on average, and on one seed nothing. The fill keeps a group full at any price, and within one group even
 the order is nearly right without one. A price matters only between streams whose paths differ.
+
+**Later.** [Dead witnesses and empty disks](dead-witnesses.md) changed the quorum of two, replaced former witnesses' copies with signposts, and made every relay found a ledger.

@@ -21,3 +21,4 @@ Designs that were built and measured, and lost. Each patch adds its design behin
 `frontier.py` is a model, not a patch: it shows what picture can be had for how many switches.
 `neighbourhoods.py` is another: it shows how far a calm must look to find the best layers. Trades, which [deals](../deals.md) replaced, are whole at `e326bc1`.
 `changing_hands.py` races two guards while their conflict passes between pairs of relays; see [conflicts-that-change-hands.md](../conflicts-that-change-hands.md).
+`power_cuts.py` counts the homes that a power cut leaves stuck, under either quorum for two witnesses; see [dead-witnesses.md](../dead-witnesses.md).
