@@ -153,3 +153,8 @@ def test_a_home_that_is_paused_before_it_is_founded_still_trusts_its_disk():
     assert simulation.relay("h").sessions() is None
     simulation.add(Pause(-4.6, "h"), Resume(-2, "h"))
     assert listing(simulation, 1) == {}
+
+
+def test_a_sender_that_there_is_no_room_to_list_is_not_taken_for_gone(monkeypatch):
+    monkeypatch.setattr("airfare.protocol.ledger.recall.MAX_SESSIONS", 1)
+    assert listing(without_a_quorum(), SERVING_AT) is None

@@ -53,8 +53,7 @@ class Blows:
         self._simulation.add(Crash(t, relay))
         if back == math.inf:
             return
-        disk = self._disk(relay, lose_disk)
-        self._simulation.add(Restart(back, relay, disk if self._has_met_a_neighbour(relay) else "kept"))
+        self._simulation.add(Restart(back, relay, self._disk(relay, lose_disk)))
         if self._rng.random() < 0.15:
             self._find_neighbours_late(relay, t, back)
         if self._rng.random() < 0.2:  # while it catches up
@@ -105,13 +104,6 @@ class Blows:
         long = (self._act_ends - t) * rng.uniform(0.1, 1.3)
         back = t + max(0.01, rng.choice([0.3 * rng.random(), near_a_timeout, near_a_timeout, long]))
         return back if back <= self._act_ends else self._repair_at
-
-    def _has_met_a_neighbour(self, relay: str) -> bool:
-        """The contract has relays meet before time 0. One that loses its disk before any neighbour remembers it cannot
-        tell that from having witnesses that its radio has not found, and so waits for them, as docs/ledger.md says.
-        """
-        links = [link for link in self._simulation.scenario.links if relay in (link.a, link.b)]
-        return any(link.mbps[0][1] > 0 for link in links)
 
     def _disk(self, relay: str, lose: bool) -> Disk:
         """A relay that nobody remembers keeps its disk. Else it would rightly wait minutes for its witnesses."""

@@ -17,6 +17,9 @@ from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.transport.peers import Peers
 from airfare.protocol.wire import Manifest, Saved, Topic
 
+_UNLISTED = ""
+"""Stands for the streams that there is no room to list. They count as followed and unproven."""
+
 
 class Patience(NamedTuple):
     """What the operator lets a recovery do when the disks prove nothing."""
@@ -48,11 +51,12 @@ class Recall:
 
     def _on_follower(self, stream: str, seen: Version | None) -> None:
         """Of all that is said of one stream, the highest version counts."""
+        if stream not in self._followers and len(self._followers) >= MAX_SESSIONS:
+            stream, seen = _UNLISTED, None
         known = self._followers.get(stream)
         if known and known.seen is not None:
             seen = max(known.seen, seen or known.seen)
-        if known or len(self._followers) < MAX_SESSIONS:
-            self._followers[stream] = _Follower(seen, self._peers.clock.now)
+        self._followers[stream] = _Follower(seen, self._peers.clock.now)
 
     def attempt(self) -> tuple[Manifest, dict[int, Saved]] | None:
         """The recovered ledger, under a new incarnation; or None if it is too soon to be sure of it."""
