@@ -126,18 +126,7 @@ class Relay:
         return {name: use for guard in self._roles.guards.values() for name, use in guard.uses()}
 
     def status(self) -> RelayStatus:
-        life = self._roles
-        return RelayStatus(
-            self.name,
-            self.ready,
-            {peer.name: peer.alive for peer in life.peers if peer.channels},
-            life.home.ledger.manifest.witnesses,
-            tuple(link for guard in life.guards.values() for link in guard.status()),
-            self.price_total,
-            dict(life.peers.dropped),
-            unreadable=tuple(peer.name for peer in life.peers if peer.unreadable),
-            formats={peer.name: peer.newest_format for peer in life.peers if peer.channels and peer.newest_format},
-        )
+        return self._roles.status()
 
     def _receive(self, datagram: bytes) -> None:
         self._roles.peers.receive(datagram)

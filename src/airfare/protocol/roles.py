@@ -1,5 +1,6 @@
 """One life of a relay, from a start to a crash or a long pause: its roles, and who tells whom what."""
 
+from airfare.model.status import RelayStatus
 from airfare.protocol.disk import Disk, Shelf, load_shelves
 from airfare.protocol.guarding.guard import Guard
 from airfare.protocol.guarding.transit import Transit
@@ -8,7 +9,7 @@ from airfare.protocol.ledger.witness import Witness
 from airfare.protocol.linkstate.database import LinkState
 from airfare.protocol.policy.deals.dealer import Dealer
 from airfare.protocol.policy.pricebook import PriceBook
-from airfare.protocol.ports import NextHop, Output, Survey
+from airfare.protocol.ports import Link, NextHop, Output, Survey
 from airfare.protocol.sessions.home import Home
 from airfare.protocol.transport.feed import Change, Urgency
 from airfare.protocol.transport.lane import Lane
@@ -27,32 +28,57 @@ class Roles:
         self.dealer = Dealer(peers, self._calm_streams)
         shelf = shelves.pop(peers.name, Shelf(disk, peers.name))
         self.home = Home(self.transit, self.dealer, disk, shelf, patience, outputs)
+        self.ledger = self.home.ledger
         self.witness = Witness(disk, shelves)
         self._survey = Survey({}, frozenset(), routing=-1)
 
+    def status(self) -> RelayStatus:
+        heard = [peer for peer in self.peers if peer.channels]
+        return RelayStatus(
+            self.peers.name,
+            self.home.ready,
+            {peer.name: peer.alive for peer in heard},
+            self.ledger.manifest.witnesses,
+            tuple(link for guard in self.guards.values() for link in guard.status()),
+            self.book.total,
+            dict(self.peers.dropped),
+            unreadable=tuple(peer.name for peer in self.peers if peer.unreadable),
+            formats={peer.name: peer.newest_format for peer in heard if peer.newest_format},
+        )
+
+    # What the radio tells.
+
     def survey(self, survey: Survey) -> None:
         old, self._survey = self._survey, survey
-        retuned = self._tune(survey) if survey.hears != old.hears or survey.links.keys() != old.links.keys() else []
-        relinked = False
+        hearing_changed = survey.hears != old.hears or survey.links.keys() != old.links.keys()
+        in_or_out_of_reach = self._tune(survey) if hearing_changed else []
+        routes_changed = survey.routing != old.routing
         for name in sorted(survey.links.keys() | old.links.keys()):
-            before, link = old.links.get(name), survey.links.get(name)
-            if link != before:
+            if survey.links.get(name) != old.links.get(name):
                 peer = self.peers.meet(name)
-                was_linked, peer.link = peer.linked, link
-                if not (before and link and before.channel == link.channel):
-                    relinked = True
-                    self._introduce(peer, before.channel if before else None)
-                for guard in self._guards_with(peer):
-                    guard.linkstate.measure(peer)
-                if peer.linked != was_linked or relinked:
-                    retuned.append(peer)
-        for peer in retuned:
+                was_linked = peer.linked
+                relinked = self._measure(peer, survey.links.get(name))
+                routes_changed |= relinked
+                if relinked or peer.linked != was_linked:
+                    in_or_out_of_reach.append(peer)
+        for peer in in_or_out_of_reach:
             self.on_reach(peer)
-        for name in sorted(survey.healed & self.peers.by_name.keys()):
+        for name in sorted(survey.healed.intersection(self.peers.by_name)):
             self._heal(self.peers.by_name[name])
-        if survey.routing != old.routing or relinked:
+        if routes_changed:
             self.transit.reroute()
-            self.home.ledger.wake()
+            self.ledger.wake()
+
+    def _measure(self, peer: Peer, link: Link | None) -> bool:
+        """Takes in a change to the link to a neighbour. True if it has come, gone, or moved to another channel."""
+        old_channel = peer.link.channel if peer.link else None
+        relinked = old_channel != (link.channel if link else None)
+        peer.link = link
+        if relinked:
+            self._introduce(peer, old_channel)
+        for guard in self._guards_with(peer):
+            guard.linkstate.measure(peer)
+        return relinked
 
     def _tune(self, survey: Survey) -> list[Peer]:
         """Takes in whom the radio hears, and returns those for whom that has changed."""
@@ -107,7 +133,7 @@ class Roles:
         return tuple((channel, head) for channel, guard in self.guards.items() if (head := guard.linkstate.board.head))
 
     def needs(self, peer: Peer) -> bool:
-        witness = self.home.ledger.waits_for(peer)
+        witness = self.ledger.waits_for(peer)
         return witness or any(guard.linkstate.board.busy for guard in self._guards_with(peer))
 
     def on_changes(self, peer: Peer, lane: Lane, changes: list[Change]) -> None:
@@ -116,7 +142,7 @@ class Roles:
         elif lane.topic is Topic.LEDGER:
             self.witness.on_ledger(peer)
         elif lane.topic is Topic.COPY:
-            self.home.ledger.wake()
+            self.ledger.wake()
         elif lane.topic is Topic.CLAIMS:
             self.dealer.register.on_changes(peer, changes)
         elif guard := self.guards.get(lane.channel):
@@ -150,4 +176,4 @@ class Roles:
             guard.linkstate.on_reach(peer)
             guard.rush()
         self.transit.on_reach(peer)
-        self.home.ledger.wake()
+        self.ledger.wake()

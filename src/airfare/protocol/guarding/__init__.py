@@ -1,1 +1,1 @@
-"""The streams that cross a relay: their cuts, offers, holds and prices."""
+"""The streams that cross a relay: their flows from hop to hop, and the guard that rations their air."""

@@ -12,7 +12,7 @@ from airfare.model.ladder import MAX_LAYERS
 from airfare.model.stream import MAX_HOPS, Cause, Why
 from airfare.protocol.constants import PRICE_STEP
 from airfare.protocol.kernel import hop as kernel
-from airfare.protocol.kernel.hop import NO_REPORT, UNCUT, Report, Usage
+from airfare.protocol.kernel.hop import NO_REPORT, Phase, Report, Usage
 from airfare.protocol.policy.deals.calm import END_OF_PATH, join
 from airfare.protocol.wire import (
     NO_LIMIT,
@@ -89,11 +89,15 @@ class Flow:
         return self.next_hop == self.relay
 
     @property
+    def wish(self) -> Wish:
+        return self.ask.wish
+
+    @property
     def obstacle(self) -> Obstacle:
         """The worst on the whole path."""
         offer = self.below.offer
         worst = max(self.ask.obstacle, self._block.obstacle, offer.obstacle if offer else Obstacle.NONE)
-        return worst if worst.silences or self.ask.wish.standing is Standing.APPLYING else Obstacle.NONE
+        return worst if worst.silences or self.wish.standing is Standing.APPLYING else Obstacle.NONE
 
     @property
     def limit(self) -> Limit:
@@ -105,27 +109,25 @@ class Flow:
         block = self._break() if broken else self.advice.block
         if block.obstacle.silences:
             self.hop = kernel.cut(self.hop, 0)
-        if block.obstacle.silences or self.hop.cut > 0:
+        if block.obstacle.silences or not self._is_silencing:
             self._block = block
 
         cut = self.hop.cut
         self._step_hold()
-        if self.hop.cut == UNCUT:
+        if self.hop.phase is not Phase.CUTTING:
             self._block, self.thinned = block, None
-        elif self.hop.cut == 0 and not self._block.obstacle.silences:
+        elif self._is_silencing and not self._block.obstacle.silences:
             self._block = self._break()  # the kernel has found that the hop upstream counts on a hold that we lack
         if self.hop.cut != cut:
             self._review_ask()
-
-        if self.arrived and self.asked and self.hop.hold < MAX_LAYERS <= self.hop.cut:
-            self.hop = kernel.raise_hold(self.hop, MAX_LAYERS)  # it needs no air, and vouches only for being alive
-            self._step_hold()
+        if self.arrived:
+            self._vouch()
 
     def cut(self, layers: int, thin: bool) -> None:
         """Thinning drops packets at once. Only a stream that is known to be on this path is thinned to nothing."""
         if layers < self.hop.hold:
             self.hop = kernel.cut(self.hop, layers)
-        most = self.hop.cut if self.ask.wish.sending else max(self.hop.cut, 1)
+        most = self.hop.cut if self.wish.sending else max(self.hop.cut, 1)
         if thin and most < self.hop.promised:
             self.thinned = most
 
@@ -133,7 +135,7 @@ class Flow:
 
     def state(self, link: int, slot: int, serial: int) -> FlowState:
         """For rival guards. A stream that is shut out does not bid."""
-        wish, obstacle, asked = self.ask.wish, self.obstacle, self.asked
+        wish, obstacle, asked = self.wish, self.obstacle, self.asked
         returning = asked > 0 and wish.standing is not Standing.APPLYING and self.below.offer is not None
         contends = not obstacle.silences and (returning or self.hop.promised > 0)
         if obstacle:
@@ -143,7 +145,7 @@ class Flow:
 
     def onward_ask(self, slot: int, serial: int) -> Ask:
         version, ceiling = kernel.usage(self.hop, self.below.report)
-        wish, obstacle = self.ask.wish, max(self.ask.obstacle, self._block.obstacle)
+        wish, obstacle = self.wish, max(self.ask.obstacle, self._block.obstacle)
         if self._next_is_last:  # it holds no air, so it is spared all news of layers and prices
             return Ask(slot, serial, version, min(ceiling, 1), Wish(wish.standing, want=1), obstacle=obstacle)
         return Ask(slot, serial, version, ceiling, wish, self._tightest(self.ask.limit, None), obstacle)
@@ -161,7 +163,8 @@ class Flow:
         below, block = self.below.offer, self._worst_block()
         moved = self.moved or bool(below and below.moved)
         complete = self.arrived or (below is not None and self.advice.price is not None)
-        if not (last or complete or moved or block.obstacle > Obstacle.QUEUED):
+        bad_news = moved or block.obstacle > Obstacle.QUEUED
+        if not (last or complete or bad_news):
             return None
         return Offer(
             self.opened.slot,
@@ -177,7 +180,7 @@ class Flow:
         )
 
     def _review_ask(self) -> None:
-        self.asked = 0 if self.obstacle else min(self.ask.wish.want, self.limit.layers)
+        self.asked = 0 if self.obstacle else min(self.wish.want, self.limit.layers)
 
     def _step_hold(self) -> None:
         self._review_ask()
@@ -187,6 +190,17 @@ class Flow:
         elif self._doubts():  # nothing more is confirmed across a hop that may be dead
             downstream = downstream._replace(held=min(downstream.held, self.hop.report.held))
         self.hop = kernel.step(self.hop, upstream, downstream, wanted)
+
+    def _vouch(self) -> None:
+        """The last relay needs no air. It holds every layer at once, which shows only that it is alive."""
+        if self.asked and self.hop.hold < MAX_LAYERS and self.hop.phase is not Phase.CUTTING:
+            self.hop = kernel.raise_hold(self.hop, MAX_LAYERS)
+            self._step_hold()
+
+    @property
+    def _is_silencing(self) -> bool:
+        """Is the sender being cut to nothing?"""
+        return self.hop.cut == 0
 
     @property
     def _next_is_last(self) -> bool:
@@ -221,7 +235,7 @@ class Flow:
     def _explanation(self) -> Cause | None:
         """The hop that offers least, or else costs most. There is none until every hop from here on has answered."""
         ours, below = self.advice.explanation, self.below.offer
-        if self._next_is_last or not self.ask.wish.explain:
+        if self._next_is_last or not self.wish.explain:
             return ours
         theirs = below.cause if below else None
         if not (below and theirs and theirs.group and ours and ours.group):

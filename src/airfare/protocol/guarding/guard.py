@@ -208,7 +208,7 @@ class Guard:
         if ruling.obstacle is not block.obstacle:
             group = ruling.group if ruling.obstacle > Obstacle.QUEUED else None
             block = Block(ruling.obstacle, self._cause(Why.FULL, link, group) if group else None)
-        if not flow.ask.wish.explain:
+        if not flow.wish.explain:
             explanation = None
         elif explanation is None:
             explanation = self._cause(Why.LIMITED, link, self._tightest_group(link, ruling))

@@ -4,6 +4,7 @@ How large a budget to announce is a matter of speed and of bytes. Only `headroom
 """
 
 import math
+from bisect import bisect_right
 from typing import NamedTuple
 
 from airfare.model.ladder import MAX_LAYERS, Kbps
@@ -22,40 +23,6 @@ ROUNDING_KBPS = 1e-6
 class Need(NamedTuple):
     floor: Kbps  # for the link's holds, and the base layers that wait
     target: Kbps  # for all that is asked, with a share of the air that is free
-
-
-def announce_budgets(links: list[OwnLink]) -> None:
-    """Those that fall go first, since they make room for the others."""
-    free = {group: LIMIT - group.budgeted() for group in _groups_of(links)}
-    needs = {link: _need(link) for link in links}
-    for link in sorted(links, key=lambda link: needs[link].target > link.budget.announced):
-        before = link.budget.announced
-        link.budget.announce(_next_budget(link, needs[link], free))
-        for group in link.groups:
-            free[group] -= (link.budget.announced - before) / link.facts.capacity
-
-
-def raise_holds(links: list[OwnLink]) -> list[Flow]:
-    """Base layers go first, and those of admitted streams before those of starts. Returns the flows that rose."""
-    waiting = [(flow, link) for link in links if link.groups for flow in link.flows if flow.hop.hold < flow.asked]
-    if not waiting:
-        return []
-    for group in _groups_of([link for flow, link in waiting if not flow.hop.hold]):
-        group.weigh()  # so that a start which this plan has let ask is counted
-    waiting = [(flow, link) for flow, link in waiting if _may_hold_its_base(flow, link)]
-    waiting.sort(key=lambda item: (-item[0].ask.wish.standing, item[0].terms.rank))
-    air = _Air(links)
-    raised: dict[Flow, None] = {}
-    for most in (1, MAX_LAYERS):
-        for flow, link in waiting:
-            kbps, hold = flow.terms.kbps, flow.hop.hold
-            affordable = kbps(hold) + air.headroom(link) + ROUNDING_KBPS
-            layers = max((n for n in range(hold + 1, min(most, flow.asked) + 1) if kbps(n) <= affordable), default=hold)
-            if layers > hold:
-                flow.hop = raise_hold(flow.hop, layers)
-                air.take(link, kbps(layers) - kbps(hold))
-                raised[flow] = None
-    return list(raised)
 
 
 class _Air:
@@ -79,12 +46,54 @@ class _Air:
             self._taken[group] += kbps / link.facts.capacity
 
 
+def announce_budgets(links: list[OwnLink]) -> None:
+    """Those that fall go first, since they make room for the others."""
+    free = {group: LIMIT - group.budgeted() for group in _groups_of(links)}
+    needs = {link: _need(link) for link in links}
+    for link in sorted(links, key=lambda link: needs[link].target > link.budget.announced):
+        before = link.budget.announced
+        link.budget.announce(_next_budget(link, needs[link], free))
+        for group in link.groups:
+            free[group] -= (link.budget.announced - before) / link.facts.capacity
+
+
+def raise_holds(links: list[OwnLink]) -> list[Flow]:
+    """Base layers go first, and those of admitted streams before those of starts. Returns the flows that rose."""
+    waiting = _waiting(links)
+    if not waiting:
+        return []
+    air = _Air(links)
+    before = {flow: flow.hop.hold for flow, _ in waiting}
+    for most in (1, MAX_LAYERS):
+        for flow, link in waiting:
+            _raise_hold(flow, min(most, flow.asked), link, air)
+    return [flow for flow, hold in before.items() if flow.hop.hold > hold]
+
+
+def _waiting(links: list[OwnLink]) -> list[tuple[Flow, OwnLink]]:
+    """The flows that may have more than they hold, in the order in which they get it."""
+    waiting = [(flow, link) for link in links for flow in link.flows if flow.hop.hold < flow.asked]
+    for group in _groups_of([link for flow, link in waiting if not flow.hop.hold]):
+        group.weigh()  # so that a start which this plan has let ask is counted
+    waiting = [(flow, link) for flow, link in waiting if link.groups and _may_hold_its_base(flow, link)]
+    return sorted(waiting, key=lambda item: (-item[0].wish.standing, item[0].terms.rank))
+
+
+def _raise_hold(flow: Flow, most: int, link: OwnLink, air: _Air) -> None:
+    kbps, hold = flow.terms.kbps, flow.hop.hold
+    affordable = kbps(hold) + air.headroom(link) + ROUNDING_KBPS
+    layers = min(most, bisect_right(flow.terms.rates, affordable))
+    if layers > hold:
+        flow.hop = raise_hold(flow.hop, layers)
+        air.take(link, kbps(layers) - kbps(hold))
+
+
 def _groups_of(links: list[OwnLink]) -> set[Group]:
     return {group for link in links for group in link.groups}
 
 
 def _may_hold_its_base(flow: Flow, link: OwnLink) -> bool:
-    if flow.ask.wish.standing is not Standing.APPLYING or flow.hop.hold:
+    if flow.wish.standing is not Standing.APPLYING or flow.hop.hold:
         return True
     return all(may_hold(group.load.seats, group.load.starting) for group in link.groups)
 

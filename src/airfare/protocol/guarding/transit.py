@@ -115,7 +115,7 @@ class Transit:
 
     def ask(self, flow: Flow, ask: Ask) -> None:
         """The hop upstream, or the home, has said something new."""
-        was_explaining, flow.ask = flow.ask.wish.explain, ask
+        was_explaining, flow.ask = flow.wish.explain, ask
         self.update(flow)
         if ask.wish.explain != was_explaining and (egress := self._flows[flow].egress):
             egress.guard.rush()
@@ -216,7 +216,7 @@ class Transit:
     def _orphan_all(self, peer: Peer) -> None:
         for slot in list(self._from.get(peer, ())):
             flow = self._unfollow(peer, slot)
-            admitted = flow.ask.wish.standing is not Standing.APPLYING
+            admitted = flow.wish.standing is not Standing.APPLYING
             if admitted:
                 self._keep_seat_behind(flow, peer)
             if admitted or flow.hop.promised:  # a start that we confirmed may have been admitted just before the break
@@ -293,7 +293,7 @@ class Transit:
         told = wiring.told
         offer = flow.offer(told.offer)
         if offer and offer != told.offer:
-            wiring.upstream(offer, offer_urgency(told.offer, offer, flow.hop.promised, flow.ask.wish.sending))
+            wiring.upstream(offer, offer_urgency(told.offer, offer, flow.hop.promised, flow.wish.sending))
             told.offer = offer
         if (outlook := flow.outlook()) != told.outlook:
             for page in outlook_pages(flow.opened.slot, flow.opened.flow, outlook):

@@ -1,1 +1,1 @@
-"""The streams that start at a relay: their requests, their grants, and the copies that outlive a disk."""
+"""The streams that start at a relay: their requests, their paths and their grants."""
