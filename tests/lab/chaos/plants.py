@@ -1,22 +1,23 @@
 """Bugs to plant in the protocol, each with the promise that it should break."""
 
+from airfare.protocol.clock import Alarm
 from airfare.protocol.disk import Disk
 from airfare.protocol.ledger import recovery, writer
+from airfare.protocol.ledger.ledger import Ledger
 from airfare.protocol.linkstate.budget import LinkBudget
 from airfare.protocol.policy.pricebook import PriceBook
-from airfare.protocol.sessions.home import Home
 from airfare.protocol.transport.liveness import Liveness
 
 
 def ok_before_any_save(patch):
-    save = Home._save
+    put = Ledger.put
 
-    def hasty(home, account, record):
-        save(home, account, record)
-        account.saved = record
-        home._step(account)
+    def hasty(ledger, slot, saved):
+        put(ledger, slot, saved)
+        Alarm(ledger._peers.clock, ledger._on_progress).within(0)
+        return ledger.committed
 
-    patch.setattr(Home, "_save", hasty)
+    patch.setattr(Ledger, "put", hasty)
 
 
 def ok_before_the_sync(patch):
