@@ -230,4 +230,5 @@ def test_real_relays_learn_their_links_and_hold_a_stream_to_its_grant(relays, tr
     assert (
         0 < float(metrics['airfare_link_capacity_kbps{to="r1"}']) < float(metrics['airfare_link_guess_kbps{to="r1"}'])
     )
-    assert "htb af:" in first.namespace.run(f"tc qdisc show dev {first.interface}")
+    shaped = first.interface if SHOWS_QUEUES else f"af_{first.interface}"
+    assert "htb af:" in first.namespace.run(f"tc qdisc show dev {shaped}")

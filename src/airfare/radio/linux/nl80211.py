@@ -1,5 +1,6 @@
 """What a Wi-Fi driver knows of its stations and its channel. The numbers are those of <linux/nl80211.h>."""
 
+import socket
 import struct
 from collections.abc import Iterable
 from contextlib import closing
@@ -42,6 +43,13 @@ def read(index: int) -> Reading | None:
             return _read(netlink, index)
     except OSError:
         return None
+
+
+def is_wifi(interface: str) -> bool:
+    try:
+        return read(socket.if_nametoindex(interface)) is not None
+    except OSError:
+        return False
 
 
 def _read(netlink: Netlink, index: int) -> Reading:

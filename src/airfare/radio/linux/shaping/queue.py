@@ -4,6 +4,7 @@ Our HTB is the interface's root queue, unless that is someone else's, such as CA
 through which the interface's packets take a detour on their way to that queue.
 """
 
+import asyncio
 import logging
 import re
 import zlib
@@ -11,6 +12,7 @@ from collections.abc import Iterable, Mapping
 
 import msgspec
 
+from airfare.radio.linux import nl80211
 from airfare.radio.linux.shaping.classes import HANDLE, Classes, Shaper, class_id
 from airfare.radio.linux.shaping.programs import ProgramError, run, succeeds, without_table
 from airfare.radio.settings import LightSettings
@@ -45,6 +47,14 @@ def foreign(found: Iterable[Qdisc]) -> Qdisc | None:
     if any(qdisc.ours for qdisc in found):
         return None
     return next((qdisc for qdisc in found if qdisc.handle != KERNELS_OWN), None)
+
+
+async def _early_wifi_queue(interface: str, found: Iterable[Qdisc]) -> Qdisc | None:
+    """Before Linux 6.2, some Wi-Fi drivers have an `mq`, and overwrite a packet's priority before any root sees it."""
+    multiqueue = next((qdisc for qdisc in found if qdisc.root and qdisc.kind == "mq"), None)
+    if multiqueue and await asyncio.to_thread(nl80211.is_wifi, interface):
+        return multiqueue
+    return None
 
 
 class Detour:
@@ -125,7 +135,7 @@ class Queue:
     async def _build(self, shapers: Mapping[int, Shaper]) -> Classes:
         await self._detour.remove()
         found = await qdiscs(self.interface)
-        if other := foreign(found):
+        if other := foreign(found) or await _early_wifi_queue(self.interface, found):
             await self._detour.lay()
             classes = await self._fill(self._detour.device, shapers)
             await self._detour.divert()
