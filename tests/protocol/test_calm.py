@@ -1,13 +1,14 @@
 """A few streams whose layers are large beside the air that is left."""
 
 import string
-from itertools import pairwise
+from collections import Counter
+from itertools import combinations, pairwise
 from random import Random
 
 import pytest
 
 from airfare.lab.audit import audit
-from airfare.lab.scenario import Cap, Crash, Hearing, Partition, Restart, Stop
+from airfare.lab.scenario import Cap, Control, Crash, Hearing, Partition, Restart, Stop
 from airfare.lab.simulator import Simulation
 from airfare.lab.simulator.hazards import DiskState, DiskTrouble, Hazards
 from airfare.protocol.constants import KEEP_CLAIM_S
@@ -193,3 +194,21 @@ def test_a_stalled_stream_takes_no_room_from_those_that_run():
     events = start(0, "ac", "stalls", "news", weight=9), start(1, "ab", "runs", "news"), Crash(10, "c")
     simulation, _ = kept_promises(mesh([link("ab", 3.5), link("bc", channel=2)], *events, duration_s=50))
     assert simulation.grant("runs").kbps == 2000
+
+
+def test_on_fast_hops_a_cell_spreads_its_flood_of_claims_over_seconds(monkeypatch):
+    relays = string.ascii_lowercase[:12]
+    pairs = [relays[n : n + 2] for n in range(0, len(relays), 2)]
+    hears = tuple(Hearing(a, b, 1) for a, b in combinations(relays, 2))
+    starts = [start(0, ends, ends, "news") for ends in pairs]
+    simulation = Simulation(mesh([link(ends, 12) for ends in pairs], *starts, hears=hears, control=Control(5, 2)))
+    told, tell = Counter(), register.Register._tell
+
+    def count(self, peer, due):
+        before = len(peer.lane(Topic.CLAIMS).feed.entries)
+        tell(self, peer, due)
+        told[int(simulation.now)] += len(peer.lane(Topic.CLAIMS).feed.entries) > max(before, 1)
+
+    monkeypatch.setattr(register.Register, "_tell", count)
+    simulation.run_until(20)
+    assert 0 < max(told.values()) <= 3 * len(relays)

@@ -1,9 +1,15 @@
+from contextlib import closing
+
 import pytest
 from msgspec.structs import replace
 
 from airfare.lab import record, wifi
-from airfare.lab.scenario import Crash, Link, Scenario, Signal, Site, Start
+from airfare.lab.audit import Audit
+from airfare.lab.report.page import page
+from airfare.lab.scenario import Crash, Fade, Link, Scenario, Signal, Site, Start
 from airfare.lab.wifi import ns3
+from airfare.model.stream import Explain
+from airfare.model.words import explanation_words
 
 needs_ns3 = pytest.mark.skipif(ns3.find_program() is None, reason="run `make ns3` to test on an 802.11 MAC")
 
@@ -37,6 +43,43 @@ def test_a_viewer_gets_the_packets_that_were_granted():
     airtimes = [line.control for line in lines if isinstance(line, record.Airtime)]
     assert len(airtimes) == 3 * 5
     assert all(0 < share < 0.05 for share in airtimes)
+
+
+@needs_ns3
+def test_the_audit_and_the_report_show_what_was_delivered_and_judge_no_promise_about_time():
+    scenario = chain(3, Crash(2, "b"))
+    audit = Audit(scenario, wifi.simulate(scenario))
+    assert set(audit.verdict.breaches) == {"base", "version", "durability", "prices", "driver"}
+    assert 0.2 < audit.verdict.figures.loss < 0.6
+    assert "reached viewers" in page(audit)
+
+
+@needs_ns3
+@pytest.mark.parametrize("bridged", [False, True])
+def test_a_fade_that_the_driver_hides_costs_upper_layers_for_a_moment_and_spares_the_base(bridged):
+    link = Link("a", "b", 36, 10, ((0, 11.8),), mcs=1, fades=(Fade(3, mcs=0),))
+    ladder = ((500, 55.0), (2000, 70.0), (4000, 82.0), (8000, 91.0))
+    scenario = replace(chain(9, bridged=bridged), links=(link,), ladders={"news": ladder})
+    seconds = packets(wifi.simulate(replace(scenario, events=(Start(0, "s", "a", "b", "news"),))))
+    assert seconds[3].got[3] > 0
+    assert all(second.got[0] == second.sent[0] > 0 for second in seconds.values())
+    assert seconds[9].got == seconds[9].sent
+    assert seconds[9].sent[3] == 0 < seconds[9].sent[1]
+
+
+@needs_ns3
+def test_why_and_the_status_show_the_guess_beside_what_was_learned():
+    link = Link("a", "b", 36, 10, ((0, 2.0),), mcs=0)
+    scenario = replace(chain(3), links=(link,), events=(Start(0, "s", "a", "b", "news"),))
+    replies = []
+    with closing(wifi.World(scenario)) as world:
+        world.run_until(1)
+        host = world.rooftops["a"].host
+        host.ask(Explain("s"), replies.append)
+        world.run_until(2)
+    [status], [reply] = host.relay.status().links, replies
+    assert (status.capacity_kbps, status.guess_kbps) == (1480, 2000)
+    assert "1.48 Mbps, learned from a first guess of 2." in " ".join(explanation_words(reply.grant, reply.explanation))
 
 
 @needs_ns3

@@ -20,7 +20,7 @@ class Hop:
 
     def __init__(self, true_kbps, base_kbps=2000, wanted_kbps=CLAIM):
         self.true_kbps, self.base_kbps, self.wanted_kbps = true_kbps, base_kbps, wanted_kbps
-        self.nearby = Strain.SLACK
+        self.nearby, self.admitting = Strain.SLACK, False
         self.estimator = Estimator(0, CLAIM)
         self.now = self.queued = self.acked = self.lost = 0
         self.history = []
@@ -42,7 +42,7 @@ class Hop:
             backlog = self.queued + offered * 0.002 / max(1 - offered / rate, 0.04)
             reading = self._meter.read(self.now, Counters(round(self.acked), round(self.lost), round(backlog)))
             capacity = self.estimator.kbps
-            use = LinkUse(self.kbps, self.base_kbps, self.kbps / capacity, self.base_kbps / capacity)
+            use = LinkUse(self.kbps, self.base_kbps, self.kbps / capacity, self.base_kbps / capacity, self.admitting)
             self.estimator.update(self.now, reading, use, self.nearby)
             self.history.append(self.estimator.kbps)
 
@@ -90,6 +90,13 @@ def test_it_does_not_climb_into_air_that_a_neighbour_needs():
     hop.nearby = Strain.FULL
     hop.run(60)
     assert hop.estimator.share == FIRST_SHARE
+
+
+def test_the_control_traffic_of_a_start_is_no_reason_to_refuse_it():
+    hop = Hop(30_000)
+    hop.admitting = True
+    hop.run(2)
+    assert (hop.estimator.strain, hop.estimator.share) == (Strain.CONGESTED, FIRST_SHARE)
 
 
 def test_base_layers_that_really_do_not_fit_are_given_up():

@@ -91,6 +91,12 @@ def test_each_station_gets_its_expected_throughput_from_a_driver_with_no_survey(
     assert Gauge(InterfaceSettings("wlan0")).measure(0, INDEX, MACS) == {"oak": 40_000, "elm": 12_000}
 
 
+def test_a_driver_that_shows_no_queues_gives_no_counters(driver):
+    gauge = Gauge(InterfaceSettings("wlan0"))
+    gauge.measure(0, INDEX, MACS)
+    assert gauge.counters == {}
+
+
 def test_a_missing_or_zero_estimate_is_unknown(driver):
     driver.stations = {"oak": {"expected_throughput": 0}, "elm": {}}
     assert Gauge(InterfaceSettings("wlan0")).measure(0, INDEX, MACS) == {}

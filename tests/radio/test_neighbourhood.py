@@ -1,0 +1,66 @@
+"""Three interfaces in a row, of which the two ends do not hear each other."""
+
+from random import Random
+
+from airfare.protocol.ports import LinkUse
+from airfare.radio.capacity.estimator import FIRST_SHARE
+from airfare.radio.capacity.readings import Counters
+from airfare.radio.discovery import Self
+from airfare.radio.neighbourhood import TICK_S, Neighbourhood
+
+HEARS = {"a": "b", "b": "ac", "c": "b"}
+FULL = LinkUse(held_kbps=15_000, base_kbps=2000, load=0.94, base_load=0.1)
+
+
+class Row:
+    """Both ends send to the middle."""
+
+    def __init__(self):
+        self.ends = {name: Neighbourhood(name, [b"k" * 16], Random(name).randbytes) for name in HEARS}
+        self.backlogs = {"a": 15, "c": 15}
+        self.silent = set()
+        self.ticks = 0
+
+    def run(self, seconds):
+        for _ in range(round(seconds / TICK_S)):
+            self.ticks += 1
+            now = self.ticks * TICK_S
+            for name, end in self.ends.items():
+                for frame in end.look_around(now, Self(name, 36, bytes(6), (name.encode(),))):
+                    for other in () if name in self.silent else HEARS[name]:
+                        self.ends[other].hear(now, name.encode(), frame.kind, frame.payload)
+            for name, backlog in self.backlogs.items():
+                counters = Counters(acked=100 * self.ticks, lost=0, backlog=backlog, bitrate_kbps=65_000)
+                self.ends[name].learn(now, {"b": 50_000}, {"b": counters}, {"b": FULL})
+
+    def share(self, name):
+        return self.ends[name].estimators["b"].share
+
+
+def congested_at_a():
+    row = Row()
+    row.run(2)
+    assert row.share("a") == row.share("c") == FIRST_SHARE
+    row.backlogs["a"] = 300
+    row.run(1.5)
+    return row
+
+
+def test_a_sender_makes_way_for_one_that_is_hidden_from_it():
+    row = congested_at_a()
+    assert row.share("a") < row.share("c") < FIRST_SHARE
+
+
+def test_only_the_radio_whose_queue_backs_up_demotes_its_upper_layers_and_only_for_so_long():
+    row = congested_at_a()
+    assert [end.demoting for end in row.ends.values()] == [True, False, False]
+    row.backlogs["a"] = 15
+    row.run(0.2)
+    assert not row.ends["a"].demoting
+
+
+def test_a_neighbours_last_word_of_congestion_does_not_go_on_cutting():
+    row = congested_at_a()
+    row.silent, share = {"b"}, row.share("c")
+    row.run(10)
+    assert row.share("c") >= share
