@@ -5,7 +5,7 @@ from collections.abc import Callable, Collection, Iterable
 from typing import Protocol
 
 from airfare.protocol.clock import Clock
-from airfare.protocol.constants import BEAT_S, BYSTANDER_BEATS, UNREADABLE_S
+from airfare.protocol.constants import BEAT_S, BYSTANDER_BEATS, FAST_BYSTANDER_BEATS, UNREADABLE_S
 from airfare.protocol.ports import Link
 from airfare.protocol.transport.feed import Change, Urgency
 from airfare.protocol.transport.handshake import Handshake
@@ -198,7 +198,8 @@ class Peer:
         flows = self.lanes.get((Topic.FLOWS, 0))
         if flows and flows.feed.entries:
             return self.timing.probe_s
-        return self.timing.probe_s + (BYSTANDER_BEATS - 1) * BEAT_S
+        beats = FAST_BYSTANDER_BEATS if self.trips.fast else BYSTANDER_BEATS
+        return self.timing.probe_s + (beats - 1) * BEAT_S
 
     def _on_liveness(self, left: State) -> None:
         entered = self.liveness.state
