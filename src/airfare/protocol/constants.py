@@ -91,6 +91,7 @@ PATIENCE_PER_LAPSE_S = 0.25  # for each beyond those, before a neighbour is doub
 MAX_PATIENCE_S = 1.5  # which still stalls a sender within 3 s across 8 hops of real Wi-Fi
 BOARD_OVERLAP = 5  # on fast hops, each datagram of a board repeats the news of this many before it
 CROWD = 4  # when so many neighbours on fast hops are polled at once, their answers wait for their heartbeats
+CROWDED_DELAY_S = HOP_S - FAST_RETRY_S / 2 + 0.02  # and a step toward a better layer waits this long for company
 DEFLATE_BYTES = 100  # a longer message repeats its links and groups enough to be worth the 20 microseconds
 
 # Guards

@@ -62,6 +62,17 @@ def test_a_neighbour_that_the_radio_finds_is_in_doubt_until_it_speaks():
     assert peer.liveness.state is State.ALIVE
 
 
+def test_a_link_that_works_one_way_counts_as_down_at_both_ends_until_it_is_mended():
+    pair = met()
+    pair.delays = lambda sender: [0.15] if sender == "b" else []
+    pair.peer_of("b").expect()
+    pair.run(2)
+    assert [pair.peer_of(name).alive for name in "ab"] == [False, False]
+    pair.delays = lambda sender: [0.15]
+    pair.run(1)
+    assert [pair.peer_of(name).alive for name in "ab"] == [True, True]
+
+
 def test_a_dead_neighbour_is_forgotten_and_stays_so_although_the_radio_keeps_finding_it():
     pair = met()
     peer, forgotten = pair.peer_of("a"), []

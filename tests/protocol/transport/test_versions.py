@@ -12,7 +12,7 @@ from airfare.protocol.transport.message import FORMAT, Ack, Delta, Message, Mult
 from airfare.protocol.wire import Capacity, Gone, Topic, encode
 from tests.protocol.meshes import epoch_of, mesh, start
 
-GOLDEN = "0a00000001000000030000000000000002930791922409939501020005c3940203c2c095030804c20255cde12a15dc83c2691ca98a"
+GOLDEN = "0a00000001000000030000000000000002930791922409939501020005c3950203c2c0c295030804c202cdbe388f08982f4d3f9b10ba"
 
 
 def test_the_layout_of_a_datagram_has_not_changed():

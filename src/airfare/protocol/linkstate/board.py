@@ -8,7 +8,7 @@ datagram repeats the last few.
 import math
 
 from airfare.protocol.clock import Alarm
-from airfare.protocol.constants import BEAT_S, BOARD_OVERLAP
+from airfare.protocol.constants import BEAT_S, BOARD_OVERLAP, CROWD, CROWDED_DELAY_S
 from airfare.protocol.transport.feed import DELAY_S, Feed, Urgency
 from airfare.protocol.transport.message import Delta, Poll, Pong
 from airfare.protocol.transport.peer import mostly_fast
@@ -91,7 +91,9 @@ class Board:
         peers.send(gaps, ((self._channel, self.head),), deltas, Urgency.PROMPT)
 
     def _on_change(self, urgency: Urgency) -> None:
-        self._send_alarm.within(DELAY_S[urgency])
+        """In a crowd on fast hops, news that nobody waits for spends the time that the hops save."""
+        crowded = urgency is Urgency.SOON and len(self.subscribers) >= CROWD and mostly_fast(self.subscribers)
+        self._send_alarm.within(CROWDED_DELAY_S if crowded else DELAY_S[urgency])
 
     def _send(self, beat: bool = False) -> None:
         self._send_alarm.cancel()

@@ -5,10 +5,11 @@ from collections import deque
 from typing import Protocol
 
 from airfare.protocol.clock import Alarm, Clock
-from airfare.protocol.constants import ACK_DELAY_S, REORDER_S
+from airfare.protocol.constants import ACK_DELAY_S, BEAT_S, REORDER_S
 from airfare.protocol.transport.feed import DELAY_S, Change, Feed, Replica, Urgency
 from airfare.protocol.transport.message import Ack, Delta
 from airfare.protocol.transport.outbox import Outbox
+from airfare.protocol.transport.timing import RoundTrips
 from airfare.protocol.wire import Topic
 
 
@@ -17,12 +18,10 @@ class FarEnd(Protocol):
 
     clock: Clock
     outbox: Outbox
+    trips: RoundTrips
 
     @property
     def reachable(self) -> bool: ...
-
-    @property
-    def retry_s(self) -> float: ...
 
     def expect(self) -> None: ...
 
@@ -75,7 +74,7 @@ class Lane:
         if peer.reachable and self.feed.sent < self.feed.head:
             peer.outbox.post(*self.feed.news())
             peer.expect()
-            self._in_flight.append((peer.clock.now + peer.retry_s + ACK_DELAY_S, self.feed.head))
+            self._in_flight.append((peer.clock.now + peer.trips.retry_s + ACK_DELAY_S, self.feed.head))
             self._await_ack()
 
     def _await_ack(self) -> None:
@@ -96,7 +95,12 @@ class Lane:
             self._gap_alarm.cancel()
         elif self.followed and not self._gap_alarm.armed:
             self._gap_below = self.replica.head
-            self._gap_alarm.within(REORDER_S)
+            self._gap_alarm.within(BEAT_S if self._heals_itself else REORDER_S)
+
+    @property
+    def _heals_itself(self) -> bool:
+        """On a fast hop a board's next broadcast is likely to repeat what is missing."""
+        return self.topic is Topic.BOARD and self._peer.trips.fast
 
     def _report_gap(self) -> None:
         if not self._peer.reachable:
@@ -104,6 +108,6 @@ class Lane:
         if self.followed and self.replica.have < self._gap_below:
             self._peer.outbox.post([Ack(self.topic, self.channel, self.replica.have, missing=True)], Urgency.PROMPT)
             self._gap_below = self.replica.head
-            self._gap_alarm.within(self._peer.retry_s)
+            self._gap_alarm.within(BEAT_S if self._heals_itself else self._peer.trips.retry_s)
         else:
             self.watch_gap()

@@ -51,6 +51,7 @@ class Poll(Value, frozen=True, tag=2):
     number: Count
     urgent: bool = False  # there is no time to ask again, so the answer needs as many copies as the poll had
     board: int | None = None  # the channel of a board whose next broadcasts may bring the answer
+    unheard: bool = False  # the sender has given up on hearing the receiver
 
 
 class Pong(Value, frozen=True, tag=3):

@@ -60,7 +60,7 @@ class Peer:
         name: str,
         clock: Clock,
         listener: Listener,
-        new_poll: Callable[[bool], Poll],
+        next_poll: Callable[[], int],
         wake: Callable[["Peer"], None],
     ) -> None:
         """`wake` is called when there is something in its outbox."""
@@ -73,9 +73,10 @@ class Peer:
         self.handshake = Handshake()
         self.trips = RoundTrips()
         self.liveness = Liveness(clock, self.trips, self, self._on_liveness)
-        self._listener, self._new_poll = listener, new_poll
+        self._listener, self._next_poll = listener, next_poll
         self._challenge_at = -math.inf
         self._last_pong: Pong | None = None
+        self.hears_us = True  # while it says that it does not, its datagrams are no sign of life
         self.newest_format = 0  # that it reads, once it has said
         self.unreadable_at = -math.inf  # when it last sent what we could not decode
 
@@ -146,7 +147,7 @@ class Peer:
             lane.resend(urgency)
 
     def probe(self) -> None:
-        self.post([self._new_poll(False)], Urgency.LAZY)
+        self.post([Poll(self._next_poll(), unheard=not self.alive)], Urgency.LAZY)
 
     def challenge(self) -> float:
         """Polls it in a hurry, unless that was done just now, as a recording can have it. Returns when it next may.
@@ -156,7 +157,7 @@ class Peer:
         if self.clock.now >= self._challenge_at:
             urgent = not self.trips.fast
             self._challenge_at = self.clock.now + (self.retry_s / 2 if urgent else self.retry_s)
-            poll = self._new_poll(urgent)
+            poll = Poll(self._next_poll(), urgent)
             self.post([poll], Urgency.URGENT if urgent else Urgency.PROMPT)
             if urgent and self.reachable:
                 self.liveness.patience.on_probe(poll.number, self.clock.now + self.timing.round_trip_s)
@@ -181,6 +182,12 @@ class Peer:
 
     def heard(self) -> None:
         self.liveness.on_heard(self._next_beat_within_s())
+
+    def on_unheard(self) -> None:
+        """It will soon give away our streams' air, so a link that works one way must count as down here too."""
+        self.hears_us = False
+        self.liveness.expect(0)
+        self.challenge()
 
     def heal(self) -> None:
         """The radio says that it is back in reach, and either of us may have missed anything meanwhile."""

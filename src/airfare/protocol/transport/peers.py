@@ -58,11 +58,11 @@ class Peers:
         return self.transmitter.polls
 
     def poll(self, board: int | None = None) -> Poll:
-        return self.transmitter.poll(board=board)
+        return Poll(self.transmitter.next_poll(), board=board)
 
     def meet(self, name: str) -> Peer:
         if name not in self.by_name:
-            peer = Peer(name, self.clock, self.listener, self.transmitter.poll, self._waiting.setdefault)
+            peer = Peer(name, self.clock, self.listener, self.transmitter.next_poll, self._waiting.setdefault)
             self.by_name[name] = self.by_tag[peer.tag] = peer
         return self.by_name[name]
 
@@ -191,6 +191,7 @@ class Peers:
         for_us = message.to == address_of(self.epoch)
         if for_us:
             peer.handshake.on_addressed()
+            peer.hears_us = True  # unless a poll in this message says otherwise
         answered = 0
         for part in message.parts:
             self._read_part(peer, part, for_us)
@@ -198,7 +199,8 @@ class Peers:
             if isinstance(part, Pong) and part.epoch == self.epoch and (for_us or part.on_board):
                 answered = max(answered, part.number)
         self.listener.on_heads(peer, message.all_heads(), counter, answered)
-        if counter >= peer.handshake.window.top:  # one that was overtaken is no sign of life
+        is_latest = counter >= peer.handshake.window.top
+        if is_latest and peer.hears_us:
             peer.heard()
 
     def _read_part(self, peer: Peer, part: Part, for_us: bool) -> None:
@@ -222,6 +224,8 @@ class Peers:
             self.listener.on_changes(peer, lane, lane.on_delta(delta))
 
     def _on_poll(self, peer: Peer, poll: Poll) -> None:
+        if poll.unheard:
+            peer.on_unheard()
         if poll.board is not None and not peer.trips.fast:
             peer.probe()  # it finds its hops fast, so our measure may be old
         elif self.listener.answer_on_board(peer, poll):

@@ -6,7 +6,6 @@ from airfare.protocol.clock import Alarm, Clock
 from airfare.protocol.constants import COPY_GAP_S
 from airfare.protocol.ports import Output, Send
 from airfare.protocol.transport.datagram import Header, Keyring
-from airfare.protocol.transport.message import Poll
 
 COPY_AFTER = (1, 2, 3, 7, 13)  # gaps after the original. The last two outlast a burst that takes all the others
 
@@ -18,9 +17,9 @@ class Transmitter:
         self.polls = 0  # the number of the last poll
         self._tag, self._epoch, self._clock, self._outputs = tag, epoch, clock, outputs
 
-    def poll(self, urgent: bool = False, board: int | None = None) -> Poll:
+    def next_poll(self) -> int:
         self.polls += 1
-        return Poll(self.polls, urgent, board)
+        return self.polls
 
     def send(self, to: tuple[str, ...], bodies: Iterable[bytes], copies: int, with_epoch: bool) -> None:
         sends = []
