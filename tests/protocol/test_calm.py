@@ -14,7 +14,8 @@ from airfare.lab.simulator.hazards import DiskState, DiskTrouble, Hazards
 from airfare.protocol.constants import KEEP_CLAIM_S
 from airfare.protocol.policy.deals import pages, register
 from airfare.protocol.transport.feed import Urgency
-from airfare.protocol.wire import Claim, Filed, Topic, stream_tag
+from airfare.protocol.transport.message import Topic
+from airfare.protocol.wire import Claim, Filed, stream_tag
 from tests.protocol.meshes import LADDERS, kept_promises, link, mesh, rates, start
 
 LUMPY = LADDERS | {

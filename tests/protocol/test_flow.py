@@ -12,8 +12,8 @@ from tests.protocol.meshes import link, mesh, start
 
 
 def offers_in(send):
-    spans = [part for part in message_in(send.datagram).parts if isinstance(part, Delta)]
-    return [entry for span in spans for entry in span.entries if isinstance(entry, Offer)]
+    deltas = [part for part in message_in(send.datagram).parts if isinstance(part, Delta)]
+    return [entry for delta in deltas for entry in delta.entries if isinstance(entry, Offer)]
 
 
 def outputs_of_the_last_guard(capacity):

@@ -71,11 +71,11 @@ class Trapper(Adversary):
 
 
 class Hider(Adversary):
-    """For most of a silence, loses each letter in which n tells a unasked that it is busy on channel 1."""
+    """For most of a silence, loses each message in which n tells a unasked that it is busy on channel 1."""
 
     def delays(self, now, writer, reader, datagram):
-        letter = message_in(datagram)
-        telling = dict(letter.heads).get(1) and not any(isinstance(part, Pong) for part in letter.parts)
+        message = message_in(datagram)
+        telling = dict(message.heads).get(1) and not any(isinstance(part, Pong) for part in message.parts)
         return [] if (writer, reader) == ("n", "a") and 9 <= now < 9.8 and telling else [0.02]
 
 
@@ -132,7 +132,7 @@ def handed_over_rivals(seed):
 
 
 def juggled_rivals(seed):
-    """The same, but each pair hears the other for less time than a letter takes."""
+    """The same, but each pair hears the other for less time than a message takes."""
     rng, pairs = Random(seed), ["aA", "bB"]
     spans, last = {pair: [] for pair in ("ab", "aB", "Ab", "AB")}, None
     for span in pairwise(accumulate((rng.uniform(0.05, 0.2) for _ in range(200)), initial=0)):

@@ -17,7 +17,8 @@ from airfare.model.stream import Cap, Explain, Start, Stop, Stream
 from airfare.protocol.guarding.flow import Flow
 from airfare.protocol.ports import Send
 from airfare.protocol.transport.datagram import Dropped, Header, Keyring, header_of, message_in
-from airfare.protocol.wire import Filed, Forecast, Kind, Route, Topic, encode, link_of, tag_of
+from airfare.protocol.transport.message import Topic
+from airfare.protocol.wire import Filed, Forecast, Kind, Route, encode, link_of, tag_of
 from tests.protocol.meshes import LADDERS, epoch_of, link, mesh, start
 
 KEYRING = Keyring(KEYS)

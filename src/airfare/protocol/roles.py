@@ -13,9 +13,10 @@ from airfare.protocol.ports import Link, NextHop, Output, Survey
 from airfare.protocol.sessions.home import Home
 from airfare.protocol.transport.feed import Change, Urgency
 from airfare.protocol.transport.lane import Lane
-from airfare.protocol.transport.message import Ack, Heads, Poll
-from airfare.protocol.transport.peers import Peer, Peers
-from airfare.protocol.wire import Kind, Topic
+from airfare.protocol.transport.message import Ack, Heads, Poll, Topic
+from airfare.protocol.transport.peer import Peer
+from airfare.protocol.transport.peers import Peers
+from airfare.protocol.wire import Kind
 
 
 class Roles:

@@ -1,4 +1,4 @@
-"""Every message. Relays exchange state, not commands: an entry replaces the last one with its key.
+"""Every entry that feeds carry. Relays exchange state, not commands: an entry replaces the last with its key.
 
 Layers are counted: 0 is nothing, 1 the base layer. Relays are known by a 32-bit tag of their name, and a link by its
 guard's tag followed by its receiver's.
@@ -455,15 +455,3 @@ class Gone(Value, frozen=True, tag=int(Kind.GONE)):
 
 Fact: TypeAlias = Hearing | Capacity | Budget | FlowSpec | FlowState | Prices
 Entry: TypeAlias = Fact | Echo | Open | Ask | Offer | Route | Forecast | Filed | Saved | Manifest | Report | Recall
-
-
-# Entries travel in feeds, each with its topic.
-
-
-class Topic(IntEnum):
-    BOARD = 0  # to busy neighbours: facts about a relay's own links on a channel
-    VIEW = 1  # to a link's guard: facts that only its receiver hears
-    FLOWS = 2
-    LEDGER = 3  # to a witness
-    COPY = 4  # from a witness
-    CLAIMS = 5  # to busy neighbours

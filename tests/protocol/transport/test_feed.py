@@ -6,7 +6,8 @@ from hypothesis.stateful import RuleBasedStateMachine, invariant, precondition, 
 
 from airfare.protocol.transport import feed
 from airfare.protocol.transport.feed import DELTA_ROOM, Feed, Replica, Urgency
-from airfare.protocol.wire import Hearing, Kind, Topic, encode
+from airfare.protocol.transport.message import Topic
+from airfare.protocol.wire import Hearing, Kind, encode
 
 RELAYS = st.integers(0, 4)
 

@@ -10,7 +10,8 @@ from airfare.protocol.constants import HOP_S, PROBE_S, SILENCE_S, STALL_S
 from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.transport.handshake import Trust
 from airfare.protocol.transport.liveness import State
-from airfare.protocol.wire import Capacity, Topic
+from airfare.protocol.transport.message import Topic
+from airfare.protocol.wire import Capacity
 from tests.protocol.transport.pair import CHANNEL, Pair, met
 
 

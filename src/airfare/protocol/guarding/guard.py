@@ -25,7 +25,7 @@ from airfare.protocol.policy.advisor import Quote
 from airfare.protocol.policy.pricebook import PriceBook
 from airfare.protocol.ports import Link, LinkUse
 from airfare.protocol.transport.feed import Urgency
-from airfare.protocol.transport.peers import Peer
+from airfare.protocol.transport.peer import Peer
 from airfare.protocol.wire import (
     Budget,
     Capacity,

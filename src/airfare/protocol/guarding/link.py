@@ -9,7 +9,7 @@ from airfare.protocol.linkstate.budget import LinkBudget
 from airfare.protocol.linkstate.database import LinkState
 from airfare.protocol.linkstate.demand import BusyLink
 from airfare.protocol.linkstate.loads import Group
-from airfare.protocol.transport.peers import Peer
+from airfare.protocol.transport.peer import Peer
 
 
 @dataclass(eq=False, slots=True)

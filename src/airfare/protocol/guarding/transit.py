@@ -31,9 +31,11 @@ from airfare.protocol.guarding.urgency import ask_urgency, offer_urgency
 from airfare.protocol.policy.deals.pages import outlook_keys, outlook_pages, read_outlook
 from airfare.protocol.ports import NextHop, Output, Thin
 from airfare.protocol.transport.feed import Change, Feed, Urgency
-from airfare.protocol.transport.peers import Peer, Peers
+from airfare.protocol.transport.message import Topic
+from airfare.protocol.transport.peer import Peer
+from airfare.protocol.transport.peers import Peers
 from airfare.protocol.transport.slots import Slots
-from airfare.protocol.wire import Ask, Forecast, Kind, Offer, Open, Outlook, Route, Standing, Topic, Wish, link_of
+from airfare.protocol.wire import Ask, Forecast, Kind, Offer, Open, Outlook, Route, Standing, Wish, link_of
 
 Upstream: TypeAlias = Callable[[Offer | Route | Forecast, Urgency], None]
 

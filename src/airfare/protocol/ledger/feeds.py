@@ -3,8 +3,9 @@
 from collections.abc import Mapping
 
 from airfare.protocol.transport.feed import Feed, Replica, Urgency
-from airfare.protocol.transport.peers import Peer
-from airfare.protocol.wire import Kind, Report, Saved, Topic
+from airfare.protocol.transport.message import Topic
+from airfare.protocol.transport.peer import Peer
+from airfare.protocol.wire import Kind, Report, Saved
 
 MANIFEST = (Kind.MANIFEST, 0, 0)
 RECALL = (Kind.RECALL, 0, 0)

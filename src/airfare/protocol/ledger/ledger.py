@@ -16,8 +16,10 @@ from airfare.protocol.ledger.quorum import members
 from airfare.protocol.ledger.recall import Patience, Recall
 from airfare.protocol.ledger.writer import Phase, View, Writer
 from airfare.protocol.transport.feed import Urgency
-from airfare.protocol.transport.peers import Peer, Peers
-from airfare.protocol.wire import Manifest, Report, Saved, Topic
+from airfare.protocol.transport.message import Topic
+from airfare.protocol.transport.peer import Peer
+from airfare.protocol.transport.peers import Peers
+from airfare.protocol.wire import Manifest, Report, Saved
 
 
 class Ledger:

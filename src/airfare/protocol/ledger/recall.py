@@ -14,8 +14,9 @@ from airfare.protocol.ledger.feeds import RECALL, report_of, sessions_in
 from airfare.protocol.ledger.recovery import Disks, Proof, Senders
 from airfare.protocol.ledger.versions import ledger_version_of
 from airfare.protocol.transport.feed import Urgency
+from airfare.protocol.transport.message import Topic
 from airfare.protocol.transport.peers import Peers
-from airfare.protocol.wire import Manifest, Saved, Topic
+from airfare.protocol.wire import Manifest, Saved
 
 _UNLISTED = ""
 """Stands for the streams that there is no room to list. They count as followed and unproven."""

@@ -6,8 +6,9 @@ from airfare.protocol.constants import MAX_SHELVES
 from airfare.protocol.disk import Disk, Shelf
 from airfare.protocol.ledger.feeds import MANIFEST, RECALL, REPORT, put_sessions, sessions_in
 from airfare.protocol.transport.feed import Urgency
-from airfare.protocol.transport.peers import Peer
-from airfare.protocol.wire import DiskState, Manifest, Report, Topic
+from airfare.protocol.transport.message import Topic
+from airfare.protocol.transport.peer import Peer
+from airfare.protocol.wire import DiskState, Manifest, Report
 
 
 def accept(stored: Manifest, offered: Manifest) -> Manifest:

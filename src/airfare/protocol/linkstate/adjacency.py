@@ -28,8 +28,8 @@ from enum import Enum, auto
 
 from airfare.protocol.clock import Alarm
 from airfare.protocol.kernel import read
-from airfare.protocol.transport.peers import Peer
-from airfare.protocol.wire import Topic
+from airfare.protocol.transport.message import Topic
+from airfare.protocol.transport.peer import Peer
 
 
 class Heard(Enum):

@@ -10,10 +10,9 @@ import math
 from airfare.protocol.clock import Alarm
 from airfare.protocol.constants import BEAT_S, BOARD_OVERLAP, CROWD, CROWDED_DELAY_S
 from airfare.protocol.transport.feed import DELAY_S, Feed, Urgency
-from airfare.protocol.transport.message import Delta, Poll, Pong
-from airfare.protocol.transport.peer import mostly_fast
-from airfare.protocol.transport.peers import Peer, Peers
-from airfare.protocol.wire import Topic
+from airfare.protocol.transport.message import Delta, Poll, Pong, Topic
+from airfare.protocol.transport.peer import Peer, mostly_fast
+from airfare.protocol.transport.peers import Peers
 
 REPAIR_GAP_S = 0.002  # between repairs, for each subscriber: at a hub, nearly every datagram is missed by somebody
 

@@ -6,7 +6,7 @@ from airfare.model.ladder import Kbps
 from airfare.protocol.constants import MAX_ROUNDS
 from airfare.protocol.kernel import budget as kernel
 from airfare.protocol.linkstate.database import LinkState
-from airfare.protocol.transport.peers import Peer
+from airfare.protocol.transport.peer import Peer
 from airfare.protocol.wire import Budget, Kind, link_of
 
 

@@ -16,8 +16,10 @@ from airfare.protocol.linkstate.facts import Export, FactTable, Source, merge
 from airfare.protocol.linkstate.neighbours import Neighbours
 from airfare.protocol.linkstate.view import ECHO, View
 from airfare.protocol.transport.feed import Change, Replica, Urgency
-from airfare.protocol.transport.peers import Peer, Peers
-from airfare.protocol.wire import Budget, Capacity, Echo, Entry, Fact, Hearing, Key, Kind, Topic, ends_of, link_of
+from airfare.protocol.transport.message import Topic
+from airfare.protocol.transport.peer import Peer
+from airfare.protocol.transport.peers import Peers
+from airfare.protocol.wire import Budget, Capacity, Echo, Entry, Fact, Hearing, Key, Kind, ends_of, link_of
 
 FACT_KINDS = range(Kind.HEARING, Kind.PRICES + 1)
 MERGED_KINDS = Kind.CAPACITY, Kind.BUDGET  # of these the most cautious copy counts

@@ -7,7 +7,8 @@ from airfare.protocol.constants import MAX_HEARD
 from airfare.protocol.kernel.copies import cautious_budget, cautious_capacity, cautious_hearing
 from airfare.protocol.linkstate.demand import flow_urgency
 from airfare.protocol.transport.feed import Feed, Urgency
-from airfare.protocol.wire import Budget, Capacity, Entry, Fact, FlowState, Hearing, Key, Kind, Prices, Topic, ends_of
+from airfare.protocol.transport.message import Topic
+from airfare.protocol.wire import Budget, Capacity, Entry, Fact, FlowState, Hearing, Key, Kind, Prices, ends_of
 
 
 class Source(NamedTuple):

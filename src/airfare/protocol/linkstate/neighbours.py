@@ -14,7 +14,8 @@ from airfare.protocol.linkstate.adjacency import Adjacency, Heard, Standing
 from airfare.protocol.linkstate.board import Board
 from airfare.protocol.linkstate.reader import Reader
 from airfare.protocol.transport.feed import Urgency
-from airfare.protocol.transport.peers import Peer, Peers
+from airfare.protocol.transport.peer import Peer
+from airfare.protocol.transport.peers import Peers
 from airfare.protocol.wire import Hearing, Kind, link_of
 
 

@@ -9,8 +9,8 @@ from airfare.protocol.constants import CROWD
 from airfare.protocol.kernel import read as kernel
 from airfare.protocol.linkstate.adjacency import Adjacency
 from airfare.protocol.transport.feed import Urgency
-from airfare.protocol.transport.peer import mostly_fast
-from airfare.protocol.transport.peers import Peer, Peers
+from airfare.protocol.transport.peer import Peer, mostly_fast
+from airfare.protocol.transport.peers import Peers
 
 
 @dataclass(frozen=True)

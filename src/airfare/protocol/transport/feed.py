@@ -12,8 +12,8 @@ from typing import TypeAlias
 
 from airfare.protocol.constants import BOARD_OVERLAP, MAX_KEYS
 from airfare.protocol.transport.datagram import ROOM
-from airfare.protocol.transport.message import Delta
-from airfare.protocol.wire import Entry, Gone, Key, Topic, encode
+from airfare.protocol.transport.message import Delta, Topic
+from airfare.protocol.wire import Entry, Gone, Key, encode
 
 DELTA_ROOM = ROOM - 160  # for a delta's entries, which leaves room for the message around them
 MAX_EARLY = 512  # deltas that came ahead of a gap

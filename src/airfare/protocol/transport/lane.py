@@ -7,10 +7,9 @@ from typing import Protocol
 from airfare.protocol.clock import Alarm, Clock
 from airfare.protocol.constants import ACK_DELAY_S, BEAT_S, REORDER_S
 from airfare.protocol.transport.feed import DELAY_S, Change, Feed, Replica, Urgency
-from airfare.protocol.transport.message import Ack, Delta
+from airfare.protocol.transport.message import Ack, Delta, Topic
 from airfare.protocol.transport.outbox import Outbox
 from airfare.protocol.transport.timing import RoundTrips
-from airfare.protocol.wire import Topic
 
 
 class FarEnd(Protocol):

@@ -4,17 +4,29 @@ A later version may add fields at the end of anything, and new kinds of part, to
 it does not know. Any other change needs a new `FORMAT`.
 """
 
+from enum import IntEnum
 from typing import TypeAlias, get_args
 
 from msgspec import ValidationError, msgpack
 
-from airfare.protocol.wire import Count, Entry, Gone, Serial, Topic, Value, encode
+from airfare.protocol.wire import Count, Entry, Gone, Serial, Value, encode
 
 Heads: TypeAlias = tuple[tuple[int, Count], ...]
 """For each channel, the position that the sender's board has reached, or 0 if the sender is idle there."""
 
 FORMAT = 2  # the one that this version reads and writes
 ANYONE = 0  # the address of a message for several neighbours
+
+
+class Topic(IntEnum):
+    """What a feed is about."""
+
+    BOARD = 0  # to busy neighbours: facts about a relay's own links on a channel
+    VIEW = 1  # to a link's guard: facts that only its receiver hears
+    FLOWS = 2
+    LEDGER = 3  # to a witness
+    COPY = 4  # from a witness
+    CLAIMS = 5  # to busy neighbours
 
 
 class Delta(Value, frozen=True, tag=0):

@@ -11,10 +11,10 @@ from airfare.protocol.transport.feed import Change, Urgency
 from airfare.protocol.transport.handshake import Handshake
 from airfare.protocol.transport.lane import Lane
 from airfare.protocol.transport.liveness import GONE, TRUSTED, VOID, Liveness, State
-from airfare.protocol.transport.message import Ack, Heads, Part, Poll, Pong
+from airfare.protocol.transport.message import Ack, Heads, Part, Poll, Pong, Topic
 from airfare.protocol.transport.outbox import Outbox
 from airfare.protocol.transport.timing import RoundTrips, Timing
-from airfare.protocol.wire import Topic, tag_of
+from airfare.protocol.wire import tag_of
 
 
 class Listener(Protocol):

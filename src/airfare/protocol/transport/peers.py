@@ -18,15 +18,14 @@ from airfare.protocol.transport.message import (
     Part,
     Poll,
     Pong,
+    Topic,
     address_of,
 )
 from airfare.protocol.transport.packing import bodies, multicasts
 from airfare.protocol.transport.peer import Listener, Peer
 from airfare.protocol.transport.timing import PROMISED
 from airfare.protocol.transport.transmitter import Transmitter
-from airfare.protocol.wire import Topic, encode, tag_of
-
-__all__ = ["Peer", "Peers"]
+from airfare.protocol.wire import encode, tag_of
 
 MAX_HEADS = 12  # channels shared with one neighbour
 MAX_LANES = 2 * MAX_HEADS + 4  # a board and a view on each, and the other topics

@@ -12,9 +12,11 @@ from airfare.protocol.clock import Alarm
 from airfare.protocol.constants import FLOOD_GAP_S, FLOOD_TURN_S, KEEP_CLAIM_S, MAX_CLAIMS, REVIEW_S
 from airfare.protocol.policy.deals.pages import claim_pages, read_claim
 from airfare.protocol.transport.feed import Change, Urgency
-from airfare.protocol.transport.peers import Peer, Peers
+from airfare.protocol.transport.message import Topic
+from airfare.protocol.transport.peer import Peer
+from airfare.protocol.transport.peers import Peers
 from airfare.protocol.transport.slots import Slots
-from airfare.protocol.wire import Claim, Filed, Topic
+from airfare.protocol.wire import Claim, Filed
 
 Cluster: TypeAlias = dict[int, Claim]
 """By stream: claims that are joined by the groups that they share."""
