@@ -6,7 +6,7 @@ from airfare.protocol.ledger import recovery, writer
 from airfare.protocol.ledger.ledger import Ledger
 from airfare.protocol.linkstate.budget import LinkBudget
 from airfare.protocol.policy.pricebook import PriceBook
-from airfare.protocol.transport.liveness import Liveness
+from airfare.protocol.transport.liveness import Liveness, State
 
 
 def ok_before_any_save(patch):
@@ -38,7 +38,8 @@ def hold_without_echoes(patch):
 
 
 def silence_goes_unnoticed(patch):
-    patch.setattr(Liveness, "_watch", lambda liveness: None)
+    watch = Liveness._watch
+    patch.setattr(Liveness, "_watch", lambda liveness: liveness.state is State.ALIVE or watch(liveness))
 
 
 def prices_are_never_saved(patch):

@@ -35,6 +35,10 @@ def _saves_a_session(home: str, output: Output) -> bool:
     return any(key.startswith(f"ledger/{home}/") and key[-1].isdigit() for key in keys)
 
 
+def _saves_its_own(host: Host, output: Output) -> bool:
+    return _saves_a_session(host.name, output)
+
+
 Cue = Callable[[Host, Output], bool]
 Strike = Callable[[Host], None]
 
@@ -57,6 +61,8 @@ class Saboteur:
             simulation.at(rng.uniform(*act), partial(self._arm, self._faults))
         for _ in range(rng.choice([0, 0, 1, 3])):
             simulation.at(rng.uniform(*act), partial(self._arm, self._squeezes))
+        if rng.random() < 0.3:  # it seldom comes off, so it waits from the act's beginning
+            simulation.at(act[0], partial(self._arm, lambda: [(_saves_its_own, self._lose_a_write_and_then_a_disk)]))
         if repair_at == math.inf:
             simulation.at(rng.uniform(*act), partial(self._arm, lambda: [(_is_ok, self._kill_witnesses)]))
         simulation.at(act[1], self._armed.clear)
@@ -81,7 +87,6 @@ class Saboteur:
             (partial(_grants, State.STOPPED), after(rng.choice([0, INSTANT_S]), itself)),
             (lambda _, output: isinstance(output, Thin), after(2 * hop_s, itself)),  # during a cut
             (lambda _, output: isinstance(output, Write), after(0.004, itself)),  # during a sync
-            (lambda host, output: _saves_a_session(host.name, output), self._lose_a_write_and_then_a_disk),
             (lambda _, output: isinstance(output, Write), after(2 * hop_s, self._a_witness)),
             (lambda *_: True, after(0.5, self._on_a_path)),
             (lambda *_: True, after(0.5, lambda _: rng.choice(self._relays))),

@@ -17,10 +17,11 @@ OLD_DISK_S = 10.0
 class Disk:
     """One write at a time, which is atomic, and is not safe until it is finished."""
 
-    def __init__(self, rng: Random, troubles: Sequence[DiskTrouble]) -> None:
+    def __init__(self, rng: Random, troubles: Sequence[DiskTrouble], unsynced_kept: float) -> None:
         self.syncs = 0
         self._rng = rng
         self._troubles = troubles
+        self._unsynced_kept = unsynced_kept
         self._history: deque[tuple[float, dict[str, bytes]]] = deque([(-math.inf, {})])
         self._writing: Write | None = None
         self._crashed_at = -math.inf
@@ -58,7 +59,7 @@ class Disk:
         return next((trouble.state for trouble in self._troubles if trouble.begin <= now < trouble.end), None)
 
     def _lands_anyway(self, now: float) -> bool:
-        return self._state(now) is not DiskState.FULL and self._rng.random() < 0.5
+        return self._state(now) is not DiskState.FULL and self._rng.random() < self._unsynced_kept
 
     def _end_write(self, now: float, lands: bool) -> None:
         write, self._writing = self._writing, None

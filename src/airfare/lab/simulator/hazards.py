@@ -61,6 +61,7 @@ class Hazards(Struct, frozen=True):
     overhearing: bool = False  # a datagram reaches all who hear its sender, not just those it is for
     replayed: float = 0.0  # the share of datagrams that an eavesdropper plays again, up to half a minute later
     processors: tuple[SlowProcessor, ...] = ()
+    unsynced_kept: float = 0.5  # the chance that a write which is interrupted or fails is on the disk all the same
 
 
 NO_HAZARDS = Hazards()

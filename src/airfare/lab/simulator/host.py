@@ -52,7 +52,8 @@ class Host:
         self._index = addresses[name].index
         self._tiebreaks = count(self._index * TIEBREAKS_PER_HOST)
         self._rng = Random(f"{plan.seed}/{name}/host")
-        self.disk = Disk(Random(f"{plan.seed}/{name}/disk"), [each for each in hazards.disks if each.relay == name])
+        troubles = [each for each in hazards.disks if each.relay == name]
+        self.disk = Disk(Random(f"{plan.seed}/{name}/disk"), troubles, hazards.unsynced_kept)
         self.transmitter = radio or Transmitter(plan, hazards, script, addresses, self._tiebreaks)
         self._processor = Processor([each for each in hazards.processors if each.relay == name])
         self._computing = False  # its outputs are not yet ready
