@@ -190,3 +190,17 @@ def test_a_start_is_not_refused_for_the_air_of_its_own_abandoned_path(back_s):
     links = [link("ab", ((0, 2.4), (5.05, 0), (5.05 + back_s, 2.4))), link("bd", 2), link("ac", 0.75, cost=2)]
     _, lines = kept_promises(mesh([*links, link("cd", 5, cost=2)], start(5, "ad"), reroute_s=0, duration_s=15))
     assert [reply.result for reply in replies(lines)] == ["ok"]
+
+
+def test_a_start_that_was_saved_before_a_crash_is_not_admitted_anew_into_air_that_has_faded():
+    links = [link("ab", ((0, 10), (9, 0.8))), link("aw", channel=2)]
+    simulation = Simulation(mesh(links, start(1, "ab", "old"), start(5, "ab", priority=1)))
+
+    def crash_before_the_ok(host, output):
+        if isinstance(output, Answer) and 5 < simulation.now < 8:
+            simulation.add(Crash(simulation.now, "a"), Restart(12, "a"))
+
+    simulation.watch(crash_before_the_ok)
+    lines = simulation.finish()
+    assert [rate.state for rate in rates(lines, "s")] == [State.STALLED, State.ACTIVE]
+    assert check(simulation.scenario, lines) == {}

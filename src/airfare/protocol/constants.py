@@ -8,6 +8,7 @@ SURVEY_S = 0.1  # between a radio's readings
 REACTION_S = 2.0  # senders have ended an overload this soon after the air changes
 STALL_S = 3.0  # a sender stops this soon after its path breaks
 ANSWER_S = 10.0  # a request is answered this soon
+RESUME_S = 10.0  # a stream runs again this soon after its route is whole and it has room
 SEAT_KEPT_S = 10.0  # no start takes the air of a stream that was running this lately
 SEAT_FREED_S = 15.0  # nor is one refused for a stream that was stopped this long ago
 
@@ -115,6 +116,7 @@ SAVING_S = 5.0  # for a start to be saved, before it gives up its air. It takes 
 TURN_TRIPS = 3  # to a neighbour and back, that a turn takes besides the path: two for the echo, and one for a loss
 PATH_TRIP_S = 2 * MAX_HOPS * HOP_S  # along the longest path and back
 MOVE_S = PATH_TRIP_S + TURN_TRIPS * 2 * HOP_S  # for a new path to be held while the old one still carries the stream
+BRIEF_RESTART_S = RESUME_S - MOVE_S - RETRY_S  # a home that is ready this soon brings its streams back in time
 EXPLAIN_S = PATH_TRIP_S + 2 * RETRY_S  # for a path to say what limits a stream
 MENDING_S = 1.0  # from a break, before a start is refused as unreachable: the relay may be only just back
 REOPEN_SLICE = 32  # streams whose paths a home looks for at one go, after a restart or a pause

@@ -54,6 +54,12 @@ class Account:
         return self.saved is not None and self.saved.end is not None
 
     @property
+    def searching(self) -> bool:
+        """Its home has started afresh, and does not know yet whether its path works."""
+        cause = self.session.cause
+        return self.session.phase is Phase.STALLED and cause is not None and cause.why is Why.RESTARTED
+
+    @property
     def top(self) -> int:
         """The most layers that it may have. A new cap binds at once, and an old one until the new one is saved."""
         if self.record.end and not self.session.layers:
@@ -80,8 +86,6 @@ class Account:
         if self.saved is None or self.grant is None:
             return None
         match request:
-            case Start() if self.grant.cause and self.grant.cause.why is Why.RESTARTED:
-                return None  # its sender should not be told of a stall before it is known whether the path works
             case Cap() | Stop() if self.saved is not self.record:
                 return None
             case Cap() if self.stopped:

@@ -51,6 +51,7 @@ class Home:
         self.ledger = Ledger(transit.peers, disk, shelf, patience, self._on_progress)
         self._transit, self._dealer, self._outputs = transit, dealer, outputs
         self._clock = transit.peers.clock
+        self._born_at = self._clock.now
         self._accounts: dict[str, Account] = {}
         self._slots = Slots()
         self._waiters = Waiters(self._clock, outputs, self._give_up)
@@ -187,10 +188,17 @@ class Home:
             Alarm(self._clock, partial(self._forget, account)).within(c.REFUSAL_S)
         self._issue_grant(account)
         for waiter in waiters:
-            if reply := account.reply(waiter.request):
+            if not self._awaits_path(waiter.request, account) and (reply := account.reply(waiter.request)):
                 self._waiters.answer(waiter, reply)
         if explain and not self._waiters.on(account):
             self._step(account)
+
+    def _awaits_path(self, request: Request, account: Account) -> bool:
+        """A start that was saved just before a crash was admitted then, and has been stalled since like any stream.
+
+        Its sender is told so at once, unless catching up took so long that its route has long been whole.
+        """
+        return isinstance(request, Start) and account.searching and self._clock.now > self._born_at + c.BRIEF_RESTART_S
 
     def _issue_grant(self, account: Account) -> None:
         due = account.due_grant(account.grant.version if account.grant else NEVER_SAVED)
