@@ -50,3 +50,18 @@ Each failed once in tens of thousands of runs, and is now a short test in `tests
 | `stale`, by 0.16 s | The destination of 7 hops crashed. Its neighbour was partitioned for 0.16 s, just as it sent the news, so every copy was lost. |
 | `refusal` | The route flapped four times between 4 hops and 8, and the start's time ran out with room on both. |
 | `stall` | At 5% loss, two heartbeats and all three answers to a probe were lost in a row, and a live neighbour was given up. |
+
+## What the wider chaos found in the new core
+
+About three runs in ten now preempt a stream, and two in ten bring one back. Some 6,500 runs, made while the core was still being mended, found these.
+
+| broken | how |
+| --- | --- |
+| `optimum` | After a short stall, the last relay of a path kept a hold of one layer and never raised it, so the stream stayed at its base for good. |
+| `preemption` | After a change of route, a stream's new lease was preempted by its own old one, which rivals still listed. |
+| `resume` | A dead neighbour that the radio kept losing and finding was never forgotten, so its streams' air stayed held. |
+| `base` | With all loss in one direction, the relay that still heard its neighbour kept its sender running while the other freed the air. |
+| `answer` | A relay that had never met anyone came back with an empty disk, and waited minutes for witnesses. It cannot tell that from a wiped relay whose witnesses are not found yet. Safety wins, and chaos no longer wipes such a relay. |
+
+The planted bug "`ok` before the sync" became much harder to find with the new ledger: it took 200 s of runs. Half of the runs now lose every
+unsynced write in a crash, and the strike made for this bug waits from the start of three acts in ten. It is still found only about once in 80 runs.
