@@ -195,6 +195,7 @@ def test_a_start_is_not_refused_for_the_air_of_its_own_abandoned_path(back_s):
 def test_a_start_that_was_saved_before_a_crash_is_not_admitted_anew_into_air_that_has_faded():
     links = [link("ab", ((0, 10), (9, 0.8))), link("aw", channel=2)]
     simulation = Simulation(mesh(links, start(1, "ab", "old"), start(5, "ab", priority=1)))
+    simulation.hosts["a"].log_prices()  # as for any relay that the scenario crashes
 
     def crash_before_the_ok(host, output):
         if isinstance(output, Answer) and 5 < simulation.now < 8:
