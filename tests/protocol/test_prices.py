@@ -31,7 +31,7 @@ def settle(links, flows):
     return [simulation.grant(flow).kbps / 1000 for flow in flows], {name: mean(each) for name, each in prices.items()}
 
 
-def assert_near(rates, optimum, layers=2):
+def assert_near(rates, optimum, layers=3.2):
     """Whole layers pack in several ways, so each rate may be some `layers` off; together, only a quarter of a layer."""
     assert rates == pytest.approx(optimum, rel=0.08 * layers)
     assert geometric_mean(rates) == pytest.approx(geometric_mean(optimum), rel=0.02)
@@ -40,13 +40,14 @@ def assert_near(rates, optimum, layers=2):
 def test_three_groups_of_which_one_is_priced():
     rates, prices = settle(["12", "23", "34", "45", "36", "67"], ["15", "73", "61", "54"])
     assert_near(rates, [1 / 6, 1 / 2, 1 / 4, 1 / 2])
+    assert sum(math.log(rate / 0.09) for rate in rates) == pytest.approx(5.005, abs=0.01)  # that of whole layers
     expected = {frozenset(["23", "34", "36", other]): price for other, price in [("12", 0), ("45", 2), ("67", 0)]}
     assert prices == pytest.approx(expected, abs=0.2)
 
 
 def test_a_chain_of_four_links_with_a_flow_on_each_and_one_on_all():
     rates, prices = settle(["12", "23", "34", "45"], ["15", "12", "23", "34", "45"])
-    assert_near(rates, [2 / 15, 0.8, 0.4, 0.4, 0.8], layers=3.2)  # a packing that far off is within 0.02% of the best
+    assert_near(rates, [2 / 15, 0.8, 0.4, 0.4, 0.8])
     assert sum(math.log(rate / 0.09) for rate in rates) == pytest.approx(7.7004, abs=0.01)  # that of whole layers
     expected = {frozenset(["12", "23", "34"]): 1.25, frozenset(["23", "34", "45"]): 1.25}
     assert prices == pytest.approx(expected, abs=0.2)

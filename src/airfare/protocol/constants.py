@@ -17,10 +17,6 @@ LIMIT = 0.95 + 1e-12  # the promise. A load of just that fits, however its sum i
 RESUME_LIMIT = 0.946  # for a preempted stream to come back: just over the 0.945 that is promised
 ADMIT_LIMIT = 0.92  # of base layers: a stream let in at the very limit would be preempted by the next ripple
 REFUSE_LIMIT = 0.902  # past the 0.90 that is promised, a start does not wait for other starts to be decided
-FADE_MARGIN = 5.5  # standard deviations of one-second fading that new layers leave free, in a group with no base load
-ASKED_SLACK = 0.3  # of that margin, which a layer may use once it is asked for
-FADE_CLIP = 0.1  # a larger step of ln(capacity) is an event, and says nothing of the next second
-FADE_MEMORY_S = 12.0
 SPARE_SHARE = 0.5  # of a group's free air that guards hold ahead of need; the rest is there for new links
 MIN_RAISE_KBPS = 200  # toward a budget that there is not yet room for
 MIN_SPARE_KBPS = 1200  # less would buy no layer
@@ -35,23 +31,46 @@ PRICE_FLOOR = 0.005  # for any airtime, so that even free air goes first to the 
 MAX_TOLL = 1 / 256  # of a stream's best slope, for the floor on one link: else a light stream would shun free air
 PRICE_STEP = 4  # a path price is passed on when it has moved this far (6%)
 SMOOTHING_S = 3.0  # of capacities, for pricing only
-WANT_WORTH = -24  # a sender wants the layers down to this worth (0.7), so that freed air is taken before prices fall
-HELD_BONUS = 18  # extra worth (32%) of a layer that is held, against flapping
-PUSH_WORTH = 24  # more utility for a group's airtime (45%) that a layer needs to push out held ones
-PUSHED_LAYERS = 3  # the last in the order, whose mean it is compared with
+WANT_WORTH = -55  # a sender wants the layers down to this worth (0.42), so that freed air is taken before prices fall
 SAVE_PERIOD_S = 5.0  # between writes of prices, which wear flash
 SAVE_CHANGE = 1.3  # prices are written when their sum has moved by this factor
 SAVE_SAMPLES = 5  # one a period; their median is what is saved
 DORMANT_S = 20.0  # the price of a group that has gone is kept for its streams, which come back all at once
 WARM_S = 10.0  # after a restart, for groups to form again and take up their saved prices
 
+# Planning
+TIGHT = 0.88  # of wanted load, under which a group limits nobody
+SWITCH_SHARE = 0.08  # of the utility of a stream's top layer, that a change of layer must add
+MAX_SWITCH_STEPS = 0.6  # of its mean layer's utility, at most, or a ladder of many fine layers would never move
+WITHDRAWAL_SHARE = 0.3  # of a switch, for taking back a layer that was only asked for
+YOUNG_S = 6.0  # from when a stream first asks for air, in which it is still finding its layer
+YOUNG_FRICTION = 0.2  # what is left of the cost of a switch meanwhile
+CALM_FRICTION = 0.03  # and in a calm, where no change will have to be undone
+RENT_SHARE = 0.35  # of a path's price, that air is worth while it lies free for better layers
+KNEE = 0.957  # the expected load at which the barrier has half its slope
+BARRIER_SLOPE = 1.1  # as a share of the utility that scaling down every rate would lose
+BARRIER_WIDTH = 0.9  # in standard deviations of a group's load over one second
+MIN_BARRIER_WIDTH = 0.002
+BASE_SLOPE = 0.3  # of its second layer's slope, that a stream at its base is taken to lose in an overload
+PLAN_STEPS = 6  # changes in one plan
+CUTS_TRIED = 10  # the cheapest, alone or with a raise
+REPLAN_S = 1.0  # a plan stands this long if no load, ask or offer changes
+FADE_CLIP = 0.1  # a larger step of ln(capacity) is an event, and says nothing of the next second
+FADE_MEMORY_S = 12.0  # for the variance of those steps
+MEAN_S = 30.0  # for a link's mean capacity
+REVERT = 0.35  # of a capacity's distance from that mean, which it is expected to give back
+MAX_REVERT = 0.25  # a longer distance is an event
+
+# The grace for a slight overload
+GRACE_LOAD = 1.0  # up to which nothing queues. A higher load is cut at once
+CUT_BY_S = REACTION_S - 0.3  # from a fall of capacity until senders are told of a cut that has waited
+
 # Deals
 WOBBLE = 1.02  # a link's highest capacity over its lowest, up to which the optimum is promised
 STEADY_CAPACITY_S = 4.0  # within a wobble, before a link's guard names a firm capacity
 FIRM_S = 20.0  # of readings behind that figure; it leaves 10 s of a calm's first 30 for the last deal
 CALM_S = 6.0  # with firm capacities and the same streams in a group
-DEALT_BONUS = 1000 * SCALE  # more than any worth
-HELD_SHARE = 0.01  # of the utility that a stream holds, which counts twice; a deal can be this far from the best
+HELD_SHARE = 0.005  # of the utility that a stream holds, which counts twice; a deal can be this far from the best
 FLOOD_GAP_S = 0.1  # for claims that come together to go on together
 FLOOD_TURN_S = 0.4  # between the neighbours on fast hops to which claims are passed on
 REVIEW_S = 0.5  # between looks at which streams we carry, while there are claims about

@@ -197,6 +197,7 @@ class FlowSpec(Value, frozen=True, tag=int(Kind.FLOW_SPEC)):
     slot: Count
     flow: Count
     terms: Terms
+    hops: Annotated[int, Meta(ge=0, le=MAX_HOPS)] = MAX_HOPS  # from its home to this link
 
     @property
     def key(self) -> Key:

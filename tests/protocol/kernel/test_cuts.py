@@ -3,8 +3,10 @@
 from random import Random
 from typing import NamedTuple
 
+import pytest
+
 from airfare.protocol.constants import LIMIT
-from airfare.protocol.kernel.cuts import Lag, Layer, cuts
+from airfare.protocol.kernel.cuts import Lag, Layer, cuts, grace
 
 KNOWN = Lag(known_layers=9, worth=0)
 
@@ -78,3 +80,13 @@ def test_a_guard_takes_its_own_layers_at_the_least_that_a_rival_could_believe():
     assert cuts(layers, 1.0, {"ours": Lag(known_layers=2, worth=0.5)}) == {}
     assert cuts(layers, 1.0, {"ours": Lag(known_layers=2, worth=1.5)}) == {"ours": 1}
     assert cuts(layers, 1.0, {"ours": Lag(known_layers=1, worth=0)}) == {"ours": 1}
+
+
+def test_a_grace_leaves_time_for_every_hop():
+    assert grace(0.96, 0, 0.18) == pytest.approx(1.6)
+    assert grace(1.0, 5, 0.18) == pytest.approx(0.7)
+    assert grace(0.96, 9, 0.18) == 0
+
+
+def test_an_overload_that_would_queue_gets_no_grace():
+    assert grace(1.001, 0, 0.18) == 0

@@ -11,6 +11,7 @@ from airfare.model.stream import Cause, Learned, Why
 from airfare.protocol import constants as c
 from airfare.protocol.clock import Alarm
 from airfare.protocol.guarding.flow import Advice, Block, Flow
+from airfare.protocol.guarding.grace import Position
 from airfare.protocol.guarding.history import History
 from airfare.protocol.guarding.holds import announce_budgets, raise_holds
 from airfare.protocol.guarding.link import OwnLink, Place
@@ -23,6 +24,7 @@ from airfare.protocol.linkstate.groups import groups_around
 from airfare.protocol.linkstate.loads import Group
 from airfare.protocol.policy.advisor import Quote
 from airfare.protocol.policy.pricebook import PriceBook
+from airfare.protocol.policy.stewards import Sending
 from airfare.protocol.ports import Link, LinkUse
 from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.transport.peer import Peer
@@ -67,7 +69,7 @@ class Guard:
         link = self._links[peer]
         state = flow.state(link.id, slot, serial)
         link.places[slot] = Place(flow, slot, serial, History(state))
-        self.linkstate.publish(FlowSpec(link.id, slot, serial, flow.terms))
+        self.linkstate.publish(FlowSpec(link.id, slot, serial, flow.terms, len(flow.opened.path)))
         self.linkstate.publish(state)
         self.rush()
         return link
@@ -177,14 +179,19 @@ class Guard:
     def _rule(self, links: list[OwnLink]) -> dict[Bidder, Ruling]:
         for group in self._groups:
             group.weigh()
-        own = {
-            bidder: Own(link.id, link.places[slot].history)
-            for link in links
-            for slot, (bidder, _) in link.facts.flows.items()
-        }
-        now, on_link = self._clock.now, {bidder: each.link for bidder, each in own.items()}
-        view = View(now, self._groups, own, air_has_worsened=now < self._worsened_at + c.WORSENED_S)
-        return plan(view, partial(self._advisor.limits, now, self.linkstate.demand, on_link))
+        places = [(bidder, link, link.places[slot]) for link in links for slot, (bidder, _) in link.facts.flows.items()]
+        own = {bidder: Own(link.id, place.history) for bidder, link, place in places}
+        sending = {bidder: _sending(link, place.flow) for bidder, link, place in places}
+        now = self._clock.now
+        view = View(now, self._position(), self._groups, own, air_has_worsened=now < self._worsened_at + c.WORSENED_S)
+        rulings, until = plan(view, partial(self._advisor.limits, now, self.linkstate.demand, sending))
+        self._plan_alarm.by(until)
+        return rulings
+
+    def _position(self) -> Position:
+        linkstate = self.linkstate
+        hearing = linkstate.hearing.get(linkstate.tag)
+        return Position(linkstate.tag, hearing.hears if hearing else (), linkstate.peers.hop_s)
 
     def _reprice(self) -> None:
         self._price_at = self._clock.now + c.PRICE_PERIOD_S
@@ -239,6 +246,11 @@ class Guard:
         load, seats = round(group.load.kept, 4), round(group.load.seats, 4)
         price = float(f"{self._advisor.price_of(group):.4g}")
         return model.Group(self.linkstate.channel, tuple(names), load, price, seats)
+
+
+def _sending(link: OwnLink, flow: Flow) -> Sending:
+    upstream, below = flow.ask.limit.layers, flow.below.offer
+    return Sending(link.id, flow.asked, flow.hop.promised, min(upstream, below.limit.layers) if below else upstream)
 
 
 def _worsens_the_air(old: Entry | None, new: Entry | None) -> bool:

@@ -3,19 +3,20 @@
 It only gathers figures. The rules that it applies to them are the kernel's, and the limits are the advisor's.
 """
 
+import math
 from collections import defaultdict
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Container, Mapping
 from itertools import groupby, pairwise
 from typing import NamedTuple, TypeAlias
 
 from airfare.protocol.constants import ADMIT_LIMIT, LIMIT, RESUME_LIMIT
+from airfare.protocol.guarding.grace import Graced, Position, with_grace
 from airfare.protocol.guarding.history import History
 from airfare.protocol.kernel import admission, preemption
 from airfare.protocol.kernel.cuts import Layer, cuts
 from airfare.protocol.kernel.hop import UNCUT
 from airfare.protocol.linkstate.demand import Bidder
 from airfare.protocol.linkstate.loads import Group
-from airfare.protocol.policy.shares import Bases
 from airfare.protocol.wire import NO_LIMIT, Limit, Obstacle, Standing
 
 
@@ -28,6 +29,7 @@ class Own(NamedTuple):
 
 class View(NamedTuple):
     now: float
+    position: Position
     groups: list[Group]  # weighed
     own: Mapping[Bidder, Own]
     air_has_worsened: bool  # lately, so that holds which fitted when they were given may no longer
@@ -42,28 +44,38 @@ class Ruling(NamedTuple):
 
 UNHINDERED = Ruling()
 
-Advice: TypeAlias = Callable[[Mapping[Group, Bases]], Mapping[Bidder, Limit]]
-"""Given what has become of the base layers, limits the layers above them."""
+
+class Plan(NamedTuple):
+    rulings: dict[Bidder, Ruling]  # a stream that is not listed is `UNHINDERED`
+    until: float  # when a grace ends, and the guard must plan again
+
+
+Advice: TypeAlias = Callable[[Container[Bidder], bool], Mapping[Bidder, Limit]]
+"""Limits upper layers, given the streams that get no base layer, and whether an overload is being cut."""
 
 _OBSTACLES = {admission.Verdict.WAIT: Obstacle.QUEUED, admission.Verdict.REFUSE: Obstacle.REFUSED}
 
 
-def plan(view: View, advise: Advice) -> dict[Bidder, Ruling]:
-    """A stream that is not listed is `UNHINDERED`. Where groups differ, the strictest counts."""
+def plan(view: View, advise: Advice) -> Plan:
+    """Where groups differ, the strictest counts."""
     rulings: dict[Bidder, Ruling] = defaultdict(Ruling)
-    bases: dict[Group, Bases] = {}
+    left_out: set[Bidder] = set()
+    cutting, until = False, math.inf
     for group in view.groups:
         obstacles = _admit(group) | _preempt(view, group)
-        bases[group] = Bases(_base_load(group, obstacles), obstacles)
+        left_out.update(obstacles)
         for bidder, obstacle in obstacles.items():
             if _is_ours(view, bidder, group) and obstacle > rulings[bidder].obstacle:
                 rulings[bidder] = rulings[bidder]._replace(obstacle=obstacle, group=group)
         if group.load.kept > LIMIT:
-            for bidder, layers in _cut(view, group, obstacles).items():
+            graced = with_grace(view.now, view.position, group)
+            cutting, until = cutting or graced.load > LIMIT, min(until, graced.until)
+            silenced = [bidder for bidder, why in obstacles.items() if why.silences and _is_ours(view, bidder, group)]
+            for bidder, layers in (_cut(view, group, graced) | dict.fromkeys(silenced, 0)).items():
                 rulings[bidder] = rulings[bidder]._replace(thin_to=min(layers, rulings[bidder].thin_to))
-    for bidder, limit in advise(bases).items():
+    for bidder, limit in advise(left_out, cutting).items():
         rulings[bidder] = rulings[bidder]._replace(limit=limit)
-    return dict(rulings)
+    return Plan(dict(rulings), until)
 
 
 def _is_ours(view: View, bidder: Bidder, group: Group) -> bool:
@@ -107,21 +119,16 @@ def _preempt(view: View, group: Group) -> dict[Bidder, Obstacle]:
     return {each: Obstacle.PREEMPTED for each, runs in zip(ranked, preemption.runs(streams), strict=True) if not runs}
 
 
-def _base_load(group: Group, left_out: Mapping[Bidder, Obstacle]) -> float:
-    if not left_out:
-        return group.load.base + group.load.starting
-    flows = [(bidder, airtime) for bidder, state, airtime in group.flows() if state.live and bidder not in left_out]
-    return sum([bidder.terms.rates[0] * airtime for bidder, airtime in flows])
-
-
-def _cut(view: View, group: Group, obstacles: Mapping[Bidder, Obstacle]) -> dict[Bidder, int]:
+def _cut(view: View, group: Group, graced: Graced) -> dict[Bidder, int]:
     """The layers that each of our streams keeps in an overloaded group."""
+    if graced.load <= LIMIT:
+        return {}
     airtimes: dict[tuple[Bidder, int], float] = defaultdict(float)
-    for bidder, state, airtime in group.flows():
-        for number, (low, high) in enumerate(pairwise(bidder.terms.rates[: state.kept]), 2):
-            airtimes[bidder, number] += (high - low) * airtime
+    for link, capacity in graced.capacities.items():
+        for bidder, state in dict(link.flows.values()).items():
+            for number, (low, high) in enumerate(pairwise(bidder.terms.rates[: state.kept]), 2):
+                airtimes[bidder, number] += (high - low) / capacity
     layers = [Layer(bidder, number, bidder.step_worth(number), air) for (bidder, number), air in airtimes.items()]
     ours = [bidder for bidder in view.own if _is_ours(view, bidder, group)]
     lags = {bidder: view.own[bidder].history.lag(view.now, bidder.bid) for bidder in ours}
-    silenced = [bidder for bidder in ours if obstacles.get(bidder, Obstacle.NONE).silences]
-    return cuts(layers, group.load.kept, lags) | dict.fromkeys(silenced, 0)
+    return cuts(layers, graced.load, lags)

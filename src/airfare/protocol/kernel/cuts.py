@@ -6,13 +6,17 @@ drops them from the bottom until the rest fit, and acts only on its own streams.
 Guards see each other's figures late, so two might each leave the cut to the other. Each therefore takes its *own*
 layers at the least worth that a rival could still believe. Consider the guard whose cut stops at the lowest worth:
 every other guard drops at least the layers that this one expects of it, so what it thinks fits does fit.
+
+A slight overload often passes by itself, and queues nothing meanwhile. So a fall of capacity counts only after a
+`grace`, which ends in time for the group's furthest sender. All guards of the group have that one deadline, so none
+counts on a cut that another is still putting off.
 """
 
 import math
 from collections.abc import Hashable, Iterable, Mapping
 from typing import Generic, NamedTuple, TypeVar
 
-from airfare.protocol.constants import LIMIT
+from airfare.protocol.constants import CUT_BY_S, GRACE_LOAD, LIMIT, SURVEY_S
 
 Stream = TypeVar("Stream", bound=Hashable)
 
@@ -31,6 +35,13 @@ class Lag(NamedTuple):
 
     known_layers: int  # a rival may not know of any above these, and so cannot have made room for them
     worth: float  # it may take each layer to be worth this much less
+
+
+def grace(load: float, hops: int, hop_s: float) -> float:
+    """How long a cut may wait. `hops` are those that the news of a fall has come, and that a cut may have to go."""
+    if load > GRACE_LOAD:
+        return 0
+    return max(0, CUT_BY_S - SURVEY_S - hops * hop_s)
 
 
 def cuts(layers: Iterable[Layer[Stream]], load: float, own: Mapping[Stream, Lag]) -> dict[Stream, int]:

@@ -188,7 +188,7 @@ class LinkState:
         else:
             self._believed[key] = new
         if kind != Kind.HEARING:
-            self.demand.file(key, new)
+            self.demand.file(key, new, self.peers.clock.now)
         elif isinstance(new, Hearing):
             self.hearing[subject] = new
         else:

@@ -1,14 +1,12 @@
 """The streams on the links around a guard, kept up to date from what those links' guards announce."""
 
-import math
 from collections import Counter
 from dataclasses import dataclass, field
-from itertools import chain
 from operator import attrgetter
 from typing import TypeAlias
 from zlib import crc32
 
-from airfare.protocol.constants import DEALT_BONUS, FADE_CLIP, FADE_MEMORY_S, HELD_BONUS, PRICE_PERIOD_S, SMOOTHING_S
+from airfare.protocol.constants import CUT_BY_S
 from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.wire import (
     Budget,
@@ -24,9 +22,6 @@ from airfare.protocol.wire import (
     Terms,
     stream_tag,
 )
-
-Layer: TypeAlias = tuple[float, int, Rank, "Bidder"]
-"""Its worth, negated so that the best sorts first; its number; its stream's rank; and whose it is."""
 
 _summed_up = attrgetter("standing", "kept", "ask", "want", "dealt", "bid", "blocker")
 _steps = attrgetter("standing", "contends", "kept", "ask", "dealt")
@@ -44,7 +39,6 @@ class Bidder:
         self.standing = Standing.APPLYING
         self.kept = self.ask = self.want = self.dealt = self.bid = 0
         self.blockers: set[int] = set()
-        self._layers: dict[bool, list[Layer]] = {}
 
     @property
     def live(self) -> bool:
@@ -62,21 +56,6 @@ class Bidder:
         self.kept = min(max(kept), max(self.ask, 1))
         self.want = min(max(self.kept, self.ask, *want), len(self.terms.rates))
         self.blockers = set(blockers)
-        self._layers.clear()
-
-    def layers(self, favoured: bool) -> list[Layer]:
-        """The wanted layers above the base. A layer's worth is its slope over the bid, the same at every guard.
-
-        If `favoured`, those that are held have a bonus, and those that were dealt come before all.
-        """
-        if favoured not in self._layers:
-            price = self.bid + self.tiebreak
-            dealt, kept = (self.dealt, self.kept) if favoured else (0, 0)
-            self._layers[favoured] = [
-                (price - slope - HELD_BONUS * (n <= kept) - DEALT_BONUS * (n <= dealt), n, self.rank, self)
-                for n, slope in enumerate(self.terms.slopes[: max(self.want - 1, 0)], 2)
-            ]
-        return self._layers[favoured]
 
     def step_worth(self, layer: int) -> float:
         """A layer is worth at least as much as those that need it."""
@@ -138,16 +117,7 @@ class BusyLink:
     flows: dict[int, tuple[Bidder, FlowState]] = field(default_factory=dict)  # slots whose spec and state have come
     bidders: tuple[Bidder, ...] = ()  # each once
     totals: Totals = field(default_factory=Totals)
-    smooth: float = 0  # capacity, for pricing
-    sampled: float = 0
-    variance: float = 0  # of a period's step in ln(capacity)
-
-    def sample(self) -> None:
-        """Once a price period, notes how its capacity is behaving."""
-        step = 0 if self.learned else min(abs(math.log(self.capacity / self.sampled)), FADE_CLIP)
-        self.variance += (step * step - self.variance) * PRICE_PERIOD_S / FADE_MEMORY_S
-        self.smooth += (self.capacity - self.smooth) * PRICE_PERIOD_S / SMOOTHING_S
-        self.sampled = self.capacity
+    past: list[tuple[float, int]] = field(default_factory=list)  # when we heard that each recent capacity ended
 
 
 class Demand:
@@ -157,9 +127,8 @@ class Demand:
         self.links: dict[int, BusyLink] = {}
         self.bidders: dict[Rank, Bidder] = {}
         self._changed: dict[BusyLink, set[int]] = {}  # slots
-        self._order: list[Layer] | None = None
 
-    def file(self, key: Key, fact: Fact | None) -> None:
+    def file(self, key: Key, fact: Fact | None, now: float) -> None:
         """Takes in a fact about a link, or None if it is withdrawn."""
         kind, subject, slot = key
         link = self.links.get(subject)
@@ -174,6 +143,8 @@ class Demand:
         elif kind == Kind.FLOW_SPEC:
             del link.specs[slot]
         elif kind == Kind.CAPACITY:
+            link.past = [(ended_at, kbps) for ended_at, kbps in link.past if ended_at > now - CUT_BY_S]
+            link.past.append((now, link.capacity))
             link.capacity = fact.kbps if isinstance(fact, Capacity) else 0
             link.learned = isinstance(fact, Capacity) and fact.learned
         elif kind == Kind.BUDGET:
@@ -196,7 +167,6 @@ class Demand:
             link.bidders = tuple(dict(link.flows.values()))
         self._changed.clear()
         for bidder in filter(None, touched):
-            self._order = None
             if bidder.states:
                 bidder.refresh()
             else:
@@ -207,16 +177,6 @@ class Demand:
         self.settle()
         known = [self.links[link] for link in links & self.links.keys()]
         return {bidder.tag for link in known for bidder, state in link.flows.values() if state.dealt}
-
-    def blockers(self) -> set[int]:
-        """The groups that some stream waits for."""
-        return set[int]().union(*[bidder.blockers for bidder in self.bidders.values()])
-
-    def order(self) -> list[Layer]:
-        """All wanted layers, in the order in which they get air."""
-        if self._order is None:
-            self._order = sorted(chain.from_iterable([each.layers(favoured=True) for each in self.bidders.values()]))
-        return self._order
 
     def _leave(self, link: BusyLink, slot: int) -> Bidder | None:
         if slot not in link.flows:

@@ -1,18 +1,22 @@
 """A guard's seam with policy. Whatever the advisor says, the kernel keeps every group under its limit."""
 
 import math
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Container, Iterator, Mapping
 from typing import NamedTuple
 
-from airfare.protocol.constants import MAX_PRICES, MAX_TOLL, PRICE_FLOOR
+from airfare.protocol.constants import MAX_PRICES, MAX_TOLL, PRICE_FLOOR, REPLAN_S
 from airfare.protocol.linkstate.demand import Bidder, BusyLink, Demand
 from airfare.protocol.linkstate.groups import Members
 from airfare.protocol.linkstate.loads import Group
+from airfare.protocol.policy.curve import Curve
 from airfare.protocol.policy.deals.calm import LinkOutlook
 from airfare.protocol.policy.deals.gauge import Gauge
+from airfare.protocol.policy.draft import Scene
+from airfare.protocol.policy.fading import Fading
 from airfare.protocol.policy.market import Market
+from airfare.protocol.policy.planner import Planner
 from airfare.protocol.policy.prices import PriceMemory, next_price
-from airfare.protocol.policy.shares import Bases, has_room, share_out
+from airfare.protocol.policy.stewards import Sending, stewarded
 from airfare.protocol.wire import Limit, Prices, Terms, scaled, unscaled
 
 
@@ -28,12 +32,21 @@ class Quote(NamedTuple):
         return scaled(self.price + min(self.toll, MAX_TOLL * unscaled(max(terms.slopes, default=0))))
 
 
+class LastPlan(NamedTuple):
+    basis: object  # all that it was made from, but for bids
+    made_at: float
+    limits: dict[Bidder, Limit]
+
+
 class Advisor:
     def __init__(self, saved: dict[Members, float]) -> None:
         self.saved = saved  # prices from before a restart, until groups have formed again
         self._markets: dict[Members, Market] = {}
         self._memory = PriceMemory()
         self._gauges: dict[int, Gauge] = {}  # of our links
+        self._fadings: dict[BusyLink, Fading] = {}  # of all links in our groups
+        self._curves: dict[Bidder, Curve] = {}
+        self._last = LastPlan(None, -math.inf, {})
 
     @property
     def prices(self) -> dict[Members, float]:
@@ -51,40 +64,40 @@ class Advisor:
         for group in groups:
             self._markets[group.members].group, self._markets[group.members].price = group, prices[group.members]
         self._gauges = {link: self._gauges.get(link) or Gauge() for link in own}
-        links = self._links()
-        known = [link.variance for link in links if link.sampled]
-        for link in links:
-            if not link.sampled:
-                link.smooth = link.sampled = link.capacity
-                link.variance = sum(known) / len(known) if known else 0
+        known = [fading.variance for fading in self._fadings.values()]
+        typical = sum(known) / len(known) if known else 0
+        links = dict.fromkeys(link for group in groups for link in group.links)
+        self._fadings = {link: self._fadings.get(link) or Fading(link, typical) for link in links}
+        for market in self._markets.values():
+            market.fadings = {link: self._fadings[link] for link in market.group.links}
 
     def limits(
-        self, now: float, demand: Demand, own: Mapping[Bidder, int], bases: Mapping[Group, Bases]
+        self, now: float, demand: Demand, own: Mapping[Bidder, Sending], left_out: Container[Bidder], cutting: bool
     ) -> dict[Bidder, Limit]:
-        """For each of our streams that some group limits, the tightest. `own` gives the link that each is on."""
-        limits: dict[Bidder, Limit] = {}
-        blockers = demand.blockers()
-        for link, gauge in self._gauges.items():
-            gauge.read(now, demand.links[link].capacity)
-        for market in sorted(self._markets.values(), key=lambda market: -market.price):
-            market.review(now)
-            group = market.group
-            if market.load.wanted <= market.target:
-                continue
-            ours = [bidder for bidder, link in own.items() if link in group.members and bidder.want > 1]
-            most = {bidder: limits[bidder].layers if bidder in limits else bidder.want for bidder in ours}
-            if group.name not in blockers and all(has_room(market, bidder, most[bidder]) for bidder in ours):
-                continue  # as most groups do, it has room for all that dearer groups leave our streams
-            offers = share_out(market, demand, bases[group])
-            for bidder in ours:
-                if offers.get(bidder, bidder.want) < most[bidder]:
-                    limits[bidder] = Limit(offers[bidder], group.name)
-        return limits
+        """For those of our `own` streams that we limit.
+
+        Streams that are `left_out` lose their base layers, or wait for them. While the kernel is `cutting` an overload,
+        other guards' cuts are not all known yet, so a change would be made blind.
+        """
+        self._review(now, demand, left_out)
+        tight = [market for market in self._markets.values() if market.is_tight]
+        entered = stewarded(own, tight) if tight else {}
+        if not entered:
+            return {}
+        ours = {market for markets in entered.values() for market in markets}
+        wards = {bidder: own[bidder] for bidder in entered}
+        scene = Scene(now, [market for market in tight if market in ours], wards, self._curves)
+        loads = [market.load for market in scene.markets]
+        basis = loads, wards, [(ward.want, ward.dealt) for ward in entered], left_out, cutting
+        if basis != self._last.basis or now >= self._last.made_at + REPLAN_S:
+            self._last = LastPlan(basis, now, _plan(scene, entered, may_change=not cutting))
+        return self._last.limits
 
     def quote(self, link: BusyLink, groups: list[Group]) -> Quote:
         markets = [self._markets[group.members] for group in groups]
-        price = 1000 * sum([market.price for market in markets]) / link.smooth
-        return Quote(price, 1000 * PRICE_FLOOR / link.smooth, LinkOutlook([market.calm for market in markets]))
+        kbps = self._fadings[link].smooth_kbps
+        price = 1000 * sum([market.price for market in markets]) / kbps
+        return Quote(price, 1000 * PRICE_FLOOR / kbps, LinkOutlook([market.calm for market in markets]))
 
     def reprice(self, now: float, own: list[BusyLink]) -> Iterator[Prices]:
         """Once a period. Yields the prices that our links must announce anew.
@@ -92,8 +105,8 @@ class Advisor:
         A group's price is kept by its link with the most streams. The others follow it, or else do the same sums. A
         link that keeps none yet comes last, or a guard that is just back would wipe out what the others remember.
         """
-        for link in self._links():
-            link.sample()
+        for fading in self._fadings.values():
+            fading.sample()
         kept: dict[BusyLink, list[tuple[int, int]]] = {link: [] for link in own}
         for market in self._markets.values():
             name = market.group.name
@@ -111,5 +124,21 @@ class Advisor:
             if moved or len(link.prices) != len(highest) or firm_kbps != link.firm_kbps:
                 yield Prices(link.id, tuple(highest), firm_kbps)
 
-    def _links(self) -> list[BusyLink]:
-        return list(dict.fromkeys(link for market in self._markets.values() for link in market.group.links))
+    def _review(self, now: float, demand: Demand, left_out: Container[Bidder]) -> None:
+        for link, gauge in self._gauges.items():
+            gauge.read(now, demand.links[link].capacity)
+        for market in self._markets.values():
+            market.review(now)
+        running = [bidder for bidder in demand.bidders.values() if bidder.live and bidder not in left_out]
+        self._curves = {bidder: self._curves.get(bidder) or Curve(bidder.terms, now) for bidder in running}
+
+
+def _plan(scene: Scene, entered: Mapping[Bidder, list[Market]], may_change: bool) -> dict[Bidder, Limit]:
+    """A limit names the fullest of the groups in which we are the stream's steward, unless it has all that it wants."""
+    planner = Planner(scene)
+    offers = planner.offers(may_change)
+    loads = dict(zip(scene.markets, planner.loads, strict=True))
+    return {
+        ward: Limit(layers, max(entered[ward], key=loads.__getitem__).group.name if layers < ward.want else 0)
+        for ward, layers in offers.items()
+    }

@@ -1,11 +1,12 @@
-"""What policy remembers of one group: its price, whether it is calm, and how full it is allowed to get."""
+"""What policy remembers of one group: its price, whether it is calm, and how its load moves."""
 
 import math
 
-from airfare.protocol.constants import DORMANT_S, FADE_MARGIN, LIMIT
+from airfare.protocol import constants as c
 from airfare.protocol.linkstate.demand import BusyLink
 from airfare.protocol.linkstate.loads import Group
 from airfare.protocol.policy.deals.calm import Calm, planned_kbps
+from airfare.protocol.policy.fading import Fading
 
 NOTHING = 1e-9  # of a load: sums that are kept up step by step do not come back to exactly zero
 
@@ -13,33 +14,44 @@ NOTHING = 1e-9  # of a load: sums that are kept up step by step do not come back
 class Market:
     def __init__(self, group: Group, now: float) -> None:
         self.group = group
+        self.fadings: dict[BusyLink, Fading] = {}  # of its links
         self.price = 0.0  # utility per unit of airtime
         self.calm = Calm()
-        self.asked_at = now  # when some stream last had air here, or asked for some
-        self.target = LIMIT  # the load up to which new layers are offered
         self.load = group.load  # at the capacities that it plans with
+        self._asked_at = now  # when some stream last had air here, or asked for some
 
     def review(self, now: float) -> None:
         """After the group has been weighed."""
         if self.group.load.asked > NOTHING:
-            self.asked_at = now
+            self._asked_at = now
         self.calm.watch(now, self.group.links)
-        if self.calm.holds:
-            self.load, self.target = self.group.load_at(planned_kbps), LIMIT
-        else:
-            self.load, self.target = self.group.load, LIMIT - self._fade_margin()
+        self.load = self.group.load_at(planned_kbps) if self.calm.holds else self.group.load
+
+    @property
+    def is_tight(self) -> bool:
+        """Could what is wanted bring it near its limit? Otherwise it limits nobody."""
+        return self.load.wanted > (c.LIMIT if self.calm.holds else c.TIGHT)
 
     def is_dormant(self, now: float) -> bool:
         """All its streams have stalled. They will come back all at once, so its price is kept for them."""
-        return self.group.load.asked <= NOTHING and now < self.asked_at + DORMANT_S
+        return self.group.load.asked <= NOTHING and now < self._asked_at + c.DORMANT_S
 
     def capacity(self, link: BusyLink) -> int:
         """With which layers above the base are offered."""
         return planned_kbps(link) if self.calm.holds else link.capacity
 
-    def _fade_margin(self) -> float:
-        """Room for the group's usual fading. The less air the base layers leave, the more picture a margin costs."""
-        load, links = self.group.load, self.group.links
-        variance = sum([(link.totals.asked / link.capacity) ** 2 * link.variance for link in links])
-        above_base = max(0, 1 - load.base / LIMIT)
-        return FADE_MARGIN * math.sqrt(variance) / max(load.asked, LIMIT) * above_base**2
+    def deviation(self) -> float:
+        """The standard deviation of its load, over the next second."""
+        if self.calm.holds:
+            return 0.0
+        return math.sqrt(sum([_load(link) ** 2 * fading.variance for link, fading in self.fadings.items()]))
+
+    def drift(self) -> float:
+        """The change of load to expect, as capacities return to their means."""
+        if self.calm.holds:
+            return 0.0
+        return sum([_load(link) * fading.drift() for link, fading in self.fadings.items()])
+
+
+def _load(link: BusyLink) -> float:
+    return link.totals.asked / link.capacity

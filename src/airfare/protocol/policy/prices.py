@@ -2,9 +2,10 @@
 
 import math
 from collections.abc import Collection, Iterable
+from operator import itemgetter
 
-from airfare.protocol.constants import DORMANT_S, PRICE_CLIP, PRICE_GAIN, PRICE_SEED, SCALE, WANT_WORTH
-from airfare.protocol.linkstate.demand import Bidder
+from airfare.protocol.constants import DORMANT_S, LIMIT, PRICE_CLIP, PRICE_GAIN, PRICE_SEED, SCALE, WANT_WORTH
+from airfare.protocol.linkstate.demand import Bidder, BusyLink
 from airfare.protocol.linkstate.groups import Members
 from airfare.protocol.policy.market import Market
 from airfare.protocol.wire import unscaled
@@ -15,28 +16,42 @@ def next_price(market: Market) -> float:
 
     The step is a share of the price, so ten overlapping groups move a path's price no further than one does.
     """
-    group, target = market.group, market.target
-    if not market.price and sum([link.totals.wanted / link.smooth for link in group.links]) <= target:
+
+    def smooth(link: BusyLink) -> float:
+        return market.fadings[link].smooth_kbps
+
+    group = market.group
+    if not market.price and sum([link.totals.wanted / smooth(link) for link in group.links]) <= LIMIT:
         return 0.0
-    costs = group.costs(lambda link: link.smooth)
+    costs = group.costs(smooth)
     load = base = sum([cost * bidder.terms.rates[0] for bidder, cost in costs.items() if bidder.live])
     levels = dict.fromkeys(costs, 1)
     error = marginal = 0.0
-    for worth, number, _, bidder in sorted(layer for each in costs for layer in each.layers(favoured=False)):
+    for worth, number, bidder in _by_worth(costs):
         rates, cost = bidder.terms.rates, costs[bidder]
-        hopeless = base + cost * (rates[number - 1] - rates[0]) > target  # so no price would bring it in or out
+        hopeless = base + cost * (rates[number - 1] - rates[0]) > LIMIT  # so no price would bring it in or out
         if number > levels[bidder] and not hopeless and not _blocked_elsewhere(bidder, number, market):
             load += cost * (rates[number - 1] - rates[levels[bidder] - 1])
-            levels[bidder], error = number, -worth / SCALE
+            levels[bidder], error = number, worth / SCALE
             marginal = unscaled(bidder.terms.slopes[number - 2]) / (1000 * cost)
-            if load > target:
+            if load > LIMIT:
                 break
-    if load <= target:
-        error = min(error, WANT_WORTH / SCALE) + 2 * math.log(max(load, 1e-9) / target)
+    if load <= LIMIT:
+        error = min(error, WANT_WORTH / SCALE) + 2 * math.log(max(load, 1e-9) / LIMIT)
     if not marginal:
         return 0.0
     seed = PRICE_SEED * marginal
     return max(0.0, (market.price + seed) * math.exp(PRICE_GAIN * max(-PRICE_CLIP, min(error, PRICE_CLIP))) - seed)
+
+
+def _by_worth(bidders: Iterable[Bidder]) -> list[tuple[float, int, Bidder]]:
+    """The wanted layers above the base, best first. A layer's worth is its slope over its stream's bid."""
+    layers = [
+        (slope - bidder.bid - bidder.tiebreak, number, bidder)
+        for bidder in bidders
+        for number, slope in enumerate(bidder.terms.slopes[: max(bidder.want - 1, 0)], 2)
+    ]
+    return sorted(layers, key=itemgetter(0), reverse=True)
 
 
 def _blocked_elsewhere(bidder: Bidder, layer: int, market: Market) -> bool:

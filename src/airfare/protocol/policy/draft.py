@@ -1,0 +1,119 @@
+"""The layers of all streams in a guard's tight groups, on paper, and what each change to them would be worth."""
+
+from collections.abc import Container, Mapping
+from dataclasses import dataclass, field
+from functools import cached_property
+from operator import mul
+from typing import NamedTuple
+
+from airfare.protocol import constants as c
+from airfare.protocol.linkstate.demand import Bidder, BusyLink
+from airfare.protocol.policy.curve import Curve
+from airfare.protocol.policy.market import Market
+from airfare.protocol.policy.stewards import Sending
+from airfare.protocol.wire import unscaled
+
+
+class Scene(NamedTuple):
+    """What a plan is made from."""
+
+    now: float
+    markets: list[Market]
+    wards: Mapping[Bidder, Sending]  # the streams whose steward we are
+    curves: Mapping[Bidder, Curve]  # of all that have air or ask for some, and are not to lose their base layer
+
+
+@dataclass(eq=False)
+class Stream:
+    """Layers are counted from 1, the base."""
+
+    bidder: Bidder
+    curve: Curve
+    asked: int  # as the plan begins
+    held: int
+    offered_elsewhere: int
+    switch_cost: float
+    rent: float  # for a kbps
+    layers: int = 0  # on paper
+    crossed: list[list[float]] = field(default_factory=list)  # for each of its links, a kbps's airtime in each group
+
+    @property
+    def floor(self) -> int:
+        """It keeps what a deal has given it."""
+        return max(1, min(self.bidder.dealt, self.bidder.want))
+
+    @cached_property
+    def airtimes(self) -> list[float]:
+        """Of a kbps, in each group."""
+        return [*map(sum, zip(*self.crossed, strict=True))]
+
+    def value(self, layers: int) -> float:
+        """To take back a layer that its sender has not been given is no switch, but it wastes the time spent on it."""
+        value = self.curve.utility[layers] - self.rent * self.curve.kbps[layers]
+        if layers == self.asked:
+            return value
+        is_withdrawal = self.held <= layers < self.asked
+        return value - self.switch_cost * (c.WITHDRAWAL_SHARE if is_withdrawal else 1)
+
+    def load_changes(self, layers: int) -> list[float]:
+        more = self.curve.kbps[layers] - self.curve.kbps[self.layers]
+        return [more * airtime for airtime in self.airtimes]
+
+
+class Draft:
+    """It begins with what each stream asks for, or has been dealt. Groups are numbered as the scene's markets are."""
+
+    def __init__(self, scene: Scene) -> None:
+        self.is_calm = all(market.calm.holds for market in scene.markets)
+        self.streams: dict[Bidder, Stream] = {}
+        self._scene = scene
+        links = _airtimes_by_link(scene.markets)
+        seen = {0, *[market.group.name for market in scene.markets]}
+        link_kbps = []
+        for link, airtimes in links.items():
+            kbps = 0.0
+            for bidder in link.bidders:
+                if stream := self.streams.get(bidder) or self._enter(bidder, seen):
+                    stream.crossed.append(airtimes)
+                    kbps += stream.curve.kbps[stream.layers]
+            link_kbps.append(kbps)
+        self.loads: list[float] = [sum(map(mul, link_kbps, group)) for group in zip(*links.values(), strict=True)]
+
+    def members(self, group: int) -> list[Stream]:
+        streams, links = self.streams, self._scene.markets[group].group.links
+        return list({streams[bidder]: None for link in links for bidder in link.bidders if bidder in streams})
+
+    def change(self, stream: Stream, layers: int) -> None:
+        self.loads = [load + more for load, more in zip(self.loads, stream.load_changes(layers), strict=True)]
+        stream.layers = layers
+
+    def _enter(self, bidder: Bidder, seen: Container[int]) -> Stream | None:
+        """Another steward's stream is taken to be free to rise, unless a group that we do not see is limiting it."""
+        curve = self._scene.curves.get(bidder)
+        if ward := self._scene.wards.get(bidder):
+            _, asked, held, offered_elsewhere = ward
+        else:
+            asked, held = bidder.ask, bidder.kept
+            offered_elsewhere = bidder.want if all(map(seen.__contains__, bidder.blockers)) else 0
+        if not (curve and asked):
+            return None
+        friction = c.CALM_FRICTION if self.is_calm else 1
+        is_young = self._scene.now < curve.running_since + c.YOUNG_S
+        switch_cost = friction * curve.switch_cost * (c.YOUNG_FRICTION if is_young else 1)
+        rent = friction * c.RENT_SHARE * unscaled(bidder.bid) / 1000
+        asked = min(asked, bidder.want)
+        stream = Stream(bidder, curve, asked, min(held, asked), offered_elsewhere, switch_cost, rent)
+        self.streams[bidder] = stream
+        stream.layers = max(asked, stream.floor) if bidder.dealt else asked
+        return stream
+
+
+def _airtimes_by_link(markets: list[Market]) -> dict[BusyLink, list[float]]:
+    """Of a kbps on each link, in each group."""
+    links: dict[BusyLink, list[float]] = {}
+    for group, market in enumerate(markets):
+        for link in market.group.links:
+            if link not in links:
+                links[link] = [0.0] * len(markets)
+            links[link][group] = 1 / market.capacity(link)
+    return links

@@ -1,0 +1,163 @@
+"""Which changes of layer are worth making.
+
+A guard plans for all the streams in its tight groups, and acts for those whose steward it is. It starts from the layers
+that are asked for, and makes the best change for as long as any pays: a raise, a cut, or one of each.
+
+A change pays if it adds more utility than it costs. It costs a switch, a share of the path's price, and the rise of the
+barrier. So there is no fixed margin: a valuable layer may fill a group to the brim, and a poor one needs room to spare.
+In a calm there is no barrier, and the other two costs all but vanish.
+"""
+
+from collections.abc import Iterator
+from functools import cached_property
+from operator import add, attrgetter, mul
+from typing import NamedTuple
+
+from airfare.protocol import constants as c
+from airfare.protocol.linkstate.demand import Bidder
+from airfare.protocol.policy.barrier import Barrier
+from airfare.protocol.policy.draft import Draft, Scene, Stream
+
+
+class Move:
+    """Another number of layers for one stream. Most are ruled out by their gain, before their loads are needed."""
+
+    def __init__(self, stream: Stream, layers: int, gain: float, barrier: Barrier) -> None:
+        self.stream = stream
+        self.layers = layers
+        self.gain = gain  # apart from the barrier
+        self._barrier = barrier
+
+    @cached_property
+    def load_changes(self) -> list[float]:
+        return self.stream.load_changes(self.layers)
+
+    @cached_property
+    def factors(self) -> list[float]:
+        return self._barrier.factors(self.load_changes)
+
+
+class Change(NamedTuple):
+    gain: float = 0
+    moves: tuple[Move, ...] = ()
+
+
+class Planner:
+    def __init__(self, scene: Scene) -> None:
+        self._scene = scene
+        self._draft = Draft(scene)
+        self._barrier = self._barrier_for(scene, self._draft)
+        self._moves: dict[Stream, list[Move]] = {}
+        self._standing_offers: dict[Stream, int] = {}
+
+    @property
+    def loads(self) -> list[float]:
+        """Of each group, as planned."""
+        return self._draft.loads
+
+    def offers(self, may_change: bool) -> dict[Bidder, int]:
+        """The layers for each of our wards. Unless it `may_change` more, it only makes room for what is asked."""
+        self._make_room()
+        for _ in range(c.PLAN_STEPS if may_change else 0):
+            moves = self._best_change().moves
+            if not moves:
+                break
+            for move in moves:
+                self._draft.change(move.stream, move.layers)
+                del self._moves[move.stream]
+        wards = [self._draft.streams[bidder] for bidder in self._scene.wards if bidder in self._draft.streams]
+        return {ward.bidder: max(ward.layers, self._standing_offers.get(ward, 0)) for ward in wards}
+
+    @staticmethod
+    def _barrier_for(scene: Scene, draft: Draft) -> Barrier:
+        drifts = [market.drift() for market in scene.markets]
+        fullest = max(range(len(drifts)), key=lambda group: draft.loads[group] + drifts[group])
+        exposed = [] if draft.is_calm else draft.members(fullest)
+        elasticity = sum([stream.curve.elasticity[stream.layers] for stream in exposed])
+        return Barrier(drifts, scene.markets[fullest].deviation(), elasticity)
+
+    def _make_room(self) -> None:
+        """What is asked for must fit, or a base layer that waits would never be held.
+
+        All stewards drop the same layers, so none waits for another: those that are not held yet, and then by worth,
+        and those that were dealt last of all. If what is held overloads a group, it is left for the kernel to cut.
+        """
+        draft = self._draft
+        for group in sorted(range(len(draft.loads)), key=draft.loads.__getitem__, reverse=True):
+            if draft.loads[group] <= c.LIMIT:
+                continue
+            spare_held = self._scene.markets[group].group.load.kept > c.LIMIT
+            layers = [
+                (stream, layer)
+                for stream in draft.members(group)
+                for layer in range(stream.layers, max(stream.held, 1) if spare_held else 1, -1)
+            ]
+            for stream, layer in sorted(layers, key=_order_of_dropping):
+                if draft.loads[group] <= c.LIMIT:
+                    break
+                draft.change(stream, layer - 1)
+
+    def _best_change(self) -> Change:
+        """A raise that pays but is blocked at another hop takes no room. It is offered, in case that hop relents."""
+        raises, cuts = self._candidates()
+        risks = self._barrier.risks(self._draft.loads)
+        cost = self._barrier.cost(risks)
+        best = Change()
+        for cut in cuts:
+            if cut.gain + cost <= best.gain:
+                break
+            gain = cut.gain + cost - self._barrier.cost(risks, cut.factors)
+            if gain > best.gain:
+                best = Change(gain, (cut,))
+        self._standing_offers = {}
+        for move in raises:
+            if move.layers <= move.stream.offered_elsewhere:
+                best = self._best_with(move, cuts, risks, cost, best)
+            elif self._best_with(move, cuts, risks, cost, Change()).moves:
+                self._standing_offers[move.stream] = move.layers
+        return best
+
+    def _best_with(self, rise: Move, cuts: list[Move], risks: list[float], cost: float, best: Change) -> Change:
+        """A raise alone or with one cut, if either fits and beats the `best` so far."""
+        most = rise.gain + cost  # if no barrier were left
+        if most <= best.gain:
+            return best
+        changes = zip(self._draft.loads, rise.load_changes, strict=True)
+        excess = [load + more - c.LIMIT if more else 0 for load, more in changes]
+        risks = [*map(mul, risks, rise.factors)]
+        if max(excess) <= 0 and (gain := most - self._barrier.cost(risks)) > best.gain:
+            best = Change(gain, (rise,))
+        for cut in cuts:
+            if most + cut.gain <= best.gain:
+                break
+            fits = cut.stream is not rise.stream and max(map(add, excess, cut.load_changes)) <= 0
+            if fits and (gain := most + cut.gain - self._barrier.cost(risks, cut.factors)) > best.gain:
+                best = Change(gain, (rise, cut))
+        return best
+
+    def _candidates(self) -> tuple[list[Move], list[Move]]:
+        """All raises that gain, and the cuts that lose least, in that order."""
+        raises: list[Move] = []
+        cuts: list[Move] = []
+        for stream in self._draft.streams.values():
+            if stream not in self._moves:
+                self._moves[stream] = list(self._moves_of(stream))
+            for move in self._moves[stream]:
+                (raises if move.layers > stream.layers else cuts).append(move)
+        cuts.sort(key=attrgetter("gain"), reverse=True)
+        return raises, cuts[: c.CUTS_TRIED]
+
+    def _moves_of(self, stream: Stream) -> Iterator[Move]:
+        layers, top, value = stream.layers, stream.bidder.want, stream.value(stream.layers)
+        if stream.bidder not in self._scene.wards:
+            top = min(top, stream.offered_elsewhere)
+        for higher in range(layers + 1, top + 1):
+            if (gain := stream.value(higher) - value) > 0:
+                yield Move(stream, higher, gain, self._barrier)
+        if layers > stream.floor:
+            yield Move(stream, layers - 1, stream.value(layers - 1) - value, self._barrier)
+
+
+def _order_of_dropping(item: tuple[Stream, int]) -> tuple[bool, bool, float]:
+    stream, layer = item
+    return layer <= stream.floor, layer <= stream.held, stream.bidder.step_worth(layer)

@@ -1,0 +1,48 @@
+"""Who limits a stream for a group: its *steward*, the guard of its first link there.
+
+If every guard on its path did, each by its own view, the stream would get the worst of several plans.
+"""
+
+from collections.abc import Mapping
+from typing import NamedTuple
+
+from airfare.protocol.linkstate.demand import Bidder
+from airfare.protocol.policy.market import Market
+from airfare.protocol.wire import ends_of
+
+
+class Sending(NamedTuple):
+    """What a guard knows first hand of a stream that it transmits, in layers."""
+
+    link: int
+    asked: int
+    promised: int  # its sender may have been granted these
+    offered_elsewhere: int  # the least that any other hop offers
+
+
+def stewarded(own: Mapping[Bidder, Sending], markets: list[Market]) -> dict[Bidder, list[Market]]:
+    """Those of our streams that want upper layers, each with the markets in which we are its steward."""
+    entered: dict[tuple[int, int], list[Market]] = {}  # many streams take the same two links
+    found = {}
+    for bidder, sending in own.items():
+        if bidder.want < 2:
+            continue
+        links = _link_before(bidder, sending.link), sending.link
+        if links not in entered:
+            entered[links] = [market for market in markets if _enters(market, *links)]
+        if entered[links]:
+            found[bidder] = entered[links]
+    return found
+
+
+def _link_before(bidder: Bidder, link: int) -> int:
+    """Or 0, if that is not on this channel."""
+    guard, _ = ends_of(link)
+    for other, _ in bidder.states:
+        if ends_of(other)[1] == guard:
+            return other
+    return 0
+
+
+def _enters(market: Market, before: int, link: int) -> bool:
+    return link in market.group.members and before not in market.group.members

@@ -1,0 +1,56 @@
+"""A slight overload may pass by itself, but only for as long as the furthest sender can still be cut in time."""
+
+from itertools import pairwise
+
+import pytest
+
+from airfare.lab.audit import audit
+from airfare.lab.scenario import Control
+from airfare.protocol.constants import CUT_BY_S
+from tests.protocol.meshes import kept_promises, link, mesh, rates, start
+
+FULL_MBPS = 4.25  # on which the top layer makes a load of 0.94
+
+
+def path_to_a_fall(relays, *falls, **more):
+    """Only the last link is tight, and each has a channel of its own."""
+    hops = list(pairwise(relays))
+    links = [link(ends, channel=n) for n, ends in enumerate(hops[:-1], 2)]
+    links.append(link(hops[-1], ((0, FULL_MBPS), *falls)))
+    return mesh(links, start(0, (relays[0], relays[-1]), ladder="news"), **{"duration_s": 36} | more)
+
+
+def cut_at(lines):
+    """The stream has its top layer by 30 s."""
+    grants = rates(lines, "s")
+    assert [line for line in grants if line.t < 30][-1].kbps == 4000
+    return next((line.t for line in grants if line.t > 30), None)
+
+
+def test_a_slight_overload_that_passes_costs_no_layer():
+    _, lines = kept_promises(path_to_a_fall("abc", (30, 4.1), (31, FULL_MBPS)))
+    assert cut_at(lines) is None
+
+
+def test_an_overload_that_would_queue_is_cut_at_once():
+    _, lines = kept_promises(path_to_a_fall("abc", (30, 3.9), (31, FULL_MBPS)))
+    assert cut_at(lines) < 30.4
+
+
+@pytest.mark.parametrize("hops", range(1, 9))
+def test_a_slight_overload_that_lasts_is_cut_in_time_on_slow_and_lossy_hops(hops):
+    scenario = path_to_a_fall("abcdefghi"[: hops + 1], (30.01, 4.1), control=Control(180, 0, 0.05), seed=hops)
+    _, lines = kept_promises(scenario)
+    assert cut_at(lines) < 30.01 + CUT_BY_S + 0.1
+
+
+@pytest.mark.parametrize("hops", range(5))
+def test_it_is_cut_in_time_when_the_fall_is_on_a_link_that_the_guard_cannot_hear(hops):
+    """The news comes from `z` by way of `y` and `x`. Only the stream that ends at `x` has a layer to lose."""
+    relays = "abcde"[: hops + 1]
+    links = [link(ends, channel=n) for n, ends in enumerate(pairwise(relays), 2)]
+    links += [link((relays[-1], "x"), 9), link("xy"), link("zy", ((0, 1), (30.01, 0.98)))]
+    starts = start(0, "ax", ladder="news"), start(0, "zy", "flat")
+    scenario = mesh(links, *starts, control=Control(180, 0, 0.05), seed=hops, duration_s=36)
+    _, lines = kept_promises(scenario)
+    assert cut_at(lines) and audit(scenario, lines, cores=1).figures.reaction_s <= CUT_BY_S + 0.1
