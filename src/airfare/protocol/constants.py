@@ -76,6 +76,7 @@ FLOOD_TURN_S = 0.4  # between the neighbours on fast hops to which claims are pa
 REVIEW_S = 0.5  # between looks at which streams we carry, while there are claims about
 KEEP_CLAIM_S = 60.0  # after its cluster has fallen apart, as it does for a while at every change
 PATIENCE_S = 7.0  # for a cluster to be whole; by then claims have come from 25 hops around
+DEAL_GAP_S = 2.0  # between the searches that one home begins
 SEARCH_WORK = 400  # options that one search looks at, for each pair of its streams
 MAX_SEARCH_WORK = 1_000_000  # about 0.3 s of a core
 SEARCH_SLICE = 15_000  # of them at one go

@@ -8,7 +8,7 @@ from typing import NamedTuple
 from airfare.model.ladder import Kbps, utilities
 from airfare.model.stream import Stream, Version
 from airfare.protocol.clock import Alarm, Clock
-from airfare.protocol.constants import PATIENCE_S, SEARCH_GAP_S
+from airfare.protocol.constants import DEAL_GAP_S, PATIENCE_S, SEARCH_GAP_S
 from airfare.protocol.policy.deals.register import Cluster, Register
 from airfare.protocol.policy.deals.search import search
 from airfare.protocol.transport.peers import Peers
@@ -49,9 +49,13 @@ class Dealer:
         self._clock = peers.clock
         self.register = Register(peers, carried, self._review)
         self.claimants: dict[Claimant, Claim] = {}
+        self._rest_until = -math.inf  # claims come in a trickle, and a search for each would take a whole core
         self._alarm = Alarm(self._clock, self._review)
 
     def _review(self) -> None:
+        if self._clock.now < self._rest_until:
+            self._alarm.by(self._rest_until)
+            return
         for cluster in self.register.clusters:
             ours = {each: claim for each, claim in self.claimants.items() if cluster.get(claim.stream) == claim}
             if any(claim.stakes and not (each.deal and each.deal.cluster == cluster) for each, claim in ours.items()):
@@ -66,6 +70,7 @@ class Dealer:
             self._alarm.by(due)
             return
         deal = Deal(self._clock, cluster)
+        self._rest_until = now + DEAL_GAP_S
         for claimant, claim in ours.items():
             claimant.leave_deal()
             claimant.deal, deal.claimants[claimant] = deal, claim
