@@ -118,7 +118,9 @@ def chain():
     last.namespace.run(f"ip route add {first.address} via {middle.address}")
     peers = f"iw dev {middle.interface} station dump"
     wait(lambda: middle.namespace.run(peers).count("ESTAB") == 2, "the stations to peer")
-    return stations
+    yield stations
+    for station in stations:
+        station.namespace.close()
 
 
 @pytest.fixture

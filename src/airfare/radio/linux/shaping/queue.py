@@ -52,9 +52,10 @@ def foreign(found: Iterable[Qdisc]) -> Qdisc | None:
 async def _early_wifi_queue(interface: str, found: Iterable[Qdisc]) -> Qdisc | None:
     """Before Linux 6.2, some Wi-Fi drivers have an `mq`, and overwrite a packet's priority before any root sees it."""
     multiqueue = next((qdisc for qdisc in found if qdisc.root and qdisc.kind == "mq"), None)
-    if multiqueue and await asyncio.to_thread(nl80211.is_wifi, interface):
-        return multiqueue
-    return None
+    if multiqueue is None:
+        return None
+    is_wifi = await asyncio.to_thread(nl80211.is_wifi, interface)
+    return multiqueue if is_wifi else None
 
 
 class Detour:
