@@ -105,14 +105,14 @@ ACK_DELAY_S = 0.15  # an acknowledgement waits this long for a datagram to ride 
 DELAY_SAMPLES = 3  # round trips in a row that must be slow before timeouts follow, since a pause can stretch one
 MIN_RETRY_S = 0.08  # on a fast hop; Wi-Fi's queues and retries stretch a round trip that far
 FAST_RETRY_S = 0.16  # on a hop this fast, asking again takes less time than the promises allow for one flight
-LAPSE_MEMORY_S = 30.0  # over which we count how often a neighbour was overdue
+LAPSE_MEMORY_S = 30.0  # over which we count the lost heartbeats and answers of a neighbour
 USUAL_LAPSES = 9  # in that time. A loss of 5% makes four on average, and hardly ever this many
 LOST_PROBE_LAPSES = 4  # for an urgent probe that is never answered, as at that loss one in 80,000 is
 PATIENCE_PER_LAPSE_S = 0.25  # for each beyond those, before a neighbour is doubted
 MAX_PATIENCE_S = 1.5  # which still stalls a sender within 3 s across 8 hops of real Wi-Fi
 BOARD_OVERLAP = 5  # on fast hops, each datagram of a board repeats the news of this many before it
-CROWD = 4  # when so many neighbours on fast hops are polled at once, their answers wait for their heartbeats
-CROWDED_DELAY_S = HOP_S - FAST_RETRY_S / 2 + 0.02  # and a step toward a better layer waits this long for company
+CROWD = 4  # neighbours on fast hops. When so many are polled at once, their answers ride on their boards
+CROWDED_DELAY_S = HOP_S - FAST_RETRY_S / 2 + 0.02  # for which a board in a crowd holds back news that is SOON
 DEFLATE_BYTES = 100  # a longer message repeats its links and groups enough to be worth the 20 microseconds
 
 # Guards

@@ -2,6 +2,9 @@
 
 import pytest
 
+from airfare.lab.scenario import Cap, Control
+from airfare.lab.simulator import Simulation
+from tests.protocol.meshes import link, mesh, start
 from tests.protocol.transport.bad_air import cell, path, play
 
 
@@ -12,3 +15,13 @@ def test_a_stream_survives_the_loss_of_half_of_all_datagrams(hop_ms):
 
 def test_a_crowded_channel_that_loses_a_third_of_its_datagrams_carries_only_a_few_times_its_heartbeats():
     assert play(cell(5), hop_ms=15, loss=0.3, seconds=10).datagrams_per_s < 10
+
+
+@pytest.mark.parametrize("control", [Control(180, 0), Control(20, 160)], ids=["slow", "jittery"])
+def test_air_that_loses_nothing_earns_no_patience(control):
+    """Neither late heartbeats do, nor the delayed acknowledgements of an idle witness."""
+    caps = [Cap(3 + n, "s", 500 + n) for n in range(60)]
+    simulation = Simulation(mesh(["ab", link("aw", channel=2)], start(0, "ab"), *caps, control=control, duration_s=70))
+    simulation.run_until(63)
+    peers = simulation.relay("a")._roles.peers
+    assert all(peer.liveness.patience.lapses(peers.clock.now) < 1 for peer in peers)

@@ -22,7 +22,7 @@ class FarEnd(Protocol):
     @property
     def reachable(self) -> bool: ...
 
-    def expect(self) -> None: ...
+    def expect(self, after_s: float) -> None: ...
 
 
 class Lane:
@@ -72,7 +72,7 @@ class Lane:
         peer = self._peer
         if peer.reachable and self.feed.sent < self.feed.head:
             peer.outbox.post(*self.feed.news())
-            peer.expect()
+            peer.expect(ACK_DELAY_S)
             self._in_flight.append((peer.clock.now + peer.trips.retry_s + ACK_DELAY_S, self.feed.head))
             self._await_ack()
 

@@ -22,13 +22,11 @@ from enum import Enum, auto
 from typing import Protocol
 
 from airfare.protocol.clock import Alarm, Clock
-from airfare.protocol.constants import (
-    BEAT_S,
-    IDLE_PROBE_S,
-    MAX_BACKOFF_S,
-)
+from airfare.protocol.constants import BEAT_S, HOP_S, IDLE_PROBE_S, MAX_BACKOFF_S, PROBE_S
 from airfare.protocol.transport.patience import Patience
 from airfare.protocol.transport.timing import RoundTrips
+
+MOST_JITTER_S = BEAT_S + HOP_S - PROBE_S  # by which a heartbeat that is not lost can be overdue
 
 
 class State(Enum):
@@ -88,6 +86,7 @@ class Liveness:
         self.due_at = self._clock.now + next_within_s
         self._watch_alarm.move(self.due_at)
         if self._in_range and self.state is not State.ALIVE:
+            self.patience.on_heard(self._clock.now)
             self._enter(State.ALIVE)
 
     def on_radio(self, in_range: bool) -> None:
@@ -129,7 +128,7 @@ class Liveness:
             return
         now, timing = self._clock.now, self._trips.timing
         if self.state is State.ALIVE and now >= self.due_at:
-            self.patience.on_lapse(now)
+            self.patience.on_overdue(now if self._trips.fast else now + MOST_JITTER_S)
             self._grace_s = self._trips.spare_s + self.patience.seconds(now)
             self._enter(State.OVERDUE)
         late_at = self.due_at + self._grace_s

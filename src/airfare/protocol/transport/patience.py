@@ -4,6 +4,7 @@ There, a verdict within the promised time would often be false, and a false one 
 """
 
 import math
+from typing import NamedTuple
 
 from airfare.protocol.constants import (
     LAPSE_MEMORY_S,
@@ -16,41 +17,53 @@ from airfare.protocol.constants import (
 MAX_OPEN_PROBES = 16
 
 
+class Probe(NamedTuple):
+    lost_at: float  # when its answer is no longer coming
+    lapses: int  # that its loss counts for
+
+
 class Patience:
-    """Keeps a fading count of lapses: the times that the neighbour was overdue."""
+    """Keeps a fading count of lapses: the times that a datagram which the neighbour owed us was lost."""
 
     def __init__(self) -> None:
         self._lapses = 0.0
         self._counted_at = -math.inf
-        self._open_probes: dict[int, float] = {}  # for each urgent probe, when its answer is no longer coming
+        self._lost_at = math.inf
+        self._open_probes: dict[int, Probe] = {}  # by number
 
     def seconds(self, now: float) -> float:
-        unusual = max(0, self._faded(now) - USUAL_LAPSES)
+        unusual = max(0, self.lapses(now) - USUAL_LAPSES)
         return min(unusual * PATIENCE_PER_LAPSE_S, MAX_PATIENCE_S)
 
-    def on_lapse(self, now: float) -> None:
-        self._count(1, now)
+    def on_overdue(self, lost_at: float) -> None:
+        """A datagram that comes before `lost_at` was only held up."""
+        self._lost_at = lost_at
 
-    def on_probe(self, number: int, lost_at: float) -> None:
+    def on_heard(self, now: float) -> None:
+        if now >= self._lost_at:
+            self._count(1, now)
+        self._lost_at = math.inf
+
+    def on_probe(self, number: int, lost_at: float, urgent: bool) -> None:
         if len(self._open_probes) < MAX_OPEN_PROBES:
-            self._open_probes[number] = lost_at
+            self._open_probes[number] = Probe(lost_at, LOST_PROBE_LAPSES if urgent else 1)
 
     def on_pong(self, number: int, now: float) -> None:
-        """A relay that was only paused answers every probe, in order. One that skips a probe has lost all copies."""
+        """A relay that was only paused answers every probe, in order. So a probe that it skips was lost."""
         self._open_probes.pop(number, None)
-        lost = [probe for probe, lost_at in self._open_probes.items() if probe < number and lost_at < now]
-        for probe in lost:
-            del self._open_probes[probe]
-        if lost:
-            self._count(LOST_PROBE_LAPSES, now)
+        skipped = [earlier for earlier, probe in self._open_probes.items() if earlier < number and probe.lost_at < now]
+        if skipped:
+            lapses = sum(self._open_probes.pop(earlier).lapses for earlier in skipped)
+            self._count(min(lapses, LOST_PROBE_LAPSES), now)
 
     def on_outage(self) -> None:
-        """Probes that an outage swallowed say nothing about the air."""
+        """What an outage swallowed says nothing about the air."""
+        self._lost_at = math.inf
         self._open_probes.clear()
 
     def _count(self, lapses: float, now: float) -> None:
-        self._lapses = self._faded(now) + lapses
+        self._lapses = self.lapses(now) + lapses
         self._counted_at = now
 
-    def _faded(self, now: float) -> float:
+    def lapses(self, now: float) -> float:
         return self._lapses * math.exp((self._counted_at - now) / LAPSE_MEMORY_S)

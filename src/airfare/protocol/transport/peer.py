@@ -159,13 +159,13 @@ class Peer:
             self._challenge_at = self.clock.now + (self.retry_s / 2 if urgent else self.retry_s)
             poll = Poll(self._next_poll(), urgent)
             self.post([poll], Urgency.URGENT if urgent else Urgency.PROMPT)
-            if urgent and self.reachable:
-                self.liveness.patience.on_probe(poll.number, self.clock.now + self.timing.round_trip_s)
+            if self.reachable:
+                self.liveness.patience.on_probe(poll.number, self.clock.now + self.retry_s, urgent)
         return self._challenge_at
 
-    def expect(self) -> None:
-        """It owes us an answer."""
-        self.liveness.expect(self.timing.probe_s)
+    def expect(self, after_s: float = 0) -> None:
+        """It owes us an answer, which it may hold back for so long."""
+        self.liveness.expect(after_s + self.timing.probe_s)
 
     def tune(self, channels: frozenset[int]) -> None:
         """The radio now hears it on these channels.
@@ -197,9 +197,7 @@ class Peer:
         self.resend(Urgency.URGENT)
 
     def _next_beat_within_s(self) -> float:
-        """Only streams need a quick verdict. If all who hear a relay probed it for one lost beat, probes would swamp
-        the channel.
-        """
+        """Only streams need a quick verdict. If every listener probed for one lost beat, probes would fill the air."""
         if not self.subscriptions:
             return math.inf
         flows = self.lanes.get((Topic.FLOWS, 0))
