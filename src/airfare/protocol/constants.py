@@ -177,8 +177,8 @@ MAX_PRICES = 48  # announced for one link
 MAX_GROUP_BYTES = 230  # of the names that a cause lists
 MAX_CAUSE_BYTES = MAX_GROUP_BYTES + 260  # with the rest of it, so that the largest session fits in a datagram
 
-# A cut crosses two hops to the guard, and then the rest of the path. `transport.timing` checks the stall likewise.
-assert SURVEY_S + 2 * HOP_S + RUSH_GAP_S + (MAX_HOPS - 1) * HOP_S + APPLY_S < REACTION_S
+# A fade crosses up to three hops to a guard, and its cut the rest of the path. `transport.timing` checks the stall likewise.
+assert SURVEY_S + 3 * HOP_S + RUSH_GAP_S + (MAX_HOPS - 1) * HOP_S < REACTION_S
 assert MOVE_S < ADMISSION_S, "a start that has room on the longest path gets its holds in time"
 assert SAVING_S < ADMISSION_S, "one that cannot be saved gives up its air before those behind it time out"
 assert SILENCE_S + MAX_HOPS * HOP_S + SEAT_S + MAX_HOPS * HOP_S < SEAT_FREED_S, "an orphan's seat is freed in time"
