@@ -177,7 +177,7 @@ MAX_PRICES = 48  # announced for one link
 MAX_GROUP_BYTES = 230  # of the names that a cause lists
 MAX_CAUSE_BYTES = MAX_GROUP_BYTES + 260  # with the rest of it, so that the largest session fits in a datagram
 
-# A fade crosses up to three hops to a guard, and its cut the rest of the path. `transport.timing` checks the stall likewise.
+# News of a fade crosses up to three hops to a guard, and its cut the rest of the path.
 assert SURVEY_S + 3 * HOP_S + RUSH_GAP_S + (MAX_HOPS - 1) * HOP_S < REACTION_S
 assert MOVE_S < ADMISSION_S, "a start that has room on the longest path gets its holds in time"
 assert SAVING_S < ADMISSION_S, "one that cannot be saved gives up its air before those behind it time out"
