@@ -5,6 +5,7 @@ import math
 import os
 import re
 import shutil
+import signal
 import sys
 from pathlib import Path
 
@@ -40,11 +41,12 @@ def main() -> int:
     options = parser.parse_args()
     logs = options.logs.resolve()
     shutil.rmtree(logs, ignore_errors=True)
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the players end too.
     footage.prepare()
 
     ours = _run([case for case in CASES if re.search(options.only, str(case))], logs / "origin", plain=False)
     plain = _run([case for case in ours if ours[case].failures or options.compare], logs / "nginx", plain=True)
-    print("| player | admitted | first frame | frozen: " + " | ".join(PHASES) + " | Mbps | verdict |")
+    print("\n| player | admitted | first frame | frozen: " + " | ".join(PHASES) + " | Mbps | verdict |")
     print("| --- " * (5 + len(PHASES)) + "|")
     for case, outcome in ours.items():
         print(_row(str(case), outcome, _verdict(case, outcome, plain.get(case))))

@@ -96,7 +96,14 @@ async def origin(
             files = Folder(source)
         app = Origin(files, client, Settings(places or Places(any_relay=True), terms or Terms(), **settings)).app()
         port = await stack.enter_async_context(listening(app, "127.0.0.1", port))
-        yield await stack.enter_async_context(ClientSession(f"http://127.0.0.1:{port}"))
+
+        async def close_at_the_end(request, send):
+            """Tests leave answers unread, and an answer that is collected while open raises a warning."""
+            response = await send(request)
+            stack.callback(response.close)
+            return response
+
+        yield await stack.enter_async_context(ClientSession(f"http://127.0.0.1:{port}", middlewares=[close_at_the_end]))
 
 
 def root(player: ClientSession) -> str:
