@@ -3,7 +3,7 @@ BIN := .venv/bin
 PLAYERS := shaka-player@5.2.12 hls.js@1.7.5 dashjs@5.3.0
 HAVE_PLAYERS := .venv/$(subst $() ,+,$(PLAYERS))
 
-.PHONY: setup player players browser babeld ns3 hwsim lint test verify mutants demo bench
+.PHONY: setup player players browser babeld ns3 hwsim lint test verify mutants packets demo bench
 
 setup: .venv/installed
 
@@ -33,7 +33,9 @@ babeld:
 NS3 := .venv/ns3
 ns3: $(BIN)/airfare-ns3
 
-$(BIN)/airfare-ns3: ns3/main.cc ns3/radios.h ns3/traffic.h | $(NS3)
+$(BIN)/airfare-ns3: ns3/main.cc ns3/radios.h ns3/traffic.h
+$(BIN)/airfare-ns3-taps: ns3/taps.cc ns3/radios.h
+$(BIN)/airfare-ns3 $(BIN)/airfare-ns3-taps: | $(NS3)
 	$(CXX) -std=c++20 -O2 -Wall -o $@ $< -isystem $(NS3)/ns3/include -L$(NS3)/ns3/lib64 \
 		$(addprefix -lns3.44-,wifi propagation mobility network core) -Wl,--disable-new-dtags,-rpath,'$$ORIGIN/../ns3/ns3/lib64'
 
@@ -72,6 +74,15 @@ mutants: setup
 hwsim: setup
 	tests/hwsim/boot.sh linux-image-amd64
 	tests/hwsim/boot.sh linux-image-6.12-amd64
+
+# Real players and downloads through real relays, on ns-3's 802.11 in real time. It needs root, and takes 6 minutes.
+PACKETS_NEEDS := babeld iproute2 nftables nginx-light curl openssl
+packets: player browser
+	@test "$$(id -u)" = 0 || { echo "make packets needs root, for network namespaces."; exit 2; }
+	@dpkg -s $(PACKETS_NEEDS) >/dev/null 2>&1 || { apt-get update -qq && apt-get install -qq $(PACKETS_NEEDS); } >/dev/null \
+		|| echo "Could not install: $(PACKETS_NEEDS)"
+	@$(MAKE) --no-print-directory -s $(BIN)/airfare-ns3-taps
+	@$(BIN)/airfare packets
 
 demo: setup player
 	$(BIN)/airfare demo

@@ -19,8 +19,8 @@ def drawing(rates, granted_kbps=0):
 @pytest.mark.parametrize(
     ("rates", "demand"),
     [
-        ([0, 300], Demand.MODERATE),
-        ([400, 400], Demand.HEAVY),
+        ([0, 200], Demand.MODERATE),
+        ([200, 200], Demand.HEAVY),
         ([4000] + [0] * 14, Demand.MODERATE),
         ([4000] + [0] * 15, Demand.QUIET),
     ],
@@ -36,12 +36,12 @@ def test_a_download_is_never_capped():
 
 def test_a_player_gives_back_what_it_leaves_unused_and_keeps_room_to_climb():
     usage = drawing([5000, 0, 0, 0, 0] * 4, granted_kbps=16_000)
-    assert usage.next_cap(None) == 2500
-    assert usage.next_cap(2200) == 2200
+    assert usage.next_cap(None) == 3500
+    assert usage.next_cap(3000) == 3000
 
 
 def test_a_cap_that_is_used_up_is_raised():
-    assert drawing([2000] * 10, granted_kbps=2000).next_cap(2400) == 5000
+    assert drawing([2000] * 10, granted_kbps=2000).next_cap(2400) == 7000
 
 
 def test_a_grant_that_has_only_just_risen_is_not_taken_for_unused():

@@ -12,6 +12,8 @@ from tests.protocol.meshes import ask, kept_promises, link, mesh, start, wait
 
 LONGEST = tuple((500.5 + n, 20.5 + n) for n in range(MAX_LAYERS))
 CHANNELS = range(2**31 - 12, 2**31)
+PREFIX = ":".join(["ffff"] * 8) + "/128"
+WIDEST = stream.Match("tcp", PREFIX, 65535, PREFIX, 65535)
 
 
 def long(name):
@@ -30,7 +32,7 @@ def test_the_longest_stream_on_the_longest_path_is_admitted_preempted_and_recall
     starts = [Start(0, a, a, b, "flat", 2**31 - 1) for a, b in rivals]
     simulation = Simulation(mesh(links, *starts, Crash(14, home), Restart(15, home, "empty"), hears=tuple(hears)))
     simulation.run_until(2)
-    longest = Stream(long("s"), to, LONGEST, 1.5e9, -(2**31), 1.5, 65535)
+    longest = Stream(long("s"), to, LONGEST, 1.5e9, -(2**31), 1.5, match=WIDEST)
     assert ask(simulation, home, stream.Start(longest), stream.Cap(longest.name, 999.5)).result is Result.OK
     simulation.run_until(19)
     assert [session.grant.state for session in simulation.relay(home).sessions()] == [State.PREEMPTED]

@@ -2,7 +2,7 @@
 
 import typer
 
-from airfare.cli import doctor, emulate, gate, judge, relay, scenarios, simulate, stream, video
+from airfare.cli import doctor, emulate, gate, judge, packets, relay, scenarios, simulate, stream, video
 from airfare.lab.files import BadFile
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
@@ -15,6 +15,7 @@ app.add_typer(emulate.app)
 app.add_typer(scenarios.app)
 app.add_typer(simulate.app)
 app.add_typer(judge.app)
+app.command()(packets.packets)
 app.add_typer(doctor.app)
 
 

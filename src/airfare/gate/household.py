@@ -17,7 +17,7 @@ SAMPLE_S = 1.0
 HEAVY_SAMPLES = 2
 USE_SAMPLES = 10  # long enough for a player that fetches a segment and then rests
 QUIET_SHARE = 0.25  # of the heavy rate
-HEADROOM = 2.5  # of a cap over what is used. A player climbs only if it sees room for a rendition twice as large
+HEADROOM = 3.5  # of a cap over the use: the next rendition is twice as large, players want more, and layers are steps
 RAISE_BY, LOWER_BY = 1.5, 1.25  # a cap is saved on several disks, so it moves only by these factors or more
 
 

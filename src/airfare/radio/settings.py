@@ -58,7 +58,7 @@ class LightSettings(Struct, frozen=True, forbid_unknown_fields=True):
     """Air that is kept for traffic too light to ask for a grant. A mesh with no gate keeps none."""
 
     share: Annotated[float, Meta(ge=0, le=0.5)] = 0  # of every link's capacity
-    kbps: Annotated[float, Meta(ge=8, le=1e5)] = 400  # what one household may draw from it, where a gate runs
+    kbps: Annotated[float, Meta(ge=8, le=1e5)] = 200  # what one household may draw from it, where a gate runs
 
 
 class LinuxSettings(Struct, frozen=True, forbid_unknown_fields=True, tag="linux", tag_field="kind"):

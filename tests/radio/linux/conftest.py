@@ -2,7 +2,8 @@ import contextlib
 
 import pytest
 
-from tests.radio.linux.namespaces import Namespace, require
+from airfare.lab.packets.namespace import Namespace
+from tests.radio.linux.namespaces import require
 
 
 @pytest.fixture

@@ -10,10 +10,11 @@ from pathlib import Path
 import pytest
 
 from airfare.client import Client, Sender
+from airfare.lab.packets.rooftop import API
 from airfare.model.stream import Result, State, Stream
 from tests.radio.linux.namespaces import require
 from tests.radio.linux.traffic import Traffic, until
-from tests.radio.linux.valley import API, BRIDGED_MBPS, Valley
+from tests.radio.linux.valley import BRIDGED_MBPS, Valley
 
 pytestmark = pytest.mark.realtime
 

@@ -94,13 +94,12 @@ class Traffic:
 class Download:
     """One greedy TCP connection, from one namespace to an address in another."""
 
-    def __init__(self, source, sink, address, port, congestion="cubic"):
+    def __init__(self, source, sink, address, port):
         family = socket.AF_INET6 if ":" in address else socket.AF_INET
         with sink.entered(), socket.create_server((address, port), family=family) as listener:
             with source.entered():
                 self._out = socket.create_connection((address, port), timeout=30)
             self._in = listener.accept()[0]
-        self._out.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, congestion.encode())
         self._out.settimeout(None)
         self.received = 0
         self._threads = [threading.Thread(target=work) for work in (self._send, self._receive)]

@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 import sys
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
@@ -17,18 +18,21 @@ class CannotPlay(Exception):
     """The message is for the user."""
 
 
-def find_program() -> str | None:
+def find_program(name: str = PROGRAM) -> str | None:
     """Beside this Python, where `make ns3` puts it, or else on the PATH."""
-    return shutil.which(PROGRAM, path=os.pathsep.join([str(Path(sys.executable).parent), *os.get_exec_path()]))
+    return shutil.which(name, path=os.pathsep.join([str(Path(sys.executable).parent), *os.get_exec_path()]))
 
 
 class Ns3:
-    def __init__(self, seed: int, rts: bool, minstrel: bool) -> None:
-        program = find_program()
+    def __init__(self, seed: int, rts: bool, minstrel: bool, name: str = PROGRAM, files: Sequence[int] = ()) -> None:
+        """The program inherits the descriptors of the `files`."""
+        program = find_program(name)
         if program is None:
-            raise CannotPlay(f"the 802.11 air needs {PROGRAM}. In a clone, with g++ 11 or later: make ns3")
+            raise CannotPlay(f"the 802.11 air needs {name}. In a clone, with g++ 11 or later: make ns3")
         command = [program, f"--seed={seed % 2**63}", f"--rts={int(rts)}", f"--minstrel={int(minstrel)}"]
-        self._process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        self._process = subprocess.Popen(
+            command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, pass_fds=files
+        )
         self._told: list[str] = []
 
     def tell(self, *words: object) -> None:

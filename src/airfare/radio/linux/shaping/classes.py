@@ -35,6 +35,7 @@ FRAME_BYTES = 1514
 SEGMENT_ABOVE_BYTES = 10_000  # any frame still fits, even a jumbo one
 LAYERED_QUEUE_S, LAYERED_QUEUE_BYTES = 0.5, 65_536  # a key frame waits here
 ADAPTIVE_QUEUE_S, ADAPTIVE_QUEUE_BYTES = 0.1, 10 * FRAME_BYTES  # TCP keeps its queue full
+ADAPTIVE_BURST_S = 0.25  # makes up for a request's round trip, which a player would take for a lower rate
 DRAIN_KBPS = 500  # empties the queue of a silenced stream, so that nothing stale is there when it resumes
 
 
@@ -99,10 +100,11 @@ class Classes:
 
     def _shape(self, number: int, shaper: Shaper) -> Iterator[str]:
         kbps = shaper.kbps or DRAIN_KBPS
-        yield self._class(number, kbps, kbps, priority=1)
         if shaper.layered:
+            yield self._class(number, kbps, kbps, priority=1)
             yield self._queue(number, max(_bytes(kbps, LAYERED_QUEUE_S), LAYERED_QUEUE_BYTES))
         else:
+            yield self._class(number, kbps, kbps, priority=1, burst_bytes=_bytes(kbps, ADAPTIVE_BURST_S))
             yield self._queue(number, max(_bytes(kbps, ADAPTIVE_QUEUE_S), ADAPTIVE_QUEUE_BYTES))
 
     def _class(

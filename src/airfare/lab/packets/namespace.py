@@ -1,0 +1,72 @@
+"""Network namespaces without names: they and all that runs in them vanish with this process, however it ends."""
+
+import contextlib
+import ctypes
+import os
+import subprocess
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+CLONE_NEWNET = 0x40000000
+OWN = Path("/proc/thread-self/ns/net")
+
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+class Namespace:
+    def __init__(self) -> None:
+        with _coming_back():
+            _check(_libc.unshare(CLONE_NEWNET))
+            self._fd = os.open(OWN, os.O_RDONLY)
+        self._processes: list[subprocess.Popen[bytes]] = []
+        self.set("ipv6/conf/default/accept_dad", 0)
+        self.run("ip link set lo up")
+
+    @contextlib.contextmanager
+    def entered(self) -> Iterator[None]:
+        """Sockets, threads and processes that this thread makes meanwhile belong here for good."""
+        with _coming_back():
+            _check(_libc.setns(self._fd, CLONE_NEWNET))
+            yield
+
+    def set(self, sysctl: str, value: object) -> None:
+        with self.entered():
+            Path("/proc/sys/net", sysctl).write_text(str(value))
+
+    def run(self, *commands: str) -> str:
+        with self.entered():
+            return "".join(subprocess.check_output(command.split(), text=True) for command in commands)
+
+    def spawn(self, arguments: Sequence[object], log: Path, *, piped: bool = False) -> "subprocess.Popen[bytes]":
+        """Its output goes to the log, but with `piped` its stdout is ours to read."""
+        with self.entered(), log.open("a") as output:
+            command = ["setpriv", "--pdeathsig", "KILL", *map(str, arguments)]
+            stdout = subprocess.PIPE if piped else output
+            self._processes.append(subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=stdout, stderr=output))
+        return self._processes[-1]
+
+    def join(self, interface: str, other: "Namespace", its_interface: str) -> None:
+        there = f"/proc/{os.getpid()}/fd/{other._fd}"
+        self.run(f"ip link add {interface} type veth peer name {its_interface} netns {there}")
+        self.run(f"ip link set {interface} up")
+        other.run(f"ip link set {its_interface} up")
+
+    def close(self) -> None:
+        for process in self._processes:
+            with process:
+                process.kill()
+        os.close(self._fd)
+
+
+@contextlib.contextmanager
+def _coming_back() -> Iterator[None]:
+    with OWN.open() as here:
+        try:
+            yield
+        finally:
+            _check(_libc.setns(here.fileno(), CLONE_NEWNET))
+
+
+def _check(result: int) -> None:
+    if result:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))

@@ -1,0 +1,107 @@
+"""The small case of `make packets`: three relays and a gate on veth links of 20 Mbps, judged at the receivers."""
+
+import asyncio
+import contextlib
+import time
+from itertools import pairwise
+
+import pytest
+
+from airfare.client import Client, Sender
+from airfare.gate.table import TABLE
+from airfare.lab.packets.mesh import Mesh
+from airfare.lab.packets.receivers import Call
+from airfare.lab.packets.rooftop import API
+from airfare.model.stream import Match, Result, Stream
+from tests.radio.linux.namespaces import require
+from tests.radio.linux.traffic import Download, until
+
+pytestmark = pytest.mark.realtime
+
+LADDER = ((500, 50.0), (4000, 70.0), (7350, 96.0))
+FILM_PORT, FILE_PORT = 7480, 443
+LINK_MBPS = 20
+
+
+def wire_up(mesh):
+    """Each link ends in a long FIFO, as a bridged radio does. Those are not ours, so relays shape on IFB devices."""
+    for near, far in pairwise(mesh.rooftops):
+        near.namespace.join(f"to-{far.name}", far.namespace, f"to-{near.name}")
+        for rooftop, interface in (near, f"to-{far.name}"), (far, f"to-{near.name}"):
+            rooftop.add(interface, f"mbps = {LINK_MBPS}")
+            radio = f"tbf rate {LINK_MBPS * 1070}kbit burst 30000 limit 2000000"
+            rooftop.namespace.run(f"tc qdisc add dev {interface} root handle 1: {radio}")
+
+
+async def gate_grants(client):
+    return [session.grant.kbps for session in await client.sessions() if session.stream.name.startswith("gate ")]
+
+
+async def eventually(check, what):
+    give_up_at = time.monotonic() + 60
+    while not await check():
+        assert time.monotonic() < give_up_at, f"waited a minute for {what}"
+        await asyncio.sleep(0.2)
+
+
+async def evening(mesh, stack, client):
+    def download(household, port=FILE_PORT):
+        flow = Download(mesh.internet, household.namespace, household.address, port)
+        return stack.enter_context(contextlib.closing(flow))
+
+    async def each_download_gets_its_grant():
+        grants = await gate_grants(client)
+        received = await asyncio.gather(*(each.kbps(2) for each in downloads))
+        print(f"granted {grants}, received {received}")
+        return len(grants) == len(downloads) and sorted(received) == pytest.approx(sorted(grants), rel=0.1)
+
+    async def the_link_is_full():
+        return sum(await gate_grants(client)) > 0.7 * LINK_MBPS * 1000
+
+    async def the_call_is_prompt():
+        since = time.time()
+        await asyncio.sleep(2.5)
+        delays = [delay for at, delay in call.delays.items() if since <= at < since + 2]
+        print(f"the call's worst delay is {max(delays):.3f} s")
+        return max(delays) < 0.05
+
+    async def nothing_holds_traffic_back():
+        return await late.kbps() > 2000
+
+    viewer, *others = mesh.households
+    downloads = [download(household) for household in others]
+    await eventually(the_link_is_full, "the downloads to fill the link")
+
+    film = Stream("film", viewer.address, LADDER, time.time(), match=Match("tcp", destination_port=FILM_PORT))
+    async with Sender(client, film.name) as sender:
+        assert (await sender.start(film)).result is Result.OK
+        await until(lambda: sender.grant.kbps == LADDER[-1][0], "the film's top layer")
+        await download(viewer, FILM_PORT).settles_at(LADDER[-1][0])
+        await eventually(each_download_gets_its_grant, "each download to get its grant")
+        call = Call(mesh.internet, others[0].namespace, others[0].address)
+        talking = asyncio.create_task(call.talk())
+        await eventually(the_call_is_prompt, "a call to pass its own household's download")
+        talking.cancel()
+
+    mesh.gateway.gate.kill()
+    mesh.gateway.gate.wait()
+    assert "timeout 10s" in mesh.gateway.namespace.run(f"nft list set {TABLE} lease")
+    mesh.gateway.namespace.run(f"nft flush set {TABLE} lease")  # rather than wait for it to run out
+    late = download(viewer)
+    await eventually(nothing_holds_traffic_back, "traffic to flow without the gate")
+
+
+def test_a_film_and_a_call_are_protected_beside_four_downloads_that_never_ask(tmp_path):
+    async def run(mesh, stack):
+        mesh.start_airfare(light_share=0.05)
+        await mesh.route()
+        await mesh.await_airfare()
+        async with Client(API) as client:
+            await evening(mesh, stack, client)
+
+    require("babeld")
+    with contextlib.ExitStack() as stack:
+        mesh = Mesh(stack, tmp_path, relays=3, household_hops=[2] * 5)
+        wire_up(mesh)
+        with mesh.gateway.namespace.entered():
+            asyncio.run(run(mesh, stack))

@@ -1,0 +1,100 @@
+"""The gate's decisions, with a table whose counters the test sets, and a home that grants everything."""
+
+import asyncio
+from contextlib import suppress
+
+from airfare.gate.gate import STARTS_PER_SAMPLE, Gate
+from airfare.gate.household import Household
+from airfare.gate.settings import GateSettings, Pool
+from airfare.model.status import Session
+from airfare.model.stream import Grant, State, Stream
+from tests.radio.linux.traffic import until
+
+POOL = Pool("10.64.0.0/12", 24)
+
+
+class Table:
+    def __init__(self):
+        self.busy, self.counts, self.renewals = set(), {}, 0
+
+    async def install(self):
+        self.installed = True
+
+    async def remove(self):
+        self.installed = False
+
+    async def renew_lease(self):
+        self.renewals += 1
+
+    async def read(self):
+        self.counts = self.counts | {each: self.counts.get(each, 0) + 10**9 for each in self.busy}
+        return self.counts
+
+
+class Home:
+    def __init__(self, *names):
+        self.running = {name: Stream(name, "b", ((1, 1),), 0) for name in names}
+        self.ready = True
+
+    async def sessions(self):
+        return [Session(each, None, Grant(name, (1, 1), State.ACTIVE)) for name, each in self.running.items()]
+
+    async def status(self):
+        return self
+
+    async def stop(self, name):
+        del self.running[name]
+
+    async def send(self, client, stream, retry):
+        self.running[stream.name] = stream
+        try:
+            yield Grant(stream.name, (1, 1), State.ACTIVE, 1000)
+            await asyncio.Event().wait()
+        finally:
+            del self.running[stream.name]
+
+
+def play(monkeypatch, home, story):
+    async def run():
+        table = Table()
+        running = asyncio.create_task(Gate(GateSettings((POOL,), quiet_s=1), 400, table, home).run())
+        await story(table)
+        running.cancel()
+        with suppress(asyncio.CancelledError):
+            await running
+        assert not table.installed
+
+    monkeypatch.setattr("airfare.gate.gate.send", home.send)
+    monkeypatch.setattr("airfare.gate.gate.SAMPLE_S", 0.01)
+    monkeypatch.setattr("airfare.gate.gate.RENEW_S", 0.05)
+    asyncio.run(run())
+
+
+def test_each_busy_household_has_a_stream_until_it_is_quiet_or_the_gate_stops(monkeypatch):
+    async def story(table):
+        table.busy = {Household(POOL, f"10.64.{n}.0") for n in range(3 * STARTS_PER_SAMPLE)}
+        await until(lambda: len(home.running) == len(table.busy), "a stream for each")
+        table.busy = {Household(POOL, "10.64.7.0")}
+        await until(lambda: [stream.to for stream in home.running.values()] == ["10.64.7.1"], "the others to stop")
+
+    play(monkeypatch, home := Home(), story)
+    assert not home.running
+
+
+def test_a_gate_stops_what_an_earlier_one_left_and_nothing_else(monkeypatch):
+    async def story(table):
+        await until(lambda: list(home.running) == ["news"], "the leftover to be stopped")
+
+    play(monkeypatch, home := Home("news", "gate 10.64.1.0/24 abcdef"), story)
+
+
+def test_traffic_is_held_to_the_light_share_only_while_the_relay_can_grant_more(monkeypatch):
+    async def story(table):
+        await asyncio.sleep(0.2)
+        assert table.renewals == 0
+        home.ready = True
+        await until(lambda: table.renewals, "a lease")
+
+    home = Home()
+    home.ready = False
+    play(monkeypatch, home, story)
