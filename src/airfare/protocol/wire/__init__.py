@@ -1,0 +1,48 @@
+"""Every entry that feeds carry. Relays exchange state, not commands: an entry replaces the last with its key.
+
+Layers are counted: 0 is nothing, 1 the base layer. Relays are known by a 32-bit tag of their name, and a link by its
+guard's tag followed by its receiver's.
+"""
+
+from typing import TypeAlias
+
+from airfare.protocol.wire.deals import MAX_STAKE_BPS, ROLLS, Claim, Filed, Forecast, Outlook, Stake
+from airfare.protocol.wire.facts import Budget, Capacity, Echo, FlowSpec, FlowState, Hearing, Prices
+from airfare.protocol.wire.flows import Ask, Offer, Open, Route, Wish
+from airfare.protocol.wire.ledgers import DiskState, Manifest, Recall, Report, Saved
+from airfare.protocol.wire.values import (
+    NO_LIMIT,
+    Count,
+    Key,
+    Kind,
+    Limit,
+    Obstacle,
+    Rank,
+    Serial,
+    Standing,
+    Terms,
+    Value,
+    encode,
+    ends_of,
+    link_of,
+    scaled,
+    stream_tag,
+    tag_of,
+    unscaled,
+)
+
+__all__ = [
+    "MAX_STAKE_BPS", "NO_LIMIT", "ROLLS", "Ask", "Budget", "Capacity", "Claim", "Count", "DiskState", "Echo", "Entry",
+    "Fact", "Filed", "FlowSpec", "FlowState", "Forecast", "Gone", "Hearing", "Key", "Kind", "Limit", "Manifest",
+    "Obstacle", "Offer", "Open", "Outlook", "Prices", "Rank", "Report", "Route", "Saved", "Serial", "Stake",
+    "Standing", "Terms", "Value", "Wish", "encode", "ends_of", "link_of", "scaled", "stream_tag", "tag_of",
+    "unscaled",
+]  # fmt: skip
+
+
+class Gone(Value, frozen=True, tag=int(Kind.GONE)):
+    key: Key
+
+
+Fact: TypeAlias = Hearing | Capacity | Budget | FlowSpec | FlowState | Prices
+Entry: TypeAlias = Fact | Echo | Open | Ask | Offer | Route | Forecast | Filed | Saved | Manifest | Report | Recall

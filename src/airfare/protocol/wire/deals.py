@@ -1,0 +1,79 @@
+"""The entries of deals. Forecasts travel to a stream's home, and claims to every relay of its cluster."""
+
+from itertools import pairwise
+from typing import Annotated, TypeAlias
+
+from msgspec import Meta
+
+from airfare.model.ladder import MAX_KBPS, MAX_LAYERS
+from airfare.protocol.constants import MAX_PAGES, STAKES_PER_PAGE
+from airfare.protocol.wire.values import Count, Key, Kind, Layers, Serial, Value
+
+Extra: TypeAlias = Annotated[int, Meta(ge=0, le=MAX_KBPS)] | Annotated[float, Meta(ge=0, le=1e18)]
+
+ROLLS = 2**16
+MAX_STAKE_BPS = 2**32 - 1
+
+
+class Stake(Value, frozen=True):
+    """A stream's part in a calm group whose streams want more than fits."""
+
+    group: Annotated[int, Meta(ge=0, lt=2**32)]
+    roll: Annotated[int, Meta(ge=0, lt=ROLLS)]  # the sum of those streams' tags
+    bps: Annotated[int, Meta(gt=0, le=MAX_STAKE_BPS)]  # above its base layer, that would take all the air there is
+
+    @property
+    def key(self) -> tuple[int, int]:
+        return self.group, self.roll
+
+
+Stakes: TypeAlias = Annotated[tuple[Stake, ...], Meta(max_length=STAKES_PER_PAGE)]
+"""The bound is on what one message holds. More travel in pages."""
+Page: TypeAlias = Annotated[int, Meta(ge=0, lt=MAX_PAGES)]
+
+
+class Outlook(Value, frozen=True):
+    """What a stream can expect of some calm groups."""
+
+    reach: Annotated[int, Meta(ge=1, le=MAX_LAYERS)]  # the layers that would fit beside base layers alone
+    stakes: Stakes | None  # None while a rival's path is not calm
+
+
+class Forecast(Value, frozen=True, tag=int(Kind.FORECAST)):
+    slot: Count
+    flow: Count
+    outlook: Outlook | None  # from here to the end of the path, if all of that is calm
+    page: Page = 0
+    more: bool = False
+
+    @property
+    def key(self) -> Key:
+        return Kind.FORECAST, self.page, self.slot
+
+
+class Claim(Value, frozen=True):
+    """All that a deal needs to know of a stream. One with no stakes only replaces an earlier one."""
+
+    stream: Annotated[int, Meta(ge=0, lt=2**32)]
+    version: tuple[Serial, Serial]
+    layers: Annotated[tuple[tuple[Extra, Extra], ...], Meta(max_length=MAX_LAYERS)]  # kbps and utility above the base
+    stakes: Stakes
+    held: Layers = 0  # when the claim was made
+
+    def __post_init__(self) -> None:
+        rising = all(low <= high for (low, _), (high, _) in pairwise(self.layers))  # rounding may make two equal
+        if self.stakes and not (rising and len(self.layers) > 1 and self.layers[0] == (0, 0)):
+            raise ValueError("not a ladder")
+        if len({stake.key for stake in self.stakes}) < len(self.stakes):
+            raise ValueError("not a stream's stakes")
+
+
+class Filed(Value, frozen=True, tag=int(Kind.FILED)):
+    slot: Count
+    claim: Claim
+    page: Page = 0
+    more: bool = False
+
+    @property
+    def key(self) -> Key:
+        return Kind.FILED, self.page, self.slot

@@ -1,0 +1,94 @@
+"""A stream's flow between two hops, under the slot that the upstream hop chose."""
+
+from typing import Annotated
+
+from msgspec import Meta
+
+from airfare.model.stream import MAX_HOPS, Cause, Name
+from airfare.protocol.wire.values import (
+    NO_LIMIT,
+    Count,
+    Key,
+    Kind,
+    Layers,
+    Limit,
+    Obstacle,
+    Path,
+    Scaled,
+    Serial,
+    Standing,
+    Terms,
+    Value,
+    check_size,
+)
+
+
+class Open(Value, frozen=True, tag=int(Kind.OPEN)):
+    slot: Count
+    flow: Count
+    terms: Terms
+    path: Path  # so far
+
+    @property
+    def key(self) -> Key:
+        return Kind.OPEN, 0, self.slot
+
+
+class Wish(Value, frozen=True):
+    """What a home tells every hop."""
+
+    standing: Standing
+    want: Layers = 0
+    bid: Scaled = 0
+    sending: bool = False  # its sender is on this path, and is not about to leave it
+    explain: bool = False  # it wants to know which group limits it
+    dealt: Layers = 0  # come before all others: 0 unless its whole path is calm, and then 1 until there is a deal
+
+
+class Ask(Value, frozen=True, tag=int(Kind.ASK)):
+    """Goes downstream, and sums up the path so far. `version` and `ceiling` are a `kernel.hop.Usage`."""
+
+    slot: Count
+    flow: Count
+    version: Serial
+    ceiling: Layers
+    wish: Wish
+    limit: Limit = NO_LIMIT
+    obstacle: Obstacle = Obstacle.NONE
+
+    @property
+    def key(self) -> Key:
+        return Kind.ASK, 0, self.slot
+
+
+class Offer(Value, frozen=True, tag=int(Kind.OFFER)):
+    """Goes upstream, and sums up the path from here on. `version` and `held` are a `kernel.hop.Report`."""
+
+    slot: Count
+    flow: Count
+    version: Serial
+    held: Layers
+    route: Count  # the digest of the `Route` on which they are held
+    limit: Limit
+    price: Scaled
+    obstacle: Obstacle
+    cause: Cause | None  # of the obstacle; or of the limit, if the home has asked
+    moved: bool  # the routing daemon has left this path
+    doubts: Annotated[int, Meta(ge=0, lt=1 << MAX_HOPS)]  # a bit for each hop whose receiver is late, ours lowest
+
+    def __post_init__(self) -> None:
+        check_size(self.cause)
+
+    @property
+    def key(self) -> Key:
+        return Kind.OFFER, 0, self.slot
+
+
+class Route(Value, frozen=True, tag=int(Kind.ROUTE)):
+    slot: Count
+    flow: Count
+    path: Annotated[tuple[Name, ...], Meta(min_length=1, max_length=MAX_HOPS + 1)]  # from here on
+
+    @property
+    def key(self) -> Key:
+        return Kind.ROUTE, 0, self.slot

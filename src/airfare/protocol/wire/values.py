@@ -1,0 +1,146 @@
+"""What all entries are made of."""
+
+import math
+from enum import IntEnum
+from hashlib import blake2b
+from itertools import pairwise
+from typing import Annotated, TypeAlias
+
+from msgspec import Meta, Struct, msgpack
+
+from airfare.model.ladder import MAX_KBPS, MAX_LAYERS, Kbps
+from airfare.model.stream import MAX_HOPS, Cause, Name
+from airfare.protocol.constants import MAX_CAUSE_BYTES, SCALE
+
+Count: TypeAlias = Annotated[int, Meta(ge=0)]
+Serial: TypeAlias = Annotated[int, Meta(ge=0, lt=2**53)]
+"""A count that its reader may add to."""
+Layers: TypeAlias = Annotated[int, Meta(ge=0, le=MAX_LAYERS)]
+Scaled: TypeAlias = Annotated[int, Meta(ge=-100 * SCALE, le=100 * SCALE)]
+Path: TypeAlias = Annotated[tuple[Name, ...], Meta(max_length=MAX_HOPS + 1)]
+Key: TypeAlias = tuple[int, int, int]
+"""Kind, subject (a relay, a link or nothing) and slot."""
+Rank: TypeAlias = tuple[int, float, str, str, int, tuple[Kbps, ...], tuple[int, ...]]
+
+encode = msgpack.Encoder().encode
+
+
+def tag_of(name: str) -> int:
+    return int.from_bytes(blake2b(name.encode(), digest_size=4).digest()) or 1
+
+
+def stream_tag(home: str, name: str) -> int:
+    return tag_of(f"{home}/{name}")
+
+
+def link_of(guard: int, receiver: int) -> int:
+    return guard << 32 | receiver
+
+
+def ends_of(link: int) -> tuple[int, int]:
+    return link >> 32, link & 0xFFFFFFFF
+
+
+def scaled(value: float) -> int:
+    return round(SCALE * math.log(min(max(value, 1e-40), 1e40)))
+
+
+def unscaled(code: float) -> float:
+    return math.exp(code / SCALE)
+
+
+def check_size(cause: Cause | None) -> None:
+    """A cause is passed on and saved, so it has to leave room for what goes with it."""
+    if cause and len(encode(cause)) > MAX_CAUSE_BYTES:
+        raise ValueError("too long a cause")
+
+
+class Kind(IntEnum):
+    GONE = 0
+    HEARING = 1
+    CAPACITY = 2
+    BUDGET = 3
+    FLOW_SPEC = 4
+    FLOW_STATE = 5
+    PRICES = 6
+    ECHO = 7
+    OPEN = 8
+    ASK = 9
+    OFFER = 10
+    ROUTE = 11
+    SAVED = 12
+    MANIFEST = 13
+    RECALL = 14
+    FORECAST = 15
+    FILED = 16
+    REPORT = 20
+
+
+class Value(Struct, frozen=True, array_like=True, gc=False):
+    pass
+
+
+class Terms(Value, frozen=True):
+    """What guards need to know of a stream."""
+
+    home: Name
+    name: Name
+    to: Name
+    port: Annotated[int, Meta(ge=1, le=65535)] | None
+    priority: int
+    asked_at: Annotated[float, Meta(ge=-1e12, le=1e12)]
+    rates: Annotated[tuple[Kbps, ...], Meta(min_length=1, max_length=MAX_LAYERS)]
+    slopes: tuple[Scaled, ...]  # of each layer above the base, in utility per Mbps
+    lease: Count = 0  # tells its paths apart, of which only one carries it at a time
+
+    def __post_init__(self) -> None:
+        rising = all(low < high <= MAX_KBPS for low, high in pairwise((0, *self.rates)))
+        if not rising or len(self.slopes) != len(self.rates) - 1:
+            raise ValueError("not a ladder")
+
+    def kbps(self, layers: int) -> Kbps:
+        return self.rates[min(layers, len(self.rates)) - 1] if layers else 0
+
+    @property
+    def rank(self) -> Rank:
+        """The smallest is kept longest. All after the name only breaks ties."""
+        return -self.priority, self.asked_at, self.name, self.home, self.lease, self.rates, self.slopes
+
+    @property
+    def stream(self) -> tuple[str, str]:
+        """Names the stream across the whole mesh."""
+        return self.home, self.name
+
+
+class Standing(IntEnum):
+    """How firm a stream's claim to its base layer is. All but the first give it a seat."""
+
+    APPLYING = 0  # a start, or a new path for a stream that still runs on its old one
+    ORPHANED = 1  # its home is out of reach, so it may have been stopped since
+    NEW = 2  # only just admitted, so some guard may not have heard yet of whatever made room for it
+    SETTLED = 3
+
+
+class Obstacle(IntEnum):
+    """Why a stream may not have its base layer. The worst on a path is the one that is reported."""
+
+    NONE = 0
+    QUEUED = 1  # a start waits for others to be decided
+    REFUSED = 2  # a start has no room beside the seats
+    PREEMPTED = 3  # its base layer does not fit beside those that outrank it
+    BROKEN = 4
+
+    @property
+    def silences(self) -> bool:
+        """The others take back no air, and mean nothing to a stream that has been admitted meanwhile."""
+        return self >= Obstacle.PREEMPTED
+
+
+class Limit(Value, frozen=True):
+    """The most layers that a stream is offered, and the group that offers no more."""
+
+    layers: Layers = MAX_LAYERS
+    group: Count = 0
+
+
+NO_LIMIT = Limit()
