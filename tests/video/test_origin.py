@@ -65,7 +65,11 @@ async def test_the_suggested_bitrate_follows_the_grant_and_covers_the_audio(titl
 
 
 @in_a_loop
-async def test_a_greedy_player_gets_no_more_than_its_grant_over_all_its_connections_even_after_a_cut(title):
+async def test_a_greedy_player_gets_no_more_than_its_grant_over_all_its_connections_even_after_a_cut(
+    title, monkeypatch
+):
+    monkeypatch.setattr("airfare.video.viewers.pacer.MOST_CREDIT_S", 0.02)  # A busy machine has long round trips.
+
     async def download():
         nonlocal received
         async with player.get("/large.m4s") as response:

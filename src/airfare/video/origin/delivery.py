@@ -9,6 +9,7 @@ import gzip
 import logging
 import math
 import socket
+import struct
 from http import HTTPStatus
 
 import msgspec
@@ -34,6 +35,8 @@ UNREAD_S = HOLD_S
 """A reader that takes nothing for this long loses its connection. A broken path looks the same, so it is long."""
 SIGN_OF_LIFE_S = 3.0
 """A browser's held download gets one byte this often. Shaka gives a film up after twice 5 s with none."""
+TCP_INFO_RTT = struct.Struct("68xI")
+"""Where Linux's `tcp_info` has the smoothed round trip, in microseconds."""
 
 SENTENCES = {
     Status.STARTING: "Asking the mesh for room for your video.",
@@ -101,7 +104,7 @@ async def _send_early(ask: Ask, viewer: Viewer, body: Body, headers: dict[str, s
         raise NoVideo(viewer)
     if not viewer.allowance.spend(size):
         return await send_media(ask, viewer, body, headers)
-    viewer.charge(size)
+    viewer.pacer.charge(size)
     async with Answer(ask, viewer, size, headers | _range_of(body)) as answer:
         if ask.request.method != "HEAD":
             await answer.response.write(await body.whole(size))
@@ -126,6 +129,7 @@ class Answer:
             tcp = transport.get_extra_info("socket")
             tcp.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, UNSENT_BYTES)
             tcp.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, round(1000 * UNREAD_S))
+            self._viewer.pacer.round_trip_s = _round_trip_s(tcp)
             transport.set_write_buffer_limits(UNSENT_BYTES)
         await self.response.prepare(self._request)
         return self
@@ -155,6 +159,12 @@ class Answer:
                 return await self._viewer.take(wanted)
         except TimeoutError:
             return 1
+
+
+def _round_trip_s(tcp: socket.socket) -> float:
+    """As the kernel has measured it on this connection."""
+    info = tcp.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO_RTT.size)
+    return float(TCP_INFO_RTT.unpack(info)[0]) / 1e6
 
 
 def _about(viewer: Viewer) -> dict[str, str]:

@@ -6,12 +6,15 @@ import time
 SLICE_S = 0.02
 """Bytes go out this much at a time, so a cut takes effect this soon."""
 CREDIT_S = 0.02
-"""The most that idle time earns. It makes up for timers that wake late."""
+"""What idle time earns on any path. It makes up for timers that wake late."""
+MOST_CREDIT_S = 0.25
+"""Idle time also earns the round trip that each request costs, up to the burst that a relay's shaper lets through."""
 
 
 class Pacer:
     def __init__(self) -> None:
         self.kbps = 0.0
+        self.round_trip_s = 0.0
         self._turn = asyncio.Lock()
         self._free_at = 0.0
 
@@ -27,8 +30,10 @@ class Pacer:
             return allowed
 
     def charge(self, sent: int) -> None:
+        """Counts bytes against the rate, if there is one."""
         if self.kbps:
-            self._free_at = max(self._free_at, time.monotonic() - CREDIT_S) + sent / (self.kbps * 125)
+            credit_s = min(CREDIT_S + self.round_trip_s, MOST_CREDIT_S)
+            self._free_at = max(self._free_at, time.monotonic() - credit_s) + sent / (self.kbps * 125)
 
 
 class Allowance:

@@ -51,13 +51,13 @@ class Viewer:
         self.title = title
         self.village_audience: int | None = None
         self.allowance = Allowance(MANIFEST_BYTES, MANIFEST_BYTES_PER_S)
+        self.pacer = Pacer()
         self.chooser = Chooser()
         self.seen_at = time.monotonic()
         """When it last asked for anything, or took bytes."""
         self._screen = screen
         self._bookings = bookings
         self._may_start = may_start
-        self._pacer = Pacer()
         self._changed = asyncio.Event()
 
         self._booking: Booking | None = None
@@ -132,18 +132,14 @@ class Viewer:
 
     async def flowing(self) -> None:
         """Waits through any outage. Raises NoVideo."""
-        await self._wait_until(lambda: self._pacer.kbps > 0)
+        await self._wait_until(lambda: self.pacer.kbps > 0)
 
     async def take(self, wanted: int) -> int:
         """Waits until some of the wanted bytes may go, and says how many. Raises NoVideo."""
         while True:
             await self.flowing()
-            if allowed := await self._pacer.take(wanted):
+            if allowed := await self.pacer.take(wanted):
                 return allowed
-
-    def charge(self, sent: int) -> None:
-        """Counts bytes that went without waiting against the grant, if there is one."""
-        self._pacer.charge(sent)
 
     def dismiss(self) -> None:
         """Ends its stream and its downloads, for good."""
@@ -210,7 +206,7 @@ class Viewer:
         self._announce()
 
     def _announce(self) -> None:
-        self._pacer.kbps = self._booking.bid.pace_kbps(self.kbps) if self._booking else 0
+        self.pacer.kbps = self._booking.bid.pace_kbps(self.kbps) if self._booking else 0
         if not self.kbps:
             self.chooser.begin_again()
         self._changed.set()
