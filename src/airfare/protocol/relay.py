@@ -122,7 +122,7 @@ class Relay:
         return self._roles.home.doubted_since(stream)
 
     def uses(self) -> dict[str, LinkUse]:
-        """Of the links on which it sends streams, by neighbour."""
+        """Of the links on which it sends streams to a neighbour that answers, by neighbour."""
         return {name: use for guard in self._roles.guards.values() for name, use in guard.uses()}
 
     def status(self) -> RelayStatus:

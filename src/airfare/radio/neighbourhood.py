@@ -110,7 +110,8 @@ class Neighbourhood:
 
     def _read(self, now: float, name: str, counters: Counters | None, busy: bool) -> Reading:
         if counters is None:
-            return self._probers[name].read(now) if busy else IDLE
+            reading = self._probers[name].read(now)
+            return reading if busy else IDLE
         if name not in self._meters:
             self._meters[name] = Meter(now, counters)
         return self._meters[name].read(now, counters)

@@ -83,6 +83,14 @@ def test_why_and_the_status_show_the_guess_beside_what_was_learned():
 
 
 @needs_ns3
+def test_probes_that_a_dead_neighbour_leaves_unanswered_are_no_congestion():
+    with closing(wifi.World(chain(12, Crash(1, "c"), bridged=True))) as world:
+        world.run_until(12)
+    estimators = [each.estimators for rooftop in world.rooftops.values() for each in rooftop.interfaces.values()]
+    assert min(estimator.share for each in estimators for estimator in each.values()) > 0.3
+
+
+@needs_ns3
 def test_a_seed_gives_one_record():
     assert wifi.simulate(chain(2)) == wifi.simulate(chain(2)) != wifi.simulate(chain(2, seed=2))
 

@@ -108,7 +108,8 @@ class Guard:
     def uses(self) -> Iterator[tuple[str, LinkUse]]:
         """As of the last plan."""
         for link in self._links.values():
-            if loads := [group.load for group in link.groups]:
+            loads = [group.load for group in link.groups]
+            if loads and link.peer.alive:
                 load, base_load = max(each.kept for each in loads), max(each.seats for each in loads)
                 admitting = any(each.applying > 0 for each in loads)
                 yield link.peer.name, LinkUse(link.held, link.facts.totals.seats, load, base_load, admitting)

@@ -8,6 +8,7 @@ Caution alone never preempts a base layer. Only a link that goes on losing packe
 """
 
 import math
+from enum import Enum, auto
 
 from airfare.protocol.ports import LinkUse
 from airfare.radio.capacity.guess import Guess
@@ -42,6 +43,19 @@ BACK_OFF = 4  # of that patience, when congestion comes back within the longest
 FORGET_S = 60.0  # what was learned of a link that has been idle this long
 
 
+class Phase(Enum):
+    """
+    from         on                                        to
+    any          a cut                                     FALLING
+    FALLING      a raise toward the share that failed      RECOVERING
+    either       a raise past it, or a long idleness       EXPLORING
+    """
+
+    EXPLORING = auto()
+    FALLING = auto()
+    RECOVERING = auto()
+
+
 class Estimator:
     """For one link, in the direction in which this relay sends."""
 
@@ -57,8 +71,8 @@ class Estimator:
         self._floored_since = math.inf  # congested, with only base layers left to give up
         self._slack_since = now
         self._raise = FIRST_RAISE
-        self._climbed = True
-        self._too_much = math.inf  # the share that was last cut
+        self._phase = Phase.EXPLORING
+        self._too_much = MOST_SHARE  # about the share at which the last spell of congestion began
         self._patience_s = FIRST_PATIENCE_S
 
     @property
@@ -66,8 +80,15 @@ class Estimator:
         return self.share * self.guess.kbps
 
     def update(self, now: float, reading: Reading, use: LinkUse | None, nearby: Strain) -> None:
-        """`use` is None while the link carries no stream. `nearby` is the worst that is known of the links around."""
+        """`use` is None while the link carries no stream, or its neighbour is silent.
+
+        `nearby` is the worst that is known of the links around.
+        """
         self.health.take(now, reading)
+        if use is None:
+            self._rest(now)
+            return
+        self._used_at = now
         if self.guess.fell_at == now:  # that is a cut too, and the queue has yet to feel it
             self._cut_at, self._cuts_in_a_row = now + CUT_TAKES_S, 0
         if now < self._cut_at + CUT_TAKES_S:
@@ -77,10 +98,6 @@ class Estimator:
         self.strain = max(self.health.strain, Strain.EASY if recovering else Strain.SLACK)
         if self.strain is not Strain.CONGESTED:
             self._cuts_in_a_row, self._floored_since = 0, math.inf
-        if use is None:
-            self._rest(now)
-            return
-        self._used_at = now
         if self.strain is Strain.CONGESTED:
             self._relieve(now, use)
         elif nearby is Strain.CONGESTED:
@@ -91,9 +108,12 @@ class Estimator:
             self._slack_since = now
 
     def _rest(self, now: float) -> None:
-        self._slack_since = now
+        """Whatever waits or is lost on the link now, it is no video, and nobody should make way for it."""
+        self.health.forget_losses()
+        self.strain, self._slack_since = Strain.SLACK, now
+        self._cuts_in_a_row, self._floored_since = 0, math.inf
         if now > self._used_at + FORGET_S:
-            self.share, self._too_much, self._patience_s = FIRST_SHARE, math.inf, FIRST_PATIENCE_S
+            self.share, self._phase, self._patience_s = FIRST_SHARE, Phase.EXPLORING, FIRST_PATIENCE_S
 
     # Down
 
@@ -136,10 +156,12 @@ class Estimator:
     def _cut(self, now: float, share: float) -> bool:
         if share > self.share * (1 - LEAST_CHANGE):
             return False
-        if self._climbed:  # so this is a new spell of congestion, and not more of the last
+        if self._phase is not Phase.FALLING:
             failed_again = now < self._cut_at + MOST_PATIENCE_S
             self._patience_s = min(BACK_OFF * self._patience_s, MOST_PATIENCE_S) if failed_again else FIRST_PATIENCE_S
-            self._too_much, self._climbed = self.share, False
+            self._too_much, self._phase = self.share, Phase.FALLING
+        else:  # the last cut was not enough, though some of this one is only to drain the queue
+            self._too_much = math.sqrt(self._too_much * self.share)
         self.share, self._raise = share, FIRST_RAISE
         self._cut_at, self._delay_at_cut_s = now, self.health.delay_s
         return True
@@ -148,7 +170,7 @@ class Estimator:
 
     @property
     def _returning(self) -> bool:
-        return self.share < self._too_much * SAFE * (1 - LEAST_CHANGE) < math.inf
+        return self._phase is not Phase.EXPLORING and self.share < self._too_much * SAFE * (1 - LEAST_CHANGE)
 
     def _bases_need_room(self, now: float, use: LinkUse) -> bool:
         """Unless they have lately been seen not to fit."""
@@ -165,24 +187,23 @@ class Estimator:
     def _climb(self, now: float, use: LinkUse) -> None:
         """Quickly to just under the share that was too much, and past it only after a long wait."""
         waited_s = now - self._slack_since
-        if self.share > self._too_much or self._too_much == math.inf or self._bases_need_room(now, use):
+        if self._phase is Phase.EXPLORING or self._bases_need_room(now, use):
             if waited_s >= self._hastened(RAISE_GAP_S):
                 self._explore(now)
         elif self._returning:
             if waited_s >= RETURN_GAP_S:
-                self._raise_to(now, min(self.share * (1 + LARGEST_RAISE), self._too_much * SAFE))
+                self._raise_to(now, min(self.share * (1 + LARGEST_RAISE), self._too_much * SAFE), Phase.RECOVERING)
         elif waited_s >= self._hastened(self._patience_s):
-            self._raise_to(now, self._too_much * (1 + LEAST_CHANGE))
+            self._raise_to(now, self._too_much * (1 + LEAST_CHANGE), Phase.EXPLORING)
 
     def _explore(self, now: float) -> None:
         """Far below the first share, each raise is twice the last."""
-        self._raise_to(now, self.share * (1 + self._raise))
-        self._too_much = math.inf
+        self._raise_to(now, self.share * (1 + self._raise), Phase.EXPLORING)
         room = FIRST_SHARE / self.share - 1
         self._raise = max(min(2 * self._raise, LARGEST_RAISE, room), FIRST_RAISE)
 
-    def _raise_to(self, now: float, share: float) -> None:
-        self.share, self._slack_since, self._climbed = min(share, MOST_SHARE), now, True
+    def _raise_to(self, now: float, share: float, phase: Phase) -> None:
+        self.share, self._slack_since, self._phase = min(share, MOST_SHARE), now, phase
 
     def _hastened(self, wait_s: float) -> float:
         """A link that is far below its guess has more to gain, and has probably just been fading."""

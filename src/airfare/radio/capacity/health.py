@@ -10,10 +10,10 @@ SLACK_S = 0.010  # a shorter wait shows that there is air to spare
 EASY_S = 0.025  # ... and this one, that there is a little
 LONG_S = 0.080  # a longer one must not last
 URGENT_S = 0.200  # and this one is acted on at once, since radios drop what has waited about 0.5 s
-BACKED_UP_S = 0.100
-FULL_S = 0.400
+LASTING_S = 0.25  # ... once it has lasted this long
+BACKED_UP_S = 0.100  # upper layers are demoted from this wait, until it has halved
+FULL_S = 0.400  # this wait, or the loss below, shows a link far over its capacity
 HEAVY_LOSS = 0.15
-LASTING_S = 0.25
 QUICK_MEMORY_S, SLOW_MEMORY_S = 0.2, 1.0
 BEARABLE_LOSS = 0.002
 LEAST_LOST = 2.5  # packets; fewer prove nothing
@@ -21,8 +21,8 @@ LOSS_MEMORY_S = 4.0
 
 
 class Strain(IntEnum):
-    SLACK = 0
-    EASY = 1
+    SLACK = 0  # links nearby may look for more capacity
+    EASY = 1  # they may take back what they have given up
     FULL = 2  # it carries its load, but nobody nearby should add to that
     CONGESTED = 3  # its queue is too long or it loses packets, so the links nearby must make way
 
