@@ -22,7 +22,8 @@ We kept the second for chaos, where a seed must replay, and the last for directe
 home after a pause of 1.5 s was 117,000 calls for 175 streams, 233,000 for 350 and 513,000 for 700. We expected a square, and at these
 sizes it is hardly more than a line. What matters is that it was *one poll*: once that outlasts a silence, the relay takes its own work for
 another pause, and starts again. At 4 µs a call, none of the 700 streams ever came back; at 2 µs, all did. So the test does not need
-3,500 streams. It has 350 on a processor ten times slower, and takes about two seconds.
+3,500 streams. It has 350 on a processor ten times slower, and takes about two seconds. A small test has a blind side, though. Once it passed, the full 3,500 came back at 0.5 µs a call but
+never at 1.5 µs: one step still visited every flow when the neighbour came alive, and that took 1.4 s.
 
 A slow processor is delay, and the promises about time allow 180 ms a hop. Where chaos holds slow relays to every promise, it therefore
 cuts a poll off at 20 ms and lets a datagram fly for at most 140 ms. Longer polls are drawn only where time is not judged.
@@ -53,7 +54,7 @@ Each failed once in tens of thousands of runs, and is now a short test in `tests
 
 ## What the wider chaos found in the new core
 
-About three runs in ten now preempt a stream, and two in ten bring one back. Some 6,500 runs, made while the core was still being mended, found these.
+About three runs in ten now preempt a stream, and two in ten bring one back. Some 8,500 runs, made while the core was still being mended, found these.
 
 | broken | how |
 | --- | --- |
@@ -61,6 +62,7 @@ About three runs in ten now preempt a stream, and two in ten bring one back. Som
 | `preemption` | After a change of route, a stream's new lease was preempted by its own old one, which rivals still listed. |
 | `resume` | A dead neighbour that the radio kept losing and finding was never forgotten, so its streams' air stayed held. |
 | `base` | With all loss in one direction, the relay that still heard its neighbour kept its sender running while the other freed the air. |
+| `squeezed` | A start was saved, and its home crashed before the `ok`. It came back as an admitted stream, and preempted one that had taken its air. |
 | `answer` | A relay that had never met anyone came back with an empty disk, and waited minutes for witnesses. It cannot tell that from a wiped relay whose witnesses are not found yet. Safety wins, and chaos no longer wipes such a relay. |
 
 The planted bug "`ok` before the sync" became much harder to find with the new ledger: it took 200 s of runs. Half of the runs now lose every
