@@ -119,6 +119,26 @@ class BusyLink:
     totals: Totals = field(default_factory=Totals)
     past: list[tuple[float, int]] = field(default_factory=list)  # when we heard that each recent capacity ended
 
+    @property
+    def is_withdrawn(self) -> bool:
+        """Nothing is known of it any more."""
+        return self.budget is None and not (self.capacity or self.specs or self.states or self.prices or self.firm_kbps)
+
+    def file_flow(self, kind: int, slot: int, fact: Fact | None) -> None:
+        if isinstance(fact, FlowState):
+            self.states[slot] = fact
+        elif isinstance(fact, FlowSpec):
+            self.specs[slot] = fact
+        elif kind == Kind.FLOW_STATE:
+            del self.states[slot]
+        else:
+            del self.specs[slot]
+
+    def file_capacity(self, capacity: Capacity, now: float) -> None:
+        recent = [(ended_at, kbps) for ended_at, kbps in self.past if ended_at > now - CUT_BY_S]
+        self.past = [*recent, (now, self.capacity)]
+        self.capacity, self.learned = capacity.kbps, capacity.learned
+
 
 class Demand:
     """Facts are filed as they come, and summed up only when `settle` is called."""
@@ -134,27 +154,17 @@ class Demand:
         link = self.links.get(subject)
         if link is None:
             link = self.links[subject] = BusyLink(subject)
-        if isinstance(fact, FlowState):
-            link.states[slot] = fact
-        elif isinstance(fact, FlowSpec):
-            link.specs[slot] = fact
-        elif kind == Kind.FLOW_STATE:
-            del link.states[slot]
-        elif kind == Kind.FLOW_SPEC:
-            del link.specs[slot]
+        if kind in (Kind.FLOW_SPEC, Kind.FLOW_STATE):
+            link.file_flow(kind, slot, fact)
+            self._changed.setdefault(link, set()).add(slot)
         elif kind == Kind.CAPACITY:
-            link.past = [(ended_at, kbps) for ended_at, kbps in link.past if ended_at > now - CUT_BY_S]
-            link.past.append((now, link.capacity))
-            link.capacity = fact.kbps if isinstance(fact, Capacity) else 0
-            link.learned = isinstance(fact, Capacity) and fact.learned
+            link.file_capacity(fact if isinstance(fact, Capacity) else Capacity(subject, 0), now)
         elif kind == Kind.BUDGET:
             link.budget = fact.kbps if isinstance(fact, Budget) else None
         else:
-            link.prices = dict(fact.prices) if isinstance(fact, Prices) else {}
-            link.firm_kbps = fact.firm_kbps if isinstance(fact, Prices) else 0
-        if kind in (Kind.FLOW_STATE, Kind.FLOW_SPEC):
-            self._changed.setdefault(link, set()).add(slot)
-        if link.budget is None and not (link.capacity or link.specs or link.states or link.prices or link.firm_kbps):
+            prices = fact if isinstance(fact, Prices) else Prices(subject, ())
+            link.prices, link.firm_kbps = dict(prices.prices), prices.firm_kbps
+        if link.is_withdrawn:
             del self.links[subject]
 
     def settle(self) -> None:

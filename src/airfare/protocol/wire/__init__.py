@@ -34,7 +34,7 @@ from airfare.protocol.wire.values import (
 __all__ = [
     "MAX_STAKE_BPS", "NO_LIMIT", "ROLLS", "Ask", "Budget", "Capacity", "Claim", "Count", "DiskState", "Echo", "Entry",
     "Fact", "Filed", "FlowSpec", "FlowState", "Forecast", "Gone", "Hearing", "Key", "Kind", "Limit", "Manifest",
-    "Obstacle", "Offer", "Open", "Outlook", "Prices", "Rank", "Report", "Route", "Saved", "Serial", "Stake",
+    "Obstacle", "Offer", "Open", "Outlook", "Prices", "Rank", "Recall", "Report", "Route", "Saved", "Serial", "Stake",
     "Standing", "Terms", "Value", "Wish", "encode", "ends_of", "link_of", "scaled", "stream_tag", "tag_of",
     "unscaled",
 ]  # fmt: skip
