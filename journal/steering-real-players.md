@@ -1,5 +1,7 @@
 # Steering real players
 
+This is from when the origin served only DASH. [Serving any player](serving-any-player.md) carries on from it, and gives the pacer a little credit.
+
 **The problem.** An unmodified player must follow the grant, down within its buffer and up within seconds, while the origin
 never sends faster than the grant. The first try, dash.js on the map's page, played well until a link faded. After a cut from
 6.85 to 0.5 Mbps the picture froze for about 10 s, and the decoder then reset twice.

@@ -1,0 +1,38 @@
+# One copy of a live channel
+
+**The problem.** Of 20 viewers of one channel behind one 6 Mbps path, 9 were refused and 11 got 500 kbps, because the path carried the same segments 11 times.
+
+Only the design below was built. The others were set aside by the arithmetic and reasons given, and were not measured.
+
+## What crosses the path
+
+A plain cache would fetch whatever its viewers ask for. Players that join start low and climb, so it would soon be fetching the whole ladder: 9 Mbps of media in our trial. A single rendition would fit, but a
+viewer with a weak last hop could then not be given a base layer. So a village takes **two**: the best that its grant carries, and the lowest. Any request is answered with one of them, which works because each segment
+repeats its own parameters. The cost is that a viewer who could take a middle rendition gets the lowest.
+
+The town chooses the better rendition, as it does for mpv, and says in each redirect which segment is meant. So the village reads no playlist, which over a long path would cost a round trip for each segment.
+It fetches on demand, and serves a segment while it is still arriving; if it waited for the whole, the first viewer would see half its throughput.
+
+## How viewers get there, and back
+
+| way | when the village dies | cost on the shared path |
+| --- | --- | --- |
+| redirect the manifest, once | players keep to the dead address until someone reloads | none |
+| list both servers in the manifest | only players that implement failover come back | none |
+| **redirect each segment** | the next segment comes from the town, in any player | manifests and redirects |
+
+We measured that cost at 0.25 Mbps for 20 viewers (4.36 Mbps on the path, for 4.11 of media). The village's ladder therefore includes 16 kbps a viewer, which its own pace leaves unused.
+That sets a limit: some 300 viewers would fill a 6 Mbps path with their manifests alone. A village of that size should be given its manifests locally, and that is not built.
+
+A segment that is under way when the village dies is cut. hls.js and dash.js fetch it again, and froze for 0 s. ffmpeg 5.1 goes on reading in the middle of the next segment and had not recovered 25 s later, in all of the 11 cases that
+the town had room for. No server can mend a download that another has cut.
+
+## A weight that changes
+
+A stream's weight is fixed, so the town replaces the village's stream when the audience has changed by half. Stopping the old one first would leave a gap of a whole admission, and might lose the place to another start.
+The new one starts first, both run for 5 s with their grants added, and then the old one stops.
+
+## Result
+
+All 20 viewers got 4.06 to 4.12 Mbps in real time, with two browsers watching as well, from one stream of 5,602 kbps. In one run that shared its cores with 21 other players, the village's streams stalled
+twice and the worst viewer got 3.76 Mbps.
