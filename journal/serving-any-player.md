@@ -18,8 +18,8 @@ into one model, and HLS is written from that. The same model lets the origin fin
 | what the origin does with no grant | result |
 | --- | --- |
 | cuts the download after 2 s, then answers 504 | VLC and GStreamer are lost after 2 s, and dash.js after 30 s |
-| sends the headers and holds the body | all come through 30 s but Shaka on demand, which gives up after twice 5 s with no byte, as it does from a frozen nginx |
-| **also sends a browser one byte every 3 s** | Shaka comes through too |
+| **sends the headers and holds the body** | all come through 30 s but Shaka on demand, which gives up after twice 5 s with no progress, as it does from a frozen nginx |
+| also sends a browser one byte every 3 s (commit `bc57ca5`) | no change. That was a wrong guess: Shaka counts only 16 kB as progress, and so much may not go with no grant |
 
 A player with no answer falls silent, so the idle timer stops during an outage. Otherwise the stream would be stopped, and its next start refused as unreachable.
 

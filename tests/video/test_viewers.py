@@ -1,7 +1,6 @@
 """What becomes of a viewer when the mesh says no, or its stream is interrupted."""
 
 import asyncio
-import time
 from ipaddress import ip_network
 
 import pytest
@@ -49,19 +48,6 @@ async def test_a_request_is_held_through_an_outage_and_goes_on_with_the_same_str
         assert await held == segment("low", 1)
         assert "picture is lower" in (await report(player))["message"]
         assert len(home.starts) == 1
-
-
-@in_a_loop
-async def test_a_browsers_held_download_gets_single_bytes_as_signs_of_life(title, monkeypatch):
-    monkeypatch.setattr("airfare.video.origin.delivery.SIGN_OF_LIFE_S", 0.1)
-    async with origin(title, home := Home()) as player:
-        await player.head("/small.m4s")
-        home.grant(State.STALLED)
-        await until_told(player, "Airfare-State", "stalled")
-        began = time.monotonic()
-        response = await player.get("/large.m4s", headers={"User-Agent": "Mozilla/5.0"})
-        received = await response.content.readexactly(2) + response.content.read_nowait()
-        assert len(received) <= (time.monotonic() - began) / 0.1 + 1
 
 
 @in_a_loop

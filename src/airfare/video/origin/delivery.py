@@ -4,7 +4,6 @@ In an outage the answer is held, with its headers sent. Most players give up for
 and all of them wait for a server that has only gone quiet.
 """
 
-import asyncio
 import gzip
 import logging
 import math
@@ -33,8 +32,6 @@ UNSENT_BYTES = 16_384
 """The most that waits for a slow reader, so that it cannot save up a burst."""
 UNREAD_S = HOLD_S
 """A reader that takes nothing for this long loses its connection. A broken path looks the same, so it is long."""
-SIGN_OF_LIFE_S = 3.0
-"""A browser's held download gets one byte this often. Shaka gives a film up after twice 5 s with none."""
 TCP_INFO_RTT = struct.Struct("68xI")
 """Where Linux's `tcp_info` has the smoothed round trip, in microseconds."""
 
@@ -145,20 +142,11 @@ class Answer:
             return
         left = math.inf if body.size is None else body.size
         while left and (ready := await body.ready()):
-            chunk = body.take(await self._bytes_allowed(int(min(ready, left))))
+            chunk = body.take(await self._viewer.take(int(min(ready, left))))
             await self.response.write(chunk)
             left -= len(chunk)
         if 0 < left < math.inf:
             raise VideoError("the file has ended early")
-
-    async def _bytes_allowed(self, wanted: int) -> int:
-        if "Mozilla" not in self._request.headers.get("User-Agent", ""):
-            return await self._viewer.take(wanted)
-        try:
-            async with asyncio.timeout(SIGN_OF_LIFE_S):
-                return await self._viewer.take(wanted)
-        except TimeoutError:
-            return 1
 
 
 def _round_trip_s(tcp: socket.socket) -> float:
