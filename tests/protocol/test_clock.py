@@ -1,6 +1,8 @@
 import weakref
 
 from airfare.protocol.clock import Alarm, Clock
+from airfare.protocol.constants import SLICE
+from airfare.protocol.worklist import Worklist
 
 
 def test_cancelled_alarms_let_go_long_before_their_time():
@@ -15,3 +17,15 @@ def test_cancelled_alarms_let_go_long_before_their_time():
     clock.now = 700
     clock.ring()
     assert rung == ["kept"]
+
+
+def test_a_long_worklist_lets_other_alarms_ring_between_its_slices():
+    clock, done = Clock(0), []
+    work = Worklist(clock, done.append)
+    Alarm(clock, lambda: done.append("heartbeat")).within(0)
+    work.add(range(2 * SLICE))
+    work.discard(SLICE)
+    while clock.deadline() < 1:
+        clock.now = clock.deadline()
+        clock.ring()
+    assert done == [*range(SLICE), "heartbeat", *range(SLICE + 1, 2 * SLICE)]

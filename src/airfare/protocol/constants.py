@@ -139,8 +139,6 @@ MOVE_S = PATH_TRIP_S + TURN_TRIPS * 2 * HOP_S  # for a new path to be held while
 BRIEF_RESTART_S = RESUME_S - MOVE_S - RETRY_S  # a home that is ready this soon brings its streams back in time
 EXPLAIN_S = PATH_TRIP_S + 2 * RETRY_S  # for a path to say what limits a stream
 MENDING_S = 1.0  # from a break, before a start is refused as unreachable: the relay may be only just back
-REOPEN_SLICE = 32  # streams whose paths a home looks for at one go, after a restart or a pause
-REOPEN_GAP_S = 0.01  # between goes, for heartbeats and answers
 GUESSED_FROM = 9  # recent prices of paths, of which a new stream bids the median
 REMEMBER_S = 600.0  # a session that has ended, so that late retries find it
 REFUSAL_S = 1.0  # is remembered this long, so that a retry that was already on its way is not admitted unawares
@@ -157,6 +155,8 @@ DISK_RETRY_S = 1.0
 # Bounds
 MAX_DATAGRAM = 1400
 STEP_BYTES = 4096  # of input, read between two polls of the relay: about 30 ms of a server's core at most
+SLICE = 32  # streams that are dealt with at one go, when something concerns them all
+SLICE_GAP_S = 0.001  # between goes, which lets every alarm that is due ring first
 STEP_ALARMS = 64  # that ring in one poll
 REQUEST_BYTES = 64  # a sender's request takes as long as a datagram of this size
 BACKLOG_FIRST_S = 0.1  # for which alarms wait while inputs do; a heartbeat may be that late

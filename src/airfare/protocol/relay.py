@@ -166,7 +166,7 @@ class Relay:
         self._disk.rewind(self._clock)
         self._roles = self._begin(old.peers.transmitter.keyring)
         self._roles.peers.dropped = old.peers.dropped
-        if old.home.ready:
-            self._roles.home.resume(old.home)
         if self._survey:
             self._roles.survey(self._survey)
+        if old.home.ready:
+            self._roles.home.resume(old.home)

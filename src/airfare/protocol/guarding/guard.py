@@ -41,6 +41,7 @@ from airfare.protocol.wire import (
     Standing,
     ends_of,
 )
+from airfare.protocol.worklist import Worklist
 
 _demands = attrgetter("standing", "contends", "ask")
 
@@ -56,6 +57,7 @@ class Guard:
         self._book = book
         self._advisor = book.advisor(linkstate.channel)
         self._on_ruled = on_ruled
+        self._unhurried = Worklist(self._clock, on_ruled)
         self._planned_at = self._price_at = self._worsened_at = -math.inf
         self._plan_alarm = Alarm(self._clock, self._plan)
         self._check_alarm = Alarm(self._clock, self._check)
@@ -75,7 +77,7 @@ class Guard:
         return link
 
     def remove(self, link: OwnLink, slot: int) -> None:
-        del link.places[slot]
+        self._unhurried.discard(link.places.pop(slot).flow)
         self.linkstate.withdraw([(Kind.FLOW_STATE, link.id, slot), (Kind.FLOW_SPEC, link.id, slot)])
         if not link.places:
             del self._links[link.peer]
@@ -168,12 +170,10 @@ class Guard:
         rulings = self._rule(working)
         if now >= self._price_at:
             self._reprice()
-        for link in working:
-            self._apply(link, rulings)
+        repriced = [flow for link in working for flow in self._apply(link, rulings)]
         self.linkstate.demand.settle()
         announce_budgets(links)
-        for flow in raise_holds(links):
-            self._on_ruled(flow)
+        self._unhurried.add([*raise_holds(links), *repriced])
         if links:
             self._plan_alarm.by(self._price_at)
 
@@ -200,15 +200,19 @@ class Guard:
             self.linkstate.publish(prices)
         self._book.on_reprice()
 
-    def _apply(self, link: OwnLink, rulings: dict[Bidder, Ruling]) -> None:
+    def _apply(self, link: OwnLink, rulings: dict[Bidder, Ruling]) -> Iterator[Flow]:
+        """Carries out all that changes a flow's layers. Yields the flows for which there is only other news."""
         quote = self._advisor.quote(link.facts, link.groups)
         for slot, (bidder, _) in link.facts.flows.items():
             flow, ruling = link.places[slot].flow, rulings.get(bidder, UNHINDERED)
             advice = self._advice(link, flow, bidder, ruling, quote)
-            if advice != flow.advice or ruling.thin_to != UNCUT:
-                flow.advice = advice
-                flow.cut(min(ruling.limit.layers, ruling.thin_to), thin=ruling.thin_to != UNCUT)
+            before, flow.advice = flow.advice, advice
+            overloaded = ruling.thin_to != UNCUT
+            if overloaded or (advice.block, advice.limit.layers) != (before.block, before.limit.layers):
+                flow.cut(min(ruling.limit.layers, ruling.thin_to), thin=overloaded)
                 self._on_ruled(flow)
+            elif advice != before:
+                yield flow
 
     def _advice(self, link: OwnLink, flow: Flow, bidder: Bidder, ruling: Ruling, quote: Quote) -> Advice:
         """A cause is described once, or each ripple of the group's load would have to travel home."""

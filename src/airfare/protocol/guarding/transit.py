@@ -36,6 +36,7 @@ from airfare.protocol.transport.peer import Peer
 from airfare.protocol.transport.peers import Peers
 from airfare.protocol.transport.slots import Slots
 from airfare.protocol.wire import Ask, Forecast, Kind, Offer, Open, Outlook, Route, Standing, Wish, link_of
+from airfare.protocol.worklist import Worklist
 
 Upstream: TypeAlias = Callable[[Offer | Route | Forecast, Urgency], None]
 
@@ -85,6 +86,7 @@ class Transit:
         self._outputs = outputs
         self._serials = count(1)
         self._flows: dict[Flow, Wiring] = {}
+        self._stale = Worklist(peers.clock, self.update)
         self._from: dict[Peer, dict[int, Flow]] = {}  # by the upstream hop's slot
         self._to: dict[Peer, dict[int, Flow]] = {}  # by ours
         self._slots: dict[Peer, Slots] = {}
@@ -105,6 +107,7 @@ class Transit:
         return flow
 
     def close(self, flow: Flow) -> None:
+        self._stale.discard(flow)
         flow.thinned = None
         self._tell_thinning(flow)
         if egress := self._flows.pop(flow).egress:
@@ -163,16 +166,14 @@ class Transit:
             self._lost_at.pop(peer, None)
         else:
             self._lost_at.setdefault(peer, self.peers.clock.now)
-        for flow in [*self._to.get(peer, {}).values(), *self._from.get(peer, {}).values()]:
-            self.update(flow)
+        self._stale.add([*self._to.get(peer, {}).values(), *self._from.get(peer, {}).values()])
         if peer.forgotten:
             self._orphan_all(peer)
         elif (Topic.FLOWS, 0) in peer.lanes:  # once it has had time to say which of its old flows have ended
             Alarm(self.peers.clock, lambda: self._follow_all(peer)).within(2 * peer.timing.round_trip_s)
 
     def on_late(self, peer: Peer) -> None:
-        for flow in self._to.get(peer, {}).values():
-            self.update(flow)
+        self._stale.add(self._to.get(peer, {}).values())
 
     def on_restart(self, peer: Peer) -> None:
         self._orphan_all(peer)

@@ -1,7 +1,6 @@
 """The home of the streams that start at a relay: it answers their senders, and says `ok` only for what is saved."""
 
 import math
-from collections import deque
 from functools import partial
 from itertools import count
 
@@ -38,6 +37,7 @@ from airfare.protocol.sessions.session import Orders, Phase, Session
 from airfare.protocol.sessions.waiters import Waiter, Waiters
 from airfare.protocol.transport.slots import Slots
 from airfare.protocol.wire import Saved, Standing, stream_tag
+from airfare.protocol.worklist import Worklist
 
 LEASE_NUMBERS = 2**16
 
@@ -58,8 +58,7 @@ class Home:
         self._unsaved: dict[Account, float] = {}  # since when, oldest first
         self._stopped: dict[Account, float] = {}  # until when each is remembered, oldest first
         self._expiry = Alarm(self._clock, self._expire)
-        self._to_reopen: deque[Account] = deque()
-        self._reopening = Alarm(self._clock, self._reopen_some)
+        self._to_step = Worklist(self._clock, self._step)
         self._guide = PriceGuide()
         self._leases = count(transit.peers.epoch % LEASE_NUMBERS)  # unlike those that an earlier life left behind
 
@@ -207,21 +206,14 @@ class Home:
             self._outputs.append(account.grant)
 
     def _adopt(self, accounts: dict[Account, Phase]) -> None:
-        """Every sender is told at once that it is stalled. Paths are found a few at a time, to hold nothing up."""
+        """Every sender is told at once that it is stalled. Those that would be kept longest find their paths first."""
         self._accounts = {account.stream.name: account for account in accounts}
         self._slots = Slots(account.record.slot for account in accounts)
         for account, phase in accounts.items():
             self._begin_session(account, phase)
             self._end_if_stopped(account)
             self._issue_grant(account)
-        self._to_reopen.extend(sorted(accounts, key=lambda each: (-each.stream.priority, each.stream.asked_at)))
-        self._reopening.within(0)
-
-    def _reopen_some(self) -> None:
-        for _ in range(min(c.REOPEN_SLICE, len(self._to_reopen))):
-            self._step(self._to_reopen.popleft())
-        if self._to_reopen:
-            self._reopening.within(c.REOPEN_GAP_S)
+        self._to_step.add(sorted(accounts, key=lambda each: (-each.stream.priority, each.stream.asked_at)))
 
     # The ledger
 
