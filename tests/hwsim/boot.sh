@@ -1,5 +1,5 @@
 #!/bin/bash
-# Boots one of Debian's kernels under QEMU and runs checks.py in it, on the kernel's own Wi-Fi stack.
+# Boots one of Debian's kernels under QEMU and runs checks in it, on its own Wi-Fi stack and beside its CAKE.
 # The guest has no network card, and sees this machine's files read-only. Nothing is installed: the packages are
 # unpacked under build/hwsim.
 #
@@ -61,7 +61,7 @@ for module in /modules/*.ko; do /bin/insmod \$module; done
 export LD_LIBRARY_PATH=$LD_LIBRARY_PATH PATH=/usr/sbin:/usr/bin:$tools/sbin:$tools/usr/sbin:$tools/bin
 export TMPDIR=/run PYTHONDONTWRITEBYTECODE=1 NO_COLOR=1
 /bin/chroot /host /usr/bin/env -C $repository .venv/bin/python -m pytest -v -p no:cacheprovider -p no:hypothesispytest -p no:xdist \
-    tests/hwsim/checks.py && echo "hwsim: passed"
+    tests/hwsim/checks.py tests/hwsim/beside_cake.py && echo "hwsim: passed"
 /bin/poweroff -f
 EOF
     chmod +x "$ram/init" "$ram/sbin/modprobe"

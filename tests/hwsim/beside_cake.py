@@ -1,0 +1,32 @@
+"""Runs inside the guest that boot.sh starts, whose kernel has CAKE and fq_codel."""
+
+import contextlib
+import json
+
+from airfare.lab.packets.namespace import Namespace
+from tests.radio.linux.test_enforcer import Bench, comes_to_pass, matched, session
+from tests.radio.linux.traffic import until
+
+PATIENCE_S = 180  # an emulated processor is slow to load modules
+
+
+def test_an_interface_that_sqm_has_set_up_is_enforced_and_keeps_its_cake():
+    async def story(enforcer):
+        enforcer.resume([session(500), matched("film", 1000, protocol="tcp")])
+        await until(lambda: enforcer.delivered_kbps("film") is not None, "the rules", PATIENCE_S)
+        await comes_to_pass(bench.traffic(), 1)
+        await bench.download().settles_at(1000)
+        assert json.loads(bench.here.run("tc -json -s qdisc show dev mesh0 root"))[0]["bytes"] > 200_000
+        assert "fq_codel" in bench.here.run("tc qdisc show dev af_mesh0")
+
+    with contextlib.ExitStack() as stack:
+        bench = Bench(*(stack.enter_context(contextlib.closing(Namespace())) for _ in range(2)), stack)
+        bench.here.run(
+            "tc qdisc add dev mesh0 root cake bandwidth 20mbit",
+            "ip link add ifb4mesh0 up type ifb",
+            "tc qdisc add dev ifb4mesh0 root cake bandwidth 20mbit ingress",
+            "tc qdisc add dev mesh0 ingress",
+            "tc filter add dev mesh0 parent ffff: u32 match u32 0 0 action mirred egress redirect dev ifb4mesh0",
+        )
+        bench.run(story)
+        assert bench.qdiscs() == ["cake", "ingress"]
