@@ -4,8 +4,8 @@ import math
 from collections.abc import Iterator
 from itertools import pairwise
 
-from .history import Case, History, Story, breaks
-from .record import FINAL, Exchange, Fault, Grant
+from .history import History, Story, breaks
+from .record import Case, Exchange, Fault, Grant
 
 REMEMBERED_S = 600
 
@@ -31,7 +31,7 @@ def versions(history: History) -> Iterator[Case]:
         for following in story.followings:
             versions = [_newest_by(story, following.opened), *(grant.version for _, grant in following.grants)]
             for (t, _), (old, new) in zip(following.grants, pairwise(versions), strict=True):
-                ended = any(s.grant.version == new and s.grant.state in FINAL for s in story.sightings)
+                ended = any(s.grant.version == new and s.grant.state == "stopped" for s in story.sightings)
                 yield Case(t, new > old or (new == old and ended), f"a follower of {name} got {new} after {old}")
         named: dict[tuple[int, int], Grant] = {}
         for sighting in story.sightings:
@@ -46,21 +46,18 @@ def _newest_by(story: Story, t: float) -> tuple[int, int]:
 
 
 def finality(history: History) -> Iterator[Case]:
-    """A stream stops if and only if it was told to, and never leaves a final state."""
+    """A stream stops if and only if it was told to, and then never runs again."""
     for name, story in history.stories.items():
-        final, stopped = None, story.first_ok("stop")
-        gone = min((request.ended for request in story.requests if request.result == "gone"), default=math.inf)
+        acknowledged = min((r.ended for r in story.requests if r.result == "gone"), default=math.inf)
+        acknowledged = min(acknowledged, story.first_ok("stop"))
+        had_stopped = False
         for sighting in sorted(story.sightings, key=lambda sighting: sighting.grant.version):
-            state = sighting.grant.state
-            if final:
-                yield Case(sighting.t, state == final, f"{name} was {final}, and then {state}")
-            if sighting.asked > stopped:
-                yield Case(sighting.t, state in FINAL, f"{name} was {state} after its stop's ok at {stopped:.2f}")
-            if sighting.asked > gone:
-                yield Case(sighting.t, state in FINAL, f"{name} was {state} after it was gone at {gone:.2f}")
-            if state == "stopped":
+            stopped = sighting.grant.state == "stopped"
+            if had_stopped or sighting.asked > acknowledged:
+                yield Case(sighting.t, stopped, f"{name} had been stopped, and then got {sighting.grant}")
+            if stopped:
                 yield Case(sighting.t, story.stopping < sighting.t, f"{name} stopped unasked: {sighting.grant.cause}")
-            final = final or (state if state in FINAL else None)
+            had_stopped |= stopped
 
 
 def durability(history: History) -> Iterator[Case]:
@@ -73,7 +70,8 @@ def durability(history: History) -> Iterator[Case]:
     for name, story in history.stories.items():
         for request in story.requests:
             if request.sent > story.admitted and request.definite:
-                kept = request.result in ("ok", "gone")
+                caps_a_stopped_stream = request.verb == "cap" and story.stopping < request.ended
+                kept = request.result == "ok" or (request.result == "gone" and caps_a_stopped_stream)
                 yield Case(request.ended, kept, f"{name} was acknowledged, yet a {request.verb} got {request.answer}")
         for following in story.followings:
             yield Case(following.closed, following.status != 404, f"{name} was unknown to its follower")
@@ -90,9 +88,9 @@ def _listed_rightly(story: Story, listing: Exchange, session: dict | None) -> It
     refused = any(request.result == "refused" and request.ended < listing.sent for request in story.requests)
     yield Case(t, not refused, f"{stream.name} was refused, yet is {session}")
     saved = session["stream"] | {"ladder": [tuple(layer) for layer in session["stream"]["ladder"]]}
-    same = all(saved[key] == getattr(stream, key) for key in ("to", "ladder", "priority", "weight", "asked_at"))
+    same = all(saved[key] == value for key, value in stream.terms.items())
     yield Case(t, same, f"{stream} is listed as {saved}")
-    if session["grant"]["state"] not in FINAL:
+    if session["grant"]["state"] != "stopped":
         caps = story.caps_between(listing.sent, t)
         yield Case(t, session["cap"] in caps, f"{stream.name} has the cap {session['cap']}, not one of {caps}")
 
@@ -191,4 +189,14 @@ def soundness(history: History) -> Iterator[Case]:
             yield Case(fault.ended, counted > 1000, f"of 4,000 bad datagrams, {counted} were counted")
 
 
-PROMISES = (base, versions, finality, durability, caps, no_false_ok, unwritable, prices, soundness)
+def expectations(history: History) -> Iterator[Case]:
+    """What a directed case asks for, beyond the promises that every run is held to."""
+    yield from history.record.observations
+    for wish in history.record.expectations:
+        for grant in history.stories[wish.stream].during(wish.since, wish.until):
+            state, kbps = (grant.state, grant.kbps) if grant else ("stalled", 0)
+            kept = state in wish.states and wish.least_kbps <= kbps <= (wish.most_kbps or math.inf)
+            yield Case(wish.since, kept, f"{wish}, yet it was {state} at {kbps} kbps: {grant and grant.cause}")
+
+
+PROMISES = (base, versions, finality, durability, caps, no_false_ok, unwritable, prices, soundness, expectations)

@@ -7,14 +7,15 @@ import random
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from typing import Any
 
 import msgspec
 
 from . import web
-from .record import FINAL, Clock, Exchange, Following, Grant, Record, Stream, Verb
+from .record import Clock, Exchange, Following, Grant, Record, Stream, Verb
+from .subscriptions import QUIET_S, Subscriptions
 
-QUIET_S = 1.05
 ROUTES = {
     "start": ("PUT", "/v1/streams/{}"),
     "cap": ("PUT", "/v1/streams/{}/cap"),
@@ -33,6 +34,8 @@ class Clients:
         self.busy = asyncio.Event()
         """While this is clear, senders only follow."""
         self.on_ok: Callable[[Exchange], None] = lambda exchange: None
+        self.subscriptions = {relay: Subscriptions(port, clock) for relay, port in ports.items()}
+        self._versions: dict[str, tuple[int, int]] = {}
         self._errands = itertools.count()
 
     async def ask_once(self, exchange: Exchange, patience_s: float) -> Exchange:
@@ -47,7 +50,12 @@ class Clients:
         exchange.ended = self.clock()
         if exchange.result == "ok":
             self.on_ok(exchange)
+            if grant := exchange.answer["grant"]:
+                self._saw(exchange.stream, tuple(grant["version"]))
         return exchange
+
+    def _saw(self, stream: str, version: tuple[int, int]) -> None:
+        self._versions[stream] = max(version, self._versions.get(stream, version))
 
     async def look(self, relay: str, verb: Verb) -> Exchange:
         return await self.ask_once(Exchange(next(self._errands), relay, verb, None, None, self.clock()), 2)
@@ -64,29 +72,43 @@ class Clients:
             elif exchange.result != "ok" or rng.random() > 0.15:
                 return exchange
 
+    async def ask_patiently(self, stream: Stream, verb: Verb, body: Any = None) -> Exchange:
+        """Asks until the answer is definite, and waits for each."""
+        errand = next(self._errands)
+        while True:
+            exchange = await self.ask_once(Exchange(errand, stream.home, verb, stream.name, body, self.clock()), 12)
+            if exchange.definite:
+                return exchange
+            await asyncio.sleep(0.2)
+
     async def watch(self, relay: str) -> None:
         while True:
             await self.look(relay, "list")
             await self.look(relay, "status")
             await asyncio.sleep(1)
 
-    async def follow(self, stream: Stream) -> None:
+    async def follow(self, stream: Stream, shares_a_socket: bool, shows_version: bool) -> None:
+        """Follows until the stream has stopped. A sender need not show its last version when it comes back."""
+        listen = self.subscriptions[stream.home].listen if shares_a_socket else partial(self._listen, stream.home)
         while True:
             following = Following(stream.name, self.clock())
             self.record.followings.append(following)
             with suppress(*web.BROKEN):
                 try:
-                    await self._listen(stream, following)
+                    await listen(following, self._versions.get(stream.name) if shows_version else None)
                 except TimeoutError:
                     following.timed_out = True
             following.closed = self.clock()
-            if following.status == 404 or any(grant.state in FINAL for _, grant in following.grants):
+            if following.last_word:
                 return
+            if following.grants:
+                self._saw(stream.name, following.grants[-1][1].version)
             await asyncio.sleep(0.2)
 
-    async def _listen(self, stream: Stream, following: Following) -> None:
-        path = f"/v1/streams/{stream.name}/grants"
-        async with asyncio.timeout(QUIET_S) as quiet, web.opened(self.ports[stream.home], "GET", path) as response:
+    async def _listen(self, home: str, following: Following, version: tuple[int, int] | None) -> None:
+        query = f"?version={version[0]},{version[1]}" if version else ""
+        path = f"/v1/streams/{following.stream}/grants{query}"
+        async with asyncio.timeout(QUIET_S) as quiet, web.opened(self.ports[home], "GET", path) as response:
             following.status, reader = response
             while True:
                 field, colon, value = (await reader.readuntil(b"\n")).strip().partition(b":")
@@ -105,15 +127,15 @@ class Clients:
             await self.busy.wait()
             stream = self._draw_stream(f"{name}-{count}", rng)
             self.record.streams[stream.name] = stream
-            body = {key: getattr(stream, key) for key in ("to", "ladder", "priority", "weight", "asked_at")}
-            if (await self.ask(rng, stream, "start", body)).result == "ok":
-                await self._use(stream, body, rng)
+            if (await self.ask(rng, stream, "start", stream.terms)).result == "ok":
+                await self._use(stream, rng)
 
-    async def _use(self, stream: Stream, body: dict, rng: random.Random) -> None:
+    async def _use(self, stream: Stream, rng: random.Random) -> None:
         async with asyncio.TaskGroup() as tasks:
-            follower = tasks.create_task(self.follow(stream))
+            shares_a_socket, shows_version = rng.random() < 0.5, rng.random() < 0.5
+            follower = tasks.create_task(self.follow(stream, shares_a_socket, shows_version))
             if rng.random() < 0.1:
-                tasks.create_task(self.follow(stream))
+                tasks.create_task(self.follow(stream, rng.random() < 0.5, shows_version))
             cap = None
             while not follower.done():
                 await asyncio.wait([follower], timeout=rng.expovariate(1 / 5))
@@ -122,12 +144,12 @@ class Clients:
                 if verb == "cap":
                     caps = [None, *(kbps + extra for kbps, _ in stream.ladder for extra in (0, 99))]
                     cap = rng.choice([other for other in caps if other != cap])
-                await self.ask(rng, stream, verb, {"cap": {"kbps": cap}, "start": body}.get(verb))
+                await self.ask(rng, stream, verb, {"cap": {"kbps": cap}, "start": stream.terms}.get(verb))
                 if verb == "stop":
                     await follower
         if rng.random() < 0.3:
             await self.busy.wait()
-            await self.ask(rng, stream, "start", body)
+            await self.ask(rng, stream, *rng.choice([("start", stream.terms), ("cap", {"kbps": stream.base})]))
 
     def _draw_stream(self, name: str, rng: random.Random) -> Stream:
         valley = self.record.valley

@@ -43,6 +43,7 @@ class Saboteur:
             "island": self.island,
             "fade": partial(self.fade, 0.4, 0.7),
             "deep-fade": partial(self.fade, 0.05, 0.3),
+            "dips": self.dips,
             "link-down": partial(self.fade, 0, 0),
             "failing-disk": self.failing_disk,
             "storm": self.storm,
@@ -82,14 +83,15 @@ class Saboteur:
             await self.crash(dead, down_s=0)
 
     @contextmanager
-    def _noted(self, harm: Harm, relays: list[str], **details) -> Iterator[None]:
+    def noted(self, harm: Harm, relays: list[str], **details) -> Iterator[None]:
         fault = Fault(harm, relays, self.clients.clock(), **details)
         self.record.faults.append(fault)
         yield
         fault.ended = self.clients.clock()
 
     def _paths(self) -> list[tuple[str, ...]]:
-        return [f.grants[-1][1].path for f in self.record.followings if f.grants and f.closed > self.clients.clock()]
+        grants = [f.grants[-1][1] for f in self.record.followings if f.grants and f.closed > self.clients.clock()]
+        return [grant.path for grant in grants if grant.path]
 
     def _busy_link(self) -> Pair:
         paths = self._paths()
@@ -104,7 +106,7 @@ class Saboteur:
 
     async def crash(self, relays: list[str], down_s: float, disk: str = "kept") -> None:
         """Only the first relay's disk may be lost."""
-        with self._noted("crash", relays, disk=disk):
+        with self.noted("crash", relays, disk=disk):
             self.mesh.signal(relays, signal.SIGSTOP)
             for relay in relays:
                 await self.mesh.order("/faults", do="crash", relay=relay)
@@ -185,13 +187,13 @@ class Saboteur:
 
     async def pause(self, least_s: float, most_s: float, relay: str | None = None) -> None:
         relay = relay or self._busy_relay()
-        with self._noted("pause", [relay]):
+        with self.noted("pause", [relay]):
             await self.mesh.order("/faults", do="pause", relay=relay)
             await self._wait(least_s, most_s)
             await self.mesh.order("/faults", do="resume", relay=relay)
 
     async def _split(self, side: list[str]) -> None:
-        with self._noted("partition", side):
+        with self.noted("partition", side):
             await self.mesh.order("/faults", do="partition", side=side)
             await self._wait(4, 12)
             await self.mesh.order("/faults", do="heal")
@@ -203,8 +205,8 @@ class Saboteur:
         await self._split([self._busy_relay()])
 
     @asynccontextmanager
-    async def _faded(self, a: str, b: str, factor: float) -> AsyncIterator[None]:
-        with self._noted("fade", [a, b], factor=factor):
+    async def faded(self, a: str, b: str, factor: float) -> AsyncIterator[None]:
+        with self.noted("fade", [a, b], factor=factor):
             await self.mesh.order("/fades", a=a, b=b, factor=factor)
             yield
             await self.mesh.order("/fades", a=a, b=b, factor=1)
@@ -212,22 +214,33 @@ class Saboteur:
     @asynccontextmanager
     async def lasting_harm(self) -> AsyncIterator[None]:
         """A link fades and a relay dies, for good."""
-        async with self._faded(*sorted(self._busy_link()), self.rng.uniform(0.4, 0.7)):
-            relay = self.rng.choice(self.valley.relays)
-            with self._noted("crash", [relay]):
-                await self.mesh.order("/faults", do="crash", relay=relay)
-                yield
+        async with self.faded(*sorted(self._busy_link()), self.rng.uniform(0.4, 0.7)):
+            await self.kill(self.rng.choice(self.valley.relays))
+            yield
+
+    async def kill(self, relay: str) -> None:
+        """It stays dead for the rest of the run."""
+        self.record.faults.append(Fault("crash", [relay], self.clients.clock()))
+        await self.mesh.order("/faults", do="crash", relay=relay)
 
     async def fade(self, least: float, most: float) -> None:
         """Up to three links, one soon after another."""
 
         async def one(a: str, b: str, factor: float, delay_s: float) -> None:
             await asyncio.sleep(delay_s)
-            async with self._faded(a, b, factor):
+            async with self.faded(a, b, factor):
                 await self._wait(4, 8)
 
         links = sorted({tuple(sorted(self._busy_link())) for _ in range(3 if most else 1)})
         await asyncio.gather(*(one(*link, self.rng.uniform(least, most), self.rng.uniform(0, 2)) for link in links))
+
+    async def dips(self) -> None:
+        """A busy link all but vanishes five times, for 0.12 to 1 s."""
+        link = sorted(self._busy_link())
+        for _ in range(5):
+            async with self.faded(*link, self.rng.uniform(0.02, 0.2)):
+                await self._wait(0.12, self.rng.choice([0.12, 1]))
+            await self._wait(0.2, 2)
 
     @contextmanager
     def _unwritable(self, relays: list[str]) -> Iterator[None]:
@@ -237,7 +250,7 @@ class Saboteur:
             print("No disk was made to fail. That needs root, and a file system such as ext4.")
             yield
             return
-        with self._noted("failing disk", relays):
+        with self.noted("failing disk", relays):
             try:
                 yield
             finally:
@@ -262,7 +275,7 @@ class Saboteur:
         home = self._busy_relay()
         with self._unwritable(self.rng.choice([[home], sorted(self.valley.graph[home])])):
             other = self.rng.choice(sorted(self.valley.graph[home]))
-            async with self._faded(*sorted([home, other]), self.rng.uniform(0.05, 0.3)):
+            async with self.faded(*sorted([home, other]), self.rng.uniform(0.05, 0.3)):
                 await self._wait(1, 3)
             await self.fade(0, 0)
             if freeze:
@@ -281,7 +294,7 @@ class Saboteur:
 
     async def noise(self) -> None:
         """Garbage, and overheard datagrams whole, cut short and altered. None of it is an excuse for anything."""
-        with self._noted("noise", self.valley.relays), socket.socket(type=socket.SOCK_DGRAM) as mouth:
+        with self.noted("noise", self.valley.relays), socket.socket(type=socket.SOCK_DGRAM) as mouth:
             for _ in range(500):
                 relay, real = self.rng.choice(self.overheard or [(self._busy_relay(), bytes(60))])
                 cut = self.rng.randrange(len(real))
@@ -293,14 +306,14 @@ class Saboteur:
 
     async def new_key(self) -> None:
         old, new = self.mesh.key_file.read_text().strip(), self.rng.randbytes(32).hex()
-        with self._noted("new key", self.valley.relays):
+        with self.noted("new key", self.valley.relays):
             for keys in ((old, new), (new, old), (new,)):
                 await self.mesh.give_keys(self.valley.relays[::2], *keys)
                 await self.mesh.give_keys(self.valley.relays[1::2], *keys)
 
     async def wrong_key(self) -> None:
         relay, key = self._busy_relay(), self.mesh.key_file.read_text().strip()
-        with self._noted("wrong key", [relay]):
+        with self.noted("wrong key", [relay]):
             await self.mesh.give_keys([relay], self.rng.randbytes(32).hex())
             await self._wait(3, 7)
             await self.mesh.give_keys([relay], key)

@@ -9,22 +9,15 @@ from itertools import combinations
 
 import msgspec
 
-from .record import FINAL, Exchange, Fault, Following, Grant, Record, Stream
+from .record import Exchange, Fault, Following, Grant, Record, Stream
 from .valley import REROUTE_S, Pair, hops
 
 LEVER_S = 0.1
 """docs/emulator.md: a fade, a partition or a heal takes effect this much later."""
+SKEW_S = 0.02
+"""Between our clock and the scenario's."""
 MOST_OUTAGES = 6
 """With more at once, as in a power cut, routes are not worked out."""
-
-
-@dataclass(frozen=True)
-class Case:
-    """One occasion on which a promise fell due."""
-
-    t: float
-    kept: bool
-    what: str
 
 
 @dataclass(frozen=True)
@@ -61,7 +54,7 @@ class Story:
     def over(self) -> float:
         """When the client learnt that the stream had been refused, or had ended."""
         refusals = [request.ended for request in self.requests if request.result == "refused"]
-        return min(refusals + [s.t for s in self.sightings if s.grant.state in FINAL], default=math.inf)
+        return min(refusals + [s.t for s in self.sightings if s.grant.state == "stopped"], default=math.inf)
 
     @cached_property
     def applied(self) -> list[tuple[float, Grant | None]]:
@@ -71,19 +64,35 @@ class Story:
         steps, version, connected = [(0.0, None)], (0, 0), set()
         for t, grant, following in sorted(events, key=lambda event: event[0]):
             if grant is None:
-                connected.discard(following.opened)
+                connected.discard(id(following))
                 if not connected and steps[-1][1]:
                     steps.append((t, None))
             else:
-                connected.add(following.opened)
+                connected.add(id(following))
                 if grant.version > version:
                     version = grant.version
                     steps.append((t, grant))
         return steps
 
+    def during(self, since: float, until: float) -> list[Grant | None]:
+        """All that was in force at some moment of that time."""
+        first, last = (bisect_right(self.applied, t, key=lambda step: step[0]) for t in (since, until))
+        return [grant for _, grant in self.applied[max(0, first - 1) : last]]
+
+    def states(self, since: float, until: float) -> set[str]:
+        return {grant.state if grant else "stalled" for grant in self.during(since, until)}
+
     def active_at(self, t: float) -> Grant | None:
         grant = self.applied[bisect_right(self.applied, t, key=lambda step: step[0]) - 1][1]
         return grant if grant and grant.state == "active" else None
+
+    def last_active(self, t: float) -> tuple[float, Grant] | None:
+        """The last moment, up to `t`, at which the stream was active, and its grant then."""
+        for since, grant in reversed(self.applied):
+            if since <= t and grant and grant.state == "active":
+                return t, grant
+            t = min(t, since)
+        return None
 
     def caps_between(self, since: float, until: float) -> list[float | None]:
         """The cap that was last acknowledged by `since`, and any that may have replaced it by `until`."""
@@ -185,7 +194,28 @@ class History:
         """Every capacity that the link may have had in that time."""
         fades = [f for f in self.faults(since, until) if f.harm == "fade" and link == set(f.relays)]
         throughout = any(fade.began + LEVER_S <= since and until <= fade.ended for fade in fades)
-        return [factor * self.valley.kbps(link) for factor in [fade.factor for fade in fades] + [1] * (not throughout)]
+        factors = [fade.factor for fade in fades] + [1] * (not throughout)
+        return [factor * kbps for factor in factors for kbps in self.valley.kbps(link, since - SKEW_S, until + SKEW_S)]
+
+    def best(self, group: Iterable[Pair], since: float, until: float) -> dict[Pair, float]:
+        return {link: max(self.capacities(link, since, until)) for link in group}
+
+    def worst(self, group: Iterable[Pair], since: float, until: float) -> dict[Pair, float]:
+        """The lowest capacities above 0. A link that was down throughout carries nothing, and so loads no group."""
+        return {link: min(filter(None, self.capacities(link, since, until)), default=math.inf) for link in group}
+
+    def lasting_groups(self, since: float, until: float) -> list[frozenset[Pair]]:
+        """The groups of the conflicts that lasted. Hearing ends at a partition, and over a link that is down."""
+        faults = [fault for fault in self.faults(since, until) if fault.harm not in ("crash", "pause")]
+        splits = [fault for fault in faults if fault.harm != "fade"]
+        heard = {(link.ends, link.channel) for link in self.valley.links if not cuts(faults, link.ends)}
+        heard |= {(pair, channel) for pair, channel in self.valley.overheard if not cuts(splits, pair)}
+        return self.valley.groups_given(frozenset(heard))
+
+    def before_break(self, path: Sequence[str], since: float, until: float) -> Sequence[str]:
+        """A path, up to its first link that was broken at some moment."""
+        faults = list(self.faults(since, until))
+        return next((path[: n + 1] for n, hop in enumerate(hops(path)) if cuts(faults, hop)), path)
 
     def groups_on(self, path: Sequence[str]) -> list[frozenset[Pair]]:
         return [group for group in self.valley.groups if group.intersection(hops(path))]
@@ -201,6 +231,10 @@ def breaks(fault: Fault, relays: set[str]) -> bool:
         case "fade":
             return fault.factor == 0 and victims <= relays
     return False
+
+
+def cuts(faults: Iterable[Fault], pair: Pair) -> bool:
+    return any(breaks(fault, set(pair)) for fault in faults)
 
 
 def _grants_in(exchange: Exchange) -> list[dict]:

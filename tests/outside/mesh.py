@@ -27,6 +27,11 @@ class Mesh:
         self.ports = {relay["id"]: int(relay["url"].rpartition(":")[2]) for relay in mesh["relays"]}
         self.pids = {relay["id"]: relay["pid"] for relay in mesh["relays"]}
 
+    async def now(self) -> float:
+        """The scenario's time."""
+        _, mesh = await web.fetch(self._control_port, "GET", "/mesh")
+        return mesh["t"]
+
     async def order(self, path: str, **body: object) -> None:
         status, answer = await web.fetch(self._control_port, "POST", path, body)
         assert status == 200, answer
@@ -69,10 +74,10 @@ def free_ports(count: int) -> int:
 
 
 @asynccontextmanager
-async def up(scenario: dict, folder: Path) -> AsyncIterator[Mesh]:
+async def up(scenario: dict, folder: Path, first_port: int) -> AsyncIterator[Mesh]:
     (folder / "scenario.json").write_text(json.dumps(scenario))
     output = folder / "up.log"
-    options = ["--data-dir", folder / "disks", "--base-port", str(free_ports(len(scenario["relays"])))]
+    options = ["--data-dir", folder / "disks", "--base-port", str(first_port), "--map-port", "0"]
     with output.open("w") as log:
         process = await asyncio.create_subprocess_exec(
             sys.executable, "-m", "airfare", "up", folder / "scenario.json", *options, stdout=log, stderr=log
@@ -83,6 +88,7 @@ async def up(scenario: dict, folder: Path) -> AsyncIterator[Mesh]:
             await asyncio.sleep(0.1)
         mesh = Mesh(folder / "disks", int(re.findall(r":(\d+)/mesh", output.read_text())[0]))
         await mesh.refresh()
+        await asyncio.sleep(-await mesh.now())
         yield mesh
     finally:
         if process.returncode is None:

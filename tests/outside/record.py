@@ -1,4 +1,4 @@
-"""What clients sent and got back, and what was done to the mesh. Times are seconds since the mesh came up."""
+"""What clients sent and got back, and what was done to the mesh. Times are the scenario's, in seconds."""
 
 import math
 import time
@@ -8,7 +8,6 @@ from msgspec import Struct, field
 
 from .valley import Valley
 
-FINAL = ("preempted", "stopped")
 Verb = Literal["start", "cap", "stop", "why", "list", "status"]
 Harm = Literal["crash", "pause", "partition", "wrong key", "fade", "failing disk", "noise", "new key"]
 
@@ -29,6 +28,12 @@ class Stream(Struct):
     priority: int
     weight: float
     asked_at: float
+
+    @property
+    def terms(self) -> dict[str, Any]:
+        """The body of its start. It goes to an address behind its last relay, as on a rooftop."""
+        terms = {key: getattr(self, key) for key in ("ladder", "priority", "weight", "asked_at")}
+        return terms | {"to": f"{self.to}.lan"}
 
     @property
     def base(self) -> int:
@@ -67,7 +72,7 @@ class Exchange(Struct):
 
 
 class Following(Struct):
-    """One connection that followed a stream's grants."""
+    """One spell of following a stream's grants: a connection of its own, or a subscription on a WebSocket."""
 
     stream: str
     opened: float
@@ -77,6 +82,11 @@ class Following(Struct):
     doubts: list[tuple[float, float]] = field(default_factory=list)
     """When the home told of a doubt, and of what age."""
     timed_out: bool = False
+
+    @property
+    def last_word(self) -> bool:
+        """Whether the home has said that there is nothing more to follow."""
+        return self.status == 404 or any(grant.state == "stopped" for _, grant in self.grants)
 
 
 class Fault(Struct):
@@ -90,6 +100,25 @@ class Fault(Struct):
     disk: str = "kept"
 
 
+class Expectation(Struct):
+    """What a directed case asks of a stream throughout a span. A sender that has stalled itself counts as stalled."""
+
+    stream: str
+    since: float
+    until: float
+    states: tuple[str, ...]
+    least_kbps: float = 0
+    most_kbps: float | None = None
+
+
+class Case(Struct, frozen=True):
+    """One occasion on which a promise fell due."""
+
+    t: float
+    kept: bool
+    what: str
+
+
 class Record(Struct):
     valley: Valley
     streams: dict[str, Stream] = field(default_factory=dict)
@@ -97,6 +126,9 @@ class Record(Struct):
     followings: list[Following] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     calms: list[tuple[float, float]] = field(default_factory=list)
+    expectations: list[Expectation] = field(default_factory=list)
+    observations: list[Case] = field(default_factory=list)
+    """What a directed case judged on the spot."""
     ended: float = 0
     tracebacks: list[str] = field(default_factory=list)
     deaths: list[tuple[float, str]] = field(default_factory=list)
@@ -112,8 +144,8 @@ class Record(Struct):
 
 
 class Clock:
-    def __init__(self) -> None:
-        self._zero = time.monotonic()
+    def __init__(self, now: float) -> None:
+        self._zero = time.monotonic() - now
 
     def __call__(self) -> float:
         return time.monotonic() - self._zero

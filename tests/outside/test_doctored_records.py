@@ -4,10 +4,11 @@ from collections.abc import Callable
 
 import pytest
 from msgspec import to_builtins
+from msgspec.structs import replace
 
-from . import always, calms, timely
+from . import air, always, calms, timely
 from .history import History
-from .record import Exchange, Fault, Following, Grant, Record, Stream
+from .record import Case, Exchange, Expectation, Fault, Following, Grant, Record, Stream
 from .valley import Link, Valley
 
 LADDER = [(1000, 50.0), (2000, 70.0), (4000, 90.0)]
@@ -40,7 +41,7 @@ def honest() -> Record:
     grants = [(1, grant(2, 1000)), (2, grant(3, 4000)), (5.2, grant(4, 2000)), (11, grant(5, 1000))]
     grants += [(17, grant(6, 2000)), (21.4, grant(7, state="stalled")), (29, grant(8, 2000))]
     record.followings.append(Following("news", 0.6, 76, 200, [*grants, (75.2, grant(9, state="stopped"))]))
-    listed = {"stream": to_builtins(record.streams["news"]), "cap": 2000}
+    listed = {"stream": record.streams["news"].terms | {"name": "news"}, "cap": 2000}
     listed["grant"] = to_builtins(grant(8, 2000)) | {"stream": "news"}
     ask(record, 40, "list", "", stream=None, answer=[listed])
     for t in (*range(12, 20), 27):
@@ -90,11 +91,6 @@ def overloaded_before_a_break(record: Record) -> None:
     record.faults[:] = [Fault("fade", ["a", "b"], 10, 15, factor=0.1), Fault("crash", ["c"], 10, 26)]
 
 
-def two_layers_short(record: Record) -> None:
-    record.exchanges[1].body = {"kbps": None}
-    retold(6, 29, grant(8, 1000))(record)
-
-
 def beside_a_reroute(doctor: Callable[[Record], None], t: float) -> Callable[[Record], None]:
     def both(record: Record) -> None:
         valley = record.valley
@@ -126,6 +122,74 @@ def stalled_after_catching_up(record: Record) -> None:
     record.followings[0].grants[7:7] = [(31, grant(9, state="stalled")), (61, grant(10, 2000))]
 
 
+def rival(record: Record, name: str, t: float, base: int, path: tuple[str, ...] = PATH, priority: int = 1) -> Following:
+    """Another stream, which is admitted at that time."""
+    record.streams[name] = Stream(name, path[0], path[-1], [(base, 50.0)], priority, 1, t)
+    told = Grant((1, 1), "active", base, path)
+    ask(record, t, "start", "ok", told, stream=name).answer["grant"]["stream"] = name
+    record.followings.append(Following(name, t + 0.5, 80, 200, [(t + 0.6, replace(told, version=(1, 2)))]))
+    return record.followings[-1]
+
+
+def admitted_during_a_stall(record: Record) -> None:
+    record.faults[1].relays = ["c"]
+    rival(record, "film", 24, 9000, ("a", "b"))
+
+
+def evicted_by_a_start(record: Record) -> None:
+    rival(record, "film", 50, 4000)
+    preempted(51, FULL)(record)
+
+
+def preempted_for_a_loser(record: Record) -> None:
+    """The better stream has not fitted since a fade that lasts. The lesser one fits, even after a second fade."""
+    record.faults[:] = [Fault("fade", ["b", "c"], 3, 80, factor=0.3), Fault("fade", ["a", "b"], 49, 80, factor=0.9)]
+    rival(record, "film", 0, 3000).grants.append((4, grant(3, state="preempted", cause=FULL)))
+    preempted(50, FULL)(record)
+
+
+def preempted_rightly(record: Record) -> None:
+    """Its base layer does not fit during the fade, and it comes back afterward."""
+    record.faults[0].factor = 0.1
+    retold(3, 11, grant(5, state="preempted", cause=FULL))(record)
+
+
+def preempted_again(record: Record) -> None:
+    preempted_rightly(record)
+    record.faults.append(Fault("fade", ["a", "b"], 49, 55, factor=0.9))
+    preempted(50, FULL)(record)
+
+
+def late_after_three_faults(record: Record) -> None:
+    late_after_two_faults(record)
+    record.faults += [Fault("pause", ["a"], 21.2, 22.2), Fault("pause", ["c"], 20.2, 20.9)]
+
+
+def relinked(record: Record, *links: Link) -> None:
+    record.valley = Valley([*PATH], list(links), [], False)
+
+
+def lopsided(record: Record) -> None:
+    relinked(record, Link("b", "a", 36, 10, 1, back=0.5), Link("b", "c", 36, 10, 1))
+
+
+def lopsided_the_other_way(record: Record) -> None:
+    relinked(record, Link("a", "b", 36, 10, 1, back=0.5), Link("b", "c", 36, 10, 1))
+
+
+def wobbling(record: Record) -> None:
+    relinked(record, *(replace(link, wobble=(0.995, 1.005)) for link in record.valley.links))
+
+
+def wobbling_and_a_layer_short(record: Record) -> None:
+    wobbling(record)
+    retold(6, 29, grant(8, 1000))(record)
+
+
+def expecting(expectation: Expectation) -> Callable[[Record], None]:
+    return lambda record: record.expectations.append(expectation)
+
+
 def listing(record: Record) -> list[dict]:
     return record.exchanges[3].answer
 
@@ -148,31 +212,48 @@ LIES = {
     "an ok with no witness": (always.no_false_ok, lambda r: r.faults.append(Fault("failing disk", ["b"], 4, 8))),
     "a grant from an unwritable disk": (always.unwritable, granted_from_an_unwritable_disk),
     "a home that falls silent": (timely.signs_of_life, lambda r: setattr(r.followings[0], "timed_out", True)),
-    "a needless refusal while routes change": (timely.admission, beside_a_reroute(refused, 50)),
-    "a needless preemption while routes change": (timely.preemption, beside_a_reroute(preempted(11.5, FULL), 11)),
+    "a needless refusal while routes change": (air.admission, beside_a_reroute(refused, 50)),
+    "a needless preemption while routes change": (air.preemption, beside_a_reroute(preempted(11.5, FULL), 11)),
     "a stall for a witness's disk": (timely.service, stalled_after_catching_up),
-    "a late cut": (timely.overload, retold(3, 12.2, grant(5, 1000))),
-    "a needless refusal": (timely.admission, refused),
-    "a needless preemption": (timely.preemption, preempted(11.5, FULL)),
+    "a late cut": (air.overload, retold(3, 12.2, grant(5, 1000))),
+    "a needless refusal": (air.admission, refused),
+    "a needless preemption": (air.preemption, preempted(11.5, FULL)),
     "a late stall": (timely.stalls, retold(5, 23.1, grant(7, state="stalled"))),
     "a late stall after two faults": (timely.stalls, late_after_two_faults),
     "a slow stall on a short path": (timely.stall_bound, retold(5, 21.6, grant(7, state="stalled"))),
     "a stall for a fault elsewhere": (timely.service, stalled_by_a_bystander),
-    "an overload before a break": (timely.overload, overloaded_before_a_break),
-    "a hasty busy": (timely.causes, refused_for({"why": "busy", "group": None})),
-    "a group that is none": (timely.causes, refused_for({"why": "full", "group": {"links": [["a", "c"]]}})),
+    "an overload before a break": (air.overload, overloaded_before_a_break),
+    "a hasty busy": (air.causes, refused_for({"why": "busy", "group": None})),
+    "a group that is none": (air.causes, refused_for({"why": "full", "group": {"links": [["a", "c"]]}})),
     "a path off the route": (timely.paths, retold(6, 29, Grant((1, 8), "active", 2000, ("a", "c")))),
     "a home that says nothing": (timely.replies, lambda r: ask(r, 18, "why", "ok", ended=28.2)),
     "a late resumption": (timely.service, retold(6, 36.6, grant(8, 2000))),
     "a late answer": (timely.answers, lambda r: ask(r, 50, "why", "ok", ended=60.2)),
     "a poor picture": (calms.optimum, retold(6, 29, grant(8, 1000))),
-    "a picture that is two layers short": (calms.optimum_or_layer, two_layers_short),
+    "a poor picture on wobbling links": (calms.optimum, wobbling_and_a_layer_short),
+    "an overload in the weak direction": (air.overload, lopsided),
+    "a relay's name in place of an address": (always.durability, lambda r: listing(r)[0]["stream"].update(to="c")),
+    "a cap that is gone with no stop": (always.durability, lambda r: ask(r, 50, "cap", "gone", body={"kbps": None})),
+    "a start in a running stream's air": (air.squeezed, lambda r: rival(r, "film", 50, 4000)),
+    "a start in a stalled stream's seat": (air.squeezed, admitted_during_a_stall),
+    "a start that evicts": (air.preemption, evicted_by_a_start),
+    "a preemption for a stream that is shut out": (air.preemption, preempted_for_a_loser),
+    "a second preemption that is needless": (air.preemption, preempted_again),
+    "a stream that never comes back": (air.resume, preempted(11.5, FULL)),
+    "a stream that waits for one that does not run": (air.resume, preempted_for_a_loser),
+    "a stall past 3 s after three faults": (timely.stalls, late_after_three_faults),
+    "a state that a case rules out": (always.expectations, expecting(Expectation("news", 15, 25, ("active",)))),
+    "a rate that a case rules out": (always.expectations, expecting(Expectation("news", 30, 40, ("active",), 4000))),
+    "a bad observation": (always.expectations, lambda r: r.observations.append(Case(1, False, "refused"))),
 }
 
 
-@pytest.mark.parametrize("promise", [*always.PROMISES, *timely.PROMISES, *calms.PROMISES])
+@pytest.mark.parametrize("promise", [*always.PROMISES, *air.PROMISES, *timely.PROMISES, *calms.PROMISES])
 def test_an_honest_record_passes(promise):
-    assert [case for case in promise(History(honest())) if not case.kept] == []
+    for vary in (lambda record: None, preempted_rightly, lopsided_the_other_way, wobbling):
+        record = honest()
+        vary(record)
+        assert [case for case in promise(History(record)) if not case.kept] == []
 
 
 @pytest.mark.parametrize("lie", LIES)

@@ -3,17 +3,17 @@ import asyncio
 import pytest
 
 from . import always
+from .drawn import drawn
 from .history import History
-from .run import Plan, run
+from .mesh import free_ports
+from .stage import perform
 
 
 @pytest.mark.realtime
 def test_clients_get_no_wrong_answer_while_relays_fail(tmp_path):
-    """The promises about time are left to the long run, which needs a quiet machine."""
-    plan = Plan(
-        relays=8, households=40, seconds=30, calm_s=0, faults=("power-cut-empty-disk", "deep-fade", "crash-loop")
-    )
-    history = History(asyncio.run(run(plan, tmp_path)))
+    """The promises about time are left to `make outside`, which needs a quiet machine."""
+    run = drawn("short", 8, 40, ("power-cut-empty-disk", "deep-fade", "crash-loop"), seconds=30, calm_s=0)
+    history = History(asyncio.run(perform(run, 1, tmp_path, free_ports(8))))
 
     assert [case for promise in always.PROMISES for case in promise(history) if not case.kept] == []
     survivors = [listing for listing in history.looks("list") if listing.sent > history.record.faults[-1].ended]

@@ -1,15 +1,19 @@
-"""A random mesh, with its routes and its groups worked out from the documents' definitions."""
+"""A mesh, with its routes and its groups worked out from the documents' definitions."""
 
+import math
 import random
-from collections.abc import Sequence
-from functools import cached_property
+from collections.abc import Iterable, Sequence
+from functools import cache, cached_property
 from itertools import combinations, pairwise
 
 import networkx
 from msgspec import Struct
 
 Pair = frozenset[str]
+Hearing = tuple[Pair, int]
+"""Two relays, and the channel on which they hear each other."""
 REROUTE_S = 2
+LONGEST_RUN_S = 1200
 MOST_HOPS = 8
 
 
@@ -19,10 +23,25 @@ class Link(Struct, frozen=True):
     channel: int
     mbps: float
     cost: int
+    back: float = 1
+    """From `b` to `a`, the capacity is this many times `mbps`."""
+    wobble: tuple[float, ...] = (1,)
+    """Factors of the capacity, which take turns for a second each."""
+    found_at: int = 0
+    """It is down until then."""
 
     @property
     def ends(self) -> Pair:
         return frozenset((self.a, self.b))
+
+    def mbps_in(self, second: int) -> float:
+        return self.mbps * self.wobble[second % len(self.wobble)]
+
+    def scenario(self) -> dict:
+        seconds = range(self.found_at, LONGEST_RUN_S) if len(self.wobble) > 1 else [self.found_at]
+        steps = [[0, 0]] if self.found_at else []
+        steps += [[second, self.mbps_in(second)] for second in seconds]
+        return {"a": self.a, "b": self.b, "channel": self.channel, "cost": self.cost, "back": self.back, "mbps": steps}
 
 
 class Valley(Struct, dict=True):
@@ -30,25 +49,44 @@ class Valley(Struct, dict=True):
     links: list[Link]
     hears: list[tuple[str, str, int]]
     reroutes: bool
+    hop_delay_ms: int = 150
+    jitter_ms: int = 20
+    loss: float = 0.02
 
     @cached_property
     def graph(self) -> networkx.Graph:
-        return networkx.Graph((link.a, link.b, {"cost": link.cost, "mbps": link.mbps}) for link in self.links)
+        return networkx.Graph((link.a, link.b, {"cost": link.cost}) for link in self.links)
 
     @cached_property
     def routes(self) -> dict[str, dict[str, list[str]]]:
         return dict(networkx.all_pairs_dijkstra_path(self.graph, weight="cost"))
 
     @cached_property
+    def link_at(self) -> dict[Pair, Link]:
+        return {link.ends: link for link in self.links}
+
+    @cached_property
+    def overheard(self) -> frozenset[Hearing]:
+        """The hearing that needs no link."""
+        return frozenset((frozenset((a, b)), channel) for a, b, channel in self.hears)
+
+    @cached_property
     def groups(self) -> list[frozenset[Pair]]:
-        heard = {(frozenset((a, b)), channel) for a, b, channel in self.hears}
-        heard |= {(link.ends, link.channel) for link in self.links}
-        conflicts = networkx.empty_graph([link.ends for link in self.links])
-        for one, other in combinations(self.links, 2):
-            close = any(a == b or (frozenset((a, b)), one.channel) in heard for a in one.ends for b in other.ends)
-            if close and one.channel == other.channel:
-                conflicts.add_edge(one.ends, other.ends)
-        return [frozenset(clique) for clique in networkx.find_cliques(conflicts)]
+        """While everything works."""
+        return self.groups_given(self.overheard | {(link.ends, link.channel) for link in self.links})
+
+    def groups_given(self, heard: frozenset[Hearing]) -> list[frozenset[Pair]]:
+        return _cliques(tuple(self.links), heard)
+
+    def burden(self, path: Sequence[str], kbps: float) -> dict[Pair, float]:
+        """For each link of a path, the rate from its `a` to its `b` that would take as much of its air."""
+        links = [self.link_at[hop] for hop in hops(path)]
+        return {link.ends: kbps if link.a == at else kbps / link.back for at, link in zip(path, links, strict=False)}
+
+    def load(self, rates: Iterable[tuple[Sequence[str], float]], capacity: dict[Pair, float]) -> float:
+        """The airtime that these rates on these paths take of a group, whose links have these capacities."""
+        burdens = (self.burden(path, kbps).items() for path, kbps in rates)
+        return sum(kbps / max(capacity[link], 1e-9) for each in burdens for link, kbps in each if link in capacity)
 
     def route_without(self, links: set[Pair], home: str, to: str) -> tuple[str, ...]:
         """The cheapest, or () if there is none."""
@@ -59,8 +97,10 @@ class Valley(Struct, dict=True):
     def near(self, relay: str, reach: int) -> set[str]:
         return set(networkx.single_source_shortest_path_length(self.graph, relay, reach))
 
-    def kbps(self, link: Pair) -> float:
-        return self.graph.edges[tuple(link)]["mbps"] * 1000
+    def kbps(self, link: Pair, since: float, until: float) -> set[float]:
+        """The capacities that a link wobbles through in that time, from its `a` to its `b`."""
+        seconds = range(max(0, math.floor(since)), max(0, math.floor(until)) + 1)
+        return {self.link_at[link].mbps_in(second) * 1000 for second in seconds[: len(self.link_at[link].wobble)]}
 
     def scenario(self, seed: int) -> dict:
         return {
@@ -69,31 +109,52 @@ class Valley(Struct, dict=True):
             "seed": seed,
             "duration_s": 86_400,
             "reroute_s": REROUTE_S if self.reroutes else None,
-            "control": {"hop_delay_ms": 150, "jitter_ms": 20, "loss": 0.02, "duplicate": 0.01},
+            "control": {
+                "hop_delay_ms": self.hop_delay_ms,
+                "jitter_ms": self.jitter_ms,
+                "loss": self.loss,
+                "duplicate": 0.01,
+            },
             "relays": [{"id": name, "x_m": n % 6 * 300, "y_m": n // 6 * 300} for n, name in enumerate(self.relays)],
-            "links": [
-                {"a": link.a, "b": link.b, "channel": link.channel, "cost": link.cost, "mbps": [[0, link.mbps]]}
-                for link in self.links
-            ],
+            "links": [link.scenario() for link in self.links],
             "hears": [{"a": a, "b": b, "channel": channel} for a, b, channel in self.hears],
             "ladders": {},
             "events": [],
         }
 
 
+@cache
+def _cliques(links: tuple[Link, ...], heard: frozenset[Hearing]) -> list[frozenset[Pair]]:
+    conflicts = networkx.empty_graph([link.ends for link in links])
+    for one, other in combinations(links, 2):
+        close = any(a == b or (frozenset((a, b)), one.channel) in heard for a in one.ends for b in other.ends)
+        if close and one.channel == other.channel:
+            conflicts.add_edge(one.ends, other.ends)
+    return [frozenset(clique) for clique in networkx.find_cliques(conflicts)]
+
+
 def hops(path: Sequence[str]) -> list[Pair]:
     return [frozenset(pair) for pair in pairwise(path)]
 
 
-def draw_valley(rng: random.Random, size: int, reroutes: bool) -> Valley:
-    """A stringy tree with a few loops, in which some relays also hear one that is two hops off."""
+def draw_wobble(rng: random.Random, by: float) -> tuple[float, ...]:
+    return tuple(rng.uniform(1 - by, 1 + by) for _ in range(7)) if by else (1,)
+
+
+def draw_valley(rng: random.Random, size: int, reroutes: bool = False, wobble: float = 0) -> Valley:
+    """A stringy tree with a few loops, in which some relays also hear one that is two hops off.
+
+    A third of its links are lopsided.
+    """
     relays = [f"r{n:02}" for n in range(size)]
     channels = (36, 40, 44)
     pairs = {(relays[rng.randrange(max(0, n - 5), n)], relays[n]) for n in range(1, size)}
     pairs |= {(relays[max(0, n - rng.randint(2, 6))], relays[n]) for n in rng.sample(range(2, size), size // 4)}
-    links = [
-        Link(a, b, rng.choice(channels), rng.randint(10, 40), rng.randint(10_000, 14_000)) for a, b in sorted(pairs)
-    ]
+    links = []
+    for a, b in sorted(pairs):
+        back = rng.choice([1, 1, rng.uniform(0.4, 1.6)])
+        channel, mbps, cost = rng.choice(channels), rng.randint(10, 40), rng.randint(10_000, 14_000)
+        links.append(Link(a, b, channel, mbps, cost, back, draw_wobble(rng, wobble)))
     graph = networkx.Graph(sorted(pairs))
     apart = [(a, b) for a, b in combinations(relays, 2) if networkx.shortest_path_length(graph, a, b) == 2]
     hears = [(a, b, rng.choice(channels)) for a, b in apart if rng.random() < 0.4]

@@ -1,0 +1,209 @@
+"""The promises about who gets the air: overload, admission, and the rule of preemption."""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
+
+import numpy
+
+from .history import History, Sighting, Story
+from .record import Case
+from .timely import RESUME_S, STALL_S
+from .valley import Pair, hops
+
+LIMIT = 0.95
+MUST_ADMIT = 0.9
+MUST_RESUME = 0.945
+OVERLOAD_S = 2
+ADMISSION_S = 6
+SEAT_S = 10
+UNDECIDED_S = 7.5
+UNNAMED = "?"
+"""Stands in a cause for a relay whose name the guard does not know."""
+
+Rates = list[tuple[Sequence[str], float]]
+
+
+def _loads_at(history: History, rates: Rates, t: float) -> dict[frozenset[Pair], float]:
+    """Each group's load, at the best capacities of the last 2 s and with the conflicts that have lasted them."""
+    carried: Counter[Pair] = Counter()
+    for path, kbps in rates:
+        carried.update(history.valley.burden(path, kbps))
+    best = history.best(carried, t - OVERLOAD_S, t)
+    airtime = {link: kbps / best[link] for link, kbps in carried.items()}
+    return {group: sum(airtime.get(link, 0) for link in group) for group in history.lasting_groups(t - OVERLOAD_S, t)}
+
+
+def overload(history: History) -> Iterator[Case]:
+    """Every 50 ms, the rates in force fit the best capacities of the last 2 s. A path is loaded up to its break."""
+    for t in numpy.arange(0, history.record.ended, 0.05):
+        on_path: Counter[tuple[str, ...]] = Counter()
+        for story in history.stories.values():
+            if story.admitted <= t < story.over and (grant := story.active_at(t)):
+                on_path[grant.path] += grant.kbps
+        rates = [(history.before_break(path, t - OVERLOAD_S, t), kbps) for path, kbps in on_path.items()]
+        for group, load in _loads_at(history, rates, t).items():
+            if load > 0.5:
+                yield Case(t, load <= LIMIT + 1e-6, f"{sorted(map(sorted, group))} is at {load:.1%}")
+
+
+def _seats(history: History, story: Story, t: float) -> Rates:
+    """Where a stream's base layer counts against a start.
+
+    One that has just stalled or been preempted keeps a seat on each link that has worked all along.
+    """
+    last = story.last_active(t) if story.admitted <= t < story.over else None
+    if last is None:
+        return []
+    active_until, grant = last
+    if active_until == t:
+        return [(history.before_break(grant.path, t - OVERLOAD_S, t), story.stream.base)]
+    since = active_until - STALL_S
+    if t - active_until > SEAT_S or story.stopping <= t or not history.route_steady(story.stream, since, t):
+        return []
+    pairs = zip(grant.path, grant.path[1:], strict=False)
+    return [(pair, story.stream.base) for pair in pairs if not history.broken(pair, since, t)]
+
+
+def squeezed(history: History) -> Iterator[Case]:
+    """A start is admitted only if its base layer fits beside every seat.
+
+    If its first try did not get an active grant, the client cannot tell when it was admitted, and any time will do.
+    """
+    for name, story in history.stories.items():
+        shown = next((sighting for sighting in story.sightings if sighting.grant.path), None)
+        if shown is None:
+            continue
+        first, t = story.requests[0], shown.t
+        times = [t] if first.result == "ok" and shown.grant.state == "active" else numpy.arange(t, first.sent, -0.1)
+        loads = (_load_with_seats(history, story, shown.grant.path, moment) for moment in times)
+        yield Case(t, any(load <= LIMIT + 1e-6 for load in loads), f"{name} was squeezed in on {shown.grant.path}")
+
+
+def _load_with_seats(history: History, story: Story, path: Sequence[str], t: float) -> float:
+    path = history.before_break(path, t - OVERLOAD_S, t)
+    seats = [seat for other in history.stories.values() if other is not story for seat in _seats(history, other, t)]
+    loads = _loads_at(history, [(path, story.stream.base), *seats], t)
+    return max((load for group, load in loads.items() if group.intersection(hops(path))), default=0)
+
+
+def _worst_load(history: History, routes: Iterable[Sequence[str]], base: float, rates: Rates, *span: float) -> float:
+    """The most that a base layer on any one of these routes, with those rates, can have loaded one of its groups."""
+    return max(
+        history.valley.load([(route, base), *rates], history.worst(group, *span))
+        for route in routes
+        for group in history.groups_on(route) or [frozenset()]
+    )
+
+
+def _base_load(
+    history: History, story: Story, rivals: Iterable[Story], since: float, until: float, moving_s: float = 0
+) -> float:
+    """A rival counts on every route that it may have had, from `moving_s` earlier."""
+    present = [s for s in rivals if s.requests[0].sent <= until and since <= s.over and s is not story]
+    rates = [(route, s.stream.base) for s in present for route in history.routes(s.stream, since - moving_s, until)]
+    routes = history.routes(story.stream, since - moving_s, until)
+    return _worst_load(history, routes, story.stream.base, rates, since, until)
+
+
+def _admitted(history: History) -> list[Story]:
+    return [story for story in history.stories.values() if story.sightings]
+
+
+def _betters(history: History, story: Story) -> list[Story]:
+    return [other for other in _admitted(history) if other.stream.rank < story.stream.rank]
+
+
+def admission(history: History) -> Iterator[Case]:
+    """A refusal needs a broken route, or base layers above 90%. If it is for want of room, it names a group."""
+    admitted = _admitted(history)
+    for name, story in history.stories.items():
+        for refusal in (request for request in story.requests if request.result == "refused"):
+            since, until, cause = story.requests[0].sent - ADMISSION_S, refusal.ended, refusal.answer["cause"]
+            if history.routes_known(since, until) and history.whole_route(story.stream, since, until):
+                load = _base_load(history, story, admitted, since, until)
+                kept = load > MUST_ADMIT and (cause["why"] == "busy" or bool(cause["group"]))
+                yield Case(until, kept, f"{name} was refused at a base load of at most {load:.1%}: {cause}")
+
+
+def _preemptions(story: Story) -> Iterator[tuple[float, Sighting]]:
+    """Each time that the stream was preempted: when it had last been seen active, and the news."""
+    active_at, already_told = story.requests[0].sent, False
+    for sighting in sorted(story.sightings, key=lambda sighting: (sighting.grant.version, sighting.t)):
+        if sighting.grant.state == "active":
+            active_at, already_told = sighting.t, False
+        elif sighting.grant.state == "preempted" and not already_told:
+            already_told = True
+            yield active_at, sighting
+
+
+def causes(history: History) -> Iterator[Case]:
+    """`full` and a preemption name links of one true group on the route. `busy` is said only after 7.5 s."""
+    for name, story in history.stories.items():
+        asked = story.requests[0].sent
+        told = [(request.ended, request.answer["cause"]) for request in story.requests if request.result == "refused"]
+        told += [(sighting.t, sighting.grant.cause) for _, sighting in _preemptions(story)]
+        for t, cause in told:
+            if cause["why"] == "busy":
+                yield Case(t, t - asked >= UNDECIDED_S, f"{name} was refused as busy after {t - asked:.2f} s")
+            elif cause["why"] != "unreachable":
+                links = [set(link) - {UNNAMED} for link in (cause["group"] or {"links": []})["links"]]
+                steady = history.route_steady(story.stream, asked - RESUME_S, t)
+                groups = history.groups_on(history.route(story.stream)) if steady else history.valley.groups
+                true = any(all(any(ends <= link for link in group) for ends in links) for group in groups)
+                yield Case(t, any(links) and true, f"{name} was told {cause}")
+
+
+def _shut_out(history: History, story: Story, since: float, until: float) -> bool:
+    """Whether a stream was preempted throughout, and rightly even at the best. It is then no excuse for anything."""
+    if story.states(since, until) != {"preempted"} or not history.routes_known(since, until):
+        return False
+    route = history.whole_route(story.stream, since, until)
+    rates: Rates = [(route, story.stream.base)]
+    for better in _betters(history, story):
+        if better.states(since, until) == {"active"}:
+            rates.append((history.whole_route(better.stream, since, until), better.stream.base))
+    groups = [group for group in history.lasting_groups(since, until) if group.intersection(hops(route))]
+    return any(history.valley.load(rates, history.best(group, since, until)) > LIMIT for group in groups)
+
+
+def preemption(history: History) -> Iterator[Case]:
+    """A preempted stream did not fit beside its betters, is told where, and was not the victim of a mere start."""
+    for name, story in history.stories.items():
+        for active_at, told in _preemptions(story):
+            t, since, cause = told.t, active_at - STALL_S, told.grant.cause
+            yield Case(t, bool(cause and cause["group"]), f"{name} was preempted with no group: {cause}")
+            betters = [s for s in _betters(history, story) if not _shut_out(history, s, active_at - RESUME_S, t)]
+            faults = [f for f in history.faults(since - RESUME_S, t) if f.harm not in ("noise", "new key")]
+            coming_back = any(_contends(history, better, story, since, t) for better in betters)
+            yield Case(t, bool(faults) or coming_back, f"{name} was preempted though nothing had changed: {cause}")
+            if history.routes_known(since - RESUME_S, t):
+                load = _base_load(history, story, betters, since, t, RESUME_S)
+                yield Case(t, load > LIMIT, f"{name} was preempted, yet fitted at {load:.1%}: {cause}")
+
+
+def _contends(history: History, better: Story, story: Story, since: float, until: float) -> bool:
+    """Whether a better stream may have been coming back from a preemption, into one of this stream's groups."""
+    links = set().union(*history.groups_on(history.route(story.stream)))
+    return "preempted" in better.states(since, until) and not links.isdisjoint(hops(history.route(better.stream)))
+
+
+def resume(history: History) -> Iterator[Case]:
+    """No stream stays preempted for 10 s in which it fits beside those of its betters that run."""
+    for name, story in history.stories.items():
+        end = min(story.stopping, history.record.ended)
+        for t in numpy.arange(min(story.admitted + RESUME_S, end), end, 0.5):
+            since = t - RESUME_S
+            if story.states(since, t) != {"preempted"} or not history.routes_known(since, t):
+                continue
+            if route := history.whole_route(story.stream, since, t):
+                rates = [(path, s.stream.base) for s in _betters(history, story) for path in _paths_run(s, since, t)]
+                load = _worst_load(history, [route], story.stream.base, rates, since, t)
+                cause = story.during(t, t)[0].cause
+                yield Case(t, load > MUST_RESUME, f"{name} stays preempted, yet fits at {load:.1%}: {cause}")
+
+
+def _paths_run(story: Story, since: float, until: float) -> set[tuple[str, ...]]:
+    return {grant.path for grant in story.during(since, until) if grant and grant.state == "active"}
+
+
+PROMISES = (overload, squeezed, admission, causes, preemption, resume)

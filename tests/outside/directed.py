@@ -1,0 +1,273 @@
+"""Directed cases, each of which once broke a promise. Every other check is applied to them too."""
+
+import asyncio
+import random
+from collections.abc import Awaitable, Callable
+from functools import partial
+from itertools import pairwise
+
+from . import air, strangers, timely
+from .record import Stream
+from .stage import Run, Stage
+from .timely import RESUME_S
+from .valley import Link, Valley, draw_valley, draw_wobble
+
+NEWS = [(500, 55.0), (1000, 70.0), (2000, 82.0), (4000, 91.0), (8000, 96.0)]
+SMALL = [(500, 50.0), (1000, 60.0)]
+LARGE = [(500, 30.0), (3500, 70.0)]
+CALM_S = 42
+RUNS: list[Run] = []
+
+Play = Callable[[Stage], Awaitable[None]]
+
+
+def on(valley: Valley | Callable[[random.Random], Valley], **options) -> Callable[[Play], Play]:
+    def register(play: Play) -> Play:
+        draw = valley if callable(valley) else lambda _: valley
+        RUNS.append(Run(play.__name__.replace("_", "-"), draw, play, **options))
+        return play
+
+    return register
+
+
+def mesh(*links: Link, **control: float) -> Valley:
+    return Valley(sorted({relay for link in links for relay in link.ends}), list(links), [], False, **control)
+
+
+def link(ends: str | tuple[str, str], mbps: float = 40, channel: int | None = None, **details) -> Link:
+    """Unless it is given a channel, it shares the air with no other."""
+    a, b = ends
+    return Link(a, b, channel or _CHANNELS.setdefault((a, b), 100 + len(_CHANNELS)), mbps, 10, **details)
+
+
+_CHANNELS: dict[tuple[str, str], int] = {}
+
+
+def chain(relays: str, mbps: float = 40, channel: int | None = None) -> list[Link]:
+    return [link(ends, mbps, channel) for ends in pairwise(relays)]
+
+
+def wobble(by: float) -> tuple[float, ...]:
+    return draw_wobble(random.Random(1), by)
+
+
+# Preemption and admission
+
+
+@on(mesh(*chain("abcdef", 20, channel=36)))
+async def six_relay_chain(stage: Stage) -> None:
+    """The large stream cannot fit, so the small one must run, in every trial."""
+    large = await stage.admit("large", "d", "c", [(2000, 50.0)], priority=1)
+    small = await stage.admit("small", "f", "e", [(300, 50.0)])
+    for _ in range(12):
+        await stage.expect_active([large, small], after_s=5, for_s=stage.rng.uniform(0.5, 1.5))
+        async with stage.saboteur.faded("c", "d", 0.05):
+            await asyncio.sleep(2.1)
+            with stage.expecting([large], "preempted"):
+                await stage.expect_active([small], after_s=3, for_s=6)
+
+
+@on(mesh(*chain("abcd", 20, channel=36)))
+async def brief_dips(stage: Stage) -> None:
+    streams = [await stage.admit(f"s{n}", *ends, NEWS) for n, ends in enumerate(["ad", "da", "bc"])]
+    for _ in range(12):
+        async with stage.saboteur.faded("b", "c", 0.02):
+            await asyncio.sleep(0.12)
+        await stage.expect_active(streams, after_s=5, for_s=stage.rng.uniform(0.5, 1.5))
+
+
+@on(mesh(*chain("abc"), link("cd", 10)))
+async def starts_while_a_home_restarts(stage: Stage) -> None:
+    """The home is down for 0.1 s. Starts of a higher priority must not get its streams' air."""
+    seated = [await stage.admit(f"s{n}", "a", "d", [(2000, 50.0)]) for n in range(4)]
+
+    async def intrude(name: str, home: str, after_s: float) -> None:
+        await asyncio.sleep(after_s)
+        stream = await stage.start(name, home, "d", [(2000, 50.0)], priority=5)
+        stage.observe(stream is None, f"{name} was admitted to a full link")
+
+    for trial in range(5):
+        await stage.expect_active(seated, after_s=1, for_s=4)
+        intruders = [intrude(f"rival{trial}-{n}", "abc"[n % 3], n * 0.15) for n in range(30)]
+        with stage.expecting(seated, "active", "stalled"):
+            await asyncio.gather(stage.saboteur.crash(["a"], 0), asyncio.sleep(RESUME_S), *intruders)
+
+
+# The optimum
+
+
+@on(mesh(link("ab"), link("bc", 4.5, wobble=wobble(0.005))))
+async def wobbling_link(stage: Stage) -> None:
+    """Only one of the two upper layers fits, and the small one comes first."""
+    await stage.admit("small", "a", "c", SMALL)
+    await stage.admit("large", "a", "c", LARGE)
+    await stage.calm(CALM_S)
+
+
+@on(mesh(link("ab", 10, wobble=wobble(0.009)), link("bc")))
+async def stalled_streams_do_not_bid(stage: Stage) -> None:
+    await asyncio.gather(*(stage.admit(f"s{n}", "a", "c", NEWS) for n in range(14)))
+    await asyncio.sleep(10)
+    await stage.saboteur.kill("c")
+    await asyncio.sleep(30)
+    newcomer = await stage.admit("newcomer", "a", "b", NEWS)
+    await stage.calm(CALM_S)
+    await stage.expect_active([newcomer], after_s=0, least_kbps=8000)
+
+
+@on(mesh(link("ac"), link("bc"), link("cd", 4.5), link("de")))
+async def deals_between_homes(stage: Stage) -> None:
+    """Prices alone cannot find this optimum, and the streams go to addresses, as all do here."""
+    await stage.admit("small", "a", "e", SMALL)
+    await stage.admit("large", "b", "d", LARGE)
+    await stage.calm(CALM_S)
+
+
+@on(mesh(link("ab", 20, 36, back=0.25), link("bc", 12, 36, back=2), link("cd", 20, 36)))
+async def lopsided_links(stage: Stage) -> None:
+    for n, ends in enumerate(["ab", "ba", "ca", "bd", "db"]):
+        await stage.admit(f"s{n}", *ends, NEWS)
+    await stage.calm(CALM_S)
+    async with stage.saboteur.faded("a", "b", 0.5):
+        await stage.calm(CALM_S)
+
+
+# Sessions
+
+
+async def _make_changes(stage: Stage) -> list[Stream]:
+    """A stop, a cap and a start, of which a disk from 10 s ago knows nothing. Returns the streams that go on."""
+    stopped, capped = [await stage.admit(name, "h", "x", NEWS) for name in ("stopped", "capped")]
+    await asyncio.sleep(14)
+    await stage.stop(stopped)
+    await stage.cap(capped, 1000)
+    started = await stage.admit("started", "h", "x", NEWS)
+    await asyncio.sleep(1.5)  # By now every witness has them, and not only a majority.
+    return [capped, started]
+
+
+@on(mesh(link("hx"), link("hy"), link("hz")))
+async def old_disk_and_empty_witnesses(stage: Stage) -> None:
+    """The only intact copy is at the witness that boots 6 s late."""
+    streams, crash = await _make_changes(stage), stage.saboteur.crash
+    await asyncio.gather(crash(["h"], 1, "old"), crash(["x"], 1, "empty"), crash(["y"], 1, "empty"), crash(["z"], 7))
+    await stage.expect_active(streams, after_s=RESUME_S)
+
+
+@on(mesh(link("hx"), link("hy"), link("hn", found_at=24), link("nm")))
+async def empty_home_meets_a_stranger(stage: Stage) -> None:
+    """For 20 s, its radio finds only a neighbour that it has never met."""
+    streams, saboteur = await _make_changes(stage), stage.saboteur
+    async with saboteur.faded("h", "x", 0), saboteur.faded("h", "y", 0):
+        await saboteur.crash(["h"], max(0, 25 - stage.now()), "empty")
+        await asyncio.sleep(20)
+    await stage.expect_active(streams, after_s=RESUME_S)
+
+
+@on(mesh(*(link("h" + neighbour) for neighbour in "vwxyz")))
+async def two_of_five_neighbours_dead(stage: Stage) -> None:
+    """Both were witnesses. The home replaces them by itself, so well that it can then lose its disk.
+
+    With a neighbour dead, docs/ledger.md promises that recovery only if senders show their versions.
+    """
+    stage.senders_show_versions = True
+    await stage.admit("first", "h", "v", NEWS)
+    dead = (await stage.clients.look("h", "status")).answer["witnesses"][:2]
+    alive = min(set("vwxyz").difference(dead))
+    running = await stage.admit("running", "h", alive, NEWS)
+    await asyncio.sleep(2)
+    with stage.expecting([running], "active"):
+        for relay in dead:
+            await stage.saboteur.kill(relay)
+        died_at = stage.now()
+        await stage.cap(running, 1000)
+        stage.observe(stage.now() - died_at < 16, f"the cap took {stage.now() - died_at:.1f} s, and 13 s are promised")
+        later = await stage.admit("later", "h", alive, NEWS)
+    await stage.saboteur.crash(["h"], 1, "empty")
+    await stage.expect_active([running, later], after_s=20)
+
+
+@on(partial(draw_valley, size=60), watched=False)
+async def a_rooftop_stays_dark(stage: Stage) -> None:
+    """Within 30 s of a power cut, every home that has a live neighbour takes changes again."""
+    graph, relays = stage.valley.graph, stage.valley.relays
+    streams = await asyncio.gather(*(stage.admit(f"s-{home}", home, min(graph[home]), SMALL[:1]) for home in relays))
+
+    async def change(stream: Stream, kbps: int, back_at: float) -> None:
+        await stage.cap(stream, kbps)
+        stage.observe(stage.now() - back_at < 30, f"{stream.home} was stuck for {stage.now() - back_at:.1f} s")
+        await stage.clients.look(stream.home, "list")
+
+    for trial, dark in enumerate(stage.rng.sample([relay for relay in relays if graph.degree[relay] > 1], 3)):
+        await asyncio.sleep(15)
+        lit = [relay for relay in relays if relay != dark]
+        darkness = asyncio.create_task(stage.saboteur.crash([dark], 36))
+        await stage.saboteur.crash(lit, 1)
+        connected = [stream for stream in streams if stream.home != dark and set(graph[stream.home]) != {dark}]
+        await asyncio.gather(darkness, *(change(stream, 600 + trial, stage.now()) for stream in connected))
+    await stage.expect_active(streams, after_s=15)
+
+
+# A busy home
+
+_DISHES = [link(ends, 1000) for n in range(5) for ends in pairwise(["gateway", *(f"v{n}-{hop}" for hop in range(4))])]
+
+
+@on(mesh(*_DISHES))
+async def crowd_at_a_gateway(stage: Stage) -> None:
+    """It takes 400 starts in 10 s, and no sender stalls."""
+
+    async def watch(n: int) -> None:
+        await asyncio.sleep(n / 40)
+        stream = await stage.admit(f"s{n}", "gateway", f"v{n % 5}-{stage.rng.randrange(1, 4)}", NEWS)
+        await stage.expect_active([stream], after_s=1, for_s=30)
+
+    await asyncio.gather(*map(watch, range(400)))
+
+
+@on(mesh(link("ab", 1000)), watched=False, unjudged=(air.squeezed,))
+async def busy_home_pauses(stage: Stage) -> None:
+    """It has 3,500 streams, which take 7% of the air. Looking for one that was squeezed in would take minutes."""
+
+    async def start_some(first: int) -> list[Stream]:
+        return [await stage.admit(f"s{n}", "a", "b", [(10, 50.0), (20, 60.0)]) for n in range(first, first + 35)]
+
+    streams = [stream for some in await asyncio.gather(*map(start_some, range(0, 3500, 35))) for stream in some]
+    await stage.expect_active(streams, after_s=5)
+    await stage.saboteur.pause(1.5, 1.5, "a")
+    await stage.expect_active(streams, after_s=RESUME_S, for_s=5)
+    await stage.clients.look("a", "list")
+
+
+# Edges
+
+
+@on(mesh(link("ab")), watched=False)
+async def hostile_requests(stage: Stage) -> None:
+    await strangers.ask_for_a_port_too_high(stage)
+    await strangers.flood_with_expect_headers(stage)
+
+
+@on(mesh(*chain("abcdefgh"), hop_delay_ms=500), unjudged=(*timely.PROMISES, *air.PROMISES))
+async def half_a_second_a_hop(stage: Stage) -> None:
+    """No promise about time holds here, but a start over seven hops is admitted, and runs."""
+    await asyncio.sleep(5)
+    streams = await asyncio.gather(stage.admit("out", "a", "h", NEWS), stage.admit("back", "h", "a", NEWS))
+    await stage.expect_active(streams, after_s=1, for_s=20)
+
+
+@on(mesh(*chain("abcdefghi"), hop_delay_ms=180, jitter_ms=0, loss=0))
+async def fade_on_the_eighth_hop(stage: Stage) -> None:
+    """With no pause, the sender slows within 2 s. A relay that pauses with the news adds no more than its pause."""
+    stream = await stage.admit("far", "a", "i", NEWS)
+    for relay, after_s in [(None, 0), ("h", 0.1), ("h", 0.08), ("g", 0), ("g", 0.3), ("d", 0.8), ("b", 1.1)]:
+        await stage.expect_active([stream], after_s=20, for_s=stage.rng.uniform(0.5, 1), least_kbps=2000)
+        async with stage.saboteur.faded("h", "i", 0.05):
+            faded_at = stage.now() + 0.1
+            if relay:
+                await asyncio.sleep(0.1 + after_s)
+                await stage.saboteur.pause(1, 1, relay)
+            # Measuring takes 0.1 s, and the way home 7 times 0.18 s. Real timers get 0.1 s.
+            await asyncio.sleep(faded_at + (0.1 + 1.26 + 1 + 0.1 if relay else 2) - stage.now())
+            with stage.expecting([stream], "active", "stalled", most_kbps=1000):
+                await asyncio.sleep(2)

@@ -1,0 +1,57 @@
+"""Runs that are drawn at random: households and faults, and then three calms."""
+
+import asyncio
+import random
+from functools import partial
+
+from .stage import Run, Stage
+from .valley import draw_valley
+
+LOST_DISKS = ("empty-disk", "old-disk", "damaged-disk", "power-cut-empty-disk", "crash-loop", "failing-disk")
+UNWRITABLE = ("restart-unwritable", "unsaved", "unsaved-crash", "unsaved-empty-disk", "unsaved-old-disk")
+IN_A_ROW = ("two-in-a-row", "three-in-a-row", "frozen-home")
+BAD_AIR = ("dips", "deep-fade", "fade", "storm", "link-down")
+
+
+def drawn(
+    name: str,
+    relays: int = 24,
+    households: int = 100,
+    faults: tuple[str, ...] = (),
+    *,
+    reroutes: bool = False,
+    wobble: float = 0,
+    seconds: float = 220,
+    calm_s: float = 48,
+) -> Run:
+    """The calms are the mesh as the faults left it, after a power cut, and with lasting harm."""
+
+    async def play(stage: Stage) -> None:
+        saboteur, clients = stage.saboteur, stage.clients
+        for n in range(households):
+            stage.meanwhile(clients.household(f"h{n}", random.Random(stage.rng.random())))
+        clients.busy.set()
+        await asyncio.sleep(10)
+        await saboteur.run(list(faults or saboteur.repertoire()), until=seconds)
+        clients.busy.clear()
+        await stage.calm(calm_s)
+        await saboteur.revive()
+        await saboteur.crash(stage.valley.relays, down_s=1)
+        await stage.calm(max(12, calm_s))
+        if calm_s:
+            async with saboteur.lasting_harm():
+                await stage.calm(calm_s)
+
+    return Run(name, partial(draw_valley, size=relays, reroutes=reroutes, wobble=wobble), play)
+
+
+RUNS = (
+    drawn("any-fault"),
+    drawn("any-fault-wobbling", wobble=0.008),
+    drawn("any-fault-rerouted", reroutes=True),
+    drawn("bad-air", faults=BAD_AIR, wobble=0.008),
+    drawn("crashes-in-a-row", faults=IN_A_ROW),
+    drawn("lost-disks", 8, 60, LOST_DISKS),
+    drawn("unwritable", 8, 80, UNWRITABLE),
+    drawn("unwritable-rerouted", faults=(*UNWRITABLE, "frozen-home", "link-down", "partition"), reroutes=True),
+)

@@ -1,0 +1,122 @@
+"""A running mesh with its clients and its saboteur, on which a run is played."""
+
+import asyncio
+import random
+import time
+from collections.abc import Awaitable, Callable, Coroutine, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+from .clients import Clients
+from .faults import Saboteur
+from .mesh import Mesh, up
+from .record import Case, Clock, Expectation, Fault, Record, Stream
+from .valley import Valley
+
+Ladder = list[tuple[int, float]]
+LONGEST_PLAY_S = 440
+
+
+class Stage:
+    def __init__(self, mesh: Mesh, clients: Clients, tasks: asyncio.TaskGroup, rng: random.Random) -> None:
+        self.mesh, self.clients, self.rng = mesh, clients, rng
+        self.record, self.now = clients.record, clients.clock
+        self.valley = self.record.valley
+        self.saboteur = Saboteur(mesh, clients, rng)
+        self.senders_show_versions = False
+        """Those that do not are no help to a home that has lost its disk."""
+        self._tasks = tasks
+        self._background: list[asyncio.Task] = []
+
+    def meanwhile(self, work: Coroutine) -> None:
+        self._background.append(self._tasks.create_task(work))
+
+    def close(self) -> None:
+        for task in self._background:
+            task.cancel()
+        self.record.close(self.now())
+        self.record.tracebacks = self.mesh.tracebacks()
+
+    async def start(self, name: str, home: str, to: str, ladder: Ladder, priority: int = 0) -> Stream | None:
+        """Starts a stream, and follows it if it is admitted."""
+        stream = self.record.streams[name] = Stream(name, home, to, ladder, priority, 1, time.time())
+        if (await self.clients.ask_patiently(stream, "start", stream.terms)).result != "ok":
+            return None
+        self.meanwhile(self.clients.follow(stream, shares_a_socket=True, shows_version=self.senders_show_versions))
+        return stream
+
+    async def admit(self, name: str, home: str, to: str, ladder: Ladder, priority: int = 0) -> Stream:
+        """Starts a stream that fits."""
+        stream = await self.start(name, home, to, ladder, priority)
+        self.observe(stream is not None, f"{name} was refused")
+        return self.record.streams[name]
+
+    async def cap(self, stream: Stream, kbps: int) -> None:
+        await self.clients.ask_patiently(stream, "cap", {"kbps": kbps})
+
+    async def stop(self, stream: Stream) -> None:
+        await self.clients.ask_patiently(stream, "stop")
+
+    async def calm(self, seconds: float) -> None:
+        began = self.now()
+        await asyncio.sleep(seconds)
+        self.record.calms.append((began, self.now()))
+
+    def observe(self, kept: bool, what: str) -> None:
+        self.record.observations.append(Case(self.now(), kept, what))
+
+    @contextmanager
+    def expecting(self, streams: list[Stream], *states: str, **rates: float) -> Iterator[None]:
+        """These streams must be in those states for as long as the block lasts."""
+        since = self.now()
+        yield
+        self.record.expectations += [Expectation(each.name, since, self.now(), states, **rates) for each in streams]
+
+    async def expect_active(self, streams: list[Stream], after_s: float, for_s: float = 2, **rates: float) -> None:
+        await asyncio.sleep(after_s)
+        with self.expecting(streams, "active", **rates):
+            await asyncio.sleep(for_s)
+
+
+@dataclass(frozen=True)
+class Run:
+    name: str
+    draw_valley: Callable[[random.Random], Valley]
+    play: Callable[[Stage], Awaitable[None]]
+    unjudged: tuple[Callable, ...] = ()
+    """Checks that do not apply."""
+    watched: bool = True
+    """Whether every relay's listing and status are read each second."""
+
+
+async def perform(run: Run, seed: int, folder: Path, first_port: int) -> Record:
+    rng = random.Random(f"{run.name} {seed}")
+    record = Record(run.draw_valley(rng))
+    for link in record.valley.links:
+        if link.found_at:
+            record.faults.append(Fault("fade", [link.a, link.b], -60, link.found_at, factor=0))
+    async with up(record.valley.scenario(seed), folder, first_port) as mesh, asyncio.TaskGroup() as tasks:
+        clients = Clients(record, mesh.ports, Clock(await mesh.now()))
+        stage = Stage(mesh, clients, tasks, rng)
+        stage.meanwhile(_note_lags(record, clients.clock))
+        for relay in record.valley.relays:
+            stage.meanwhile(clients.subscriptions[relay].run())
+            if run.watched:
+                stage.meanwhile(clients.watch(relay))
+        try:
+            async with asyncio.timeout(LONGEST_PLAY_S):
+                await run.play(stage)
+        except TimeoutError:
+            stage.observe(False, "the run waited in vain for an answer")
+        stage.close()
+    return record
+
+
+async def _note_lags(record: Record, clock: Clock) -> None:
+    """A record that was written late proves little about time."""
+    while True:
+        before = clock()
+        await asyncio.sleep(0.05)
+        if (lag := clock() - before - 0.05) > 0.1:
+            record.lags.append((before, lag))
