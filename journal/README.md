@@ -1,0 +1,82 @@
+# The journal
+
+One entry for each design decision: what the problem was, what was tried, the numbers, and the wrong guesses. An entry is not rewritten when the code moves on, so
+older ones use older names, and their figures are of the commits that they name. [experiments/](experiments/README.md) has the designs that lost.
+
+## Sharing the air
+
+| entry | question | answer | status |
+| --- | --- | --- | --- |
+| [the-price-law](the-price-law.md) | How does a price find its level under delay? | A multiplicative step on the marginal layer's worth, at a gain of 0.15. | current |
+| [a-planner-and-a-grace](a-planner-and-a-grace.md) | Which changes of layer are worth making in fading air? | Those that pay for a switch and a soft barrier; and slight overloads get a grace. | current |
+| [closing-in-on-the-optimum](closing-in-on-the-optimum.md) | Where does the evening's picture go? | Mostly to unused air. | its bound was beaten by the planner |
+| [who-may-push-whom](who-may-push-whom.md) | When may a new layer push out a held one? | When it uses this group's air better. | replaced by the planner |
+| [raising-from-hop-to-hop](raising-from-hop-to-hop.md) | Must a raise go by way of the home? | No: limits travel both ways. | current |
+| [coming-back-together](coming-back-together.md) | What happens to prices while streams are stalled? | They lie dormant. | current |
+| [calms](calms.md) | How does a calm reach the last 5%? | By trades. | replaced by deals |
+| [deals](deals.md) | The same. | Every home runs one search on the same claims. | current, but for its search |
+| [deals-that-survive-a-wobble](deals-that-survive-a-wobble.md) | What if a calm's capacities wobble? | Guards publish a firm capacity; and one search replaces three. | current |
+| [rivals](rivals.md) | What do prices with holds buy over simpler allocators? | See its table. | figures of an old commit |
+
+## Safety
+
+| entry | question | answer | status |
+| --- | --- | --- | --- |
+| [a-core-to-read](a-core-to-read.md) | How can a stranger change the core safely? | A pure kernel, policy behind two seams, and explicit life cycles. | current |
+| [checking-the-kernel](checking-the-kernel.md) | How do we know that the kernel is right? | An explorer of the real functions, and mutants. | current |
+| [the-hold-protocol](the-hold-protocol.md) | How do two guards not take the same air? | Budgets that are written, and then read. | current |
+| [reading-idle-neighbours](reading-idle-neighbours.md) | May a read skip idle neighbours? | No. | current |
+| [conflicts-that-change-hands](conflicts-that-change-hands.md) | What if hearing flickers? | Hold it down, and wait for the lost neighbour. | current |
+| [one-author-for-a-capacity](one-author-for-a-capacity.md) | Whose figure counts on a lopsided link? | Its guard's. | current |
+| [finding-groups](finding-groups.md) | How does a guard learn its cliques? | From both ends' boards. | current |
+| [preemption-is-a-state](preemption-is-a-state.md) | Who runs when base layers do not fit? | Those that fit in rank order; the others wait, and nothing is saved. | current |
+| [seats](seats.md) | Who keeps a stalled stream's place? | Its flows, as orphans beyond the break. | current |
+| [starts-in-a-queue](starts-in-a-queue.md) | How do competing starts take turns? | In one order, and taking no room while they wait. | current, but for unsaved starts |
+| [evicting-nobody-for-a-start](evicting-nobody-for-a-start.md) | May a start that is then refused evict a stream? | Pledges made it rare. | replaced: preemption is a state |
+| [verdicts-that-come-late](verdicts-that-come-late.md) | What of a preemption that is saved too late? | A reprieve. | replaced: preemption is a state |
+| [protocol-review](protocol-review.md) | What did a second reader of the first core find? | See its list. | history |
+
+## Faults and disks
+
+| entry | question | answer | status |
+| --- | --- | --- | --- |
+| [doubts-ahead-of-a-break](doubts-ahead-of-a-break.md) | What if a relay dies with the news of a break? | A doubt has gone ahead. | current |
+| [faults-in-a-row](faults-in-a-row.md) | Can any design cover every sequence of faults? | No. A pulse would cover more, and costs too much. | current |
+| [witnesses](witnesses.md) | How does an `ok` outlive a disk? | Copies on neighbours, and a fence. | partly replaced by the next |
+| [dead-witnesses](dead-witnesses.md) | How does a home go on without them? | Majority writes, a wait for rollbacks, and senders who vouch. | current |
+| [a-disk-that-cannot-be-written](a-disk-that-cannot-be-written.md) | Should a relay run on a full disk? | Yes, and say so. | current |
+
+## Control traffic and cost
+
+| entry | question | answer | status |
+| --- | --- | --- | --- |
+| [what-control-traffic-costs](what-control-traffic-costs.md) | Where do the bytes go? | See its tables. | figures of an old commit |
+| [cost-as-the-valley-grows](cost-as-the-valley-grows.md) | Does a relay's cost grow with the mesh? | No. | figures of an old commit |
+| [an-hour-of-churn](an-hour-of-churn.md) | Does a relay's memory grow? | No. | figures of an old commit |
+| [finding-neighbours-without-a-counter](finding-neighbours-without-a-counter.md) | How does a radio find neighbours safely? | Beacons with a challenge. | current |
+
+## Senders and viewers
+
+| entry | question | answer | status |
+| --- | --- | --- | --- |
+| [following-grants-over-http](following-grants-over-http.md) | How does a grant reach its sender in time? | On a connection that stays open, with signs of life. | current |
+| [enforcing-grants-with-tc](enforcing-grants-with-tc.md) | How is a grant enforced on marked UDP? | With `tc`. | partly replaced |
+| [steering-real-players](steering-real-players.md) | How does a stock player follow a grant? | By the pace of its segments. | current |
+| [serving-any-player](serving-any-player.md) | How do seven players survive fades and outages? | See its table. | current |
+| [one-copy-of-a-channel](one-copy-of-a-channel.md) | How does a village watch one live channel? | From an origin of its own. | current |
+
+## The lab, and what it measured
+
+| entry | question | answer | status |
+| --- | --- | --- | --- |
+| [the-rooftops-paths-in-the-lab](the-rooftops-paths-in-the-lab.md) | What did the lab hide? | Addresses, lopsided links, and the time that computing takes. | current |
+| [an-audit-with-no-ticks](an-audit-with-no-ticks.md) | How is "at no instant" checked? | On step functions, exactly. | current |
+| [one-record-on-any-number-of-cores](one-record-on-any-number-of-cores.md) | How is a simulation both quick and repeatable? | Lock step, one hop delay at a time. | current |
+| [air-without-a-central-process](air-without-a-central-process.md) | Who delays the emulator's datagrams? | Their receivers. | current |
+| [keeping-time-with-a-thousand-processes](keeping-time-with-a-thousand-processes.md) | How does the launcher stay on time? | See its list. | current |
+| [the-live-map](the-live-map.md) | How does a page show 1,000 relays? | See its list. | current |
+| [what-chaos-found](what-chaos-found.md) | What did faults at the worst moments find? | See its list. | history |
+| [a-second-reading](a-second-reading.md) | What did a reader of the daemon and the client find? | See its list. | history |
+| [independent-check](independent-check.md) | Do the promises hold for a real client? | See its rounds. | current |
+| [sixteen-machines](sixteen-machines.md) | Does it hold on real machines? | It did, with a power cut and a partition. | figures of an old commit |
+| [results](results.md) | How does it score on the reference valleys? | See its tables. | current |
