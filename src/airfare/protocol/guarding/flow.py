@@ -134,12 +134,17 @@ class Flow:
     # What it tells others.
 
     def state(self, link: int, slot: int, serial: int) -> FlowState:
-        """For rival guards. A stream that is shut out does not bid."""
+        """For rival guards. A stream that is shut out does not bid.
+
+        A hold contends even before it is confirmed, since the hops beyond may confirm it at any moment.
+        """
         wish, obstacle, asked = self.wish, self.obstacle, self.asked
         returning = asked > 0 and wish.standing is not Standing.APPLYING and self.below.offer is not None
-        contends = not obstacle.silences and (returning or self.hop.promised > 0)
+        contends = not obstacle.silences and (returning or self.hop.hold > 0)
         if obstacle:
-            return FlowState(link, slot, serial, wish.standing, contends, self.hop.kept)
+            may_be_admitted = obstacle.silences and self.hop.promised > 0  # by a confirmation that was on its way
+            standing = max(wish.standing, Standing.ORPHANED) if may_be_admitted else wish.standing
+            return FlowState(link, slot, serial, standing, contends, self.hop.kept)
         demand = self.hop.kept, asked, wish.want, wish.bid, self.limit.group, wish.dealt
         return FlowState(link, slot, serial, wish.standing, contends, *demand)
 

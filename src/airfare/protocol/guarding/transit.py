@@ -5,7 +5,7 @@
 | `FOLLOWED` | the hop upstream closes it                          | gone                                         |
 |            | the hop upstream restarts, or has long been silent  | `ORPHANED` if it may be admitted, else gone  |
 | `ORPHANED` | its stream comes through this relay again           | gone                                         |
-|            | its stream has not run for `SEAT_S`                 | gone                                         |
+|            | it has been cut off from its home for `SEAT_S`      | gone                                         |
 
 An orphan holds no air. It keeps its stream's seat beyond a break, so that no start can take what the stream will need
 when it comes back.
@@ -35,7 +35,7 @@ from airfare.protocol.transport.message import Topic
 from airfare.protocol.transport.peer import Peer
 from airfare.protocol.transport.peers import Peers
 from airfare.protocol.transport.slots import Slots
-from airfare.protocol.wire import Ask, Forecast, Kind, Offer, Open, Outlook, Route, Standing, Wish, link_of
+from airfare.protocol.wire import Ask, Forecast, Kind, Obstacle, Offer, Open, Outlook, Route, Standing, Wish, link_of
 from airfare.protocol.worklist import Worklist
 
 Upstream: TypeAlias = Callable[[Offer | Route | Forecast, Urgency], None]
@@ -76,6 +76,7 @@ class Wiring:
     upstream: Upstream
     egress: Egress | None  # None if it has arrived, or has nowhere to go
     told: Told
+    cut_off_at: float = math.inf  # from its home, by a break anywhere upstream
 
 
 class Transit:
@@ -90,7 +91,6 @@ class Transit:
         self._from: dict[Peer, dict[int, Flow]] = {}  # by the upstream hop's slot
         self._to: dict[Peer, dict[int, Flow]] = {}  # by ours
         self._slots: dict[Peer, Slots] = {}
-        self._lost_at: dict[Peer, float] = {}  # of neighbours that are not alive
         self._orphans: dict[tuple[str, str], list[Flow]] = {}  # by stream
 
     def open(self, opened: Open, ask: Ask, upstream: Upstream, source: Peer | None = None) -> Flow:
@@ -129,7 +129,11 @@ class Transit:
         """Steps a flow, and tells everyone whatever has changed. `interrupted` is for a break that is over already."""
         wiring, hold = self._flows[flow], flow.hop.hold
         flow.next_hop_is_late = wiring.egress is not None and wiring.egress.link.peer.late
-        flow.step(broken=interrupted or not self._is_whole(flow, wiring))
+        joined_above = wiring.phase is Phase.FOLLOWED and (wiring.source is None or wiring.source.alive)
+        joined_below = wiring.egress.link.budget.works if wiring.egress else flow.arrived
+        cut_off = not joined_above or flow.ask.obstacle is Obstacle.BROKEN
+        wiring.cut_off_at = min(wiring.cut_off_at, self.peers.clock.now) if cut_off else math.inf
+        flow.step(broken=interrupted or not (joined_above and joined_below))
         self._tell_upstream(flow, wiring)
         self._tell_thinning(flow)
         if egress := wiring.egress:
@@ -162,10 +166,6 @@ class Transit:
 
     def on_reach(self, peer: Peer) -> None:
         """A neighbour, or the link to it, has come or gone."""
-        if peer.alive:
-            self._lost_at.pop(peer, None)
-        else:
-            self._lost_at.setdefault(peer, self.peers.clock.now)
         self._stale.add([*self._to.get(peer, {}).values(), *self._from.get(peer, {}).values()])
         if peer.forgotten:
             self._orphan_all(peer)
@@ -223,7 +223,7 @@ class Transit:
             if admitted:
                 self._keep_seat_behind(flow, peer)
             if admitted or flow.hop.promised:  # a start that we confirmed may have been admitted just before the break
-                self._orphan(flow, peer)
+                self._orphan(flow)
             else:
                 self.close(flow)
 
@@ -236,17 +236,18 @@ class Transit:
         same_airtime = back.kbps / forth.capacity if forth and forth.capacity else 1
         terms = replace(flow.terms, rates=(min(math.ceil(flow.terms.rates[0] * same_airtime), MAX_KBPS),), slopes=())
         seat = Flow(self.peers.name, peer.name, replace(flow.opened, terms=terms), _seat_only(0))
-        self._flows[seat] = Wiring(Phase.ORPHANED, None, _nobody, self._lay(seat, goes_on=False), Told())
-        self._orphan(seat, peer)
+        egress = self._lay(seat, goes_on=False)
+        self._flows[seat] = Wiring(Phase.ORPHANED, None, _nobody, egress, Told(), self._flows[flow].cut_off_at)
+        self._orphan(seat)
 
-    def _orphan(self, flow: Flow, peer: Peer) -> None:
+    def _orphan(self, flow: Flow) -> None:
         """Its sender is silent by now, which is as good as an answer to our latest report."""
         wiring, clock = self._flows[flow], self.peers.clock
         wiring.phase, wiring.source, wiring.upstream = Phase.ORPHANED, None, _nobody
         self.update(flow)
         self.ask(flow, _seat_only(flow.hop.report.version))
         self._orphans.setdefault(flow.terms.stream, []).append(flow)
-        stalled_by = self._lost_at.get(peer, clock.now) + len(flow.opened.path) * self.peers.hop_s
+        stalled_by = wiring.cut_off_at + len(flow.opened.path) * self.peers.hop_s
         Alarm(clock, lambda: self._expire(flow)).by(stalled_by + SEAT_S)
 
     def _expire(self, flow: Flow) -> None:
@@ -281,10 +282,6 @@ class Transit:
             return True
         peer = self.peers.by_name.get(flow.next_hop or "")
         return bool(peer and peer.link and not (egress and egress.guard.linkstate.channel == peer.link.channel))
-
-    def _is_whole(self, flow: Flow, wiring: Wiring) -> bool:
-        before = wiring.phase is Phase.FOLLOWED and (wiring.source is None or wiring.source.alive)
-        return before and (wiring.egress.link.budget.works if wiring.egress else flow.arrived)
 
     # Telling
 

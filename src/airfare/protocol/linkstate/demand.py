@@ -1,6 +1,5 @@
 """The streams on the links around a guard, kept up to date from what those links' guards announce."""
 
-from collections import Counter
 from dataclasses import dataclass, field
 from operator import attrgetter
 from typing import TypeAlias
@@ -71,14 +70,13 @@ class Totals:
     """The sums over one link's flows, in kbps."""
 
     seats: float = 0  # base layers of admitted streams, whether they run or not
-    firm_seats: float = 0  # without the orphans
     base: float = 0  # base layers of admitted streams that are live
     kept: float = 0
     asked: float = 0
     wanted: float = 0
     applying: float = 0  # base layers of starts
     starting: float = 0  # of those that are live
-    _seated: Counter[tuple[str, str]] = field(default_factory=Counter)  # flows, by stream
+    _seated: dict[tuple[str, str], list[float]] = field(default_factory=dict)  # the base layers of each stream's flows
 
     def count(self, terms: Terms, state: FlowState, sign: int) -> None:
         self.kept += sign * terms.kbps(state.kept)
@@ -90,16 +88,19 @@ class Totals:
             self.starting += base if state.live else 0
             return
         self.base += base if state.live else 0
-        self.firm_seats += base if state.standing >= Standing.NEW else 0
-        self._count_seat(terms.stream, base, sign)
+        self._count_seat(terms.stream, terms.rates[0], sign)
 
     def _count_seat(self, stream: tuple[str, str], kbps: float, sign: int) -> None:
         """A stream has one seat on a link, even while the flow of an old path lingers beside that of a new one."""
-        before = self._seated.pop(stream, 0)
-        if after := before + sign:
-            self._seated[stream] = after
-        if not (before and after):
-            self.seats += kbps
+        bases = self._seated.pop(stream, [])
+        before = max(bases) if bases else 0
+        if sign > 0:
+            bases.append(kbps)
+        else:
+            bases.remove(kbps)
+        if bases:
+            self._seated[stream] = bases
+        self.seats += (max(bases) if bases else 0) - before
 
 
 @dataclass(eq=False, slots=True)

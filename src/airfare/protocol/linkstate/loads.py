@@ -7,7 +7,7 @@ from typing import NamedTuple
 from airfare.protocol.constants import LIMIT
 from airfare.protocol.linkstate.demand import Bidder, BusyLink, Costs
 from airfare.protocol.linkstate.groups import Members, digest
-from airfare.protocol.wire import FlowState
+from airfare.protocol.wire import FlowState, Standing
 
 _measured = attrgetter("capacity")
 
@@ -58,7 +58,14 @@ class Group:
         return sum([(link.budget or 0) / link.capacity for link in self.links])
 
     def firm_seats(self) -> float:
-        return sum([link.totals.firm_seats / link.capacity for link in self.links])
+        """The load of the seats without those of orphans. A stream has one on a link, whatever its number of flows."""
+        seats = {
+            (link, bidder.terms.stream): bidder.terms.rates[0] / link.capacity
+            for link in self.links
+            for bidder, state in link.flows.values()
+            if state.standing >= Standing.NEW
+        }
+        return sum(seats.values())
 
     def flows(self) -> Iterator[tuple[Bidder, FlowState, float]]:
         """Each stream on each link, with the airtime of a kbps there."""

@@ -116,7 +116,7 @@ class Standing(IntEnum):
     """How firm a stream's claim to its base layer is. All but the first give it a seat."""
 
     APPLYING = 0  # a start, or a new path for a stream that still runs on its old one
-    ORPHANED = 1  # its home is out of reach, so it may have been stopped since
+    ORPHANED = 1  # its home may have stopped it, or admitted it, and has yet to be heard
     NEW = 2  # only just admitted, so some guard may not have heard yet of whatever made room for it
     SETTLED = 3
 

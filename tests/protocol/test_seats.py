@@ -1,0 +1,59 @@
+"""A seat counts once, and for no longer than it is owed."""
+
+from itertools import pairwise
+
+import pytest
+
+from airfare.lab.scenario import Control, Crash, Restart, Stop
+from airfare.model.stream import Result
+from airfare.protocol.linkstate.demand import Demand
+from airfare.protocol.linkstate.loads import Group
+from airfare.protocol.wire import Capacity, FlowSpec, FlowState, Kind, Standing, Terms
+from tests.protocol.meshes import kept_promises, link, mesh, replies, start
+
+
+def test_a_second_break_does_not_renew_the_seat_of_an_orphan():
+    """The stop never crosses the first break. Then the relay that keeps the orphan restarts."""
+    links = [link("ab", ((0, 40), (10, 0))), link("bc", channel=2), link("cd", 0.8, channel=3), link("aw", channel=4)]
+    events = start(0, "ad", "old"), Stop(10.1, "old"), Crash(20, "b"), Restart(28, "b"), start(25.5, "dc")
+    _, lines = kept_promises(mesh(links, *events, duration_s=35))
+    (*_, last) = replies(lines)
+    assert (last.result, last.t < 28) == (Result.OK, True)
+
+
+def seated(*bases):
+    """A link with a flow of one stream for each base layer."""
+    demand = Demand()
+    facts = [Capacity(1, 2000)]
+    for slot, kbps in enumerate(bases):
+        terms = Terms("a", "s", "b", None, 0, 0.0, (kbps,), (), lease=slot)
+        facts += FlowSpec(1, slot, slot, terms), FlowState(1, slot, slot, Standing.SETTLED, False, 0)
+    for fact in facts:
+        demand.file(fact.key, fact, 0)
+    demand.settle()
+    return demand, Group((1,), [demand.links[1]])
+
+
+def test_a_stream_has_one_firm_seat_while_the_flow_of_its_old_path_lingers():
+    _, group = seated(500, 500)
+    assert group.firm_seats() == 0.25
+
+
+@pytest.mark.parametrize("slots", [(0, 1), (1, 0)])
+def test_flows_of_one_stream_with_different_base_layers_leave_no_seat_behind(slots):
+    """The seat that is kept on the link back is scaled, and the stream itself may then be routed over that link."""
+    demand, group = seated(1000, 500)
+    for slot in slots:
+        demand.file((Kind.FLOW_STATE, 1, slot), None, 0)
+        demand.settle()
+    group.weigh()
+    assert group.load.seats == 0
+
+
+@pytest.mark.parametrize("fade_at", [11.0, 11.2, 11.3, 11.5])
+def test_a_fade_that_catches_two_held_starts_neither_overloads_nor_squeezes(fade_at):
+    """One is at its home's own link. The other must give way eight hops from its home, which is about to admit it."""
+    links = [link(ends, channel=n) for n, ends in enumerate(pairwise("abcdefgh"))]
+    links.append(link("hi", ((0, 12), (fade_at, 0.8)), channel=9))
+    events = start(9, "ai", "low"), start(9.9, "ia", "high", priority=1)
+    kept_promises(mesh(links, *events, control=Control(175, 5), duration_s=20))
