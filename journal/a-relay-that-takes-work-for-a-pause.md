@@ -18,4 +18,6 @@ the head includes news that is due.
 
 **Not chosen:** having the daemon report how long a step took, and excusing that. The neighbours would still have given up, and the relay would not know.
 
-**What is left.** One plan is still one step: 0.7 s in that test. A processor on which a single plan takes over 1.05 s would still loop.
+**What is left.** One plan is still one step, and so is the news that a neighbour has come or gone. With 3,500 streams a server's core recovers, and one three times slower does
+not. We tried spreading that news over steps too. The relay then got as far as the plan that grants every stream at once, which took 2.0 s, and started afresh again. So that change
+is not in. The cure is to apply a plan in slices.
