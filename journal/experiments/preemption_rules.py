@@ -30,7 +30,7 @@ def prefix():
     def runs(ranked):
         load, verdicts = 0.0, []
         for paths in ranked:
-            verdicts += [load + base.airtime <= (LIMIT if base.held else RESUME_LIMIT) for base in paths]
+            verdicts += [load + base.airtime <= (RESUME_LIMIT if base.preempted else LIMIT) for base in paths]
             load += max(base.contending for base in paths)
         return verdicts
 

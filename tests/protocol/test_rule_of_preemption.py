@@ -101,3 +101,17 @@ def test_a_stream_climbs_again_after_a_short_stall(down_s):
     links = [link("ab"), link("bc", ((0, 40), (10, 0.3), (10 + down_s, 40)), channel=2)]
     simulation, _ = kept_promises(mesh(links, start(0, "ac", ladder="news"), duration_s=25))
     assert simulation.grant("s").kbps == 4000
+
+
+def test_a_stream_that_only_just_fits_comes_back_from_a_stall():
+    """It loads its link to 0.949. The margin against flapping is only for a stream that has been preempted."""
+    links = [link("ab", ((0, 10), (5, 0.527))), link("bc", ((0, 10), (15, 0), (18, 10)), channel=2)]
+    _, lines = kept_promises(mesh(links, start(0, "ac"), duration_s=30))
+    assert states(lines, "s") == [ACTIVE, State.STALLED, ACTIVE]
+
+
+def test_a_stream_that_was_preempted_waits_for_a_margin():
+    mbps = (0, 10), (5, 0.52), (10, 0.527), (20, 0.529)
+    _, lines = kept_promises(mesh([link("ab", mbps)], start(0, "ab"), duration_s=25))
+    assert states(lines, "s") == [ACTIVE, PREEMPTED, ACTIVE]
+    assert rates(lines, "s")[-1].t > 20

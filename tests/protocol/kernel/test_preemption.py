@@ -27,7 +27,7 @@ def by_the_rule(streams):
 
 def verdicts_of(group, streams, contends):
     inside = [rank for rank, stream in enumerate(streams) if group in stream]
-    bases = [Base(streams[rank][group], streams[rank][group] * contends[rank], contends[rank]) for rank in inside]
+    bases = [Base(streams[rank][group], streams[rank][group] * contends[rank], not contends[rank]) for rank in inside]
     return dict(zip(inside, runs([base] for base in bases), strict=True))
 
 
@@ -60,11 +60,16 @@ def test_groups_reach_it_from_anywhere_in_any_order_on_stale_news():
 
 
 def test_a_stream_runs_up_to_the_limit_but_comes_back_only_with_a_margin():
-    assert runs([[Base(LIMIT, LIMIT, held=True)]]) == [True]
-    assert runs([[Base(LIMIT, LIMIT, held=False)]]) == [False]
-    assert runs([[Base(RESUME_LIMIT, RESUME_LIMIT, held=False)]]) == [True]
+    assert runs([[Base(LIMIT, LIMIT, preempted=False)]]) == [True]
+    assert runs([[Base(LIMIT, LIMIT, preempted=True)]]) == [False]
+    assert runs([[Base(RESUME_LIMIT, RESUME_LIMIT, preempted=True)]]) == [True]
 
 
 def test_the_paths_of_one_stream_are_judged_alone_and_the_larger_counts_against_those_below():
-    moving = [Base(0.6, 0.6, held=True), Base(0.5, 0.5, held=False)]
-    assert runs([moving, [Base(0.4, 0.4, held=True)], [Base(0.3, 0.3, held=True)]]) == [True, True, False, True]
+    moving = [Base(0.6, 0.6, preempted=False), Base(0.5, 0.5, preempted=True)]
+    assert runs([moving, [Base(0.4, 0.4, preempted=False)], [Base(0.3, 0.3, preempted=False)]]) == [
+        True,
+        True,
+        False,
+        True,
+    ]

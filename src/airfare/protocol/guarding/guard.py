@@ -181,7 +181,7 @@ class Guard:
         for group in self._groups:
             group.weigh()
         places = [(bidder, link, link.places[slot]) for link in links for slot, (bidder, _) in link.facts.flows.items()]
-        own = {bidder: Own(link.id, place.history) for bidder, link, place in places}
+        own = {bidder: _own(link, place) for bidder, link, place in places}
         sending = {bidder: _sending(link, place.flow) for bidder, link, place in places}
         now = self._clock.now
         view = View(now, self._position(), self._groups, own, air_has_worsened=now < self._worsened_at + c.WORSENED_S)
@@ -251,6 +251,10 @@ class Guard:
         load, seats = round(group.load.kept, 4), round(group.load.seats, 4)
         price = float(f"{self._advisor.price_of(group):.4g}")
         return model.Group(self.linkstate.channel, tuple(names), load, price, seats)
+
+
+def _own(link: OwnLink, place: Place) -> Own:
+    return Own(link.id, place.history, preempted=place.flow.obstacle is Obstacle.PREEMPTED)
 
 
 def _sending(link: OwnLink, flow: Flow) -> Sending:

@@ -25,6 +25,7 @@ class Own(NamedTuple):
 
     link: int
     history: History
+    preempted: bool  # by any group on its path
 
 
 class View(NamedTuple):
@@ -114,7 +115,8 @@ def _preempt(view: View, group: Group) -> dict[Bidder, Obstacle]:
         if state.contends and (state.standing is Standing.SETTLED or view.air_has_worsened):
             contending[bidder] += bidder.terms.rates[0] * airtime
     ranked = sorted(airtimes, key=lambda bidder: bidder.rank)
-    bases = {each: preemption.Base(airtimes[each], contending[each], held=each.kept > 0) for each in ranked}
+    preempted = {bidder for bidder, own in view.own.items() if own.preempted}
+    bases = {each: preemption.Base(airtimes[each], contending[each], each in preempted) for each in ranked}
     streams = [[bases[each] for each in paths] for _, paths in groupby(ranked, lambda bidder: bidder.terms.stream)]
     return {each: Obstacle.PREEMPTED for each, runs in zip(ranked, preemption.runs(streams), strict=True) if not runs}
 

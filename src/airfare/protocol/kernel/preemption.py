@@ -17,7 +17,7 @@ class Base(NamedTuple):
 
     airtime: float  # on all of the stream's links in the group
     contending: float  # the part of that on links where it contends
-    held: bool  # it has its air already, so it needs no margin against flapping
+    preempted: bool  # so it comes back only with a margin against flapping
 
 
 def runs(ranked: Iterable[Sequence[Base]]) -> list[bool]:
@@ -28,7 +28,7 @@ def runs(ranked: Iterable[Sequence[Base]]) -> list[bool]:
     """
     load, verdicts = 0.0, []
     for paths in ranked:
-        fitting = [load + base.airtime <= (LIMIT if base.held else RESUME_LIMIT) for base in paths]
+        fitting = [load + base.airtime <= (RESUME_LIMIT if base.preempted else LIMIT) for base in paths]
         load += max([base.contending for base, fits in zip(paths, fitting, strict=True) if fits], default=0)
         verdicts += fitting
     assert load <= LIMIT + 1e-9
