@@ -46,7 +46,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has no tc rules on {{ $labels.interface }}"
-          description: Run `airfare doctor` on it. Another tool may own that interface's queue.
+          description: Run `airfare doctor` on it. Its log says what `tc` or `nft` objected to.
 
       - alert: CapacityUnknown
         expr: airfare_unmeasured_links > 0
@@ -97,6 +97,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is turning viewers away"
           description: If base layers do not fit, the links with the highest prices are the ones to upgrade.
+
+      - alert: NeighbourUnreadable
+        expr: airfare_unreadable > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot decode a relay in earshot, so both may take the same air"
+          description: "`airfare doctor` names it. Upgrade whichever of the two runs the older version."
 
       - alert: WrongKey
         expr: rate(airfare_bad_beacons_total[10m]) > 0.1

@@ -15,7 +15,7 @@ from typing import TypeAlias
 import aiohttp
 import msgspec
 
-from airfare.client.errors import ATTEMPT_S, ClientError, Rejected, Unreachable, pause
+from airfare.client.errors import ATTEMPT_S, RETRY_S, ClientError, Rejected, Unreachable, pause
 from airfare.model.following import Bulletin, Order, SubscriptionId
 from airfare.model.stream import QUIET_S, Grant, Refresh, Result
 
@@ -72,7 +72,7 @@ class Connection:
 
     def __init__(self, connect: Connect, *, after_failure: bool) -> None:
         self.subscriptions: dict[SubscriptionId, Subscription] = {}
-        self.broken = False
+        self.broken_at: float | None = None
         self._ids = itertools.count(1)
         self._unsent: dict[SubscriptionId, Refresh | None] = {}  # None leaves
         self._changed = asyncio.Event()
@@ -163,7 +163,7 @@ class Connection:
             self.subscriptions[id].hold_until(now - doubted_s + QUIET_S)
 
     def _break(self, error: ClientError) -> None:
-        self.broken = True
+        self.broken_at = asyncio.get_running_loop().time()
         for subscription in self.subscriptions.values():
             subscription.end(type(error)(*error.args))  # Each is raised in another task, with its own traceback.
 
@@ -184,7 +184,7 @@ class Feed:
             yield subscription
         finally:
             connection.leave(id)
-            if not connection.subscriptions and not connection.broken:
+            if not connection.subscriptions and connection.broken_at is None:
                 connection.task.cancel()
                 self._connection = None
 
@@ -196,9 +196,10 @@ class Feed:
     def _connected(self) -> Connection:
         """While a home is down, it is tried a few times a second however many senders are waiting for it."""
         last = self._connection
-        if last is not None and not last.broken:
+        if last is not None and last.broken_at is None:
             return last
-        self._connection = Connection(self._connect, after_failure=last is not None)
+        just_failed = bool(last and last.broken_at and asyncio.get_running_loop().time() < last.broken_at + RETRY_S)
+        self._connection = Connection(self._connect, after_failure=just_failed)
         self._tasks.add(self._connection.task)
         self._connection.task.add_done_callback(self._tasks.discard)
         return self._connection

@@ -99,6 +99,9 @@ def _daemon(config: Config) -> Finding:
     if not status.neighbours:
         mend = "Neighbours need the same key and radio.port, and a firewall that lets that UDP port in over IPv6."
         return Finding(Level.FAIL, "relay", "it hears no other relay", mend)
+    if status.unreadable:
+        fact = f"it cannot decode {', '.join(status.unreadable)}, and so cannot see what air they take"
+        return Finding(Level.FAIL, "relay", fact, "Upgrade whichever of the two runs the older version.")
     if not status.ready:
         mend = "Bring the relays around it back up, or wait for abandon_after_s. It carries others' streams."
         return Finding(Level.WARN, "relay", "it is still catching up from its witnesses", mend)

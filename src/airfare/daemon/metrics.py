@@ -43,6 +43,7 @@ class _Metrics(Collector):
         yield GaugeMetricFamily("airfare_granted_kbps", "Sum of its streams' rates", sum(g.kbps for g in grants))
         yield _gauge("streams", "Streams whose home this is", "state", {state: states[state] for state in State})
         yield _gauge("neighbours", "Relays that the radio hears", "state", neighbours)
+        yield GaugeMetricFamily("airfare_unreadable", "Relays in earshot that it cannot decode", len(status.unreadable))
         yield from _delivery_metrics(sessions)
         yield from _link_metrics(status.links)
         for name, meaning in TALLIES.items():

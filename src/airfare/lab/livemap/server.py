@@ -22,7 +22,7 @@ from airfare.lab.livemap.view import view
 from airfare.lab.livemap.watcher import Ends, Watched, Watcher
 from airfare.model.status import Session
 from airfare.model.stream import State
-from airfare.model.words import explanation_words
+from airfare.model.words import delivery_words, explanation_words
 
 PAGE = Path(__file__).with_name("page")
 
@@ -96,7 +96,8 @@ class Server:
             grant, explanation = reply.grant or grant, reply.explanation
         sentences = explanation_words(grant, explanation)
         says_only_the_rate = grant.state is State.ACTIVE and len(sentences) > 1  # The page shows that already.
-        return json_response(sentences[1:] if says_only_the_rate else sentences)
+        reasons = sentences[1:] if says_only_the_rate else sentences
+        return json_response(delivery_words(grant, session.delivered_kbps) + reasons)
 
     async def _stop(self, request: web.Request) -> web.Response:
         stream = await read_body(request, StreamName)

@@ -107,5 +107,5 @@ def _queue(name: str, observe_only: bool) -> Finding:
     ours = any(qdisc.ours for qdisc in found)
     if ours and observe_only:
         fact = "rules from an earlier run are still shaping it"
-        return Finding(Level.WARN, name, fact, f"tc qdisc del dev {name} root")
+        return Finding(Level.WARN, name, fact, f"tc qdisc del dev {name} root; nft delete table inet airfare")
     return Finding(Level.OK, name, "our tc rules are in place" if ours else "no tc rules are in the way")

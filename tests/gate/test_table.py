@@ -1,0 +1,83 @@
+"""The gate's table in a real kernel, on one veth pair."""
+
+import asyncio
+import contextlib
+import socket
+
+import pytest
+
+from airfare.gate.household import Household
+from airfare.gate.settings import Pool
+from airfare.gate.table import VOICE_MARK, Table
+from airfare.lab.packets.namespace import Namespace
+from airfare.radio.linux.enforcer import TcEnforcer
+from airfare.radio.linux.shaping.programs import succeeds
+from airfare.radio.settings import InterfaceSettings, LightSettings, LinuxSettings
+from tests.radio.linux.namespaces import require
+from tests.radio.linux.test_enforcer import PORT, V4, V6, Bench, comes_to_pass, session
+
+pytestmark = pytest.mark.realtime
+
+SETTINGS = LinuxSettings((InterfaceSettings("mesh0"),), light=LightSettings(share=0.1, kbps=800))
+
+
+@pytest.fixture
+def play(monkeypatch):
+    def run(pool, story):
+        async def gated(enforcer):
+            enforcer.resume([])
+            while not await succeeds("nft list table inet airfare"):
+                await asyncio.sleep(0.02)
+            table = Table(["mesh0"], [pool])
+            await table.install()
+            await story(bench, enforcer, table)
+
+        bench.run(gated, TcEnforcer(SETTINGS))
+
+    require()
+    monkeypatch.setattr("airfare.gate.table.LEASE_S", 3600)
+    with contextlib.ExitStack() as stack:
+        bench = Bench(*(stack.enter_context(contextlib.closing(Namespace())) for _ in range(2)), stack)
+        yield run
+
+
+@pytest.mark.parametrize(
+    ("pool", "to", "first"),
+    [
+        (Pool("10.0.0.0/8", 24), V4, "10.0.0.0"),
+        (Pool("fd00::/32", 56), V6, "fd00::"),
+        (Pool("10.0.0.0/8", 32, uploads_to=V4), V4, "10.0.0.1"),
+    ],
+    ids=["ipv4", "ipv6", "uploads"],
+)
+def test_a_household_is_counted_but_not_for_small_packets_or_an_apps_own_stream(play, pool, to, first):
+    async def story(bench, enforcer, table):
+        async def counted():
+            return (await table.read()).get(Household(pool, first), 0)
+
+        enforcer.resume([session(500, to=to)])
+        await comes_to_pass(app := bench.traffic(to), 1)
+        await table.renew_lease()
+        before = await counted()
+        app.send(0)
+        with socket.socket(socket.AF_INET6 if ":" in to else socket.AF_INET, socket.SOCK_DGRAM) as out:
+            for size in 100, 1000:
+                out.sendto(bytes(size), (to, PORT + 1))
+        assert 1000 < await counted() - before < 1100
+
+    play(pool, story)
+
+
+def test_the_light_rate_and_the_voice_mark_last_only_as_long_as_the_lease(play, monkeypatch):
+    async def story(bench, enforcer, table):
+        await table.renew_lease()
+        assert bench.mark_on_arrival(PORT, 0) == VOICE_MARK
+        assert bench.mark_on_arrival(443, VOICE_MARK << 2) == 0
+        download = bench.download()
+        await download.settles_at(SETTINGS.light.kbps)
+        monkeypatch.setattr("airfare.gate.table.LEASE_S", 1)
+        await table.renew_lease()
+        await asyncio.sleep(1.1)
+        assert bench.mark_on_arrival(PORT, 0) == 0
+
+    play(Pool("10.0.0.0/8", 24), story)
