@@ -18,6 +18,10 @@ the head includes news that is due.
 
 **Not chosen:** having the daemon report how long a step took, and excusing that. The neighbours would still have given up, and the relay would not know.
 
-**What is left.** One plan is still one step, and so is the news that a neighbour has come or gone. With 3,500 streams a server's core recovers, and one three times slower does
-not. We tried spreading that news over steps too. The relay then got as far as the plan that grants every stream at once, which took 2.0 s, and started afresh again. So that change
-is not in. The cure is to apply a plan in slices.
+**At full size** that was not enough. With 3,500 streams on a processor three times slower than a server's, the news that a neighbour had come back took one step of 1.4 s, and the plan that
+granted every stream took another of 2.0 s. Work that concerns every stream now goes in slices too (`protocol/worklist.py`). In the simulator all 3,500 are then active again 16 s after the pause.
+
+**Datagrams ahead of requests** looked better still, since the handshake waits 4 s behind the senders' requests. We built it. The neighbour's whole board then came while the requests were
+still being read, and the streams were back 2 s later, not sooner. One queue stays.
+
+**What is left.** The arithmetic of one plan is still one step, 0.5 s in that run. A processor on which it takes over 1.05 s would still loop.
