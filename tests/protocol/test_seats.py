@@ -5,7 +5,8 @@ from itertools import pairwise
 import pytest
 
 from airfare.lab.scenario import Control, Crash, Restart, Stop
-from airfare.model.stream import Result
+from airfare.model.stream import Result, State
+from airfare.protocol.guarding import transit
 from airfare.protocol.linkstate.demand import Demand
 from airfare.protocol.linkstate.loads import Group
 from airfare.protocol.wire import Capacity, FlowSpec, FlowState, Kind, Standing, Terms
@@ -19,6 +20,14 @@ def test_a_second_break_does_not_renew_the_seat_of_an_orphan():
     _, lines = kept_promises(mesh(links, *events, duration_s=35))
     (*_, last) = replies(lines)
     assert (last.result, last.t < 28) == (Result.OK, True)
+
+
+def test_orphans_do_not_keep_their_own_streams_out_of_a_relay_that_is_full(monkeypatch):
+    monkeypatch.setattr(transit, "MAX_FLOWS", 8)
+    starts = [start(n / 10, "ac", f"s{n}") for n in range(8)]
+    scenario = mesh([link("ab"), link("bc", channel=2)], *starts, Crash(5, "a"), Restart(6, "a"), duration_s=18)
+    simulation, _ = kept_promises(scenario)
+    assert {simulation.grant(each.stream).state for each in starts} == {State.ACTIVE}
 
 
 def seated(*bases):

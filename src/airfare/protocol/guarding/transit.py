@@ -23,7 +23,7 @@ from msgspec.structs import replace
 from airfare.model.ladder import MAX_KBPS
 from airfare.model.stream import MAX_HOPS
 from airfare.protocol.clock import Alarm
-from airfare.protocol.constants import MAX_FLOWS, SEAT_S
+from airfare.protocol.constants import FLOWS_PER_STREAM, MAX_FLOWS, SEAT_S
 from airfare.protocol.guarding.flow import Downstream, Flow
 from airfare.protocol.guarding.guard import Guard
 from airfare.protocol.guarding.link import OwnLink
@@ -268,7 +268,8 @@ class Transit:
 
     def _lay(self, flow: Flow, goes_on: bool) -> Egress | None:
         peer = self.peers.by_name.get(flow.next_hop or "")
-        if not (peer and peer.link) or len(self._flows) >= MAX_FLOWS:
+        room = MAX_FLOWS if flow.wish.standing is Standing.APPLYING else FLOWS_PER_STREAM * MAX_FLOWS
+        if not (peer and peer.link) or len(self._flows) >= room:
             return None
         guard = self._guard(peer.link.channel)
         slot, serial = self._slots.setdefault(peer, Slots()).take(), next(self._serials)
