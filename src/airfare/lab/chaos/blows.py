@@ -105,12 +105,17 @@ class Blows:
         back = t + max(0.01, rng.choice([0.3 * rng.random(), near_a_timeout, near_a_timeout, long]))
         return back if back <= self._act_ends else self._repair_at
 
+    def _is_remembered(self, relay: str) -> bool:
+        """Whether it had a neighbour at the founding, or has since left its ledger's manifest with one."""
+        others = (host for host in self._simulation.hosts.values() if host.name != relay)
+        return relay in self._founders or any(f"ledger/{relay}/manifest" in host.disk.saved for host in others)
+
     def _disk(self, relay: str, lose: bool) -> Disk:
         """A relay that nobody remembers keeps its disk. Else it would rightly wait minutes for its witnesses."""
         near = nx.ego_graph(self.near, relay, DISK_LOSS_HOPS)
         if (
             not lose
-            or relay not in self._founders
+            or not self._is_remembered(relay)
             or any(other in near for other in self._lost_disks if other != relay)
         ):
             return "kept"
