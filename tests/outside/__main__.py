@@ -93,6 +93,8 @@ def main(options: argparse.Namespace) -> int:
         for text, tally in pool.imap_unordered(work, jobs):
             print(text, flush=True)
             total.update(tally)
+        pool.close()
+        pool.join()
     print(f"The machine's load was {os.getloadavg()[1]:.0f}, on {os.cpu_count()} cores.")
     print(", ".join(f"{total[key]} {key}" for key in ("runs", "requests", "faults", "lost disks", "breaches")))
     return 1 if total["breaches"] else 0

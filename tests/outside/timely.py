@@ -37,7 +37,7 @@ class Outage:
 
     @property
     def reckoned_s(self) -> float:
-        """What promises.md reckons for this path and these faults."""
+        """What the documented timers add up to, for this path and these faults."""
         return NOTICE_S + HOP_S * (len(self.path) - 1) + sum(map(self._delay_s, self.further))
 
     def _delay_s(self, fault: Fault) -> float:
