@@ -176,3 +176,11 @@ def test_a_mesh_falls_silent_once_its_streams_have_stopped():
     sent = [host.transmitter.sent_bytes for host in simulation.hosts.values()]
     wait(simulation, 100)
     assert [host.transmitter.sent_bytes for host in simulation.hosts.values()] == sent
+
+
+@pytest.mark.parametrize("pause_s", [0, 0.02, 0.05, 0.1, 0.2, 0.4])
+def test_an_explanation_names_the_tightest_hop_however_soon_it_is_asked_again(pause_s):
+    simulation = running([link("ab", 3), link("bc", channel=2), link("cd", channel=3)], start(0, "ad", "s", "news"))
+    for _ in range(4):
+        assert ask(simulation, "a", Explain("s")).explanation.limit.relay == "a"
+        wait(simulation, pause_s)

@@ -240,10 +240,10 @@ class Flow:
     def _explanation(self) -> Cause | None:
         """The hop that offers least, or else costs most. There is none until every hop from here on has answered."""
         ours, below = self.advice.explanation, self.below.offer
-        if self._next_is_last or not self.wish.explain:
+        if ours is None or self._next_is_last or not self.wish.explain:
             return ours
         theirs = below.cause if below else None
-        if not (below and theirs and theirs.group and ours and ours.group):
+        if not (below and theirs and theirs.group and ours.group):
             return theirs
         their_claim = -below.limit.layers, theirs.group.price, theirs.group.load
         return theirs if their_claim > (-self.advice.limit.layers, ours.group.price, ours.group.load) else ours

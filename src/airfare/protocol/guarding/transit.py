@@ -12,9 +12,11 @@ when it comes back.
 """
 
 import math
+from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
 from enum import Enum, auto
+from functools import partial
 from itertools import count
 from typing import TypeAlias
 
@@ -77,6 +79,7 @@ class Wiring:
     egress: Egress | None  # None if it has arrived, or has nowhere to go
     told: Told
     cut_off_at: float = math.inf  # from its home, by a break anywhere upstream
+    seat_behind: Flow | None = None  # of an orphan: keeps its seat on the link that it came by
 
 
 class Transit:
@@ -102,8 +105,8 @@ class Transit:
             egress.onward.put(Open(egress.slot, egress.serial, flow.terms, path), Urgency.PROMPT)
         self._tell_route(flow)
         self.update(flow)
-        for orphan in self._orphans.pop(flow.terms.stream, ()):
-            self.close(orphan)
+        for orphan in list(self._orphans.get(flow.terms.stream, ())):
+            self._drop_orphan(orphan)
         return flow
 
     def close(self, flow: Flow) -> None:
@@ -217,46 +220,59 @@ class Transit:
     # Orphans
 
     def _orphan_all(self, peer: Peer) -> None:
+        """The flows are cut loose at once. The rest can take a while, since there may be thousands."""
+        clock, scale = self.peers.clock, self._rate_scale_back_to(peer)
+        lapsing: dict[float, list[Flow]] = defaultdict(list)
         for slot in list(self._from.get(peer, ())):
             flow = self._unfollow(peer, slot)
-            admitted = flow.wish.standing is not Standing.APPLYING
-            if admitted:
-                self._keep_seat_behind(flow, peer)
-            if admitted or flow.hop.promised:  # a start that we confirmed may have been admitted just before the break
-                self._orphan(flow)
-            else:
-                self.close(flow)
+            wiring = self._flows[flow]
+            wiring.phase, wiring.source, wiring.upstream = Phase.ORPHANED, None, _nobody
+            self._orphans.setdefault(flow.terms.stream, []).append(flow)
+            stalled_by = min(wiring.cut_off_at, clock.now) + len(flow.opened.path) * self.peers.hop_s
+            lapsing[stalled_by + SEAT_S].append(flow)
+        for due, flows in lapsing.items():
+            Worklist(clock, partial(self._keep_seats, peer, scale)).add(flows)
+            Alarm(clock, partial(Worklist(clock, self._drop_orphan).add, flows)).by(due)
 
-    def _keep_seat_behind(self, flow: Flow, peer: Peer) -> None:
-        """The lost guard's seats went with it. The link back to it has the same conflicts, so we keep them there."""
+    def _rate_scale_back_to(self, peer: Peer) -> float | None:
+        """Turns a rate from a neighbour into the rate back to it that takes the same airtime. None with no link."""
         back = peer.link
         if not (back and back.kbps):
-            return
+            return None
         forth = self._guard(back.channel).linkstate.links.get(link_of(peer.tag, self.peers.tag))
-        same_airtime = back.kbps / forth.capacity if forth and forth.capacity else 1
-        terms = replace(flow.terms, rates=(min(math.ceil(flow.terms.rates[0] * same_airtime), MAX_KBPS),), slopes=())
-        seat = Flow(self.peers.name, peer.name, replace(flow.opened, terms=terms), _seat_only(0))
-        egress = self._lay(seat, goes_on=False)
-        self._flows[seat] = Wiring(Phase.ORPHANED, None, _nobody, egress, Told(), self._flows[flow].cut_off_at)
-        self._orphan(seat)
+        return back.kbps / forth.capacity if forth and forth.capacity else 1
 
-    def _orphan(self, flow: Flow) -> None:
+    def _keep_seats(self, lost: Peer, scale: float | None, orphan: Flow) -> None:
         """Its sender is silent by now, which is as good as an answer to our latest report."""
-        wiring, clock = self._flows[flow], self.peers.clock
-        wiring.phase, wiring.source, wiring.upstream = Phase.ORPHANED, None, _nobody
-        self.update(flow)
-        self.ask(flow, _seat_only(flow.hop.report.version))
-        self._orphans.setdefault(flow.terms.stream, []).append(flow)
-        stalled_by = wiring.cut_off_at + len(flow.opened.path) * self.peers.hop_s
-        Alarm(clock, lambda: self._expire(flow)).by(stalled_by + SEAT_S)
+        if orphan not in self._flows:
+            return
+        admitted = orphan.wish.standing is not Standing.APPLYING
+        if not (admitted or orphan.hop.promised):  # a start that we confirmed may have been admitted before the break
+            self._drop_orphan(orphan)
+            return
+        self.update(orphan)
+        self.ask(orphan, _seat_only(orphan.hop.report.version))
+        if admitted and scale:
+            self._flows[orphan].seat_behind = self._keep_seat_behind(orphan, lost, scale)
 
-    def _expire(self, flow: Flow) -> None:
-        if flow in self._flows:
-            orphans = self._orphans[flow.terms.stream]
-            orphans.remove(flow)
-            if not orphans:
-                del self._orphans[flow.terms.stream]
-            self.close(flow)
+    def _keep_seat_behind(self, orphan: Flow, lost: Peer, scale: float) -> Flow:
+        """The lost guard's seats went with it. The link back to it has the same conflicts, so we keep them there."""
+        base_kbps = min(math.ceil(orphan.terms.rates[0] * scale), MAX_KBPS)
+        opened = replace(orphan.opened, terms=replace(orphan.terms, rates=(base_kbps,), slopes=()))
+        seat = Flow(self.peers.name, lost.name, opened, _seat_only(0))
+        self._flows[seat] = Wiring(Phase.ORPHANED, None, _nobody, self._lay(seat, goes_on=False), Told())
+        return seat
+
+    def _drop_orphan(self, orphan: Flow) -> None:
+        if orphan not in self._flows:
+            return
+        siblings = self._orphans[orphan.terms.stream]
+        siblings.remove(orphan)
+        if not siblings:
+            del self._orphans[orphan.terms.stream]
+        if seat := self._flows[orphan].seat_behind:
+            self.close(seat)
+        self.close(orphan)
 
     # Routes
 
