@@ -1,5 +1,6 @@
 """Relays of one path that die one after another, each with the news of the last in its hands."""
 
+import math
 from itertools import combinations, pairwise, product
 
 import pytest
@@ -102,3 +103,10 @@ def test_an_eviction_that_is_being_saved_does_not_put_off_a_stall(faded, broken)
 def test_doubts_stall_nothing_on_eight_lossy_hops(control):
     _, lines = kept_promises(path(8, control=control, duration_s=600))
     assert [rate.state for rate in rates(lines, "s")] == [State.ACTIVE]
+
+
+def test_a_sender_that_has_been_told_of_its_stall_is_told_of_no_more_doubts():
+    simulation = Simulation(path(8, Crash(6, "i")))
+    while simulation.now < 6 or simulation.grant("s").state is State.ACTIVE:
+        wait(simulation, 0.02)
+    assert simulation.relay("a").doubted_since("s") == math.inf

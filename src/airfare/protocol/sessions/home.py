@@ -81,8 +81,7 @@ class Home:
         return None
 
     def doubted_since(self, name: str) -> float:
-        lease = self._accounts[name].session.lease if name in self._accounts else None
-        return lease.doubted_since if lease else math.inf
+        return self._accounts[name].session.doubted_since if name in self._accounts else math.inf
 
     def fail_writes(self) -> None:
         """Our own disk has refused a write, so those who wait for it are told to ask again."""

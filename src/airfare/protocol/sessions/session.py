@@ -82,6 +82,11 @@ class Session:
         return self.lease.confirmed if self.lease and self.phase in SENDING else 0
 
     @property
+    def doubted_since(self) -> float:
+        """A doubt matters to a sender only while it is sending."""
+        return self.lease.doubted_since if self.lease and self.layers else math.inf
+
+    @property
     def phase_after_a_pause(self) -> Phase:
         """For the session that takes its place, which has no path yet."""
         if self.phase in UNDECIDED:
