@@ -30,10 +30,9 @@ MAKE_WAY_GAP_S = 3.0
 CROWDED_LOAD = 0.7  # in an emptier group, that cut would free no air
 
 BASE_LOAD = 0.85  # the highest to which caution may take a group's base layers. It leaves room for a start
-REAL_LOSS = 0.03
 HELP_S = 2.5  # for the links around to make way, before a link that loses packets preempts base layers
 
-BINDING_LOAD = 0.8  # in an emptier group, more capacity would go unused and so untested
+BINDING_LOAD = 0.88  # in an emptier group the last raise is still untested, and a calm would try them all at once
 FIRST_RAISE, LARGEST_RAISE = 0.06, 0.2
 RAISE_GAP_S = 3.0  # of slack all around. It takes about that long for a raise to be used in full
 SAFE = 0.95  # of a share that was too much. The cuts go deeper, to drain the queue, and then the link returns to this
@@ -129,7 +128,7 @@ class Estimator:
         floor = self._floor(use)
         if floor > wanted:
             self._floored_since = min(self._floored_since, now)
-        if now >= self._floored_since + HELP_S and health.loss > REAL_LOSS:
+        if now >= self._floored_since + HELP_S and health.lossy:
             self._cut_into_bases_at, floor = now, LEAST_SHARE
             wanted = self.share * FIRST_CUT if _has_upper_layers(use) else wanted
         if self._cut(now, max(wanted, floor)):

@@ -16,6 +16,7 @@ FULL_S = 0.400  # this wait, or the loss below, shows a link far over its capaci
 HEAVY_LOSS = 0.15
 QUICK_MEMORY_S, SLOW_MEMORY_S = 0.2, 1.0
 BEARABLE_LOSS = 0.002
+REAL_LOSS = 0.03
 LEAST_LOST = 2.5  # packets; fewer prove nothing
 LOSS_MEMORY_S = 4.0
 
@@ -43,9 +44,14 @@ class Health:
         return self._lost / (self._lost + self._delivered) if self._lost >= LEAST_LOST else 0.0
 
     @property
+    def lossy(self) -> bool:
+        return self.loss > REAL_LOSS
+
+    @property
     def urgent(self) -> bool:
         """One burst of retries can hold a queue up for a moment, so it must have overflowed for some time."""
-        return self.delay_s > URGENT_S and self._read_at >= self._overflowing_since + LASTING_S
+        overflowing = self.delay_s > URGENT_S and self._read_at >= self._overflowing_since + LASTING_S
+        return overflowing or self.lossy
 
     @property
     def swamped(self) -> bool:
