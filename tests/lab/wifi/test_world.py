@@ -109,6 +109,6 @@ def test_a_scenario_without_signals_is_turned_away():
 
 
 def test_without_ns3_it_says_how_to_get_it(monkeypatch):
-    monkeypatch.setattr(ns3, "find_program", lambda: None)
+    monkeypatch.setattr(ns3, "find_program", lambda name: None)
     with pytest.raises(wifi.CannotPlay, match="make ns3"):
         wifi.simulate(chain(1))
