@@ -1,6 +1,6 @@
 from random import Random
 
-from airfare.protocol.constants import ADMIT_LIMIT, LIMIT, REFUSE_LIMIT
+from airfare.protocol.constants import ADMIT_LIMIT, LIMIT, REFUSE_LIMIT, RESUME_LIMIT
 from airfare.protocol.kernel.admission import Applicant, Seats, Verdict, judge, may_hold
 
 PROCEED, WAIT, REFUSE = Verdict.PROCEED, Verdict.WAIT, Verdict.REFUSE
@@ -14,7 +14,8 @@ def test_those_that_proceed_fit_and_none_is_refused_for_a_start_or_a_doubtful_se
         queue = [Applicant(rng.uniform(0.01, 0.4), rng.random() < 0.7) for _ in range(5)]
         verdicts = list(zip(queue, judge(seats, queue), strict=True))
         taken = sum(each.airtime for each, verdict in verdicts if verdict is PROCEED and each.asking)
-        assert not taken or seats.total + taken <= ADMIT_LIMIT + 1e-9
+        assert not taken or seats.firm + taken <= ADMIT_LIMIT + 1e-9
+        assert not taken or seats.total + taken <= RESUME_LIMIT + 1e-9
         assert all(seats.firm + each.airtime > 0.9 for each, verdict in verdicts if verdict is REFUSE)
 
 
@@ -32,6 +33,7 @@ def test_a_start_that_does_not_fit_beside_firm_seats_is_refused_and_blocks_nobod
 def test_each_limit_may_be_reached():
     assert judge(Seats(0, 0), [Applicant(ADMIT_LIMIT, True)]) == [PROCEED]
     assert judge(Seats(0.5, 0), [Applicant(REFUSE_LIMIT, True)]) == [WAIT]
+    assert judge(Seats(RESUME_LIMIT - 0.5, 0), [Applicant(0.5, True)]) == [PROCEED]
     assert may_hold(0, LIMIT)
 
 

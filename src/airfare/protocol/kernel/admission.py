@@ -8,7 +8,7 @@ from collections.abc import Iterable
 from enum import Enum, auto
 from typing import NamedTuple
 
-from airfare.protocol.constants import ADMIT_LIMIT, LIMIT, REFUSE_LIMIT
+from airfare.protocol.constants import ADMIT_LIMIT, LIMIT, REFUSE_LIMIT, RESUME_LIMIT
 
 
 class Seats(NamedTuple):
@@ -33,12 +33,14 @@ def judge(seats: Seats, queue: Iterable[Applicant]) -> list[Verdict]:
     """The queue is in one order at every guard, so two starts can never each hold what the other waits for.
 
     A start that waits elsewhere takes no room, or it would block others with air that it cannot use.
+    Seats that may be empty are left their air, but no margin for ripples.
     """
-    load, verdicts = seats.total, []
+    ahead, verdicts = 0.0, []
     for applicant in queue:
-        if load + applicant.airtime <= ADMIT_LIMIT:
+        needed = ahead + applicant.airtime
+        if seats.firm + needed <= ADMIT_LIMIT and seats.total + needed <= RESUME_LIMIT:
             verdicts.append(Verdict.PROCEED)
-            load += applicant.airtime if applicant.asking else 0
+            ahead += applicant.airtime if applicant.asking else 0
         elif seats.firm + applicant.airtime <= REFUSE_LIMIT:
             verdicts.append(Verdict.WAIT)
         else:
