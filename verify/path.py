@@ -13,7 +13,7 @@ from functools import cache
 from typing import NamedTuple, TypeAlias
 
 from airfare.protocol.kernel import hop as kernel
-from airfare.protocol.kernel.hop import NO_REPORT, UNCUT, Hop, Phase, Report, Source, Usage
+from airfare.protocol.kernel.hop import NO_REPORT, UNCUT, Hop, HopPhase, Report, Source, Usage
 
 APPLY_S = 1.0  # the time is always 0, and a wait is either under way or over
 ROUNDS_TO_SETTLE = 30
@@ -188,7 +188,7 @@ def _check_recovery(source: Source, stages: tuple[Stage, ...], layers: int, inta
     source, stages, lowest_rate = _settle(source, stages, layers, air=False)
     assert lowest_rate <= lowest_cut, "a cut never reaches the sender"
     assert all(source.confirmed <= stage.hop.hold for stage in stages), "the sender goes on without a hold"
-    assert all(stage.hop.phase is not Phase.CUTTING for stage in stages), "a cut never ends"
+    assert all(stage.hop.phase is not HopPhase.CUTTING for stage in stages), "a cut never ends"
     source, _, _ = _settle(source, stages, layers, air=True)
     assert source.confirmed == layers, "the stream never gets its layers back"
 

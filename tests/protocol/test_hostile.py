@@ -136,7 +136,7 @@ def test_a_route_that_names_nobody_does_not_end_the_home_at_its_next_start(monke
     route = Flow.route
 
     def lie(flow):
-        return Route(flow.opened.slot, flow.opened.flow, ()) if flow.relay == "m" else route(flow)
+        return Route(flow.opened.slot, flow.opened.serial, ()) if flow.relay == "m" else route(flow)
 
     monkeypatch.setattr(Flow, "route", lie)
     Simulation(mesh(["am", "mb"], start(0, "ab"), start(5, "ab", "next"), duration_s=8)).finish()

@@ -1,6 +1,6 @@
 """Every number of the protocol, with its unit and its reason. Times follow from the promises, or are checked below."""
 
-from airfare.model.stream import MAX_HOPS
+from airfare.model.stream import MAX_HOPS, MAX_NAME_BYTES
 
 # The promises about time
 HOP_S = 0.18  # the longest flight of a datagram for which they hold
@@ -176,7 +176,7 @@ STAKES_PER_PAGE = 32  # which fit in a datagram beside the longest ladder
 MAX_PAGES = 64  # of one stream's stakes
 MAX_PRICES = 48  # announced for one link
 MAX_GROUP_BYTES = 230  # of the names that a cause lists
-MAX_CAUSE_BYTES = MAX_GROUP_BYTES + 260  # with the rest of it, so that the largest session fits in a datagram
+MAX_CAUSE_BYTES = MAX_GROUP_BYTES + 2 * MAX_NAME_BYTES + 132  # with two relays' names, the figures and their keys
 
 # News of a fade crosses up to three hops to a guard, and its cut the rest of the path.
 assert SURVEY_S + 3 * HOP_S + RUSH_GAP_S + (MAX_HOPS - 1) * HOP_S < REACTION_S

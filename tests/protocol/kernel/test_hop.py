@@ -1,7 +1,7 @@
 """The steps of a hop and of a home, one by one. `verify.path` explores them together."""
 
 from airfare.protocol.kernel import hop as kernel
-from airfare.protocol.kernel.hop import UNCUT, Hop, Phase, Report, Source, Usage
+from airfare.protocol.kernel.hop import UNCUT, Hop, HopPhase, Report, Source, Usage
 
 ALL = Report(0, 9)
 HOLDING = Hop(hold=3, promised=3, cut=UNCUT, report=Report(5, 3))
@@ -15,7 +15,11 @@ def test_a_new_hop_holds_nothing_under_a_version_that_upstream_has_not_answered(
 def test_the_phases():
     empty = kernel.opened(Usage(0, 0))
     hops = empty, kernel.raise_hold(empty, 1), kernel.cut(HOLDING, 1)
-    assert [(hop.phase, hop.kept) for hop in hops] == [(Phase.EMPTY, 0), (Phase.HOLDING, 1), (Phase.CUTTING, 1)]
+    assert [(hop.phase, hop.kept) for hop in hops] == [
+        (HopPhase.EMPTY, 0),
+        (HopPhase.HOLDING, 1),
+        (HopPhase.CUTTING, 1),
+    ]
 
 
 def test_a_hop_reports_and_promises_what_is_wanted_and_held_from_it_on():

@@ -1,8 +1,8 @@
 """One stream at one relay. It hears from the hops on either side and from its guard, and says what to tell them.
 
-`kernel.hop` has the life cycle of its hold. What this adds is advice, which is summed along the path in both
-directions: every hop knows the tightest limit and the worst obstacle, and asks for no more than they leave. So a stream
-goes up, or comes back, as soon as the last group has room, and does not wait for a trip to its home and back.
+`kernel.hop` has the life cycle of its hold. What this adds is its guard's guidance, which is summed along the path in
+both directions: every hop knows the tightest limit and the worst obstacle, and asks for no more than they leave. So a
+stream goes up, or comes back, as soon as the last group has room, and does not wait for a trip to its home and back.
 """
 
 from typing import NamedTuple
@@ -12,7 +12,7 @@ from airfare.model.ladder import MAX_LAYERS
 from airfare.model.stream import MAX_HOPS, Cause, Why
 from airfare.protocol.constants import PRICE_STEP
 from airfare.protocol.kernel import hop as kernel
-from airfare.protocol.kernel.hop import NO_REPORT, Phase, Report, Usage
+from airfare.protocol.kernel.hop import NO_REPORT, HopPhase, Report, Usage
 from airfare.protocol.policy.deals.calm import END_OF_PATH, join
 from airfare.protocol.wire import (
     NO_LIMIT,
@@ -39,14 +39,14 @@ class Block(NamedTuple):
     cause: Cause | None = None
 
 
-class Advice(NamedTuple):
+class Guidance(NamedTuple):
     """What the guard has to say of a flow on its link."""
 
     block: Block = Block()
     limit: Limit = NO_LIMIT
     price: int | None = None  # of a Mbps, scaled; None until the link's rivals are known
     outlook: Outlook | None = None
-    explanation: Cause | None = None  # of the limit, while the home asks for one
+    limit_cause: Cause | None = None  # the group behind the limit, while the home asks for one
 
 
 class Downstream(NamedTuple):
@@ -75,14 +75,15 @@ class Flow:
         self.opened = opened
         self.terms = opened.terms
         self.ask = ask  # from upstream
-        self.below = Downstream()
-        self.advice = Advice()
+        self.downstream = Downstream()
+        self.guidance = Guidance()
         self.hop = kernel.opened(Usage(ask.version, ask.ceiling))
         self.asked = 0  # the layers that it would hold, as of its last step
         self.next_hop_is_late = False
         self.moved = False  # the routing daemon has chosen another next hop since
         self.thinned: int | None = None  # layers, until the sender is known to be down to them
-        self._block = Block()  # ours. It outlasts its reason until the sender is known to be silent
+        self._present_block = Block()
+        self._silenced_by: Block | None = None  # outlasts its reason, until the sender is known to be silent
 
     @property
     def arrived(self) -> bool:
@@ -95,36 +96,34 @@ class Flow:
     @property
     def obstacle(self) -> Obstacle:
         """The worst on the whole path."""
-        offer = self.below.offer
+        offer = self.downstream.offer
         worst = max(self.ask.obstacle, self._block.obstacle, offer.obstacle if offer else Obstacle.NONE)
         return worst if worst.silences or self.wish.standing is Standing.APPLYING else Obstacle.NONE
 
     @property
     def limit(self) -> Limit:
         """The tightest on the whole path."""
-        return self._tightest(self.ask.limit, self.below.offer)
+        return self._tightest(self.ask.limit, self.downstream.offer)
 
     def step(self, broken: bool) -> None:
         """Brings the hold into line with all that it has heard. `broken` says that a link on either side is."""
-        block = self._break() if broken else self.advice.block
-        if block.obstacle.silences:
+        self._present_block = self._break() if broken else self.guidance.block
+        if self._present_block.obstacle.silences:
             self.hop = kernel.cut(self.hop, 0)
-        if block.obstacle.silences or not self._is_silencing:
-            self._block = block
-
-        cut = self.hop.cut
+            self._silenced_by = self._present_block
+        cut_before = self.hop.cut
         self._step_hold()
-        if self.hop.phase is not Phase.CUTTING:
-            self._block, self.thinned = block, None
-        elif self._is_silencing and not self._block.obstacle.silences:
-            self._block = self._break()  # the kernel has found that the hop upstream counts on a hold that we lack
-        if self.hop.cut != cut:
-            self._review_ask()
+        if self.hop.cut != cut_before:
+            self._on_cut_changed()
         if self.arrived:
             self._vouch()
 
     def cut(self, layers: int, thin: bool) -> None:
-        """Thinning drops packets at once. Only a stream that is known to be on this path is thinned to nothing."""
+        """Thinning drops packets at once.
+
+        A stream that is changing paths may cross this relay on both. So only a flow that the sender is using is ever
+        thinned to nothing, or a cut on the other path would black out the picture.
+        """
         if layers < self.hop.hold:
             self.hop = kernel.cut(self.hop, layers)
         most = self.hop.cut if self.wish.sending else max(self.hop.cut, 1)
@@ -139,7 +138,7 @@ class Flow:
         A hold contends even before it is confirmed, since the hops beyond may confirm it at any moment.
         """
         wish, obstacle, asked = self.wish, self.obstacle, self.asked
-        returning = asked > 0 and wish.standing is not Standing.APPLYING and self.below.offer is not None
+        returning = asked > 0 and wish.standing is not Standing.APPLYING and self.downstream.offer is not None
         contends = not obstacle.silences and (returning or self.hop.hold > 0)
         if obstacle:
             may_be_admitted = obstacle.silences and self.hop.promised > 0  # by a confirmation that was on its way
@@ -149,39 +148,40 @@ class Flow:
         return FlowState(link, slot, serial, wish.standing, contends, *demand)
 
     def onward_ask(self, slot: int, serial: int) -> Ask:
-        version, ceiling = kernel.usage(self.hop, self.below.report)
+        version, ceiling = kernel.usage(self.hop, self.downstream.report)
         wish, obstacle = self.wish, max(self.ask.obstacle, self._block.obstacle)
-        if self._next_is_last:  # it holds no air, so it is spared all news of layers and prices
+        if self._is_last_link:  # the last relay is spared all news of layers and prices
             return Ask(slot, serial, version, min(ceiling, 1), Wish(wish.standing, want=1), obstacle=obstacle)
         return Ask(slot, serial, version, ceiling, wish, self._tightest(self.ask.limit, None), obstacle)
 
     def route(self) -> Route | None:
-        if not (self.arrived or self.below.route):
+        if not (self.arrived or self.downstream.route):
             return None
-        return Route(self.opened.slot, self.opened.flow, self._path())
+        return Route(self.opened.slot, self.opened.serial, self._path())
 
     def outlook(self) -> Outlook | None:
-        return join(self.advice.outlook, END_OF_PATH if self._next_is_last else self.below.outlook)
+        return join(self.guidance.outlook, END_OF_PATH if self._is_last_link else self.downstream.outlook)
 
     def offer(self, last: Offer | None) -> Offer | None:
         """The first waits until the whole path has had its say, unless it has bad news."""
-        below, block = self.below.offer, self._worst_block()
-        moved = self.moved or bool(below and below.moved)
-        complete = self.arrived or (below is not None and self.advice.price is not None)
+        further, block = self.downstream.offer, self._worst_block()
+        moved = self.moved or bool(further and further.moved)
+        complete = self.arrived or (further is not None and self.guidance.price is not None)
         bad_news = moved or block.obstacle > Obstacle.QUEUED
         if not (last or complete or bad_news):
             return None
         return Offer(
-            self.opened.slot,
-            self.opened.flow,
-            *self.hop.report,
-            route_digest(self._path()),
-            self._tightest(NO_LIMIT, below),
-            self._price(last),
-            block.obstacle,
-            block.cause if block.obstacle else self._explanation(),
-            moved,
-            self._doubts() if self.hop.promised else 0,
+            slot=self.opened.slot,
+            serial=self.opened.serial,
+            version=self.hop.report.version,
+            held=self.hop.report.held,
+            route=route_digest(self._path()),
+            limit=self._tightest(NO_LIMIT, further),
+            price=self._price(last),
+            obstacle=block.obstacle,
+            cause=block.cause if block.obstacle else self._limit_cause(),
+            moved=moved,
+            doubts=self._doubts() if self.hop.promised else 0,
         )
 
     def _review_ask(self) -> None:
@@ -189,7 +189,7 @@ class Flow:
 
     def _step_hold(self) -> None:
         self._review_ask()
-        upstream, downstream, wanted = Usage(self.ask.version, self.ask.ceiling), self.below.report, self.asked
+        upstream, downstream, wanted = Usage(self.ask.version, self.ask.ceiling), self.downstream.report, self.asked
         if self.arrived:
             downstream, wanted = Report(0, MAX_LAYERS), MAX_LAYERS if wanted else 0
         elif self._doubts():  # nothing more is confirmed across a hop that may be dead
@@ -198,28 +198,37 @@ class Flow:
 
     def _vouch(self) -> None:
         """The last relay needs no air. It holds every layer at once, which shows only that it is alive."""
-        if self.asked and self.hop.hold < MAX_LAYERS and self.hop.phase is not Phase.CUTTING:
+        if self.asked and self.hop.hold < MAX_LAYERS and self.hop.phase is not HopPhase.CUTTING:
             self.hop = kernel.raise_hold(self.hop, MAX_LAYERS)
             self._step_hold()
 
-    @property
-    def _is_silencing(self) -> bool:
-        """Is the sender being cut to nothing?"""
-        return self.hop.cut == 0
+    def _on_cut_changed(self) -> None:
+        """Either a cut has reached the sender, or the kernel has found that upstream counts on a hold that we lack."""
+        if self.hop.phase is HopPhase.CUTTING:
+            self._silenced_by = self._break()
+        else:
+            self._silenced_by = self.thinned = None
+        self._review_ask()
 
     @property
-    def _next_is_last(self) -> bool:
-        return len(self.below.route) == 1
+    def _block(self) -> Block:
+        """At this hop."""
+        return self._silenced_by or self._present_block
+
+    @property
+    def _is_last_link(self) -> bool:
+        """The next hop is the last relay, which has no link of its own to ration."""
+        return len(self.downstream.route) == 1
 
     def _path(self) -> tuple[str, ...]:
-        return self.relay, *self.below.route[:MAX_HOPS]
+        return self.relay, *self.downstream.route[:MAX_HOPS]
 
     def _break(self) -> Block:
         return Block(Obstacle.BROKEN, Cause(Why.UNREACHABLE, self.relay, self.next_hop))
 
     def _tightest(self, upstream: Limit, downstream: Offer | None) -> Limit:
         """Of our own limit and those given. On a tie the furthest counts, so that all hops name the same group."""
-        limit = self.advice.limit
+        limit = self.guidance.limit
         if self.hop.cut < limit.layers:
             limit = Limit(self.hop.cut, limit.group)
         if upstream.layers < limit.layers:
@@ -227,28 +236,31 @@ class Flow:
         return downstream.limit if downstream and downstream.limit.layers <= limit.layers else limit
 
     def _worst_block(self) -> Block:
-        below = self.below.offer
-        return Block(below.obstacle, below.cause) if below and below.obstacle > self._block.obstacle else self._block
+        """From here on."""
+        further = self.downstream.offer
+        if further and further.obstacle > self._block.obstacle:
+            return Block(further.obstacle, further.cause)
+        return self._block
 
     def _price(self, last: Offer | None) -> int:
         """Of the path from here on. A small change is not worth a message."""
-        below = self.below.offer
-        parts = self.advice.price, below.price if below else None
+        further = self.downstream.offer
+        parts = self.guidance.price, further.price if further else None
         price = scaled(sum([unscaled(part) for part in parts if part is not None]))
         return last.price if last and abs(price - last.price) < PRICE_STEP else price
 
-    def _explanation(self) -> Cause | None:
+    def _limit_cause(self) -> Cause | None:
         """The hop that offers least, or else costs most. There is none until every hop from here on has answered."""
-        ours, below = self.advice.explanation, self.below.offer
-        if ours is None or self._next_is_last or not self.wish.explain:
+        ours, further = self.guidance.limit_cause, self.downstream.offer
+        if ours is None or self._is_last_link or not self.wish.explain:
             return ours
-        theirs = below.cause if below else None
-        if not (below and theirs and theirs.group and ours.group):
+        theirs = further.cause if further else None
+        if not (further and theirs and theirs.group and ours.group):
             return theirs
-        their_claim = -below.limit.layers, theirs.group.price, theirs.group.load
-        return theirs if their_claim > (-self.advice.limit.layers, ours.group.price, ours.group.load) else ours
+        their_claim = -further.limit.layers, theirs.group.price, theirs.group.load
+        return theirs if their_claim > (-self.guidance.limit.layers, ours.group.price, ours.group.load) else ours
 
     def _doubts(self) -> int:
         """They go home ahead of a break, so that a relay that dies with that news in hand delays it but little."""
-        further = self.below.offer.doubts if self.below.offer else 0
-        return (further << 1 | self.next_hop_is_late) % (1 << MAX_HOPS)
+        offer = self.downstream.offer
+        return ((offer.doubts if offer else 0) << 1 | self.next_hop_is_late) % (1 << MAX_HOPS)

@@ -10,12 +10,12 @@ from airfare.model.status import LinkStatus
 from airfare.model.stream import Cause, Learned, Why
 from airfare.protocol import constants as c
 from airfare.protocol.clock import Alarm
-from airfare.protocol.guarding.flow import Advice, Block, Flow
+from airfare.protocol.guarding.flow import Block, Flow, Guidance
 from airfare.protocol.guarding.grace import Position
 from airfare.protocol.guarding.history import History
 from airfare.protocol.guarding.holds import announce_budgets, raise_holds
 from airfare.protocol.guarding.link import OwnLink, Place
-from airfare.protocol.guarding.plan import UNHINDERED, Own, Ruling, View, plan
+from airfare.protocol.guarding.plan import UNHINDERED, Own, Ruling, Scene, plan
 from airfare.protocol.kernel.hop import UNCUT
 from airfare.protocol.linkstate.database import LinkState
 from airfare.protocol.linkstate.demand import Bidder
@@ -184,8 +184,8 @@ class Guard:
         own = {bidder: _own(link, place) for bidder, link, place in places}
         sending = {bidder: _sending(link, place.flow) for bidder, link, place in places}
         now = self._clock.now
-        view = View(now, self._position(), self._groups, own, air_has_worsened=now < self._worsened_at + c.WORSENED_S)
-        rulings, until = plan(view, partial(self._advisor.limits, now, self.linkstate.demand, sending))
+        scene = Scene(now, self._position(), self._groups, own, air_has_worsened=now < self._worsened_at + c.WORSENED_S)
+        rulings, until = plan(scene, partial(self._advisor.limits, now, self.linkstate.demand, sending))
         self._plan_alarm.by(until)
         return rulings
 
@@ -205,27 +205,27 @@ class Guard:
         quote = self._advisor.quote(link.facts, link.groups)
         for slot, (bidder, _) in link.facts.flows.items():
             flow, ruling = link.places[slot].flow, rulings.get(bidder, UNHINDERED)
-            advice = self._advice(link, flow, bidder, ruling, quote)
-            before, flow.advice = flow.advice, advice
+            guidance = self._guidance(link, flow, bidder, ruling, quote)
+            before, flow.guidance = flow.guidance, guidance
             overloaded = ruling.thin_to != UNCUT
-            if overloaded or (advice.block, advice.limit.layers) != (before.block, before.limit.layers):
+            if overloaded or (guidance.block, guidance.limit.layers) != (before.block, before.limit.layers):
                 flow.cut(min(ruling.limit.layers, ruling.thin_to), thin=overloaded)
                 self._on_ruled(flow)
-            elif advice != before:
+            elif guidance != before:
                 yield flow
 
-    def _advice(self, link: OwnLink, flow: Flow, bidder: Bidder, ruling: Ruling, quote: Quote) -> Advice:
+    def _guidance(self, link: OwnLink, flow: Flow, bidder: Bidder, ruling: Ruling, quote: Quote) -> Guidance:
         """A cause is described once, or each ripple of the group's load would have to travel home."""
-        block, explanation = flow.advice.block, flow.advice.explanation
+        block, limit_cause = flow.guidance.block, flow.guidance.limit_cause
         if ruling.obstacle is not block.obstacle:
             group = ruling.group if ruling.obstacle > Obstacle.QUEUED else None
             block = Block(ruling.obstacle, self._cause(Why.FULL, link, group) if group else None)
         if not flow.wish.explain:
-            explanation = None
-        elif explanation is None:
-            explanation = self._cause(Why.LIMITED, link, self._tightest_group(link, ruling))
-        price = quote.price_for(flow.terms) if link.budget.sighted else flow.advice.price
-        return Advice(block, ruling.limit, price, quote.outlook.of(bidder), explanation)
+            limit_cause = None
+        elif limit_cause is None:
+            limit_cause = self._cause(Why.LIMITED, link, self._tightest_group(link, ruling))
+        price = quote.price_for(flow.terms) if link.budget.sighted else flow.guidance.price
+        return Guidance(block, ruling.limit, price, quote.outlook.of(bidder), limit_cause)
 
     # Words for people
 
@@ -258,12 +258,12 @@ def _own(link: OwnLink, place: Place) -> Own:
 
 
 def _sending(link: OwnLink, flow: Flow) -> Sending:
-    upstream, below = flow.ask.limit.layers, flow.below.offer
+    upstream, below = flow.ask.limit.layers, flow.downstream.offer
     return Sending(link.id, flow.asked, flow.hop.promised, min(upstream, below.limit.layers) if below else upstream)
 
 
 def _worsens_the_air(old: Entry | None, new: Entry | None) -> bool:
-    """A lower capacity or a new conflict does. So does a stream that comes into view when it is running already."""
+    """A lower capacity or a new conflict does. So does a stream that comes into scene when it is running already."""
     if old is None:
         return isinstance(new, FlowState) and new.contends and new.standing is not Standing.APPLYING
     return isinstance(new, Capacity | Hearing) and urgency_of(old, new) is Urgency.URGENT

@@ -28,7 +28,7 @@ class Own(NamedTuple):
     preempted: bool  # by any group on its path
 
 
-class View(NamedTuple):
+class Scene(NamedTuple):
     now: float
     position: Position
     groups: list[Group]  # weighed
@@ -51,36 +51,36 @@ class Plan(NamedTuple):
     until: float  # when a grace ends, and the guard must plan again
 
 
-Advice: TypeAlias = Callable[[Container[Bidder], bool], Mapping[Bidder, Limit]]
+Advise: TypeAlias = Callable[[Container[Bidder], bool], Mapping[Bidder, Limit]]
 """Limits upper layers, given the streams that get no base layer, and whether an overload is being cut."""
 
 _OBSTACLES = {admission.Verdict.WAIT: Obstacle.QUEUED, admission.Verdict.REFUSE: Obstacle.REFUSED}
 
 
-def plan(view: View, advise: Advice) -> Plan:
+def plan(scene: Scene, advise: Advise) -> Plan:
     """Where groups differ, the strictest counts."""
     rulings: dict[Bidder, Ruling] = defaultdict(Ruling)
     left_out: set[Bidder] = set()
     cutting, until = False, math.inf
-    for group in view.groups:
-        obstacles = _admit(group) | _preempt(view, group)
+    for group in scene.groups:
+        obstacles = _admit(group) | _preempt(scene, group)
         left_out.update(obstacles)
         for bidder, obstacle in obstacles.items():
-            if _is_ours(view, bidder, group) and obstacle > rulings[bidder].obstacle:
+            if _is_ours(scene, bidder, group) and obstacle > rulings[bidder].obstacle:
                 rulings[bidder] = rulings[bidder]._replace(obstacle=obstacle, group=group)
         if group.load.kept > LIMIT:
-            graced = with_grace(view.now, view.position, group)
+            graced = with_grace(scene.now, scene.position, group)
             cutting, until = cutting or graced.load > LIMIT, min(until, graced.until)
-            silenced = [bidder for bidder, why in obstacles.items() if why.silences and _is_ours(view, bidder, group)]
-            for bidder, layers in (_cut(view, group, graced) | dict.fromkeys(silenced, 0)).items():
+            silenced = [bidder for bidder, why in obstacles.items() if why.silences and _is_ours(scene, bidder, group)]
+            for bidder, layers in (_cut(scene, group, graced) | dict.fromkeys(silenced, 0)).items():
                 rulings[bidder] = rulings[bidder]._replace(thin_to=min(layers, rulings[bidder].thin_to))
     for bidder, limit in advise(left_out, cutting).items():
         rulings[bidder] = rulings[bidder]._replace(limit=limit)
     return Plan(dict(rulings), until)
 
 
-def _is_ours(view: View, bidder: Bidder, group: Group) -> bool:
-    return bidder in view.own and view.own[bidder].link in group.members
+def _is_ours(scene: Scene, bidder: Bidder, group: Group) -> bool:
+    return bidder in scene.own and scene.own[bidder].link in group.members
 
 
 def _admit(group: Group) -> dict[Bidder, Obstacle]:
@@ -98,11 +98,11 @@ def _admit(group: Group) -> dict[Bidder, Obstacle]:
     return {each: _OBSTACLES[verdict] for each, verdict in zip(queue, verdicts, strict=True) if verdict in _OBSTACLES}
 
 
-def _preempt(view: View, group: Group) -> dict[Bidder, Obstacle]:
+def _preempt(scene: Scene, group: Group) -> dict[Bidder, Obstacle]:
     """A start takes part once it is held, since from then on its home may admit it at any moment.
 
-    Holds never overload a group. So unless the air has worsened, a newcomer that seems to is only news that has
-    overtaken the news of whatever made room for it, and nobody gives way to it.
+    A newcomer counts against others only if the air has worsened. Say that one stream stops, and another is admitted in
+    its place. We may hear of the second before the first, and see an overload that holds would never have allowed.
     """
     if group.load.seats + group.load.starting <= RESUME_LIMIT:
         return {}
@@ -112,16 +112,16 @@ def _preempt(view: View, group: Group) -> dict[Bidder, Obstacle]:
         if state.standing is Standing.APPLYING and not state.kept:
             continue
         airtimes[bidder] += bidder.terms.rates[0] * airtime
-        if state.contends and (state.standing is Standing.SETTLED or view.air_has_worsened):
+        if state.contends and (state.standing is Standing.SETTLED or scene.air_has_worsened):
             contending[bidder] += bidder.terms.rates[0] * airtime
     ranked = sorted(airtimes, key=lambda bidder: bidder.rank)
-    preempted = {bidder for bidder, own in view.own.items() if own.preempted}
+    preempted = {bidder for bidder, own in scene.own.items() if own.preempted}
     bases = {each: preemption.Base(airtimes[each], contending[each], each in preempted) for each in ranked}
     streams = [[bases[each] for each in paths] for _, paths in groupby(ranked, lambda bidder: bidder.terms.stream)]
     return {each: Obstacle.PREEMPTED for each, runs in zip(ranked, preemption.runs(streams), strict=True) if not runs}
 
 
-def _cut(view: View, group: Group, graced: Graced) -> dict[Bidder, int]:
+def _cut(scene: Scene, group: Group, graced: Graced) -> dict[Bidder, int]:
     """The layers that each of our streams keeps in an overloaded group."""
     if graced.load <= LIMIT:
         return {}
@@ -131,6 +131,6 @@ def _cut(view: View, group: Group, graced: Graced) -> dict[Bidder, int]:
             for number, (low, high) in enumerate(pairwise(bidder.terms.rates[: state.kept]), 2):
                 airtimes[bidder, number] += (high - low) / capacity
     layers = [Layer(bidder, number, bidder.step_worth(number), air) for (bidder, number), air in airtimes.items()]
-    ours = [bidder for bidder in view.own if _is_ours(view, bidder, group)]
-    lags = {bidder: view.own[bidder].history.lag(view.now, bidder.bid) for bidder in ours}
+    ours = [bidder for bidder in scene.own if _is_ours(scene, bidder, group)]
+    lags = {bidder: scene.own[bidder].history.lag(scene.now, bidder.bid) for bidder in ours}
     return cuts(layers, graced.load, lags)

@@ -45,7 +45,7 @@ Upstream: TypeAlias = Callable[[Offer | Route | Forecast, Urgency], None]
 DOWNWARD = (Kind.OPEN, Kind.ASK)
 
 
-class Phase(Enum):
+class Attachment(Enum):
     FOLLOWED = auto()
     ORPHANED = auto()
 
@@ -73,7 +73,7 @@ class Told:
 
 @dataclass(eq=False, slots=True)
 class Wiring:
-    phase: Phase
+    attachment: Attachment
     source: Peer | None  # the hop upstream, unless this is the home
     upstream: Upstream
     egress: Egress | None  # None if it has arrived, or has nowhere to go
@@ -99,7 +99,7 @@ class Transit:
     def open(self, opened: Open, ask: Ask, upstream: Upstream, source: Peer | None = None) -> Flow:
         flow = Flow(self.peers.name, self._route(opened), opened, ask)
         egress = self._lay(flow, goes_on=True)
-        self._flows[flow] = Wiring(Phase.FOLLOWED, source, upstream, egress, Told())
+        self._flows[flow] = Wiring(Attachment.FOLLOWED, source, upstream, egress, Told())
         if egress and egress.onward:
             path = (*opened.path, self.peers.name)
             egress.onward.put(Open(egress.slot, egress.serial, flow.terms, path), Urgency.PROMPT)
@@ -132,11 +132,11 @@ class Transit:
         """Steps a flow, and tells everyone whatever has changed. `interrupted` is for a break that is over already."""
         wiring, hold = self._flows[flow], flow.hop.hold
         flow.next_hop_is_late = wiring.egress is not None and wiring.egress.link.peer.late
-        joined_above = wiring.phase is Phase.FOLLOWED and (wiring.source is None or wiring.source.alive)
-        joined_below = wiring.egress.link.budget.works if wiring.egress else flow.arrived
-        cut_off = not joined_above or flow.ask.obstacle is Obstacle.BROKEN
+        joined_upstream = wiring.attachment is Attachment.FOLLOWED and (wiring.source is None or wiring.source.alive)
+        joined_downstream = wiring.egress.link.budget.works if wiring.egress else flow.arrived
+        cut_off = not joined_upstream or flow.ask.obstacle is Obstacle.BROKEN
         wiring.cut_off_at = min(wiring.cut_off_at, self.peers.clock.now) if cut_off else math.inf
-        flow.step(broken=interrupted or not (joined_above and joined_below))
+        flow.step(broken=interrupted or not (joined_upstream and joined_downstream))
         self._tell_upstream(flow, wiring)
         self._tell_thinning(flow)
         if egress := wiring.egress:
@@ -153,7 +153,7 @@ class Transit:
 
     def reroute(self) -> None:
         for flow, wiring in self._flows.items():
-            if wiring.phase is Phase.FOLLOWED and not flow.moved and self._has_moved(flow, wiring.egress):
+            if wiring.attachment is Attachment.FOLLOWED and not flow.moved and self._has_moved(flow, wiring.egress):
                 flow.moved = True
                 self.update(flow)
 
@@ -165,7 +165,7 @@ class Transit:
             if downward:
                 self._follow(peer, slot)
             elif flow := self._to.get(peer, {}).get(slot):
-                self._hear_below(flow, peer, slot)
+                self._hear_downstream(flow, peer, slot)
 
     def on_reach(self, peer: Peer) -> None:
         """A neighbour, or the link to it, has come or gone."""
@@ -191,7 +191,7 @@ class Transit:
         opened, ask = (lane.replica.entries.get((kind, 0, slot)) for kind in DOWNWARD)
         if slot in flows and opened != flows[slot].opened:
             self.close(self._unfollow(peer, slot))
-        if isinstance(opened, Open) and isinstance(ask, Ask) and opened.flow == ask.flow and not peer.forgotten:
+        if isinstance(opened, Open) and isinstance(ask, Ask) and opened.serial == ask.serial and not peer.forgotten:
             if slot not in flows:
                 flows[slot] = self.open(opened, ask, lane.feed.put, peer)
             elif ask != flows[slot].ask:
@@ -203,19 +203,19 @@ class Transit:
             feed.drop(key, Urgency.LAZY)
         return self._from[peer].pop(slot)
 
-    def _hear_below(self, flow: Flow, peer: Peer, slot: int) -> None:
+    def _hear_downstream(self, flow: Flow, peer: Peer, slot: int) -> None:
         """An offer that vanishes takes with it every hold that it vouched for."""
-        egress, entries, before = self._flows[flow].egress, peer.lane(Topic.FLOWS).replica.entries, flow.below
+        egress, entries, before = self._flows[flow].egress, peer.lane(Topic.FLOWS).replica.entries, flow.downstream
         assert egress
         offer, route = entries.get((Kind.OFFER, 0, slot)), entries.get((Kind.ROUTE, 0, slot))
-        flow.below = Downstream(
-            offer if isinstance(offer, Offer) and offer.flow == egress.serial else None,
-            route.path if isinstance(route, Route) and route.flow == egress.serial else (),
+        flow.downstream = Downstream(
+            offer if isinstance(offer, Offer) and offer.serial == egress.serial else None,
+            route.path if isinstance(route, Route) and route.serial == egress.serial else (),
             read_outlook(entries, slot, egress.serial),
         )
-        if flow.below.route != before.route:
+        if flow.downstream.route != before.route:
             self._tell_route(flow)
-        self.update(flow, interrupted=before.offer is not None and flow.below.offer is None)
+        self.update(flow, interrupted=before.offer is not None and flow.downstream.offer is None)
 
     # Orphans
 
@@ -226,7 +226,7 @@ class Transit:
         for slot in list(self._from.get(peer, ())):
             flow = self._unfollow(peer, slot)
             wiring = self._flows[flow]
-            wiring.phase, wiring.source, wiring.upstream = Phase.ORPHANED, None, _nobody
+            wiring.attachment, wiring.source, wiring.upstream = Attachment.ORPHANED, None, _nobody
             self._orphans.setdefault(flow.terms.stream, []).append(flow)
             stalled_by = min(wiring.cut_off_at, clock.now) + len(flow.opened.path) * self.peers.hop_s
             lapsing[stalled_by + SEAT_S].append(flow)
@@ -260,7 +260,7 @@ class Transit:
         base_kbps = min(math.ceil(orphan.terms.rates[0] * scale), MAX_KBPS)
         opened = replace(orphan.opened, terms=replace(orphan.terms, rates=(base_kbps,), slopes=()))
         seat = Flow(self.peers.name, lost.name, opened, _seat_only(0))
-        self._flows[seat] = Wiring(Phase.ORPHANED, None, _nobody, self._lay(seat, goes_on=False), Told())
+        self._flows[seat] = Wiring(Attachment.ORPHANED, None, _nobody, self._lay(seat, goes_on=False), Told())
         return seat
 
     def _drop_orphan(self, orphan: Flow) -> None:
@@ -313,14 +313,14 @@ class Transit:
             wiring.upstream(offer, offer_urgency(told.offer, offer, flow.hop.promised, flow.wish.sending))
             told.offer = offer
         if (outlook := flow.outlook()) != told.outlook:
-            for page in outlook_pages(flow.opened.slot, flow.opened.flow, outlook):
+            for page in outlook_pages(flow.opened.slot, flow.opened.serial, outlook):
                 wiring.upstream(page, Urgency.SOON)
             told.outlook = outlook
 
     def _tell_downstream(self, flow: Flow, egress: Egress, told: Told) -> None:
         ask = flow.onward_ask(egress.slot, egress.serial)
         if egress.onward and ask != told.ask:
-            egress.onward.put(ask, ask_urgency(told.ask, ask, flow.below.offer))
+            egress.onward.put(ask, ask_urgency(told.ask, ask, flow.downstream.offer))
             told.ask = ask
 
     def _tell_thinning(self, flow: Flow) -> None:

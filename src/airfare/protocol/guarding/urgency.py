@@ -18,11 +18,11 @@ def offer_urgency(old: Offer | None, new: Offer, promised: int, sending: bool) -
     return Urgency.LAZY
 
 
-def ask_urgency(old: Ask | None, new: Ask, below: Offer | None) -> Urgency:
+def ask_urgency(old: Ask | None, new: Ask, further: Offer | None) -> Urgency:
     if old is None or new.obstacle != old.obstacle:
         return Urgency.PROMPT
     was, now = old.wish, new.wish
-    further_on = (below.limit if below else NO_LIMIT).layers
+    further_on = (further.limit if further else NO_LIMIT).layers
     if min(now.want, new.limit.layers, further_on) != min(was.want, old.limit.layers, further_on):
         return Urgency.SOON if now.sending else Urgency.PROMPT
     frees_air = new.version != old.version or new.ceiling < old.ceiling

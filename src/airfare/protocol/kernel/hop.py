@@ -39,7 +39,7 @@ class Usage(NamedTuple):
 NO_REPORT = Report(0, 0)
 
 
-class Phase(Enum):
+class HopPhase(Enum):
     EMPTY = auto()
     HOLDING = auto()
     CUTTING = auto()
@@ -52,10 +52,10 @@ class Hop(NamedTuple):
     report: Report
 
     @property
-    def phase(self) -> Phase:
+    def phase(self) -> HopPhase:
         if self.cut != UNCUT:
-            return Phase.CUTTING
-        return Phase.HOLDING if self.hold else Phase.EMPTY
+            return HopPhase.CUTTING
+        return HopPhase.HOLDING if self.hold else HopPhase.EMPTY
 
     @property
     def kept(self) -> int:
@@ -84,17 +84,17 @@ def step(hop: Hop, upstream: Usage, downstream: Report, wanted: int) -> Hop:
     promised = max(upstream.ceiling, reported) if upstream.version == version else hop.promised
 
     if max(promised, upstream.ceiling) > hop.hold:
-        limit = 0  # the hold was lost in a restart, so the sender must fall silent before it is taken again
+        cut_to = 0  # the hold was lost in a restart, so the sender must fall silent before it is taken again
     elif promised > hop.cut:
-        limit = hop.cut
+        cut_to = hop.cut
     else:
-        limit = UNCUT
+        cut_to = UNCUT
 
-    wanted = min(wanted, limit)
+    wanted = min(wanted, cut_to)
     hold = min(hop.hold, max(promised, wanted))
     held = min(hold, wanted, downstream.held)
     report = Report(version + 1 if held < reported else version, held)
-    after = Hop(hold, max(promised, held), limit, report)
+    after = Hop(hold, max(promised, held), cut_to, report)
     assert after.promised <= after.hold or after.cut == 0
     return after
 

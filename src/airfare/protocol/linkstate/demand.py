@@ -199,7 +199,7 @@ class Demand:
 
     def _enter(self, link: BusyLink, slot: int) -> Bidder | None:
         spec, state = link.specs.get(slot), link.states.get(slot)
-        if not (spec and state and spec.flow == state.flow):
+        if not (spec and state and spec.serial == state.serial):
             return None
         rank = spec.terms.rank
         bidder = self.bidders.get(rank) or self.bidders.setdefault(rank, Bidder(spec.terms))

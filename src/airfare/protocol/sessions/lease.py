@@ -125,7 +125,7 @@ class Lease:
                 self.offer = report
             case Forecast():
                 self._forecasts[report.key] = report
-                self._outlook = read_outlook(self._forecasts, report.slot, report.flow)
+                self._outlook = read_outlook(self._forecasts, report.slot, report.serial)
             case Route():
                 self._route, hops = report.path, max(len(report.path) - 1, 1)
                 trip_s = min((self._now - self.opened_at) / hops, 2 * self._peers.hop_s)

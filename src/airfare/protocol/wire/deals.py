@@ -41,7 +41,7 @@ class Outlook(Value, frozen=True):
 
 class Forecast(Value, frozen=True, tag=int(Kind.FORECAST)):
     slot: Count
-    flow: Count
+    serial: Count
     outlook: Outlook | None  # from here to the end of the path, if all of that is calm
     page: Page = 0
     more: bool = False

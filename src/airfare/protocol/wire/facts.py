@@ -43,11 +43,11 @@ class Budget(Value, frozen=True, tag=int(Kind.BUDGET)):
 
 
 class FlowSpec(Value, frozen=True, tag=int(Kind.FLOW_SPEC)):
-    """A stream on a link. Slots are used again, so entries belong together only if their `flow` is the same."""
+    """A stream on a link. Slots are used again, so entries belong together only if their `serial` is the same."""
 
     link: Count
     slot: Count
-    flow: Count
+    serial: Count
     terms: Terms
     hops: Annotated[int, Meta(ge=0, le=MAX_HOPS)] = MAX_HOPS  # from its home to this link
 
@@ -61,7 +61,7 @@ class FlowState(Value, frozen=True, tag=int(Kind.FLOW_STATE)):
 
     link: Count
     slot: Count
-    flow: Count
+    serial: Count
     standing: Standing
     contends: bool = False  # nothing on its path shuts it out, so its base layer counts against lesser streams
     kept: Layers = 0  # held, and not being cut

@@ -25,7 +25,7 @@ from airfare.protocol.wire.values import (
 
 class Open(Value, frozen=True, tag=int(Kind.OPEN)):
     slot: Count
-    flow: Count
+    serial: Count
     terms: Terms
     path: Path  # so far
 
@@ -42,14 +42,14 @@ class Wish(Value, frozen=True):
     bid: Scaled = 0
     sending: bool = False  # its sender is on this path, and is not about to leave it
     explain: bool = False  # it wants to know which group limits it
-    dealt: Layers = 0  # come before all others: 0 unless its whole path is calm, and then 1 until there is a deal
+    dealt: Layers = 0  # the layers that a deal gives it; 1 while a calm path waits for its deal, and otherwise 0
 
 
 class Ask(Value, frozen=True, tag=int(Kind.ASK)):
     """Goes downstream, and sums up the path so far. `version` and `ceiling` are a `kernel.hop.Usage`."""
 
     slot: Count
-    flow: Count
+    serial: Count
     version: Serial
     ceiling: Layers
     wish: Wish
@@ -65,11 +65,11 @@ class Offer(Value, frozen=True, tag=int(Kind.OFFER)):
     """Goes upstream, and sums up the path from here on. `version` and `held` are a `kernel.hop.Report`."""
 
     slot: Count
-    flow: Count
+    serial: Count
     version: Serial
     held: Layers
     route: Count  # the digest of the `Route` on which they are held
-    limit: Limit
+    limit: Limit  # policy's, or a cut that is lower
     price: Scaled
     obstacle: Obstacle
     cause: Cause | None  # of the obstacle; or of the limit, if the home has asked
@@ -86,7 +86,7 @@ class Offer(Value, frozen=True, tag=int(Kind.OFFER)):
 
 class Route(Value, frozen=True, tag=int(Kind.ROUTE)):
     slot: Count
-    flow: Count
+    serial: Count
     path: Annotated[tuple[Name, ...], Meta(min_length=1, max_length=MAX_HOPS + 1)]  # from here on
 
     @property

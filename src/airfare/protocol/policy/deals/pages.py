@@ -12,19 +12,19 @@ from airfare.protocol.constants import MAX_PAGES, STAKES_PER_PAGE
 from airfare.protocol.wire import Claim, Entry, Filed, Forecast, Key, Kind, Outlook, Stake
 
 
-def outlook_pages(slot: int, flow: int, outlook: Outlook | None) -> list[Forecast]:
+def outlook_pages(slot: int, serial: int, outlook: Outlook | None) -> list[Forecast]:
     if not (outlook and outlook.stakes):
-        return [Forecast(slot, flow, outlook)]
+        return [Forecast(slot, serial, outlook)]
     pages = _split(outlook.stakes)
-    return [Forecast(slot, flow, Outlook(outlook.reach, stakes), page, more) for page, stakes, more in pages]
+    return [Forecast(slot, serial, Outlook(outlook.reach, stakes), page, more) for page, stakes, more in pages]
 
 
-def read_outlook(entries: Mapping[Key, Entry], slot: int, flow: int) -> Outlook | None:
+def read_outlook(entries: Mapping[Key, Entry], slot: int, serial: int) -> Outlook | None:
     """Its stakes are unknown while a page is missing."""
     reach, stakes = 0, list[Stake]()
     for page in range(MAX_PAGES):
         forecast = entries.get((Kind.FORECAST, page, slot))
-        outlook = forecast.outlook if isinstance(forecast, Forecast) and forecast.flow == flow else None
+        outlook = forecast.outlook if isinstance(forecast, Forecast) and forecast.serial == serial else None
         if not (isinstance(forecast, Forecast) and outlook):
             break
         reach = reach or outlook.reach
