@@ -135,15 +135,17 @@ class Flow:
     def state(self, link: int, slot: int, serial: int) -> FlowState:
         """For rival guards. A stream that is shut out does not bid.
 
-        A hold contends even before it is confirmed, since the hops beyond may confirm it at any moment.
+        A hold contends even before it is confirmed, since the hops beyond may confirm it at any moment. And a start
+        that was confirmed keeps a seat until its home has heard of a cut, since it may have been admitted first.
         """
         wish, obstacle, asked = self.wish, self.obstacle, self.asked
+        if obstacle.silences:
+            standing = max(wish.standing, Standing.ORPHANED) if self.hop.promised else wish.standing
+            return FlowState(link, slot, serial, standing, False, self.hop.kept)
         returning = asked > 0 and wish.standing is not Standing.APPLYING and self.downstream.offer is not None
-        contends = not obstacle.silences and (returning or self.hop.hold > 0)
+        contends = returning or self.hop.hold > 0
         if obstacle:
-            may_be_admitted = obstacle.silences and self.hop.promised > 0  # by a confirmation that was on its way
-            standing = max(wish.standing, Standing.ORPHANED) if may_be_admitted else wish.standing
-            return FlowState(link, slot, serial, standing, contends, self.hop.kept)
+            return FlowState(link, slot, serial, wish.standing, contends, self.hop.kept)
         demand = self.hop.kept, asked, wish.want, wish.bid, self.limit.group, wish.dealt
         return FlowState(link, slot, serial, wish.standing, contends, *demand)
 

@@ -189,7 +189,7 @@ class Home:
             if not self._awaits_path(waiter.request, account) and (reply := account.reply(waiter.request)):
                 self._waiters.answer(waiter, reply)
         if explain and not self._waiters.on(account):
-            self._step(account)
+            self._step(account)  # to tell the path that it need explain no longer
 
     def _awaits_path(self, request: Request, account: Account) -> bool:
         """A start that was saved just before a crash was admitted then, and has been stalled since like any stream.
