@@ -11,6 +11,7 @@ from airfare.lab.scenario import Control, Crash, Heal, Partition, Pause, Restart
 from airfare.lab.simulator import Hazards, Simulation
 from airfare.lab.simulator.hazards import SlowProcessor
 from airfare.model.stream import Result, State
+from airfare.protocol import worklist
 from tests.protocol.meshes import kept_promises, link, mesh, rates, replies, start
 
 TINY = {"tiny": ((10, 50.0), (20, 60.0))}
@@ -106,3 +107,13 @@ def test_a_busy_home_brings_all_its_streams_back_after_a_pause():
     hazards = Hazards(processors=(SlowProcessor("a", begin=8, call_s=5e-6),))
     simulation, _ = kept_promises(scenario, hazards=hazards)
     assert {simulation.grant(each.stream).state for each in streams} == {State.ACTIVE}
+
+
+def test_a_change_of_route_for_all_the_streams_of_a_busy_home_does_not_make_it_fall_silent(monkeypatch):
+    """At a tenth of the size, and so in slices a tenth as long."""
+    monkeypatch.setattr(worklist, "SLICE", 3)
+    links = [link("ab", ((0, 0), (6, 1000))), link("ac", 1000, channel=2), link("cb", 1000, channel=3)]
+    streams = [start(n / 100, "ab", f"s{n}", "tiny") for n in range(350)]
+    scenario = mesh(links, *streams, duration_s=8, ladders=TINY, reroute_s=0)
+    _, lines = kept_promises(scenario, hazards=Hazards(processors=(SlowProcessor("a", begin=5.9, call_s=1.3e-5),)))
+    assert {line.state for line in lines if isinstance(line, record.Rate)} == {State.ACTIVE}

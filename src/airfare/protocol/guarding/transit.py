@@ -152,10 +152,11 @@ class Transit:
             self._tell_thinning(flow)
 
     def reroute(self) -> None:
-        for flow, wiring in self._flows.items():
-            if wiring.attachment is Attachment.FOLLOWED and not flow.moved and self._has_moved(flow, wiring.egress):
-                flow.moved = True
-                self.update(flow)
+        followed = [flow for flow, wiring in self._flows.items() if wiring.attachment is Attachment.FOLLOWED]
+        moved = [flow for flow in followed if not flow.moved and self._has_moved(flow, self._flows[flow].egress)]
+        for flow in moved:
+            flow.moved = True
+        self._stale.add(moved)
 
     # News of neighbours
 
