@@ -1,44 +1,50 @@
-# A second reading, of all but the protocol
+# A second reading of the new core
 
-Someone who had not written them read the daemon, the client, the radios, the origin and the audit, looking for wrong answers.
-Each row was reproduced before it was mended, and has a test.
+**The problem.** Chaos had run thousands of small random meshes on the new core. It rarely draws eight hops, a load at the very limit, or thousands of streams. So a reader who had not
+written the core listed what looked fragile, and aimed a family of random scenarios at each: 25 to 250 runs a family, most at 180 ms a hop or with a loss of 5%. A suspicion counted only once a run or a test failed.
 
-| what was wrong | how it showed | now |
+## What broke, and is mended
+
+| promise | what happened | the cure |
 | --- | --- | --- |
-| **An acknowledged cap could be undone.** The library closed an attempt that had timed out, and TCP went on sending it. | With one connection's packets dropped for a while: lift the cap, retry, cap at 500, `ok`. Then the first attempt arrived and lifted it. | Its sockets reset when closed. |
-| **`ok` for a write that no restart would find**, once the database or its log was removed under a running relay. | SQLite writes on to the unlinked file. | Each write checks that both files are still its own. If not, the relay ends, and its restart recovers. |
-| Damage that a running relay met gave 503 for ever. | Only a start looked for damage. | It ends, likewise. |
-| **A log that nobody read froze the relay**, cuts included. | Its stderr on a full pipe, as with a journal on a dying card. | A thread writes it, behind a bounded queue. |
-| **Anyone could fill a relay's memory** without the token. | 2,700 connections with unfinished headers took it from 45 to 494 MB. Its unit allows 200. | 16 KiB each, 1,024 at once, and one answer a connection. |
-| **A sender could stay `active` with nobody listening** for cuts. | An endless line, or an exception in `on_grant`, ended the following and left the grant. | It stalls, whatever ends the following. |
-| A start that was rejected as bad input stopped the running stream of that name. | `send` took it for a start in doubt. | It does not. |
-| The origin kept a player that never read, and its file, for ever. | | It is dropped after 30 s. |
-| The audit passed a home that stopped streams unasked; and, in chaos, a stream that was active on no path. | Records made by hand. No real run had either. | Both are breaches. |
+| `overload` | A fade caught a start that was held but not yet confirmed. It did not contend until it was, a second later, and only then was a lesser stream told to go: a load of 1.25, for 1.06 s beyond the 2 s. | A hold contends from the moment that it is given. |
+| `squeezed` | A fade cut a start whose confirmation was on its way home. Rivals took it for gone, it was admitted, and then another start was admitted on its seat. | A start that was confirmed keeps an orphan's seat until its home has answered the cut. |
+| `preemption` | A stream at a load of 0.949 stalled or changed its route, and was then preempted, since every stream without a hold needed the margin to resume. | Only a stream that is preempted needs the margin. Its own guards know that, so nothing is added to the wire. |
+| `stall` | With over 2,048 streams across a relay, the orphans and seats of a restart filled its table. The streams found no room when they came back, and never tried again. | The bound turns away starts. Admitted streams have room for all their flows. |
+| `stall` | A change of route stepped every flow at one go, so that a busy home fell silent, and all of its 3,500 streams stalled. | That work is sliced too. At most 250 were stalled at any of our samples. |
+| `refusal` | Each further break gave an orphan another 10 s, so a stopped stream could keep its seat for 25 s. | A seat lapses 10 s after its flow was first cut off from its home, wherever that was. |
+| `refusal` | The old and new flows of a stream that had moved were two firm seats. | They are one. |
+| `refusal` | A seat on the link back is scaled. If the stream itself then crossed that link, one rate was added to the link's seats and the other taken off, for as long as the link was busy. | A stream's seat is the largest base layer of its flows. |
 
-Found by reading, and tested only once mended:
+The first cure has a cost. A start that is held, and that the same fade is about to get refused, can now preempt another start, which then loses its turn. We saw that refuse a start that fitted
+in 1 of 250 runs which aim a fade at starts on eight hops. We prefer that to an overload.
 
-- A follower whose machine vanished counted for as long as TCP tries, about 15 minutes. It took 10.6 s afterwards, tried by hand.
-- `/healthz` said `ok` while a write hung. A cap of NaN travelled as `null`, and so lifted the cap.
-- A viewer whose stream the home had forgotten stayed stalled. A port was silenced again when the stream after a preempted one stopped.
-- The Linux radio remembered up to 4,096 destinations, and looked up all of them, on the loop, at each change of routes: 27 ms
-  for 3,000 on a server. It now keeps those that streams still use.
+## What breaks, and is not mended
 
-**Wrong guesses.** A page that the disk never wrote should leave sound rows in a state that never was, and we meant to add a total of
-the checksums. But `REPLACE` gives a row a new number, so the table and its index disagree, and the check at the start caught it or was
-unharmed for every page. The test stays. And limiting aiohttp to 32 headers of 4 KiB on 512 connections still let strangers
-take 100 MB, so the first request is now gathered before aiohttp sees it.
+**A chain of ranks.** Each stream shares one link with the stream above it and one with the stream below, and all those links come back at once with room for one stream. Every second stream should run.
+But a stream's fate depends on the one above, and that news must cross the whole of its path. Until it has, the stream is let in and shut out in turn, too briefly to get its holds.
+[The script](experiments/chain_of_ranks.py), at 180 ms and a loss of 5%, on three seeds:
 
-**Tried, and sound.** A really full disk (a tmpfs), with restarts while it was full: 503, others' streams carried, and recovery by itself.
-43,000 connections of 3,000 pipelined requests each, in 10 s: never 0.25 s late, and 107 MB at the peak.
+| hops of each stream | streams | the first to miss its 10 s |
+| --- | --- | --- |
+| 2 | 24 | none |
+| 4 | 16 | the sixteenth, on one seed |
+| 8 | 12 | the fifth, on every seed |
 
-**Left.** A relay that starts on a read-only disk exits, and so carries nobody's streams. The store has no format number: a release that could not
-read the old one would take it for damage, so such a release must bring one. The origin does not bound its connections.
-All three were mended later: see [a disk that cannot be written](a-disk-that-cannot-be-written.md).
+The right answer moves down the chain as fast as a datagram can, and every stream gets it in the end. No design can be much quicker to that answer: the rule is the lexicographically first maximal independent set,
+which is not known to have any parallel algorithm (Cook, 1985). To keep the promise to the letter, streams would have to back off at random, so that some ran meanwhile, to be preempted again when the news came. We did not build that.
 
-## A later reading of the letters, the boards and the ledger
+**A stop that a break has swallowed.** A stream is stopped within a second or so of a break, before it has stalled. Beyond the break nobody can tell that, and its seat is kept for up to 13 s. A start that needs
+that very seat waits for it, but gives up when its turn could no longer end in time. With the break on the sixth hop, a start of four hops was refused as `busy` if it asked 5.5 to 6.5 s after the break, and one of eight hops
+if it asked 5.5 to 8.5 s after. One of a single hop never was. It could wait longer if it were told that only an orphan blocks it, which would narrow that window and not close it.
 
-We found no fault in the letters or the boards, and two small ones in the ledger. Each has a test.
+**Moving 3,500 streams at once** takes about 14 s on a processor half as fast as a server's, so the last of them run on their old route for longer than the 10 s that are allowed.
 
-- A session that was forgotten while its home fenced for a second time, as it may after `--trust-disk`, stayed on its witnesses' disks, from
-  where a recall could bring it back. Of ten instants 0.2 s apart, one showed it.
-- A witness kept the ledger of every name that it had ever heard, across restarts. It now takes 1,024.
+## Wrong guesses
+
+| we thought that this would break | but |
+| --- | --- |
+| The grace, with falls of 1% to 7% in a row on eight hops, a loss of 5% and short pauses. | 200 runs kept every promise. |
+| The planner's friction, which might not make room for a base layer that comes back among heavy weights and fine ladders. | So did 200 runs. |
+| A fade in the middle of a move. | So did 250. |
+| Starts, stops, caps and explanations in any order, with pauses and crashes in every phase. | Some 400 runs raised nothing, and left no request, flow or seat behind. |
