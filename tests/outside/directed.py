@@ -248,11 +248,11 @@ async def hostile_requests(stage: Stage) -> None:
     await strangers.flood_with_expect_headers(stage)
 
 
-@on(mesh(*chain("abcdefgh"), hop_delay_ms=500), unjudged=(*timely.PROMISES, *air.PROMISES))
+@on(mesh(*chain("abcdefghi"), hop_delay_ms=500), unjudged=(*timely.PROMISES, *air.PROMISES))
 async def half_a_second_a_hop(stage: Stage) -> None:
-    """No promise about time holds here, but a start over seven hops is admitted, and runs."""
+    """No promise about time holds here, but starts over seven and eight hops are admitted, and run."""
     await asyncio.sleep(5)
-    streams = await asyncio.gather(stage.admit("out", "a", "h", NEWS), stage.admit("back", "h", "a", NEWS))
+    streams = await asyncio.gather(stage.admit("out", "a", "h", NEWS), stage.admit("back", "i", "a", NEWS))
     await stage.expect_active(streams, after_s=1, for_s=20)
 
 

@@ -31,7 +31,7 @@ async def flood_with_expect_headers(stage: Stage) -> None:
             with ExitStack() as connections:
                 for _ in range(CONNECTIONS):
                     reader, writer = await asyncio.open_connection("127.0.0.1", port)
-                    connections.callback(writer.transport.abort)
+                    connections.callback(_reset, writer)
                     with suppress(*web.BROKEN):
                         writer.write(f"GET /v1/status HTTP/1.1\r\nHost: a\r\nExpect: {expectation}\r\n\r\n".encode())
                         answer = await asyncio.wait_for(reader.read(4096), 2)
@@ -72,6 +72,10 @@ async def _relay_with_a_token(folder: Path, port: int) -> AsyncIterator[int]:
         if process.returncode is None:
             process.terminate()
         await process.wait()
+
+
+def _reset(writer: asyncio.StreamWriter) -> None:
+    writer.transport.abort()
 
 
 async def _listens(port: int) -> bool:
