@@ -77,7 +77,9 @@ def service(history: History) -> Iterator[Case]:
     for name, story in history.stories.items():
         stream, route = story.stream, history.route(story.stream)
         end = min(story.stopping, story.over, history.record.ended)
-        for t in numpy.arange(min(story.admitted + 1, end), end, 0.25):
+        # A sender that ignores an `ok`, as if it were lost, does not follow yet.
+        followed = min((following.opened for following in story.followings), default=end)
+        for t in numpy.arange(min(followed + 1, end), end, 0.25):
             if story.states(t, t) != {"stalled"}:
                 yield Case(t, True, "")
                 continue
