@@ -154,13 +154,25 @@ async def old_disk_and_empty_witnesses(stage: Stage) -> None:
     await stage.expect_active(streams, after_s=RESUME_S)
 
 
-@on(mesh(link("hx"), link("hy"), link("hn", found_at=24), link("nm")))
+@on(mesh(link("hx"), link("hy"), link("hn", channel=36, found_at=24), link("nm")))
 async def empty_home_meets_a_stranger(stage: Stage) -> None:
-    """For 20 s, its radio finds only a neighbour that it has never met."""
-    streams, saboteur = await _make_changes(stage), stage.saboteur
+    """For 20 s, its radio finds only a neighbour that it has never met.
+
+    A relay of `airfare up` knows of its links that are down, as a real one would not. So this one is run by hand.
+    """
+    streams, saboteur, ports = await _make_changes(stage), stage.saboteur, stage.mesh.ports
+    stranger = f'{{host = "127.0.0.1", port = {ports["n"]}, channel = 36, mbps = 40}}'
     async with saboteur.faded("h", "x", 0), saboteur.faded("h", "y", 0):
-        await saboteur.crash(["h"], max(0, 25 - stage.now()), "empty")
-        await asyncio.sleep(20)
+        with saboteur.noted("crash", ["h"], disk="empty"):
+            await stage.mesh.order("/faults", do="crash", relay="h")
+            await asyncio.sleep(max(1, 25 - stage.now()))
+            for path in stage.mesh.disk("h").glob("airfare.db*"):
+                path.unlink()
+            async with stage.mesh.by_hand("h", ports["h"], radio=f"hop_delay_ms = 150\npeers.n = {stranger}"):
+                await asyncio.sleep(20)
+                status = (await stage.clients.look("h", "status")).answer
+                stage.observe(status["neighbours"] == {"n": True}, f"it should hear the stranger alone: {status}")
+            await stage.mesh.order("/faults", do="restart", relay="h")
     await stage.expect_active(streams, after_s=RESUME_S)
 
 

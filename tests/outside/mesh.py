@@ -58,9 +58,36 @@ class Mesh:
         self.signal(relays, signal.SIGHUP)
         await asyncio.sleep(1)
 
+    @asynccontextmanager
+    async def by_hand(self, name: str, port: int, api: str = "", radio: str = "") -> AsyncIterator[int]:
+        """A relay with the mesh's key, and settings that `airfare up` cannot give. Gives its process's id."""
+        settings = [f'name = "{name}"', 'key_file = "mesh.key"', f'data_dir = "{self.disk(name).name}"']
+        settings += ["[api]", f"port = {port}", api, "[radio]", 'kind = "emulated"', f"port = {port}", radio]
+        config, output = self.folder / f"{name}.toml", self.folder / f"{name}.log"
+        config.write_text("\n".join(settings))
+        with output.open("w") as log:
+            command = sys.executable, "-m", "airfare", "relay", "--config", config
+            process = await asyncio.create_subprocess_exec(*command, stdout=log, stderr=log)
+        try:
+            while not await _listens(port):
+                assert process.returncode is None, output.read_text()
+                await asyncio.sleep(0.2)
+            yield process.pid
+        finally:
+            if process.returncode is None:
+                process.terminate()
+            await process.wait()
+
     def tracebacks(self) -> list[str]:
         logs = {relay: (self.disk(relay) / "relay.log").read_text(errors="replace") for relay in self.ports}
         return [f"{relay}: {log[log.index('Traceback') :][:3000]}" for relay, log in logs.items() if "Traceback" in log]
+
+
+async def _listens(port: int) -> bool:
+    with suppress(*web.BROKEN):
+        async with web.opened(port, "GET", "/healthz"):
+            return True
+    return False
 
 
 def free_ports(count: int) -> int:

@@ -2,9 +2,7 @@
 
 import asyncio
 import re
-import sys
-from collections.abc import AsyncIterator
-from contextlib import ExitStack, asynccontextmanager, suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from . import web
@@ -25,7 +23,8 @@ async def ask_for_a_port_too_high(stage: Stage) -> None:
 async def flood_with_expect_headers(stage: Stage) -> None:
     """A stranger with no token tries to keep its connections by `Expect:`, and to park huge headers on them."""
     port = max(stage.mesh.ports.values()) + 1
-    async with _relay_with_a_token(stage.mesh.folder / "lone", port) as pid:
+    (stage.mesh.folder / "api.token").write_text("s" * 32)
+    async with stage.mesh.by_hand("lone", port, api='token_file = "api.token"') as pid:
         before_mb = _resident_mb(pid)
         for expectation in ("x", "100-continue"):
             with ExitStack() as connections:
@@ -44,45 +43,8 @@ async def flood_with_expect_headers(stage: Stage) -> None:
         stage.observe(status == 401, f"after the flood, a stranger got {status}")
 
 
-@asynccontextmanager
-async def _relay_with_a_token(folder: Path, port: int) -> AsyncIterator[int]:
-    """The relays of `airfare up` ask for no token on loopback. Gives the process's id, once it listens."""
-    folder.mkdir()
-    (folder / "mesh.key").write_text("11" * 32)
-    (folder / "api.token").write_text("s" * 32)
-    settings = ['name = "lone"', 'key_file = "mesh.key"', 'data_dir = "disk"']
-    settings += [
-        "[api]",
-        f"port = {port}",
-        'token_file = "api.token"',
-        "[radio]",
-        'kind = "emulated"',
-        f"port = {port}",
-    ]
-    (folder / "relay.toml").write_text("\n".join(settings))
-    with (folder / "relay.log").open("w") as log:
-        command = sys.executable, "-m", "airfare", "relay", "--config", folder / "relay.toml"
-        process = await asyncio.create_subprocess_exec(*command, stdout=log, stderr=log)
-    try:
-        while not await _listens(port):
-            assert process.returncode is None, (folder / "relay.log").read_text()
-            await asyncio.sleep(0.2)
-        yield process.pid
-    finally:
-        if process.returncode is None:
-            process.terminate()
-        await process.wait()
-
-
 def _reset(writer: asyncio.StreamWriter) -> None:
     writer.transport.abort()
-
-
-async def _listens(port: int) -> bool:
-    with suppress(*web.BROKEN):
-        async with web.opened(port, "GET", "/healthz"):
-            return True
-    return False
 
 
 def _resident_mb(pid: int) -> float:
