@@ -120,4 +120,5 @@ class Blows:
         ):
             return "kept"
         self._lost_disks.append(relay)
+        self._founders -= set(self.near[relay])  # This disk may have been the only one that knew of them.
         return "empty" if self._rng.random() < 0.5 else "old"

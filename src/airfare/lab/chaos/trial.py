@@ -66,11 +66,12 @@ class Trial(Struct, frozen=True):
 
     def _excuses(self) -> list[Excuse]:
         """Nothing excuses `base`, `version` or `durability`."""
-        if self.climate is Climate.HARSH:
-            return [Excuse(_ABOUT_TIME | _ABOUT_HOLDS)]
-        if self.climate is Climate.HARSH_STEADY:
-            return [Excuse(_ABOUT_TIME)]
         hazards = self.hazards
+        overworked = [Excuse(_LISTING, slow.begin - AFTERMATH_S, slow.end) for slow in hazards.processors]
+        if self.climate is Climate.HARSH:
+            return [Excuse(_ABOUT_TIME | _ABOUT_HOLDS), *overworked]
+        if self.climate is Climate.HARSH_STEADY:
+            return [Excuse(_ABOUT_TIME), *overworked]
         spans = [(each.begin, each.end) for each in hazards.losses] + [(each.begin, each.end) for each in hazards.disks]
         return [
             *(Excuse(_ABOUT_TIME | _ABOUT_HOLDS, loss.begin, loss.end + AFTERMATH_S) for loss in hazards.losses),
