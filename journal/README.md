@@ -45,7 +45,6 @@ older ones use older names, and their figures are of the commits that they name.
 | [faults-in-a-row](faults-in-a-row.md) | Can any design stall in 3 s under every sequence of faults? | No. A pulse from end to end covers crashes, for a third more traffic. | current |
 | [control-in-bad-air](control-in-bad-air.md) | How does control stay cheap when half of it is lost? | Timeouts and copies follow the measured delay and loss. | current |
 | [a-relay-that-takes-work-for-a-pause](a-relay-that-takes-work-for-a-pause.md) | Why did a busy home restart itself for ever? | Its steps had no bound. | current |
-| [faults-in-a-row](faults-in-a-row.md) | Can any design cover every sequence of faults? | No. A pulse would cover more, and costs too much. | current |
 | [witnesses](witnesses.md) | How does an `ok` outlive a disk? | Copies on neighbours, and a fence. | partly replaced by the next |
 | [dead-witnesses](dead-witnesses.md) | How does a home go on without them? | Majority writes, a wait for rollbacks, and senders who vouch. | current |
 | [a-disk-that-cannot-be-written](a-disk-that-cannot-be-written.md) | Should a relay run on a full disk? | Yes, and say so. | current |

@@ -25,3 +25,6 @@ Designs that were built and measured, and lost. Each patch adds its design behin
 `changing_hands.py` races two guards while their conflict passes between pairs of relays; see [conflicts-that-change-hands.md](../conflicts-that-change-hands.md).
 `power_cuts.py` counts the homes that a power cut leaves stuck, under either quorum for two witnesses; see [dead-witnesses.md](../dead-witnesses.md).
 `chain_of_ranks.py` finds how deep a chain of preempted streams comes back in time; see [a-second-reading.md](../a-second-reading.md).
+`preemption_rules.py` plays the rules of preemption that lost; see [preemption-is-a-state.md](../preemption-is-a-state.md).
+`price_law.py` draws the plot in `docs/protocol.md`.
+`a-new-field.patch` applies to `639d2e1`, and lost nothing: it is [a new reader's exercise](../a-core-to-read.md).
