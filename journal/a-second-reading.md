@@ -10,6 +10,7 @@ written the core listed what looked fragile, and aimed a family of random scenar
 | `overload` | A fade caught a start that was held but not yet confirmed. It did not contend until it was, a second later, and only then was a lesser stream told to go: a load of 1.25, for 1.06 s beyond the 2 s. | A hold contends from the moment that it is given. |
 | `squeezed` | A fade cut a start whose confirmation was on its way home. Rivals took it for gone, it was admitted, and then another start was admitted on its seat. | A start that was confirmed keeps an orphan's seat until its home has answered the cut. |
 | `preemption` | A stream at a load of 0.949 stalled or changed its route, and was then preempted, since every stream without a hold needed the margin to resume. | Only a stream that is preempted needs the margin. Its own guards know that, so nothing is added to the wire. |
+| `preemption` | A stream of one layer came back after a pause, and was counted together with its own seat on the link back, which had the very same terms. So it was preempted for a moment. | An orphan that holds nothing takes no part in the rule. |
 | `stall` | With over 2,048 streams across a relay, the orphans and seats of a restart filled its table. The streams found no room when they came back, and never tried again. | The bound turns away starts. Admitted streams have room for all their flows. |
 | `stall` | A change of route stepped every flow at one go, so that a busy home fell silent, and all of its 3,500 streams stalled. | That work is sliced too. At most 250 were stalled at any of our samples. |
 | `refusal` | Each further break gave an orphan another 10 s, so a stopped stream could keep its seat for 25 s. | A seat lapses 10 s after its flow was first cut off from its home, wherever that was. |

@@ -4,13 +4,13 @@ from itertools import pairwise
 
 import pytest
 
-from airfare.lab.scenario import Control, Crash, Restart, Stop
+from airfare.lab.scenario import Control, Crash, Pause, Restart, Resume, Stop
 from airfare.model.stream import Result, State
 from airfare.protocol.guarding import transit
 from airfare.protocol.linkstate.demand import Demand
 from airfare.protocol.linkstate.loads import Group
 from airfare.protocol.wire import Capacity, FlowSpec, FlowState, Kind, Standing, Terms
-from tests.protocol.meshes import kept_promises, link, mesh, replies, start
+from tests.protocol.meshes import kept_promises, link, mesh, rates, replies, start
 
 
 def test_a_second_break_does_not_renew_the_seat_of_an_orphan():
@@ -66,3 +66,12 @@ def test_a_fade_that_catches_two_held_starts_neither_overloads_nor_squeezes(fade
     links.append(link("hi", ((0, 12), (fade_at, 0.8)), channel=9))
     events = start(9, "ai", "low"), start(9.9, "ia", "high", priority=1)
     kept_promises(mesh(links, *events, control=Control(175, 5), duration_s=20))
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_stream_that_comes_back_is_not_preempted_by_its_own_seat_on_the_link_back(seed):
+    """With one layer and a link that is the same both ways, the two have the very same terms."""
+    events = start(0, "ad"), Pause(10, "b"), Resume(14, "b")
+    links = [link("ab"), link("bc", 0.8, channel=2), link("cd", channel=3)]
+    _, lines = kept_promises(mesh(links, *events, control=Control(20, 160, 0.05), seed=seed, duration_s=20))
+    assert [rate.state for rate in rates(lines, "s")] == [State.ACTIVE, State.STALLED, State.ACTIVE]

@@ -99,7 +99,7 @@ def _admit(group: Group) -> dict[Bidder, Obstacle]:
 
 
 def _preempt(scene: Scene, group: Group) -> dict[Bidder, Obstacle]:
-    """A start takes part once it is held, since from then on its home may admit it at any moment.
+    """A start takes part once it is held, since from then on its home may admit it at any moment. An orphan takes none.
 
     A newcomer counts against others only if the air has worsened. Say that one stream stops, and another is admitted in
     its place. We may hear of the second before the first, and see an overload that holds would never have allowed.
@@ -109,7 +109,7 @@ def _preempt(scene: Scene, group: Group) -> dict[Bidder, Obstacle]:
     airtimes: dict[Bidder, float] = defaultdict(float)
     contending: dict[Bidder, float] = defaultdict(float)
     for bidder, state, airtime in group.flows():
-        if state.standing is Standing.APPLYING and not state.kept:
+        if state.standing < Standing.NEW and not state.kept:
             continue
         airtimes[bidder] += bidder.terms.rates[0] * airtime
         if state.contends and (state.standing is Standing.SETTLED or scene.air_has_worsened):
