@@ -35,7 +35,7 @@ older ones use older names, and their figures are of the commits that they name.
 | [evicting-nobody-for-a-start](evicting-nobody-for-a-start.md) | May a start that is then refused evict a stream? | Pledges made it rare. | replaced: preemption is a state |
 | [verdicts-that-come-late](verdicts-that-come-late.md) | What of a preemption that is saved too late? | A reprieve. | replaced: preemption is a state |
 | [protocol-review](protocol-review.md) | What did a second reader of the first core find? | See its list. | history |
-| [a-second-reading](a-second-reading.md) | And of the second core? | Nine bugs at the edges, and three cases that are not mended. | current |
+| [a-second-reading](a-second-reading.md) | And of the second core? | Nine bugs at the edges, and four cases that are not mended. | current |
 
 ## Faults and disks
 

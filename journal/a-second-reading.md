@@ -17,6 +17,8 @@ written the core listed what looked fragile, and aimed a family of random scenar
 | `refusal` | The old and new flows of a stream that had moved were two firm seats. | They are one. |
 | `refusal` | A seat on the link back is scaled. If the stream itself then crossed that link, one rate was added to the link's seats and the other taken off, for as long as the link was busy. | A stream's seat is the largest base layer of its flows. |
 
+One more was the simulator's. On slow hops, a sender whose home fell silent could stall itself at a time already past, so that the record showed its versions out of order.
+
 The first cure has a cost. A start that is held, and that the same fade is about to get refused, can now preempt another start, which then loses its turn. We saw that refuse a start that fitted
 in 1 of 250 runs which aim a fade at starts on eight hops. We prefer that to an overload.
 
@@ -39,6 +41,9 @@ which is not known to have any parallel algorithm (Cook, 1985). To keep the prom
 that very seat waits for it, but gives up when its turn could no longer end in time. With the break on the sixth hop, a start of four hops was refused as `busy` if it asked 5.5 to 6.5 s after the break, and one of eight hops
 if it asked 5.5 to 8.5 s after. One of a single hop never was. It could wait longer if it were told that only an orphan blocks it, which would narrow that window and not close it.
 
+**A fade on a path that a stream is just leaving.** A guard thins to nothing only a stream that is known to be on its path, but the news of a move takes over a second to reach the last hop. In 1 of 400 runs that aim
+a fade at a move, a stream was thinned to nothing for under a second, and then went on along its new path without ever being told that it was preempted, which breaks `base`. Never to thin below the base layer would mend that, at the cost of longer queues in every deep fade.
+
 **Moving 3,500 streams at once** takes about 14 s on a processor half as fast as a server's, so the last of them run on their old route for longer than the 10 s that are allowed.
 
 ## Wrong guesses
@@ -46,6 +51,5 @@ if it asked 5.5 to 8.5 s after. One of a single hop never was. It could wait lon
 | we thought that this would break | but |
 | --- | --- |
 | The grace, with falls of 1% to 7% in a row on eight hops, a loss of 5% and short pauses. | 200 runs kept every promise. |
-| The planner's friction, which might not make room for a base layer that comes back among heavy weights and fine ladders. | So did 200 runs. |
-| A fade in the middle of a move. | So did 250. |
+| The planner's friction, which might not make room for a base layer that comes back among heavy weights and fine ladders. | So did 200 more. |
 | Starts, stops, caps and explanations in any order, with pauses and crashes in every phase. | Some 400 runs raised nothing, and left no request, flow or seat behind. |

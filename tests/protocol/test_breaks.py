@@ -110,3 +110,10 @@ def test_a_sender_that_has_been_told_of_its_stall_is_told_of_no_more_doubts():
     while simulation.now < 6 or simulation.grant("s").state is State.ACTIVE:
         wait(simulation, 0.02)
     assert simulation.relay("a").doubted_since("s") == math.inf
+
+
+@pytest.mark.parametrize("paused_at", [13.0, 13.5])
+def test_a_sender_does_not_stall_itself_in_the_past_for_a_doubt_that_has_long_stood(paused_at):
+    events = start(0, "ab"), Crash(10, "b"), Pause(paused_at, "a")
+    _, lines = kept_promises(mesh(["ab"], *events, control=Control(600, 0), duration_s=16))
+    assert rates(lines, "s")[-1].t >= paused_at

@@ -313,7 +313,8 @@ class Host:
         self.at(last_keepalive + QUIET_S, partial(self._lose_senders, self._silences))
         for stream, sender in self.senders.items():
             if (doubted := self.relay.doubted_since(stream) - self._clock_offset) < last_keepalive:
-                self.at(doubted + QUIET_S, partial(self._lose_senders, self._silences, sender))
+                lost_at = max(doubted + QUIET_S, self._agenda.now)  # on slow hops, a doubt can stand for longer
+                self.at(lost_at, partial(self._lose_senders, self._silences, sender))
 
     def _lose_senders(self, silence: int, only: Sender | None = None) -> None:
         if silence == self._silences:
