@@ -95,6 +95,19 @@ def run(cases: list[Case], plain: bool, folder: Path) -> dict[Case, Outcome]:
         return asyncio.run(_Trial(mesh, houses, plain, folder).run())
 
 
+async def note_grants(mesh: Mesh, list_for: Callable[[str], list[tuple[float, str]]]) -> None:
+    """Runs for ever, adding each change of the town's grants to the list for its destination."""
+    async with Client(mesh.url(TRUNK[0])) as home:
+        last: dict[str, str] = {}
+        while True:
+            for session in await home.sessions():
+                words = f"grant: {session.grant.state} at {session.grant.kbps:g} kbps"
+                if last.get(session.stream.name) != words:
+                    last[session.stream.name] = words
+                    list_for(session.stream.to).append((time.monotonic(), words))
+            await asyncio.sleep(0.1)
+
+
 class _Trial:
     def __init__(self, mesh: Mesh, houses: dict[str, Case], plain: bool, folder: Path) -> None:
         self._mesh, self._houses, self._plain, self._folder = mesh, houses, plain, folder
@@ -113,7 +126,7 @@ class _Trial:
             await self._mesh.until(0)
             await asyncio.sleep(channel_ready_at - time.monotonic())
 
-            stack.callback(asyncio.create_task(self._note_grants()).cancel)
+            stack.callback(asyncio.create_task(note_grants(self._mesh, self._grants.__getitem__)).cancel)
             for house, screen in screens.items():
                 await asyncio.sleep(STAGGER_S)
                 screen.play(urls[house])
@@ -139,17 +152,6 @@ class _Trial:
             port = await stack.enter_async_context(self._wires[house].to(server))
             urls[house] = f"http://127.0.0.1:{port}{prefix}/{case.path(self._plain)}"
         return urls
-
-    async def _note_grants(self) -> None:
-        async with Client(self._mesh.url(TRUNK[0])) as home:
-            last: dict[str, str] = {}
-            while True:
-                for session in await home.sessions():
-                    words = f"grant: {session.grant.state} at {session.grant.kbps:g} kbps"
-                    if last.get(session.stream.name) != words:
-                        last[session.stream.name] = words
-                        self._grants[session.stream.to].append((time.monotonic(), words))
-                await asyncio.sleep(0.1)
 
     async def _make_trouble(self) -> dict[str, int]:
         """Gives the bytes that each house had received when the outage began."""

@@ -16,7 +16,7 @@ from tests.players import footage
 from tests.players.meshes import AMPLE_MBPS, PATH_MBPS, TRUNK, valley
 from tests.players.processes import free_port, origin, running
 from tests.players.screens import Screen
-from tests.players.trial import CHANNEL_AGE_S
+from tests.players.trial import CHANNEL_AGE_S, note_grants
 from tests.players.wire import Wire
 
 HOUSES = {f"house-{number}": f"10.1.0.{number}" for number in range(1, 21)}
@@ -67,6 +67,8 @@ async def _watch(mesh: Mesh, folder: Path) -> Outcome:
 
         for player, screen in screens.items():
             screen.play(f"{town_url}/to/{player}/{BROWSERS[player]}")
+        grants: list[tuple[float, str]] = []
+        stack.callback(asyncio.create_task(note_grants(mesh, lambda to: grants)).cancel)
         twenty = stack.enter_context(ExitStack())
         for house, address in HOUSES.items():
             command = ["ffmpeg", "-headers", f"X-Forwarded-For: {address}\r\n", "-i", f"{town_url}/manifest.auto.m3u8"]
@@ -85,6 +87,9 @@ async def _watch(mesh: Mesh, folder: Path) -> Outcome:
         village_process.kill()
         killed_at = time.monotonic()
         await asyncio.sleep(FALL_BACK_S)
+        story = "".join(f"{at - killed_at:6.1f} {asked}\n" for at, asked in wire.requests)
+        (folder / "path.story").write_text(story)
+        (folder / "grants.story").write_text("".join(f"{at - killed_at:6.1f} {words}\n" for at, words in grants))
         gains = [(new[0] - old[0], new[1] - old[1]) for old, new in zip(before, after, strict=True)]
         return Outcome(
             mbps=[8e-6 * size / max(video_s, 1) for size, video_s in gains],

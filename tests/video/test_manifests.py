@@ -4,7 +4,7 @@ from airfare.model.ladder import check_ladder
 from airfare.video.errors import VideoError
 from airfare.video.manifests import dash, hls
 from airfare.video.manifests.title import Part
-from tests.video.titles import read_title
+from tests.video.titles import MANIFEST, read_title
 
 
 def test_an_unmeasured_title_gets_a_typical_curve_with_headroom_over_its_renditions(title):
@@ -21,8 +21,10 @@ def test_an_unmeasured_title_gets_a_typical_curve_with_headroom_over_its_renditi
         ("ladder.json", "{", "ladder.json"),
         ("manifest.mpd", "<MPD", "not a DASH manifest"),
         ("manifest.mpd", '<!DOCTYPE a [<!ENTITY b "c">]><MPD/>', "DOCTYPE"),
+        ("manifest.mpd", MANIFEST.replace("3100000", "9" * 10), "that a network could carry"),
         ("manifest.mpd", "<MPD/>", "needs video renditions"),
     ],
+    ids=lambda value: value[:20],
 )
 def test_a_damaged_title_is_named(title, file, text, complaint):
     (title / file).write_text(text)

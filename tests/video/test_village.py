@@ -10,9 +10,11 @@ from ipaddress import ip_network
 import pytest
 from aiohttp import ClientSession
 
+from airfare.video.manifests.names import AutoSegmentName
 from airfare.video.origin.asking import Places
 from airfare.video.sources.cache import Cache
 from airfare.video.sources.source import Body
+from airfare.video.sources.village import Village
 from airfare.video.viewers.booking import Terms
 from tests.video.home import Home, fetch, in_a_loop, origin, root, until
 from tests.video.titles import segment
@@ -90,6 +92,8 @@ async def test_a_villager_with_a_low_grant_gets_the_lowest_rendition_and_lowers_
     async with valley(channel) as it:
         await until_the_village_is(True, it)
         assert await it.watch("10.1.0.1", "high-01.m4s") == segment("high", 1)
+        assert await it.watch("10.1.0.1", "middle-01.m4s") == segment("high", 1)
+        assert await it.watch("10.1.0.1", "low-01.m4s") == segment("low", 1)
         it.village.kbps = 1000
         assert await it.watch("10.1.0.2", "middle-01.m4s") == segment("low", 1)
         assert await it.watch("10.1.0.1", "high-02.m4s") == segment("high", 2)
@@ -119,6 +123,23 @@ async def test_a_village_takes_no_film_whatever_a_referral_says(title):
     async with valley(title) as it:
         assert (await it.villager.get("/low-01.m4s?airfare-title=/manifest.mpd")).status == 404
         assert not it.town.starts
+
+
+@in_a_loop
+async def test_a_village_fetches_a_few_segments_at_a_time_and_the_oldest_first():
+    class Upstream:
+        @asynccontextmanager
+        async def open(self, part, headers):
+            fetched.append(AutoSegmentName.parse(part.ref).number)
+            await go.wait()
+            yield Body.of(b"segment")
+
+    fetched, go, village = [], asyncio.Event(), Village(Upstream(), 32_000_000)
+    asks = asyncio.gather(*(village.segment("/a.mpd", number, 1, 1) for number in (7, 8, 9, 10, 3)))
+    await until(lambda: len(fetched) >= 2)
+    go.set()
+    await asks
+    assert fetched == [7, 8, 3, 9, 10]
 
 
 @in_a_loop

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from pathlib import PurePosixPath
 from typing import TypeAlias
 
-from airfare.model.ladder import MAX_KBPS, MAX_LAYERS, Kbps, Ladder
+from airfare.model.ladder import MAX_LAYERS, Kbps, Ladder
 from airfare.video.errors import BadManifest
 
 MANIFEST = "manifest.mpd"
@@ -19,6 +19,7 @@ PAYLOAD = 0.96
 """The share of a grant that is left for media after the headers of TCP and IP."""
 HEADROOM = 1.25
 """A layer's rate over its media's. Players use only 90% of the throughput that they see, and must fill a buffer."""
+MAX_MEDIA_KBPS = 1_000_000
 USUAL_MEDIA_KBPS = (400, 800, 1600, 3200, 6400)
 """Assumed of media whose manifest the origin has not seen, or which states no rate."""
 
@@ -54,6 +55,11 @@ class Playlist:
         index = number - self.first_number
         return self.segments[index] if 0 <= index < len(self.segments) else None
 
+    def latest(self, count: int) -> "Playlist":
+        dropped = self.segments[:-count]
+        began_at = self.began_at and self.began_at + sum(segment.duration_s for segment in dropped)
+        return Playlist(self.init, self.first_number + len(dropped), self.segments[-count:], self.live, began_at)
+
     def number_of(self, part: Part) -> int | None:
         numbered = enumerate(self.segments, self.first_number)
         return next((number for number, segment in numbered if segment.part == part), None)
@@ -78,7 +84,7 @@ class Title:
     measured: Ladder | None = None
 
     def __post_init__(self) -> None:
-        if not all(0 < layer_kbps(rendition.kbps) <= MAX_KBPS for rendition in self.renditions):
+        if not all(0 < rendition.kbps <= MAX_MEDIA_KBPS for rendition in self.renditions):
             raise BadManifest("each rendition needs a bandwidth that a network could carry")
 
     @property

@@ -37,7 +37,8 @@ class VillagePlayback:
         chooser = viewer.chooser
         resumes = ask.resumes and number in chooser.chosen
         if not resumes:
-            chooser.remember(number, viewer.rendition if asked is None else min(asked, viewer.rendition))
+            # There is no middle rendition here, so a player that asks for one gets the best that its grant carries.
+            chooser.remember(number, 0 if asked == 0 else viewer.rendition)
         body = await self._village.segment(channel, number, chooser.chosen[number], audience)
         if resumes:
             await body.narrow(ask.part.byte_range)

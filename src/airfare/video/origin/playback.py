@@ -23,6 +23,8 @@ from airfare.video.sources.village import AUDIENCE, RENDITION, Referral
 from airfare.video.viewers.audience import Audience
 from airfare.video.viewers.viewer import Viewer
 
+VILLAGERS_SEGMENTS = 12
+"""In a villager's playlist. It crosses the shared path for each viewer and each segment, so it is kept short."""
 POOR_ADAPTERS = ("VLC", "Lavf", "mpv")
 """User agents that keep to a rendition which their path cannot carry, and that can decode any that they are given."""
 
@@ -97,6 +99,8 @@ class Playback:
     async def _track_playlist(self, ask: Ask, name: TrackName) -> web.StreamResponse:
         renditions = await self._renditions(ask, name.manifest)
         playlist = await renditions.playlist(name.track or 0)
+        if await self.village_for(ask, renditions.title):
+            playlist = playlist.latest(VILLAGERS_SEGMENTS)
         if name.track is None:
             playlist = _left_to_the_origin(renditions.title, playlist)
         text = await asyncio.to_thread(hls.write_playlist, playlist, partial(_link, ask))

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import socket
 from collections.abc import Mapping
-from contextlib import suppress
+from contextlib import closing, suppress
 
 import aiohttp
 from yarl import URL
@@ -51,7 +51,7 @@ class Villages:
             if alive != (url in self._alive):
                 log.info("The village at %s is %s", url, "up" if alive else "down")
                 self._alive ^= {url}
-            await asyncio.sleep(PROBE_EVERY_S)
+            await (_until_it_hangs_up(URL(url)) if alive else asyncio.sleep(PROBE_EVERY_S))
 
     async def _probe(self, http: aiohttp.ClientSession, url: str) -> bool:
         with suppress(aiohttp.ClientError, OSError):
@@ -62,3 +62,15 @@ class Villages:
                 await response.read()
                 return response.status == 200
         return False
+
+
+async def _until_it_hangs_up(url: URL) -> None:
+    """Waits for the next probe on an open connection, so that a crash is seen at once.
+
+    hls.js gives a channel up if it is sent to a dead address even for a second.
+    """
+    with suppress(OSError):  # A time-out is one too.
+        async with asyncio.timeout(PROBE_EVERY_S):
+            reader, writer = await asyncio.open_connection(url.host, url.port)
+            with closing(writer):
+                await reader.read(1)

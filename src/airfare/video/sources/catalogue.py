@@ -10,7 +10,7 @@ from airfare.video.errors import BadManifest, Missing
 from airfare.video.manifests import dash, hls
 from airfare.video.manifests.title import PAYLOAD, Part, Playlist, Title, Track, suffix_of
 from airfare.video.sources.cache import Cache
-from airfare.video.sources.source import Source
+from airfare.video.sources.source import MANIFEST_TYPES, Source
 
 MAX_MANIFEST_BYTES = 4_000_000
 CACHE_BYTES = 64_000_000
@@ -38,6 +38,8 @@ class Catalogue:
         return await body.whole(MAX_MANIFEST_BYTES)
 
     async def title(self, ref: str, headers: Mapping[str, str]) -> Title:
+        if suffix_of(ref) not in MANIFEST_TYPES:
+            raise Missing
         parse = _read_dash if suffix_of(ref) == ".mpd" else _read_hls
         text = await self.read(Part(ref), headers)
         title = await asyncio.to_thread(parse, self.source.url_of(ref), text, self.locate)

@@ -69,7 +69,8 @@ class Booking:
         self.status = Status.STARTING
         self.kbps: Kbps = 0
         self.cause: Cause | None = None
-        self.made_at = self.changed_at = time.monotonic()
+        self.changed_at = time.monotonic()
+        """When it came into its status."""
         self._on_change = on_change
         self._released = asyncio.Event()
 

@@ -66,6 +66,7 @@ class Viewer:
         self._was_admitted = False
         self._dismissed = False
         self._idle_since = self.seen_at
+        self._booked_at = self.seen_at
         self._manifest_at: float | None = None
 
     @property
@@ -174,9 +175,10 @@ class Viewer:
             return now > booking.changed_at + ASK_AGAIN_S[self.status]
         audience = self.village_audience or 1
         outgrown = not 1 / AUDIENCE_STEP < audience / booking.bid.audience < AUDIENCE_STEP
-        return outgrown and booking.status is Status.ACTIVE and now > booking.made_at + SETTLE_S
+        return outgrown and booking.status is Status.ACTIVE and now > self._booked_at + SETTLE_S
 
     def _book(self, asked_at: float) -> Booking:
+        self._booked_at = time.monotonic()
         audience = self.village_audience
         bid = Bid.of_village(self.title, audience) if audience else Bid.of_player(self.title)
         return self._bookings.make(self._screen, bid, asked_at, self._on_change)
@@ -195,7 +197,6 @@ class Viewer:
             self._booking = new
         elif new.status.ended or old.status.ended:
             new.release()
-            old.made_at = time.monotonic()  # The next try waits as the first did.
         else:
             self._booking, self._predecessor = new, old
 
