@@ -65,7 +65,7 @@ older ones use older names, and their figures are of the commits that they name.
 | [following-grants-over-http](following-grants-over-http.md) | How does a grant reach its sender in time? | On a connection that stays open, with signs of life. | current |
 | [enforcing-grants-with-tc](enforcing-grants-with-tc.md) | How is a grant enforced on marked UDP? | With `tc`. | partly replaced |
 | [steering-real-players](steering-real-players.md) | How does a stock player follow a grant? | By the pace of its segments. | current |
-| [serving-any-player](serving-any-player.md) | How do seven players survive fades and outages? | See its table. | current |
+| [serving-any-player](serving-any-player.md) | How do seven players survive fades and outages? | The origin holds their requests, and chooses for those that will not. | current |
 | [one-copy-of-a-channel](one-copy-of-a-channel.md) | How does a village watch one live channel? | From an origin of its own. | current |
 
 ## The lab, and what it measured

@@ -24,7 +24,7 @@ It fetches on demand, and serves a segment while it is still arriving; if it wai
 We measured that cost at 0.25 Mbps for 20 viewers (4.36 Mbps on the path, for 4.11 of media). The village's ladder therefore includes 16 kbps a viewer, which its own pace leaves unused.
 That sets a limit: some 300 viewers would fill a 6 Mbps path with their manifests alone. A village of that size should be given its manifests locally, and that is not built.
 
-A segment that is under way when the village dies is cut. hls.js and dash.js fetch it again, and froze for 0 s. ffmpeg 5.1 goes on reading in the middle of the next segment and had not recovered 25 s later, in all of the 11 cases that
+A segment that is under way when the village dies is cut. ffmpeg 5.1 goes on reading in the middle of the next segment and had not recovered 25 s later, in all of the 11 cases that
 the town had room for. No server can mend a download that another has cut.
 
 ## A weight that changes
@@ -32,7 +32,19 @@ the town had room for. No server can mend a download that another has cut.
 A stream's weight is fixed, so the town replaces the village's stream when the audience has changed by half. Stopping the old one first would leave a gap of a whole admission, and might lose the place to another start.
 The new one starts first, both run for 5 s with their grants added, and then the old one stops.
 
+## What two browsers showed
+
+The first trials had only ffmpeg as viewers, and passed. With hls.js and dash.js beside them, three faults appeared.
+
+- A player that asked for a middle rendition was given the lowest, since the village's copy was higher than it had asked. hls.js never asks for the top of a ladder that its grant only just carries, so it
+  watched at 0.4 Mbps among neighbours at 4.1. Now any request above the lowest gets the better copy, if the viewer's own grant carries it.
+- In one run the twenty got only 0.63 of real time, and fell 28 s behind. The browsers were at the live edge, and each segment that they asked for took an equal share of the stream from those that the others were
+  waiting for. That is our reading of the frames' timing; that run kept no record of its grants, and the machine was overloaded. A village now fetches two segments at a time, oldest first, so each rendition is also chosen from a fresh grant.
+- In that run hls.js did not come back after the village was killed. It was sent to the dead address for up to a second, and we think gave up in that time. The town now waits between probes on an open connection, and sees a crash at once.
+
+With a window of 45 segments, uncompressed playlists also took about 0.7 Mbps for 22 viewers, twice what was set aside. A villager's playlist now lists the last 12.
+
 ## Result
 
-All 20 viewers got 4.06 to 4.12 Mbps in real time, with two browsers watching as well, from one stream of 5,602 kbps. In one run that shared its cores with 21 other players, the village's streams stalled
-twice and the worst viewer got 3.76 Mbps.
+All 20 viewers got 4.1 Mbps in real time, with two browsers watching as well, from one stream of 5,602 kbps; the path carried 4.4 Mbps. That stream took 20 s to climb to its top layer.
+In an earlier run that shared its cores with 21 other players, the village's streams stalled twice and the worst viewer got 3.76 Mbps.
