@@ -53,6 +53,7 @@ BARRIER_WIDTH = 0.9  # in standard deviations of a group's load over one second
 MIN_BARRIER_WIDTH = 0.002
 BASE_SLOPE = 0.3  # of its second layer's slope, that a stream at its base is taken to lose in an overload
 PLAN_STEPS = 6  # changes in one plan
+RAISES_TRIED = 12  # at each step, and as many again that are blocked elsewhere
 CUTS_TRIED = 10  # the cheapest, alone or with a raise
 REPLAN_S = 1.0  # a plan stands this long if no load, ask or offer changes
 FADE_CLIP = 0.1  # a larger step of ln(capacity) is an event, and says nothing of the next second

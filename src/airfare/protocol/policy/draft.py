@@ -1,8 +1,7 @@
 """The layers of all streams in a guard's tight groups, on paper, and what each change to them would be worth."""
 
-from collections.abc import Container, Mapping
-from dataclasses import dataclass, field
-from functools import cached_property
+from collections.abc import Mapping
+from dataclasses import dataclass
 from operator import mul
 from typing import NamedTuple
 
@@ -23,7 +22,7 @@ class Scene(NamedTuple):
     curves: Mapping[Bidder, Curve]  # of all that have air or ask for some, and are not to lose their base layer
 
 
-@dataclass(eq=False)
+@dataclass(eq=False, slots=True)
 class Stream:
     """Layers are counted from 1, the base."""
 
@@ -34,18 +33,13 @@ class Stream:
     offered_elsewhere: int
     switch_cost: float
     rent: float  # for a kbps
-    layers: int = 0  # on paper
-    crossed: list[list[float]] = field(default_factory=list)  # for each of its links, a kbps's airtime in each group
+    floor: int  # it keeps what a deal has given it
+    layers: int  # on paper
+    crossed: list[list[float]]  # for each of its links, the airtime of a kbps in each group
 
-    @property
-    def floor(self) -> int:
-        """It keeps what a deal has given it."""
-        return max(1, min(self.bidder.dealt, self.bidder.want))
-
-    @cached_property
-    def airtimes(self) -> list[float]:
-        """Of a kbps, in each group."""
-        return [*map(sum, zip(*self.crossed, strict=True))]
+    def airtime_in(self, group: int) -> float:
+        """Of a kbps."""
+        return sum([airtimes[group] for airtimes in self.crossed])
 
     def value(self, layers: int) -> float:
         """To take back a layer that its sender has not been given is no switch, but it wastes the time spent on it."""
@@ -57,7 +51,7 @@ class Stream:
 
     def load_changes(self, layers: int) -> list[float]:
         more = self.curve.kbps[layers] - self.curve.kbps[self.layers]
-        return [more * airtime for airtime in self.airtimes]
+        return [more * airtime for airtime in map(sum, zip(*self.crossed, strict=True))]
 
 
 class Draft:
@@ -67,6 +61,7 @@ class Draft:
         self.is_calm = all(market.calm.holds for market in scene.markets)
         self.streams: dict[Bidder, Stream] = {}
         self._scene = scene
+        self._friction = c.CALM_FRICTION if self.is_calm else 1
         links = _airtimes_by_link(scene.markets)
         seen = {0, *[market.group.name for market in scene.markets]}
         link_kbps = []
@@ -87,24 +82,26 @@ class Draft:
         self.loads = [load + more for load, more in zip(self.loads, stream.load_changes(layers), strict=True)]
         stream.layers = layers
 
-    def _enter(self, bidder: Bidder, seen: Container[int]) -> Stream | None:
+    def _enter(self, bidder: Bidder, seen: set[int]) -> Stream | None:
         """Another steward's stream is taken to be free to rise, unless a group that we do not see is limiting it."""
         curve = self._scene.curves.get(bidder)
         if ward := self._scene.wards.get(bidder):
             _, asked, held, offered_elsewhere = ward
         else:
             asked, held = bidder.ask, bidder.kept
-            offered_elsewhere = bidder.want if all(map(seen.__contains__, bidder.blockers)) else 0
+            offered_elsewhere = bidder.want if bidder.blockers <= seen else 0
         if not (curve and asked):
             return None
-        friction = c.CALM_FRICTION if self.is_calm else 1
         is_young = self._scene.now < curve.running_since + c.YOUNG_S
-        switch_cost = friction * curve.switch_cost * (c.YOUNG_FRICTION if is_young else 1)
-        rent = friction * c.RENT_SHARE * unscaled(bidder.bid) / 1000
-        asked = min(asked, bidder.want)
-        stream = Stream(bidder, curve, asked, min(held, asked), offered_elsewhere, switch_cost, rent)
+        switch_cost = self._friction * curve.switch_cost * (c.YOUNG_FRICTION if is_young else 1)
+        rent = self._friction * c.RENT_SHARE * unscaled(bidder.bid) / 1000
+        asked = layers = min(asked, bidder.want)
+        floor = 1
+        if bidder.dealt:
+            floor = min(bidder.dealt, bidder.want)
+            layers = max(asked, floor)
+        stream = Stream(bidder, curve, asked, min(held, asked), offered_elsewhere, switch_cost, rent, floor, layers, [])
         self.streams[bidder] = stream
-        stream.layers = max(asked, stream.floor) if bidder.dealt else asked
         return stream
 
 

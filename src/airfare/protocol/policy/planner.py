@@ -8,8 +8,7 @@ barrier. So there is no fixed margin: a valuable layer may fill a group to the b
 In a calm there is no barrier, and the other two costs all but vanish.
 """
 
-from collections.abc import Iterator
-from functools import cached_property
+from heapq import nlargest
 from operator import add, attrgetter, mul
 from typing import NamedTuple
 
@@ -20,21 +19,22 @@ from airfare.protocol.policy.draft import Draft, Scene, Stream
 
 
 class Move:
-    """Another number of layers for one stream. Most are ruled out by their gain, before their loads are needed."""
+    """Another number of layers for one stream. Most are ruled out by their gain, before they need to be weighed."""
 
-    def __init__(self, stream: Stream, layers: int, gain: float, barrier: Barrier) -> None:
+    __slots__ = ("factors", "gain", "kbps", "layers", "load_changes", "stream")
+
+    def __init__(self, stream: Stream, layers: int, gain: float) -> None:
         self.stream = stream
         self.layers = layers
         self.gain = gain  # apart from the barrier
-        self._barrier = barrier
+        self.kbps = stream.curve.kbps[layers] - stream.curve.kbps[stream.layers]
+        self.load_changes: list[float] = []
+        self.factors: list[float] = []
 
-    @cached_property
-    def load_changes(self) -> list[float]:
-        return self.stream.load_changes(self.layers)
-
-    @cached_property
-    def factors(self) -> list[float]:
-        return self._barrier.factors(self.load_changes)
+    def weigh(self, barrier: Barrier) -> None:
+        if not self.factors:
+            self.load_changes = self.stream.load_changes(self.layers)
+            self.factors = barrier.factors(self.load_changes)
 
 
 class Change(NamedTuple):
@@ -106,22 +106,37 @@ class Planner:
         for cut in cuts:
             if cut.gain + cost <= best.gain:
                 break
+            cut.weigh(self._barrier)
             gain = cut.gain + cost - self._barrier.cost(risks, cut.factors)
             if gain > best.gain:
                 best = Change(gain, (cut,))
         self._standing_offers = {}
-        for move in raises:
-            if move.layers <= move.stream.offered_elsewhere:
-                best = self._best_with(move, cuts, risks, cost, best)
-            elif self._best_with(move, cuts, risks, cost, Change()).moves:
-                self._standing_offers[move.stream] = move.layers
+        free = [move for move in raises if move.layers <= move.stream.offered_elsewhere]
+        for move in self._most_promising(free, cuts):
+            best = self._best_with(move, cuts, risks, cost, best)
+        if not best.moves:
+            blocked = [move for move in raises if move.layers > move.stream.offered_elsewhere]
+            for move in sorted(self._most_promising(blocked, cuts), key=attrgetter("layers")):
+                if self._best_with(move, cuts, risks, cost, Change()).moves:
+                    self._standing_offers[move.stream] = move.layers
         return best
+
+    def _most_promising(self, raises: list[Move], cuts: list[Move]) -> list[Move]:
+        """Bounds a plan's work: of the raises that could fit in the fullest group, those that gain most for a kbps."""
+        if len(raises) <= c.RAISES_TRIED:
+            return raises
+        load = max(self._draft.loads)
+        fullest = self._draft.loads.index(load)
+        room = c.LIMIT - load + max([-cut.kbps * cut.stream.airtime_in(fullest) for cut in cuts], default=0)
+        could_fit = [move for move in raises if move.kbps * move.stream.airtime_in(fullest) <= max(room, 0)]
+        return nlargest(c.RAISES_TRIED, could_fit, key=lambda move: move.gain / move.kbps)
 
     def _best_with(self, rise: Move, cuts: list[Move], risks: list[float], cost: float, best: Change) -> Change:
         """A raise alone or with one cut, if either fits and beats the `best` so far."""
         most = rise.gain + cost  # if no barrier were left
         if most <= best.gain:
             return best
+        rise.weigh(self._barrier)
         changes = zip(self._draft.loads, rise.load_changes, strict=True)
         excess = [load + more - c.LIMIT if more else 0 for load, more in changes]
         risks = [*map(mul, risks, rise.factors)]
@@ -130,6 +145,7 @@ class Planner:
         for cut in cuts:
             if most + cut.gain <= best.gain:
                 break
+            cut.weigh(self._barrier)
             fits = cut.stream is not rise.stream and max(map(add, excess, cut.load_changes)) <= 0
             if fits and (gain := most + cut.gain - self._barrier.cost(risks, cut.factors)) > best.gain:
                 best = Change(gain, (rise, cut))
@@ -141,21 +157,25 @@ class Planner:
         cuts: list[Move] = []
         for stream in self._draft.streams.values():
             if stream not in self._moves:
-                self._moves[stream] = list(self._moves_of(stream))
+                self._moves[stream] = self._moves_of(stream)
             for move in self._moves[stream]:
                 (raises if move.layers > stream.layers else cuts).append(move)
         cuts.sort(key=attrgetter("gain"), reverse=True)
         return raises, cuts[: c.CUTS_TRIED]
 
-    def _moves_of(self, stream: Stream) -> Iterator[Move]:
+    def _moves_of(self, stream: Stream) -> list[Move]:
+        """One layer down, the smallest raise that gains, and the one that gains most."""
         layers, top, value = stream.layers, stream.bidder.want, stream.value(stream.layers)
         if stream.bidder not in self._scene.wards:
             top = min(top, stream.offered_elsewhere)
-        for higher in range(layers + 1, top + 1):
-            if (gain := stream.value(higher) - value) > 0:
-                yield Move(stream, higher, gain, self._barrier)
-        if layers > stream.floor:
-            yield Move(stream, layers - 1, stream.value(layers - 1) - value, self._barrier)
+        moves = [Move(stream, layers - 1, stream.value(layers - 1) - value)] if layers > stream.floor else []
+        if top > layers:
+            gains = {
+                higher: gain for higher in range(layers + 1, top + 1) if (gain := stream.value(higher) - value) > 0
+            }
+            raises = {min(gains), max(gains, key=gains.__getitem__)} if gains else ()
+            moves += [Move(stream, higher, gains[higher]) for higher in raises]
+        return moves
 
 
 def _order_of_dropping(item: tuple[Stream, int]) -> tuple[bool, bool, float]:
