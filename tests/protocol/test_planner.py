@@ -5,9 +5,10 @@ import math
 import pytest
 
 from airfare.model.ladder import slopes, utilities
-from airfare.protocol.constants import YOUNG_S
+from airfare.protocol.constants import CUTS_TRIED, PLAN_STEPS, RAISES_TRIED, YOUNG_S
 from airfare.protocol.linkstate.demand import Demand
 from airfare.protocol.linkstate.loads import Group
+from airfare.protocol.policy.barrier import Barrier
 from airfare.protocol.policy.curve import Curve
 from airfare.protocol.policy.draft import Scene
 from airfare.protocol.policy.fading import Fading
@@ -49,7 +50,7 @@ def market_of(kbps, streams, links=(LINK,), fading=0.0):
 
 def offers(kbps, fading=0.0, blocked=(), **streams):
     market, bidders = market_of(kbps, streams, fading=fading)
-    wards = {each: Sending(LINK, each.ask, each.kept, 1 if each.terms.name in blocked else 2) for each in bidders}
+    wards = {each: Sending(LINK, each.ask, each.kept, 1 if each.terms.name in blocked else 32) for each in bidders}
     scene = Scene(2 * YOUNG_S, [market], wards, {each: Curve(each.terms, 0) for each in bidders})
     return {bidder.terms.name: layers for bidder, layers in Planner(scene).offers(may_change=True).items()}
 
@@ -81,6 +82,19 @@ def test_the_least_worthy_layer_makes_room_for_a_base_layer():
 
 def test_an_overload_of_held_layers_is_left_to_the_kernel():
     assert offers(math.floor(1200 / 0.952), one=(KEEN, 2, 2), other=(KEEN, 2, 2)) == {"one": 2, "other": 2}
+
+
+def test_a_base_layer_does_not_wait_for_the_kernel_to_end_an_overload():
+    planned = offers(1260, keen=(KEEN, 2, 2), mild=(MILD, 2, 2), new=(((100, 50.0),), 0, 1))
+    assert (planned["keen"], planned["mild"]) == (2, 1)
+
+
+def test_a_plan_for_many_fine_ladders_weighs_only_a_few_moves(monkeypatch):
+    weighed, fine = [], tuple((100 * n, 10.0 * n**0.7) for n in range(1, 26))
+    monkeypatch.setattr(Barrier, "factors", lambda _, changes: weighed.append(changes) or [1.0])
+    planned = offers(60_000, **{f"s{n}": (fine, 1, 1) for n in range(500)})
+    assert sum(planned.values()) > 500
+    assert len(weighed) <= PLAN_STEPS * (1 + 2 * RAISES_TRIED + CUTS_TRIED)
 
 
 def test_only_the_guard_of_its_first_link_in_a_group_is_a_streams_steward():

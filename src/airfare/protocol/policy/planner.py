@@ -80,16 +80,19 @@ class Planner:
         """What is asked for must fit, or a base layer that waits would never be held.
 
         All stewards drop the same layers, so none waits for another: those that are not held yet, and then by worth,
-        and those that were dealt last of all. If what is held overloads a group, it is left for the kernel to cut.
+        and those that were dealt last of all. If what is held overloads a group, that is left for the kernel to cut,
+        unless a base layer would have to wait out its grace.
         """
         draft = self._draft
         for group in sorted(range(len(draft.loads)), key=draft.loads.__getitem__, reverse=True):
             if draft.loads[group] <= c.LIMIT:
                 continue
-            spare_held = self._scene.markets[group].group.load.kept > c.LIMIT
+            members, market = draft.members(group), self._scene.markets[group]
+            base_waits = not all(stream.held for stream in members)
+            spare_held = market.group.load.kept > c.LIMIT and not base_waits
             layers = [
                 (stream, layer)
-                for stream in draft.members(group)
+                for stream in members
                 for layer in range(stream.layers, max(stream.held, 1) if spare_held else 1, -1)
             ]
             for stream, layer in sorted(layers, key=_order_of_dropping):
