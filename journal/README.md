@@ -11,6 +11,7 @@ older ones use older names, and their figures are of the commits that they name.
 | [a-planner-and-a-grace](a-planner-and-a-grace.md) | Which changes of layer are worth making in fading air? | Those that pay for a switch and a soft barrier; and slight overloads get a grace. | current |
 | [closing-in-on-the-optimum](closing-in-on-the-optimum.md) | Where does the evening's picture go? | Mostly to unused air. | its bound was beaten by the planner |
 | [who-may-push-whom](who-may-push-whom.md) | When may a new layer push out a held one? | When it uses this group's air better. | replaced by the planner |
+| [a-planner-and-a-grace](a-planner-and-a-grace.md) | Which changes of layer are worth making in fading air? | Those that pay for a switch and a soft barrier; and a slight overload may wait. | current |
 | [raising-from-hop-to-hop](raising-from-hop-to-hop.md) | Must a raise go by way of the home? | No: limits travel both ways. | current |
 | [coming-back-together](coming-back-together.md) | What happens to prices while streams are stalled? | They lie dormant. | current |
 | [calms](calms.md) | How does a calm reach the last 5%? | By trades. | replaced by deals |

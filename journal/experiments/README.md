@@ -14,6 +14,7 @@ Designs that were built and measured, and lost. Each patch adds its design behin
 | `trade-at-standing-prices.patch` | `53d1325` | `STAND_S`, `FORGIVE`; see [calms.md](../calms.md) |
 | `turns-for-starts.patch` | `7d0a1b0` | `LOCAL`, `LATE` (both kept), `GHOST`, `SOLE`, `EARLY`, `KEEP`, `QUICK`; see [starts-in-a-queue.md](../starts-in-a-queue.md) |
 | `air-for-a-base-layer.patch` | `3f9e7b7` | `BACK=2` and `LZ=3` (kept), `UPPER`, `RUSH`; the same entry |
+| `planner-variants.patch` | `7ed8068` | `SOLE`, `BOLD`, `FIRST`, `BLIND`, `CUT_POW`, `RAISE_ROOM`, `START_SHARE`; `FREEZE`, `ALL`, `RELATIVE` (kept); see [a-planner-and-a-grace.md](../a-planner-and-a-grace.md) |
 | `wait-for-the-furthest.patch` | `32b77aa` | none; see [the-hold-protocol.md](../the-hold-protocol.md) |
 | `a-pulse-from-end-to-end.patch` | `7ed8068` | none; see [faults-in-a-row.md](../faults-in-a-row.md) |
 | `fixed-long-timeouts.patch` | `397edee` | none; see [control-in-bad-air.md](../control-in-bad-air.md) |
@@ -21,6 +22,7 @@ Designs that were built and measured, and lost. Each patch adds its design behin
     git worktree add ../trial da2f611 && git -C ../trial apply "$PWD/journal/experiments/best-fit-and-prefetch.patch"
 
 `frontier.py` is a model, not a patch: it shows what picture can be had for how many switches.
+`plain_annealing.py` is a search for deals that lost; see [deals-that-survive-a-wobble.md](../deals-that-survive-a-wobble.md).
 `neighbourhoods.py` is another: it shows how far a calm must look to find the best layers. Trades, which [deals](../deals.md) replaced, are whole at `e326bc1`.
 `changing_hands.py` races two guards while their conflict passes between pairs of relays; see [conflicts-that-change-hands.md](../conflicts-that-change-hands.md).
 `power_cuts.py` counts the homes that a power cut leaves stuck, under either quorum for two witnesses; see [dead-witnesses.md](../dead-witnesses.md).
