@@ -53,7 +53,7 @@ class Saboteur:
         }
 
     def extras(self) -> dict[str, Callable[[], Awaitable[None]]]:
-        """Dealt only when named, so that a seed's deck stays as it was."""
+        """Dealt only in runs that name them."""
         return {
             "two-in-a-row": partial(self.crash_in_a_row, 2),
             "three-in-a-row": partial(self.crash_in_a_row, 3),
@@ -83,10 +83,10 @@ class Saboteur:
             await self.crash(dead, down_s=0)
 
     @contextmanager
-    def noted(self, harm: Harm, relays: list[str], **details) -> Iterator[None]:
+    def noted(self, harm: Harm, relays: list[str], **details) -> Iterator[Fault]:
         fault = Fault(harm, relays, self.clients.clock(), **details)
         self.record.faults.append(fault)
-        yield
+        yield fault
         fault.ended = self.clients.clock()
 
     def _paths(self) -> list[tuple[str, ...]]:
@@ -106,7 +106,7 @@ class Saboteur:
 
     async def crash(self, relays: list[str], down_s: float, disk: str = "kept") -> None:
         """Only the first relay's disk may be lost."""
-        with self.noted("crash", relays, disk=disk):
+        with self.noted("crash", relays, disk=disk) as fault:
             self.mesh.signal(relays, signal.SIGSTOP)
             for relay in relays:
                 await self.mesh.order("/faults", do="crash", relay=relay)
@@ -116,6 +116,7 @@ class Saboteur:
             for relay in self.rng.sample(relays, len(relays)):
                 lost = {"disk": disk} if relay == relays[0] and disk in ("empty", "old") else {}
                 await self.mesh.order("/faults", do="restart", relay=relay, **lost)
+                fault.restarted[relay] = self.clients.clock()
         await asyncio.gather(*map(self._first_status, relays))
         await self.mesh.refresh()
 

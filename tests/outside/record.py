@@ -98,6 +98,8 @@ class Fault(Struct):
     ended: float = math.inf
     factor: float = 1
     disk: str = "kept"
+    restarted: dict[str, float] = field(default_factory=dict)
+    """When each victim of a crash was started again. After a power cut, the first may be seconds ahead of the last."""
 
 
 class Expectation(Struct):

@@ -50,14 +50,22 @@ class Outage:
         return Case(self.t, self.late_s <= limit_s, f"{what}; the limit is {limit_s:.2f} s")
 
 
+def _mended(fault: Fault, path: Sequence[str]) -> float:
+    """When the fault stopped cutting this path."""
+    if fault.harm == "wrong key":
+        return fault.ended - 1
+    return max((fault.restarted[relay] for relay in path if relay in fault.restarted), default=fault.ended)
+
+
 def _outages(history: History) -> Iterator[Outage]:
     for fault in history.record.faults:
         began = fault.began + (LEVER_S if fault.harm in ("partition", "fade") else 0)
-        mended = fault.ended - (1 if fault.harm == "wrong key" else 0)
         others = [other for other in history.faults(began - FORGIVEN_S, began + STALL_S) if other is not fault]
         for story in history.stories.values():
             for (since, grant), (until, _) in pairwise(story.applied):
-                if grant and grant.state == "active" and since < mended and began < until and _cuts(fault, grant.path):
+                if not (grant and grant.state == "active" and began < until and _cuts(fault, grant.path)):
+                    continue
+                if since < (mended := _mended(fault, grant.path)):
                     further = [other for other in others if _cuts(other, grant.path)]
                     yield Outage(until, min(until, mended) - began, grant.path, fault, further)
 
