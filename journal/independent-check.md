@@ -1,72 +1,68 @@
 # An independent check of the promises
 
-This check was written by someone who had not written airfare and had read none of its code or tests: only the mission,
-the README, `docs/`, `--help` and the OpenAPI document. It is `tests/outside/`, and imports nothing of airfare. In the second
-and fourth rounds the promises were listed afresh, on the same terms, and the check was made stricter.
+This check was written by someone who had not written airfare and had not read its protocol or its audit: only the mission,
+the README, `docs/`, `--help` and the OpenAPI document. It is `tests/outside/`, and imports nothing of airfare. In the second,
+fourth and sixth rounds the promises were listed afresh, and the check was made stricter.
 
 ```sh
-for seed in 11 13 15 41 51 61 71; do .venv/bin/python -m tests.outside --seed $seed; done   # 8 minutes each; exits 1 on a breach
-for seed in 12 42; do .venv/bin/python -m tests.outside --seed $seed --reroutes; done
-.venv/bin/python -m tests.outside --seed 14 --relays 8 --households 60 \
-    --faults empty-disk old-disk damaged-disk power-cut-empty-disk crash-loop failing-disk
-.venv/bin/python -m tests.outside --seed 43 --seconds 180 --faults two-in-a-row three-in-a-row
-disks="restart-unwritable unsaved unsaved-crash unsaved-empty-disk unsaved-old-disk"
-.venv/bin/python -m tests.outside --seed 62 --reroutes --faults $disks frozen-home link-down partition
-.venv/bin/python -m tests.outside --seed 63 --relays 8 --households 80 --faults $disks
+make outside                                  # 8 drawn runs and 16 directed cases side by side, with a fresh seed; exits 1 on a breach
+make outside SEED=3 ARGS="bad-air brief-dips" # only these; --help lists them
 ```
 
-They can run side by side, on about a core each. Run them as root, or no disk is made to fail. A seed fixes the mesh and the
-draws but not the timing, so each run keeps its record, and `--judge RECORD` judges it again. `make test` has a short run.
+It takes 7 minutes on 32 quiet cores. Run it as root, or no disk is made to fail. A seed fixes the meshes and the
+draws but not the timing, so each run keeps its record, and `--judge FOLDER` judges them again. `make test` has a short run.
 
 ## How it works
 
-It draws a mesh (24 relays, three channels, 150 ms a hop, 2% loss, paths of up to 7 hops), works out routes and groups from
+It draws a mesh (24 relays, three channels, 150 ms a hop, 2% loss, paths of up to 7 hops, a third of its links lopsided, and in some runs all wobbling by 0.8%), works out routes and groups from
 the documents' definitions, and starts `airfare up`. A hundred households, on bare sockets, start, follow, cap, ask why and stop.
 They want more than fits: about two starts in three are refused. One try in five hangs up early, 15% of `ok`s are ignored and
-asked again, starts are repeated during and after a stream's life, and some streams have two followers. Every relay's listing and
+asked again, starts are repeated during and after a stream's life, and some streams have two followers. Streams go to addresses. Half the followers
+share their home's one WebSocket, through a client of our own, and half show no version when they come back. Every relay's listing and
 status are read each second.
 
-Meanwhile twenty kinds of fault are dealt like cards, with rests of 0.5 to 12 s (16 s after a lost disk):
+Meanwhile 21 kinds of fault are dealt like cards, with rests of 0.5 to 12 s (16 s after a lost disk):
 
 - SIGKILL of a busy relay, once, four times in a row, or during fades;
 - at the instant of an `ok`: SIGKILL of the home with its disk kept, emptied or damaged (flipped bits, truncation); of the home
   and its neighbours with the home's disk old; of every relay, with the home's disk kept or emptied;
-- SIGSTOP for 0.2 to 1.6 s, or for 3.5 to 12 s; a partition; one relay cut off; fades to between 0 and 70%;
+- SIGSTOP for 0.2 to 1.6 s, or for 3.5 to 12 s; a partition; one relay cut off; fades to between 0 and 70%; dips of 0.12 to 1 s;
 - a disk that refuses every write, during fades;
 - garbage, and real datagrams replayed whole, cut short and altered; a key rotation; a relay given the wrong key.
 
-Eight more are dealt only when named, so that a seed's deck stays as it was:
+Eight more have runs of their own:
 
 - two or three relays of the longest path die in a row, 0.2 to 1.1 s apart, from its far end; or its far end dies, and its home freezes with the news in hand;
 - a relay restarts on a disk that stays unwritable for 12 s more;
-- a home, or all its neighbours, cannot write for 5 to 11 s, while one link fades and another goes down, so that starts are taken back and
-  preemptions wait. The home may then die, just before or just after the disks mend, and come back with its disk kept, empty or old.
+- a home, or all its neighbours, cannot write for 5 to 11 s, while one link fades and another goes down, so that starts are taken back.
+  The home may then die, just before or just after the disks mend, and come back with its disk kept, empty or old.
 
 Three calms of 48 s follow: one as the faults left the mesh; one after a power cut, when each home must still list all that it
 acknowledged; and one in which a relay stays dead and a link stays faded.
-`test_doctored_records.py` writes 36 lies into an honest record, at least one for each check, and each is caught.
+`test_doctored_records.py` writes 50 lies into an honest record, at least one for each check, and each is caught.
 
 ## The promises
 
 | promise | check | how, or why not |
 | --- | --- | --- |
 | Nothing runs below its base layer; a rate is a layer | `base` | every grant seen in an event, an answer or a listing |
-| An admitted stream gets its base whenever the bases fit; a stalled one resumes within 10 s, also on a new route | `service` | four times a second, once its route, a detour too, has been whole for 10 s; a neighbour's fault or a failing disk excuses only a home that has restarted, or a preemption |
+| A stalled stream resumes within 10 s, also on a new route | `service` | four times a second, once its route, a detour too, has been whole for 10 s; a neighbour's fault or a failing disk excuses only a home that has restarted |
+| An admitted stream gets its base whenever it fits beside those above it that run | `resume` | twice a second, for each stream that has been preempted for 10 s, at 94.5% |
+| No start is squeezed in, nor takes the seat of a stream that has just stalled or been preempted | `squeezed` | every admission |
 | A stream is held on its route | `paths` | every active grant |
-| Within 2 s every group is at or under 95%; no start, raise or reroute overloads one; no start is squeezed in | `overload` | every 50 ms, on the rates that followers have in force; only fades get the 2 s; a path counts up to its break, and a group on each side of a partition |
+| Within 2 s every group is at or under 95%; no start, raise or reroute overloads one | `overload` | every 50 ms, on the rates that followers have in force; only fades get the 2 s; a path counts up to its break, each direction at its own capacity, with the conflicts that have lasted the 2 s |
 | A start is not refused with a whole route and bases at 90% or less; a refusal names the group | `admission` | every refusal on a route that was whole and steady, counting admitted streams only, on every route that they may have had |
 | `full` and a preemption name a true group on the route; `busy` comes only after 7.5 s | `causes` | every refusal and preemption |
-| Preemption follows the rule, names the group, and is never caused by a start | `preemption` | every preemption, also while routes change; but with reroutes, neither this ranking nor `admission` is judged within seconds of a power cut |
-| A cut-off stream is reported stalled within 3 s, even if a second relay dies | `stalls` | every stream that a fault cuts; more only where the table of known limits says so |
+| Preemption follows the rule, names the group, and is never caused by a start | `preemption` | every preemption; a stream that is shut out is no excuse; also while routes change, but with reroutes, neither this ranking nor `admission` is judged within seconds of a power cut |
+| A cut-off stream is reported stalled within 3 s, even if a second relay dies | `stalls` | every stream that a fault cuts, with no allowance for further faults |
 | A stall takes at most 1.07 s, 0.18 s a hop, and what further faults add | `stall_bound` | the same, with 0.1 s to do the harm and hear of it |
 | Answers come within 10 s; stops and caps work during a stall | `answers` | every request, across its retries |
-| A running home says something within 10 s, whatever fails around it; a response ends at a final state | `replies` | every try, and every follower |
-| The mission's: utility is within 5% of the optimum after 30 s | `optimum` | an integer program of its own, twice a second, in all three calms |
-| That of promises.md: within 5%, or one layer of one stream | `optimum_or_layer` | the same |
+| A running home says something within 10 s, whatever fails around it; a response ends at `stopped` | `replies` | every try, and every follower |
+| Utility is within 5% of the optimum after 30 s | `optimum` | an integer program of its own, twice a second, in all three calms; a link that wobbles gives it its lowest capacity over 1.02 |
 | An acknowledged start, stop or cap survives crashes, a power cut, and an empty, old or damaged disk; requests are idempotent | `durability`, `caps`, `finality` | every later listing, answer and grant |
-| A start that is taken back is shown to nobody, and a refused one is not kept; a preemption that was told is never withdrawn | `durability`, `finality` | a stream that was once shown is always listed, and a refused one never; nothing runs after `preempted` or `gone` |
+| A start that is taken back is shown to nobody, and a refused one is not kept | `durability`, `finality` | a stream that was once shown is always listed, and a refused one never; `gone` answers only a cap after a stop |
 | A relay that restarts on an unwritable disk runs and carries others' streams; its own stay stalled | `unwritable`, `service` | every such restart |
-| Versions rise across restarts and lost disks; a follower's first is fresh; final states are final | `versions`, `finality` | every grant |
+| Versions rise across restarts and lost disks; a follower's first is fresh; only `stopped` is final | `versions`, `finality` | every grant |
 | No false `ok` from a failing disk or without witnesses; cuts wait for no disk; the relay carries on afterwards | `no_false_ok`, `overload`, `answers` | every change asked of a home whose disk fails, or all its neighbours' disks, or that is cut off |
 | A restarted relay resumes from its prices | `prices` | its first status is within half to twice its last 8 s |
 | Bad and replayed datagrams are counted and dropped; the key can be changed on a running mesh | `soundness` | they excuse no other check; a wrong key must stall streams |
@@ -79,12 +75,78 @@ acknowledged; and one in which a relay stays dead and a link stays faded.
 | A refused start that is sent again is judged again | not checked | no check asks whether a refusal was remembered |
 | A resumed stream keeps its rank | `preemption` | it is ranked by its first start throughout |
 | What holds always, holds under any delay, duplication or reordering | in part | only 2% loss, pauses and replayed datagrams are dealt |
-| A preemption on a detour that never carried the stream is withdrawn; a home that cannot save a start takes up no other | not checked | no check asks for either |
 | The README's results, the video server and the map | not checked | left to the benchmarks and the other tests |
 | The library drops older grants | not checked | these clients are their own; what they are sent is checked |
 | Changes of hearing, jumping clocks, over 5% loss, 1,000 relays, bounded tables, 4,096 followers, forgetting after ten minutes or 512 sessions | not checked | left to chaos, the benchmarks and the other tests |
 
+## The sixth round
+
+The promises had changed: `preempted` is a state that a stream comes back from, seats count against starts, and the 5% is strict. The protocol had been rewritten for them.
+
+### Directed cases
+
+Each of these once broke a promise. All the other checks are applied to their records too. To see that they bite, we ran them against `557a160`, which had the
+bugs, with a connection for each follower and relays' names as destinations.
+
+| case | what it asks | on `557a160` |
+| --- | --- | --- |
+| `six-relay-chain` | In 12 fades, the large stream is preempted and the small one runs. | fails |
+| `brief-dips` | Three streams run again 5 s after each of 12 dips of 0.12 s. | fails |
+| `starts-while-a-home-restarts` | 150 starts of a higher priority are refused, and evict nobody. | fails |
+| `wobbling-link` | Two large layers reach the optimum, at a wobble of 0.5%. | fails |
+| `stalled-streams-do-not-bid` | A newcomer gets its top layer beside 14 stalled streams. | fails |
+| `deals-between-homes` | Two homes find an optimum that prices cannot, for streams to addresses. | not run: its emulator has no addresses |
+| `lopsided-links` | Streams in both directions overload nothing, and reach the optimum. | fails, but its emulator has no lopsided links |
+| `old-disk-and-empty-witnesses` | A stop, a cap and a start survive on the one witness that boots 6 s late. | fails |
+| `empty-home-meets-a-stranger` | They survive 20 s in which the home finds only a neighbour that it never met. | fails |
+| `two-of-five-neighbours-dead` | A cap is saved within 16 s, and survives the loss of the home's disk. | fails: no answer in 440 s |
+| `a-rooftop-stays-dark` | After each of three power cuts of 60 relays, every home with a live neighbour takes a cap within 30 s. | fails |
+| `crowd-at-a-gateway` | 400 starts in 10 s stall no sender. | passes, so it does not show that bug |
+| `busy-home-pauses` | 3,500 streams run again 10 s after a pause of 1.5 s. | not run; it failed on the new code (1) |
+| `hostile-requests` | `Expect:` and 240 MB of headers cost under 30 MB. A port of 65,536 is refused. | fails: 467 MB |
+| `half-a-second-a-hop` | Starts over 7 and 8 hops are admitted. Each takes over 9 s, and a retry. | fails on 8 hops |
+| `fade-on-the-eighth-hop` | The sender slows within 2 s, or within 2.46 s if a relay pauses for 1 s with the news. | not run |
+
+Three cases at first passed on the old code, and were mended. Python closed the stranger's connections as soon as their variable was reused. Seven slow hops were just within the
+old code's patience. And a relay of `airfare up` knows of its links that are down, so the empty home was never fooled; it is now run by hand, with a configuration that names only the stranger.
+
+### What the runs found
+
+The machine was shared, with a load of 50 to 75 on 32 cores, so these runs say less about time than a quiet one does. There were two batches, of 23 and 24 runs: 118,000 requests,
+715 faults and 60 lost disks. **No answer was wrong:** nothing acknowledged was lost, no version went back, no group was overloaded, no start was squeezed in, and every calm was within 5%.
+
+1. **A busy home never recovered. The system's fault, and mended.** With 3,500 streams one step took 1 s, so that every follower gave up with no fault at all. After the pause,
+   steps of 1.1 to 1.4 s looked like more pauses, and no stream was back in 18 s. The simulator's test, which has a tenth of the streams on a slower processor, had passed.
+   Since the mend it has passed once and failed once, when steps took up to 1.9 s on the crowded machine. It has little slack.
+2. **A home went on doubting a stream that it had stalled. The system's fault, and mended.** Its signs of life stayed dated by the doubt, so senders that keep the third rule
+   gave up on a running home: 24 times in 8 runs.
+3. **18 stalls came up to 0.35 s later than `stall_bound` allows,** though within 3 s. Clients and relays ran late meanwhile, but the grace for a neighbour also grows with measured loss now, and
+   we do not know which it was. Four followers gave up on a silent home; for three, its log shows that it ran late. One start, just after its home had restarted, was `unavailable` after 9.2 s and had its answer after 10.4 s. These checks are unchanged.
+4. **Four mistakes of the check's own.** A sender that ignored two `ok`s was counted as stalled before it had begun to follow; `service` now counts from then. And a follower that had had only the answer to its
+   start showed no version, which rightly kept an empty home waiting. A power cut was taken to last until its last relay restarted, for paths that were whole seconds before.
+   And a stream was preempted for 1 s in a fade, although it fitted at 91% beside the admitted streams, while a start above it waited for failing disks and was then refused. The terms of `preemption` count
+   pending starts, so the check now counts those that have no answer at that moment. That is looser than it was.
+
+One rule was changed before any run: two links no longer conflict through a link that is down, as the documents always said.
+
+### Changes to fault tests
+
+These were compared with what they replaced, by someone who had not made them.
+
+| change | verdict |
+| --- | --- |
+| `64dc91b`, `ba78b86`, `7354d09`, `1e02bab`, `2aa33de` | As strict. They restore a test's premise under the new ledger, start new relays with `--trust-disk`, or plant the same bug in new code. |
+| `aaf4cf6`: a home with two witnesses, of which one has a full disk, restarts. | **Looser.** It was held to the usual 10 s, and now has over 12 s. That is the price of a write to both witnesses, which safety needs, and [ledger.md](../docs/ledger.md) states it. It now covers three kinds of disk. |
+| `ca95dab` | Justified: each edit follows from a preemption that is neither final nor saved. Two tests of a deleted function went with it, and their behaviour is tested through whole meshes. |
+| `9cf7685`, `0afee8b`: a fade on the eighth hop, behind a pause. | **Looser,** from 2 s to as much as 2.41 s, the last 0.04 s of it in a second edit. It is within the terms of `overload`, since a paused relay carries nothing, and it now asserts the thinning. No news of the fade can come sooner. But a sender that fell to its base layer at every doubt could make 2 s, so this is [a choice](preemption-is-a-state.md#a-fade-behind-a-pause), and not an impossibility. |
+| `78e3eeb`, `5bb3e32`: chaos never loses the disk of a relay that had no link at the start. | **Too loose, and tightened.** It spared the relay even after its neighbours knew it. Now it is spared only until one has its manifest. Of seeds 1 to 2,499 that have such a relay and under 40 requests, 7 more lose a disk, and all 91 pass. |
+| Chaos excuses `resume` wherever it excuses `preemption`. Its slow processors come with shorter hops. | Justified: rank is unknown after a clock has jumped, and the promises about time end at 180 ms a hop. |
+| `353d9f2`: a relay counts as known only if a disk that was not lost knows it; a late listing is excused beside a crawling processor. | Justified. The first is the limit on lost disks. The second holds only in harsh runs, in which `answer`, with the same 10 s, is not promised. |
+| Chaos's other changes | Stricter: it judges every calm, lasting deaths of witnesses, and recovery in every run. Two seeds that had once failed were dropped, since seeds now mean other runs. |
+
 ## The fifth round
+
+This and the earlier rounds are of the first promises, in which a preemption was final. Their seeds mean other runs now.
 
 Thirteen runs on `0eb290c`, each once and with no check changed: the fourth round's twelve, and seed 71. That is 96 minutes, 126,900 requests,
 528 faults and 67 lost disks. The load on 32 cores was about 10, and the clients were never 0.1 s late. **There was no breach.**
