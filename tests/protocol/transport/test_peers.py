@@ -74,6 +74,18 @@ def test_a_link_that_works_one_way_counts_as_down_at_both_ends_until_it_is_mende
     assert [pair.peer_of(name).alive for name in "ab"] == [True, True]
 
 
+def test_an_overheard_probe_of_a_dead_relay_says_nothing_against_us():
+    pair = met()
+    dead = pair.ends["a"].meet("c")
+    dead.tune(CHANNEL)
+    pair.peer_of("b").expect()
+    doubted = []
+    for _ in range(100):
+        pair.run(0.05)
+        doubted.append(not pair.peer_of("b").hears_us)
+    assert not dead.alive and not any(doubted)
+
+
 def test_a_dead_neighbour_is_forgotten_and_stays_so_although_the_radio_keeps_finding_it():
     pair = met()
     peer, forgotten = pair.peer_of("a"), []

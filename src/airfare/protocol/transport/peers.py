@@ -213,6 +213,8 @@ class Peers:
             case Multicast() if delta := part.delta_for(address_of(self.epoch)):
                 self._apply(peer, delta)
             case Poll():
+                if part.unheard and for_us:
+                    peer.on_unheard()
                 self._on_poll(peer, part)
             case Pong() if part.epoch == self.epoch and not part.on_board:
                 self._on_pong(peer, part)
@@ -223,8 +225,6 @@ class Peers:
             self.listener.on_changes(peer, lane, lane.on_delta(delta))
 
     def _on_poll(self, peer: Peer, poll: Poll) -> None:
-        if poll.unheard:
-            peer.on_unheard()
         if poll.board is not None and not peer.trips.fast:
             peer.probe()  # it finds its hops fast, so our measure may be old
         elif self.listener.answer_on_board(peer, poll):
