@@ -83,3 +83,7 @@ business. The rest is lost between guards that plan on different views. A fifth 
 that was raised last is the first in the order of cuts. Shielding it would only move the cut to a layer that a viewer has seen, so we did not build that.
 
 **Cost.** Policy takes 12% of a simulation, where the fill took about 10%. A gateway with 500 streams of 25 layers spent most of a core on weighing every raise, so a plan now weighs twelve.
+
+**Still air.** With a switch at its full cost until a calm had lasted 6 s, one hamlet stayed under 95% of the optimum for those 6 s. So while capacities stand still, switch and rent cost
+15% of the usual. On twelve hamlets that gave 0.9955 at 0.49 switches, against 0.9947 at 0.54. Four of the twelve still dip under 95% some 10 s into the calm, as four did at `557a160` at 14 s. We take that to be the
+deal, whose cuts come before its raises.

@@ -45,6 +45,7 @@ MAX_SWITCH_STEPS = 0.6  # of its mean layer's utility, at most, or a ladder of m
 WITHDRAWAL_SHARE = 0.3  # of a switch, for taking back a layer that was only asked for
 YOUNG_S = 6.0  # from when a stream first asks for air, in which it is still finding its layer
 YOUNG_FRICTION = 0.2  # what is left of the cost of a switch meanwhile
+STILL_FRICTION = 0.15  # of that cost and of rent, while capacities stand still
 CALM_FRICTION = 0.03  # and in a calm, where no change will have to be undone
 RENT_SHARE = 0.45  # of a path's price, that air is worth while it lies free for better layers
 KNEE = 0.957  # the expected load at which the barrier has half its slope

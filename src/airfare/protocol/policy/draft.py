@@ -61,7 +61,8 @@ class Draft:
         self.is_calm = all(market.calm.holds for market in scene.markets)
         self.streams: dict[Bidder, Stream] = {}
         self._scene = scene
-        self._friction = c.CALM_FRICTION if self.is_calm else 1
+        is_still = all(market.calm.is_still for market in scene.markets)
+        self._friction = c.CALM_FRICTION if self.is_calm else c.STILL_FRICTION if is_still else 1
         links = _airtimes_by_link(scene.markets)
         seen = {0, *[market.group.name for market in scene.markets]}
         link_kbps = []

@@ -29,6 +29,11 @@ class Calm:
         self._rooms: dict[Bidder, float] = {}  # the kbps above its base at which each alone would fill the group
         self._wants: list[int] = []
 
+    @property
+    def is_still(self) -> bool:
+        """Its links have firm capacities, though its streams may have only just changed."""
+        return self._streams is not None
+
     def watch(self, now: float, links: Sequence[BusyLink]) -> None:
         """To be called at every plan. In fading air it returns at once."""
         if not all(_is_firm(link) for link in links if link.totals.base):
