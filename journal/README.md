@@ -19,6 +19,13 @@ older ones use older names, and their figures are of the commits that they name.
 | [deals-that-survive-a-wobble](deals-that-survive-a-wobble.md) | What if a calm's capacities wobble? | Guards publish a firm capacity; and one search replaces three. | current |
 | [rivals](rivals.md) | What do prices with holds buy over simpler allocators? | See its table. | figures of an old commit |
 
+## Real air
+
+| entry | question | answer | status |
+| --- | --- | --- | --- |
+| [learning-capacity](learning-capacity.md) | What does a link really carry on an 802.11 MAC? | What keeps its queue short; neighbours cut together, and hold still in between. | current |
+| [marks-and-wifi-queues](marks-and-wifi-queues.md) | Which Wi-Fi queue should each layer take? | Best effort, and background for upper layers while a queue backs up. | current |
+
 ## Safety
 
 | entry | question | answer | status |

@@ -1,6 +1,6 @@
 """Plays scenarios on ns-3 under rival estimators and queues, and prints the figures of the second half of each run.
 
-python journal/experiments/wifi_capacity.py village.json --design chosen,alone,together --seed 1,2 --jobs 6
+python journal/experiments/wifi_capacity.py village.json --design chosen,alone,holding --seed 1,2 --jobs 6
 """
 
 import argparse
@@ -90,7 +90,7 @@ def figures(plan, lines):
 
 
 def describe(world):
-    """Each strained or corrected link: its share, its delay and its strain."""
+    """Each busy link: its share, its delay and its strain."""
     links = [
         f"{name}>{to} {each.share:.2f} {1000 * each.health.usual_delay_s:.0f}ms {each.health.strain}"
         for name, rooftop in world.rooftops.items()

@@ -1,0 +1,117 @@
+# Learning capacity
+
+**Question.** On ns-3's 802.11n, relays that believed their drivers lost up to two thirds of their video, and reported every
+promise kept. How can a relay find what its links really carry, without losing packets to find out?
+
+**Answer.** Watch each link's queue. Cut with the neighbours when it is long, raise only when every queue nearby is short and
+the last raise is in use, and otherwise hold still. [docs/wifi.md](../docs/wifi.md) has the rules.
+
+The meshes: a *cell* of 8 links that all hear each other; a *chain* of 7 hops; two *hidden* senders to one receiver; a link in
+the *middle* of two that do not hear each other; a *ring* of five conflicts; and villages of 30 relays on three channels,
+which `airfare village` draws from seeds 1 and 2. Figures are of the second half of 60 s. Utility is that of the grants.
+
+## What the queue shows
+
+We first held every capacity at a fixed share of the link's own, and watched the longest wait.
+
+| | 0.6 | 0.7 | 0.8 | 0.9 | 1.0 |
+| --- | --- | --- | --- | --- | --- |
+| middle | | 3 ms | 5 ms | 8 ms | 50 ms |
+| hidden | 14 ms | 19 ms | 37 ms | 516 ms | |
+| village 2 | | 8 ms | 68 ms | 8% lost | |
+| village 1 | 12% lost | 16% lost | | | |
+
+No share suits them all. But with aggregation the wait rises well before anything is lost, so a relay can stop short of the
+edge, where one that waits for loss must keep crossing it. Stopping matters twice over: each change of capacity costs
+switches and control traffic, and ends the calm that a deal needs.
+
+## Designs
+
+`experiments/wifi_capacity.py` runs them all. Each cell is % lost, utility, switches a minute; seed 1, at about `9da02f1`.
+
+| | chain | hidden | middle | cell | village 1 | village 2 |
+| --- | --- | --- | --- | --- | --- | --- |
+| believe the driver | 37, 3.3, 0 | 28, 6.2, 0 | 8.7, 9.5, 0 | | | |
+| a fixed 0.74 | 7.8, 3.0, 0 | 0, 6.0, 0 | 0, 9.1, 0 | | | |
+| each link alone | 0.5, 2.9, 1.7 | 0, 5.9, 0 | 0, 9.4, 2.7 | 0.2, 8.5, 0.9 | 1.3, 5.4, 3.5 | 0.1, 6.0, 1.7 |
+| alone down, together up | 0.1, 2.9, 1.3 | 0, 5.9, 0 | 0, 9.4, 1.2 | 0, 8.4, 0 | 0.7, 5.6, 1.6 | 0, 5.6, 0.4 |
+| the whole group at once (chosen) | 0.2, 2.9, 1.7 | 0, 5.9, 0 | 0, 9.3, 1.3 | 0, 8.3, 0.5 | 0.3, 5.6, 1.5 | |
+
+On the small meshes the three learners are close. The group's design wins where it matters, in the dense village, though on
+one seed. Our first version had links cut alone, and showed the harm: on the chain, the link that hidden senders drown fell to
+0.30 while its rivals climbed to 1.0, so that its streams paid for everyone. A link that makes way gives up only 6%, since in
+a village two hops reach most of a channel.
+
+We did not build the cleanest group design, in which a congested link reserves air in its groups and leaves all capacities
+alone. It would distort no price, but it needs a new fact in the protocol, the planner and the deals.
+
+## Wrong guesses
+
+- **Cutting by how fast the queue grows.** In theory that gives the overload exactly. In practice one burst of retries looks
+  like a fade, and healthy links were halved. Cuts now start small and deepen.
+- **Trusting the driver's bitrate on an idle link.** It was that of some old frame, so links began at a tenth of their
+  capacity and half of a village's starts were refused.
+- **Cutting while starts are decided.** Twenty-four starts in 2.4 s fill the channel with control traffic. The cuts for that
+  refused the last two of them.
+- **Raising while the group is 80% full.** The planner does not take small gains, so village 2 climbed to 0.99 with its traffic
+  almost unchanged. Then a calm came, the deal filled it all at once, and 1.6% was lost. The bar is now 88%.
+- **Returning to 95% of the share that failed,** however deep the cuts had gone. Village 1 failed again every 15 s.
+- **Blaming the air for our own traffic.** The cell was congested every 18 s, at any share. It was the flood of claims at the
+  start of each calm, which took 37% of the air, caused a cut, and so ended the calm. Neighbours now take turns, and the
+  cell's control fell from 4.9% to 3.1% with no packet lost.
+- **Sending each datagram on one channel only** (`experiments/one-channel-for-each-reader.patch`). Relays that share two
+  channels hear everything twice, which looked like waste. Without it village 1's control rose from 7% to 7 and 10%: the
+  busiest channel kept its traffic, and the second copy had been covering for a third of the first being lost.
+- **Letting a faint neighbour go after 10 s.** Two a second dropped out of hearing and came back, each with a whole board. It is
+  now 40 s.
+
+Learned steps also looked like fading to the policy, which left a margin for it on top of ours. A learned capacity now says so.
+
+## Results
+
+At about `793450a`, on seeds 1, 2 and 3. Every stream was served throughout. The last column is seed 1 with the counters withheld.
+
+| mesh | % lost | % of base lost | Mbps | utility | switches | % control | by probes: % lost, utility, % control |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| cell | 0.00 to 0.02 | 0.00 to 0.03 | 42 | 8.40 | 0.0 to 2.2 | 1.8 to 2.7 | 0.00, 8.40, 2.8 |
+| chain | 0.00 to 0.17 | 0.00 | 12 | 2.85 to 2.87 | 0.0 to 1.7 | 0.5 to 1.3 | 0.00, 2.85, 1.2 |
+| hidden | 0.00 to 0.08 | 0.00 | 40 | 5.92 to 5.93 | 0.0 to 0.6 | 0.8 to 1.1 | 0.00, 5.98, 1.3 |
+| middle | 0.00 | 0.00 | 77 to 80 | 9.33 to 9.36 | 0.4 to 1.2 | 0.7 to 0.9 | 0.00, 9.33, 1.1 |
+| ring | 0.00 | 0.00 | 108 to 116 | 15.13 to 15.28 | 0.1 to 0.2 | 0.9 to 1.0 | 0.00, 15.14, 1.3 |
+| village 1 | 0.00 to 0.16 | 0.00 to 0.03 | 33 to 34 | 5.65 to 6.06 | 0.5 to 1.8 | 3.7 to 5.9 | 0.09, 4.87, 6.7 |
+| village 2 | 0.01 to 0.07 | 0.00 | 22 to 23 | 5.22 to 5.46 | 1.1 to 1.2 | 2.8 to 3.2 | 0.00, 4.49, 3.0 |
+
+We aimed at 1% lost, 0.2% of base layers, 3 switches a minute and 5% of control. Village 1 misses the last on one seed. These
+meshes and seeds are the ones that we tuned on. Probes lose no more than counters, but in the villages they settle a sixth lower.
+
+## Villages that we had not seen
+
+One run each. No start was refused, and at least 99.7% of wanted time was served.
+
+| `airfare village` | % lost | % of base lost | Mbps | switches | % control |
+| --- | --- | --- | --- | --- | --- |
+| `--seed 105 --minstrel` | 0.06 | 0.08 | 39 | 1.5 | 2.1 |
+| `--seed 107 --rts` | 0.44 | 0.00 | 57 | 1.8 | 5.1 |
+| `--seed 103 --churn` | 0.08 | 0.00 | 57 | 3.7 | 9.5 |
+| `--seed 104 --churn --rts` | 0.07 | 0.00 | 55 | 6.3 | 7.8 |
+| `--seed 102 --fade` | 1.34 | 0.36 | 37 | 5.8 | 8.7 |
+| `--seed 102 --fade --bridged` | 1.59 | 0.22 | 36 | 5.4 | 8.5 |
+| `--seed 106 --fade --minstrel` | 0.88 | 0.45 | 37 | 2.9 | 3.3 |
+
+In a fade, the link loses 60% from 30 s to 45 s and its driver goes on claiming the same. Seed 102 lost 10, 14 and 9% in the
+fade's first three seconds, and base packets only in the first (5%); by probes, much the same. Under Minstrel, seed 106 lost 20%
+and then 2%. On the chain and the hidden pair such a fade cost 4 to 8% for one or two seconds, and no base packet.
+
+The way back is quick on those two, which had 90% of their rate again within 4 s. It is not in the village: 15 s after the fade,
+seed 102 carried 40 of its former 50 Mbps. The links that made way wait out their patience, since nothing tells them that the fade has ended.
+
+## What bounds it
+
+- **Control in a dense village** is 2 to 5% while nothing changes, and 15 to 40% for a second or two whenever layers rise, since
+  every raise of a budget asks all neighbours for an answer. Viewers who come and go keep it there.
+- **A hundred relays** with 80 streams lost 0.1% (0.01% of base layers), with a utility of 21 and control at 8.1%, on one seed, just
+  before the bar for raising was moved. One start in 80 was not served. In an earlier run three were refused, long after they
+  asked, while the starts' own control traffic filled the air.
+- **A village's first seconds** can lose 10 to 40%, base packets too, while two dozen starts are decided at once.
+- **Real drivers differ.** mac80211 runs CoDel on its queues, and drops at waits that ns-3 rides out. There the estimator will
+  meet loss sooner, and settle lower. Nothing here has measured that.
