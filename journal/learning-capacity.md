@@ -81,7 +81,8 @@ At about `793450a`, on seeds 1, 2 and 3. Every stream was served throughout. The
 | village 1 | 0.00 to 0.16 | 0.00 to 0.03 | 33 to 34 | 5.65 to 6.06 | 0.5 to 1.8 | 3.7 to 5.9 | 0.09, 4.87, 6.7 |
 | village 2 | 0.01 to 0.07 | 0.00 | 22 to 23 | 5.22 to 5.46 | 1.1 to 1.2 | 2.8 to 3.2 | 0.00, 4.49, 3.0 |
 
-We aimed at 1% lost, 0.2% of base layers, 3 switches a minute and 5% of control. Village 1 misses the last on one seed. These
+We aimed at 1% lost, 0.2% of base layers, 3 switches a minute and 5% of control. Village 1 misses the last on one seed, and has
+little to spare: run again at `9fb6cce`, that seed also lost 0.37% of base layers, while the other six meshes met every aim. These
 meshes and seeds are the ones that we tuned on. Probes lose no more than counters, but in the villages they settle a sixth lower.
 
 ## Villages that we had not seen
