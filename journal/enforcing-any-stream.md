@@ -9,7 +9,14 @@ rewrite a mark without an action that our test kernel lacks, and a gate needs co
 hash table, and the tables are tried narrowest first, so prefixes may overlap. Interval sets would refuse some overlaps, and a rule for each
 flow costs every packet a walk; we built neither. The table is replaced whole, which leaves no state to get wrong, and is slower:
 
-RULES_TABLE
+| streams at a home | build all rules | one thin, median of 30 | slowest | one thin with u32 |
+| --- | --- | --- | --- | --- |
+| 1 | 124 ms | 31 ms | 41 ms | 2.2 ms |
+| 250 | 134 ms | 40 ms | 56 ms | 2.4 ms |
+| 700 | 189 ms | 55 ms | 72 ms | 2.6 ms |
+| 2,000 | 452 ms | 95 ms | 116 ms | |
+
+These are on a busy machine, and u32's were not. They are within the 0.3 s that a cut leaves.
 
 A change of an adaptive stream's rate touches only `tc`. If the kernel refuses the table, the rule at fault is found by halving, and left out.
 

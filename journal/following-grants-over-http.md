@@ -37,7 +37,9 @@ is just what a connection was: its first grant is fresh, and a sender that has s
 stream with `curl` is the same code with one subscription. A sign of life now moves one deadline. A stream has its own only until its first grant, and while it is in doubt.
 A grant no longer vouches for other streams, or each would have to list every doubt.
 
-GATEWAY
+On real processes, a gateway of 24 relays took about 1,300 starts in 90 s with no stall and no promise broken, though it had air for only 83 of them; and
+[a gate](a-gate-for-households.md) followed 500 streams with no stall. Squeezed onto three cores, gateways of 100 and 600 relays starved their home and broke
+many promises, so those runs say nothing of the connection.
 
 A browser lets any page open a WebSocket to loopback, so a relay with no token refuses one that has an `Origin`.
 
