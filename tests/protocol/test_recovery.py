@@ -38,6 +38,14 @@ def test_a_paused_home_resumes_its_streams_while_its_witnesses_are_down():
     assert simulation.grant("s").state is State.ACTIVE
 
 
+@pytest.mark.parametrize("seed", range(6))
+def test_a_relay_that_wakes_does_not_act_on_a_fade_that_ended_while_it_was_paused(seed):
+    links = [link("ab", ((0, 10), (5, 0.1), (6, 10)))]
+    scenario = mesh(links, start(1, "ab"), Pause(5.5, "a"), Resume(14, "a"), seed=seed)
+    _, lines = kept_promises(scenario)
+    assert State.PREEMPTED not in [line.state for line in rates(lines, "s") if line.t >= 14]
+
+
 def test_a_stream_resumes_when_a_dead_end_mends_although_its_price_stays_the_same():
     links = [link("ab", 1), "bc", "cd", "de", "ef"]
     simulation, _ = kept_promises(mesh(links, start(1, "af"), Crash(10, "e"), Restart(14, "e")))

@@ -8,7 +8,7 @@ from random import Random
 from airfare.model.status import RelayStatus, Session
 from airfare.model.stream import Request
 from airfare.protocol.backlog import Backlog
-from airfare.protocol.clock import Clock
+from airfare.protocol.clock import Alarm, Clock
 from airfare.protocol.constants import (
     ABANDON_AFTER_S,
     HOP_S,
@@ -17,6 +17,7 @@ from airfare.protocol.constants import (
     REQUEST_BYTES,
     SILENCE_S,
     STEP_ALARMS,
+    SURVEY_S,
 )
 from airfare.protocol.disk import Disk
 from airfare.protocol.ledger.recall import Patience
@@ -166,7 +167,12 @@ class Relay:
         self._disk.rewind(self._clock)
         self._roles = self._begin(old.peers.transmitter.keyring)
         self._roles.peers.dropped = old.peers.dropped
-        if self._survey:
-            self._roles.survey(self._survey)
+        if survey := self._survey:
+            Alarm(self._clock, partial(self._reuse, survey)).within(SURVEY_S)
         if old.home.ready:
             self._roles.home.resume(old.home)
+
+    def _reuse(self, survey: Survey) -> None:
+        """A reading from before a pause is good only if the radio, which tells of changes alone, has had no other."""
+        if survey is self._survey:
+            self._roles.survey(survey)
