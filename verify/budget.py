@@ -12,7 +12,7 @@ from functools import cached_property
 from itertools import combinations, permutations, product
 from typing import NamedTuple, TypeAlias
 
-from airfare.protocol.constants import LIMIT
+from airfare.protocol.constants import MAX_LOAD
 from airfare.protocol.kernel import budget as kernel
 from airfare.protocol.kernel.copies import cautious_budget, is_hidden
 
@@ -159,7 +159,7 @@ class Race:
     def _holds(self, world: World, index: int) -> Moves:
         """A guard may give up any hold, and take any for which the kernel finds room."""
         link = world.links[index]
-        capacity = (self.room + 0.5) / LIMIT
+        capacity = (self.room + 0.5) / MAX_LOAD
 
         def airtime(rival: int) -> float:
             stale = 0  # from the board of a neighbour that is lost, and lingers

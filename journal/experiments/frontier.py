@@ -17,7 +17,7 @@ from scipy.sparse import csr_array
 from airfare.lab import scenario
 from airfare.lab.rivals.world import LEARNING_TICKS, World
 
-LIMIT, FADING, YOUNG_S = 0.95, 0.044, 5
+MAX_LOAD, FADING, YOUNG_S = 0.95, 0.044, 5
 
 
 @dataclass(frozen=True)
@@ -36,7 +36,7 @@ def optimum(tick):
     place, shape = (stream, np.arange(len(stream))), (len(now.top), len(stream))
     loads = airtime @ csr_array((world.kbps[stream, layer], place), shape)
     choices = csr_array((np.ones(len(stream)), place), shape)
-    best = linprog(-world.utility[stream, layer], loads, np.full(loads.shape[0], LIMIT), choices, running * 1.0)
+    best = linprog(-world.utility[stream, layer], loads, np.full(loads.shape[0], MAX_LOAD), choices, running * 1.0)
     return -best.fun, now.groups.T @ -best.ineqlin.marginals
 
 
@@ -62,18 +62,18 @@ def replan(tick, layers, prices, policy):
             layers[worth.argmin()] -= 1
         return True
 
-    cut(layers, patient, LIMIT)
+    cut(layers, patient, MAX_LOAD)
     worth = (utility - policy.switch) / cost
     for _ in everyone:
         next_worth = np.where(now.wanting & (layers < now.top), worth[everyone, layers + 1], 0)
-        free = (LIMIT - margin - airtime @ world.kbps[everyone, layers])[:, None]
+        free = (MAX_LOAD - margin - airtime @ world.kbps[everyone, layers])[:, None]
         fits = ((airtime * kbps[everyone, layers + 1] <= free) | (airtime == 0)).all(0)
         if (next_worth * fits).max() > 0.8:
             layers[(next_worth * fits).argmax()] += 1
             continue
         for stream in np.flatnonzero(next_worth > 1.1):
             trial, its = layers + (everyone == stream), airtime[:, stream] > 0
-            if cut(trial, airtime[its], LIMIT - 0.4 * margin[its], next_worth[stream] / 1.75):
+            if cut(trial, airtime[its], MAX_LOAD - 0.4 * margin[its], next_worth[stream] / 1.75):
                 layers[:] = trial
                 break
         else:
@@ -97,7 +97,7 @@ def play(policy):
         if t >= 15 and tick in optima:
             kbps = world.kbps[np.arange(len(born)), sent] * running
             loads = ((world.airtime(tick) > 0).toarray() * world.loads(now, kbps)[:, None]).max(0)
-            kbps = kbps * LIMIT / loads.clip(LIMIT)
+            kbps = kbps * MAX_LOAD / loads.clip(MAX_LOAD)
             delivered += sum(map(np.interp, kbps, world.kbps, world.utility))
             possible += optima[tick][0]
     return delivered / possible, 60 * switches / seconds

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from airfare.lab import chaos, scenario
 from airfare.lab.audit import audit
 from airfare.lab.simulator import Simulation
-from airfare.protocol.constants import LIMIT, RESUME_LIMIT
+from airfare.protocol.constants import MAX_LOAD, RESUME_LIMIT
 from airfare.protocol.guarding import guard, transit
 from airfare.protocol.guarding.flow import Flow
 from airfare.protocol.kernel import preemption
@@ -30,7 +30,7 @@ def prefix():
     def runs(ranked):
         load, verdicts = 0.0, []
         for paths in ranked:
-            verdicts += [load + base.airtime <= (RESUME_LIMIT if base.preempted else LIMIT) for base in paths]
+            verdicts += [load + base.airtime <= (RESUME_LIMIT if base.preempted else MAX_LOAD) for base in paths]
             load += max(base.contending for base in paths)
         return verdicts
 

@@ -2,7 +2,7 @@ from airfare.model.stream import Cause, Explanation, Grant, Group, Reply, Result
 from airfare.model.words import cause_words, explanation_words, reply_words
 
 ACTIVE = Grant("s", (1, 1), State.ACTIVE, 1000, ("a", "b"))
-LIMIT = Cause(Why.LIMITED, "a", "b", Group(36, (("a", "b"), ("b", "c")), 0.94, 0.5))
+MAX_LOAD = Cause(Why.LIMITED, "a", "b", Group(36, (("a", "b"), ("b", "c")), 0.94, 0.5))
 
 
 def test_every_cause_and_every_result_has_words():
@@ -11,10 +11,10 @@ def test_every_cause_and_every_result_has_words():
 
 
 def test_an_explanation_says_where_a_stream_is_limited_and_what_its_next_layer_would_cost():
-    words = " ".join(explanation_words(ACTIVE, Explanation(None, 0.3, 3000, 0.1, LIMIT)))
+    words = " ".join(explanation_words(ACTIVE, Explanation(None, 0.3, 3000, 0.1, MAX_LOAD)))
     for part in ("the hop a > b", "a > b, b > c on channel 36 (load 94%", "3000 kbps, would cost 0.6 and add 0.2"):
         assert part in words
 
 
 def test_a_stream_at_its_cap_is_not_said_to_be_limited_by_the_air():
-    assert "cap of 1500 kbps" in explanation_words(ACTIVE, Explanation(1500, 0.3, 3000, 0.1, LIMIT))[-1]
+    assert "cap of 1500 kbps" in explanation_words(ACTIVE, Explanation(1500, 0.3, 3000, 0.1, MAX_LOAD))[-1]

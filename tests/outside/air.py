@@ -10,7 +10,7 @@ from .record import Case
 from .timely import RESUME_S, STALL_S
 from .valley import Pair, hops
 
-LIMIT = 0.95
+MAX_LOAD = 0.95
 MUST_ADMIT = 0.9
 MUST_RESUME = 0.945
 OVERLOAD_S = 2
@@ -43,7 +43,7 @@ def overload(history: History) -> Iterator[Case]:
         rates = [(history.before_break(path, t - OVERLOAD_S, t), kbps) for path, kbps in on_path.items()]
         for group, load in _loads_at(history, rates, t).items():
             if load > 0.5:
-                yield Case(t, load <= LIMIT + 1e-6, f"{sorted(map(sorted, group))} is at {load:.1%}")
+                yield Case(t, load <= MAX_LOAD + 1e-6, f"{sorted(map(sorted, group))} is at {load:.1%}")
 
 
 def _seats(history: History, story: Story, t: float) -> Rates:
@@ -76,7 +76,7 @@ def squeezed(history: History) -> Iterator[Case]:
         first, t = story.requests[0], shown.t
         times = [t] if first.result == "ok" and shown.grant.state == "active" else numpy.arange(t, first.sent, -0.1)
         loads = (_load_with_seats(history, story, shown.grant.path, moment) for moment in times)
-        yield Case(t, any(load <= LIMIT + 1e-6 for load in loads), f"{name} was squeezed in on {shown.grant.path}")
+        yield Case(t, any(load <= MAX_LOAD + 1e-6 for load in loads), f"{name} was squeezed in on {shown.grant.path}")
 
 
 def _load_with_seats(history: History, story: Story, path: Sequence[str], t: float) -> float:
@@ -163,7 +163,7 @@ def _shut_out(history: History, story: Story, since: float, until: float) -> boo
         if better.states(since, until) == {"active"}:
             rates.append((history.whole_route(better.stream, since, until), better.stream.base))
     groups = [group for group in history.lasting_groups(since, until) if group.intersection(hops(route))]
-    return any(history.valley.load(rates, history.best(group, since, until)) > LIMIT for group in groups)
+    return any(history.valley.load(rates, history.best(group, since, until)) > MAX_LOAD for group in groups)
 
 
 def preemption(history: History) -> Iterator[Case]:
@@ -178,7 +178,7 @@ def preemption(history: History) -> Iterator[Case]:
             yield Case(t, bool(faults) or coming_back, f"{name} was preempted though nothing had changed: {cause}")
             if history.routes_known(since - RESUME_S, t):
                 load = _base_load(history, story, [*betters, *_pending(history, story, t)], since, t, RESUME_S)
-                yield Case(t, load > LIMIT, f"{name} was preempted, yet fitted at {load:.1%}: {cause}")
+                yield Case(t, load > MAX_LOAD, f"{name} was preempted, yet fitted at {load:.1%}: {cause}")
 
 
 def _pending(history: History, story: Story, t: float) -> list[Story]:

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 import numpy
 from scipy.optimize import Bounds, LinearConstraint, milp
 
-from .air import LIMIT
+from .air import MAX_LOAD
 from .history import History, Story
 from .record import Case
 
@@ -50,7 +50,7 @@ def _best_utility(history: History, stories: list[Story], t: float, since: float
         airtime.append([history.valley.load([(s.active_at(t).path, kbps)], capacity) for s, kbps in choices])
         # The allowance for wobble must not leave the base layers themselves without room.
         bases = [(story.active_at(t).path, story.stream.base) for story in stories]
-        limits.append(max(LIMIT, history.valley.load(bases, capacity) + 1e-9))
+        limits.append(max(MAX_LOAD, history.valley.load(bases, capacity) + 1e-9))
     one_each = [[chosen is story for chosen, _ in choices] for story in stories]
     solution = milp(
         [-story.stream.utility(kbps) for story, kbps in choices],

@@ -13,7 +13,7 @@ SEAT_KEPT_S = 10.0  # no start takes the air of a stream that was running this l
 SEAT_FREED_S = 15.0  # nor is one refused for a stream that was stopped this long ago
 
 # Loads, as shares of a group's air
-LIMIT = 0.95 + 1e-12  # the promise. A load of just that fits, however its sum is rounded
+MAX_LOAD = 0.95 + 1e-12  # the promise. A load of just that fits, however its sum is rounded
 RESUME_LIMIT = 0.946  # for a preempted stream to come back: just over the 0.945 that is promised
 ADMIT_LIMIT = 0.92  # of base layers: a stream let in at the very limit would be preempted by the next ripple
 REFUSE_LIMIT = 0.902  # past the 0.90 that is promised, a start does not wait for other starts to be decided
@@ -185,4 +185,4 @@ assert SURVEY_S + 3 * HOP_S + RUSH_GAP_S + (MAX_HOPS - 1) * HOP_S < REACTION_S
 assert MOVE_S < ADMISSION_S, "a start that has room on the longest path gets its holds in time"
 assert SAVING_S < ADMISSION_S, "one that cannot be saved gives up its air before those behind it time out"
 assert SILENCE_S + MAX_HOPS * HOP_S + SEAT_S + MAX_HOPS * HOP_S < SEAT_FREED_S, "an orphan's seat is freed in time"
-assert 0.9 < REFUSE_LIMIT < ADMIT_LIMIT < 0.945 < RESUME_LIMIT < LIMIT
+assert 0.9 < REFUSE_LIMIT < ADMIT_LIMIT < 0.945 < RESUME_LIMIT < MAX_LOAD

@@ -1,6 +1,6 @@
 from random import Random
 
-from airfare.protocol.constants import ADMIT_LIMIT, LIMIT, REFUSE_LIMIT, RESUME_LIMIT
+from airfare.protocol.constants import ADMIT_LIMIT, MAX_LOAD, REFUSE_LIMIT, RESUME_LIMIT
 from airfare.protocol.kernel.admission import Applicant, Seats, Verdict, judge, may_hold
 
 PROCEED, WAIT, REFUSE = Verdict.PROCEED, Verdict.WAIT, Verdict.REFUSE
@@ -34,7 +34,7 @@ def test_each_limit_may_be_reached():
     assert judge(Seats(0, 0), [Applicant(ADMIT_LIMIT, True)]) == [PROCEED]
     assert judge(Seats(0.5, 0), [Applicant(REFUSE_LIMIT, True)]) == [WAIT]
     assert judge(Seats(RESUME_LIMIT - 0.5, 0), [Applicant(0.5, True)]) == [PROCEED]
-    assert may_hold(0, LIMIT)
+    assert may_hold(0, MAX_LOAD)
 
 
 def test_a_start_is_not_held_in_the_air_of_an_empty_seat():

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import pytest
 
-from airfare.protocol.constants import LIMIT
+from airfare.protocol.constants import MAX_LOAD
 from airfare.protocol.kernel.cuts import Lag, Layer, cuts, grace
 
 KNOWN = Lag(known_layers=9, worth=0)
@@ -55,15 +55,15 @@ def test_any_views_within_the_lag_cut_enough():
         unheard_of = {
             streams[each.stream].guard for each in left if each.number > streams[each.stream].lag.known_layers
         }
-        assert base_load + sum(layer.airtime for layer in left) <= LIMIT or len(unheard_of) > 1
-        overloaded += base_load + sum(layer.airtime for layer in layers) > LIMIT
+        assert base_load + sum(layer.airtime for layer in left) <= MAX_LOAD or len(unheard_of) > 1
+        overloaded += base_load + sum(layer.airtime for layer in layers) > MAX_LOAD
     assert overloaded > 2000
 
 
 def test_the_least_worth_goes_first_and_no_more_goes_than_must():
     layers = [Layer("a", 2, 5, 0.1), Layer("a", 3, 1, 0.1), Layer("b", 2, 3, 0.1), Layer("b", 3, 2, 0.1)]
     own = {"a": KNOWN, "b": KNOWN}
-    assert cuts(layers, LIMIT, own) == {}
+    assert cuts(layers, MAX_LOAD, own) == {}
     assert cuts(layers, 1.0, own) == {"a": 2}
     assert cuts(layers, 1.2, own) == {"a": 2, "b": 1}
     assert cuts(layers, 1.2, {"b": KNOWN}) == {"b": 1}

@@ -3,7 +3,7 @@
 from itertools import product
 from random import Random
 
-from airfare.protocol.constants import LIMIT, RESUME_LIMIT
+from airfare.protocol.constants import MAX_LOAD, RESUME_LIMIT
 from airfare.protocol.kernel.preemption import Base, runs
 
 GROUPS = 3
@@ -19,7 +19,7 @@ def by_the_rule(streams):
     """As one who saw the whole mesh would decide."""
     loads, running = [0.0] * GROUPS, []
     for stream in streams:
-        running.append(all(loads[group] + airtime <= LIMIT for group, airtime in stream.items()))
+        running.append(all(loads[group] + airtime <= MAX_LOAD for group, airtime in stream.items()))
         for group, airtime in stream.items() if running[-1] else ():
             loads[group] += airtime
     return running
@@ -60,8 +60,8 @@ def test_groups_reach_it_from_anywhere_in_any_order_on_stale_news():
 
 
 def test_a_stream_runs_up_to_the_limit_but_comes_back_only_with_a_margin():
-    assert runs([[Base(LIMIT, LIMIT, preempted=False)]]) == [True]
-    assert runs([[Base(LIMIT, LIMIT, preempted=True)]]) == [False]
+    assert runs([[Base(MAX_LOAD, MAX_LOAD, preempted=False)]]) == [True]
+    assert runs([[Base(MAX_LOAD, MAX_LOAD, preempted=True)]]) == [False]
     assert runs([[Base(RESUME_LIMIT, RESUME_LIMIT, preempted=True)]]) == [True]
 
 

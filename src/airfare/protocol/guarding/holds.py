@@ -8,7 +8,7 @@ from bisect import bisect_right
 from typing import NamedTuple
 
 from airfare.model.ladder import MAX_LAYERS, Kbps
-from airfare.protocol.constants import EAGER_ROUNDS, LIMIT, MIN_RAISE_KBPS, MIN_SPARE_KBPS, SPARE_SHARE
+from airfare.protocol.constants import EAGER_ROUNDS, MAX_LOAD, MIN_RAISE_KBPS, MIN_SPARE_KBPS, SPARE_SHARE
 from airfare.protocol.guarding.flow import Flow
 from airfare.protocol.guarding.link import OwnLink
 from airfare.protocol.kernel.admission import may_hold
@@ -48,7 +48,7 @@ class _Air:
 
 def announce_budgets(links: list[OwnLink]) -> None:
     """Those that fall go first, since they make room for the others."""
-    free = {group: LIMIT - group.budgeted() for group in _groups_of(links)}
+    free = {group: MAX_LOAD - group.budgeted() for group in _groups_of(links)}
     needs = {link: _need(link) for link in links}
     for link in sorted(links, key=lambda link: needs[link].target > link.budget.announced):
         before = link.budget.announced
@@ -120,7 +120,7 @@ def _spare(link: OwnLink) -> float:
 
 def _unclaimed(group: Group) -> float:
     empty_seats = group.load.seats - group.load.base
-    return LIMIT - group.load.asked - empty_seats
+    return MAX_LOAD - group.load.asked - empty_seats
 
 
 def _next_budget(link: OwnLink, need: Need, free: dict[Group, float]) -> Kbps:

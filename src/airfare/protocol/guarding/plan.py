@@ -9,7 +9,7 @@ from collections.abc import Callable, Container, Mapping
 from itertools import groupby, pairwise
 from typing import NamedTuple, TypeAlias
 
-from airfare.protocol.constants import ADMIT_LIMIT, LIMIT, RESUME_LIMIT
+from airfare.protocol.constants import ADMIT_LIMIT, MAX_LOAD, RESUME_LIMIT
 from airfare.protocol.guarding.grace import Graced, Position, with_grace
 from airfare.protocol.guarding.history import History
 from airfare.protocol.kernel import admission, preemption
@@ -68,9 +68,9 @@ def plan(scene: Scene, advise: Advise) -> Plan:
         for bidder, obstacle in obstacles.items():
             if _is_ours(scene, bidder, group) and obstacle > rulings[bidder].obstacle:
                 rulings[bidder] = rulings[bidder]._replace(obstacle=obstacle, group=group)
-        if group.load.kept > LIMIT:
+        if group.load.kept > MAX_LOAD:
             graced = with_grace(scene.now, scene.position, group)
-            cutting, until = cutting or graced.load > LIMIT, min(until, graced.until)
+            cutting, until = cutting or graced.load > MAX_LOAD, min(until, graced.until)
             silenced = [bidder for bidder, why in obstacles.items() if why.silences and _is_ours(scene, bidder, group)]
             for bidder, layers in (_cut(scene, group, graced) | dict.fromkeys(silenced, 0)).items():
                 rulings[bidder] = rulings[bidder]._replace(thin_to=min(layers, rulings[bidder].thin_to))
@@ -123,7 +123,7 @@ def _preempt(scene: Scene, group: Group) -> dict[Bidder, Obstacle]:
 
 def _cut(scene: Scene, group: Group, graced: Graced) -> dict[Bidder, int]:
     """The layers that each of our streams keeps in an overloaded group."""
-    if graced.load <= LIMIT:
+    if graced.load <= MAX_LOAD:
         return {}
     airtimes: dict[tuple[Bidder, int], float] = defaultdict(float)
     for link, capacity in graced.capacities.items():

@@ -8,7 +8,7 @@ from collections.abc import Iterable
 from enum import Enum, auto
 from typing import NamedTuple
 
-from airfare.protocol.constants import ADMIT_LIMIT, LIMIT, REFUSE_LIMIT, RESUME_LIMIT
+from airfare.protocol.constants import ADMIT_LIMIT, MAX_LOAD, REFUSE_LIMIT, RESUME_LIMIT
 
 
 class Seats(NamedTuple):
@@ -54,4 +54,4 @@ def may_hold(seats: float, starting: float) -> bool:
     Budgets keep holds apart, but an empty seat has no budget. This test does the same for seats: a start asks before
     its guard reads the rivals, so of two that race, the later sees the earlier.
     """
-    return seats + starting <= LIMIT
+    return seats + starting <= MAX_LOAD

@@ -16,7 +16,7 @@ from collections.abc import Iterable
 from enum import IntEnum
 from typing import NamedTuple
 
-from airfare.protocol.constants import LIMIT, MAX_ROUNDS
+from airfare.protocol.constants import MAX_LOAD, MAX_ROUNDS
 
 
 class Phase(IntEnum):
@@ -94,8 +94,8 @@ def headroom(usable: float, held: float, capacity: float, others: Iterable[float
     `others` has a figure for each of the link's groups: the airtime of the group's other links, at their announced
     budgets. (A link of the same guard may count at what it holds.) A link whose groups are not known has no room.
     """
-    most = max(others, default=LIMIT)
-    return max(0, min(usable, (LIMIT - most) * capacity) - held)
+    most = max(others, default=MAX_LOAD)
+    return max(0, min(usable, (MAX_LOAD - most) * capacity) - held)
 
 
 def _promote(budget: BudgetState, up_to: int, old: Phase, new: Phase) -> BudgetState:

@@ -16,7 +16,7 @@ import math
 from collections.abc import Hashable, Iterable, Mapping
 from typing import Generic, NamedTuple, TypeVar
 
-from airfare.protocol.constants import CUT_BY_S, GRACE_LOAD, LIMIT, SURVEY_S
+from airfare.protocol.constants import CUT_BY_S, GRACE_LOAD, MAX_LOAD, SURVEY_S
 
 Stream = TypeVar("Stream", bound=Hashable)
 
@@ -55,7 +55,7 @@ def cuts(layers: Iterable[Layer[Stream]], load: float, own: Mapping[Stream, Lag]
 
     kept: dict[Stream, int] = {}
     for layer in sorted(layers, key=order):
-        if load <= LIMIT:
+        if load <= MAX_LOAD:
             break
         assert layer.number > 1
         load -= layer.airtime

@@ -9,7 +9,7 @@ at once, so they come back together.
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
-from airfare.protocol.constants import LIMIT, RESUME_LIMIT
+from airfare.protocol.constants import MAX_LOAD, RESUME_LIMIT
 
 
 class Base(NamedTuple):
@@ -28,8 +28,8 @@ def runs(ranked: Iterable[Sequence[Base]]) -> list[bool]:
     """
     load, verdicts = 0.0, []
     for paths in ranked:
-        fitting = [load + base.airtime <= (RESUME_LIMIT if base.preempted else LIMIT) for base in paths]
+        fitting = [load + base.airtime <= (RESUME_LIMIT if base.preempted else MAX_LOAD) for base in paths]
         load += max([base.contending for base, fits in zip(paths, fitting, strict=True) if fits], default=0)
         verdicts += fitting
-    assert load <= LIMIT + 1e-9
+    assert load <= MAX_LOAD + 1e-9
     return verdicts

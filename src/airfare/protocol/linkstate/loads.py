@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterator
 from operator import attrgetter
 from typing import NamedTuple
 
-from airfare.protocol.constants import LIMIT
+from airfare.protocol.constants import MAX_LOAD
 from airfare.protocol.linkstate.demand import Bidder, BusyLink, Costs
 from airfare.protocol.linkstate.groups import Members, digest
 from airfare.protocol.wire import FlowState, Standing
@@ -34,7 +34,7 @@ class Group:
     @property
     def overloaded(self) -> bool:
         """A quick look, as of now."""
-        return sum([link.totals.kept / link.capacity for link in self.links]) > LIMIT
+        return sum([link.totals.kept / link.capacity for link in self.links]) > MAX_LOAD
 
     def weigh(self) -> None:
         self.load = self.load_at(_measured)

@@ -30,7 +30,7 @@ class Market:
     @property
     def is_tight(self) -> bool:
         """Could what is wanted bring it near its limit? Otherwise it limits nobody."""
-        return self.load.wanted > (c.LIMIT if self.calm.holds else c.TIGHT)
+        return self.load.wanted > (c.MAX_LOAD if self.calm.holds else c.TIGHT)
 
     def is_dormant(self, now: float) -> bool:
         """All its streams have stalled. They will come back all at once, so its price is kept for them."""

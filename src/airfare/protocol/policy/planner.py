@@ -85,18 +85,18 @@ class Planner:
         """
         draft = self._draft
         for group in sorted(range(len(draft.loads)), key=draft.loads.__getitem__, reverse=True):
-            if draft.loads[group] <= c.LIMIT:
+            if draft.loads[group] <= c.MAX_LOAD:
                 continue
             members, market = draft.members(group), self._scene.markets[group]
             base_waits = not all(stream.held for stream in members)
-            spare_held = market.group.load.kept > c.LIMIT and not base_waits
+            spare_held = market.group.load.kept > c.MAX_LOAD and not base_waits
             layers = [
                 (stream, layer)
                 for stream in members
                 for layer in range(stream.layers, max(stream.held, 1) if spare_held else 1, -1)
             ]
             for stream, layer in sorted(layers, key=_order_of_dropping):
-                if draft.loads[group] <= c.LIMIT:
+                if draft.loads[group] <= c.MAX_LOAD:
                     break
                 draft.change(stream, layer - 1)
 
@@ -130,7 +130,7 @@ class Planner:
             return raises
         load = max(self._draft.loads)
         fullest = self._draft.loads.index(load)
-        room = c.LIMIT - load + max([-cut.kbps * cut.stream.airtime_in(fullest) for cut in cuts], default=0)
+        room = c.MAX_LOAD - load + max([-cut.kbps * cut.stream.airtime_in(fullest) for cut in cuts], default=0)
         could_fit = [move for move in raises if move.kbps * move.stream.airtime_in(fullest) <= max(room, 0)]
         return nlargest(c.RAISES_TRIED, could_fit, key=lambda move: move.gain / move.kbps)
 
@@ -141,7 +141,7 @@ class Planner:
             return best
         rise.weigh(self._barrier)
         changes = zip(self._draft.loads, rise.load_changes, strict=True)
-        excess = [load + more - c.LIMIT if more else 0 for load, more in changes]
+        excess = [load + more - c.MAX_LOAD if more else 0 for load, more in changes]
         risks = [*map(mul, risks, rise.factors)]
         if max(excess) <= 0 and (gain := most - self._barrier.cost(risks)) > best.gain:
             best = Change(gain, (rise,))

@@ -4,7 +4,7 @@ import math
 from collections.abc import Collection, Iterable
 from operator import itemgetter
 
-from airfare.protocol.constants import DORMANT_S, LIMIT, PRICE_CLIP, PRICE_GAIN, PRICE_SEED, SCALE, WANT_WORTH
+from airfare.protocol.constants import DORMANT_S, MAX_LOAD, PRICE_CLIP, PRICE_GAIN, PRICE_SEED, SCALE, WANT_WORTH
 from airfare.protocol.linkstate.demand import Bidder, BusyLink
 from airfare.protocol.linkstate.groups import Members
 from airfare.protocol.policy.market import Market
@@ -21,7 +21,7 @@ def next_price(market: Market) -> float:
         return market.fadings[link].smooth_kbps
 
     group = market.group
-    if not market.price and sum([link.totals.wanted / smooth(link) for link in group.links]) <= LIMIT:
+    if not market.price and sum([link.totals.wanted / smooth(link) for link in group.links]) <= MAX_LOAD:
         return 0.0
     costs = group.costs(smooth)
     load = base = sum([cost * bidder.terms.rates[0] for bidder, cost in costs.items() if bidder.live])
@@ -29,15 +29,15 @@ def next_price(market: Market) -> float:
     error = marginal = 0.0
     for worth, number, bidder in _by_worth(costs):
         rates, cost = bidder.terms.rates, costs[bidder]
-        hopeless = base + cost * (rates[number - 1] - rates[0]) > LIMIT  # so no price would bring it in or out
+        hopeless = base + cost * (rates[number - 1] - rates[0]) > MAX_LOAD  # so no price would bring it in or out
         if number > levels[bidder] and not hopeless and not _blocked_elsewhere(bidder, number, market):
             load += cost * (rates[number - 1] - rates[levels[bidder] - 1])
             levels[bidder], error = number, worth / SCALE
             marginal = unscaled(bidder.terms.slopes[number - 2]) / (1000 * cost)
-            if load > LIMIT:
+            if load > MAX_LOAD:
                 break
-    if load <= LIMIT:
-        error = min(error, WANT_WORTH / SCALE) + 2 * math.log(max(load, 1e-9) / LIMIT)
+    if load <= MAX_LOAD:
+        error = min(error, WANT_WORTH / SCALE) + 2 * math.log(max(load, 1e-9) / MAX_LOAD)
     if not marginal:
         return 0.0
     seed = PRICE_SEED * marginal

@@ -7,7 +7,7 @@ import { MeshMap } from "./map.js";
 import { Player } from "./player.js";
 import { showStreams } from "./streams.js";
 import { Valley, ask, hops, tell } from "./valley.js";
-import { LIMIT, address, button, mbps, percent } from "./words.js";
+import { MAX_LOAD, address, button, mbps, percent } from "./words.js";
 
 const EVERY_MS = 1000;
 const NOTICE_MS = 5000;
@@ -104,7 +104,7 @@ function showCharts() {
   const top = (least, points) => 1.05 * Math.max(least, ...points.map(([, value]) => value));
   const lines = (reference, actual) => [{ kind: "reference", points: reference }, { kind: "actual", points: actual }];
   plot($("#utility"), { now, span, lines: lines(optimum, utility), top: top(1, [...optimum, ...utility]), label: String });
-  plot($("#fullest"), { now, span, lines: lines([[now - span, LIMIT], [now, LIMIT]], fullest), top: top(1.1, fullest), label: percent });
+  plot($("#fullest"), { now, span, lines: lines([[now - span, MAX_LOAD], [now, MAX_LOAD]], fullest), top: top(1.1, fullest), label: percent });
 }
 
 function showAll() {

@@ -2,7 +2,7 @@
 
 import { html } from "./dom.js";
 
-export const LIMIT = 0.95;
+export const MAX_LOAD = 0.95;
 export const MARKS = { active: "●", stalled: "◐", preempted: "‖", stopped: "○" };
 
 export const mbps = (kbps) => `${Number((kbps / 1000).toPrecision(3))} Mbps`;
@@ -16,7 +16,7 @@ export const streamLink = ({ home, name }) => html`<a href="${address("stream", 
 
 export function band(load) {
   if (load === null) return "idle";
-  return load < 0.5 ? "light" : load < 0.8 ? "busy" : load < LIMIT + 0.005 ? "full" : "over";
+  return load < 0.5 ? "light" : load < 0.8 ? "busy" : load < MAX_LOAD + 0.005 ? "full" : "over";
 }
 
 export const meter = (share, kind = "") =>

@@ -4,7 +4,7 @@ import math
 from collections.abc import Sequence
 
 from airfare.model.ladder import MAX_LAYERS
-from airfare.protocol.constants import CALM_S, LIMIT, WOBBLE
+from airfare.protocol.constants import CALM_S, MAX_LOAD, WOBBLE
 from airfare.protocol.linkstate.demand import Bidder, BusyLink
 from airfare.protocol.linkstate.groups import digest
 from airfare.protocol.policy.deals.pages import distinct
@@ -60,7 +60,7 @@ class Calm:
             base_load += link.totals.base / kbps
             for bidder in link.bidders:
                 airtimes[bidder] = airtimes.get(bidder, 0) + 1 / kbps
-        self._rooms = {bidder: max(LIMIT - base_load, 1e-12) / airtime for bidder, airtime in airtimes.items()}
+        self._rooms = {bidder: max(MAX_LOAD - base_load, 1e-12) / airtime for bidder, airtime in airtimes.items()}
         self.reaches = {bidder: _reach(bidder, room) for bidder, room in self._rooms.items()}
 
     def _weigh_stakes(self) -> None:
