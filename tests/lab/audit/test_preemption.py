@@ -104,6 +104,17 @@ def test_a_stream_that_comes_back_may_preempt_those_below_it_although_the_mesh_h
     assert story.broken() == set()
 
 
+def test_a_stream_whose_route_stays_broken_is_not_coming_back(story):
+    story.duration_s = 30
+    story.link("ab", (3, 1))
+    story.start(1, "first", "abc")
+    story.start(2, "second", "ab")
+    story.fault(Pause(2.5, "c"))
+    story.tell(3.5, "first", State.STALLED)
+    story.tell(26, "second", State.PREEMPTED)
+    assert story.broken() == {"preemption"}
+
+
 @pytest.mark.parametrize(("back", "broken"), [(17.9, set()), (18.1, {"resume"})])
 def test_a_preempted_stream_comes_back_within_ten_seconds_of_having_room(story, back, broken):
     story.link("ab", (3, 0.4), (8, 10))

@@ -48,7 +48,8 @@ class Preemptions:
             return f"it fits beside those that outrank it, at {load:.3f}"
         changes = self._run.mesh_changes
         mesh_changed = np.any((changes >= last_active - CAUSE_S) & (changes <= t))
-        one_is_coming_back = any(rival.waiting.ever(last_active - CAUSE_S, last_active - INSTANT_S) for rival in above)
+        lately = last_active - CAUSE_S, last_active - INSTANT_S
+        one_is_coming_back = any((rival.waiting & rival.route.whole).ever(*lately) for rival in above)
         return None if mesh_changed or one_is_coming_back else "the mesh had not changed"
 
     def _is_shut_out(self, stream: History, span: Span) -> bool:
