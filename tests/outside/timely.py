@@ -103,9 +103,10 @@ def service(history: History) -> Iterator[Case]:
 
 
 def _catching_up(history: History, story: Story, t: float) -> bool:
-    """Whether the home has neither run nor preempted this stream since it last crashed or froze."""
+    """Whether the home has neither run nor preempted this stream since it last crashed."""
     judged = [since for since, grant in story.applied if grant and grant.state != "stalled" and since <= t]
-    return history.broken([story.stream.home], max(judged, default=0), t)
+    faults = history.faults(max(judged, default=0), t)
+    return any(fault.harm == "crash" and story.stream.home in fault.relays for fault in faults)
 
 
 def paths(history: History) -> Iterator[Case]:
