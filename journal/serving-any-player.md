@@ -67,4 +67,4 @@ has measured on that connection, up to 0.25 s. Behind a TLS proxy that is the pr
 - It did not know ffmpeg's live manifest for DASH, from any server: it looks for the end of the first tag within 512 bytes. The origin drops the schema's address, which makes the tag short enough.
 - Once a live `SegmentTimeline` begins to slide, it skips segments and waits. Naming segments by `$Time$` did not help, and `-use_timeline 0` did. The documented command keeps the timeline, since without one a
   camera's clock drifts away from the manifest's.
-- It stops within seconds on HLS with several CMAF renditions, from nginx too. It plays the server-chosen URL.
+- It stops within seconds on HLS with several CMAF renditions, from nginx too. It plays the server-chosen URL, but in one of 12 starts there it hung on its first frame with a full buffer, and we do not know why.
