@@ -135,6 +135,7 @@ APPLY_S = 0.15  # for a sender to apply a lower grant, before its air is given u
 REQUEST_S = ANSWER_S - 1  # and then a request is answered `unavailable`
 ADMISSION_S = REQUEST_S - 1.5  # for a start to wait its turn; that leaves time to catch up before and to save after
 SAVING_S = 5.0  # for a start to be saved, before it gives up its air. It takes 0.4 s, and seconds on a worn card
+QUICK_SAVE_S = 0.7  # a start that is saved within this is admitted on the room that it had when it was held
 TURN_TRIPS = 3  # to a neighbour and back, that a turn takes besides the path: two for the echo, and one for a loss
 PATH_TRIP_S = 2 * MAX_HOPS * HOP_S  # along the longest path and back
 MOVE_S = PATH_TRIP_S + TURN_TRIPS * 2 * HOP_S  # for a new path to be held while the old one still carries the stream

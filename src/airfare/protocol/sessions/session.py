@@ -6,7 +6,7 @@
 |             | the same, and it is saved already                           | `RUNNING`                |
 |             | a group refuses it, its path stays broken, or time runs out | `REFUSED`                |
 | `SAVING`    | it is saved                                                 | `APPLYING`, to be sure   |
-|             | that takes too long, so it gives up its air                 | `UNSAVED`                |
+|             | that is slow and its room has gone, or it takes too long    | `UNSAVED`                |
 | `UNSAVED`   | it is saved                                                 | `APPLYING`, afresh       |
 | `RUNNING`   | its route changes                                           | `MOVING`                 |
 |             | a group preempts it                                         | `PREEMPTED`              |
@@ -30,7 +30,7 @@ from typing import NamedTuple, TypeAlias
 
 from airfare.model.stream import Cause, Why
 from airfare.protocol.clock import Alarm
-from airfare.protocol.constants import ADMISSION_S, HOP_S, MOVE_S, PROBATION_S
+from airfare.protocol.constants import ADMISSION_S, HOP_S, MOVE_S, PROBATION_S, QUICK_SAVE_S
 from airfare.protocol.sessions.lease import Lease
 from airfare.protocol.transport.peers import Peers
 from airfare.protocol.wire import Obstacle, Standing
@@ -98,7 +98,8 @@ class Session:
         self._enter(phase, cause)
 
     def step(self, orders: Orders) -> None:
-        self._await_save(orders)
+        if orders.saved:
+            self._on_saved()
         if not orders.top or self.phase in (Phase.UNSAVED, Phase.REFUSED, Phase.ENDED):
             self._close_leases()
             return
@@ -108,7 +109,9 @@ class Session:
             self._apply(lease, orders.saved)
         elif self.phase is Phase.MOVING:
             self._move(lease)
-        elif self.phase is not Phase.SAVING:
+        elif self.phase is Phase.SAVING:
+            self._hold_while_saving(lease, orders.save_by)
+        else:
             self._keep_up(lease)
         if self.lease:
             self.lease.tell(self._standing(), self.phase is Phase.RUNNING, orders.explain)
@@ -144,13 +147,18 @@ class Session:
 
     # A start
 
-    def _await_save(self, orders: Orders) -> None:
+    def _on_saved(self) -> None:
         """The air may change while a start is being saved, so it is admitted only if it still has room afterward."""
-        if self.phase is Phase.UNSAVED and orders.saved:
+        if self.phase is Phase.UNSAVED:
             self._applied_at, self._missed_turn = self._now, False
-        if self.phase in (Phase.SAVING, Phase.UNSAVED) and orders.saved:
+        if self.phase in (Phase.SAVING, Phase.UNSAVED):
             self._enter(Phase.APPLYING)
-        elif self.phase is Phase.SAVING and self._has_passed(orders.save_by):
+
+    def _hold_while_saving(self, lease: Lease, save_by: float) -> None:
+        """A hold can outlast the room for which it was given, as when a fade leaves the air to others' seats."""
+        if lease.block.obstacle:
+            save_by = min(save_by, self._since + QUICK_SAVE_S)
+        if self._has_passed(save_by):
             self.end(Phase.UNSAVED)
 
     def _is_too_late(self, lease: Lease) -> bool:
