@@ -8,7 +8,6 @@ older ones use older names, and their figures are of the commits that they name.
 | entry | question | answer | status |
 | --- | --- | --- | --- |
 | [the-price-law](the-price-law.md) | How does a price find its level under delay? | A multiplicative step on the marginal layer's worth, at a gain of 0.15. | current |
-| [a-planner-and-a-grace](a-planner-and-a-grace.md) | Which changes of layer are worth making in fading air? | Those that pay for a switch and a soft barrier; and slight overloads get a grace. | current |
 | [closing-in-on-the-optimum](closing-in-on-the-optimum.md) | Where does the evening's picture go? | Mostly to unused air. | its bound was beaten by the planner |
 | [who-may-push-whom](who-may-push-whom.md) | When may a new layer push out a held one? | When it uses this group's air better. | replaced by the planner |
 | [a-planner-and-a-grace](a-planner-and-a-grace.md) | Which changes of layer are worth making in fading air? | Those that pay for a switch and a soft barrier; and a slight overload may wait. | current |
@@ -90,7 +89,7 @@ older ones use older names, and their figures are of the commits that they name.
 | [keeping-time-with-a-thousand-processes](keeping-time-with-a-thousand-processes.md) | How does the launcher stay on time? | See its list. | current |
 | [the-live-map](the-live-map.md) | How does a page show 1,000 relays? | See its list. | current |
 | [what-chaos-found](what-chaos-found.md) | What did faults at the worst moments find? | See its list. | history |
-| [a-second-reading](a-second-reading.md) | What did a reader of the daemon and the client find? | See its list. | history |
+| [reading-all-but-the-protocol](reading-all-but-the-protocol.md) | What did a reader of the daemon and the client find? | See its list. | history |
 | [independent-check](independent-check.md) | Do the promises hold for a real client? | See its rounds. | current |
 | [sixteen-machines](sixteen-machines.md) | Does it hold on real machines? | It did, with a power cut and a partition. | figures of an old commit |
 | [results](results.md) | How does it score on the reference valleys? | See its tables. | current |

@@ -30,5 +30,5 @@ Designs that were built and measured, and lost. Each patch adds its design behin
 `preemption_rules.py` plays the rules of preemption that lost; see [preemption-is-a-state.md](../preemption-is-a-state.md).
 `price_law.py` draws the plot in `docs/protocol.md`.
 `a-new-field.patch` applies to `639d2e1`, and lost nothing: it is [a new reader's exercise](../a-core-to-read.md).
-`wifi_capacity.py` plays rival estimators and Wi-Fi queues on ns-3, and `one-channel-for-each-reader.patch` is a way to address datagrams that lost; see [learning-capacity.md](../learning-capacity.md).
+`wifi_capacity.py` plays rival estimators and Wi-Fi queues on ns-3, and `one-channel-for-each-reader.patch`, which applies to `102210d`, is a way to address datagrams that lost; see [learning-capacity.md](../learning-capacity.md).
 `households.py` puts 3,000 households behind one gate, and `households-in-background.patch` applies to `26445f0`; see [a-gate-for-households.md](../a-gate-for-households.md).
