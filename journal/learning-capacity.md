@@ -69,21 +69,23 @@ Learned steps also looked like fading to the policy, which left a margin for it 
 
 ## Results
 
-At about `793450a`, on seeds 1, 2 and 3. Every stream was served throughout. The last column is seed 1 with the counters withheld.
+At `c55855e`, on seeds 1, 2 and 3. Every stream was served throughout. The last column is older: seed 1 with the counters
+withheld, at about `793450a`.
 
 | mesh | % lost | % of base lost | Mbps | utility | switches | % control | by probes: % lost, utility, % control |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| cell | 0.00 to 0.02 | 0.00 to 0.03 | 42 | 8.40 | 0.0 to 2.2 | 1.8 to 2.7 | 0.00, 8.40, 2.8 |
-| chain | 0.00 to 0.17 | 0.00 | 12 | 2.85 to 2.87 | 0.0 to 1.7 | 0.5 to 1.3 | 0.00, 2.85, 1.2 |
-| hidden | 0.00 to 0.08 | 0.00 | 40 | 5.92 to 5.93 | 0.0 to 0.6 | 0.8 to 1.1 | 0.00, 5.98, 1.3 |
-| middle | 0.00 | 0.00 | 77 to 80 | 9.33 to 9.36 | 0.4 to 1.2 | 0.7 to 0.9 | 0.00, 9.33, 1.1 |
-| ring | 0.00 | 0.00 | 108 to 116 | 15.13 to 15.28 | 0.1 to 0.2 | 0.9 to 1.0 | 0.00, 15.14, 1.3 |
-| village 1 | 0.00 to 0.16 | 0.00 to 0.03 | 33 to 34 | 5.65 to 6.06 | 0.5 to 1.8 | 3.7 to 5.9 | 0.09, 4.87, 6.7 |
-| village 2 | 0.01 to 0.07 | 0.00 | 22 to 23 | 5.22 to 5.46 | 1.1 to 1.2 | 2.8 to 3.2 | 0.00, 4.49, 3.0 |
+| cell | 0.00 to 0.09 | 0.00 to 0.07 | 40 to 42 | 8.34 to 8.40 | 0.0 to 0.5 | 1.7 to 2.6 | 0.00, 8.40, 2.8 |
+| chain | 0.00 to 0.34 | 0.00 to **0.95** | 12 | 2.85 to 2.92 | 0.0 to 2.0 | 0.6 to 1.3 | 0.00, 2.85, 1.2 |
+| hidden | 0.00 | 0.00 | 39 to 42 | 5.88 to 5.98 | 0.0 to 0.2 | 0.8 to 1.3 | 0.00, 5.98, 1.3 |
+| middle | 0.00 to 0.02 | 0.00 | 78 to 79 | 9.34 to 9.36 | 0.9 to 1.1 | 0.8 to 0.9 | 0.00, 9.33, 1.1 |
+| ring | 0.00 to 0.08 | 0.00 | 111 to 112 | 15.17 to 15.21 | 0.3 to 0.6 | 0.9 to 1.5 | 0.00, 15.14, 1.3 |
+| village 1 | 0.09 to 0.27 | 0.00 to **0.36** | 32 to 34 | 5.56 to 5.81 | 2.1 to 2.6 | **5.9 to 6.3** | 0.09, 4.87, 6.7 |
+| village 2 | 0.00 to 0.01 | 0.00 to 0.01 | 21 to 22 | 5.27 to 5.72 | 0.6 to 0.9 | 2.1 to 2.5 | 0.00, 4.49, 3.0 |
 
-We aimed at 1% lost, 0.2% of base layers, 3 switches a minute and 5% of control. Village 1 misses the last on one seed, and has
-little to spare: run again at `9fb6cce`, that seed also lost 0.37% of base layers, while the other six meshes met every aim. These
-meshes and seeds are the ones that we tuned on. Probes lose no more than counters, but in the villages they settle a sixth lower.
+We aimed at 1% lost, 0.2% of base layers, 3 switches a minute and 5% of control. Four of the 21 runs miss. Village 1 takes too much
+control on all three seeds. It also loses too many base packets on seed 2, as does the chain on seed 3: see [below](#what-bounds-it).
+These meshes and seeds are the ones that we tuned on. At `793450a`, probes lost no more than counters, but in the villages they
+settled a sixth lower.
 
 ## Villages that we had not seen
 
@@ -108,8 +110,30 @@ seed 102 carried 40 of its former 50 Mbps. The links that made way wait out thei
 
 ## What bounds it
 
+- **Base packets are not always the last to be lost.** We followed every packet of the two runs that miss, in a copy of `ns3/` that
+  logs each send, try and drop. In both, all the base loss is one spell of under a second on one link. The packets had waited
+  out the 0.5 s that ns-3's queue allows. None had used up its retries, and no queue was full.
+  - *The chain, seed 3,* lost 82, queued on r1 to r2 between 47.65 and 47.92 s. 54 were never sent, and the rest only twice. Radios dropped
+    just 4 upper packets. The grants had risen to 13.55 Mbps at 34.5 s, and that ran clean for ten seconds before the queue grew. The
+    first cut, at 46.3 s, lowered no grant: none fell until 48.3 s. Meanwhile demotion went on and off six times, and in the last gap
+    333 upper packets entered best effort, ahead of the base packets that were lost. Then that queue sent no video for 0.22 s, and
+    again for 0.33 s, while the same radio sent 27 background aggregates. We have not found why it paused.
+  - *Village 1, seed 2,* lost 123, queued on r027 to r003 between 42.8 and 43.6 s. 80 were never sent. The link's share had risen from 0.53
+    to 0.68 in the four seconds before. Upper layers were demoted throughout, but about three quarters of what the link carries is
+    base layers, so there was little to put behind them.
+- **Steadier demotion** removes the chain's base loss, but we have not adopted it. Each cell is % lost / % of base lost / utility.
+  A change from the start gives a different run, which may never meet that overload, so the last column changes only from 45 s on.
+
+  | the chain | seed 1 | seed 2 | seed 3 | seed 3, from 45 s |
+  | --- | --- | --- | --- | --- |
+  | as it is | 0 / 0 / 2.85 | 0.10 / 0 / 2.89 | 0.34 / 0.95 / 2.92 | |
+  | demote for at least 1 s | 0.19 / 0 / 2.89 | 0.24 / 0 / 2.89 | 0 / 0 / 2.85 | 0.96 / 0 / 2.94 |
+  | never demote | 0 / 0 / 2.85 | 0.30 / 0.05 / 2.92 | 0.02 / 0 / 2.94 | 0.18 / 0 / 2.89 |
+
+  Holding it for a second nearly triples the loss of that overload, to just under our aim. Never demoting gives up what protects base
+  layers [in a fade](marks-and-wifi-queues.md). We tried neither on another mesh, nor in a fade.
 - **Control in a dense village** is 2 to 5% while nothing changes, and 15 to 40% for a second or two whenever layers rise, since
-  every raise of a budget asks all neighbours for an answer. Viewers who come and go keep it there.
+  every raise of a budget asks all neighbours for an answer. Viewers who come and go keep it there. Village 1 averages 6% even without them.
 - **A hundred relays** with 80 streams lost 0.1% (0.01% of base layers), with a utility of 21 and control at 8.1%, on one seed, just
   before the bar for raising was moved. One start in 80 was not served. In an earlier run three were refused, long after they
   asked, while the starts' own control traffic filled the air.
