@@ -177,16 +177,17 @@ def preemption(history: History) -> Iterator[Case]:
             coming_back = any(_contends(history, better, story, since, t) for better in betters)
             yield Case(t, bool(faults) or coming_back, f"{name} was preempted though nothing had changed: {cause}")
             if history.routes_known(since - RESUME_S, t):
-                load = _base_load(history, story, [*betters, *_pending(history, story, t)], since, t, RESUME_S)
+                load = _base_load(
+                    history, story, [*betters, *_pending(history, story, t - STALL_S, t)], since, t, RESUME_S
+                )
                 yield Case(t, load > MAX_LOAD, f"{name} was preempted, yet fitted at {load:.1%}: {cause}")
 
 
-def _pending(history: History, story: Story, t: float) -> list[Story]:
-    """The starts above this stream that were never admitted, but still had no answer at that moment."""
+def _pending(history: History, story: Story, since: float, until: float) -> list[Story]:
+    """The starts above this stream that were never admitted, but had no answer while its news was on the way."""
     starts = (other for other in history.stories.values() if not other.sightings)
-    return [
-        other for other in starts if other.stream.rank < story.stream.rank and other.requests[0].sent < t < other.over
-    ]
+    above = (other for other in starts if other.stream.rank < story.stream.rank)
+    return [other for other in above if other.requests[0].sent < until and since < other.over]
 
 
 def _contends(history: History, better: Story, story: Story, since: float, until: float) -> bool:
