@@ -44,8 +44,15 @@ A reader who had seen none of it was given only the repository.
 - Twelve things tripped them, and five statements in the docs did not match the code. The worst were one name with several meanings, a latch whose purpose was not stated, and having no map of which entry carries news in which direction.
   `ARCHITECTURE.md` now has that table and the way of a `why`.
 
+## Processor time
+
+We aimed to stay within 15% of the first core, and missed. On 600 real processes, run alternately three times each, a relay takes 1.48 to 1.59% of a core against 1.22 to 1.34%: **24% more** at the medians, and 17.4 MB against 14.9.
+It has no one cause. In a profile of 150 relays, plans take 28% of the time, of which the planner is under a third, and reading datagrams takes 37%. There are more of those too, since [idle neighbours are read](reading-idle-neighbours.md) now.
+
+We tried [planning less often](experiments/fewer-plans.patch) while no base layer waits: every 0.4 s in place of 0.15, and 0.8 s in place of 0.5 for bids. The picture stayed at 0.973, but only 15% of plans went, or about 4% of the time. That did not pay for one more state in the guard.
+
 ## Wrong guesses
 
-- We expected the rewrite to cost nothing. It first cost 30% more processor time, and [results.md](results.md) has what is left of that.
+- We expected the rewrite to cost nothing. More calls for each event add up, and Python charges for each.
 - We expected the kernel to be where the bugs were. The explorer found none in the new rules for a hop, cuts, preemption and admission. Chaos and the independent check found many in the shell: steps with no bound, one-way loss, seats counted twice.
   A small kernel shows where *not* to look.

@@ -129,6 +129,16 @@ The machine was shared, with a load of 50 to 75 on 32 cores, so these runs say l
 
 One rule was changed before any run: two links no longer conflict through a link that is down, as the documents always said.
 
+### On a quiet machine, after the last fix
+
+`make outside SEED=41`, once, on `c55855e`: 24 runs, 58,648 requests, 360 faults and 31 lost disks. All 16 directed cases passed, the busy home among them, and no stall was past `stall_bound`. **Two of the eight random runs failed.**
+
+- **One calm fell to 91.7% of the optimum for 1.5 s. The system's fault, and not mended.** A link wobbled by 1.5%, with a period of 7 s, and a group's base load crossed both 94.6% and 95% each time. So one stream was preempted and
+  came back, over and over, and no group on its path was ever calm. In one of them a raise at the top of a wobble was followed by the cut of a larger layer. A stream must be back within 10 s of fitting at 94.5%, so the margin cannot be wider.
+  To judge its return by the lowest capacity of the last 6 s would stop quick wobbles, but not slow ones. We have not built that. The check is unchanged.
+- **Two preemptions were blamed wrongly.** In each, a better start had been refused about 0.1 s before the news of the preemption arrived, and so was pending when the guard decided. The check now counts starts that were pending in the last 3 s,
+  where the promise allows 6 s. Someone else confirmed that. They also found it more lenient than the promise in counting rivals on their routes of up to 13 s before, and once for each route.
+
 ### Changes to fault tests
 
 These were compared with what they replaced, by someone who had not made them.
@@ -142,7 +152,11 @@ These were compared with what they replaced, by someone who had not made them.
 | `78e3eeb`, `5bb3e32`: chaos never loses the disk of a relay that had no link at the start. | **Too loose, and tightened.** It spared the relay even after its neighbours knew it. Now it is spared only until one has its manifest. Of seeds 1 to 2,499 that have such a relay and under 40 requests, 7 more lose a disk, and all 91 pass. |
 | Chaos excuses `resume` wherever it excuses `preemption`. Its slow processors come with shorter hops. | Justified: rank is unknown after a clock has jumped, and the promises about time end at 180 ms a hop. |
 | `353d9f2`: a relay counts as known only if a disk that was not lost knows it; a late listing is excused beside a crawling processor. | Justified. The first is the limit on lost disks. The second holds only in harsh runs, in which `answer`, with the same 10 s, is not promised. |
-| Chaos's other changes | Stricter: it judges every calm, lasting deaths of witnesses, and recovery in every run. Two seeds that had once failed were dropped, since seeds now mean other runs. |
+| Chaos's other changes | Stricter: it judges every calm, lasting deaths of witnesses, and recovery in every run. Two seeds that had once failed were dropped, since seeds now mean other runs. `tests/protocol/test_queue.py` takes the place of one, and the other was of saving a preemption. |
+| `87a320d`, `d35f60f`, `aebe990`, `6d732b8`, `7de862c` | Looser, but on the promises' own terms. |
+| `b845ed8`: the audit took any stalled rival for one that is coming back. | **Too loose, and tightened** in `b579b72`. So was this check's excuse for a home that had only paused, in `3b5be36`. |
+| `a59e26e`, `6772986`, `2b08695`, `15c3eda` | As strict, but that the tests beside babeld now run with configured capacities, and not learned ones. |
+| `f1fb207`: `make players` excuses any failure of a player that stops early from nginx; and twenty ffmpeg viewers leave before a village's origin is killed. | **Too loose, and not yet tightened.** [video.md](../docs/video.md) says what is excused. |
 
 ## The fifth round
 

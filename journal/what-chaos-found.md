@@ -93,7 +93,19 @@ Two more were found later, and each was replaced by a check that has tests on bo
 
 A second reader found that both replacements, as first written, let through real breaches that the old checks had caught. They were narrowed, and those five cases are caught again.
 
-## What is still open
+## After the core was rewritten
+
+Seeds from here on are of the chaos that also draws lopsided links, wobble, dips and slow processors. These were the last that it found.
+
+| seed | promise | cause | outcome |
+| --- | --- | --- | --- |
+| 41273 | `stall` | A relay overheard a probe that told a dead neighbour "I do not hear you", and took it as meant for itself. | Mended. |
+| 820475 | `refusal` | A relay woke from a pause, and published a faded capacity from before it. | Mended: it waits for the radio's next reading. |
+| 825759 | `squeezed` | A start kept its hold through a slow save, while a fade left the air to stalled streams' seats. | Mended: it gives up the hold, and applies again. |
+| 821167 | `refusal` | The seat of a start that was held as its path broke, and never admitted. | [Open](seats.md#what-no-quick-start-can-know). |
+| 823663 | `squeezed` | A start was saved, and its home crashed before the `ok` and took 12 s to recover. The stream then came back at its rank. | Open: to refuse it might take back an `ok` that did get out. |
+
+## What was still open in the first core
 
 - **Three crashes within 3 s, or a crash and a pause, can break `stale`** on a long path. Two crashes could, until
   [doubts](doubts-ahead-of-a-break.md): 5 of the first 10,000 runs broke it, and shorter timeouts had only made it rare. Chaos still judges it.
