@@ -104,6 +104,8 @@ Seeds from here on are of the chaos that also draws lopsided links, wobble, dips
 | 825759 | `squeezed` | A start kept its hold through a slow save, while a fade left the air to stalled streams' seats. | Mended: it gives up the hold, and applies again. |
 | 821167 | `refusal` | The seat of a start that was held as its path broke, and never admitted. | [Open](seats.md#what-no-quick-start-can-know). |
 | 823663 | `squeezed` | A start was saved, and its home crashed before the `ok` and took 12 s to recover. The stream then came back at its rank. | Open: to refuse it might take back an `ok` that did get out. |
+| 904032 | `base` | A relay on a stream's old path, beyond a break, thinned it to nothing for 12 ms. None of its packets passed there any more. | Open. |
+| 904604 | `preemption` | A base layer fitted at 0.9499, and did not once the capacity had been rounded down to whole kbps. | Open. |
 
 ## What was still open in the first core
 

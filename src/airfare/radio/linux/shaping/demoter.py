@@ -1,4 +1,4 @@
-"""The nftables table that makes base layers the last to be lost in a radio's own queue.
+"""The nftables table that puts base layers ahead of the others in a radio's own queue.
 
 That queue is beyond our classes, and only a packet's mark has a say there. So while it overflows, upper layers cross
 that one hop under background marks, and the next relay gives them back their own.
