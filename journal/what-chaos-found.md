@@ -106,6 +106,7 @@ Seeds from here on are of the chaos that also draws lopsided links, wobble, dips
 | 823663 | `squeezed` | A start was saved, and its home crashed before the `ok` and took 12 s to recover. The stream then came back at its rank. | Open: to refuse it might take back an `ok` that did get out. |
 | 904032 | `base` | A relay on a stream's old path, beyond a break, thinned it to nothing for 12 ms. None of its packets passed there any more. | Open. |
 | 904604 | `preemption` | A base layer fitted at 0.9499, and did not once the capacity had been rounded down to whole kbps. | Open. |
+| 909389 | `squeezed` | A start was admitted with room, and stalled in the same instant by a change of route. The audit judges it on the new route, which is down. | Open: probably the audit's mistake. |
 
 ## What was still open in the first core
 
