@@ -21,17 +21,17 @@ For `protocol/`, by one count of the syntax tree on both sides. A decision is a 
 
 | | `557a160` | now | `kernel/` alone |
 | --- | --- | --- | --- |
-| lines | 4,208 | 6,572 | 227 |
-| decisions in 100 lines | 37.3 | 28.7 | 22.0 |
+| lines | 4,208 | 6,607 | 227 |
+| decisions in 100 lines | 37.3 | 28.8 | 22.0 |
 | branches of the mean function, and of the worst | 4.1, 27 | 3.3, 17 | 2.6, 6 |
 | fields of the median class, and of the largest | 4, 32 | 4, 18 | 2, 5 |
-| chains such as `a.b.c.d` | 110 | 111 | 0 |
+| chains such as `a.b.c.d` | 110 | 112 | 0 |
 | assertions | 3 | 29 | 7 |
 | enums | 5 | 18 | 4 |
 | files that import under `TYPE_CHECKING` | 4 | 0 | 0 |
 | lines of the longest file | 457 | 340 | 123 |
 
-It is 56% longer. Some of that is conditions with names, and some is new work: seats, the planner, quorums that survive dead witnesses, and a transport for bad air. The number of decisions has *risen* by a fifth, and their density is still
+It is 57% longer. Some of that is conditions with names, and some is new work: seats, the planner, quorums that survive dead witnesses, and a transport for bad air. The number of decisions has *risen* by a fifth, and their density is still
 far from h11's 15. Chains have not fallen at all: the shell still reaches through `peer.lane(...).feed`.
 
 ## A new reader

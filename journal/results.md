@@ -1,9 +1,63 @@
 # Results on the reference valleys
 
 The reference valleys were written apart from this project, and are harder than our own presets: more streams share each
-village. An independent checker judged these runs. The protocol is that of commit `0eb290c`, unless another is named.
+village. An independent checker judged these runs. The protocol is that of `c55855e`, unless another commit is named.
 
-## The baseline
+## Simulated, seeds 1, 2 and 3
+
+No promise was broken, and every ordinary target was met. "Before" is `557a160`, which breaks the present promises in 17 of the same 42 runs. Tuning used some of these seeds.
+
+| scenario | picture | before | served | before | switches | start_p99_s | control_kbps_max |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| hamlet | 0.999, 0.998, 0.996 | 0.998, 0.995, 0.996 | 1.000, 1.000, 1.000 | 1.000, 1.000, 1.000 | 0.17, 0.66, 0.48 | 2.5, 2.5, 2.2 | 23, 31, 30 |
+| calm | 0.997, 0.997, 0.996 | 0.996, 0.997, 0.996 | 1.000, 1.000, 1.000 | 1.000, 1.000, 1.000 | 0.31, 0.38, 0.40 | 3.1, 2.9, 3.0 | 85, 71, 93 |
+| drop | 0.990, 0.990, 0.986 | 0.990, 0.991, 0.990 | 1.000, 1.000, 1.000 | 1.000, 1.000, 1.000 | 0.82, 0.96, 1.09 | 3.1, 2.9, 3.0 | 126, 108, 148 |
+| evening | 0.972, 0.970, 0.968 | 0.968, 0.965, 0.963 | 1.000, 1.000, 1.000 | 1.000, 1.000, 1.000 | 1.43, 1.69, 1.54 | 3.9, 3.5, 3.4 | 93, 91, 140 |
+| storm | 0.938, 0.940, 0.931 | 0.936, 0.935, 0.928 | 0.979, 0.976, 0.957 | 0.930, 0.931, 0.907 | 3.09, 3.32, 3.32 | 3.7, 3.5, 3.4 | 138, 122, 171 |
+| crowd | 0.974, 0.972, 0.974 | 0.969, 0.971, 0.970 | 0.846, 0.854, 0.845 | 0.844, 0.850, 0.835 | 1.04, 1.20, 0.98 | 3.1, 3.5, 6.5 | 150, 159, 223 |
+| hubs | 0.968, 0.965, 0.971 | 0.969, 0.967, 0.968 | 0.996, 0.993, 1.000 | 0.989, 0.993, 1.000 | 1.33, 1.44, 1.34 | 2.9, 2.6, 2.9 | 292, 280, 356 |
+| rough | 0.909, 0.902, 0.910 | 0.915, 0.911, 0.917 | 0.990, 0.965, 0.983 | 0.922, 0.866, 0.957 | 4.54, 5.25, 4.52 | 3.9, 3.2, 3.5 | 194, 159, 225 |
+| thousand | 0.937, 0.937, 0.932 | 0.932, 0.928, 0.927 | 0.983, 0.960, 0.975 | 0.971, 0.959, 0.973 | 1.55, 1.58, 1.45 | 4.1, 3.7, 4.4 | 218, 184, 309 |
+| gateway | 0.915, 0.907, 0.905 | 0.902, 0.891, 0.890 | 0.832, 0.842, 0.848 | 0.826, 0.836, 0.846 | 1.34, 1.43, 1.25 | 3.3, 3.6, 3.5 | 457, 463, 465 |
+| faults | 0.962, 0.954, 0.957 | 0.947, 0.944, 0.949 | 0.917, 0.913, 0.920 | 0.913, 0.906, 0.917 | 3.10, 3.60, 3.56 | 3.0, 3.1, 3.3 | 161, 152, 172 |
+| reroute | 0.959, 0.953, 0.962 | 0.954, 0.949, 0.952 | 0.877, 0.884, 0.877 | 0.881, 0.883, 0.875 | 3.20, 3.87, 3.55 | 3.0, 3.1, 3.2 | 140, 135, 168 |
+| blackout | 0.973, 0.976, 0.972 | 0.968, 0.968, 0.967 | 0.980, 0.981, 0.981 | 0.978, 0.976, 0.982 | 1.93, 1.95, 1.91 | 2.9, 2.9, 3.1 | 117, 104, 154 |
+
+In 100 small meshes with lumpy ladders, the worst calm had 0.998 of the optimum.
+
+Some things got worse. `rough` has up to 0.009 less picture, while it serves more streams. `faults` and `reroute` have about 15% more switches. The slowest reaction to a fade is 1.6 s where it was about 1 s, since
+[a slight overload is now given time to pass](a-planner-and-a-grace.md). On seed 3 of `crowd`, the slowest 1% of starts take 6.5 s. The higher targets for picture are all missed: 0.982 on `evening`, 0.95 on `storm`, 0.945 on `rough` and 0.96 on `thousand`.
+
+## On real processes
+
+`557a160` and `9fb6cce` were run alternately on a quiet machine of 32 cores, three times each, on seed 7 of `evening`. Neither broke a promise.
+
+| commit | picture | switches | reaction_s | cpu_percent | cpu_percent_max | pss_mb | control_kbps | syncs a minute |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `557a160` | 0.971 | 1.44 to 1.49 | 0.70 to 0.85 | 1.27, 1.34, 1.22 | 10.0 to 11.2 | 14.9 | 6.0 to 6.1 | 3.0 |
+| `9fb6cce` | 0.973 to 0.974 | 1.31 to 1.34 | 1.60 | 1.59, 1.57, 1.48 | 13.7 to 14.8 | 17.4 | 6.7 to 6.8 | 7.1 |
+
+That is [24% more processor time](a-core-to-read.md#processor-time). These were each run once, on seed 1:
+
+| scenario | broken | picture | served | switches | reaction_s | start_p99_s | cpu_percent | cpu_percent_max | pss_mb |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| thousand | none | 0.935 | 0.982 | 1.55 | 1.65 | 5.7 | 2.33 | 18.7 | 19.8 |
+| gateway | none | 0.913 | 0.833 | 1.35 | 1.65 | 3.4 | 2.00 | 36.4 | 19.8 |
+
+## Faults
+
+| check | result |
+| --- | --- |
+| `airfare chaos`, 10,000 runs from seed 900,001 | **3 fail.** Two more seeds, found just before, [are open too](what-chaos-found.md#after-the-core-was-rewritten). |
+| `make outside SEED=41` | 22 of 24 runs pass. One of the others was the check's mistake, and **one is [a calm that fell to 92%](independent-check.md#on-a-quiet-machine-after-the-last-fix).** |
+| `make verify`, at `ead6a70` | 847 cases and 44 million states, in 3 minutes on 26 cores. None fails. |
+| `make mutants`, at `ead6a70` | Of 727, 726 die and one changes nothing. |
+
+## The first core
+
+These are of `0eb290c` unless another commit is named, and were judged by the first promises, in which a preemption was final.
+
+### The baseline
 
 `b335c9b` is the first version that carried an evening on real processes. It and `53d1325` were run alternately on a
 quiet machine of 32 cores, each once on three seeds of `evening` that no tuning had seen.
@@ -31,7 +85,7 @@ The same for `f450d65`, halfway between them. Its slowest starts were quicker, a
 On 600 real processes, seed 1, the baseline's protocol broke no promise, with a picture of 0.961, 5.11 s for the slowest 1% of starts,
 0.94% of a core and 14 MB.
 
-## Simulated, seeds 1, 2 and 3
+### Simulated, seeds 1, 2 and 3
 
 No promise was broken. Tuning used these seeds of `evening`, and some of `storm`, `thousand`, `hubs` and `faults`.
 
@@ -50,7 +104,7 @@ No promise was broken. Tuning used these seeds of `evening`, and some of `storm`
 
 Against `53d1325`, calms are closer to the optimum and starts are quicker. `faults` has 6% more switches, and up to 0.003 less picture.
 
-## On real processes, seed 1
+### On real processes, seed 1
 
 One process a relay (1,000 for `thousand`, otherwise 600) on one machine of 32 cores. No promise was broken.
 
@@ -65,7 +119,7 @@ One process a relay (1,000 for `thousand`, otherwise 600) on one machine of 32 c
 At `ea5812e`, `calm` had 0.999 of the optimum, on 0.59% of a core. A `thousand` there, whose opening burst shared the machine with other meshes, [broke `stall` once](keeping-time-with-a-thousand-processes.md).
 Processor time varies with the machine: the same `evening` has read from 0.82% to 1.12% on commits that are equal when run alternately.
 
-## The higher targets
+### The higher targets
 
 | target | measured | at `0b650e0` | |
 | --- | --- | --- | --- |
@@ -83,7 +137,7 @@ Processor time varies with the machine: the same `evening` has read from 0.82% t
 | `storm`: picture 0.93 | 0.936, 0.935, 0.929 | 0.922 to 0.930 | **missed** on one seed |
 | `evening`: slowest 1% of starts in 3.0 s | 3.30 to 3.58 s | 3.1 to 3.4 s | **missed**: [seven hops take 2.9 s, and a full group must cut first](coming-back-together.md) |
 
-## Chaos
+### Chaos
 
 | commit | fresh seeds | failed |
 | --- | --- | --- |
@@ -97,7 +151,7 @@ Processor time varies with the machine: the same `evening` has read from 0.82% t
 
 [what-chaos-found.md](what-chaos-found.md) has each.
 
-## The independent check
+### The independent check
 
 [Its fifth round](independent-check.md), on this protocol: 13 runs, 126,900 requests, 528 faults and 67 lost disks. No promise was broken, and each of 39 calms
 had 99.9% of the optimum or more.
