@@ -41,6 +41,8 @@ That is [24% more processor time](a-core-to-read.md#processor-time). These were 
 
 | scenario | broken | picture | served | switches | reaction_s | start_p99_s | cpu_percent | cpu_percent_max | pss_mb |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| storm | none | 0.936 | 0.979 | 3.12 | 1.60 | 3.5 | 1.19 | 11.8 | 16.2 |
+| faults | none | 0.964 | 0.914 | 3.21 | 1.60 | 3.2 | 1.23 | 10.7 | 15.6 |
 | thousand | none | 0.935 | 0.982 | 1.55 | 1.65 | 5.7 | 2.33 | 18.7 | 19.8 |
 | gateway | none | 0.913 | 0.833 | 1.35 | 1.65 | 3.4 | 2.00 | 36.4 | 19.8 |
 
