@@ -178,14 +178,7 @@ class Console
 
 int main(int argc, char** argv)
 {
-    bool rts = false, minstrel = false;
-    uint64_t seed = 1;
-    CommandLine options;
-    options.AddValue("rts", "RTS/CTS before long frames", rts);
-    options.AddValue("minstrel", "Minstrel-HT in place of fixed rates", minstrel);
-    options.AddValue("seed", "of the random numbers", seed);
-    options.Parse(argc, argv);
-    RngSeedManager::SetRun(seed);
+    auto [rts, minstrel] = air::ReadOptions(argc, argv);
 
     std::ios::sync_with_stdio(false);
     std::cout.precision(10);

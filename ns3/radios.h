@@ -27,6 +27,25 @@ constexpr int64_t AIFS_US = 34, ACK_US = 16 + 28;
 constexpr int RTS_FROM_BYTES = 1000;
 constexpr uint8_t FIRST_VOICE_TID = 6; // voice is never aggregated
 
+struct Options
+{
+    bool rts, minstrel;
+};
+
+// It also seeds the random numbers.
+inline Options ReadOptions(int argc, char** argv)
+{
+    bool rts = false, minstrel = false;
+    uint64_t seed = 1;
+    CommandLine options;
+    options.AddValue("rts", "RTS/CTS before long frames", rts);
+    options.AddValue("minstrel", "Minstrel-HT in place of fixed rates", minstrel);
+    options.AddValue("seed", "of the random numbers", seed);
+    options.Parse(argc, argv);
+    RngSeedManager::SetRun(seed);
+    return {rts, minstrel};
+}
+
 // ns-3's constant rate is one for a whole radio. This is one for each neighbour.
 struct FixedRates : ConstantRateWifiManager
 {
