@@ -8,9 +8,9 @@ then come back together with room for one stream each.
 
 import sys
 
-from airfare.lab.audit import check
-from airfare.lab.scenario import Control, Link, Scenario, Site, Start
-from airfare.lab.simulator import Simulation
+from airfare_lab.audit import check
+from airfare_lab.scenario import Control, Link, Scenario, Site, Start
+from airfare_lab.simulator import Simulation
 
 SHARED = (0, 10), (5, 0.3), (18, 0.8)
 ROOMY = ((0, 40),)

@@ -9,8 +9,8 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from airfare.client import Client
-from airfare.lab.packets.mesh import Mesh
-from airfare.lab.packets.rooftop import API
+from airfare_lab.packets.mesh import Mesh
+from airfare_lab.packets.rooftop import API
 
 HOUSEHOLDS, BUSY, SECONDS = 3000, 500, 60
 BUSY_PACKETS_PER_S, PACKET_BYTES = 25, 1400

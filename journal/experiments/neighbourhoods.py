@@ -14,11 +14,11 @@ import msgspec
 import numpy as np
 from scipy.sparse import csr_array
 
-from airfare.lab.audit.optimum import Problem, solve
-from airfare.lab.audit.run import Run
-from airfare.lab.audit.utility import problem_at
-from airfare.lab.scenario import Scenario
-from airfare.lab.simulator import simulate
+from airfare_lab.audit.optimum import Problem, solve
+from airfare_lab.audit.run import Run
+from airfare_lab.audit.utility import problem_at
+from airfare_lab.scenario import Scenario
+from airfare_lab.simulator import simulate
 from tests.outside.valley import draw_valley
 
 CALM_FROM_S, END_S, ROUNDS = 19, 62, 3

@@ -12,10 +12,10 @@ from random import Random
 
 from msgspec.structs import replace
 
-from airfare.lab.generate.presets import generate
-from airfare.lab.scenario import Crash, Restart, Start
-from airfare.lab.simulator import Simulation
 from airfare.model import stream
+from airfare_lab.generate.presets import generate
+from airfare_lab.scenario import Crash, Restart, Start
+from airfare_lab.simulator import Simulation
 
 LADDER = ((100, 50.0),)
 CUT_AT, PATIENCE_S = 4, 30

@@ -10,14 +10,14 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from airfare.lab import chaos, scenario
-from airfare.lab.audit import audit
-from airfare.lab.simulator import Simulation
 from airfare.protocol.constants import MAX_LOAD, RESUME_LIMIT
 from airfare.protocol.guarding import guard, transit
 from airfare.protocol.guarding.flow import Flow
 from airfare.protocol.kernel import preemption
 from airfare.protocol.wire import Obstacle
+from airfare_lab import chaos, scenario
+from airfare_lab.audit import audit
+from airfare_lab.simulator import Simulation
 
 
 def ours():

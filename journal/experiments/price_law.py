@@ -9,9 +9,9 @@ from unittest.mock import patch
 
 from matplotlib import pyplot
 
-from airfare.lab.scenario import Control, Link, Scenario, Site, Start
-from airfare.lab.simulator import Simulation
 from airfare.protocol.constants import PRICE_GAIN
+from airfare_lab.scenario import Control, Link, Scenario, Site, Start
+from airfare_lab.simulator import Simulation
 
 RELAYS = "abcdefgh"
 CARELESS_GAIN = 0.4

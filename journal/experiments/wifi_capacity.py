@@ -13,13 +13,13 @@ from statistics import fmean
 
 from msgspec.structs import replace
 
-from airfare.lab import record, scenario
-from airfare.lab.audit.packets import BASE, EVERY, delivered_mbit, loss
-from airfare.lab.wifi import World
-from airfare.lab.wifi.medium import MARKED, Queues
 from airfare.model.stream import State
 from airfare.radio.capacity.estimator import Estimator
 from airfare.radio.capacity.health import Strain
+from airfare_lab import record, scenario
+from airfare_lab.audit.packets import BASE, EVERY, delivered_mbit, loss
+from airfare_lab.wifi import World
+from airfare_lab.wifi.medium import MARKED, Queues
 
 
 class Told(Estimator):

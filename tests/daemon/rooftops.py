@@ -9,7 +9,7 @@ import time
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
-from airfare.lab.emulator.layout import find_ports
+from airfare_lab.emulator.layout import find_ports
 
 AIRFARE = Path(sys.executable).with_name("airfare")
 LADDER = [[500, 55], [1000, 70], [2000, 82]]

@@ -6,7 +6,7 @@ import pytest
 from typer.testing import CliRunner
 
 from airfare.cli import app
-from airfare.lab.packets.namespace import Namespace
+from airfare_lab.packets.namespace import Namespace
 from tests.radio.linux.namespaces import require
 
 EXAMPLE = Path(__file__).parents[2] / "packaging/relay.toml"

@@ -9,10 +9,10 @@ import pytest
 
 from airfare.client import Client, Sender
 from airfare.gate.table import TABLE
-from airfare.lab.packets.mesh import Mesh
-from airfare.lab.packets.receivers import Call
-from airfare.lab.packets.rooftop import API
 from airfare.model.stream import Match, Result, Stream
+from airfare_lab.packets.mesh import Mesh
+from airfare_lab.packets.receivers import Call
+from airfare_lab.packets.rooftop import API
 from tests.radio.linux.namespaces import require
 from tests.radio.linux.traffic import Download, until
 

@@ -17,12 +17,12 @@ from pathlib import Path
 
 import pytest
 
-from airfare.lab.packets.namespace import Namespace
-from airfare.lab.wifi.physics import priority_of
 from airfare.model.marks import DEMOTED_MARKS, MARKS
 from airfare.radio.frames import NETWORK_CONTROL
 from airfare.radio.linux import nl80211
 from airfare.radio.linux.shaping.demoter import Demoter
+from airfare_lab.packets.namespace import Namespace
+from airfare_lab.wifi.physics import priority_of
 from tests.radio.linux.traffic import Traffic, until
 
 KERNEL = tuple(int(part) for part in re.findall(r"\d+", platform.release())[:2])

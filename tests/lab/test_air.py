@@ -1,9 +1,9 @@
 import math
 
-from airfare.lab.air import scripts
-from airfare.lab.scenario import Crash, Heal, Hearing, Link, Partition, Restart, Scenario, Site
 from airfare.radio.routes import address_behind
 from airfare.radio.script import Surveyor
+from airfare_lab.air import scripts
+from airfare_lab.scenario import Crash, Heal, Hearing, Link, Partition, Restart, Scenario, Site
 
 
 def triangle(*events, mbps=((0, 40),), hears=(), reroute_s=None):

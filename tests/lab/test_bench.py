@@ -1,5 +1,5 @@
-from airfare.lab import bench
-from airfare.lab.generate import generate
+from airfare_lab import bench
+from airfare_lab.generate import generate
 
 
 def test_the_demo_keeps_its_promises_and_makes_a_row_of_each_table():

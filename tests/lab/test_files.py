@@ -7,9 +7,9 @@ from copy import deepcopy
 
 import pytest
 
-from airfare.lab import record, scenario
-from airfare.lab.files import BadFile
 from airfare.model.stream import State
+from airfare_lab import record, scenario
+from airfare_lab.files import BadFile
 
 EXAMPLE = {
     "format": "airfare-scenario/1",

@@ -2,7 +2,7 @@
 
 from itertools import pairwise
 
-from airfare.lab.scenario import Control, Link, Scenario, Site
+from airfare_lab.scenario import Control, Link, Scenario, Site
 
 TRUNK = "town", "hop-1", "hop-2", "hop-3", "hop-4", "hop-5", "village"
 PATH_MBPS = 6

@@ -17,7 +17,7 @@ from pathlib import Path
 
 from aiohttp import web
 
-from airfare.video.origin.serving import listening
+from airfare_video.origin.serving import listening
 from tests.players.processes import running
 
 WIDTH, HEIGHT = 320, 136

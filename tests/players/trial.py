@@ -15,8 +15,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from airfare.client import Client
-from airfare.lab.emulator import Mesh
-from airfare.lab.scenario import Crash, Restart
+from airfare_lab.emulator import Mesh
+from airfare_lab.scenario import Crash, Restart
 from tests.players import footage
 from tests.players.meshes import AMPLE_MBPS, PATH_MBPS, TRUNK, valley
 from tests.players.processes import free_port, nginx, origin, running

@@ -10,8 +10,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from airfare.client import Client
-from airfare.lab.emulator import Mesh
 from airfare.model.stream import State
+from airfare_lab.emulator import Mesh
 from tests.players import footage
 from tests.players.meshes import AMPLE_MBPS, PATH_MBPS, TRUNK, valley
 from tests.players.processes import free_port, origin, running

@@ -10,7 +10,7 @@ import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, closing, suppress
 
-from airfare.video.manifests.title import PAYLOAD
+from airfare_video.manifests.title import PAYLOAD
 
 CHUNK_BYTES = 16_384
 MEDIA_BYTES = 2000

@@ -2,10 +2,10 @@
 
 from itertools import pairwise
 
-from airfare.lab import record
-from airfare.lab.audit import check
-from airfare.lab.scenario import Control, Link, Scenario, Site, Start
-from airfare.lab.simulator import Simulation
+from airfare_lab import record
+from airfare_lab.audit import check
+from airfare_lab.scenario import Control, Link, Scenario, Site, Start
+from airfare_lab.simulator import Simulation
 
 LADDERS = {"news": ((500, 55.0), (1000, 70.0), (2000, 82.0), (4000, 91.0)), "flat": ((500, 50.0),)}
 

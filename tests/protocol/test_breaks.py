@@ -5,12 +5,12 @@ from itertools import combinations, pairwise, product
 
 import pytest
 
-from airfare.lab.scenario import Control, Crash, Pause
-from airfare.lab.simulator import Simulation
-from airfare.lab.simulator.hazards import DiskState, DiskTrouble, Hazards
 from airfare.model.stream import State
 from airfare.protocol.constants import DOUBT_S, HOP_S, PROBE_S, SILENCE_S
 from airfare.protocol.transport.feed import Urgency
+from airfare_lab.scenario import Control, Crash, Pause
+from airfare_lab.simulator import Simulation
+from airfare_lab.simulator.hazards import DiskState, DiskTrouble, Hazards
 from tests.protocol.meshes import kept_promises, link, mesh, rates, start, wait
 
 RELAYS = "abcdefghi"

@@ -6,11 +6,11 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from airfare.lab.audit import check
-from airfare.lab.scenario import Control, Heal, Partition
-from airfare.lab.simulator import Simulation
 from airfare.model.stream import Result, Why
 from airfare.protocol.ports import Answer
+from airfare_lab.audit import check
+from airfare_lab.scenario import Control, Heal, Partition
+from airfare_lab.simulator import Simulation
 from tests.protocol.meshes import kept_promises, link, mesh, start
 
 RELAYS = "abcdefgh"

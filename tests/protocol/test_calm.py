@@ -7,15 +7,15 @@ from random import Random
 
 import pytest
 
-from airfare.lab.audit import audit
-from airfare.lab.scenario import Cap, Control, Crash, Hearing, Partition, Restart, Stop
-from airfare.lab.simulator import Simulation
-from airfare.lab.simulator.hazards import DiskState, DiskTrouble, Hazards
 from airfare.protocol.constants import KEEP_CLAIM_S
 from airfare.protocol.policy.deals import pages, register
 from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.transport.message import Topic
 from airfare.protocol.wire import Claim, Filed, stream_tag
+from airfare_lab.audit import audit
+from airfare_lab.scenario import Cap, Control, Crash, Hearing, Partition, Restart, Stop
+from airfare_lab.simulator import Simulation
+from airfare_lab.simulator.hazards import DiskState, DiskTrouble, Hazards
 from tests.protocol.meshes import LADDERS, kept_promises, link, mesh, rates, start
 
 LUMPY = LADDERS | {

@@ -7,11 +7,11 @@ import networkx
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from airfare.lab.scenario import Control, Hearing
-from airfare.lab.simulator import Simulation
 from airfare.protocol.constants import LINGER_S
 from airfare.protocol.linkstate.groups import digest, groups_around
 from airfare.protocol.wire import ends_of, link_of
+from airfare_lab.scenario import Control, Hearing
+from airfare_lab.simulator import Simulation
 from tests.protocol.meshes import link, mesh, start
 
 PAIRS = st.lists(st.integers(1, 12), min_size=2, max_size=2, unique=True).map(tuple)

@@ -8,15 +8,15 @@ import pytest
 from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
-from airfare.lab.audit import check
-from airfare.lab.scenario import Control, Hearing, Stop
-from airfare.lab.simulator import Simulation
 from airfare.model.stream import State
 from airfare.protocol.constants import PROBE_S, SILENCE_S
 from airfare.protocol.linkstate.database import LinkState
 from airfare.protocol.ports import Send
 from airfare.protocol.transport.datagram import message_in
 from airfare.protocol.transport.message import Delta, Pong
+from airfare_lab.audit import check
+from airfare_lab.scenario import Control, Hearing, Stop
+from airfare_lab.simulator import Simulation
 from tests.protocol.meshes import kept_promises, link, mesh, replies, start
 
 LADDERS = {

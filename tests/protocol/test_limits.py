@@ -2,12 +2,12 @@
 
 from itertools import pairwise
 
-from airfare.lab.scenario import Control, Crash, Hearing, Restart, Start
-from airfare.lab.simulator import Simulation
 from airfare.model import stream
 from airfare.model.ladder import MAX_LAYERS
 from airfare.model.stream import MAX_HOPS, MAX_NAME_BYTES, Result, State, Stream
 from airfare.protocol.constants import MAX_HEARD
+from airfare_lab.scenario import Control, Crash, Hearing, Restart, Start
+from airfare_lab.simulator import Simulation
 from tests.protocol.meshes import ask, kept_promises, link, mesh, start, wait
 
 LONGEST = tuple((500.5 + n, 20.5 + n) for n in range(MAX_LAYERS))

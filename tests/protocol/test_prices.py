@@ -8,10 +8,10 @@ from statistics import geometric_mean, mean
 
 import pytest
 
-from airfare.lab.scenario import Crash, Restart, Stop
-from airfare.lab.simulator import Simulation
 from airfare.model.ladder import MAX_LAYERS
 from airfare.model.stream import Result, Start, Stream
+from airfare_lab.scenario import Crash, Restart, Stop
+from airfare_lab.simulator import Simulation
 from tests.protocol.meshes import ask, kept_promises, link, mesh, start
 
 LADDERS = {"ln": tuple((kbps := round(90 * 1.08**n), kbps / 10) for n in range(MAX_LAYERS))}

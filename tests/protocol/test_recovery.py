@@ -3,13 +3,13 @@
 import pytest
 from msgspec.structs import replace
 
-from airfare.lab import record
-from airfare.lab.audit import check
-from airfare.lab.scenario import Control, Crash, Heal, Hearing, Partition, Pause, Restart, Resume, Stop
-from airfare.lab.simulator import Simulation
 from airfare.model import stream
 from airfare.model.stream import Result, State, Stream
 from airfare.protocol.ports import Answer
+from airfare_lab import record
+from airfare_lab.audit import check
+from airfare_lab.scenario import Control, Crash, Heal, Hearing, Partition, Pause, Restart, Resume, Stop
+from airfare_lab.simulator import Simulation
 from tests.protocol.meshes import LADDERS, chain, kept_promises, link, mesh, rates, replies, start
 
 

@@ -1,6 +1,6 @@
-from airfare.lab.scenario import Pause, Resume
-from airfare.lab.simulator import Simulation
 from airfare.model.stream import State
+from airfare_lab.scenario import Pause, Resume
+from airfare_lab.simulator import Simulation
 from tests.protocol.meshes import epoch_of, mesh, start
 
 

@@ -2,8 +2,8 @@
 
 import pytest
 
-from airfare.lab.scenario import Control, Crash, Hearing, Pause, Restart, Resume, Stop
 from airfare.model.stream import Result, State
+from airfare_lab.scenario import Control, Crash, Hearing, Pause, Restart, Resume, Stop
 from tests.protocol.meshes import LADDERS, chain, kept_promises, link, mesh, rates, replies, start
 
 SIZES = LADDERS | {"large": ((2000, 50.0),), "small": ((300, 50.0),)}

@@ -7,13 +7,13 @@ import numpy as np
 import pytest
 from scipy.sparse import csr_array
 
-from airfare.lab.audit.optimum import Problem, solve
 from airfare.model.ladder import MAX_LAYERS
 from airfare.protocol.constants import MAX_CLAIMS, MAX_PAGES, STAKES_PER_PAGE
 from airfare.protocol.policy.deals.pages import claim_pages, read_claim
 from airfare.protocol.policy.deals.search import search
 from airfare.protocol.transport.feed import DELTA_ROOM
 from airfare.protocol.wire import MAX_STAKE_BPS, ROLLS, Claim, Stake, encode
+from airfare_lab.audit.optimum import Problem, solve
 
 
 def draw_claims(rng, streams, groups):

@@ -4,12 +4,12 @@ from itertools import pairwise
 
 import pytest
 
-from airfare.lab.scenario import Control, Crash, Pause, Restart, Resume, Stop
 from airfare.model.stream import Result, State
 from airfare.protocol.guarding import transit
 from airfare.protocol.linkstate.demand import Demand
 from airfare.protocol.linkstate.loads import Group
 from airfare.protocol.wire import Capacity, FlowSpec, FlowState, Kind, Standing, Terms
+from airfare_lab.scenario import Control, Crash, Pause, Restart, Resume, Stop
 from tests.protocol.meshes import kept_promises, link, mesh, rates, replies, start
 
 

@@ -5,10 +5,10 @@ from random import Random
 
 import pytest
 
-from airfare.lab.audit import audit
-from airfare.lab.scenario import Control, Crash, Hearing, Restart
-from airfare.lab.simulator import Simulation
 from airfare.model.stream import State
+from airfare_lab.audit import audit
+from airfare_lab.scenario import Control, Crash, Hearing, Restart
+from airfare_lab.simulator import Simulation
 from tests.protocol.meshes import kept_promises, link, mesh, replies, start
 
 WORST_AIR = Control(hop_delay_ms=160, jitter_ms=20, loss=0.05, duplicate=0.05)

@@ -3,10 +3,10 @@ import time
 
 import pytest
 
-from airfare.lab.emulator.layout import find_ports
 from airfare.protocol.ports import Send
 from airfare.radio.emulated import EmulatedRadio, FixedAir
 from airfare.radio.settings import EmulatedSettings, Peer
+from airfare_lab.emulator.layout import find_ports
 
 pytestmark = pytest.mark.realtime
 

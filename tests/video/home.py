@@ -14,12 +14,12 @@ from aiohttp.test_utils import TestServer
 from airfare.client import Client
 from airfare.model.following import Bulletin, Order
 from airfare.model.stream import Cause, Grant, Reply, Result, State, Why
-from airfare.video.origin.app import Origin, Settings
-from airfare.video.origin.asking import Places
-from airfare.video.origin.serving import listening
-from airfare.video.sources.folder import Folder
-from airfare.video.sources.server import Server
-from airfare.video.viewers.booking import Terms
+from airfare_video.origin.app import Origin, Settings
+from airfare_video.origin.asking import Places
+from airfare_video.origin.serving import listening
+from airfare_video.sources.folder import Folder
+from airfare_video.sources.server import Server
+from airfare_video.viewers.booking import Terms
 
 
 class Home:

@@ -1,10 +1,10 @@
 import pytest
 
 from airfare.model.ladder import check_ladder
-from airfare.video.errors import VideoError
-from airfare.video.manifests import mp4
-from airfare.video.packager import ffmpeg
-from airfare.video.packager.encode import Encoder
+from airfare_video.errors import VideoError
+from airfare_video.manifests import mp4
+from airfare_video.packager import ffmpeg
+from airfare_video.packager.encode import Encoder
 from tests.video.titles import read_title, steers_to_each_rendition
 
 LAYERS = {500: 90, 1000: 136, 2000: 180}

@@ -8,8 +8,8 @@ import subprocess
 import time
 from pathlib import Path
 
-from airfare.video.manifests import mp4
-from airfare.video.packager import ffmpeg
+from airfare_video.manifests import mp4
+from airfare_video.packager import ffmpeg
 from tests.video.titles import read_title
 
 DOCS = Path(__file__).parents[2] / "docs/video.md"

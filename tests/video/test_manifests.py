@@ -1,9 +1,9 @@
 import pytest
 
 from airfare.model.ladder import check_ladder
-from airfare.video.errors import VideoError
-from airfare.video.manifests import dash, hls
-from airfare.video.manifests.title import Part
+from airfare_video.errors import VideoError
+from airfare_video.manifests import dash, hls
+from airfare_video.manifests.title import Part
 from tests.video.titles import MANIFEST, read_title
 
 

@@ -8,8 +8,8 @@ import pytest
 from yarl import URL
 
 from airfare.model.stream import State
-from airfare.video.origin.asking import Places
-from airfare.video.viewers.booking import Terms
+from airfare_video.origin.asking import Places
+from airfare_video.viewers.booking import Terms
 from tests.video.home import Home, fetch, in_a_loop, origin, root, until, until_told
 from tests.video.titles import segment
 
@@ -68,7 +68,7 @@ async def test_the_suggested_bitrate_follows_the_grant_and_covers_the_audio(titl
 async def test_a_greedy_player_gets_no_more_than_its_grant_over_all_its_connections_even_after_a_cut(
     title, monkeypatch
 ):
-    monkeypatch.setattr("airfare.video.viewers.pacer.MOST_CREDIT_S", 0.02)  # A busy machine has long round trips.
+    monkeypatch.setattr("airfare_video.viewers.pacer.MOST_CREDIT_S", 0.02)  # A busy machine has long round trips.
 
     async def download():
         nonlocal received
@@ -135,7 +135,7 @@ async def test_the_origin_chooses_each_segments_rendition_from_the_grant_if_it_c
 
 @in_a_loop
 async def test_a_player_that_does_not_adapt_gets_no_higher_a_rendition_than_its_grant_carries(title, monkeypatch):
-    monkeypatch.setattr("airfare.video.viewers.chooser.STEADY_SEGMENTS", 0)
+    monkeypatch.setattr("airfare_video.viewers.chooser.STEADY_SEGMENTS", 0)
     async with origin(title, home := Home()) as player:
         home.kbps, vlc = 1000, {"User-Agent": "VLC/3.0.21 LibVLC/3.0.21"}
         assert await fetch(player, "/high-02.m4s", headers=vlc) == segment("middle", 2)
@@ -206,7 +206,7 @@ async def test_byte_ranges_are_served(title):
 
 @in_a_loop
 async def test_a_player_that_never_reads_loses_its_connection(title, monkeypatch):
-    monkeypatch.setattr("airfare.video.origin.delivery.UNREAD_S", 0.5)
+    monkeypatch.setattr("airfare_video.origin.delivery.UNREAD_S", 0.5)
     async with origin(title, home := Home()) as player:
         with socket.socket() as deaf:
             deaf.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)

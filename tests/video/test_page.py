@@ -6,9 +6,9 @@ import pytest
 from playwright.async_api import async_playwright, expect
 
 from airfare.model.stream import State
-from airfare.video.origin.app import PAGE_FILES
-from airfare.video.packager import ffmpeg
-from airfare.video.packager.encode import Encoder
+from airfare_video.origin.app import PAGE_FILES
+from airfare_video.packager import ffmpeg
+from airfare_video.packager.encode import Encoder
 from tests.video.home import Home, in_a_loop, origin, root, until
 
 pytestmark = pytest.mark.realtime

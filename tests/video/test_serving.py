@@ -4,7 +4,7 @@ from contextlib import AsyncExitStack, asynccontextmanager, closing, suppress
 import pytest
 from aiohttp import web
 
-from airfare.video.origin.serving import listening
+from airfare_video.origin.serving import listening
 
 
 @asynccontextmanager
@@ -34,8 +34,8 @@ async def callers():
 
 @pytest.fixture(autouse=True)
 def small_bounds(monkeypatch):
-    monkeypatch.setattr("airfare.video.origin.serving.MAX_CONNECTIONS", 5)
-    monkeypatch.setattr("airfare.video.origin.serving.MAX_CONNECTIONS_AN_ADDRESS", 3)
+    monkeypatch.setattr("airfare_video.origin.serving.MAX_CONNECTIONS", 5)
+    monkeypatch.setattr("airfare_video.origin.serving.MAX_CONNECTIONS_AN_ADDRESS", 3)
 
 
 def test_an_address_with_too_many_connections_loses_the_one_that_it_has_used_least_lately():

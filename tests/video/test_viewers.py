@@ -6,10 +6,10 @@ from ipaddress import ip_network
 import pytest
 
 from airfare.model.stream import State, Why
-from airfare.video.origin.asking import Places
-from airfare.video.viewers import viewer
-from airfare.video.viewers.audience import MAX_STREAMS_AN_ADDRESS, REVIEW_S, STARTS_AT_ONCE
-from airfare.video.viewers.booking import Status, Terms
+from airfare_video.origin.asking import Places
+from airfare_video.viewers import viewer
+from airfare_video.viewers.audience import MAX_STREAMS_AN_ADDRESS, REVIEW_S, STARTS_AT_ONCE
+from airfare_video.viewers.booking import Status, Terms
 from tests.video.home import Home, fetch, in_a_loop, origin, until, until_told
 from tests.video.titles import segment
 
@@ -120,7 +120,7 @@ async def test_one_address_cannot_collect_streams_without_end(title):
 
 @in_a_loop
 async def test_a_viewer_who_starts_and_leaves_in_a_loop_is_told_to_wait_and_others_are_served(title, monkeypatch):
-    monkeypatch.setattr("airfare.video.viewers.audience.STARTS_PER_S", 0.001)
+    monkeypatch.setattr("airfare_video.viewers.audience.STARTS_PER_S", 0.001)
     places = Places(proxies=[ip_network("127.0.0.1")])
     async with origin(title, home := Home(), places) as player:
         while (response := await player.get("/low-01.m4s")).ok:

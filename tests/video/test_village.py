@@ -10,12 +10,12 @@ from ipaddress import ip_network
 import pytest
 from aiohttp import ClientSession
 
-from airfare.video.manifests.names import AutoSegmentName
-from airfare.video.origin.asking import Places
-from airfare.video.sources.cache import Cache
-from airfare.video.sources.source import Body
-from airfare.video.sources.village import Village
-from airfare.video.viewers.booking import Terms
+from airfare_video.manifests.names import AutoSegmentName
+from airfare_video.origin.asking import Places
+from airfare_video.sources.cache import Cache
+from airfare_video.sources.source import Body
+from airfare_video.sources.village import Village
+from airfare_video.viewers.booking import Terms
 from tests.video.home import Home, fetch, in_a_loop, origin, root, until
 from tests.video.titles import segment
 
@@ -61,10 +61,10 @@ async def until_the_village_is(up, valley):
 
 @pytest.fixture(autouse=True)
 def quick(monkeypatch):
-    monkeypatch.setattr("airfare.video.origin.villages.PROBE_EVERY_S", 0.05)
-    monkeypatch.setattr("airfare.video.origin.villages.PROBE_S", 60)
-    monkeypatch.setattr("airfare.video.viewers.viewer.SETTLE_S", 0.1)
-    monkeypatch.setattr("airfare.video.viewers.audience.STARTS_PER_S", 1000)
+    monkeypatch.setattr("airfare_video.origin.villages.PROBE_EVERY_S", 0.05)
+    monkeypatch.setattr("airfare_video.origin.villages.PROBE_S", 60)
+    monkeypatch.setattr("airfare_video.viewers.viewer.SETTLE_S", 0.1)
+    monkeypatch.setattr("airfare_video.viewers.audience.STARTS_PER_S", 1000)
 
 
 def villages_streams(home):

@@ -3,10 +3,10 @@
 import asyncio
 from pathlib import Path
 
-from airfare.video.manifests.title import Title
-from airfare.video.sources.catalogue import Catalogue
-from airfare.video.sources.folder import Folder
-from airfare.video.viewers.bid import Bid
+from airfare_video.manifests.title import Title
+from airfare_video.sources.catalogue import Catalogue
+from airfare_video.sources.folder import Folder
+from airfare_video.viewers.bid import Bid
 
 MANIFEST = """<MPD xmlns="urn:mpeg:dash:schema:mpd:2011" type="{type}" availabilityStartTime="2020-01-01T00:00:00Z">
 <Period>

@@ -1,22 +1,23 @@
-"""The `airfare` command. Each command imports what it needs when it runs, so a relay never loads the lab."""
+"""The `airfare` command: a rooftop's own commands, and those of the other packages that are installed beside it."""
+
+from importlib import import_module
+from importlib.util import find_spec
 
 import typer
 
-from airfare.cli import doctor, emulate, gate, judge, packets, relay, scenarios, simulate, stream, video
-from airfare.lab.files import BadFile
+from airfare.cli import doctor, gate, relay, stream
+from airfare.errors import UserError
+
+OPTIONAL_PACKAGES = ("airfare_video", "airfare_lab")  # Each has its commands in `cli.app`. A rooftop needs none.
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
 app.command()(relay.relay)
 app.command()(gate.gate)
 app.add_typer(stream.app, name="stream")
 app.command()(stream.why)
-app.add_typer(video.app)
-app.add_typer(emulate.app)
-app.add_typer(scenarios.app)
-app.add_typer(simulate.app)
-app.add_typer(judge.app)
-app.command()(packets.packets)
 app.add_typer(doctor.app)
+for package in filter(find_spec, OPTIONAL_PACKAGES):
+    app.add_typer(import_module(f"{package}.cli").app)
 
 
 @app.callback()
@@ -27,7 +28,7 @@ def airfare() -> None:
 def main() -> None:
     try:
         app()
-    except BadFile as error:
+    except UserError as error:
         typer.echo(f"airfare: {error}", err=True)
         raise SystemExit(2) from None
     except ModuleNotFoundError as error:

@@ -3,9 +3,9 @@
 from dataclasses import dataclass, field
 from itertools import count
 
-from airfare.lab import record, scenario
-from airfare.lab.audit import Verdict, audit
 from airfare.model.stream import Result, State
+from airfare_lab import record, scenario
+from airfare_lab.audit import Verdict, audit
 
 LADDER = ((500, 50.0), (1000, 70.0), (2000, 82.0), (4000, 91.0))
 

@@ -1,7 +1,7 @@
 import pytest
 
-from airfare.lab.scenario import Pause, Resume
 from airfare.model.stream import State
+from airfare_lab.scenario import Pause, Resume
 
 
 @pytest.mark.parametrize(("mbps", "broken"), [(1.1, set()), (1.12, {"refusal"})])

@@ -1,8 +1,8 @@
 import pytest
 
-from airfare.lab import record
-from airfare.lab.audit import check
-from airfare.lab.scenario import Pause
+from airfare_lab import record
+from airfare_lab.audit import check
+from airfare_lab.scenario import Pause
 
 
 @pytest.mark.parametrize("kind", [record.Request, record.Fault, record.Prices, record.Listing, record.Cost, record.End])

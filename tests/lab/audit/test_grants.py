@@ -1,8 +1,8 @@
 import pytest
 
-from airfare.lab import record
-from airfare.lab.scenario import Heal, Partition, Pause, Resume
 from airfare.model.stream import State
+from airfare_lab import record
+from airfare_lab.scenario import Heal, Partition, Pause, Resume
 
 
 def test_a_rate_must_be_on_the_ladder(story):

@@ -1,7 +1,7 @@
 import pytest
 
-from airfare.lab.scenario import Control, Hearing
 from airfare.model.stream import State
+from airfare_lab.scenario import Control, Hearing
 
 
 @pytest.mark.parametrize(("cut_at", "broken"), [(11.9, set()), (12.1, {"overload"})])

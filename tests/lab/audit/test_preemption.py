@@ -1,7 +1,7 @@
 import pytest
 
-from airfare.lab.scenario import Hearing, Pause
 from airfare.model.stream import State
+from airfare_lab.scenario import Hearing, Pause
 
 
 @pytest.mark.parametrize(

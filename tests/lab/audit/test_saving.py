@@ -1,7 +1,7 @@
 import pytest
 
-from airfare.lab.scenario import Pause, Resume
 from airfare.model.stream import State
+from airfare_lab.scenario import Pause, Resume
 
 
 def test_a_stream_must_not_be_stopped_unasked(story):

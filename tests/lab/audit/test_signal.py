@@ -2,7 +2,7 @@ import numpy as np
 from hypothesis import given
 from hypothesis import strategies as st
 
-from airfare.lab.audit.signal import Signal
+from airfare_lab.audit.signal import Signal
 
 steps = st.lists(st.tuples(st.integers(0, 30), st.integers(0, 4))).map(sorted)
 

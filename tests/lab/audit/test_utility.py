@@ -3,10 +3,10 @@ import math
 import msgspec
 import pytest
 
-from airfare.lab.audit.optimum import solve
-from airfare.lab.audit.run import Run
-from airfare.lab.audit.utility import delivered, problem_at
 from airfare.model.stream import State
+from airfare_lab.audit.optimum import solve
+from airfare_lab.audit.run import Run
+from airfare_lab.audit.utility import delivered, problem_at
 
 
 @pytest.mark.parametrize(
@@ -18,7 +18,7 @@ from airfare.model.stream import State
 )
 def test_the_optimum_of_textbook_meshes(story, monkeypatch, links, rates):
     """One channel, a capacity of 2 with no margin, and the utility ln x. A rate of 1 is 60 layers of 100 kbps."""
-    monkeypatch.setattr("airfare.lab.audit.optimum.GAP", 0)
+    monkeypatch.setattr("airfare_lab.audit.optimum.GAP", 0)
     story.links.clear()
     for ends in links.split():
         story.link(ends, mbps=12 / 0.95 + 1e-6)

@@ -4,9 +4,9 @@ import sys
 
 import pytest
 
-from airfare.lab import record, scenario
-from airfare.lab.chaos import run, stage
-from airfare.lab.chaos.trial import Climate, draw_trial
+from airfare_lab import record, scenario
+from airfare_lab.chaos import run, stage
+from airfare_lab.chaos.trial import Climate, draw_trial
 from tests.lab.chaos.plants import PLANTS, answer_before_catching_up
 
 
@@ -48,7 +48,7 @@ def test_a_staged_run_can_be_stepped_through_and_comes_out_the_same():
 
 
 def test_a_run_does_not_depend_on_the_hash_seed():
-    code = "from airfare.lab.chaos import run; print([run(seed).lines for seed in range(1, 6)])"
+    code = "from airfare_lab.chaos import run; print([run(seed).lines for seed in range(1, 6)])"
     printed = {
         subprocess.check_output([sys.executable, "-c", code], env=os.environ | {"PYTHONHASHSEED": seed})
         for seed in "12"

@@ -1,10 +1,10 @@
 import pytest
 
-from airfare.lab.chaos.judge import judge
-from airfare.lab.chaos.timetable import Timetable
-from airfare.lab.chaos.trial import Climate, Trial
-from airfare.lab.record import Prices
-from airfare.lab.simulator.hazards import DiskState, DiskTrouble, Hazards
+from airfare_lab.chaos.judge import judge
+from airfare_lab.chaos.timetable import Timetable
+from airfare_lab.chaos.trial import Climate, Trial
+from airfare_lab.record import Prices
+from airfare_lab.simulator.hazards import DiskState, DiskTrouble, Hazards
 from tests.lab.audit.story import Story
 
 

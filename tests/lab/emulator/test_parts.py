@@ -5,10 +5,10 @@ import time
 
 import pytest
 
-from airfare.lab import record, scenario
-from airfare.lab.audit import check
-from airfare.lab.emulator.layout import find_ports
-from airfare.lab.scenario import Start
+from airfare_lab import record, scenario
+from airfare_lab.audit import check
+from airfare_lab.emulator.layout import find_ports
+from airfare_lab.scenario import Start
 from tests.daemon.rooftops import AIRFARE, KEY, airfare
 from tests.lab.simulator.probe import chain
 

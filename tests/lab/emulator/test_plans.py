@@ -8,16 +8,16 @@ from contextlib import closing
 import pytest
 
 from airfare.daemon.store import Store
-from airfare.lab import record
-from airfare.lab.air import scripts
-from airfare.lab.emulator.conditions import Fade, amended_script
-from airfare.lab.emulator.disks import DiskHistory, restore
-from airfare.lab.emulator.layout import EmulatorError, check_room, find_ports, place
-from airfare.lab.emulator.parts import add_faults, join
-from airfare.lab.emulator.process import ThinNoter, World
-from airfare.lab.generate import generate
-from airfare.lab.scenario import Crash, Heal, Partition, Start, Stop
 from airfare.protocol.ports import Thin
+from airfare_lab import record
+from airfare_lab.air import scripts
+from airfare_lab.emulator.conditions import Fade, amended_script
+from airfare_lab.emulator.disks import DiskHistory, restore
+from airfare_lab.emulator.layout import EmulatorError, check_room, find_ports, place
+from airfare_lab.emulator.parts import add_faults, join
+from airfare_lab.emulator.process import ThinNoter, World
+from airfare_lab.generate import generate
+from airfare_lab.scenario import Crash, Heal, Partition, Start, Stop
 from tests.lab.simulator.probe import chain
 
 
@@ -32,7 +32,7 @@ def test_a_taken_port_is_reported_before_anything_starts():
 def test_too_few_descriptors_or_too_little_memory_are_too(monkeypatch):
     with pytest.raises(EmulatorError, match="file descriptors"):
         check_room(1, 10**10)
-    monkeypatch.setattr("airfare.lab.emulator.layout.RELAY_MB", 10**9)
+    monkeypatch.setattr("airfare_lab.emulator.layout.RELAY_MB", 10**9)
     with pytest.raises(EmulatorError, match="memory"):
         check_room(1, 1)
 

@@ -5,11 +5,11 @@ import os
 import pytest
 from msgspec.structs import replace
 
-from airfare.lab import record, scenario
-from airfare.lab.audit import check
-from airfare.lab.generate import generate
-from airfare.lab.scenario import Cap, Crash, Heal, Partition, Pause, Restart, Resume, Start, Stop
 from airfare.model.stream import State
+from airfare_lab import record, scenario
+from airfare_lab.audit import check
+from airfare_lab.generate import generate
+from airfare_lab.scenario import Cap, Crash, Heal, Partition, Pause, Restart, Resume, Start, Stop
 from tests.daemon.rooftops import airfare
 from tests.lab.simulator.probe import chain
 

@@ -9,9 +9,9 @@ import aiohttp
 import pytest
 
 from airfare.client import Client, Sender
-from airfare.lab import scenario
-from airfare.lab.emulator.usage import has_exited
 from airfare.model.stream import State, Stream
+from airfare_lab import scenario
+from airfare_lab.emulator.usage import has_exited
 from tests.daemon.rooftops import AIRFARE, wait_for
 from tests.lab.simulator.probe import chain
 

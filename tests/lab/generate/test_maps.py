@@ -2,8 +2,8 @@ import json
 
 import pytest
 
-from airfare.lab.files import BadFile
-from airfare.lab.generate import generate, read_map
+from airfare_lab.files import BadFile
+from airfare_lab.generate import generate, read_map
 
 MESHVIEWER = {
     "timestamp": "2026-01-01T00:00:00+0000",

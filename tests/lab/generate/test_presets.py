@@ -3,11 +3,11 @@ from itertools import pairwise
 
 import pytest
 
-from airfare.lab.audit.calms import find_calms
-from airfare.lab.audit.run import Run
-from airfare.lab.generate import PRESETS, generate
-from airfare.lab.scenario import Crash, Restart, Start, load, save
 from airfare.model.ladder import slopes
+from airfare_lab.audit.calms import find_calms
+from airfare_lab.audit.run import Run
+from airfare_lab.generate import PRESETS, generate
+from airfare_lab.scenario import Crash, Restart, Start, load, save
 
 
 def routes(scenario):

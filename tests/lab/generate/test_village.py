@@ -1,5 +1,5 @@
-from airfare.lab.generate.village import Village
-from airfare.lab.scenario import Start, Stop
+from airfare_lab.generate.village import Village
+from airfare_lab.scenario import Start, Stop
 
 
 def test_a_seed_gives_one_village():

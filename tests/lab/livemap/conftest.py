@@ -8,9 +8,9 @@ from dataclasses import dataclass
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
-from airfare.lab import scenario
-from airfare.lab.livemap.brief import PLAYER
-from airfare.lab.scenario import Control, Link, Scenario, Site
+from airfare_lab import scenario
+from airfare_lab.livemap.brief import PLAYER
+from airfare_lab.scenario import Control, Link, Scenario, Site
 from tests.daemon.rooftops import AIRFARE
 
 RELAYS = "gate", "mill", "ford", "farm"

@@ -72,7 +72,7 @@ def test_killing_the_pages_server_changes_no_rate(page, launcher):
     start_viewer(page)
     before = grant()
     children = Path(f"/proc/{launcher.pid}/task/{launcher.pid}/children").read_text().split()
-    (server,) = (pid for pid in children if b"airfare.lab.livemap" in Path(f"/proc/{pid}/cmdline").read_bytes())
+    (server,) = (pid for pid in children if b"airfare_lab.livemap" in Path(f"/proc/{pid}/cmdline").read_bytes())
     os.kill(int(server), signal.SIGKILL)
     expect(page.get_by_role("alert")).to_contain_text("does not answer")
     page.wait_for_timeout(3000)

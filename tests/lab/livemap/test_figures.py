@@ -2,10 +2,10 @@ import math
 
 import pytest
 
-from airfare.lab.livemap.figures import optimum, utility
-from airfare.lab.livemap.watcher import Ends
 from airfare.model.status import LinkStatus, Session
 from airfare.model.stream import Grant, Group, State, Stream
+from airfare_lab.livemap.figures import optimum, utility
+from airfare_lab.livemap.watcher import Ends
 
 LADDER = (500, 40), (2000, 60), (4000, 80)
 GROUP = Group(36, (("a", "b"), ("b", "c")), 0.5, 1)

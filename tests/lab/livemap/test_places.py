@@ -1,5 +1,5 @@
-from airfare.lab.livemap.places import Places
-from airfare.lab.scenario import Start
+from airfare_lab.livemap.places import Places
+from airfare_lab.scenario import Start
 from tests.lab.simulator.probe import chain
 
 STARTS = Start(1, "s1", "a", "c", "news"), Start(1, "s2", "k", "c", "news"), Start(1, "s3", "k", "j", "news")

@@ -1,6 +1,6 @@
-from airfare.lab.livemap.viewers import without_viewers
-from airfare.lab.record import End, Listing
-from airfare.lab.scenario import Start
+from airfare_lab.livemap.viewers import without_viewers
+from airfare_lab.record import End, Listing
+from airfare_lab.scenario import Start
 from tests.lab.simulator.probe import chain
 
 

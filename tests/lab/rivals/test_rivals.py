@@ -1,12 +1,12 @@
 import pytest
 
-from airfare.lab.audit import audit
-from airfare.lab.generate import generate
-from airfare.lab.rivals.central import CentralSolver
-from airfare.lab.rivals.dual import DualGradient
-from airfare.lab.rivals.equal import EqualShares
-from airfare.lab.rivals.play import play
-from airfare.lab.rivals.world import Unmodelled, World
+from airfare_lab.audit import audit
+from airfare_lab.generate import generate
+from airfare_lab.rivals.central import CentralSolver
+from airfare_lab.rivals.dual import DualGradient
+from airfare_lab.rivals.equal import EqualShares
+from airfare_lab.rivals.play import play
+from airfare_lab.rivals.world import Unmodelled, World
 
 
 def verdict(world, rival):

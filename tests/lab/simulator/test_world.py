@@ -2,13 +2,13 @@
 
 import pytest
 
-from airfare.lab import record
-from airfare.lab.scenario import Cap, Control, Crash, Heal, Partition, Pause, Restart, Resume, Start, Stop, check
-from airfare.lab.simulator import Hazards, Simulation, simulate
-from airfare.lab.simulator.hazards import ClockJump, DiskState, DiskTrouble, OneWayLoss, SlowProcessor
-from airfare.lab.simulator.parallel import ShardError
 from airfare.model.stream import KEEPALIVE_S, QUIET_S, Refresh, State
 from airfare.protocol.ports import Answer, Write
+from airfare_lab import record
+from airfare_lab.scenario import Cap, Control, Crash, Heal, Partition, Pause, Restart, Resume, Start, Stop, check
+from airfare_lab.simulator import Hazards, Simulation, simulate
+from airfare_lab.simulator.hazards import ClockJump, DiskState, DiskTrouble, OneWayLoss, SlowProcessor
+from airfare_lab.simulator.parallel import ShardError
 from tests.lab.simulator.probe import Probe, chain
 
 

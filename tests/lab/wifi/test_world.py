@@ -3,13 +3,13 @@ from contextlib import closing
 import pytest
 from msgspec.structs import replace
 
-from airfare.lab import record, wifi
-from airfare.lab.audit import Audit
-from airfare.lab.report.page import page
-from airfare.lab.scenario import Crash, Fade, Link, Scenario, Signal, Site, Start
-from airfare.lab.wifi import ns3
 from airfare.model.stream import Explain
 from airfare.model.words import explanation_words
+from airfare_lab import record, wifi
+from airfare_lab.audit import Audit
+from airfare_lab.report.page import page
+from airfare_lab.scenario import Crash, Fade, Link, Scenario, Signal, Site, Start
+from airfare_lab.wifi import ns3
 
 needs_ns3 = pytest.mark.skipif(ns3.find_program() is None, reason="run `make ns3` to test on an 802.11 MAC")
 

@@ -2,9 +2,9 @@
 
 from msgspec.structs import replace
 
-from airfare.lab.scenario import Cap, Crash, Restart, Stop
-from airfare.lab.simulator import Simulation
 from airfare.protocol.relay import Relay
+from airfare_lab.scenario import Cap, Crash, Restart, Stop
+from airfare_lab.simulator import Simulation
 from tests.protocol.meshes import link, mesh, start
 
 ABANDON_AFTER_S = 40

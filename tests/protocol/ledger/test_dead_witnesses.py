@@ -4,11 +4,11 @@ import math
 
 import pytest
 
-from airfare.lab.scenario import Cap, Crash, Pause, Restart, Resume
-from airfare.lab.simulator.hazards import DiskState, DiskTrouble, Hazards
 from airfare.model import stream
 from airfare.model.stream import Result, State, Why
 from airfare.protocol.constants import ROLLBACK_S
+from airfare_lab.scenario import Cap, Crash, Pause, Restart, Resume
+from airfare_lab.simulator.hazards import DiskState, DiskTrouble, Hazards
 from tests.protocol.ledger.stars import (
     ABANDON_AFTER_S,
     CHANGED,

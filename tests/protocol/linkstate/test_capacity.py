@@ -4,9 +4,9 @@ from itertools import pairwise
 
 import pytest
 
-from airfare.lab.scenario import Control, Crash, Hearing
-from airfare.lab.simulator import Simulation
 from airfare.protocol.wire import link_of, tag_of
+from airfare_lab.scenario import Control, Crash, Hearing
+from airfare_lab.simulator import Simulation
 from tests.protocol.meshes import LADDERS, link, mesh, rates, replies, start
 
 FINE = tuple((500 + 250 * n, 50.0 + n) for n in range(32))

@@ -4,10 +4,10 @@ from itertools import combinations, pairwise
 from random import Random
 from typing import NamedTuple
 
-from airfare.lab.scenario import Control, Hearing
-from airfare.lab.simulator import Simulation
 from airfare.model.stream import State
 from airfare.protocol.ports import Send
+from airfare_lab.scenario import Control, Hearing
+from airfare_lab.simulator import Simulation
 from tests.protocol.meshes import link, mesh, rates, start
 
 BURST_S = 0.03  # on average, which takes two or three copies of one datagram

@@ -2,8 +2,8 @@
 
 import pytest
 
-from airfare.lab.scenario import Cap, Control
-from airfare.lab.simulator import Simulation
+from airfare_lab.scenario import Cap, Control
+from airfare_lab.simulator import Simulation
 from tests.protocol.meshes import link, mesh, start
 from tests.protocol.transport.bad_air import cell, path, play
 

@@ -8,16 +8,16 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from airfare.lab.audit import check
-from airfare.lab.scenario import Cap, Crash, Pause, Restart, Resume, Stop
-from airfare.lab.simulator import Simulation
-from airfare.lab.simulator.host import KEYS
 from airfare.model.stream import State
 from airfare.protocol.ports import Send
 from airfare.protocol.transport.datagram import ROOM, Dropped, Header, Keyring, header_of, message_in
 from airfare.protocol.transport.handshake import WINDOW, ReplayWindow
 from airfare.protocol.transport.message import Message, Poll
 from airfare.protocol.wire import encode, tag_of
+from airfare_lab.audit import check
+from airfare_lab.scenario import Cap, Crash, Pause, Restart, Resume, Stop
+from airfare_lab.simulator import Simulation
+from airfare_lab.simulator.host import KEYS
 from tests.protocol.meshes import epoch_of, mesh, rates, start, wait
 
 NEW_KEY = b"another key"

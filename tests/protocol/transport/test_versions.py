@@ -2,14 +2,14 @@
 
 from msgspec import to_builtins
 
-from airfare.lab.simulator import Simulation
-from airfare.lab.simulator.host import KEYS
 from airfare.protocol.constants import UNREADABLE_S
 from airfare.protocol.ports import Send
 from airfare.protocol.transport import datagram
 from airfare.protocol.transport.datagram import Header, Keyring, header_of, message_in
 from airfare.protocol.transport.message import FORMAT, Ack, Delta, Message, Multicast, Poll, Pong, Topic, decode
 from airfare.protocol.wire import Capacity, Gone, encode
+from airfare_lab.simulator import Simulation
+from airfare_lab.simulator.host import KEYS
 from tests.protocol.meshes import epoch_of, mesh, start
 
 GOLDEN = "0a00000001000000030000000000000002930791922409939501020005c3950203c2c0c295030804c202cdbe388f08982f4d3f9b10ba"

@@ -11,7 +11,7 @@
 
 import subprocess
 
-from airfare.lab.packets.rooftop import AIRFARE, Rooftop, write_mesh_key
+from airfare_lab.packets.rooftop import AIRFARE, Rooftop, write_mesh_key
 
 WIRES = [
     ("gate", "ridge"),

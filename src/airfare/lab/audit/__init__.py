@@ -1,5 +1,0 @@
-"""Judges a record against its scenario. It shares no logic with the protocol, or with the worlds that run it."""
-
-from airfare.lab.audit.verdict import Audit, Verdict, audit, check
-
-__all__ = ["Audit", "Verdict", "audit", "check"]

@@ -1,5 +1,0 @@
-"""Small random meshes, with faults aimed at the worst moments, run in the simulator and audited. A seed is a run."""
-
-from airfare.lab.chaos.batch import Outcome, Tally, run, run_many, stage
-
-__all__ = ["Outcome", "Tally", "run", "run_many", "stage"]

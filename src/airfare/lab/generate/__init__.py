@@ -1,6 +1,0 @@
-"""Makes scenarios, of Larkfield Valley or of an operator's own map."""
-
-from airfare.lab.generate.maps import read_map
-from airfare.lab.generate.presets import PRESETS, generate
-
-__all__ = ["PRESETS", "generate", "read_map"]

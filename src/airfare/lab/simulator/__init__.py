@@ -1,7 +1,0 @@
-"""The real protocol in virtual time. One scenario always gives one record, on any number of cores."""
-
-from airfare.lab.simulator.hazards import Hazards
-from airfare.lab.simulator.parallel import simulate
-from airfare.lab.simulator.simulation import Simulation
-
-__all__ = ["Hazards", "Simulation", "simulate"]

@@ -1,6 +1,0 @@
-"""The fourth world: real relays whose datagrams and video all cross ns-3's 802.11n."""
-
-from airfare.lab.wifi.ns3 import CannotPlay
-from airfare.lab.wifi.world import World, simulate
-
-__all__ = ["CannotPlay", "World", "simulate"]

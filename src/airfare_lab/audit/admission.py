@@ -1,0 +1,94 @@
+"""The promises about starts: none is `squeezed` in, and none meets a needless `refusal`."""
+
+from collections.abc import Iterator
+from functools import cached_property
+from math import inf
+
+from airfare_lab.audit.air import Path
+from airfare_lab.audit.bases import BaseLoads
+from airfare_lab.audit.load import Loads
+from airfare_lab.audit.run import CEILING, ROUNDING, Breach, Flow, Run, sum_by_link
+from airfare_lab.audit.signal import INSTANT_S, NEVER, Signal, greatest, total
+from airfare_lab.audit.streams import History
+
+MEMORY_S = 6.0  # how far back "at the worst" looks
+ROOMY = 0.90  # a start that would load its groups to this or less must be admitted
+SEAT_S = 10.0  # a stream keeps its air from new starts for this long after it was last active
+SEAT_KNOWN_S = 3.0  # on the links that worked from this long before then
+
+
+def refusal(run: Run, bases: BaseLoads) -> Iterator[Breach]:
+    for stream in run.streams.values():
+        span = stream.opening.sent - MEMORY_S, stream.opening.answered
+        if stream.refused and stream.route.whole.always(*span):
+            admitted = (rival for rival in bases.rivals(stream, span) if not rival.refused)
+            load = bases.at_the_worst(stream, span, admitted)
+            if load <= ROOMY:
+                yield Breach(span[1], f"{stream.name} was refused, though base layers load its groups to {load:.3f}")
+
+
+class Admissions:
+    """The base layers that a start must fit beside, with the grace of `overload`."""
+
+    def __init__(self, run: Run, loads: Loads) -> None:
+        self._run = run
+        self._loads = loads
+
+    def squeezed(self) -> Iterator[Breach]:
+        for stream in self._run.streams.values():
+            t = stream.admitted
+            if t >= self._run.duration_s:
+                continue
+            path = next((path for path, on in stream.paths.items() if on.at(t)), None)
+            load = self._load_on(path, t) if path else self._least_load_since_it_asked(stream)
+            if load > CEILING + ROUNDING:
+                yield Breach(t, f"{stream.name} was admitted, and base layers load a group to {load:.3f}")
+
+    def _load_on(self, path: Path, t: float) -> float:
+        groups = [group for group in self._loads.groups_on(path) if group.present.at(t)]
+        links = set().union(*(group.links for group in groups)) & self._taken.keys()
+        airtime = {link: self._taken[link].at(t) for link in links}
+        return max((sum(airtime.get(link, 0) for link in group.links) for group in groups), default=0.0)
+
+    def _least_load_since_it_asked(self, stream: History) -> float:
+        """For a stream that is not active when it is admitted. Its room may have gone while it was being saved."""
+        asking = Signal.during(stream.opening.sent, stream.admitted + INSTANT_S)
+        least = inf
+        for path, routed in stream.route.paths.items():
+            kbps = dict(self._running)
+            for link, stretch in self._run.air.crossings(path):
+                kbps[link] = total([kbps.get(link, NEVER), Signal.of(stream.base_kbps * stretch)])
+            groups = self._loads.groups_on(path)
+            links = set().union(*(group.links for group in groups)) & kbps.keys()
+            airtime = {link: self._loads.airtime(link, kbps[link]) for link in links}
+            load = greatest(group.load(airtime) for group in groups)
+            least = min(
+                [least, *(load.between(begin, end - INSTANT_S).min() for begin, end in (routed & asking).spans())]
+            )
+        return least
+
+    @cached_property
+    def _running(self) -> dict[int, Signal]:
+        """The kbps of active streams' base layers on each link."""
+        return self._loads.by_link(lambda flow: flow.on.scaled(flow.stream.base_kbps))
+
+    @cached_property
+    def _taken(self) -> dict[int, Signal]:
+        """The airtime of those, and of the seats."""
+        seats = (seat for flow in self._run.flows for seat in self._seats(flow))
+        kbps = sum_by_link([*self._running.items(), *seats])
+        return {link: self._loads.airtime(link, its) for link, its in kbps.items()}
+
+    def _seats(self, flow: Flow) -> Iterator[tuple[int, Signal]]:
+        """The kbps that are kept on each link for a stream that has just been stalled or preempted."""
+        stream, air = flow.stream, self._run.air
+        routed = stream.route.paths.get(flow.path, NEVER)
+        for _, left in flow.on.spans():
+            if left >= min(stream.stop.sent, self._run.duration_s):
+                continue
+            known_from = left - SEAT_KNOWN_S
+            back = (~stream.active).true_until(left)
+            end = min(left + SEAT_S, back, stream.stop.sent, routed.true_until(known_from))
+            for link, stretch in air.crossings(flow.path):
+                kept = Signal.during(left, min(end, air.working[link].true_until(known_from)))
+                yield link, kept.scaled(stream.base_kbps * stretch)

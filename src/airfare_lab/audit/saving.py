@@ -1,0 +1,119 @@
+"""The promises about what relays save: `durability`, `answer` and `prices`."""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
+from math import inf
+
+from airfare.model.stream import Result, State
+from airfare_lab.audit.run import Breach, Run
+from airfare_lab.audit.signal import Signal
+from airfare_lab.audit.streams import History
+from airfare_lab.record import Listing, Prices
+from airfare_lab.scenario import Crash, Restart
+
+ANSWER_S = 10.0
+PRICED_S = 10.0
+
+
+def durability(run: Run) -> Iterator[Breach]:
+    at_home = defaultdict(list)
+    for stream in run.streams.values():
+        at_home[stream.start.home].append(stream)
+        yield from _ends_wrongly(stream)
+        yield from _passes_its_cap(stream)
+    for listing in run.each(Listing):
+        for name in sorted(listing.streams.keys() - {stream.name for stream in at_home[listing.relay]}):
+            yield Breach(listing.t, f"{listing.relay} lists {name}, which is not its stream")
+        for stream in at_home[listing.relay]:
+            if wrong := _disagreement(listing, stream):
+                yield Breach(listing.t, f"{listing.relay} {wrong}")
+
+
+def _ends_wrongly(stream: History) -> Iterator[Breach]:
+    if (t := stream.stop.acknowledged) < inf and stream.active.ever(t):
+        yield Breach(t, f"{stream.name} runs after its stop was acknowledged")
+    if (t := stream.first(State.STOPPED)) < stream.stop.sent:
+        yield Breach(t, f"{stream.name} was stopped although nobody asked")
+    if stream.refused and stream.active.ever(stream.opening.answered):
+        yield Breach(stream.opening.answered, f"{stream.name} runs although it was refused")
+    for exchange in stream.exchanges:
+        may_be_refused = exchange is stream.opening and stream.refused
+        if exchange.result not in (None, Result.OK) and not may_be_refused:
+            yield Breach(exchange.answered, f"{exchange} was answered `{exchange.result}`")
+
+
+def _passes_its_cap(stream: History) -> Iterator[Breach]:
+    """A cap binds from its `ok`. A higher one may be applied as soon as it has been asked for."""
+    for i, (exchange, cap) in enumerate(stream.caps):
+        lifted = next((later.sent for later, kbps in stream.caps[i + 1 :] if kbps > cap), inf)
+        for begin, end in (stream.kbps > cap).spans():
+            if (t := max(begin, exchange.acknowledged)) < min(end, lifted):
+                yield Breach(t, f"{stream.name} runs at {stream.kbps.at(t):g} kbps under a cap of {cap:g}")
+
+
+def _disagreement(listing: Listing, stream: History) -> str | None:
+    """A request that is on its way may or may not have been saved."""
+    t = listing.t
+    if stream.name not in listing.streams:
+        live = stream.opening.acknowledged < t < min(stream.stop.sent, stream.ended)
+        return f"does not list {stream.name}" if live else None
+    if not stream.opening.sent <= t <= min(stream.stop.acknowledged, stream.ended):
+        return f"lists {stream.name}, which has ended or has not begun"
+    saved = [inf, *(kbps for exchange, kbps in stream.caps if exchange.acknowledged < t)][-1]
+    pending = [kbps for exchange, kbps in stream.caps if exchange.sent <= t <= exchange.answered]
+    if (listing.streams[stream.name] or inf) not in (saved, *pending):
+        return f"lists {stream.name} with the cap {listing.streams[stream.name]}"
+    return None
+
+
+def answer(run: Run) -> Iterator[Breach]:
+    for stream in run.streams.values():
+        for exchange in stream.exchanges:
+            due, end = exchange.sent + ANSWER_S, min(exchange.answered, run.duration_s)
+            if due >= end:
+                continue
+            overdue = run.air.sound_around(stream.start.home).lowest(ANSWER_S) & Signal.during(due, end)
+            for t, _ in list(overdue.spans())[:1]:
+                yield Breach(t, f"{exchange} had no answer for {end - exchange.sent:.1f} s")
+
+
+@dataclass(frozen=True)
+class Comeback:
+    """A restart, with the relay's price totals."""
+
+    restart: Restart
+    t: float
+    before: list[float]  # in the 10 s before its crash; empty unless it ran for all of them
+    loaded: float | None
+
+    @property
+    def priced(self) -> bool:
+        return self.restart.disk == "kept" and self.loaded is not None and min(self.before, default=0) > 0
+
+
+def comebacks(run: Run, unable: Callable[[str, float], float] = lambda relay, crash: crash) -> Iterator[Comeback]:
+    """`unable` gives the time from which a relay could not save, before a crash: older prices count too."""
+    totals = defaultdict(list)
+    for line in run.each(Prices):
+        totals[line.relay].append(line)
+    crashed: dict[str, float] = {}
+    for t, fault in run.air.faults:
+        if isinstance(fault, Crash):
+            crashed.setdefault(fault.relay, t)
+        elif isinstance(fault, Restart):
+            crash = crashed.pop(fault.relay, t)
+            begin = unable(fault.relay, crash) - PRICED_S
+            ran = begin >= 0 and run.air.running[fault.relay].always(begin, crash - 1e-3)
+            before = [line.total for line in totals[fault.relay] if ran and begin <= line.t <= crash]
+            loaded = next(
+                (line.total for line in totals[fault.relay] if line.t >= min(t, fault.t) and line.t > crash), None
+            )
+            yield Comeback(fault, t, before, loaded)
+
+
+def prices(restarts: Iterable[Comeback]) -> Iterator[Breach]:
+    for back in restarts:
+        if back.priced and not min(back.before) / 2 <= (back.loaded or 0) <= max(back.before) * 2:
+            held = f"{min(back.before):.3g} to {max(back.before):.3g}"
+            yield Breach(back.t, f"{back.restart.relay} loaded prices of {back.loaded:.3g} after holding {held}")

@@ -1,0 +1,90 @@
+"""All the promises and figures, together."""
+
+import os
+from collections.abc import Iterable, Sequence
+from functools import cached_property
+
+from msgspec import Struct
+
+from airfare_lab.audit import grants, saving
+from airfare_lab.audit.admission import Admissions, refusal
+from airfare_lab.audit.bases import BaseLoads
+from airfare_lab.audit.driver import driver
+from airfare_lab.audit.figures import Figures, measure
+from airfare_lab.audit.load import Loads, Queues
+from airfare_lab.audit.packets import on_wifi
+from airfare_lab.audit.preemption import Preemptions
+from airfare_lab.audit.run import Breach, Run
+from airfare_lab.audit.utility import Utility
+from airfare_lab.record import Line
+from airfare_lab.scenario import Scenario
+
+MAX_LOSS = 0.05
+MAX_HOP_MS = 180
+TIMELESS = {"base", "version", "durability", "prices", "driver"}
+"""Judged however bad the air is for control datagrams."""
+
+
+class Verdict(Struct, frozen=True):
+    scenario: str
+    breaches: dict[str, list[Breach]]  # for each promise that was judged, earliest first
+    figures: Figures
+
+    @property
+    def broken(self) -> dict[str, list[Breach]]:
+        return {promise: cases for promise, cases in self.breaches.items() if cases}
+
+
+class Audit:
+    """For those who want the signals behind a verdict too."""
+
+    def __init__(
+        self, scenario: Scenario, lines: Sequence[Line], *, optimum: bool = True, cores: int | None = None
+    ) -> None:
+        self.run = Run(scenario, lines)
+        self.loads = Loads(self.run)
+        self.queues = Queues(self.run)
+        self.utility = Utility(self.run, cores or os.cpu_count() or 1) if optimum and not on_wifi(self.run) else None
+
+    @cached_property
+    def verdict(self) -> Verdict:
+        breaches = self.judge(all_promises=_is_timely(self.run))
+        return Verdict(self.run.scenario.name, breaches, measure(self.run, self.loads, self.queues, self.utility))
+
+    def judge(self, *, all_promises: bool) -> dict[str, list[Breach]]:
+        run, bases = self.run, BaseLoads(self.run)
+        preemptions = Preemptions(run, bases)
+        judges: dict[str, Iterable[Breach]] = {
+            "overload": self.loads.overload(),
+            "queue": self.queues.queue(),
+            "base": grants.base(run),
+            "squeezed": Admissions(run, self.loads).squeezed(),
+            "refusal": refusal(run, bases),
+            "preemption": preemptions.preemption(),
+            "resume": preemptions.resume(),
+            "stale": grants.stale(run),
+            "stall": grants.stall(run),
+            "version": grants.version(run),
+            "durability": saving.durability(run),
+            "prices": saving.prices(saving.comebacks(run)),
+            "answer": saving.answer(run),
+            **({"optimum": self.utility.promise()} if self.utility else {}),
+            "driver": driver(run),
+        }
+        return {name: sorted(set(cases)) for name, cases in judges.items() if all_promises or name in TIMELESS}
+
+
+def _is_timely(run: Run) -> bool:
+    control = run.scenario.control
+    return not on_wifi(run) and control.loss <= MAX_LOSS and control.hop_delay_ms + control.jitter_ms <= MAX_HOP_MS
+
+
+def audit(scenario: Scenario, lines: Sequence[Line], *, optimum: bool = True, cores: int | None = None) -> Verdict:
+    return Audit(scenario, lines, optimum=optimum, cores=cores).verdict
+
+
+def check(scenario: Scenario, lines: Sequence[Line], *, all_promises: bool = False) -> dict[str, list[Breach]]:
+    """The broken promises, quickly: no optimum and no figures. `all_promises` judges even under heavy loss or delay."""
+    audited = Audit(scenario, lines, optimum=False)
+    breaches = audited.judge(all_promises=all_promises or _is_timely(audited.run))
+    return {promise: cases for promise, cases in breaches.items() if cases}

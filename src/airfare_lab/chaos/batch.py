@@ -1,0 +1,117 @@
+"""Runs seeds and judges them."""
+
+import gc
+import multiprocessing
+import signal
+import traceback
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from pathlib import Path
+from random import Random
+
+from msgspec import Struct
+
+from airfare_lab.audit.run import Breach
+from airfare_lab.chaos.judge import judge
+from airfare_lab.chaos.saboteur import Saboteur
+from airfare_lab.chaos.story import story
+from airfare_lab.chaos.trial import Climate, Trial, draw_trial
+from airfare_lab.record import Line, write
+from airfare_lab.scenario import Scenario, save
+from airfare_lab.simulator import Simulation
+
+
+class Outcome(Struct, frozen=True):
+    seed: int
+    climate: Climate
+    broken: dict[str, list[Breach]]  # by promise; an exception is listed as `error`
+    scenario: Scenario  # with its faults
+    lines: list[Line]
+
+    def describe(self) -> str:
+        """The first breach of each promise, and the command that replays the run."""
+        firsts = (f"  {promise} at {cases[0].t:.2f} s: {cases[0].what}" for promise, cases in self.broken.items())
+        replay = f"  replay: airfare chaos --seed {self.seed} --runs 1"
+        return "\n".join([f"FAILED {self.scenario.name}", *firsts, replay])
+
+    def story(self) -> str:
+        """What happened around the first breach."""
+        hazards = draw_trial(self.seed).hazards
+        troubles = (*hazards.losses, *hazards.disks, *hazards.processors, *(each for each in hazards.jumps if each.t))
+        first = min(cases[0].t for cases in self.broken.values())
+        return "\n".join([*map(str, troubles), *story(self.scenario, self.lines, first)])
+
+    def save(self, folder: Path) -> None:
+        with suppress(OSError):  # the first write will say what is wrong
+            folder.mkdir(parents=True, exist_ok=True)
+        save(self.scenario, folder / f"{self.seed}.json")
+        write(self.lines, folder / f"{self.seed}.jsonl")
+
+
+def stage(seed: int) -> Simulation:
+    """A seed's run, ready to be stepped through. Its faults fall as they do in `run`."""
+    return _stage(draw_trial(seed))
+
+
+def _stage(trial: Trial) -> Simulation:
+    simulation = Simulation(trial.scenario, trial.hazards)
+    for host in simulation.hosts.values():
+        host.log_prices()
+    if trial.climate is not Climate.HARSH_STEADY:
+        saboteur = Saboteur(simulation, Random(f"{trial.scenario.seed}/saboteur"))
+        *earlier, last = trial.timetable.acts
+        for act in earlier:
+            saboteur.plan_act(act, repair_at=act[1])
+        saboteur.plan_act(last, repair_at=trial.timetable.late_repair or last[1])
+    return simulation
+
+
+def run(seed: int) -> Outcome:
+    trial = draw_trial(seed)
+    simulation = _stage(trial)
+    lines: list[Line] = []
+    try:
+        lines = simulation.finish()
+        broken = judge(trial, simulation.scenario, lines)
+    except Exception:
+        broken = {"error": [Breach(simulation.now, traceback.format_exc())]}
+    return Outcome(seed, trial.climate, broken, simulation.scenario, lines)
+
+
+def run_many(seeds: Iterable[int], jobs: int) -> Iterator[Outcome]:
+    """In the order of the seeds."""
+    if jobs == 1:
+        yield from map(run, seeds)
+        return
+    with multiprocessing.get_context("fork").Pool(jobs, _prepare_worker) as pool:
+        yield from pool.imap(run, seeds)
+
+
+def _prepare_worker() -> None:
+    """A run makes many objects and little garbage, so the collector need seldom look."""
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    gc.freeze()
+    gc.set_threshold(100_000)
+
+
+class Tally:
+    def __init__(self) -> None:
+        self.runs = 0
+        self.failed = 0
+        self._climates: dict[str, Counter[Climate]] = defaultdict(Counter)  # by broken promise
+
+    def add(self, outcome: Outcome) -> None:
+        self.runs += 1
+        self.failed += bool(outcome.broken)
+        for promise in outcome.broken:
+            self._climates[promise][outcome.climate] += 1
+
+    def __str__(self) -> str:
+        if not self.failed:
+            return f"All {self.runs} runs kept their promises."
+        parts = []
+        for promise, climates in sorted(self._climates.items(), key=lambda item: -item[1].total()):
+            where = ", ".join(f"{count} {climate}" for climate, count in climates.most_common())
+            parts.append(f"{promise} in {climates.total()} ({where})")
+        return f"{self.failed} of {self.runs} runs failed: {'; '.join(parts)}."

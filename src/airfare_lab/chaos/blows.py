@@ -1,0 +1,124 @@
+"""The faults that chaos can deal out, and how long each lasts. They keep within the contract's bounds."""
+
+import math
+from collections import defaultdict
+from random import Random
+
+import networkx as nx
+
+from airfare.model.stream import QUIET_S
+from airfare.protocol.constants import ADMISSION_S, LINGER_S, PROBE_S, SILENCE_S
+from airfare_lab.scenario import Crash, Disk, Heal, Partition, Pause, Restart, Resume
+from airfare_lab.simulator import Simulation
+
+TIMEOUTS_S = (PROBE_S, SILENCE_S, SILENCE_S, QUIET_S, SILENCE_S + LINGER_S, ADMISSION_S)
+DISK_LOSS_HOPS = 4
+"""The contract lets two relays lose their disks together only if they are further apart than this."""
+INSTANT_S = 1e-5
+FOUND_LATE_S = 8.0  # the longest that a restarted relay's radio takes to find a neighbour
+
+
+class Blows:
+    """A blow that would fall outside the act, or on a relay that is already down, is not dealt."""
+
+    def __init__(self, simulation: Simulation, rng: Random) -> None:
+        self._simulation, self._rng = simulation, rng
+        scenario = simulation.scenario
+        self.near = nx.Graph([(link.a, link.b) for link in scenario.links] + [(p.a, p.b) for p in scenario.hears])
+        self.hop_s = (scenario.control.hop_delay_ms + scenario.control.jitter_ms) / 1000
+        self._founders = {end for link in scenario.links if link.mbps[0][1] for end in (link.a, link.b)}
+        self._back_at: dict[str, float] = defaultdict(lambda: -math.inf)
+        self._healed_at = -math.inf
+        self._lost_disks: list[str] = []
+        self._act_ends = self._repair_at = 0.0
+
+    def begin_act(self, ends: float, repair_at: float) -> None:
+        """What would outlast the act is mended at `repair_at`, which may be never."""
+        self._act_ends, self._repair_at, self._lost_disks = ends, repair_at, []
+
+    def hit(self, relay: str, t: float) -> None:
+        """With a crash, a pause or a partition."""
+        blow = self._rng.random()
+        if blow < 0.5:
+            self.crash(relay, t, lose_disk=self._rng.random() < 0.5)
+        elif blow < 0.8:
+            self._pause(relay, t)
+        else:
+            self._cut_off(relay, t)
+
+    def crash(self, relay: str, t: float, lose_disk: bool) -> None:
+        if not self._is_up(relay, t):
+            return
+        back = self._back_at[relay] = self._mended_at(t)
+        self._simulation.add(Crash(t, relay))
+        if back == math.inf:
+            return
+        self._simulation.add(Restart(back, relay, self._disk(relay, lose_disk)))
+        if self._rng.random() < 0.15:
+            self._find_neighbours_late(relay, t, back)
+        if self._rng.random() < 0.2:  # while it catches up
+            victim = self._rng.choice([relay, self._rng.choice(sorted(self.near[relay]))])
+            self.hit(victim, back + INSTANT_S + 8 * self.hop_s * self._rng.random())
+
+    def kill(self, relay: str, t: float) -> None:
+        """For the rest of the run."""
+        if self._is_up(relay, t):
+            self._back_at[relay] = math.inf
+            self._simulation.add(Crash(t, relay))
+
+    def squeeze(self, a: str, b: str, t: float) -> None:
+        """Leaves a link room for a few base layers or for none, for a blink or for long."""
+        rng = self._rng
+        length_s = rng.choice([0.12, 0.5, 1, 2, 4, 12]) * rng.uniform(1, 1.5)
+        self._limit(a, b, t, t + length_s, round(rng.choice([0.3, 0.7, 1.5, 3]) * rng.uniform(0.8, 1.25), 3))
+
+    def _is_up(self, relay: str, t: float) -> bool:
+        return self._back_at[relay] < t < self._act_ends
+
+    def _pause(self, relay: str, t: float) -> None:
+        if self._is_up(relay, t):
+            back = self._back_at[relay] = self._mended_at(t)
+            self._simulation.add(Pause(t, relay), *[Resume(back, relay)] * (back < math.inf))
+
+    def _cut_off(self, relay: str, t: float) -> None:
+        if self._healed_at < t < self._act_ends:
+            healed = self._healed_at = self._mended_at(t)
+            side = nx.ego_graph(self.near, relay, self._rng.choice([0, 1, 2]))
+            self._simulation.add(Partition(t, tuple(sorted(side))), *[Heal(healed)] * (healed < math.inf))
+
+    def _find_neighbours_late(self, relay: str, crashed: float, restarted: float) -> None:
+        """Its links come up one by one, so that at first it may see only strangers."""
+        for link in self._simulation.scenario.links:
+            if relay in (link.a, link.b) and self._rng.random() < 0.8:
+                self._limit(link.a, link.b, crashed, restarted + FOUND_LATE_S * self._rng.random(), 0)
+
+    def _limit(self, a: str, b: str, begin: float, end: float, mbps: float) -> None:
+        begin, end = round(begin + 0.001, 3), round(min(end, self._act_ends), 3)
+        if begin < end:
+            self._simulation.limit(a, b, begin, end, mbps)
+
+    def _mended_at(self, t: float) -> float:
+        """In a blink, about as a timeout runs out, or long after."""
+        rng = self._rng
+        near_a_timeout = rng.choice(TIMEOUTS_S) + rng.uniform(-0.5, 0.3)
+        long = (self._act_ends - t) * rng.uniform(0.1, 1.3)
+        back = t + max(0.01, rng.choice([0.3 * rng.random(), near_a_timeout, near_a_timeout, long]))
+        return back if back <= self._act_ends else self._repair_at
+
+    def _is_remembered(self, relay: str) -> bool:
+        """Whether it had a neighbour at the founding, or has since left its ledger's manifest with one."""
+        others = (host for host in self._simulation.hosts.values() if host.name != relay)
+        return relay in self._founders or any(f"ledger/{relay}/manifest" in host.disk.saved for host in others)
+
+    def _disk(self, relay: str, lose: bool) -> Disk:
+        """A relay that nobody remembers keeps its disk. Else it would rightly wait minutes for its witnesses."""
+        near = nx.ego_graph(self.near, relay, DISK_LOSS_HOPS)
+        if (
+            not lose
+            or not self._is_remembered(relay)
+            or any(other in near for other in self._lost_disks if other != relay)
+        ):
+            return "kept"
+        self._lost_disks.append(relay)
+        self._founders -= set(self.near[relay])  # This disk may have been the only one that knew of them.
+        return "empty" if self._rng.random() < 0.5 else "old"

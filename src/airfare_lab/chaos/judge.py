@@ -1,0 +1,52 @@
+"""The audit, less what a trial's hazards excuse."""
+
+from collections.abc import Iterator, Sequence
+
+from airfare_lab.audit import Audit
+from airfare_lab.audit.bases import BaseLoads
+from airfare_lab.audit.preemption import Preemptions
+from airfare_lab.audit.run import Breach, Run
+from airfare_lab.audit.saving import comebacks, prices
+from airfare_lab.chaos.trial import AFTERMATH_S, Climate, Trial
+from airfare_lab.record import Line
+from airfare_lab.scenario import Scenario
+
+REPLACING_S = 30.0
+
+
+def judge(trial: Trial, scenario: Scenario, lines: Sequence[Line]) -> dict[str, list[Breach]]:
+    """The broken promises."""
+    audit = Audit(scenario, lines, optimum=trial.climate not in (Climate.HARSH, Climate.HARSH_STEADY), cores=1)
+    breaches = audit.judge(all_promises=True)
+    broken = {name: [each for each in cases if not trial.excuses(name, each.t)] for name, cases in breaches.items()}
+    broken["prices"] = list(prices(comebacks(audit.run, trial.unable_to_save)))
+    broken["recovery"] = []
+    if not trial.excuses("stall", scenario.duration_s):
+        broken["recovery"] += [*_left_hanging(audit.run), *_waits_for_the_dead(audit.run)]
+    if not trial.excuses("resume", scenario.duration_s):
+        broken["recovery"] += Preemptions(audit.run, BaseLoads(audit.run)).resume(not_before=scenario.duration_s - 1)
+    return {promise: cases for promise, cases in broken.items() if cases}
+
+
+def _left_hanging(run: Run) -> Iterator[Breach]:
+    """A breach is excused by when it began, so this catches one that began with an excuse and never ended."""
+    begin, end = run.duration_s - AFTERMATH_S, run.duration_s
+    for stream in run.streams.values():
+        if run.air.sound_around(stream.start.home).always(begin, end):
+            routed = stream.route.settled(AFTERMATH_S).at(end)
+            if routed and stream.stalled.always(begin, end):
+                yield Breach(end, f"{stream.name} is still stalled")
+            if any(exchange.sent < begin and exchange.answered > end for exchange in stream.exchanges):
+                yield Breach(end, f"{stream.name} still waits for an answer")
+
+
+def _waits_for_the_dead(run: Run) -> Iterator[Breach]:
+    """Any fault nearby excuses a home from `answer`. But one that has kept running must replace its dead witnesses."""
+    begin, end = run.duration_s - REPLACING_S, run.duration_s
+    for stream in run.streams.values():
+        home = stream.start.home
+        has_company = any(run.air.working[link].always(begin, end) for link in run.air.neighbours[home].values())
+        if has_company and run.air.running[home].always(0, end):
+            for exchange in stream.exchanges:
+                if exchange.sent < begin and exchange.answered > end:
+                    yield Breach(end, f"{exchange} has no answer, though {home} never stopped and has a live neighbour")

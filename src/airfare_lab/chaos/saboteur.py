@@ -1,0 +1,174 @@
+"""Watches a simulation, and strikes at the worst moments."""
+
+import math
+from collections.abc import Callable
+from functools import partial
+from itertools import pairwise
+from random import Random
+
+from airfare.model.stream import Grant, Result, State
+from airfare.protocol.ports import Answer, Output, Thin, Write
+from airfare_lab.chaos.blows import INSTANT_S, Blows
+from airfare_lab.chaos.timetable import Span
+from airfare_lab.simulator import Simulation
+from airfare_lab.simulator.host import Host
+
+
+def _is_ok(_: Host, output: Output) -> bool:
+    return isinstance(output, Answer) and output.reply.result is Result.OK
+
+
+def _grants(state: State, _: Host, output: Output) -> bool:
+    return isinstance(output, Grant) and output.state is state
+
+
+def _brings_back(host: Host, output: Output) -> bool:
+    """Whether it tells a preempted stream that it may run again."""
+    if not (isinstance(output, Grant) and output.state is State.ACTIVE and output.stream in host.senders):
+        return False
+    last = host.senders[output.stream].follower.grant
+    return last is not None and last.state is State.PREEMPTED
+
+
+def _saves_a_session(home: str, output: Output) -> bool:
+    keys = output.changes if isinstance(output, Write) else ()
+    return any(key.startswith(f"ledger/{home}/") and key[-1].isdigit() for key in keys)
+
+
+def _saves_its_own(host: Host, output: Output) -> bool:
+    return _saves_a_session(host.name, output)
+
+
+Cue = Callable[[Host, Output], bool]
+Strike = Callable[[Host], None]
+
+
+class Saboteur:
+    """A strike is armed at a random time, and waits for its cue: an output that is about to take effect."""
+
+    def __init__(self, simulation: Simulation, rng: Random) -> None:
+        self._simulation, self._rng = simulation, rng
+        self._relays = list(simulation.hosts)
+        self._blows = Blows(simulation, rng)
+        self._armed: list[tuple[Cue, Strike]] = []
+        simulation.watch(self._watch)
+
+    def plan_act(self, act: Span, repair_at: float) -> None:
+        """What would outlast the act is mended at `repair_at`. If that is never, some witnesses die for good too."""
+        rng, simulation = self._rng, self._simulation
+        simulation.at(act[0], partial(self._blows.begin_act, act[1], repair_at))
+        for _ in range(rng.choice([1, 2, 4, 8])):
+            simulation.at(rng.uniform(*act), partial(self._arm, self._faults))
+        for _ in range(rng.choice([0, 0, 1, 3])):
+            simulation.at(rng.uniform(*act), partial(self._arm, self._squeezes))
+        if rng.random() < 0.3:  # it seldom comes off, so it waits from the act's beginning
+            simulation.at(act[0], partial(self._arm, lambda: [(_saves_its_own, self._lose_a_write_and_then_a_disk)]))
+        if repair_at == math.inf:
+            simulation.at(rng.uniform(*act), partial(self._arm, lambda: [(_is_ok, self._kill_witnesses)]))
+        simulation.at(act[1], self._armed.clear)
+
+    def _arm(self, strikes: Callable[[], list[tuple[Cue, Strike]]]) -> None:
+        self._armed.append(self._rng.choice(strikes()))
+
+    def _faults(self) -> list[tuple[Cue, Strike]]:
+        rng, after, hop_s = self._rng, self._hit_within, self._blows.hop_s
+
+        def itself(host: Host) -> str:
+            return host.name
+
+        return [
+            (_is_ok, after(0, itself)),  # just before an acknowledgement
+            (_is_ok, after(INSTANT_S, itself)),  # just after one
+            (_is_ok, self._hit_home_and_witnesses),
+            (_is_ok, self._cut_the_power),
+            (_is_ok, after(8 * hop_s, self._on_a_path)),  # while the new stream's next layers are being held
+            (partial(_grants, State.ACTIVE), after(0, itself)),  # a grant that has not left its home
+            (partial(_grants, State.ACTIVE), after(4 * hop_s, self._on_a_path)),
+            (partial(_grants, State.STOPPED), after(rng.choice([0, INSTANT_S]), itself)),
+            (lambda _, output: isinstance(output, Thin), after(2 * hop_s, itself)),  # during a cut
+            (lambda _, output: isinstance(output, Write), after(0.004, itself)),  # during a sync
+            (lambda _, output: isinstance(output, Write), after(2 * hop_s, self._a_witness)),
+            (lambda *_: True, after(0.5, self._on_a_path)),
+            (lambda *_: True, after(0.5, lambda _: rng.choice(self._relays))),
+        ]
+
+    def _squeezes(self) -> list[tuple[Cue, Strike]]:
+        return [
+            (_is_ok, self._squeeze),  # as a stream is admitted, capped or stopped
+            (partial(_grants, State.STALLED), self._squeeze),  # while a stalled stream keeps its seat
+            (lambda *_: True, self._squeeze),
+            (lambda *_: True, self._squeeze),
+        ]
+
+    def _aftershocks(self) -> list[tuple[Cue, Strike]]:
+        """What may follow a squeeze, as a stream is preempted or comes back."""
+        after, hop_s = self._hit_within, self._blows.hop_s
+        strikes = [after(0, lambda host: host.name), after(4 * hop_s, self._on_a_path), self._squeeze]
+        cues: list[Cue] = [partial(_grants, State.PREEMPTED), _brings_back]
+        return [(cue, strike) for cue in cues for strike in strikes]
+
+    def _watch(self, host: Host, output: Output) -> None:
+        if armed := next((armed for armed in self._armed if armed[0](host, output)), None):
+            self._armed.remove(armed)
+            armed[1](host)
+
+    # Victims
+
+    def _paths(self, host: Host) -> list[tuple[str, ...]]:
+        """Of the streams from that host, or else of all."""
+        for hosts in ([host], self._simulation.hosts.values()):
+            grants = [sender.follower.grant for each in hosts for sender in each.senders.values()]
+            if paths := [grant.path for grant in grants if grant and grant.path]:
+                return paths
+        return []
+
+    def _on_a_path(self, host: Host) -> str:
+        return self._rng.choice([relay for path in self._paths(host) for relay in path] or [host.name])
+
+    def _witnesses(self, host: Host) -> list[str]:
+        return sorted(host.relay.status().witnesses if host.relay else ()) or sorted(self._blows.near[host.name])
+
+    def _a_witness(self, host: Host) -> str:
+        return self._rng.choice(self._witnesses(host))
+
+    # Strikes
+
+    def _hit_within(self, longest_s: float, victim: Callable[[Host], str]) -> Strike:
+        return lambda host: self._blows.hit(victim(host), self._simulation.now + longest_s * self._rng.random())
+
+    def _squeeze(self, host: Host) -> None:
+        if hops := [hop for path in self._paths(host) for hop in pairwise(path)]:
+            self._blows.squeeze(*self._rng.choice(hops), self._simulation.now + self._rng.choice([0, 0.5, 1]))
+            if self._rng.random() < 0.7:
+                self._arm(self._aftershocks)
+
+    def _kill_witnesses(self, host: Host) -> None:
+        witnesses = self._witnesses(host)
+        for relay in self._rng.sample(witnesses, self._rng.randint(1, len(witnesses))):
+            self._blows.kill(relay, self._simulation.now + self._rng.random())
+
+    def _hit_home_and_witnesses(self, host: Host) -> None:
+        """Only what was synced before the `ok` can save the session."""
+        victims = [host.name, *self._witnesses(host)]
+        loser = self._rng.choice([host.name, self._rng.choice(victims)])
+        for relay in victims:
+            self._blows.crash(relay, self._simulation.now + INSTANT_S, lose_disk=relay == loser)
+
+    def _lose_a_write_and_then_a_disk(self, home: Host) -> None:
+        """Each witness crashes while it syncs the change, and the home loses its disk once it has said `ok`."""
+
+        def witnessing(host: Host, output: Output) -> bool:
+            return host is not home and _saves_a_session(home.name, output)
+
+        def acknowledging(host: Host, output: Output) -> bool:
+            return host is home and _is_ok(host, output)
+
+        def crash(host: Host) -> None:
+            self._blows.crash(host.name, self._simulation.now + INSTANT_S, lose_disk=host is home)
+
+        self._armed += [(witnessing, crash)] * len(self._witnesses(home)) + [(acknowledging, crash)]
+
+    def _cut_the_power(self, _: Host) -> None:
+        t = self._simulation.now + self._rng.choice([INSTANT_S, self._rng.random()])
+        for relay in self._rng.sample(self._relays, len(self._relays)):
+            self._blows.crash(relay, t, lose_disk=self._rng.random() < 0.1)

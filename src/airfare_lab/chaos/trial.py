@@ -1,0 +1,158 @@
+"""What a seed stands for: a scenario, the hazards beyond it, and the promises that those hazards excuse."""
+
+import math
+from enum import StrEnum
+from random import Random
+
+from msgspec import Struct
+
+from airfare.protocol.constants import PROBE_S, SAVE_PERIOD_S
+from airfare_lab.chaos import meshes, workload
+from airfare_lab.chaos.timetable import Timetable, draw_timetable
+from airfare_lab.scenario import Control, Scenario
+from airfare_lab.simulator.hazards import ClockJump, DiskState, DiskTrouble, Hazards, OneWayLoss, SlowProcessor
+
+
+class Climate(StrEnum):
+    FAIR = "fair"  # within the contract
+    SLOW = "slow processors"  # within the contract too, since the air leaves room for their delay
+    BAD_DISKS = "bad disks"  # full, failing and slow
+    WILD_CLOCKS = "wild clocks"  # wall clocks jump
+    ONE_WAY = "one-way loss"
+    HARSH = "harsh"  # loss, delay and slow processors beyond the contract's bounds
+    HARSH_STEADY = "harsh but steady"  # the same air with no faults or fades, so only a bad hold can overload
+
+
+_ODDS = {
+    Climate.FAIR: 10,
+    Climate.SLOW: 2,
+    Climate.BAD_DISKS: 2,
+    Climate.WILD_CLOCKS: 1,
+    Climate.ONE_WAY: 2,
+    Climate.HARSH: 2,
+    Climate.HARSH_STEADY: 3,
+}
+
+_ABOUT_HOLDS = frozenset({"overload", "queue", "squeezed"})
+_ABOUT_TIME = frozenset({"refusal", "preemption", "resume", "stale", "stall", "answer", "optimum"})
+_NEED_A_DISK = frozenset({"refusal", "stall", "answer"})
+_LISTING = frozenset({"driver"})
+"""A restarted home owes its listing within 10 s, which it cannot give while its witnesses cannot save or be heard."""
+AFTERMATH_S = 12.0
+"""The promises about time look back 10 s, and a relay may take a little longer to find that its trouble is over."""
+LONGEST_POLL_S = 0.02
+"""A datagram waits for the poll that is under way and then for its own. With 140 ms of flight, a hop takes 180 ms."""
+
+
+class Excuse(Struct, frozen=True):
+    promises: frozenset[str]
+    begin: float = -math.inf
+    end: float = math.inf
+
+
+class Trial(Struct, frozen=True):
+    climate: Climate
+    timetable: Timetable
+    scenario: Scenario  # with no faults yet: those are aimed as it runs
+    hazards: Hazards
+
+    def excuses(self, promise: str, t: float) -> bool:
+        return any(promise in excuse.promises and excuse.begin <= t <= excuse.end for excuse in self._excuses())
+
+    def unable_to_save(self, relay: str, crash: float) -> float:
+        """Since when, if its own disk was troubled at the crash or until too short a time before it to catch up."""
+        troubles = [each for each in self.hazards.disks if each.relay == relay]
+        return min((each.begin for each in troubles if each.begin <= crash <= each.end + SAVE_PERIOD_S), default=crash)
+
+    def _excuses(self) -> list[Excuse]:
+        """Nothing excuses `base`, `version` or `durability`."""
+        hazards = self.hazards
+        overworked = [Excuse(_LISTING, slow.begin - AFTERMATH_S, slow.end) for slow in hazards.processors]
+        if self.climate is Climate.HARSH:
+            return [Excuse(_ABOUT_TIME | _ABOUT_HOLDS), *overworked]
+        if self.climate is Climate.HARSH_STEADY:
+            return [Excuse(_ABOUT_TIME), *overworked]
+        spans = [(each.begin, each.end) for each in hazards.losses] + [(each.begin, each.end) for each in hazards.disks]
+        return [
+            *(Excuse(_ABOUT_TIME | _ABOUT_HOLDS, loss.begin, loss.end + AFTERMATH_S) for loss in hazards.losses),
+            *(Excuse(_NEED_A_DISK, trouble.begin, trouble.end + AFTERMATH_S) for trouble in hazards.disks),
+            *(Excuse(_LISTING, begin - AFTERMATH_S, end) for begin, end in spans),
+            *(Excuse(frozenset({"preemption", "resume"}), jump.t) for jump in hazards.jumps if abs(jump.by_s) > 0.1),
+        ]
+
+
+def draw_trial(seed: int) -> Trial:
+    rng = Random(f"{seed}/trial")
+    (climate,) = rng.choices(list(_ODDS), list(_ODDS.values()))
+    timetable = draw_timetable(rng)
+    crowded = rng.random() < 0.04  # with so many streams that a table takes several datagrams
+    shape, graph = meshes.draw_mesh(rng, crowded)
+    links, hears = meshes.draw_air(rng, graph, timetable, climate is Climate.HARSH_STEADY, crowded)
+    ladders = workload.draw_ladders(rng)
+    scenario = Scenario(
+        name=f"chaos {seed}: {shape} of {len(graph)}, {climate}",
+        seed=seed,
+        duration_s=timetable.duration_s,
+        reroute_s=rng.choice([None, None, None, 0.0, 1.0, 4.0]),
+        control=_draw_control(rng, climate),
+        relays=meshes.sites(graph),
+        links=links,
+        hears=hears,
+        ladders=ladders,
+        events=tuple(workload.draw_requests(rng, list(graph), ladders, timetable, crowded)),
+    )
+    return Trial(climate, timetable, scenario, _draw_hazards(rng, climate, scenario, timetable))
+
+
+def _draw_control(rng: Random, climate: Climate) -> Control:
+    if climate in (Climate.HARSH, Climate.HARSH_STEADY):
+        return _harsh_control(rng)
+    if climate is Climate.SLOW:
+        delay_ms, jitter_ms = rng.choice([(120, 20), (140, 0), (40, 10)])
+    else:
+        delay_ms, jitter_ms = rng.choice([(150, 20), (150, 20), (150, 30), (180, 0), (20, 160), (40, 10), (0, 2)])
+    return Control(delay_ms, jitter_ms, rng.choice([0, 0.01, 0.01, 0.05]), rng.choice([0, 0.001, 0.2]))
+
+
+def _harsh_control(rng: Random) -> Control:
+    delay_ms, jitter_ms, loss = rng.choice([(150, 20, 0.15), (150, 20, 0.3), (400, 100, 0.02), (50, 600, 0.1)])
+    return Control(delay_ms, jitter_ms, loss, rng.choice([0, 0.2]))
+
+
+def _draw_hazards(rng: Random, climate: Climate, scenario: Scenario, timetable: Timetable) -> Hazards:
+    relays = [site.id for site in scenario.relays]
+    losses: list[OneWayLoss] = []
+    disks: list[DiskTrouble] = []
+    jumps = [ClockJump(relay, 0, rng.uniform(-0.05, 0.05)) for relay in relays]
+    for _ in range(rng.randint(1, 4)):
+        if climate is Climate.ONE_WAY:
+            link = rng.choice(scenario.links)
+            relay, to = rng.sample([link.a, link.b], 2)
+            losses.append(OneWayLoss(relay, to, *timetable.span(rng, 20), rng.choice([0.5, 1.0, 1.0])))
+        elif climate is Climate.HARSH_STEADY and rng.random() < 0.3:
+            link = rng.choice(scenario.links)
+            begin = timetable.moment(rng)  # a blackout one way, too short to be a silence
+            losses.append(OneWayLoss(link.a, link.b, begin, begin + PROBE_S, 1.0))
+        elif climate is Climate.BAD_DISKS:
+            disks.append(DiskTrouble(rng.choice(relays), *timetable.span(rng, 20), rng.choice(list(DiskState))))
+        elif climate is Climate.WILD_CLOCKS:
+            by_s = rng.choice([-1, 1]) * rng.choice([5, 3600, 1.7e9])
+            jumps.append(ClockJump(rng.choice(relays), timetable.moment(rng), by_s))
+    power_cuts, overhearing, replayed = rng.random() < 0.3, rng.random() < 0.3, rng.choice([0, 0, 0.2])
+    processors = _draw_processors(rng, climate, relays, timetable)
+    kept = rng.choice([0, 0.5])  # a missing sync shows only if every copy of the write is lost
+    return Hazards(tuple(losses), tuple(disks), tuple(jumps), power_cuts, overhearing, replayed, processors, kept)
+
+
+def _draw_processors(
+    rng: Random, climate: Climate, relays: list[str], timetable: Timetable
+) -> tuple[SlowProcessor, ...]:
+    """A server takes about 0.04 ms for an input or an output. In a harsh climate, one poll may outlast a silence."""
+    if climate is Climate.SLOW:
+        slow = rng.sample(relays, rng.randint(1, len(relays)))
+        return tuple(
+            SlowProcessor(each, event_s=rng.choice([2e-4, 1e-3, 5e-3]), longest_s=LONGEST_POLL_S) for each in slow
+        )
+    if climate is Climate.HARSH and rng.random() < 0.5:
+        return (SlowProcessor(rng.choice(relays), *timetable.span(rng, 20), rng.choice([0.01, 0.1]), longest_s=3),)
+    return ()

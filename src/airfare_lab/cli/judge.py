@@ -1,0 +1,122 @@
+"""The commands that judge and measure runs."""
+
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+
+from airfare_lab.cli.options import Jobs, RecordToRead, ScenarioFile, cores
+
+app = typer.Typer()
+
+
+@app.command()
+def audit(
+    scenario_file: ScenarioFile,
+    record_file: RecordToRead,
+    json: Annotated[bool, typer.Option("--json", help="Print JSON in place of the table.")] = False,
+    optimum: Annotated[bool, typer.Option(help="Solve the optimum, which takes most of the time.")] = True,
+    jobs: Jobs = None,
+) -> None:
+    """Check a record against every promise, and print its figures. Exits 1 if a promise is broken."""
+    from rich.console import Console
+
+    from airfare_lab import audit, record, scenario
+    from airfare_lab.audit.table import render
+
+    played = scenario.load(scenario_file)
+    lines = record.read(record_file, played)
+    with Console(stderr=True).status("Auditing"):
+        verdict = audit.audit(played, lines, optimum=optimum, cores=cores(jobs))
+    if json:
+        broken = {promise: len(cases) for promise, cases in verdict.broken.items()}
+        typer.echo(msgspec.json.encode({"broken": broken, **msgspec.to_builtins(verdict)}))
+    else:
+        Console().print(render(verdict))
+    raise typer.Exit(bool(verdict.broken))
+
+
+@app.command()
+def report(
+    scenario_file: ScenarioFile,
+    record_file: RecordToRead,
+    out: Annotated[Path, typer.Option(help="The page to write.")] = Path("report.html"),
+    jobs: Jobs = None,
+) -> None:
+    """Write a run's verdicts and plots as one self-contained HTML file."""
+    from rich.console import Console
+
+    from airfare_lab import files, record, scenario
+    from airfare_lab.audit import Audit
+    from airfare_lab.audit.table import headline
+    from airfare_lab.report.page import page
+
+    played = scenario.load(scenario_file)
+    lines = record.read(record_file, played)
+    files.check_writable(out)
+    with Console(stderr=True).status("Auditing"):
+        audited = Audit(played, lines, cores=cores(jobs))
+        files.write_bytes(out, page(audited).encode())
+    typer.echo(f"{headline(audited.verdict)}. See {out}")
+
+
+@app.command()
+def compare(
+    scenario_file: ScenarioFile,
+    plot: Annotated[Path, typer.Option(help="The plot to write: .png, .svg or .pdf.")] = Path("compare.png"),
+    record_file: Annotated[
+        Path | None, typer.Option("--record", help="A record of airfare's run.", show_default="simulate one")
+    ] = None,
+    tuning: Annotated[bool, typer.Option("--tuning", help="Also print every setting that was tried.")] = False,
+    jobs: Jobs = None,
+) -> None:
+    """Run rival allocators on a scenario beside airfare, each at its best setting."""
+    from airfare_lab import files, record, scenario, simulator
+    from airfare_lab.rivals import compare, show, world
+
+    if plot.suffix not in (".png", ".svg", ".pdf"):
+        raise typer.BadParameter("it must end in .png, .svg or .pdf", param_hint="--plot")
+    played = scenario.load(scenario_file)
+    files.check_writable(plot)
+    try:
+        model = world.World(played)
+    except world.Unmodelled as error:
+        raise files.BadFile(f"{scenario_file}: {error}") from None
+    _note("Running airfare")
+    ours = record.read(record_file, played) if record_file else simulator.simulate(played, cores(jobs))
+    comparison = compare.compare(model, ours, cores(jobs), _note)
+    show.plot(comparison, played.duration_s).savefig(plot)
+    if tuning:
+        typer.echo(show.tuning(comparison) + "\n")
+    typer.echo(f"{show.table(comparison)}\n\n{show.LEFT_OUT} The plot is {plot}")
+
+
+@app.command()
+def bench(
+    presets: Annotated[list[str] | None, typer.Argument(metavar="[PRESET]...", show_default="all but demo")] = None,
+    scale: Annotated[bool, typer.Option("--scale", help="Run one evening at 300 to 5,000 relays instead.")] = False,
+    seed: Annotated[int, typer.Option(min=0)] = 1,
+    jobs: Jobs = None,
+) -> None:
+    """Simulate and audit the presets, and print a Markdown table. Exits 1 if a promise is broken."""
+    from airfare_lab import bench
+    from airfare_lab.generate import PRESETS, generate
+
+    if unknown := set(presets or ()) - PRESETS.keys():
+        raise typer.BadParameter(f"there is no preset {unknown.pop()!r}. Choose from {', '.join(PRESETS)}")
+    scenarios = (
+        (generate("evening", seed=seed, relays=size, duration_s=bench.SCALE_S) for size in bench.SIZES)
+        if scale
+        else (generate(name, seed=seed) for name in presets or bench.PRESETS)
+    )
+    runs = []
+    for scenario in scenarios:
+        _note(f"Running {scenario.name}, with {len(scenario.relays)} relays")
+        runs.append(bench.measure(scenario, cores(jobs)))
+    typer.echo(bench.scale_table(runs) if scale else bench.results_table(runs))
+    raise typer.Exit(any(run.verdict.broken for run in runs))
+
+
+def _note(progress: str) -> None:
+    typer.echo(f"{progress}...", err=True)

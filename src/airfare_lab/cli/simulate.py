@@ -1,0 +1,85 @@
+"""The commands that run in virtual time."""
+
+from enum import StrEnum
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from airfare_lab.cli.options import Jobs, ScenarioFile, cores
+
+if TYPE_CHECKING:
+    from rich.progress import Progress
+
+app = typer.Typer()
+
+
+class Air(StrEnum):
+    FLUID = "fluid"
+    WIFI = "wifi"
+
+
+@app.command()
+def simulate(
+    scenario_file: ScenarioFile,
+    record_file: Annotated[Path, typer.Option("--record", help="Where to write the record; .gz is compressed.")],
+    air: Annotated[Air, typer.Option(help="`wifi` sends every packet across ns-3's 802.11n.")] = Air.FLUID,
+    jobs: Jobs = None,
+) -> None:
+    """Run a scenario in virtual time. The same scenario always gives the same record."""
+    from airfare_lab import files, record, scenario, simulator, wifi
+
+    plan = scenario.load(scenario_file)
+    files.check_writable(record_file)
+    with _progress_bar() as bar:
+        task = bar.add_task(plan.name, total=scenario.WARM_UP_S + plan.duration_s)
+
+        def show(t: float) -> None:
+            bar.update(task, completed=scenario.WARM_UP_S + t, refresh=True)
+
+        try:
+            lines = wifi.simulate(plan, show) if air is Air.WIFI else simulator.simulate(plan, cores(jobs), show)
+        except wifi.CannotPlay as reason:
+            typer.echo(f"airfare: {reason}", err=True)
+            raise typer.Exit(2) from None
+    record.write(lines, record_file)
+    typer.echo(f"Simulated {len(plan.relays)} relays for {plan.duration_s:g} s. To judge the record:")
+    typer.echo(f"  airfare audit {scenario_file} {record_file}")
+
+
+@app.command()
+def chaos(
+    runs: Annotated[
+        int, typer.Option(min=1, help="How many seeds to run. A single run that fails tells its story.")
+    ] = 200,
+    seed: Annotated[int, typer.Option(help="The first seed.")] = 1,
+    jobs: Jobs = None,
+    keep: Annotated[Path | None, typer.Option(help="A folder for the scenarios and records of failed runs.")] = None,
+) -> None:
+    """Audit small random meshes under faults that are aimed at the worst moments. Exits 1 if a run fails."""
+    from airfare_lab.chaos import Tally, run_many
+
+    tally = Tally()
+    with _progress_bar() as bar:
+        task = bar.add_task("chaos", total=runs)
+        for outcome in run_many(range(seed, seed + runs), min(runs, cores(jobs))):
+            tally.add(outcome)
+            if outcome.broken:
+                if runs == 1:
+                    print(outcome.story())
+                print(outcome.describe(), flush=True)  # print, so that the bar makes way for it
+                if keep:
+                    outcome.save(keep)
+            bar.update(task, advance=1, refresh=True)
+    typer.echo(tally)
+    raise typer.Exit(bool(tally.failed))
+
+
+def _progress_bar() -> "Progress":
+    """It has no thread of its own, because workers are forked while it shows."""
+    from rich.console import Console
+    from rich.progress import BarColumn, Progress, TaskProgressColumn, TextColumn, TimeRemainingColumn
+
+    console = Console(stderr=True)
+    columns = TextColumn("{task.description}", markup=False), BarColumn(), TaskProgressColumn(), TimeRemainingColumn()
+    return Progress(*columns, console=console, auto_refresh=False, transient=True, disable=not console.is_terminal)

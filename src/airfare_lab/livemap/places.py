@@ -1,0 +1,46 @@
+"""Where relays stand, where video comes from, and where it can go."""
+
+import random
+from collections import Counter
+
+import networkx as nx
+
+from airfare.model.stream import MAX_HOPS
+from airfare_lab.scenario import Scenario, Start
+
+USUAL_HOPS = 3
+
+
+class Places:
+    def __init__(self, scenario: Scenario) -> None:
+        self._sites = scenario.relays
+        self._graph = graph = nx.Graph((link.a, link.b, {"weight": link.cost}) for link in scenario.links)
+        graph.add_nodes_from(site.id for site in scenario.relays)
+        senders = Counter(event.home for event in scenario.events if isinstance(event, Start))
+        homes = [home for home, _ in senders.most_common()] or [min(graph, key=graph.degree)]
+        self.busiest_home: str = homes[0]
+        self._hops: dict[str, dict[str, int]] = {
+            home: {to: len(path) - 1 for to, path in nx.shortest_path(graph, home, weight="weight").items()}
+            for home in homes
+        }
+
+    def reach(self, home: str) -> list[str]:
+        """Those at a usual distance first."""
+        hops = self._hops[home]
+        return sorted((to for to in hops if 0 < hops[to] <= MAX_HOPS), key=lambda to: abs(hops[to] - USUAL_HOPS))
+
+    def home_for(self, to: str) -> str:
+        """The nearest other one."""
+        return min(self._hops, key=lambda home: self._hops[home].get(to) or len(self._hops[home]) + MAX_HOPS)
+
+    def anywhere(self) -> str:
+        home = random.choice(list(self._hops))
+        return random.choice(self.reach(home) or [home])
+
+    def positions(self) -> dict[str, tuple[float, float]]:
+        """A scenario need not say where its relays stand. Then they are spread out by their links."""
+        given = {site.id: (site.x_m, site.y_m) for site in self._sites}
+        if len(set(given.values())) > 1:
+            return given
+        spread = nx.spring_layout(self._graph, weight=None, seed=1)
+        return {relay: (float(x), float(y)) for relay, (x, y) in spread.items()}

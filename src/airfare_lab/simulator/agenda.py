@@ -1,0 +1,27 @@
+"""Virtual time."""
+
+from collections.abc import Callable
+from typing import TypeAlias
+
+from airfare_lab.scenario import WARM_UP_S
+
+Action: TypeAlias = Callable[[], None]
+
+Entry: TypeAlias = tuple[float, int, int, bytes | Action]
+"""A time, a tiebreak, a host's index, and the datagram that the host receives then or the action that it takes.
+
+Each host draws tiebreaks from a range of its own, so their order does not depend on which hosts share a core.
+It is a plain tuple because the heap compares millions of them.
+"""
+
+TIEBREAKS_PER_HOST = 1 << 40
+
+
+class Agenda:
+    """What is yet to happen to the hosts on one core."""
+
+    __slots__ = ("heap", "now")
+
+    def __init__(self) -> None:
+        self.now = -WARM_UP_S
+        self.heap: list[Entry] = []

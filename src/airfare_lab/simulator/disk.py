@@ -1,0 +1,72 @@
+"""A relay's disk, in memory."""
+
+import math
+from collections import deque
+from collections.abc import Sequence
+from random import Random
+
+from airfare.protocol.ports import Write
+from airfare_lab.scenario import Disk as Fate
+from airfare_lab.simulator.hazards import DiskState, DiskTrouble
+
+SYNC_S = (0.002, 0.008)
+SLOW_SYNC_S = (0.3, 4.0)
+OLD_DISK_S = 10.0
+
+
+class Disk:
+    """One write at a time, which is atomic, and is not safe until it is finished."""
+
+    def __init__(self, rng: Random, troubles: Sequence[DiskTrouble], unsynced_kept: float) -> None:
+        self.syncs = 0
+        self._rng = rng
+        self._troubles = troubles
+        self._unsynced_kept = unsynced_kept
+        self._history: deque[tuple[float, dict[str, bytes]]] = deque([(-math.inf, {})])
+        self._writing: Write | None = None
+        self._crashed_at = -math.inf
+
+    @property
+    def saved(self) -> dict[str, bytes]:
+        return self._history[-1][1]
+
+    def begin(self, now: float, write: Write) -> float:
+        """Returns how long it will take."""
+        assert self._writing is None, "a relay began a write before its last one was finished"
+        self._writing = write
+        return self._rng.uniform(*(SLOW_SYNC_S if self._state(now) is DiskState.SLOW else SYNC_S))
+
+    def finish(self, now: float) -> bool:
+        """Returns whether the write is known to be saved."""
+        ok = self._state(now) in (None, DiskState.SLOW)
+        self.syncs += ok
+        self._end_write(now, lands=ok or self._lands_anyway(now))
+        return ok
+
+    def crash(self, now: float) -> None:
+        self._crashed_at = now
+        if self._writing is not None:
+            self._end_write(now, lands=self._lands_anyway(now))
+
+    def recover(self, now: float, fate: Fate) -> None:
+        if fate == "empty":
+            self._keep(now, {})
+        elif fate == "old":
+            then = self._crashed_at - OLD_DISK_S
+            self._keep(now, next(saved for since, saved in reversed(self._history) if since <= then))
+
+    def _state(self, now: float) -> DiskState | None:
+        return next((trouble.state for trouble in self._troubles if trouble.begin <= now < trouble.end), None)
+
+    def _lands_anyway(self, now: float) -> bool:
+        return self._state(now) is not DiskState.FULL and self._rng.random() < self._unsynced_kept
+
+    def _end_write(self, now: float, lands: bool) -> None:
+        write, self._writing = self._writing, None
+        if write is not None and lands:
+            self._keep(now, {key: value for key, value in (self.saved | write.changes).items() if value is not None})
+
+    def _keep(self, now: float, saved: dict[str, bytes]) -> None:
+        self._history.append((now, saved))
+        while self._history[1][0] <= now - OLD_DISK_S:
+            self._history.popleft()

@@ -1,0 +1,47 @@
+"""A relay's processor. Its work is counted and never timed, so that a run stays repeatable."""
+
+import sys
+from collections.abc import Callable, Sequence
+from types import FrameType
+from typing import TypeVar, TypeVarTuple
+
+from airfare_lab.simulator.hazards import SlowProcessor
+
+_Arguments = TypeVarTuple("_Arguments")
+_Result = TypeVar("_Result")
+
+
+class Processor:
+    """Computing takes no time, except while a `SlowProcessor` hazard lasts."""
+
+    def __init__(self, hazards: Sequence[SlowProcessor]) -> None:
+        self._hazards = hazards
+        self._counts_calls = any(hazard.call_s for hazard in hazards)
+        self._steps = 0
+        self._calls = 0
+
+    def run(self, step: Callable[[*_Arguments], _Result], *arguments: *_Arguments) -> _Result:
+        """Has the relay take one step: an input, or a poll."""
+        self._steps += 1
+        if not self._counts_calls:
+            return step(*arguments)
+        profiler = sys.getprofile()
+        sys.setprofile(self._count_call)
+        try:
+            return step(*arguments)
+        finally:
+            sys.setprofile(profiler)
+
+    def charge(self, now: float, outputs: int) -> float:
+        """The seconds that the work since the last charge takes, with so many outputs."""
+        if not self._hazards:
+            return 0.0
+        events, calls = self._steps + outputs, self._calls
+        self._steps = self._calls = 0
+        lasting = (hazard for hazard in self._hazards if hazard.begin <= now < hazard.end)
+        return sum(min(events * each.event_s + calls * each.call_s, each.longest_s) for each in lasting)
+
+    def _count_call(self, frame: FrameType, event: str, argument: object) -> None:
+        """Python reports each turn of a generator as a call, so a search through a table counts by its length."""
+        if event in ("call", "c_call"):
+            self._calls += 1

@@ -1,0 +1,93 @@
+"""The hosts that share a core."""
+
+from collections.abc import Iterable, Mapping, Sequence
+from functools import partial
+from heapq import heappop, heappush
+from operator import attrgetter
+
+from airfare.protocol.relay import Relay
+from airfare.radio.script import Script
+from airfare_lab import record
+from airfare_lab.scenario import Crash, Event, Heal, Partition, RelayFault, Scenario, Start
+from airfare_lab.simulator.agenda import TIEBREAKS_PER_HOST, Agenda, Entry
+from airfare_lab.simulator.hazards import Hazards
+from airfare_lab.simulator.host import Host
+from airfare_lab.simulator.transmitter import Address, Radio
+
+
+class Shard:
+    """Runs the relays in `teams[number]`. What they send to other teams waits in `outboxes`.
+
+    Those with no entry in `radios` are in the fluid air.
+    """
+
+    def __init__(
+        self,
+        scenario: Scenario,
+        hazards: Hazards,
+        scripts: Mapping[str, Script],
+        teams: Sequence[Sequence[str]],
+        number: int,
+        make_relay: type[Relay],
+        radios: Mapping[str, Radio] = {},
+    ) -> None:
+        self.agenda = Agenda()
+        self.outboxes: list[list[Entry]] = [[] for _ in teams]
+        self._indices = {site.id: index for index, site in enumerate(scenario.relays)}
+        addresses = {
+            name: Address(self._indices[name], partial(heappush, self.agenda.heap) if k == number else outbox.append)
+            for k, outbox in enumerate(self.outboxes)
+            for name in teams[k]
+        }
+        self.hosts = {
+            name: Host(scenario, hazards, scripts[name], self.agenda, addresses, make_relay, radios.get(name))
+            for name in teams[number]
+        }
+        self._by_index = {self._indices[name]: host for name, host in self.hosts.items()}
+        self._homes: dict[str, str] = {}
+        for index, event in enumerate(scenario.events):
+            self.schedule(index, event)
+
+    def schedule(self, index: int, event: Event) -> None:
+        """An event comes before all else at its time. Partitions and heals are not played: they are in the scripts."""
+        if isinstance(event, Partition | Heal):
+            return
+        if isinstance(event, Start):
+            self._homes[event.stream] = event.home
+        name = event.relay if isinstance(event, RelayFault) else self._homes[event.stream]
+        if host := self.hosts.get(name):
+            action = partial(host.play, index, event)
+            heappush(self.agenda.heap, (event.t, index - TIEBREAKS_PER_HOST, self._indices[name], action))
+            if isinstance(event, Crash):
+                host.log_prices()
+
+    def run_until(self, end: float) -> None:
+        """Runs everything before `end`."""
+        agenda, heap, hosts = self.agenda, self.agenda.heap, self._by_index
+        try:
+            while heap and heap[0][0] < end:
+                agenda.now, _, index, what = heappop(heap)
+                if isinstance(what, bytes):
+                    hosts[index].receive(what)
+                else:
+                    what()
+        except Exception as error:
+            error.add_note(f"at relay {hosts[index].name}, {agenda.now:.6f} s into the scenario")
+            raise
+        agenda.now = float(end)
+
+    def finish(self) -> dict[str, list[record.Line]]:
+        return {name: host.finish() for name, host in self.hosts.items()}
+
+
+def merge(events: Iterable[Event], logs: Mapping[str, Sequence[record.Line]], end: float) -> list[record.Line]:
+    """One record from every host's lines."""
+    lines: list[record.Line] = [
+        record.Fault(event.t, index)
+        for index, event in enumerate(events)
+        if isinstance(event, Partition | Heal) and event.t < end
+    ]
+    for name in sorted(logs):
+        lines += logs[name]
+    lines.sort(key=attrgetter("t"))
+    return [*lines, record.End(max(lines[-1].t, end))]

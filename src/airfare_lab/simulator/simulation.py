@@ -1,0 +1,96 @@
+"""A simulation in this process, to step through, look into and meddle with."""
+
+from msgspec.structs import replace
+
+from airfare.model.stream import Grant
+from airfare.protocol.relay import Relay
+from airfare.radio.script import Steps
+from airfare_lab import air, record
+from airfare_lab.scenario import Event, Heal, Link, Partition, RelayFault, Scenario
+from airfare_lab.simulator.agenda import Action
+from airfare_lab.simulator.hazards import NO_HAZARDS, Hazards
+from airfare_lab.simulator.host import Watcher
+from airfare_lab.simulator.shard import Shard, merge
+
+
+class Simulation:
+    """
+    >>> simulation = Simulation(scenario)
+    >>> simulation.run_until(10)
+    >>> simulation.grant("s1").kbps, simulation.relay("b").status()
+    >>> simulation.add(Crash(10, "b"))
+    >>> lines = simulation.finish()  # the record of simulation.scenario
+    """
+
+    def __init__(self, scenario: Scenario, hazards: Hazards = NO_HAZARDS, make_relay: type[Relay] = Relay) -> None:
+        self.scenario = scenario
+        """With the events that have been added, and the limits."""
+        self._events = list(scenario.events)  # in the order that they were added, which numbers them until the end
+        everyone = [site.id for site in scenario.relays]
+        self._shard = Shard(scenario, hazards, air.scripts(scenario), [everyone], 0, make_relay)
+        self.hosts = self._shard.hosts
+
+    @property
+    def now(self) -> float:
+        return self._shard.agenda.now
+
+    def run_until(self, t: float) -> None:
+        assert t >= self.now
+        self._shard.run_until(t)
+
+    def relay(self, name: str) -> Relay:
+        relay = self.hosts[name].relay
+        assert relay is not None, f"{name} is not up"
+        return relay
+
+    def grant(self, stream: str) -> Grant | None:
+        """What the stream's sender is applying."""
+        senders = (host.senders[stream] for host in self.hosts.values() if stream in host.senders)
+        return next((sender.follower.grant for sender in senders), None)
+
+    def watch(self, watcher: Watcher) -> None:
+        for host in self.hosts.values():
+            host.watcher = watcher
+
+    def at(self, t: float, action: Action) -> None:
+        """Calls `action` when the simulation gets there."""
+        next(iter(self.hosts.values())).at(t, action)
+
+    def limit(self, a: str, b: str, begin: float, end: float, mbps: float) -> None:
+        """Holds a link's capacity to at most `mbps` for a span that is still to come."""
+        assert self.now < begin < end
+        links = (
+            _limited(link, begin, end, mbps) if {link.a, link.b} == {a, b} else link for link in self.scenario.links
+        )
+        self.scenario = replace(self.scenario, links=tuple(links))
+        self._amend_air()
+
+    def add(self, *events: Event) -> None:
+        """Adds events, for now or later. A fault for now happens before this returns."""
+        first = len(self._events)
+        self._events += events
+        self.scenario = replace(self.scenario, events=tuple(sorted(self._events, key=lambda event: event.t)))
+        moves_routes = self.scenario.reroute_s is not None and any(isinstance(each, RelayFault) for each in events)
+        if moves_routes or any(isinstance(event, Partition | Heal) for event in events):
+            self._amend_air()
+        for index, event in enumerate(events, first):
+            assert event.t >= self.now
+            if isinstance(event, RelayFault) and event.t == self.now:
+                self.hosts[event.relay].play(index, event)
+            else:
+                self._shard.schedule(index, event)
+
+    def finish(self) -> list[record.Line]:
+        """Runs to the scenario's end, and returns the record."""
+        self.run_until(self.scenario.duration_s)
+        return record.renumbered(merge(self._events, self._shard.finish(), self.now), self._events)
+
+    def _amend_air(self) -> None:
+        for name, script in air.scripts(self.scenario).items():
+            self.hosts[name].follow(script)
+
+
+def _limited(link: Link, begin: float, end: float, mbps: float) -> Link:
+    before = Steps(link.mbps)
+    times = sorted({0.0, *before.changes, begin, end})
+    return replace(link, mbps=tuple((t, min(before.at(t), mbps) if begin <= t < end else before.at(t)) for t in times))

@@ -1,0 +1,49 @@
+"""Runs an origin until it is told to stop."""
+
+import asyncio
+import signal
+from collections.abc import AsyncIterator, Callable
+from contextlib import aclosing, asynccontextmanager
+from pathlib import Path
+
+from yarl import URL
+
+from airfare.client import Client
+from airfare_video.errors import VideoError
+from airfare_video.origin.app import Origin, Settings
+from airfare_video.origin.serving import listening
+from airfare_video.sources.folder import Folder
+from airfare_video.sources.server import Server
+from airfare_video.sources.source import Source
+
+
+async def serve(
+    where: str, relay: str, token: str | None, settings: Settings, address: tuple[str, int], say: Callable[[str], None]
+) -> None:
+    """`where` is a folder or a URL. Raises VideoError."""
+    stop = asyncio.Event()
+    for number in (signal.SIGINT, signal.SIGTERM):
+        asyncio.get_running_loop().add_signal_handler(number, stop.set)
+    async with _source(where, settings) as source, Client(relay, token) as client:
+        origin = Origin(source, client, settings)
+        async with listening(origin.app(), *address, settings.places.is_proxy) as port:
+            url = str(URL.build(scheme="http", host=address[0], port=port))
+            say(f"Serving at {url}")
+            root = f"{url}/to/RELAY" if settings.places.any_relay else url
+            for title in await origin.listings():
+                say(f"  {title.name}: " + "  ".join(f"{root}/{url}" for url in sorted({title.manifest, title.hls})))
+                say(f"    for players that never adapt: {root}/{title.auto}")
+            await stop.wait()
+
+
+@asynccontextmanager
+async def _source(where: str, settings: Settings) -> AsyncIterator[Source]:
+    if "://" in where:
+        async with aclosing(Server(where)) as server:
+            yield server
+    elif settings.village_cache_bytes:
+        raise VideoError("an origin in a village takes the URL of the origin upstream, and not a folder")
+    elif Path(where).is_dir():
+        yield Folder(Path(where))
+    else:
+        raise VideoError(f"{where} is neither a folder nor a URL")

@@ -1,0 +1,64 @@
+"""Runs the ffmpeg that the `video` extra installs, which has x264, DASH and VMAF."""
+
+import re
+import subprocess
+import tempfile
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from airfare_video.errors import VideoError
+
+NOWHERE = ("-f", "null", "-")
+
+
+@dataclass(frozen=True)
+class Source:
+    path: Path
+    width: int
+    height: int
+    duration_s: float
+    has_audio: bool
+
+
+def executable() -> str:
+    try:
+        from imageio_ffmpeg import get_ffmpeg_exe
+    except ImportError:
+        raise VideoError("ffmpeg is missing: install airfare with its `video` extra") from None
+    return str(get_ffmpeg_exe())
+
+
+def command(*arguments: str) -> list[str]:
+    return [executable(), "-hide_banner", "-nostdin", "-nostats", "-y", *arguments]
+
+
+def run(arguments: Sequence[str], on_progress: Callable[[float], None] = lambda done_s: None) -> str:
+    """Returns ffmpeg's log. `on_progress` is told how many seconds of video are done."""
+    with tempfile.TemporaryFile("w+", errors="replace") as log:
+        with subprocess.Popen(
+            command("-progress", "pipe:1", *arguments), stdout=subprocess.PIPE, stderr=log, text=True
+        ) as process:
+            for line in process.stdout or ():
+                if done := re.match(r"out_time_us=(\d+)", line):
+                    on_progress(int(done[1]) / 1e6)
+        log.seek(0)
+        text = log.read()
+    if process.returncode:
+        raise VideoError(f"ffmpeg failed: {''.join(text.splitlines()[-1:])}")
+    return text
+
+
+def probe(path: Path) -> Source:
+    """The size is as displayed: after any rotation, and in square pixels."""
+    path = path.resolve()
+    try:
+        log = run(["-i", str(path), "-map", "0:V:0", "-vf", "scale=iw*sar:ih,showinfo", "-frames:v", "1", *NOWHERE])
+    except VideoError as error:
+        raise VideoError(f"{path} is not a video that can be read ({error})") from None
+    size = re.search(r" s:(\d+)x(\d+) ", log)
+    duration = re.search(r"Duration: (\d+):(\d+):([\d.]+)", log)
+    if not size or not duration:
+        raise VideoError(f"{path} has no picture, or no known length")
+    hours, minutes, seconds = map(float, duration.groups())
+    return Source(path, int(size[1]), int(size[2]), 3600 * hours + 60 * minutes + seconds, ": Audio: " in log)
