@@ -11,23 +11,30 @@ from pathlib import Path
 from random import Random
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from airfare_lab.audit.run import Breach
 from airfare_lab.chaos.judge import judge
 from airfare_lab.chaos.saboteur import Saboteur
 from airfare_lab.chaos.story import story
-from airfare_lab.chaos.trial import Climate, Trial, draw_trial
+from airfare_lab.chaos.trial import Climate, Trial, draw_trial, save_trial
 from airfare_lab.record import Line, write
 from airfare_lab.scenario import Scenario, save
 from airfare_lab.simulator import Simulation
 
 
 class Outcome(Struct, frozen=True):
-    seed: int
-    climate: Climate
+    trial: Trial  # with the faults that were dealt
     broken: dict[str, list[Breach]]  # by promise; an exception is listed as `error`
-    scenario: Scenario  # with its faults
     lines: list[Line]
+
+    @property
+    def scenario(self) -> Scenario:
+        return self.trial.scenario
+
+    @property
+    def seed(self) -> int:
+        return self.scenario.seed
 
     def describe(self) -> str:
         """The first breach of each promise, and the command that replays the run."""
@@ -37,7 +44,7 @@ class Outcome(Struct, frozen=True):
 
     def story(self) -> str:
         """What happened around the first breach."""
-        hazards = draw_trial(self.seed).hazards
+        hazards = self.trial.hazards
         troubles = (*hazards.losses, *hazards.disks, *hazards.processors, *(each for each in hazards.jumps if each.t))
         first = min(cases[0].t for cases in self.broken.values())
         return "\n".join([*map(str, troubles), *story(self.scenario, self.lines, first)])
@@ -47,6 +54,7 @@ class Outcome(Struct, frozen=True):
             folder.mkdir(parents=True, exist_ok=True)
         save(self.scenario, folder / f"{self.seed}.json")
         write(self.lines, folder / f"{self.seed}.jsonl")
+        save_trial(self.trial, folder / f"{self.seed}.trial.json")
 
 
 def stage(seed: int) -> Simulation:
@@ -54,10 +62,15 @@ def stage(seed: int) -> Simulation:
     return _stage(draw_trial(seed))
 
 
-def _stage(trial: Trial) -> Simulation:
+def _simulation(trial: Trial) -> Simulation:
     simulation = Simulation(trial.scenario, trial.hazards)
     for host in simulation.hosts.values():
         host.log_prices()
+    return simulation
+
+
+def _stage(trial: Trial) -> Simulation:
+    simulation = _simulation(trial)
     if trial.climate is not Climate.HARSH_STEADY:
         saboteur = Saboteur(simulation, Random(f"{trial.scenario.seed}/saboteur"))
         *earlier, last = trial.timetable.acts
@@ -69,14 +82,22 @@ def _stage(trial: Trial) -> Simulation:
 
 def run(seed: int) -> Outcome:
     trial = draw_trial(seed)
-    simulation = _stage(trial)
+    return _finish(trial, _stage(trial))
+
+
+def replay(trial: Trial) -> Outcome:
+    """Plays a saved trial. Its faults are already in its scenario, so it does not depend on what chaos draws."""
+    return _finish(trial, _simulation(trial))
+
+
+def _finish(trial: Trial, simulation: Simulation) -> Outcome:
     lines: list[Line] = []
     try:
         lines = simulation.finish()
         broken = judge(trial, simulation.scenario, lines)
     except Exception:
         broken = {"error": [Breach(simulation.now, traceback.format_exc())]}
-    return Outcome(seed, trial.climate, broken, simulation.scenario, lines)
+    return Outcome(replace(trial, scenario=simulation.scenario), broken, lines)
 
 
 def run_many(seeds: Iterable[int], jobs: int) -> Iterator[Outcome]:
@@ -105,7 +126,7 @@ class Tally:
         self.runs += 1
         self.failed += bool(outcome.broken)
         for promise in outcome.broken:
-            self._climates[promise][outcome.climate] += 1
+            self._climates[promise][outcome.trial.climate] += 1
 
     def __str__(self) -> str:
         if not self.failed:

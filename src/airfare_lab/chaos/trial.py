@@ -1,14 +1,17 @@
 """What a seed stands for: a scenario, the hazards beyond it, and the promises that those hazards excuse."""
 
+import json
 import math
 from enum import StrEnum
+from pathlib import Path
 from random import Random
 
-from msgspec import Struct
+from msgspec import Struct, convert, to_builtins
 
 from airfare.protocol.constants import PROBE_S, SAVE_PERIOD_S
 from airfare_lab.chaos import meshes, workload
 from airfare_lab.chaos.timetable import Timetable, draw_timetable
+from airfare_lab.files import read_bytes, write_bytes
 from airfare_lab.scenario import Control, Scenario
 from airfare_lab.simulator.hazards import ClockJump, DiskState, DiskTrouble, Hazards, OneWayLoss, SlowProcessor
 
@@ -53,7 +56,7 @@ class Excuse(Struct, frozen=True):
 class Trial(Struct, frozen=True):
     climate: Climate
     timetable: Timetable
-    scenario: Scenario  # with no faults yet: those are aimed as it runs
+    scenario: Scenario  # it is drawn with no faults, since those are aimed as it runs
     hazards: Hazards
 
     def excuses(self, promise: str, t: float) -> bool:
@@ -79,6 +82,15 @@ class Trial(Struct, frozen=True):
             *(Excuse(_LISTING, begin - AFTERMATH_S, end) for begin, end in spans),
             *(Excuse(frozenset({"preemption", "resume"}), jump.t) for jump in hazards.jumps if abs(jump.by_s) > 0.1),
         ]
+
+
+def save_trial(trial: Trial, path: Path) -> None:
+    """The standard library's JSON is used because it can write the infinite times that hazards have."""
+    write_bytes(path, json.dumps(to_builtins(trial), separators=(",", ":")).encode() + b"\n")
+
+
+def load_trial(path: Path) -> Trial:
+    return convert(json.loads(read_bytes(path)), Trial)
 
 
 def draw_trial(seed: int) -> Trial:

@@ -1,0 +1,32 @@
+"""Every chaos run that has ever failed, as `airfare chaos --keep` saved it. To add one, copy it into `trials/`."""
+
+from pathlib import Path
+
+import pytest
+
+from airfare_lab.chaos import replay
+from airfare_lab.chaos.trial import load_trial
+
+STILL_FAILING = {
+    "821167": "a start that fits is refused as busy",
+    "823663": "a start that was saved before a crash is admitted without room",
+    "904032": "a relay on an old path thins a running stream to nothing",
+    "904604": "capacities are rounded to whole kbps",
+    "909389": "a start is judged on a route that it got after it was admitted",
+    "42100018": "capacities are rounded to whole kbps",
+    "42201091": "a base layer waits behind a rival's unused budget",
+    "42501065": "capacities are rounded to whole kbps",
+}
+
+
+def saved_trials():
+    for path in sorted(Path(__file__).with_name("trials").glob("*.trial.json")):
+        seed = path.name.partition(".")[0]
+        marks = [pytest.mark.xfail(reason=STILL_FAILING[seed], strict=True)] if seed in STILL_FAILING else []
+        yield pytest.param(path, id=seed, marks=marks)
+
+
+@pytest.mark.parametrize("path", saved_trials())
+def test_a_run_that_once_failed_keeps_its_promises(path):
+    outcome = replay(load_trial(path))
+    assert not outcome.broken, outcome.describe()
