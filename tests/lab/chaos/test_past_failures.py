@@ -26,7 +26,7 @@ def saved_trials():
         yield pytest.param(path, id=seed, marks=marks)
 
 
-@pytest.mark.parametrize("path", saved_trials())
+@pytest.mark.parametrize("path", list(saved_trials()))
 def test_a_run_that_once_failed_keeps_its_promises(path):
     outcome = replay(load_trial(path))
     assert not outcome.broken, outcome.describe()
