@@ -11,5 +11,16 @@ RecordToRead = Annotated[Path, typer.Argument(metavar="RECORD", help="The record
 Jobs = Annotated[int | None, typer.Option("--jobs", "-j", min=1, help="Cores to use.", show_default="all")]
 
 
+def _known_policy(name: str) -> str:
+    from airfare_lab.policies import POLICIES
+
+    if name not in POLICIES:
+        raise typer.BadParameter(f"choose from {', '.join(POLICIES)}")
+    return name
+
+
+PolicyName = Annotated[str, typer.Option(callback=_known_policy, help="The relays' policy. See `airfare compare`.")]
+
+
 def cores(jobs: int | None) -> int:
     return jobs or (len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1)

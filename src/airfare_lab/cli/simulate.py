@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from airfare_lab.cli.options import Jobs, ScenarioFile, cores
+from airfare_lab.cli.options import Jobs, PolicyName, ScenarioFile, cores
 
 if TYPE_CHECKING:
     from rich.progress import Progress
@@ -24,11 +24,15 @@ def simulate(
     scenario_file: ScenarioFile,
     record_file: Annotated[Path, typer.Option("--record", help="Where to write the record; .gz is compressed.")],
     air: Annotated[Air, typer.Option(help="`wifi` sends every packet across ns-3's 802.11n.")] = Air.FLUID,
+    policy: PolicyName = "airfare",
     jobs: Jobs = None,
 ) -> None:
     """Run a scenario in virtual time. The same scenario always gives the same record."""
     from airfare_lab import files, record, scenario, simulator, wifi
+    from airfare_lab.policies import relays_with
 
+    if air is Air.WIFI and policy != "airfare":
+        raise typer.BadParameter("other policies run only in the fluid air", param_hint="--policy")
     plan = scenario.load(scenario_file)
     files.check_writable(record_file)
     with _progress_bar() as bar:
@@ -38,7 +42,10 @@ def simulate(
             bar.update(task, completed=scenario.WARM_UP_S + t, refresh=True)
 
         try:
-            lines = wifi.simulate(plan, show) if air is Air.WIFI else simulator.simulate(plan, cores(jobs), show)
+            if air is Air.WIFI:
+                lines = wifi.simulate(plan, show)
+            else:
+                lines = simulator.simulate(plan, cores(jobs), show, relays_with(policy))
         except wifi.CannotPlay as reason:
             typer.echo(f"airfare: {reason}", err=True)
             raise typer.Exit(2) from None

@@ -39,7 +39,7 @@ def simulate(
     scenario: Scenario,
     jobs: int = 1,
     progress: Callable[[float], None] = lambda t: None,
-    make_relay: type[Relay] = Relay,
+    make_relay: Callable[..., Relay] = Relay,
 ) -> list[record.Line]:
     """Returns the record, which does not depend on `jobs`. `progress` is told the scenario's time as it passes."""
     window_s = scenario.control.hop_delay_ms / 1000

@@ -1,6 +1,6 @@
 """The hosts that share a core."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
 from heapq import heappop, heappush
 from operator import attrgetter
@@ -28,7 +28,7 @@ class Shard:
         scripts: Mapping[str, Script],
         teams: Sequence[Sequence[str]],
         number: int,
-        make_relay: type[Relay],
+        make_relay: Callable[..., Relay],
         radios: Mapping[str, Radio] = {},
     ) -> None:
         self.agenda = Agenda()

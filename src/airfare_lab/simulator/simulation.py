@@ -1,5 +1,7 @@
 """A simulation in this process, to step through, look into and meddle with."""
 
+from collections.abc import Callable
+
 from msgspec.structs import replace
 
 from airfare.model.stream import Grant
@@ -22,7 +24,9 @@ class Simulation:
     >>> lines = simulation.finish()  # the record of simulation.scenario
     """
 
-    def __init__(self, scenario: Scenario, hazards: Hazards = NO_HAZARDS, make_relay: type[Relay] = Relay) -> None:
+    def __init__(
+        self, scenario: Scenario, hazards: Hazards = NO_HAZARDS, make_relay: Callable[..., Relay] = Relay
+    ) -> None:
         self.scenario = scenario
         """With the events that have been added, and the limits."""
         self._events = list(scenario.events)  # in the order that they were added, which numbers them until the end

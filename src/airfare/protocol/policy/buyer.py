@@ -3,8 +3,9 @@
 from collections import deque
 from statistics import median_high
 
-from airfare.protocol.constants import GUESSED_FROM, WANT_WORTH
+from airfare.protocol.constants import GUESSED_FROM
 from airfare.protocol.policy.deals.dealer import Claimant
+from airfare.protocol.policy.rules import Policy
 from airfare.protocol.wire import Offer, Outlook, Standing, Terms, Wish
 
 
@@ -25,11 +26,13 @@ class PriceGuide:
 class Buyer:
     """One stream, on one path."""
 
-    def __init__(self, terms: Terms, first_hop: str | None, guide: PriceGuide, claimant: Claimant) -> None:
-        self._terms, self._guide, self._claimant = terms, guide, claimant
+    def __init__(
+        self, policy: Policy, terms: Terms, first_hop: str | None, guide: PriceGuide, claimant: Claimant
+    ) -> None:
+        self._policy, self._terms, self._guide, self._claimant = policy, terms, guide, claimant
         self._bid = guide.guess(first_hop, terms)
         self._dealt = 0
-        self.want = self._worth_having()
+        self.want = policy.choose(terms, self._bid, 0)
 
     def choose(self, offer: Offer | None, outlook: Outlook | None, top: int, held: int, path: tuple[str, ...]) -> None:
         """On a calm path it wants all that is in reach, and leaves the choice to a deal."""
@@ -38,7 +41,7 @@ class Buyer:
                 self._guide.note(path[1], offer.price)
             self._bid = offer.price
         deal = self._claimant.advise(outlook if offer and not offer.obstacle else None, top, held)
-        self.want = min(top, deal.want or max(held, self._worth_having()))
+        self.want = min(top, deal.want or self._policy.choose(self._terms, self._bid, held))
         self._dealt = deal.dealt
 
     def wish(self, standing: Standing, sending: bool = False, explain: bool = False) -> Wish:
@@ -46,7 +49,3 @@ class Buyer:
 
     def close(self) -> None:
         self._claimant.close()
-
-    def _worth_having(self) -> int:
-        slopes = enumerate(self._terms.slopes, 2)
-        return max((layers for layers, slope in slopes if slope - self._bid >= WANT_WORTH), default=1)
