@@ -7,6 +7,7 @@ from aiohttp import web
 from msgspec import Meta, Struct
 
 from airfare.daemon.api import BadRequest, check_access, json_response, read_body, report_problems
+from airfare.daemon.config import Tokens
 from airfare.daemon.server import Handler
 from airfare_lab.emulator.mesh import Mesh
 from airfare_lab.scenario import Fault
@@ -20,7 +21,8 @@ class FadeBody(Struct, forbid_unknown_fields=True):
 
 @web.middleware
 async def admit(request: web.Request, handler: Handler) -> web.StreamResponse:
-    check_access(request, None)
+    if objection := check_access(request, Tokens()):
+        raise objection
     if request.headers.get("Origin", f"http://{request.host}") != f"http://{request.host}":
         raise BadRequest("a page from another site may not work this mesh", "Origin", 403)
     return await handler(request)

@@ -110,6 +110,9 @@ class ScriptedAir:
     def address(self, neighbour: str) -> Address | None:
         return self._world.addresses[neighbour] if self._script.reaches(neighbour, self._world.now()) else None
 
+    def neighbour_apis(self) -> dict[str, str]:
+        return {name: "{}:{}".format(*self._world.addresses[name]) for name in self._script.links}
+
 
 @dataclass
 class ThinNoter(Enforcer):

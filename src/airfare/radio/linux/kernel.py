@@ -46,7 +46,7 @@ class Kernel:
         try:
             reply = self._netlink.get(_GET_LINK, _LINK.pack(0, 0) + attribute(_LINK_NAME, name.encode() + b"\0"))
             index, flags = _LINK.unpack_from(reply)
-            addresses = self._addresses(index)
+            addresses = self.addresses(index)
         except OSError:
             return None
         link = attributes(reply[_LINK.size :])
@@ -76,9 +76,11 @@ class Kernel:
         except OSError:
             return None
 
-    def _addresses(self, index: int) -> tuple[Address, ...]:
+    def addresses(self, index: int | None = None) -> tuple[Address, ...]:
+        """Of one interface, or else of all."""
         replies = self._netlink.dump(_GET_ADDRESS, _ADDRESS.pack(0))
-        ours = [attributes(reply[_ADDRESS.size :]) for reply in replies if _ADDRESS.unpack_from(reply)[0] == index]
+        wanted = (reply for reply in replies if index in (None, _ADDRESS.unpack_from(reply)[0]))
+        ours = [attributes(reply[_ADDRESS.size :]) for reply in wanted]
         packed = [found.get(_ADDRESS_LOCAL) or found.get(_ADDRESS_ANY, b"") for found in ours]
         return tuple(ip_address(address) for address in packed if len(address) in (4, 16))
 

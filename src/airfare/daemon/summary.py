@@ -1,0 +1,46 @@
+"""Builds the relay's `Summary` when a map asks for it."""
+
+from collections.abc import Iterator
+
+from airfare import __version__
+from airfare.daemon.config import Config
+from airfare.daemon.shell import Shell
+from airfare.model.ladder import layers_under
+from airfare.model.status import Session
+from airfare.model.summary import LinkSummary, StreamSummary, Summary
+from airfare.radio.settings import MAX_CHANNEL, LinuxSettings
+
+
+def summarize(shell: Shell, config: Config) -> Summary:
+    return Summary(
+        name=shell.name,
+        version=__version__,
+        location=config.location,
+        trouble=shell.trouble,
+        observe_only=isinstance(config.radio, LinuxSettings) and config.radio.observe_only,
+        links=tuple(_links(shell)),
+        streams=tuple(map(_stream, shell.relay.sessions() or ())),
+    )
+
+
+def _links(shell: Shell) -> Iterator[LinkSummary]:
+    status, apis = shell.relay.status(), shell.neighbour_apis()
+    busy = {link.to: link for link in status.links}
+    for name, link in shell.survey.links.items():
+        groups = busy[name].groups if name in busy else ()
+        yield LinkSummary(
+            to=name,
+            api=apis.get(name),
+            alive=status.neighbours.get(name, False),
+            channel=link.channel if link.channel <= MAX_CHANNEL else None,
+            capacity_kbps=round(link.kbps),
+            held_kbps=round(busy[name].held_kbps) if name in busy else 0,
+            load=max((round(group.load, 3) for group in groups), default=None),
+            price=round(sum(group.price for group in groups), 3),
+        )
+
+
+def _stream(session: Session) -> StreamSummary:
+    stream, grant = session.stream, session.grant
+    layer = layers_under(stream.ladder, grant.kbps)
+    return StreamSummary(stream.name, stream.to, grant.state, round(grant.kbps), layer, len(stream.ladder), grant.path)
