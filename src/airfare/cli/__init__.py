@@ -8,7 +8,8 @@ import typer
 from airfare.cli import doctor, gate, relay, stream
 from airfare.errors import UserError
 
-OPTIONAL_PACKAGES = ("airfare_video", "airfare_lab")  # Each has its commands in `cli.app`. A rooftop needs none.
+OPTIONAL_PACKAGES = ("airfare_video", "airfare_map", "airfare_lab")
+"""Each has its commands in `cli.app`. A rooftop needs none of them."""
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
 app.command()(relay.relay)

@@ -1,0 +1,165 @@
+"""What is known of every relay, and whose turn it is to be asked. It has no sockets or clocks.
+
+Each relay's summary names its neighbours and their API addresses, so one address leads to the whole mesh. It also says
+which neighbours have gone silent, so a failure is noticed long before the failed relay's own turn would come.
+"""
+
+import math
+from collections import deque
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from enum import StrEnum
+
+from airfare.model.summary import Summary
+
+# How often each kind of relay is asked, if the traffic budget allows. If it does not, all of these stretch alike.
+WATCHED_EVERY_S = 1.0
+BUSY_EVERY_S = 4.0
+IDLE_EVERY_S = 20.0
+SHORTEST_INTERVAL_S = 1.0
+
+WATCH_S = 8.0  # for which a relay is asked more often, after someone has chosen it or something has happened to it
+FORGET_S = 7 * 86_400  # a relay that nobody has heard for this long has been taken down for good
+EXCHANGE_BYTES = 700  # the HTTP headers and TCP/IP packets of one request, beside its body
+USUAL_BYTES = 1000  # of a whole exchange
+MAX_RELAYS = 10_000
+MAX_URLS = 4
+MAX_CHANGES = 1000  # of one stream's bitrate
+
+
+class Health(StrEnum):
+    NEW = "new"  # it has not been asked yet
+    UP = "up"
+    UNHEALTHY = "unhealthy"  # it answers, and its health check fails
+    UNREADABLE = "unreadable"  # it runs, but the map cannot read it
+    DOWN = "down"  # it does not answer, and no relay that answers can hear it
+
+
+@dataclass(frozen=True)
+class Failure:
+    reason: str  # a sentence for the page
+    running: bool = False  # it has refused the request, which shows that it runs
+
+
+@dataclass
+class Relay:
+    name: str  # an address that was given to the map stands for its relay's name, until that has answered
+    urls: deque[str] = field(default_factory=lambda: deque(maxlen=MAX_URLS))  # the first is the one in use
+    summary: Summary | None = None  # the latest, however old
+    answered_at: float | None = None
+    recalled: bool = False  # the summary is from an earlier run of the map
+    asked_at: float = -math.inf
+    watched_until: float = -math.inf
+    failure: Failure | None = None
+    failures: int = 0  # in a row
+    exchange_bytes: int = USUAL_BYTES
+    heard_by: dict[str, bool] = field(default_factory=dict)  # whether each neighbour last said that it was alive
+    bitrates: dict[str, deque[tuple[float, int]]] = field(default_factory=dict)  # each change, for each of its streams
+
+
+class Directory:
+    def __init__(self, urls: Iterable[str]) -> None:
+        self.relays = {url: Relay(url, deque([url], MAX_URLS)) for url in urls}
+
+    def answered(self, now: float, asked: Relay, summary: Summary, body_bytes: int) -> None:
+        url = asked.urls[0]
+        if asked.name == url:
+            del self.relays[url]
+        elif asked.name != summary.name:
+            self.failed(now, asked, Failure(f"Another relay, {summary.name}, answers at its address."))
+        if relay := self._add(summary.name, url):
+            relay.urls.rotate(-relay.urls.index(url))
+            relay.asked_at, relay.exchange_bytes = asked.asked_at, EXCHANGE_BYTES + body_bytes
+            self._take(now, relay, summary)
+
+    def recall(self, answered_at: float, urls: Iterable[str], summary: Summary) -> None:
+        """Takes a summary from an earlier run of the map. It places the relay, and says nothing of its health."""
+        for url in urls:
+            if relay := self._add(summary.name, url):
+                relay.summary, relay.answered_at, relay.recalled = summary, answered_at, True
+
+    def failed(self, now: float, relay: Relay, failure: Failure) -> None:
+        relay.failure, relay.failures = failure, relay.failures + 1
+        relay.urls.rotate(-1)
+        if relay.failures == 1 and relay.summary:
+            self.watch(now, [relay.name, *relay.heard_by])
+
+    def watch(self, now: float, names: Iterable[str]) -> None:
+        for name in self.relays.keys() & names:
+            self.relays[name].watched_until = now + WATCH_S
+
+    def due(self, now: float) -> list[Relay]:
+        """The relays that may be asked now, with the one that is most overdue first."""
+        on_paths = {
+            name
+            for relay in self.relays.values()
+            if relay.summary and not relay.failures
+            for stream in relay.summary.streams
+            for name in stream.path[:-1]
+        }
+        ready = [relay for relay in self.relays.values() if relay.urls and now - relay.asked_at >= SHORTEST_INTERVAL_S]
+        return sorted(ready, key=lambda relay: (relay.asked_at - now) / _interval_s(now, relay, on_paths))
+
+    def health(self, relay: Relay) -> Health:
+        """One lost request proves little on a radio link, so it is overlooked while neighbours hear the relay."""
+        has_answered = relay.summary is not None and not relay.recalled
+        if relay.urls and not has_answered and not relay.failures:
+            return Health.NEW
+        heard = any(alive and self._answers(name) for name, alive in relay.heard_by.items())
+        if relay.summary and has_answered and relay.failures <= (1 if heard else 0):
+            return Health.UNHEALTHY if relay.summary.trouble else Health.UP
+        return Health.UNREADABLE if heard or (relay.failure and relay.failure.running) else Health.DOWN
+
+    def forget(self, now: float) -> None:
+        """Drops the relays that have not answered for a week, and that no other relay names as its neighbour."""
+        for relay in self.relays.values():
+            if relay.answered_at is not None and now - relay.answered_at > FORGET_S:
+                relay.summary = relay.answered_at = None
+        named = {link.to for relay in self.relays.values() if relay.summary for link in relay.summary.links}
+        self.relays = {
+            name: relay for name, relay in self.relays.items() if relay.summary or name in named or name in relay.urls
+        }
+
+    def _take(self, now: float, relay: Relay, summary: Summary) -> None:
+        for link in relay.summary.links if relay.summary else ():
+            if link.to in self.relays and all(link.to != other.to for other in summary.links):
+                self.relays[link.to].heard_by.pop(relay.name, None)
+        relay.summary, relay.answered_at, relay.failure, relay.failures = summary, now, None, 0
+        relay.recalled = False
+        for link in summary.links:
+            if neighbour := self._add(link.to, link.api and f"http://{link.api}"):
+                changed = neighbour.heard_by.get(relay.name, link.alive) != link.alive
+                neighbour.heard_by[relay.name] = link.alive
+                if changed and link.alive == bool(neighbour.failures):  # which contradicts the map's own last attempt
+                    self.watch(now, [neighbour.name])
+        old = relay.bitrates
+        relay.bitrates = {stream.name: old.get(stream.name) or deque(maxlen=MAX_CHANGES) for stream in summary.streams}
+        for stream in summary.streams:
+            changes = relay.bitrates[stream.name]
+            if not changes or changes[-1][1] != stream.kbps:
+                changes.append((now, stream.kbps))
+
+    def _add(self, name: str, url: str | None) -> Relay | None:
+        if name not in self.relays and len(self.relays) < MAX_RELAYS:
+            self.relays[name] = Relay(name)
+        relay = self.relays.get(name)
+        if relay and url and url not in relay.urls:
+            if len(relay.urls) == MAX_URLS:
+                relay.urls.pop()
+            relay.urls.append(url)
+        return relay
+
+    def _answers(self, name: str) -> bool:
+        relay = self.relays.get(name)
+        return relay is not None and relay.summary is not None and relay.failures <= 1
+
+
+def _interval_s(now: float, relay: Relay, on_paths: set[str]) -> float:
+    """Under a fixed budget, the mean age of the answers is least if intervals grow with the root of their size."""
+    if now < relay.watched_until:
+        interval_s = WATCHED_EVERY_S
+    elif not relay.failures and (relay.name in on_paths or relay.bitrates):
+        interval_s = BUSY_EVERY_S
+    else:
+        interval_s = IDLE_EVERY_S
+    return interval_s * math.sqrt(relay.exchange_bytes / USUAL_BYTES)

@@ -1,0 +1,182 @@
+"""The page's server. Nothing in the mesh depends on it, and it has no route that changes anything."""
+
+import asyncio
+import itertools
+import socket
+import time
+from collections import deque
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, TypeVar, cast
+from urllib.parse import quote
+
+from aiohttp import web
+from msgspec import Struct
+
+from airfare.daemon.api import BadRequest, check_access, json_response, report_problems
+from airfare.daemon.config import Tokens, is_loopback
+from airfare.daemon.server import Handler
+from airfare.model.status import RelayStatus
+from airfare.model.stream import Reply, State
+from airfare.model.words import delivery_words, explanation_words
+from airfare_map import memory
+from airfare_map.crawler import Crawler, NoAnswer
+from airfare_map.directory import Directory, Relay
+from airfare_map.positions import Positions
+from airfare_map.view import view
+
+PAGE = Path(__file__).with_name("page")
+SAMPLE_S = 1.0
+KEPT_SAMPLES = 4 * 3600
+TIDY_EVERY_S = 60
+DETAILS_FRESH_S = 3.0  # however many pages ask for the same details, the relay is asked no more often than this
+MAX_DETAILS = 16  # different ones in that time
+
+Answer = TypeVar("Answer")
+
+
+@dataclass(frozen=True)
+class Settings:
+    urls: Sequence[str]  # of the relays to start from
+    token: str | None
+    budget_kbps: float
+    title: str
+    positions: Positions
+    state_file: Path | None = None
+    extension: str | None = None  # the path of a JavaScript module that adds controls to the page
+
+
+class Sample(Struct, frozen=True, array_like=True):
+    t: float
+    granted_kbps: int
+    fullest: float
+
+
+class MapServer:
+    def __init__(self, settings: Settings) -> None:
+        self._settings = settings
+        self._directory = Directory(settings.urls)
+        if settings.state_file:
+            memory.load(self._directory, settings.state_file)
+        self._crawler = Crawler(self._directory, settings.token, settings.budget_kbps)
+        self._samples: deque[Sample] = deque(maxlen=KEPT_SAMPLES)
+        self._details: dict[tuple[str, str], asyncio.Task[Any]] = {}
+        self._about = {"title": settings.title, "extension": settings.extension, "started_at": time.time()}
+        self.app = web.Application(middlewares=[report_problems, _guard])
+        self.app.add_routes(
+            [
+                web.get("/", _index),
+                web.static("/page", PAGE),
+                web.get("/api/view", self._show_view),
+                web.get("/api/link", self._show_link),
+                web.get("/api/stream", self._show_stream),
+                web.get("/api/why", self._show_why),
+            ]
+        )
+
+    async def run(self, listener: socket.socket) -> None:
+        runner = web.AppRunner(self.app, access_log=None, shutdown_timeout=0.1)
+        await runner.setup()
+        try:
+            await web.SockSite(runner, listener).start()
+            async with self._crawler, asyncio.TaskGroup() as tasks:
+                for work in self._crawler.run(), self._sample(), self._tidy():
+                    tasks.create_task(work)
+        finally:
+            self._save()
+            await runner.cleanup()
+
+    async def _sample(self) -> None:
+        while True:
+            mesh = view(time.time(), self._directory, self._settings.positions)
+            self._samples.append(Sample(mesh.t, mesh.granted_kbps, mesh.fullest))
+            await asyncio.sleep(SAMPLE_S)
+
+    async def _tidy(self) -> None:
+        while True:
+            await asyncio.sleep(TIDY_EVERY_S)
+            self._directory.forget(time.time())
+            self._settings.positions.reload()
+            self._save()
+
+    def _save(self) -> None:
+        if self._settings.state_file:
+            memory.save(self._directory, self._settings.state_file)
+
+    async def _show_view(self, request: web.Request) -> web.Response:
+        """The page gives the time of its last sample as `after`, and each relay that it is showing as `watch`."""
+        try:
+            after = float(request.query.get("after", 0))
+        except ValueError as error:
+            raise BadRequest("expected a time", "after") from error
+        now = time.time()
+        self._crawler.note_viewer()
+        self._directory.watch(now, request.query.getall("watch", []))
+        samples = list(itertools.takewhile(lambda sample: sample.t > after, reversed(self._samples)))[::-1]
+        mesh = view(now, self._directory, self._settings.positions)
+        response = json_response(
+            {"about": self._about, "mesh": mesh, "samples": samples, "spent_bytes": self._crawler.spent_bytes}
+        )
+        response.enable_compression()
+        return response
+
+    async def _show_link(self, request: web.Request) -> web.Response:
+        """Each end reports the direction in which it transmits."""
+        a, b = self._find(request, "a"), self._find(request, "b")
+        statuses = await asyncio.gather(*(self._ask(end, "/v1/status", RelayStatus) for end in (a, b)))
+        ways = [way for status in statuses if status for way in status.links if way.to in (a.name, b.name)]
+        groups = {frozenset(group.links): group for way in ways for group in way.groups}
+        fullest_first = sorted(groups.values(), key=lambda group: (-group.load, group.links))
+        return json_response({"guess_kbps": ways[0].guess_kbps if ways else None, "groups": fullest_first})
+
+    async def _show_stream(self, request: web.Request) -> web.Response:
+        return json_response(list(self._find(request, "home").bitrates.get(request.query.get("name", ""), ())))
+
+    async def _show_why(self, request: web.Request) -> web.Response:
+        home, name = self._find(request, "home"), request.query.get("name", "")
+        if name not in home.bitrates:
+            raise BadRequest("there is no such stream", "name", 404)
+        reply = await self._ask(home, f"/v1/streams/{quote(name, safe='')}/why", Reply)
+        if reply is None or reply.grant is None:
+            return json_response([f"The relay where it starts, {home.name}, does not answer."])
+        sentences = explanation_words(reply.grant, reply.explanation)
+        if reply.grant.state is State.ACTIVE and len(sentences) > 1:
+            del sentences[0]  # It gives only the bitrate and the path, which the page shows already.
+        return json_response(delivery_words(reply.grant, reply.delivered_kbps) + sentences)
+
+    def _find(self, request: web.Request, field: str) -> Relay:
+        if relay := self._directory.relays.get(request.query.get(field, "")):
+            return relay
+        raise BadRequest("there is no such relay", field, 404)
+
+    async def _ask(self, relay: Relay, path: str, shape: type[Answer]) -> Answer | None:
+        """Pages that want the same details share one request, so the mesh's traffic does not grow with their number."""
+
+        async def fetch() -> Answer | None:
+            with suppress(NoAnswer):
+                return await self._crawler.get(relay, path, shape)
+            return None
+
+        key, loop = (relay.name, path), asyncio.get_running_loop()
+        if key not in self._details:
+            if len(self._details) >= MAX_DETAILS:
+                raise BadRequest("too many details are being asked for; try again", "path", 503)
+            self._details[key] = loop.create_task(fetch())
+            self._details[key].add_done_callback(lambda _: loop.call_later(DETAILS_FRESH_S, self._details.pop, key))
+        return cast(Answer | None, await asyncio.shield(self._details[key]))
+
+
+async def _index(_: web.Request) -> web.FileResponse:
+    return web.FileResponse(PAGE / "index.html")
+
+
+@web.middleware
+async def _guard(request: web.Request, handler: Handler) -> web.StreamResponse:
+    """A map that listens on loopback is private, so another site's page must not reach it by pointing a name there."""
+    if is_loopback(request.get_extra_info("sockname", ("",))[0]) and (objection := check_access(request, Tokens())):
+        raise objection
+    response = await handler(request)
+    response.headers["Cache-Control"] = "no-cache"
+    return response

@@ -1,0 +1,130 @@
+"""What the page is told about the whole mesh: the relays' own accounts, joined into one."""
+
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+
+from msgspec import Struct
+
+from airfare.model.stream import State
+from airfare.model.summary import LinkSummary, Location, Summary
+from airfare_map.directory import Directory, Health, Relay
+from airfare_map.positions import Positions
+
+NO_API = "Its API is not open to the mesh. Set api.host and api.read_token_file in its configuration."
+UNKNOWN = "unknown"  # the state of a stream whose first relay cannot be read
+
+
+class RelayView(Struct, frozen=True, omit_defaults=True):
+    id: str
+    health: Health
+    reason: str | None = None  # for any health but `up` and `new`
+    location: Location | None = None
+    version: str | None = None
+    observe_only: bool = False
+    url: str | None = None
+    age_s: int | None = None  # of its last answer
+
+
+class LinkView(Struct, frozen=True, omit_defaults=True):
+    a: str
+    b: str
+    channel: int | None  # None for a wire
+    capacity_kbps: int
+    broken: bool = False
+    load: float | None = None  # of its fullest group; None while it is idle
+    airtime: float = 0  # the share of the air that its own streams take
+    price: float = 0
+
+
+class StreamView(Struct, frozen=True):
+    home: str
+    name: str
+    to: str
+    state: str
+    kbps: int
+    layer: int
+    layers: int
+    path: tuple[str, ...]
+
+
+class View(Struct, frozen=True):
+    t: float
+    relays: list[RelayView]
+    links: list[LinkView]
+    streams: list[StreamView]
+
+    @property
+    def granted_kbps(self) -> int:
+        return sum(stream.kbps for stream in self.streams)
+
+    @property
+    def fullest(self) -> float:
+        return max((link.load or 0 for link in self.links), default=0)
+
+
+def view(now: float, directory: Directory, positions: Positions) -> View:
+    healths = {name: directory.health(relay) for name, relay in directory.relays.items()}
+    summaries = [relay.summary for relay in directory.relays.values() if relay.summary]
+    ends: defaultdict[tuple[str, str], list[tuple[LinkSummary, Health]]] = defaultdict(list)
+    for summary in summaries:
+        for link in summary.links:
+            if link.to in healths:
+                ends[min(summary.name, link.to), max(summary.name, link.to)].append((link, healths[summary.name]))
+    return View(
+        t=now,
+        relays=[_relay(now, relay, healths[name], positions) for name, relay in directory.relays.items()],
+        links=[_link(a, b, reports, Health.DOWN in (healths[a], healths[b])) for (a, b), reports in ends.items()],
+        streams=[stream for summary in summaries for stream in _streams(summary, healths[summary.name])],
+    )
+
+
+def _current(health: Health) -> bool:
+    """Whether a relay's latest summary still describes it."""
+    return health in (Health.UP, Health.UNHEALTHY)
+
+
+def _relay(now: float, relay: Relay, health: Health, positions: Positions) -> RelayView:
+    summary = relay.summary
+    if _current(health):
+        reason = summary and summary.trouble and f"Its health check says: {summary.trouble}."
+    else:
+        reason = relay.failure.reason if relay.failure else None if relay.urls else NO_API
+    return RelayView(
+        id=relay.name,
+        health=health,
+        reason=reason or None,
+        location=positions.find(_aliases(relay)) or (summary.location if summary else None),
+        version=summary.version if summary else None,
+        observe_only=summary is not None and summary.observe_only,
+        url=relay.urls[0] if relay.urls else None,
+        age_s=None if relay.answered_at is None else round(now - relay.answered_at),
+    )
+
+
+def _aliases(relay: Relay) -> Iterator[str]:
+    yield relay.name
+    for url in relay.urls:
+        yield url.partition("://")[2].rpartition(":")[0].strip("[]")
+
+
+def _link(a: str, b: str, reports: Sequence[tuple[LinkSummary, Health]], an_end_is_down: bool) -> LinkView:
+    """An old summary shows that the link exists, and nothing more."""
+    current = [link for link, health in reports if _current(health)]
+    channel = reports[0][0].channel
+    capacity_kbps = min(link.capacity_kbps for link in current or [reports[0][0]])
+    if an_end_is_down or not all(link.alive and link.capacity_kbps for link in current):
+        return LinkView(a, b, channel, capacity_kbps, broken=True)
+    load = max((link.load for link in current if link.load is not None), default=None)
+    airtime = round(sum(link.held_kbps / link.capacity_kbps for link in current), 3)
+    return LinkView(a, b, channel, capacity_kbps, False, load, airtime, max((x.price for x in current), default=0))
+
+
+def _streams(summary: Summary, health: Health) -> Iterator[StreamView]:
+    """A relay that is cut off from the map may still be serving its streams, so the map does not call them stalled."""
+    for each in summary.streams:
+        if _current(health):
+            yield StreamView(
+                summary.name, each.name, each.to, each.state, each.kbps, each.layer, each.layers, each.path
+            )
+        elif each.state is not State.STOPPED:
+            yield StreamView(summary.name, each.name, each.to, UNKNOWN, 0, 0, each.layers, each.path)
