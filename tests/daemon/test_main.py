@@ -1,6 +1,7 @@
 import asyncio
 import fcntl
 import resource
+import shutil
 import signal
 import socket
 import subprocess
@@ -246,3 +247,17 @@ def test_a_disk_that_hangs_gives_no_ok_and_holds_up_no_cut(tmp_path, monkeypatch
     with chain(tmp_path, names="ab") as (home, _):
         home.stop()
         asyncio.run(story(load_config(home.folder / "relay.toml")))
+
+
+def test_a_relay_that_was_set_up_as_new_serves_at_once_and_is_new_only_once(tmp_path):
+    with chain(tmp_path, "ab") as rooftops:
+        for rooftop in rooftops:
+            rooftop.stop()
+            shutil.rmtree(rooftop.folder / "disk")
+            assert airfare("setup", "--config", rooftop.folder / "relay.toml", "--new").returncode == 0
+        for rooftop in rooftops:
+            rooftop.start()
+        home = rooftops[0]
+        home.wait_until_ready()
+        assert home.start_stream("first", to="b")[0] == 200
+        wait_for(lambda: not (home.folder / "disk/new").exists())

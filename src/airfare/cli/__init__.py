@@ -2,10 +2,12 @@
 
 from importlib import import_module
 from importlib.util import find_spec
+from typing import Annotated
 
 import typer
 
-from airfare.cli import doctor, gate, relay, stream
+from airfare import __version__
+from airfare.cli import doctor, gate, relay, setup, stream
 from airfare.errors import UserError
 
 OPTIONAL_PACKAGES = ("airfare_video", "airfare_map", "airfare_lab")
@@ -16,13 +18,24 @@ app.command()(relay.relay)
 app.command()(gate.gate)
 app.add_typer(stream.app, name="stream")
 app.command()(stream.why)
+app.add_typer(setup.app)
 app.add_typer(doctor.app)
 for package in filter(find_spec, OPTIONAL_PACKAGES):
     app.add_typer(import_module(f"{package}.cli").app)
 
 
+def _print_version(asked: bool) -> None:
+    if asked:
+        typer.echo(f"airfare {__version__}")
+        raise typer.Exit
+
+
 @app.callback()
-def airfare() -> None:
+def airfare(
+    version: Annotated[
+        bool, typer.Option("--version", callback=_print_version, is_eager=True, help="Print the version.")
+    ] = False,
+) -> None:
     """Fair video rates on a community wireless mesh."""
 
 

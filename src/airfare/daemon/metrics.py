@@ -36,6 +36,7 @@ class _Metrics(Collector):
         grants = [session.grant for session in sessions]
         states, alive = Counter(grant.state for grant in grants), sum(status.neighbours.values())
         neighbours = {"alive": alive, "silent": len(status.neighbours) - alive}
+        yield _gauge("build_info", "Always 1, with the version of airfare as a label", "version", {status.version: 1})
         yield GaugeMetricFamily("airfare_ready", "1 once the relay has caught up with its witnesses", status.ready)
         yield GaugeMetricFamily("airfare_witnesses", "Relays that keep a copy of its sessions", len(status.witnesses))
         yield GaugeMetricFamily("airfare_followers", "Subscriptions to grants", shell.followers.count)

@@ -1,0 +1,4 @@
+#!/usr/lib/airfare/bin/python -I
+from airfare.cli import main
+
+main()

@@ -1,0 +1,98 @@
+"""`airfare keygen` and `airfare setup`."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from airfare.daemon import setup as steps
+from airfare.daemon.config import DATA_DIR, SERVICE_CONFIG, ConfigError, load_config, read_keys
+from airfare.errors import UserError
+
+SERVICE_KEY = SERVICE_CONFIG.with_name("mesh.key")
+INTERFACE_HELP = f"An interface that leads to other relays: {steps.INTERFACE_EXAMPLE}. Repeatable."
+NEW_HELP = "Whether no relay has ever run under this name, or this one is back after losing its disk."
+NEW_QUESTION = "Is this a new relay? Answer no if it has run under this name before, and has lost its disk"
+
+app = typer.Typer()
+
+
+@app.command()
+def keygen(file: Annotated[Path, typer.Argument(help="Where to write it.")] = SERVICE_KEY) -> None:
+    """Make the secret key that all relays of a mesh share. Do this once for the whole mesh."""
+    if file.exists():
+        raise UserError(f"{file} exists, and a new key would cut this relay off from its mesh")
+    with _plain_errors():
+        steps.write_key(file)
+    typer.echo(f"Wrote a new mesh key to {file}.")
+    typer.echo("Keep it secret. Copy it to each of the other relays, and give it to `airfare setup --key FILE` there.")
+
+
+@app.command()
+def setup(
+    name: Annotated[str | None, typer.Option(help="The relay's name, which must be unique in the mesh.")] = None,
+    interface: Annotated[list[str] | None, typer.Option(metavar="NAME[:KEY=VALUE,...]", help=INTERFACE_HELP)] = None,
+    new: Annotated[bool | None, typer.Option("--new/--lost-disk", help=NEW_HELP, show_default=False)] = None,
+    key: Annotated[Path | None, typer.Option(help="A copy of the mesh key, to install on this relay.")] = None,
+    enforce: Annotated[bool, typer.Option("--enforce", help="Shape traffic, instead of only observing it.")] = False,
+    config: Annotated[Path, typer.Option(help="The configuration file to write.")] = SERVICE_CONFIG,
+    data_dir: Annotated[Path, typer.Option(help="Where the relay saves its streams and prices.")] = DATA_DIR,
+) -> None:
+    """Make this machine a relay, and start it. It asks for whatever the options leave out."""
+    with _plain_errors():
+        if config.exists():
+            if name or interface or enforce:
+                raise UserError(f"{config} exists: edit it, or remove it to set this relay up again")
+            text, settings = None, load_config(config)
+        else:
+            name = name or typer.prompt("This relay's name, which must be unique in the mesh")
+            interface = interface or typer.prompt(f"Its mesh interfaces, such as {steps.INTERFACE_EXAMPLE}").split()
+            text, settings = steps.draft_config(config, name, interface, data_dir, enforce)
+        keys = _keys_to_install(key, settings.key_file)
+        if new is None:
+            new = typer.confirm(NEW_QUESTION, default=None)
+        if new:
+            steps.check_unused(settings.data_dir)
+
+        if keys:
+            steps.write_key(settings.key_file, keys)
+        steps.prepare_disk(settings.data_dir, new)
+        if text:
+            steps.write_config(config, text)
+            typer.echo(f"Wrote {config}.")
+        if new:
+            typer.echo(f"{settings.name} is new, so it accepts streams as soon as it hears another relay.")
+        else:
+            typer.echo(f"{settings.name} accepts streams once it has recovered its saved ones from its neighbours.")
+        if config == SERVICE_CONFIG and steps.start_service():
+            typer.echo("It is running, and will start at every boot. Check it with: airfare doctor")
+        else:
+            typer.echo(f"Start it with: airfare relay --config {config}")
+
+
+def _keys_to_install(given: Path | None, installed: Path) -> list[bytes]:
+    """Nothing, if the relay has the mesh key already."""
+    if not installed.exists():
+        if given is None:
+            raise UserError(
+                f"there is no mesh key in {installed}. On the first relay of a mesh, run `airfare keygen`."
+                " On any other, copy that relay's key here, and add --key FILE"
+            )
+        return read_keys(given)
+    present = read_keys(installed)
+    if given and read_keys(given) != present:
+        raise UserError(f"{installed} holds another key than {given}: remove it if that is the wrong one")
+    return []
+
+
+@contextmanager
+def _plain_errors() -> Iterator[None]:
+    try:
+        yield
+    except ConfigError as error:
+        raise UserError(str(error)) from None
+    except OSError as error:
+        advice = "; run this as root" if isinstance(error, PermissionError) else ""
+        raise UserError(f"cannot write {error.filename}: {error.strerror}{advice}") from None

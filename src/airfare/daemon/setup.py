@@ -1,0 +1,118 @@
+"""Turns a machine into a relay: writes the mesh key and the configuration, and records whether the relay is new."""
+
+import json
+import os
+import pwd
+import secrets
+import subprocess
+import tomllib
+from collections.abc import Sequence
+from pathlib import Path
+
+from airfare.daemon.config import EXAMPLE, NEW_RELAY_FILE, Config, parse_config
+from airfare.daemon.store import FILES
+from airfare.errors import UserError
+
+SERVICE_USER = "airfare"
+KEY_BYTES = 32
+INTERFACE_EXAMPLE = "wlan0, eth0:mbps=940 or eth1:channel=149,mbps=80"
+
+TEMPLATE = """\
+# Written by `airfare setup`. {example} explains every setting.
+# After a change, run `airfare doctor` and then `systemctl restart airfare`.
+
+# Unique in the mesh, and permanent: other relays keep copies of this relay's streams under this name.
+name = {name}
+key_file = "mesh.key"
+data_dir = {data_dir}
+
+[radio]
+kind = "linux"
+
+# While this is true, the relay measures links and grants bitrates, but shapes and drops no traffic.
+observe_only = {observe_only}
+"""
+
+
+def service_user() -> pwd.struct_passwd | None:
+    """The user that the package's services run as, if it exists and we are root, who can act for it."""
+    try:
+        return pwd.getpwnam(SERVICE_USER) if os.geteuid() == 0 else None
+    except KeyError:
+        return None
+
+
+def write_key(path: Path, keys: Sequence[bytes] = ()) -> None:
+    """Writes the given keys, or a new one. It never replaces a file, since that would cut the relay off its mesh."""
+    path.parent.mkdir(parents=True, exist_ok=True)
+    _create(path, "".join(f"{key.hex()}\n" for key in keys or [secrets.token_bytes(KEY_BYTES)]), 0o640)
+    if user := service_user():
+        os.chown(path, -1, user.pw_gid)
+
+
+def draft_config(path: Path, name: str, interfaces: Sequence[str], data_dir: Path, enforce: bool) -> tuple[str, Config]:
+    """The text of a new configuration, and what it means. Raises ConfigError if a relay would refuse it."""
+    values = {"name": name, "data_dir": str(data_dir.absolute()), "observe_only": not enforce}
+    text = TEMPLATE.format(example=EXAMPLE, **{key: json.dumps(value) for key, value in values.items()})
+    text += "".join(map(_interface_table, interfaces))
+    return text, parse_config(text, path.parent)
+
+
+def write_config(path: Path, text: str) -> None:
+    _create(path, text, 0o644)
+
+
+def check_unused(data_dir: Path) -> None:
+    if (data_dir / FILES[0]).exists():
+        raise UserError(f"this relay is not new: it has run before, and its store is in {data_dir}")
+
+
+def prepare_disk(data_dir: Path, new: bool) -> None:
+    """An empty disk looks the same on a new relay as on one that has lost its data, so a file says which it is."""
+    if not data_dir.exists():
+        data_dir.parent.mkdir(parents=True, exist_ok=True)
+        data_dir.mkdir(mode=0o700)
+        if user := service_user():
+            os.chown(data_dir, user.pw_uid, user.pw_gid)
+    if new:
+        (data_dir / NEW_RELAY_FILE).touch()
+    else:
+        (data_dir / NEW_RELAY_FILE).unlink(missing_ok=True)
+
+
+def start_service() -> bool:
+    """Starts the relay now and at every boot. False on a machine that does not run systemd."""
+    if not Path("/run/systemd/system").exists():
+        return False
+    for verb in "enable", "restart":
+        if subprocess.run(["systemctl", "--quiet", verb, "airfare.service"], check=False).returncode:
+            raise UserError(f"systemctl could not {verb} the relay; `journalctl -u airfare` may say why")
+    return True
+
+
+def _interface_table(interface: str) -> str:
+    name, _, settings = interface.partition(":")
+    lines = ["", "[[radio.interfaces]]", f"name = {json.dumps(name)}"]
+    for setting in filter(None, settings.split(",")):
+        key, _, value = setting.partition("=")
+        if not value:
+            raise UserError(f"--interface {interface}: expected something like {INTERFACE_EXAMPLE}")
+        lines.append(f"{key} = {_toml_value(value)}")
+    return "\n".join(lines) + "\n"
+
+
+def _toml_value(text: str) -> str:
+    """Numbers, `true` and `false` stand as they are, and anything else is a string."""
+    try:
+        tomllib.loads(f"value = {text}")
+    except tomllib.TOMLDecodeError:
+        return json.dumps(text)
+    return text
+
+
+def _create(path: Path, text: str, mode: int) -> None:
+    with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "w") as file:
+        os.fchmod(file.fileno(), mode)  # The service must be able to read it, whatever the operator's umask.
+        file.write(text)
+        file.flush()
+        os.fsync(file)

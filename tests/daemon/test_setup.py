@@ -1,0 +1,68 @@
+import pytest
+from typer.testing import CliRunner
+
+from airfare import __version__
+from airfare.cli import app
+from airfare.daemon.config import NEW_RELAY_FILE, load_config, read_keys
+from airfare.radio.settings import InterfaceSettings
+
+ANSWERS = "--name", "mill", "--interface", "wlan0"
+
+
+def run(*arguments, typed=None):
+    return CliRunner().invoke(app, list(map(str, arguments)), input=typed)
+
+
+@pytest.fixture
+def setup(tmp_path):
+    run("keygen", tmp_path / "copy.key")
+    places = "--config", tmp_path / "etc/relay.toml", "--data-dir", tmp_path / "data", "--key", tmp_path / "copy.key"
+    return lambda *arguments, typed=None: run("setup", *places, *arguments, typed=typed)
+
+
+def test_the_version_is_printed():
+    assert run("--version").output == f"airfare {__version__}\n"
+
+
+def test_a_key_is_secret_and_is_never_replaced(tmp_path):
+    path = tmp_path / "mesh.key"
+    assert run("keygen", path).exit_code == 0
+    keys = read_keys(path)
+    assert path.stat().st_mode & 0o777 == 0o640
+    assert "exists" in str(run("keygen", path).exception)
+    assert read_keys(path) == keys
+
+
+@pytest.mark.parametrize(("answer", "new"), [("y", True), ("n", False)])
+def test_it_asks_for_the_name_and_the_interfaces_and_whether_the_relay_is_new(setup, tmp_path, answer, new):
+    assert setup(typed=f"mill\nwlan0 eth1:channel=149,capacity_file=/run/eth1,learn=false\n\n{answer}\n").exit_code == 0
+    config = load_config(tmp_path / "etc/relay.toml")
+    bridged = InterfaceSettings("eth1", channel=149, capacity_file=tmp_path / "/run/eth1", learn=False)
+    assert (config.name, config.radio.interfaces) == ("mill", (InterfaceSettings("wlan0"), bridged))
+    assert read_keys(config.key_file) == read_keys(tmp_path / "copy.key")
+    assert (config.data_dir / NEW_RELAY_FILE).exists() == new
+
+
+@pytest.mark.parametrize(
+    ("interface", "complaint"), [("eth0:mpbs=9", "mpbs"), ("eth0:mbps=fast", "mbps"), ("eth0:940", "eth0:mbps=940")]
+)
+def test_a_mistake_is_named_and_leaves_nothing_behind(setup, tmp_path, interface, complaint):
+    assert complaint in str(setup("--name", "mill", "--interface", interface, "--new").exception)
+    assert [path.name for path in tmp_path.iterdir()] == ["copy.key"]
+
+
+def test_it_says_where_to_get_a_key(tmp_path):
+    assert "airfare keygen" in str(run("setup", "--config", tmp_path / "relay.toml", *ANSWERS, "--new").exception)
+
+
+def test_it_replaces_no_configuration_but_takes_a_corrected_answer(setup, tmp_path):
+    setup(*ANSWERS, "--new")
+    assert "exists" in str(setup("--name", "ridge").exception)
+    assert setup("--lost-disk").exit_code == 0
+    assert not (tmp_path / "data" / NEW_RELAY_FILE).exists()
+
+
+def test_a_relay_that_has_a_store_cannot_be_called_new(setup, tmp_path):
+    setup(*ANSWERS, "--lost-disk")
+    (tmp_path / "data/airfare.db").touch()
+    assert "not new" in str(setup("--new").exception)
