@@ -180,7 +180,7 @@ async def empty_home_meets_a_stranger(stage: Stage) -> None:
 async def two_of_five_neighbours_dead(stage: Stage) -> None:
     """Both were witnesses. The home replaces them by itself, so well that it can then lose its disk.
 
-    With a neighbour dead, docs/ledger.md promises that recovery only if senders show their versions.
+    With an empty disk it must not answer while a neighbour is dead, even if its senders show their versions.
     """
     stage.senders_show_versions = True
     await stage.admit("first", "h", "v", NEWS)
@@ -188,15 +188,17 @@ async def two_of_five_neighbours_dead(stage: Stage) -> None:
     alive = min(set("vwxyz").difference(dead))
     running = await stage.admit("running", "h", alive, NEWS)
     await asyncio.sleep(2)
-    with stage.expecting([running], "active"):
-        for relay in dead:
-            await stage.saboteur.kill(relay)
+    async with stage.saboteur.dead(dead):
         died_at = stage.now()
-        await stage.cap(running, 1000)
-        stage.observe(stage.now() - died_at < 16, f"the cap took {stage.now() - died_at:.1f} s, and 13 s are promised")
-        later = await stage.admit("later", "h", alive, NEWS)
-    await stage.saboteur.crash(["h"], 1, "empty")
-    await stage.expect_active([running, later], after_s=20)
+        with stage.expecting([running], "active"):
+            await stage.cap(running, 1000)
+            took_s = stage.now() - died_at
+            stage.observe(took_s < 16, f"the cap took {took_s:.1f} s, and 13 s are promised")
+            later = await stage.admit("later", "h", alive, NEWS)
+        await stage.saboteur.crash(["h"], 1, "empty")
+        with stage.expecting([running, later], "stalled"):
+            await asyncio.sleep(20)
+    await stage.expect_active([running, later], after_s=RESUME_S)
 
 
 @on(partial(draw_valley, size=60), watched=False)

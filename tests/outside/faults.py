@@ -219,6 +219,16 @@ class Saboteur:
             await self.kill(self.rng.choice(self.valley.relays))
             yield
 
+    @asynccontextmanager
+    async def dead(self, relays: list[str]) -> AsyncIterator[None]:
+        """They stay dead for as long as the block lasts."""
+        with self.noted("crash", relays, disk="kept"):
+            for relay in relays:
+                await self.mesh.order("/faults", do="crash", relay=relay)
+            yield
+            for relay in relays:
+                await self.mesh.order("/faults", do="restart", relay=relay)
+
     async def kill(self, relay: str) -> None:
         """It stays dead for the rest of the run."""
         self.record.faults.append(Fault("crash", [relay], self.clients.clock()))

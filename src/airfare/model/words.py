@@ -11,6 +11,7 @@ WHYS = {
     Why.RESTARTED: "its home has restarted, and is finding its path again",
     Why.CANCELLED: "it was stopped before it was admitted",
     Why.ABANDONED: "no sender was following it",
+    Why.LOST: "its home lost a change with its disk, and no witness that has the change came back",
     Why.BUSY: "a relay is too busy, or the mesh did not decide in time",
 }
 RESULTS = {

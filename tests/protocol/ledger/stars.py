@@ -8,6 +8,8 @@ from airfare_lab.simulator import Simulation
 from tests.protocol.meshes import link, mesh, start
 
 ABANDON_AFTER_S = 40
+SERVES_WITHIN_S = ABANDON_AFTER_S + 15
+"""Of its restart, for any home that has a live neighbour."""
 MBPS = {"x": 90, "y": 80, "z": 70, "v": 60, "w": 50, "d": 20}
 STARTS = start(1, "hd", "capped", "news"), start(1, "hd", "stopped", "news")
 CHANGED = {"capped": 1000}

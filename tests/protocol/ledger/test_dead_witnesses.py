@@ -5,13 +5,15 @@ import math
 import pytest
 
 from airfare.model import stream
-from airfare.model.stream import Result, State, Why
+from airfare.model.stream import State, Why
 from airfare.protocol.constants import ROLLBACK_S
+from airfare_lab.audit import check
 from airfare_lab.scenario import Cap, Crash, Pause, Restart, Resume
 from airfare_lab.simulator.hazards import DiskState, DiskTrouble, Hazards
 from tests.protocol.ledger.stars import (
     ABANDON_AFTER_S,
     CHANGED,
+    SERVES_WITHIN_S,
     STARTS,
     changes,
     crash,
@@ -85,6 +87,10 @@ def test_a_home_restarts_although_one_of_its_two_witnesses_has_a_full_disk(disk)
     scenario = star("zd", *STARTS, *changes(14), Crash(16, "h"), Restart(17, "h", disk))
     simulation = play(scenario, hazards=Hazards(disks=(DiskTrouble("z", 10, math.inf, DiskState.FULL),)))
     assert listing(simulation, 17 + ROLLBACK_S + NOTICING_S) == CHANGED
+    lines = simulation.finish()
+    assert check(scenario, lines).keys() <= {"answer", "stall", "driver"}  # which allow a restart only 10 s
+    assert answered_at(lines) < 17 + ROLLBACK_S + NOTICING_S
+    assert rates(lines, "capped")[-1].kbps == 1000
 
 
 @pytest.mark.parametrize(("neighbours", "within_s"), [("xd", ROLLBACK_S + NOTICING_S), ("xyd", 3), ("xyzd", 3)])
@@ -116,21 +122,23 @@ def test_a_home_with_no_quorum_keeps_the_streams_that_are_followed_and_ends_thos
     assert ask(simulation, "h", stream.Refresh("stopped")).grant.cause.why is Why.ABANDONED
 
 
-def test_a_home_with_no_quorum_waits_for_as_long_as_a_sender_follows_what_it_cannot_prove():
-    simulation = without_a_quorum(Crash(12, "z"), Cap(12.1, "capped", 1000), disk="old")
+def test_a_home_with_no_quorum_never_runs_a_stream_whose_cap_it_may_have_lost():
+    simulation = without_a_quorum(Crash(12, "z"), Cap(12.1, "capped", 1000), start(20, "hd", "new"), disk="old")
     simulation.add(Crash(11, "d"))
-    assert listing(simulation, SERVING_AT + 20) is None
-    lose_senders(simulation, "capped")
-    assert listing(simulation, 2 * SERVING_AT) == {"stopped": None}
+    assert listing(simulation, 16 + ABANDON_AFTER_S) is None
+    assert listing(simulation, 17 + SERVES_WITHIN_S) == {"stopped": None, "new": None}
+    assert simulation.grant("capped").cause.why is Why.LOST
+    assert not any(rate.kbps for rate in rates(simulation.hosts["h"].lines, "capped") if rate.t > 16)
 
 
-def test_a_sender_that_shows_no_version_keeps_a_home_with_no_quorum_waiting():
-    simulation = without_a_quorum()
+def test_a_sender_that_shows_no_version_keeps_its_stream_and_does_not_keep_its_home_waiting():
+    simulation = without_a_quorum(start(20, "hd", "new"))
     simulation.run_until(15.9)
     lose_senders(simulation, "capped")
-    simulation.run_until(18)
-    while simulation.now < SERVING_AT:
-        assert ask(simulation, "h", stream.Refresh("capped")).result is Result.UNAVAILABLE
+    for t in range(18, 17 + SERVES_WITHIN_S):
+        simulation.at(t, lambda: simulation.hosts["h"].ask(stream.Refresh("capped"), lambda _: None))
+    assert listing(simulation, 16 + ABANDON_AFTER_S) is None
+    assert listing(simulation, 17 + SERVES_WITHIN_S) == {"capped": None, "stopped": None, "new": None}
 
 
 def test_witnesses_that_a_home_has_overruled_do_not_undo_what_it_has_saved_since():
@@ -157,4 +165,4 @@ def test_a_home_that_is_paused_before_it_is_founded_still_trusts_its_disk():
 
 def test_a_sender_that_there_is_no_room_to_list_is_not_taken_for_gone(monkeypatch):
     monkeypatch.setattr("airfare.protocol.ledger.recall.MAX_SESSIONS", 1)
-    assert listing(without_a_quorum(), SERVING_AT) is None
+    assert listing(without_a_quorum(), SERVING_AT) == {"capped": None, "stopped": None}
