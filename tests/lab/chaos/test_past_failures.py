@@ -14,7 +14,6 @@ STILL_FAILING = {
     "904604": "capacities are rounded to whole kbps",
     "909389": "a start is judged on a route that it got after it was admitted",
     "42100018": "capacities are rounded to whole kbps",
-    "42201091": "a base layer waits behind a rival's unused budget",
     "42501065": "capacities are rounded to whole kbps",
 }
 
