@@ -1,9 +1,8 @@
-"""The small case of `make packets`: three relays and a gate on veth links of 20 Mbps, judged at the receivers."""
+"""The small case of `make packets`: three relays and a gate on trunks of 20 Mbps, judged at the receivers."""
 
 import asyncio
 import contextlib
 import time
-from itertools import pairwise
 
 import pytest
 
@@ -13,6 +12,7 @@ from airfare.model.stream import Match, Result, Stream
 from airfare_lab.packets.mesh import Mesh
 from airfare_lab.packets.receivers import Call
 from airfare_lab.packets.rooftop import API
+from airfare_lab.packets.script import Habit, Plan, Script, Trunk
 from tests.radio.linux.namespaces import require
 from tests.radio.linux.traffic import Download, until
 
@@ -21,16 +21,12 @@ pytestmark = pytest.mark.realtime
 LADDER = ((500, 50.0), (4000, 70.0), (7350, 96.0))
 FILM_PORT, FILE_PORT = 7480, 443
 LINK_MBPS = 20
-
-
-def wire_up(mesh):
-    """Each link ends in a long FIFO, as a bridged radio does. Those are not ours, so relays shape on IFB devices."""
-    for near, far in pairwise(mesh.rooftops):
-        near.namespace.join(f"to-{far.name}", far.namespace, f"to-{near.name}")
-        for rooftop, interface in (near, f"to-{far.name}"), (far, f"to-{near.name}"):
-            rooftop.add(interface, f"mbps = {LINK_MBPS}")
-            radio = f"tbf rate {LINK_MBPS * 1070}kbit burst 30000 limit 2000000"
-            rooftop.namespace.run(f"tc qdisc add dev {interface} root handle 1: {radio}")
+SCRIPT = Script(
+    duration_s=60,
+    gateways=("town",),
+    trunks=(Trunk(("town", "ridge"), LINK_MBPS), Trunk(("ridge", "dale"), LINK_MBPS)),
+    households=(Plan("dale", Habit.WATCH), *[Plan("dale", Habit.DOWNLOAD)] * 4),
+)
 
 
 async def gate_grants(client):
@@ -83,25 +79,23 @@ async def evening(mesh, stack, client):
         await eventually(the_call_is_prompt, "a call to pass its own household's download")
         talking.cancel()
 
-    mesh.gateway.gate.kill()
-    mesh.gateway.gate.wait()
-    assert "timeout 10s" in mesh.gateway.namespace.run(f"nft list set {TABLE} lease")
-    mesh.gateway.namespace.run(f"nft flush set {TABLE} lease")  # rather than wait for it to run out
+    mesh.gateways[0].gate.kill()
+    mesh.gateways[0].gate.wait()
+    assert "timeout 10s" in mesh.gateways[0].namespace.run(f"nft list set {TABLE} lease")
+    mesh.gateways[0].namespace.run(f"nft flush set {TABLE} lease")  # rather than wait for it to run out
     late = download(viewer)
     await eventually(nothing_holds_traffic_back, "traffic to flow without the gate")
 
 
 def test_a_film_and_a_call_are_protected_beside_four_downloads_that_never_ask(tmp_path):
     async def run(mesh, stack):
-        mesh.start_airfare(light_share=0.05)
-        await mesh.route()
-        await mesh.await_airfare()
+        await mesh.start_airfare()
         async with Client(API) as client:
             await evening(mesh, stack, client)
 
-    require("babeld")
+    require()
     with contextlib.ExitStack() as stack:
-        mesh = Mesh(stack, tmp_path, relays=3, household_hops=[2] * 5)
-        wire_up(mesh)
-        with mesh.gateway.namespace.entered():
+        mesh = Mesh(stack, tmp_path, SCRIPT)
+        mesh.route()
+        with mesh.gateways[0].namespace.entered():
             asyncio.run(run(mesh, stack))

@@ -1,109 +1,123 @@
-"""A string of rooftops with households behind them, the internet behind the first, and one way to share the air."""
+"""The namespaces of an evening: rooftops, the households behind them, and the internet behind the gateways.
+
+    internet ── provider ─┬─ gateway ── rooftop ── household
+                          └─ gateway …
+
+The provider's router stands where an operator would put a shaper, so a shaper there sees all that a gateway receives.
+"""
 
 import asyncio
-import errno
-import socket
-import time
-from collections.abc import Sequence
 from contextlib import ExitStack, closing
 from pathlib import Path
 
+import networkx as nx
 from msgspec import Struct
 
 from airfare.client import Client
 from airfare.gate.gate import RENEW_S
-from airfare.gate.table import SMALL_BYTES, VOICE_MARK
 from airfare_lab.packets.namespace import Namespace
-from airfare_lab.packets.rooftop import API, HOUSEHOLDS, INTERNET, Rooftop, write_mesh_key
-from airfare_lab.wifi.ns3 import CannotPlay
+from airfare_lab.packets.rooftop import API, HOUSEHOLDS, INTERNET, Rooftop, attach, write_mesh_key
+from airfare_lab.packets.script import Plan, Script, paths_from
+from airfare_lab.packets.trunk import TrunkRadios
 
-ROUTING_S, PROBE_S = 90, 0.3
-DISCARD_PORT = 9
+PROVIDER = "10.99.1.1"
 GATE_TOML = f'[[gate.households]]\nprefix = "{HOUSEHOLDS}"\nlength = 24'
+LIGHT_TOML = "[radio.light]\nshare = 0.25"
 
 
 class Household(Struct, frozen=True):
+    plan: Plan
     namespace: Namespace
     address: str
     subnet: str
 
 
 class Mesh:
-    """Its rooftops have no mesh interfaces until someone gives them some. All of it ends with the `stack`."""
+    """The villages have no radios until `Air` gives them some. All of it ends with the `stack`."""
 
-    def __init__(self, stack: ExitStack, folder: Path, relays: int, household_hops: Sequence[int]) -> None:
+    def __init__(self, stack: ExitStack, folder: Path, script: Script) -> None:
         def namespace() -> Namespace:
             return stack.enter_context(closing(Namespace()))
 
+        def router() -> Namespace:
+            made = namespace()
+            made.set("ipv4/ip_forward", 1)
+            for interfaces in "all", "default":
+                made.set(f"ipv4/conf/{interfaces}/send_redirects", 0)
+            return made
+
         write_mesh_key(folder)
-        self.rooftops = [Rooftop(f"r{n}", n + 1, namespace(), folder / f"r{n}") for n in range(relays)]
-        self.gateway, self.internet = self.rooftops[0], namespace()
-        self.server_address = self.gateway.attach(self.internet, "uplink", INTERNET)
-        self._inhabited = {self.rooftops[hops] for hops in household_hops}
+        self._script, self.graph = script, script.graph()
+        self.rooftops = {name: Rooftop(name, n, router(), folder / name) for n, name in enumerate(self.graph, 1)}
+        self.gateways = [self.rooftops[name] for name in script.gateways]
+        self.provider, self.internet = router(), namespace()
+        self.server_address = attach(self.provider, self.internet, "servers", INTERNET)
+        for gateway in self.gateways:
+            self.provider.join(f"to-{gateway.name}", gateway.namespace, "uplink")
+            self.provider.run(f"ip address add {PROVIDER}/32 dev to-{gateway.name}")
+            gateway.namespace.run(f"ip route add default via {PROVIDER} dev uplink onlink")
+        self._trunks = {
+            frozenset(trunk.between): TrunkRadios(namespace(), [self.rooftops[n] for n in trunk.between], trunk.mbps)
+            for trunk in script.trunks
+        }
         self.households = []
-        for number, hops in enumerate(household_hops):
+        for number, plan in enumerate(script.households):
             host, subnet = namespace(), f"10.64.{number}.0/24"
-            self.households.append(Household(host, self.rooftops[hops].attach(host, f"lan{number}", subnet), subnet))
+            address = attach(self.rooftops[plan.at].namespace, host, f"lan{number}", subnet)
+            self.households.append(Household(plan, host, address, subnet))
 
-    async def route(self) -> None:
-        for rooftop in self.rooftops:
-            rooftop.start_babeld()
-        give_up_at = time.monotonic() + ROUTING_S
-        while not all(map(self._reaches_both_ends, self.households)):
-            if time.monotonic() > give_up_at:
-                raise CannotPlay(f"babeld has not found the routes in {ROUTING_S} s")
-            await asyncio.sleep(0.5)
+    def set_trunk(self, between: tuple[str, str], mbps: float) -> None:
+        self.graph.edges[between]["mbps"] = mbps
+        self._trunks[frozenset(between)].set_mbps(mbps)
 
-    def start_airfare(self, light_share: float) -> None:
-        """The gateway gates what households receive, and their own rooftops what they send."""
-        for rooftop in self.rooftops:
-            rooftop.configure(f"[radio.light]\nshare = {light_share}")
-            rooftop.configure(
-                GATE_TOML if rooftop is self.gateway else f'{GATE_TOML}\nuploads_to = "{self.gateway.v4}"'
-            )
+    def paths(self) -> dict[str, list[str]]:
+        """To each rooftop from its nearest gateway, over the links that work."""
+        return paths_from(self._working(), self._script.gateways)
+
+    def route(self) -> None:
+        """Does a routing daemon's work. A real one would drop routes when hellos are lost, and that would decide a row."""
+        graph, from_gateway = self._working(), self.paths()
+        for name, rooftop in self.rooftops.items():
+            hops = {to: path[1] for to, path in paths_from(graph, (name,)).items() if to != name}
+            routes = [f"{prefix} {self._via(name, hop)}" for to, hop in hops.items() for prefix in self._prefixes(to)]
+            if len(path := from_gateway.get(name, [])) > 1:
+                routes.append(f"default {self._via(name, path[-2])}")
+            _replace_routes(rooftop.namespace, routes)
+        _replace_routes(
+            self.provider,
+            [
+                f"{prefix} via {self.rooftops[path[0]].v4} dev to-{path[0]} onlink"
+                for name, path in from_gateway.items()
+                for prefix in self._prefixes(name)
+            ],
+        )
+
+    async def start_airfare(self) -> None:
+        """The gateways gate what households receive, and the households' own rooftops what they send."""
+        inhabited, paths = {household.plan.at for household in self.households}, self.paths()
+        for name, rooftop in self.rooftops.items():
+            uploads = "" if rooftop in self.gateways else f'uploads_to = "{self.rooftops[paths[name][0]].v4}"'
+            rooftop.configure(f"{LIGHT_TOML}\n{GATE_TOML}\n{uploads}")
             rooftop.start_relay()
-            if rooftop is self.gateway or rooftop in self._inhabited:
+            if rooftop in self.gateways or name in inhabited:
                 rooftop.start_gate()
-
-    async def await_airfare(self) -> None:
-        for rooftop in reversed(self.rooftops):
+        for rooftop in self.rooftops.values():
             with rooftop.namespace.entered():
                 async with Client(API, patience_s=60) as client:
                     await client.sessions()
         await asyncio.sleep(2 * RENEW_S)  # for the gates to find their relays ready
 
-    def shape_equally(self, interface: str, total_kbps: int) -> None:
-        """The best that a gateway can do alone: equal shares that lend what they leave, in short queues.
+    def _working(self) -> "nx.Graph[str]":
+        return nx.subgraph_view(self.graph, filter_edge=lambda a, b: self.graph.edges[a, b]["mbps"] > 0)
 
-        Small packets go first, and calls get the mark that a gate would give them.
-        """
-        dev, share_kbps = f"dev {interface}", total_kbps // len(self.households)
-        rules = [
-            f"qdisc add {dev} root handle 1: htb default 2",
-            f"class add {dev} parent 1: classid 1:1 htb rate {total_kbps}kbit quantum 1514",
-            f"class add {dev} parent 1:1 classid 1:2 htb rate {total_kbps}kbit prio 0 quantum 1514",
-            f"filter add {dev} parent 1: protocol ip prio 1 u32 match u16 0 0xff00 at 2 flowid 1:2",
-        ]
-        for number, household in enumerate(self.households, 10):
-            rates = f"rate {share_kbps}kbit ceil {total_kbps}kbit prio 1 quantum 1514"
-            rules += [
-                f"class add {dev} parent 1:1 classid 1:{number} htb {rates}",
-                f"qdisc add {dev} parent 1:{number} tbf rate 10gbit burst 10000 limit 20000",
-                f"filter add {dev} parent 1: protocol ip prio 2 u32 match ip dst {household.subnet} flowid 1:{number}",
-            ]
-        self.gateway.namespace.run(*(f"tc {rule}" for rule in rules))
-        self.gateway.namespace.run(
-            "nft add table ip shaping",
-            "nft add chain ip shaping calls { type filter hook forward priority 0 ; }",
-            f"nft add rule ip shaping calls meta l4proto udp meta length <= {SMALL_BYTES} ip dscp set {VOICE_MARK}",
-        )
+    def _prefixes(self, rooftop: str) -> list[str]:
+        return [self.rooftops[rooftop].v4, *(each.subnet for each in self.households if each.plan.at == rooftop)]
 
-    def _reaches_both_ends(self, household: Household) -> bool:
-        return all(_answers(household.namespace, address) for address in (self.server_address, self.gateway.v4))
+    def _via(self, here: str, neighbour: str) -> str:
+        village = self.graph.edges[here, neighbour]["village"]
+        interface = f"to-{neighbour}" if village is None else f"wlan{village}"
+        return f"via {self.rooftops[neighbour].v4} dev {interface} onlink"
 
 
-def _answers(namespace: Namespace, address: str) -> bool:
-    """A connection that is refused has been there and back."""
-    with namespace.entered(), socket.socket() as probe:
-        probe.settimeout(PROBE_S)
-        return probe.connect_ex((address, DISCARD_PORT)) == errno.ECONNREFUSED
+def _replace_routes(namespace: Namespace, routes: list[str]) -> None:
+    namespace.feed("ip -batch -", [f"route replace {route}" for route in routes])

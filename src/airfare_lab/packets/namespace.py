@@ -4,7 +4,7 @@ import contextlib
 import ctypes
 import os
 import subprocess
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 CLONE_NEWNET = 0x40000000
@@ -36,6 +36,11 @@ class Namespace:
     def run(self, *commands: str) -> str:
         with self.entered():
             return "".join(subprocess.check_output(command.split(), text=True) for command in commands)
+
+    def feed(self, command: str, lines: Iterable[str]) -> None:
+        """Runs a program that reads its commands from its input."""
+        with self.entered():
+            subprocess.run(command.split(), input="".join(f"{line}\n" for line in lines), text=True, check=True)
 
     def spawn(self, arguments: Sequence[object], log: Path, *, piped: bool = False) -> "subprocess.Popen[bytes]":
         """Its output goes to the log, but with `piped` its stdout is ours to read."""

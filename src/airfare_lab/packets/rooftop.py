@@ -1,4 +1,4 @@
-"""One rooftop: a namespace with babeld, and a relay that is configured as an operator would."""
+"""One rooftop: a namespace with a relay that is configured as an operator would."""
 
 import os
 import subprocess
@@ -37,6 +37,15 @@ def write_mesh_key(folder: Path) -> None:
     (folder / "mesh.key").chmod(0o640)
 
 
+def attach(router: Namespace, host: Namespace, interface: str, subnet: str) -> str:
+    """Puts a host on a /24 of its own behind a router, and returns its address."""
+    stem = subnet.rpartition(".")[0]
+    router.join(interface, host, "eth0")
+    router.run(f"ip address add {stem}.1/24 dev {interface}")
+    host.run(f"ip address add {stem}.2/24 dev eth0", f"ip route add default via {stem}.1")
+    return f"{stem}.2"
+
+
 class Rooftop:
     def __init__(self, name: str, number: int, namespace: Namespace, folder: Path) -> None:
         self.name, self.namespace, self.folder = name, namespace, folder
@@ -55,14 +64,6 @@ class Rooftop:
         self.interfaces.append(interface)
         self.namespace.run(f"ip address add {self.v4}/32 dev {interface}")
         self.configure(f'[[radio.interfaces]]\nname = "{interface}"\n{settings}')
-
-    def attach(self, host: Namespace, interface: str, subnet: str) -> str:
-        """Puts a host on a /24 of its own behind this rooftop, and returns its address."""
-        stem = subnet.rpartition(".")[0]
-        self.namespace.join(interface, host, "eth0")
-        self.namespace.run(f"ip address add {stem}.1/24 dev {interface}")
-        host.run(f"ip address add {stem}.2/24 dev eth0", f"ip route add default via {stem}.1")
-        return f"{stem}.2"
 
     def start_babeld(self) -> None:
         (self.folder / "babeld.conf").write_text(BABELD_CONF)

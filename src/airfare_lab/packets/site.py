@@ -1,4 +1,4 @@
-"""A plain HTTPS server, which has never heard of airfare: one film in DASH, and one endless file."""
+"""A plain HTTPS server, which has never heard of airfare: one film in DASH, an endless file, and a page."""
 
 import shutil
 import subprocess
@@ -14,9 +14,10 @@ from airfare_video.packager.clip import LAYERS, cached_clip
 from airfare_video.packager.encode import SILENCE, dash_output
 
 ADDRESS = "198.51.100.2"
-FILM_URL, FILE_URL = f"https://{ADDRESS}/film/{MANIFEST}", f"https://{ADDRESS}/endless"
+FILM_PATH = f"/film/{MANIFEST}"
+FILE_URL, PIECES_URL, PAGES_URL = (f"https://{ADDRESS}/{path}" for path in ("endless", "piece?[1-9999]", "page?[1-99]"))
 SEGMENT_S = 2.0
-FILE_BYTES = 10**11  # it is sparse
+FILE_BYTES = {"endless": 10**11, "piece": 2**20, "page": 2**20}  # they are sparse
 
 NGINX_CONF = """
 daemon off;
@@ -45,8 +46,9 @@ class Site:
         ladder = msgspec.json.decode((clip / LADDER).read_bytes(), type=Ladder)
         self.quality = {LAYERS[int(path.stem)]: vmaf for path, (_, vmaf) in zip(renditions, ladder, strict=True)}
         """The VMAF of each rendition, by its height."""
-        with (folder / "endless").open("wb") as endless:
-            endless.truncate(FILE_BYTES)
+        for name, size in FILE_BYTES.items():
+            with (folder / name).open("wb") as file:
+                file.truncate(size)
         (folder / "nginx.conf").write_text(NGINX_CONF.format(folder=folder))
         request = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=site -keyout key.pem -out cert.pem"
         subprocess.run(request.split(), cwd=folder, check=True, capture_output=True)
