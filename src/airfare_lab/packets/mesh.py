@@ -75,7 +75,7 @@ class Mesh:
         return paths_from(self._working(), self._script.gateways)
 
     def route(self) -> None:
-        """Does a routing daemon's work. A real one would drop routes when hellos are lost, and that would decide a row."""
+        """Does a routing daemon's work. A real one drops routes when hellos are lost, which would decide a row."""
         graph, from_gateway = self._working(), self.paths()
         for name, rooftop in self.rooftops.items():
             hops = {to: path[1] for to, path in paths_from(graph, (name,)).items() if to != name}

@@ -24,7 +24,8 @@ UNTUNED_SHARE = 0.45  # of the link by which traffic enters a village, if the ev
 PATH_SHARE = 0.8  # of what the path to a rooftop carries alone, for its ceiling
 MOST_DEPTH = 6  # HTB has eight levels, and the root and the households take two
 UNLIMITED_KBPS, LEAST_KBPS = 2_000_000, 8
-QUEUE_BYTES, FRAME_BYTES = 20_000, 1514
+FRAME_BYTES = 1514
+FIFO = "tbf rate 10gbit burst 10000 limit 20000"  # TBF is the one FIFO that splits offloaded packets
 ROOT, SMALL, BRANCHES, HOUSEHOLDS, BULK = 1, 2, 0x100, 0x400, 0x600  # classes
 REST_MS, RESTLESS_S, VIEWER_WEIGHT = 400, 20, 4  # a household that never rests is taken to be downloading
 
@@ -124,7 +125,9 @@ class Shaper:
                 yield any(sum(each) >= LATE_PINGS for each in lately.values())
 
     def _sent_bytes(self, branch: Branch) -> int:
-        listing = self._mesh.provider.run(f"tc -statistics class show dev {self._interface} classid 1:{branch.number:x}")
+        listing = self._mesh.provider.run(
+            f"tc -statistics class show dev {self._interface} classid 1:{branch.number:x}"
+        )
         return int(listing.partition("Sent ")[2].split()[0])
 
     def _classes(self, rooftops: Sequence[str]) -> Iterator[str]:
@@ -135,7 +138,7 @@ class Shaper:
         for number, rooftop in enumerate(rooftops):
             for leaf, weight in (HOUSEHOLDS + number, VIEWER_WEIGHT), (BULK + number, 1):
                 yield self._class(leaf, self._rooftops[rooftop].number, UNLIMITED_KBPS, weight)
-                yield f"qdisc add dev {self._interface} parent 1:{leaf:x} tbf rate 10gbit burst 10000 limit {QUEUE_BYTES}"
+                yield f"qdisc add dev {self._interface} parent 1:{leaf:x} {FIFO}"
 
     def _class(self, number: int, parent: int, most_kbps: float, weight: int = 1) -> str:
         """Only the root and its children have rates of their own. The rest borrow, and so obey every ceiling above."""
