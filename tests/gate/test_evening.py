@@ -89,7 +89,7 @@ async def evening(mesh, stack, client):
 
 def test_a_film_and_a_call_are_protected_beside_four_downloads_that_never_ask(tmp_path):
     async def run(mesh, stack):
-        await mesh.start_airfare()
+        await mesh.start_airfare(light_share=0.05)
         async with Client(API) as client:
             await evening(mesh, stack, client)
 

@@ -138,7 +138,7 @@ class Script(Struct, frozen=True, forbid_unknown_fields=True):
 
 def paths_from(graph: "nx.Graph[str]", sources: tuple[str, ...]) -> dict[str, list[str]]:
     """For each rooftop that can be reached, the cheapest path to it from any of the sources."""
-    return nx.multi_source_dijkstra_path(graph, sources, weight="cost")
+    return dict(nx.multi_source_dijkstra_path(graph, sources, weight="cost"))
 
 
 def load(evening: str) -> Script:
