@@ -143,9 +143,12 @@ class Scenario(Struct, frozen=True, kw_only=True):
     events: tuple[Event, ...] = ()
     # The rest is for the 802.11 air.
     signals: tuple[Signal, ...] = ()
-    rts: bool = False  # RTS/CTS goes before long frames
+    rts: bool = False  # the operator has turned RTS/CTS on at every radio
+    choose_rts: bool = True  # otherwise each relay turns it on where it finds hidden senders
     minstrel: bool = False  # Minstrel-HT chooses rates, in place of each link's `mcs`
-    bridged: bool = False  # relays cannot read their radios' counters
+    bridged: bool = False  # relays cannot read their radios' counters, or change their settings
+    rician_db: float | None = None  # signals fade fast, with a steady ray that is this much over the scattered ones
+    codel: bool = False  # drivers queue and drop packets as Linux's mac80211 does
 
 
 def load(path: Path) -> Scenario:

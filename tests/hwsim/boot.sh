@@ -11,6 +11,7 @@ repository=$(realpath "$(dirname "$0")/../..")
 tools=$repository/build/hwsim/tools
 kernel=$repository/build/hwsim/$metapackage
 export LD_LIBRARY_PATH=$tools/usr/lib/x86_64-linux-gnu:$tools/lib/x86_64-linux-gnu
+export QEMU_MODULE_DIR=$tools/usr/lib/x86_64-linux-gnu/qemu
 
 unpack() { # every package in a folder, into that folder
     for package in "$1"/debs/*.deb; do dpkg-deb --extract "$package" "$1"; done
@@ -20,7 +21,7 @@ unpack() { # every package in a folder, into that folder
 fetch_tools() { # with whatever they need that this machine lacks
     mkdir -p "$tools/debs/partial"
     apt-get install -qqy --download-only --reinstall --no-install-recommends -o Dir::Cache::archives="$tools/debs" \
-        qemu-system-x86 busybox-static kmod iw iproute2 nftables
+        qemu-system-x86 qemu-system-common qemu-system-data seabios busybox-static kmod iw iproute2 nftables
     unpack "$tools"
     ln -sf bin/kmod "$tools/depmod"
     ln -sf bin/kmod "$tools/modprobe"

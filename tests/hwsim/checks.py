@@ -20,7 +20,10 @@ import pytest
 from airfare.model.marks import DEMOTED_MARKS, MARKS
 from airfare.radio.frames import NETWORK_CONTROL
 from airfare.radio.linux import nl80211
+from airfare.radio.linux.rts import RtsSwitch
 from airfare.radio.linux.shaping.demoter import Demoter
+from airfare.radio.neighbourhood import RTS_THRESHOLD_BYTES
+from airfare.radio.settings import InterfaceSettings
 from airfare_lab.packets.namespace import Namespace
 from airfare_lab.wifi.physics import priority_of
 from tests.radio.linux.traffic import Traffic, until
@@ -63,6 +66,10 @@ class Station:
     def read(self):
         with self.namespace.entered():
             return nl80211.read(socket.if_nametoindex(self.interface))
+
+    def rts_threshold(self):
+        shown = re.search(r"RTS threshold: (\d+)", self.namespace.run(f"iw phy#{self.number} info"))
+        return shown and int(shown[1])
 
     def start_relay(self, folder):
         folder.mkdir()
@@ -201,11 +208,29 @@ def test_upper_layers_are_background_on_a_congested_hop_and_on_no_other(chain, t
         asyncio.run(Demoter([]).remove())
 
 
+def test_rts_is_turned_on_and_off_as_iw_shows_and_an_operators_threshold_is_left_alone(chain):
+    first = chain[0]
+    switch = RtsSwitch(InterfaceSettings(first.interface), observe_only=False)
+
+    def threshold_after(wanted):
+        with first.namespace.entered():
+            switch.apply(0, socket.if_nametoindex(first.interface), wanted)
+        return first.rts_threshold()
+
+    assert [threshold_after(wanted) for wanted in (False, True, False)] == [None, RTS_THRESHOLD_BYTES, None]
+    first.namespace.run("iw phy#0 set rts 500")
+    assert [threshold_after(wanted) for wanted in (True, False)] == [500, 500]
+    first.namespace.run("iw phy#0 set rts off")
+
+
 @pytest.fixture
 def relays(chain, tmp_path):
     """Their logs are shown if the test fails."""
     (tmp_path / "mesh.key").write_text(os.urandom(32).hex())
     (tmp_path / "mesh.key").chmod(0o600)
+    first, _, last = chain
+    for one, other in (first, last), (last, first):  # so that the two ends are hidden from each other
+        one.namespace.run(f"iw dev {one.interface} station set {other.mac.hex(':')} plink_action block")
     for station in chain:
         station.start_relay(tmp_path / station.interface)
     yield chain
@@ -213,7 +238,7 @@ def relays(chain, tmp_path):
         print(log.read_text())
 
 
-def test_real_relays_learn_their_links_and_hold_a_stream_to_its_grant(relays, traffic):
+def test_real_relays_learn_their_links_choose_rts_and_hold_a_stream_to_its_grant(relays, traffic):
     first, _, last = relays
     wait(lambda: all(station.ask("/healthz") for station in relays), "the relays to be ready")
 
@@ -224,6 +249,8 @@ def test_real_relays_learn_their_links_and_hold_a_stream_to_its_grant(relays, tr
     wait(lambda: first.ask("/v1/streams/news", "PUT", stream), "the start")
     wait(lambda: granted_kbps() == 200, "the top layer")
     wait_until_just_these_pass(traffic, [0, 1, 2])
+    # The first sends to a radio that hears the last. The middle one hears everyone, and the last sends no stream.
+    assert [station.rts_threshold() for station in relays] == [RTS_THRESHOLD_BYTES, None, None]
     wait(lambda: first.ask("/v1/streams/news/cap", "PUT", {"kbps": 100}), "the cap")
     wait_until_just_these_pass(traffic, [0, 1])
 

@@ -54,6 +54,51 @@ def test_hearing_rides_out_the_loss_of_a_fifth_of_all_beacons():
         assert a.knows(now + 0.9) and b.knows(now + 0.9)
 
 
+def listen(a, b, seconds, a_hears_every, b_hears_every):
+    for now in seconds:
+        a.tell(now, *[b] * (now % b_hears_every == 0))
+        b.tell(now + 0.5, *[a] * (now % a_hears_every == 0))
+    return a.knows(now + 0.5), b.knows(now + 0.5)
+
+
+def test_two_relays_that_hear_each_other_only_now_and_then_are_no_neighbours_until_that_mends():
+    a, b = Peer("a"), Peer("b")
+    assert listen(a, b, range(100), 5, 5) == (set(), set())
+    assert listen(a, b, range(100, 115), 1, 1) == ({"b"}, {"a"})
+
+
+def test_both_stay_neighbours_if_either_hears_the_other_well():
+    assert listen(Peer("a"), Peer("b"), range(100), 1, 5) == ({"b"}, {"a"})
+
+
+def test_both_stay_neighbours_if_either_has_a_route_through_the_other():
+    a, b = Peer("a"), Peer("b")
+    a.discovery.needed = {"b"}
+    assert listen(a, b, range(100), 5, 5) == ({"b"}, {"a"})
+
+
+@pytest.mark.parametrize("outage_s", [20, 100])
+def test_an_outage_does_not_make_a_neighbour_faint(outage_s):
+    a, b = Peer("a"), Peer("b")
+    meet(0, a, b)
+    for now in range(1, outage_s):
+        a.tell(now)
+        b.tell(now)
+    meet(outage_s, a, b)
+    assert (a.knows(outage_s), b.knows(outage_s)) == ({"b"}, {"a"})
+
+
+def test_a_relay_that_restarts_meets_even_its_faint_neighbours_again():
+    """One of them may hold the copy of a disk that it has lost."""
+    a, b = Peer("a"), Peer("b")
+    listen(a, b, range(100), 5, 5)
+    a = Peer("a")
+    a.tell(100, b)
+    assert b.discovery.deadline <= 100
+    meet(100, b, a)
+    assert (a.knows(100), b.knows(100)) == ({"b"}, {"a"})
+
+
 def test_replays_neither_keep_a_neighbour_alive_nor_fool_a_restarted_relay():
     a, b = Peer("a"), Peer("b")
     recording = meet(0, a, b)[-1]

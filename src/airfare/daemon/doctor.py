@@ -1,6 +1,7 @@
 """Checks that a machine is fit to be a relay, and says how to mend what is not."""
 
 import asyncio
+import contextlib
 import ctypes
 import os
 import shutil
@@ -14,7 +15,7 @@ import msgspec
 
 from airfare.daemon.config import Config, ConfigError, load_config, read_keys, read_token
 from airfare.model.status import RelayStatus
-from airfare.radio.linux.checks import Finding, Level, check_network
+from airfare.radio.linux.checks import Finding, Level, advise_rts, check_network
 from airfare.radio.settings import LinuxSettings
 
 LEAST_FREE_MB = 50
@@ -35,6 +36,7 @@ def examine(path: Path) -> Iterator[Finding]:
     yield _clock()
     yield _disk(config.data_dir)
     yield _daemon(config)
+    yield from _hidden_senders(config)
 
 
 def _key(config: Config) -> Finding:
@@ -88,7 +90,7 @@ def _filesystem(folder: Path) -> str:
 
 def _daemon(config: Config) -> Finding:
     try:
-        status = asyncio.run(_status(config))
+        status = msgspec.json.decode(asyncio.run(_ask_relay(config, "/v1/status")), type=RelayStatus)
     except ConfigError as error:
         return Finding(Level.FAIL, "relay", str(error), "Make a token with `openssl rand -hex 16`.")
     except aiohttp.ClientConnectorError:
@@ -108,9 +110,15 @@ def _daemon(config: Config) -> Finding:
     return Finding(Level.OK, "relay", f"ready, and hears {', '.join(sorted(status.neighbours))}")
 
 
-async def _status(config: Config) -> RelayStatus:
-    token, url = read_token(config.api), f"{config.api.url}/v1/status"
+def _hidden_senders(config: Config) -> Iterator[Finding]:
+    """Only a relay that is running, and carries streams, can have found them."""
+    with contextlib.suppress(ConfigError, aiohttp.ClientError, TimeoutError, ValueError):
+        yield from advise_rts(asyncio.run(_ask_relay(config, "/metrics")).decode())
+
+
+async def _ask_relay(config: Config, path: str) -> bytes:
+    token, url = read_token(config.api), f"{config.api.url}{path}"
     headers = {"Authorization": f"Bearer {token}"} if token else {}
     async with aiohttp.request("GET", url, headers=headers, timeout=aiohttp.ClientTimeout(5)) as response:
         response.raise_for_status()
-        return msgspec.json.decode(await response.read(), type=RelayStatus)
+        return await response.read()

@@ -43,7 +43,9 @@ def village(
     fade: Annotated[bool, typer.Option("--fade", help="The busiest link loses 60% for a quarter of the run.")] = False,
     churn: Annotated[bool, typer.Option("--churn", help="Viewers come and go.")] = False,
     minstrel: Annotated[bool, typer.Option("--minstrel", help="Minstrel-HT chooses the rates.")] = False,
-    rts: Annotated[bool, typer.Option("--rts", help="RTS/CTS goes before long frames.")] = False,
+    rts: Annotated[bool, typer.Option("--rts", help="Every radio uses RTS/CTS, whatever relays choose.")] = False,
+    rician_db: Annotated[float | None, typer.Option(help="Signals fade fast, with this Rician K factor.")] = None,
+    codel: Annotated[bool, typer.Option("--codel", help="Drivers queue and drop as Linux's do.")] = False,
     bridged: Annotated[bool, typer.Option("--bridged", help="Relays cannot read their radios' counters.")] = False,
 ) -> None:
     """Write a scenario of a dense village, for `simulate --air wifi`."""
@@ -55,7 +57,7 @@ def village(
         made = Village(seed, relays, streams or relays * 4 // 5, duration, fade, churn).scenario()
     except ValueError as error:
         raise typer.BadParameter(str(error)) from None
-    _save(replace(made, minstrel=minstrel, rts=rts, bridged=bridged), out)
+    _save(replace(made, minstrel=minstrel, rts=rts, bridged=bridged, rician_db=rician_db, codel=codel), out)
 
 
 @app.command("import")

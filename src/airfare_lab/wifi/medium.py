@@ -11,6 +11,7 @@ from msgspec import Struct
 from airfare.model.marks import DEMOTED_MARKS, MARKS
 from airfare.radio.capacity.readings import Counters
 from airfare.radio.frames import HEADER_BYTES, Frame
+from airfare.radio.neighbourhood import RTS_THRESHOLD_BYTES
 from airfare_lab.scenario import WARM_UP_S, Fade, Heal, Link, Partition, Scenario
 from airfare_lab.wifi.ns3 import CannotPlay, Ns3
 from airfare_lab.wifi.physics import SENSED_DBM, SILENT_DBM, best_mcs, priority_of
@@ -50,6 +51,8 @@ class Medium:
         self._ns3 = ns3
         self._queues = queues
         self._demoting: set[Antenna] = set()
+        self._relays_choose_rts = scenario.choose_rts and not (scenario.rts or scenario.bridged)
+        self._using_rts: set[Antenna] = set()
         self._numbers = {antenna: number for number, antenna in enumerate(self.antennas)}
         self._of_relay: dict[str, list[int]] = defaultdict(list)
         self._links = {frozenset((link.a, link.b)): link for link in scenario.links}
@@ -69,6 +72,10 @@ class Medium:
             ns3.tell("radio")
         self._pairs = [pair for signal in scenario.signals for pair in self._facing(signal.a, signal.b)]
         self._build()
+        if scenario.rician_db is not None:
+            ns3.tell("fading", scenario.rician_db)
+        if scenario.codel:
+            ns3.tell("codel")
 
     def radios_of(self, relay: str) -> list[int]:
         return self._of_relay[relay]
@@ -92,6 +99,11 @@ class Medium:
         if demoting != (antenna in self._demoting):
             self._demoting ^= {antenna}
             self._ns3.tell("at", t, "queues", self._numbers[antenna], *self._priorities(antenna))
+
+    def set_rts(self, t: float, antenna: Antenna, on: bool) -> None:
+        if self._relays_choose_rts and on != (antenna in self._using_rts):
+            self._using_rts ^= {antenna}
+            self._ns3.tell("at", t, "rts", self._numbers[antenna], RTS_THRESHOLD_BYTES if on else -1)
 
     def run_until(self, end: float) -> list[tuple[float, Antenna, Flight]]:
         """Returns the frames that arrive meanwhile: when, and where."""

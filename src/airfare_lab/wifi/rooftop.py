@@ -73,12 +73,14 @@ class Rooftop:
         assert self.host.relay
         uses = self.host.relay.uses()
         for antenna, interface in self.interfaces.items():
+            interface.discovery.needed = claims = self._claims(antenna)
             if now < self._settled_at:
                 interface.discovery.hurry()
             self._transmit(now, antenna, interface.look_around(now, _says(antenna)))
-            probes = interface.learn(now, self._claims(antenna), self.counters.get(antenna, {}), uses)
+            probes = interface.learn(now, claims, self.counters.get(antenna, {}), uses)
             self._transmit(now, antenna, probes)
             self._medium.demote(now, antenna, interface.demoting)
+            self._medium.set_rts(now, antenna, interface.wants_rts)
         return self._take_survey() if now >= self._settled_at else None
 
     def _claims(self, antenna: Antenna) -> dict[str, float]:

@@ -91,6 +91,46 @@ def test_probes_that_a_dead_neighbour_leaves_unanswered_are_no_congestion():
 
 
 @needs_ns3
+def test_hidden_senders_lose_less_once_their_relays_have_chosen_rts():
+    def lost(**keys):
+        scenario = replace(
+            chain(2, **keys),
+            relays=tuple(map(Site, "abcde")),
+            links=tuple(Link(end, "b", 36, 10, ((0, 59.4),), mcs=7) for end in "acde"),
+            signals=tuple(Signal(end, "b", -60) for end in "acde"),
+            ladders={"heavy": ((10_000, 55.0),)},
+            events=tuple(Start(0, end, end, "b", "heavy") for end in "acde"),
+        )
+        lines = [line for line in wifi.simulate(scenario) if isinstance(line, record.Packets)]
+        return sum(line.sent[0] - line.got[0] for line in lines)
+
+    assert lost() < lost(choose_rts=False)
+
+
+@needs_ns3
+def test_fast_fading_lets_a_relay_that_is_just_out_of_reach_be_heard():
+    def heard(**keys):
+        scenario = chain(1, **keys)
+        with closing(wifi.World(replace(scenario, signals=(*scenario.signals, Signal("a", "c", -82.5))))) as world:
+            world.run_until(1)
+        [interface] = world.rooftops["a"].interfaces.values()
+        return set(interface.discovery.in_reach(1))
+
+    assert (heard(), heard(rician_db=10)) == ({"b"}, {"b", "c"})
+
+
+@needs_ns3
+def test_codel_drops_packets_from_a_queue_that_the_plain_driver_rides_out():
+    def lost(**keys):
+        link = Link("a", "b", 36, 10, ((0, 11.8),), mcs=1, fades=(Fade(1, mcs=0), Fade(2)))
+        scenario = replace(chain(3, **keys), links=(link,), ladders={"news": ((7000, 55.0),)})
+        seconds = packets(wifi.simulate(replace(scenario, events=(Start(0, "s", "a", "b", "news"),))))
+        return sum(second.sent[0] - second.got[0] for second in seconds.values())
+
+    assert lost() == 0 < lost(codel=True)
+
+
+@needs_ns3
 def test_a_seed_gives_one_record():
     assert wifi.simulate(chain(2)) == wifi.simulate(chain(2)) != wifi.simulate(chain(2, seed=2))
 

@@ -15,7 +15,7 @@ _HEADER = struct.Struct("=IHHII")  # length, kind, flags, sequence, port
 _ATTRIBUTE = struct.Struct("=HH")  # length, kind
 _KIND_MASK = 0x3FFF
 _ERROR, _DONE = 2, 3
-_REQUEST, _DUMP = 0x1, 0x300
+_REQUEST, _ACKNOWLEDGE, _DUMP = 0x1, 0x4, 0x300
 _PATIENCE_S = 2.0
 
 
@@ -31,6 +31,10 @@ class Netlink:
 
     def dump(self, kind: int, question: bytes) -> list[bytes]:
         return list(self._ask(kind, _REQUEST | _DUMP, question))
+
+    def change(self, kind: int, order: bytes) -> None:
+        """Raises OSError with the kernel's reason."""
+        list(self._ask(kind, _REQUEST | _ACKNOWLEDGE, order))
 
     def close(self) -> None:
         self._socket.close()

@@ -1,4 +1,4 @@
-"""What a Wi-Fi driver knows of its stations and its channel. The numbers are those of <linux/nl80211.h>."""
+"""A Wi-Fi driver's stations, its channel and its RTS threshold. The numbers are those of <linux/nl80211.h>."""
 
 import socket
 import struct
@@ -12,8 +12,9 @@ from airfare.radio.linux.netlink import GENERIC, Attributes, Netlink, attribute,
 
 _HEADER = struct.Struct("=BB2x")  # command, version
 _CONTROLLER, _GET_FAMILY, _FAMILY_ID, _FAMILY_NAME = 16, 3, 1, 2
-_GET_INTERFACE, _GET_STATION, _GET_SURVEY = 5, 17, 50
-_INDEX, _MAC, _STATION, _FREQUENCY, _SURVEY = 3, 6, 21, 38, 84
+_GET_RADIO, _SET_RADIO, _GET_INTERFACE, _GET_STATION, _GET_SURVEY = 1, 2, 5, 17, 50
+_INDEX, _MAC, _STATION, _FREQUENCY, _RTS_THRESHOLD, _SURVEY = 3, 6, 21, 38, 64, 84
+_NO_RTS = 2**32 - 1
 _TX_BITRATE, _EXPECTED_KBPS, _PRIORITIES = 8, 27, 31
 _BITRATE_100_KBPS = 5
 _FAILED, _QUEUE = 4, 6
@@ -52,10 +53,32 @@ def is_wifi(interface: str) -> bool:
         return False
 
 
-def _read(netlink: Netlink, index: int) -> Reading:
+def rts_threshold(index: int) -> int | None:
+    """The interface's radio sends RTS/CTS before longer frames; None if it never does. Raises OSError."""
+    with closing(Netlink(GENERIC)) as netlink:
+        radio = netlink.get(_family(netlink), _HEADER.pack(_GET_RADIO, 0) + _u32(_INDEX, index))
+    threshold = number(attributes(radio[_HEADER.size :]), _RTS_THRESHOLD)
+    return None if threshold == _NO_RTS else threshold
+
+
+def set_rts_threshold(index: int, threshold: int | None) -> None:
+    """For every interface of that radio. It needs CAP_NET_ADMIN, and raises OSError."""
+    order = _u32(_INDEX, index) + _u32(_RTS_THRESHOLD, _NO_RTS if threshold is None else threshold)
+    with closing(Netlink(GENERIC)) as netlink:
+        netlink.change(_family(netlink), _HEADER.pack(_SET_RADIO, 0) + order)
+
+
+def _family(netlink: Netlink) -> int:
     reply = netlink.get(_CONTROLLER, _HEADER.pack(_GET_FAMILY, 1) + attribute(_FAMILY_NAME, b"nl80211\0"))
-    family = number(attributes(reply[_HEADER.size :]), _FAMILY_ID)
-    about = attribute(_INDEX, struct.pack("=I", index))
+    return number(attributes(reply[_HEADER.size :]), _FAMILY_ID)
+
+
+def _u32(kind: int, value: int) -> bytes:
+    return attribute(kind, struct.pack("=I", value))
+
+
+def _read(netlink: Netlink, index: int) -> Reading:
+    family, about = _family(netlink), _u32(_INDEX, index)
     interface = netlink.get(family, _HEADER.pack(_GET_INTERFACE, 0) + about)
     stations = _by_mac(netlink.dump(family, _HEADER.pack(_GET_STATION, 0) + about))
     try:

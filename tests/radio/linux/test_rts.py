@@ -1,0 +1,39 @@
+"""`make hwsim` checks the setting of a Wi-Fi card. Here the loopback interface stands for a bridged radio's cable."""
+
+import pytest
+from prometheus_client import generate_latest
+
+from airfare.radio.linux.checks import advise_rts
+from airfare.radio.linux.rts import RtsSwitch
+from airfare.radio.settings import InterfaceSettings
+
+LOOPBACK = 1
+
+
+def advised():
+    return {finding.subject for finding in advise_rts(generate_latest().decode())}
+
+
+def test_doctor_advises_rts_for_a_bridged_radio_only_while_it_is_needed():
+    switch = RtsSwitch(InterfaceSettings("cable"), observe_only=False)
+    switch.apply(0, LOOPBACK, wanted=True)
+    assert "cable" in advised()
+    switch.apply(1, LOOPBACK, wanted=False)
+    assert "cable" not in advised()
+
+
+def test_the_choice_is_written_to_the_operators_file(tmp_path):
+    switch = RtsSwitch(InterfaceSettings("tooled", rts_file=tmp_path / "rts"), observe_only=False)
+    for wanted, text in (True, "999\n"), (False, "off\n"):
+        assert switch.due(0, wanted)
+        switch.apply(0, LOOPBACK, wanted)
+        assert (tmp_path / "rts").read_text() == text
+        assert not switch.due(0, wanted) and "tooled" not in advised()
+
+
+@pytest.mark.parametrize(("choose_rts", "observe_only"), [(False, False), (True, True)])
+def test_nothing_is_changed_if_the_operator_says_no(tmp_path, choose_rts, observe_only):
+    settings = InterfaceSettings("untouched", choose_rts=choose_rts, rts_file=tmp_path / "rts")
+    RtsSwitch(settings, observe_only).apply(0, LOOPBACK, wanted=True)
+    assert not list(tmp_path.iterdir())
+    assert "untouched" in advised()
