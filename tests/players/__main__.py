@@ -82,7 +82,7 @@ def _run(cases: list[Case], logs: Path, plain: bool) -> dict[Case, Outcome]:
 
 def _unexcused(case: Case, outcome: Outcome, plain: Outcome | None) -> set[str]:
     """What a player also fails from nginx is its own fault, except a fade in which the origin chose for it."""
-    excused = plain.excuses if plain else set()
+    excused = plain.failures if plain else set()
     return outcome.failures - (excused - {"fade"} if case.form == "server-chosen" else excused)
 
 

@@ -78,14 +78,6 @@ class Outcome:
         too_frozen = self.frozen_s["fade"] > MOST_FROZEN_IN_FADE_S
         return ({"fade"} if too_frozen else set()) | ({self.died_in} if self.died_in else set())
 
-    @property
-    def excuses(self) -> set[str]:
-        """Of a run from nginx: the phases that the player failed, or did not live to see."""
-        phases = list(PHASES)
-        if self.died_in in ("start", "fade"):  # It dies with no break in its path, and the moment is chance.
-            return set(phases)
-        return self.failures | set(phases[phases.index(self.died_in) :] if self.died_in else ())
-
 
 def run(cases: list[Case], plain: bool, folder: Path) -> dict[Case, Outcome]:
     """With `plain`, the players fetch from nginx, over the same wires."""
