@@ -1,3 +1,5 @@
+import time
+
 import pytest
 
 from airfare.model.ladder import check_ladder
@@ -74,3 +76,11 @@ def test_a_live_manifest_is_given_the_origins_clock_a_safe_delay_and_a_short_fir
     edited = dash.edit(text.replace("</MPD>", '<UTCTiming value="http://a.example"/></MPD>').encode(), str, 400)
     assert b'value="/time"' in edited and b"a.example" not in edited
     assert b'suggestedPresentationDelay="PT8S"' in edited[:512] and b"schemaLocation" not in edited
+
+
+@pytest.mark.parametrize("filling", ["a" + " " * 8000 + "b\n", " \n" * 4000, "#EXT-X-STREAM-INF:\n" * 400])
+def test_editing_a_playlist_of_spaces_takes_no_more_work_than_its_length_explains(filling):
+    text = f"#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\n{filling * 100}".encode()
+    began = time.process_time()
+    hls.edit(text, str)
+    assert time.process_time() - began < 5  # It takes some milliseconds, and took minutes when patterns backtracked.

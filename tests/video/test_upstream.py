@@ -1,14 +1,22 @@
 """An origin in front of another server."""
 
 import asyncio
-from contextlib import asynccontextmanager
+import posixpath
+import random
+import re
+import tracemalloc
+from contextlib import aclosing, asynccontextmanager, suppress
+from urllib.parse import quote, unquote
 
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 from yarl import URL
 
-from tests.video.home import Home, fetch, in_a_loop, origin
+from airfare_video.errors import SourceError
+from airfare_video.manifests.title import Part
+from airfare_video.sources.server import Server
+from tests.video.home import Home, fetch, in_a_loop, origin, root, until
 from tests.video.titles import segment
 
 MASTER = """#EXTM3U
@@ -18,6 +26,8 @@ MASTER = """#EXTM3U
 low.m3u8?key=k
 """
 MEDIA = "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXTINF:2,\n/videos/chunks/{name}-0.ts?key=k\n#EXT-X-ENDLIST\n"
+PLAIN = {"Accept-Encoding": "identity"}
+LONG = b"#EXTM3U\n#EXT-X-TARGETDURATION:2\n" + (b"#EXTINF:2,\n%b.ts\n" % (b"a" * 400)) * 5000
 
 
 @asynccontextmanager
@@ -47,6 +57,15 @@ async def server(title, asked):
                 return web.Response(text="#EXTM3U\n#EXT-X-STREAM-INF:CODECS=1\na.m3u8\n")
             case ["endless.m3u8"]:
                 return web.Response(body=bytes(5_000_000))
+            case ["dripping.m3u8"] if asked.count(request.raw_path) == 1:
+                await (response := web.StreamResponse()).prepare(request)
+                while True:
+                    await response.write(b"#")
+                    await asyncio.sleep(0.05)
+            case ["dripping.m3u8"]:
+                return web.Response(text=MEDIA.format(name="low"))
+            case ["long.m3u8"]:
+                return web.Response(body=LONG)
             case ["slow.m3u8"]:
                 await asyncio.Event().wait()
         raise web.HTTPInternalServerError
@@ -127,4 +146,56 @@ async def test_nothing_is_fetched_from_outside_the_servers_folder_nor_anything_b
     async with server(title, asked := []) as url, origin(url, Home()) as player:
         for path in ["/%2e%2e/a.ts", "/a/..%2f..%2fa.ts", "/%252e%252e/a.ts", "/..%5ca.ts", "/admin", "/users.json"]:
             assert (await player.get(URL(path, encoded=True))).status == 404, path
-    assert not asked
+        for target in ["/notes.txt#.ts", "/notes.txt;.ts", "/a.ts?airfare-title=/.%09./admin/reboot%23.m3u8"]:
+            reader, writer = await asyncio.open_connection("127.0.0.1", URL(root(player)).port)
+            writer.write(f"GET {target} HTTP/1.0\r\n\r\n".encode())  # A client library would leave out the fragment.
+            assert (await reader.read()).split()[1] == b"404", target
+            writer.close()
+    assert asked in ([], ["/videos/a.ts"])
+
+
+PIECES = ["/", ".", "..", "#", "?", ";", "\\", "%", " ", "\t", "\n", "\0", "@", ":", "a", "notes.txt", ".ts", ".m3u8"]
+PIECES += ["\uff0e", "\udc80", "%c0%ae", "%u002e", "%2e", "%2f", "%252e", *map(quote, "#?;\\\t\0 ")]
+
+
+@in_a_loop
+async def test_whatever_the_reference_the_server_is_asked_only_for_media_in_its_folder(title):
+    draw = random.Random(1)
+    async with server(title, asked := []) as url, aclosing(Server(url)) as source:
+        for _ in range(10_000):
+            ref = "/" + "".join(draw.choices(PIECES, k=draw.randint(1, 6))) + draw.choice([".ts", ".m3u8", ""])
+            with suppress(SourceError):
+                async with source.open(Part(ref), {}):
+                    pass
+    assert len(asked) > 200
+    for target in asked:
+        path = target
+        for _ in range(3):  # Each proxy on the way may cut the path short, decode it and resolve it again.
+            path = re.split(r"[?#;\0]", path)[0]
+            path = posixpath.normpath(re.sub(r"[\t\n]| +(?=/)", "", unquote(path).replace("\\", "/")))
+            assert path.startswith("/videos/") and path.endswith((".ts", ".m3u8")), target
+
+
+@in_a_loop
+async def test_a_manifest_that_drips_is_given_up_and_holds_up_no_later_viewer(title, monkeypatch):
+    monkeypatch.setattr("airfare_video.sources.cache.DOWNLOAD_S", 3)
+    monkeypatch.setattr("airfare_video.sources.catalogue.JOINABLE_S", 0)
+    async with server(title, asked := []) as url, origin(url, Home()) as player:
+        first = asyncio.create_task(player.get("/dripping.m3u8"))
+        await until(lambda: asked)
+        assert b"low-0.ts" in await fetch(player, "/dripping.m3u8")
+        assert (await first).status == 504
+
+
+@in_a_loop
+async def test_one_address_that_asks_for_a_long_playlist_many_times_holds_few_copies_of_it(title):
+    async with server(title, asked := []) as url, origin(url, Home()) as player:
+        tracemalloc.start()
+        requests = [asyncio.create_task(player.get(f"/long.m3u8?{number}", headers=PLAIN)) for number in range(50)]
+        await asyncio.wait(requests, return_when=asyncio.FIRST_COMPLETED)
+        await asyncio.sleep(1)
+        _, peak_bytes = tracemalloc.get_traced_memory()
+        tracemalloc.stop()
+        for request in requests:
+            request.cancel()
+        assert peak_bytes < 30 * len(LONG) and len(set(asked)) < 10

@@ -4,6 +4,7 @@ In an outage the answer is held, with its headers sent. Most players give up for
 and all of them wait for a server that has only gone quiet.
 """
 
+import asyncio
 import gzip
 import logging
 import math
@@ -76,7 +77,8 @@ def turn_away(viewer: Viewer) -> web.Response:
 
 async def send_manifest(ask: Ask, viewer: Viewer, text: bytes) -> web.StreamResponse:
     if "gzip" in ask.request.headers.get("Accept-Encoding", ""):
-        return await _send_early(ask, viewer, Body.of(gzip.compress(text, 3)), {"Content-Encoding": "gzip"})
+        packed = await asyncio.to_thread(gzip.compress, text, 3)
+        return await _send_early(ask, viewer, Body.of(packed), {"Content-Encoding": "gzip"})
     return await _send_early(ask, viewer, Body.of(text), {})
 
 

@@ -4,21 +4,26 @@ import asyncio
 import time
 from collections.abc import AsyncIterator, Callable, Hashable, Mapping
 from contextlib import AbstractAsyncContextManager
-from typing import TypeAlias
+from typing import Any, TypeAlias, TypeVar, cast
 
 from airfare_video.errors import SourceError
 from airfare_video.sources.source import CHUNK_BYTES, Body
 
 MAX_FILES = 2048
+MAX_RESULTS = 256
+DOWNLOAD_S = 30.0
+"""A server that drips is never silent for long, so the whole download has a deadline too."""
 
 Opener: TypeAlias = Callable[[], AbstractAsyncContextManager[Body]]
+Result = TypeVar("Result")
 
 
 class _Download:
     """It runs by itself, so a viewer who leaves does not take the file from the others."""
 
     def __init__(self, opener: Opener, most_bytes: int) -> None:
-        self.content = bytearray()
+        self.content: bytes | bytearray = bytearray()  # It becomes immutable once it is whole.
+        self.began_at = time.monotonic()
         self.error: SourceError | None = None
         self.ended_at: float | None = None
         self._head: tuple[int | None, Mapping[str, str]] | None = None
@@ -30,6 +35,13 @@ class _Download:
         while self._head is None:
             await self._wait()
         return Body(self._chunks(), *self._head)
+
+    async def whole(self) -> bytes:
+        """Every caller gets the same object, so that many readers of a large file cost the memory of one."""
+        await outlasting(self.task)
+        if self.error:
+            raise self.error
+        return bytes(self.content)
 
     async def _chunks(self) -> AsyncIterator[bytes]:
         offset = 0
@@ -46,7 +58,7 @@ class _Download:
         await self._progress.wait()
 
     async def _run(self, opener: Opener, most_bytes: int) -> None:
-        async with opener() as body:
+        async with asyncio.timeout(DOWNLOAD_S), opener() as body:
             self._head = body.size, body.headers
             self._wake()
             while count := await body.ready():
@@ -54,9 +66,12 @@ class _Download:
                 if len(self.content) > most_bytes:
                     raise SourceError(f"The file is too large: the most is {most_bytes} bytes.", 502)
                 self._wake()
+        self.content = bytes(self.content)
 
     def _end(self, task: asyncio.Task[None]) -> None:
         error = SourceError("The origin is too busy.", 503) if task.cancelled() else task.exception()
+        if isinstance(error, TimeoutError):
+            error = SourceError("The video's server is too slow to answer.", 504)
         if error:
             self.error = error if isinstance(error, SourceError) else SourceError(f"Cannot read it: {error}", 502)
         self.ended_at = time.monotonic()
@@ -70,7 +85,9 @@ class _Download:
 class Cache:
     """When it is over its size, the files that were fetched first go first, as suits a live channel."""
 
-    def __init__(self, most_bytes: int, file_bytes: int, fresh_s: float) -> None:
+    def __init__(self, most_bytes: int, file_bytes: int, fresh_s: float, joinable_s: float = DOWNLOAD_S) -> None:
+        """A download that has run for `joinable_s` may be stuck, so a new reader gets another."""
+        self._joinable_s = joinable_s
         self._most_bytes = most_bytes
         self._file_bytes = file_bytes
         self._fresh_s = fresh_s
@@ -84,10 +101,10 @@ class Cache:
         return sum(len(download.content) for download in self._downloads.values())
 
     async def open(self, key: Hashable, opener: Opener) -> Body:
-        if key not in self:
-            self._make_room()
-            self._downloads[key] = _Download(opener, self._file_bytes)
-        return await self._downloads[key].body()
+        return await self._download(key, opener).body()
+
+    async def whole(self, key: Hashable, opener: Opener) -> bytes:
+        return await self._download(key, opener).whole()
 
     async def close(self) -> None:
         tasks = [download.task for download in self._downloads.values()]
@@ -95,9 +112,15 @@ class Cache:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
 
+    def _download(self, key: Hashable, opener: Opener) -> _Download:
+        if key not in self:
+            self._make_room()
+            self._downloads[key] = _Download(opener, self._file_bytes)
+        return self._downloads[key]
+
     def _is_good(self, download: _Download) -> bool:
         if download.ended_at is None:
-            return True
+            return time.monotonic() < download.began_at + self._joinable_s
         return download.error is None and time.monotonic() < download.ended_at + self._fresh_s
 
     def _make_room(self) -> None:
@@ -107,3 +130,34 @@ class Cache:
             oldest = self._downloads.pop(next(iter(self._downloads)))
             oldest.task.cancel()
             excess -= len(oldest.content)
+
+
+class Memo:
+    """Works on manifests in a thread, where a long one holds up no video, and does the same work only once."""
+
+    def __init__(self, most_bytes: int) -> None:
+        """The bound is on the size of the manifests whose results are kept."""
+        self._most_bytes = most_bytes
+        self._jobs: dict[tuple[bytes, Hashable], asyncio.Task[Any]] = {}
+
+    async def result(self, text: bytes, key: Hashable, work: Callable[[], Result]) -> Result:
+        """`key` holds all that the work depends on, besides the text."""
+        job = self._jobs.pop((text, key), None) or asyncio.create_task(asyncio.to_thread(work))
+        self._jobs[text, key] = job
+        while len(self._jobs) > MAX_RESULTS or sum(len(each) for each, _ in self._jobs) > self._most_bytes:
+            del self._jobs[next(iter(self._jobs))]
+        await outlasting(job)
+        return cast(Result, job.result())
+
+
+async def outlasting(task: asyncio.Task[Any]) -> None:
+    """Waits for the task's end even if the caller is cancelled.
+
+    Otherwise a client could give up its turn by hanging up, and start any amount of work.
+    """
+    try:
+        if not task.done():
+            await asyncio.wait([task])
+    except asyncio.CancelledError:
+        await asyncio.wait([task])
+        raise
