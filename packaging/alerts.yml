@@ -40,6 +40,13 @@ groups:
           summary: "{{ $labels.instance }} cannot save, so starts, stops and caps fail"
           description: Free some space or replace the disk. With an empty one it recovers from its witnesses.
 
+      - alert: ShortOfProcessor
+        expr: avg_over_time(airfare_short_of_processor[5m]) > 0.5
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is short of processor time, so starts and raises around it are slow"
+          description: Running streams are kept. Look for other programs that take its processor, or give it a faster board.
+
       - alert: GrantsNotEnforced
         expr: airfare_enforcing == 0 and on (instance) airfare_ready == 1
         for: 2m

@@ -45,6 +45,12 @@ class _Metrics(Collector):
         yield _gauge("streams", "Streams whose home this is", "state", {state: states[state] for state in State})
         yield _gauge("neighbours", "Relays that the radio hears", "state", neighbours)
         yield GaugeMetricFamily("airfare_unreadable", "Relays in earshot that it cannot decode", len(status.unreadable))
+        yield GaugeMetricFamily(
+            "airfare_short_of_processor", "1 while it keeps running late", status.short_of_processor
+        )
+        yield GaugeMetricFamily(
+            "airfare_turn_gap_seconds", "For which it holds back news that can wait", status.turn_gap_s
+        )
         yield from _delivery_metrics(sessions)
         yield from _link_metrics(status.links)
         for name, meaning in TALLIES.items():

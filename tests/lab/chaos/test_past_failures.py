@@ -9,7 +9,6 @@ from airfare_lab.chaos.trial import load_trial
 
 STILL_FAILING = {
     "821167": "a start that fits is refused as busy",
-    "823663": "a start that was saved before a crash is admitted without room",
     "904032": "a relay on an old path thins a running stream to nothing",
     "904604": "capacities are rounded to whole kbps",
     "909389": "a start is judged on a route that it got after it was admitted",

@@ -34,7 +34,7 @@ def test_a_hub_tells_all_its_guards_of_a_hidden_fade_at_once():
 
     def watch(host, output):
         for part in message_in(output.datagram).parts if host.name == "h" and isinstance(output, Send) else ():
-            if isinstance(part, Delta | Multicast) and isinstance(part.entries[-1], Capacity):
+            if isinstance(part, Delta | Multicast) and Capacity in map(type, part.entries):
                 told.append(sorted(output.to))
 
     simulation.run_until(7.9)

@@ -1,4 +1,4 @@
-"""What waits to be sent to one neighbour at the end of the relay's present step."""
+"""What waits to be sent to one neighbour at the end of the relay's present step, or of its next turn."""
 
 from collections.abc import Callable, Iterable
 
@@ -6,25 +6,29 @@ from airfare.protocol.clock import Alarm, Clock
 from airfare.protocol.constants import ACK_DELAY_S
 from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.transport.message import Ack, Part
+from airfare.protocol.transport.pace import Pace
 
 
 class Outbox:
-    def __init__(self, clock: Clock, filled: Callable[[], None]) -> None:
+    def __init__(self, clock: Clock, pace: Pace, filled: Callable[[], None]) -> None:
         self.parts: list[Part] = []
         self.urgency = Urgency.LAZY  # the highest among them
-        self._filled = filled
+        self._pace, self._filled = pace, filled
         self._acks: dict[tuple[int, int], Ack] = {}  # the latest for each topic and channel
-        self._ack_alarm = Alarm(clock, filled)
+        self._alarm = Alarm(clock, filled)
 
     def post(self, parts: Iterable[Part], urgency: Urgency) -> None:
         self.parts += parts
         self.urgency = max(self.urgency, urgency)
-        self._filled()
+        if urgency >= Urgency.URGENT or self._pace.is_turn:
+            self._filled()
+        else:
+            self._alarm.by(self._pace.turn_within(0))
 
     def acknowledge(self, ack: Ack) -> None:
         """It rides with whatever is sent next, or goes alone after a delay."""
         self._acks[ack.topic, ack.channel] = ack
-        self._ack_alarm.within(ACK_DELAY_S)
+        self._alarm.by(self._pace.turn_within(ACK_DELAY_S))
 
     def take_parts(self) -> list[Part]:
         parts, self.parts, self.urgency = self.parts, [], Urgency.LAZY
@@ -32,7 +36,7 @@ class Outbox:
 
     def take_acks(self) -> list[Part]:
         acks, self._acks = self._acks, {}
-        self._ack_alarm.cancel()
+        self._alarm.cancel()
         return list(acks.values())
 
     def forget_acks(self) -> None:
