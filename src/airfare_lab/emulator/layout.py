@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from airfare.daemon.main import raise_file_limit
+from airfare.model.summary import METRES_PER_DEGREE, Location
 from airfare_lab.scenario import Scenario, Start
 
 PORTS = range(10_000, 32_000)  # below those that Linux gives to outgoing connections
@@ -57,6 +58,13 @@ def place(scenario: Scenario, machines: int, without_senders: int = 0) -> dict[s
     return {relay: i * with_senders // len(rest) for i, relay in enumerate(rest)} | {
         relay: with_senders + i * without_senders // len(apart) for i, relay in enumerate(apart)
     }
+
+
+def locate(scenario: Scenario) -> dict[str, Location]:
+    """For the map. The scenario's origin is put at latitude and longitude 0. It need not give positions at all."""
+    if len({(site.x_m, site.y_m) for site in scenario.relays}) == 1:
+        return {}
+    return {site.id: Location(site.y_m / METRES_PER_DEGREE, site.x_m / METRES_PER_DEGREE) for site in scenario.relays}
 
 
 def check_room(relays: int, streams: int) -> None:

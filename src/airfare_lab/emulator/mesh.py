@@ -18,11 +18,12 @@ from urllib.parse import quote
 import msgspec
 
 from airfare.daemon.config import ApiSettings, Config, ConfigError, is_loopback, read_keys
+from airfare.model.summary import Location
 from airfare.radio.settings import EmulatedSettings
 from airfare_lab import record
 from airfare_lab.emulator.conditions import Change, Conditions, Fade
 from airfare_lab.emulator.disks import COPY_EVERY_S, DiskHistory, Image
-from airfare_lab.emulator.layout import EmulatorError, Layout, check_room, find_ports, place
+from airfare_lab.emulator.layout import EmulatorError, Layout, check_room, find_ports, locate, place
 from airfare_lab.emulator.nursery import Nursery, Order, head_start
 from airfare_lab.emulator.process import LOG_FILE, NEWS, World
 from airfare_lab.emulator.usage import cpu_s, has_exited, pss_mb
@@ -64,7 +65,8 @@ class Mesh:
             stack.callback(self.world.close)
             stack.callback(self._end_processes)
             stack.enter_context(head_start())
-            configs = {name: self._config(name) for name in names}
+            locations = locate(self.scenario)
+            configs = {name: self._config(name, locations.get(name)) for name in names}
             self.fresh = not any(config.data_dir.exists() for config in configs.values())
             """No relay has run in this folder before."""
             for _ in range(min(len(os.sched_getaffinity(0)), math.ceil(len(names) / RELAYS_PER_NURSERY))):
@@ -230,12 +232,13 @@ class Mesh:
         except (OSError, ConfigError) as error:
             raise EmulatorError(f"cannot prepare {self.folder}: {error}") from error
 
-    def _config(self, name: str) -> Config:
+    def _config(self, name: str, location: Location | None) -> Config:
         host, port = self._addresses[name]
         return Config(
             name=name,
             key_file=self.folder / "mesh.key",
             data_dir=self.folder / f"relay-{quote(name, safe='')}",
+            location=location,
             radio=EmulatedSettings(port, host, **msgspec.structs.asdict(self.scenario.control)),
             api=ApiSettings(self.layout.host, port, self.folder / "api.token" if self.token else None),
         )

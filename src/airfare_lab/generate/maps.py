@@ -12,12 +12,12 @@ import networkx as nx
 from msgspec import Meta, Struct
 
 from airfare.model.stream import Name
+from airfare.model.summary import METRES_PER_DEGREE
 from airfare_lab.files import BadFile, read_bytes
 from airfare_lab.generate import radio
 from airfare_lab.generate.mesh import Hop, Mesh, Roof, airtime_cost
 from airfare_lab.scenario import Channel, Positive, Share
 
-METRES_PER_DEGREE = 111_200
 GUESSED_LENGTH_M = 300.0  # of a link with an end that the map does not place
 CABLE_MBPS = 100.0
 RELAYS_PER_GUESSED_GATEWAY = 100

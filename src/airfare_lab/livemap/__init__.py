@@ -1,1 +1,1 @@
-"""The live map: a page on which an operator watches a mesh, and a server that only reads the relays."""
+"""The map of an emulated mesh: `airfare_map`, with controls for faults and viewers, and a video to play."""

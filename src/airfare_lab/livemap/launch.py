@@ -3,7 +3,6 @@
 import asyncio
 import ctypes
 import os
-import secrets
 import signal
 import socket
 import subprocess
@@ -21,10 +20,11 @@ import msgspec
 from airfare.daemon.server import serving
 from airfare_lab.emulator import EmulatorError, Mesh, control_app
 from airfare_lab.emulator.nursery import PR_SET_PDEATHSIG
-from airfare_lab.livemap.brief import PLAYER, Brief, Layout, Link, Relay, Video
+from airfare_lab.livemap.brief import PLAYER, Brief, Video
 from airfare_lab.livemap.places import Places
 from airfare_lab.livemap.viewers import Viewers
 from airfare_lab.scenario import Scenario
+from airfare_map.cli import PORT as USUAL_PORT
 from airfare_video.errors import VideoError
 from airfare_video.packager import ffmpeg
 from airfare_video.packager.clip import cached_clip, channel
@@ -32,7 +32,6 @@ from airfare_video.packager.progress import progress_bar
 
 HOST = "127.0.0.1"
 MAP_NICENESS = 10  # the map only watches, so it gives way to the relays
-USUAL_PORT = 7470
 NO_PLAYER = "Shaka Player is not installed. `make player` installs it, and needs npm."
 
 
@@ -66,13 +65,15 @@ class LiveMap:
         """Also serves the mesh's control interface, which the page's buttons work."""
         app, viewers = control_app(mesh), Viewers(mesh, self._places)
         app.router.add_post("/viewers", viewers.start)
+        app.router.add_post("/stops", viewers.stop)
         app.on_cleanup.append(viewers.close)
         async with AsyncExitStack() as stack:
             port = await stack.enter_async_context(serving(app, HOST, control_port))
             control_url = f"http://{HOST}:{port}"
             video = await stack.enter_async_context(self._video(mesh))
             with _listen(self._port) as listener:
-                brief = Brief(_layout(mesh, self._places, video), control_url, mesh.token, listener.fileno())
+                urls = [mesh.url(relay) for relay in mesh.relays]
+                brief = Brief(mesh.scenario.name, urls, video, control_url, mesh.token, listener.fileno())
                 command = [sys.executable, "-m", "airfare_lab.livemap"]
                 options = {"stdin": subprocess.PIPE, "pass_fds": [listener.fileno()]}
                 server = stack.enter_context(_child(command, mesh.folder / "map.log", MAP_NICENESS, **options))
@@ -102,13 +103,6 @@ class LiveMap:
                     yield Video(greeting.split()[-1], home, to, self._missing, time.time())
                 else:
                     yield Video(missing=f"The origin did not start: see {log}")
-
-
-def _layout(mesh: Mesh, places: Places, video: Video) -> Layout:
-    scenario = mesh.scenario
-    relays = [Relay(name, x_m, y_m, mesh.url(name)) for name, (x_m, y_m) in places.positions().items()]
-    links = [Link(link.a, link.b, link.channel) for link in scenario.links]
-    return Layout(secrets.token_hex(8), scenario.name, relays, links, video)
 
 
 def _listen(port: int | None) -> socket.socket:

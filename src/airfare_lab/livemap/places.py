@@ -1,4 +1,4 @@
-"""Where relays stand, where video comes from, and where it can go."""
+"""Where video comes from, and where it can go."""
 
 import random
 from collections import Counter
@@ -13,8 +13,7 @@ USUAL_HOPS = 3
 
 class Places:
     def __init__(self, scenario: Scenario) -> None:
-        self._sites = scenario.relays
-        self._graph = graph = nx.Graph((link.a, link.b, {"weight": link.cost}) for link in scenario.links)
+        graph = nx.Graph((link.a, link.b, {"weight": link.cost}) for link in scenario.links)
         graph.add_nodes_from(site.id for site in scenario.relays)
         senders = Counter(event.home for event in scenario.events if isinstance(event, Start))
         homes = [home for home, _ in senders.most_common()] or [min(graph, key=graph.degree)]
@@ -36,11 +35,3 @@ class Places:
     def anywhere(self) -> str:
         home = random.choice(list(self._hops))
         return random.choice(self.reach(home) or [home])
-
-    def positions(self) -> dict[str, tuple[float, float]]:
-        """A scenario need not say where its relays stand. Then they are spread out by their links."""
-        given = {site.id: (site.x_m, site.y_m) for site in self._sites}
-        if len(set(given.values())) > 1:
-            return given
-        spread = nx.spring_layout(self._graph, weight=None, seed=1)
-        return {relay: (float(x), float(y)) for relay, (x, y) in spread.items()}

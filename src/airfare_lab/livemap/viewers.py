@@ -30,6 +30,11 @@ class NewViewer(Struct, forbid_unknown_fields=True):
     to: str | None = None
 
 
+class StreamName(Struct, forbid_unknown_fields=True):
+    home: str
+    name: str
+
+
 class Viewers:
     def __init__(self, mesh: Mesh, places: Places) -> None:
         self._mesh, self._places = mesh, places
@@ -56,6 +61,17 @@ class Viewers:
             task.add_done_callback(self._following.discard)
         words = reply_words(stream.name, reply)
         return json_response({"home": home, "name": stream.name, "admitted": admitted, "words": words})
+
+    async def stop(self, request: web.Request) -> web.Response:
+        """Stops any stream, whoever started it."""
+        stream = await read_body(request, StreamName)
+        if stream.home not in self._mesh.relays:
+            raise BadRequest(f"there is no relay {stream.home!r}", "home")
+        async with self._client(stream.home) as client:
+            try:
+                return json_response(await client.stop(stream.name))
+            except ClientError as error:
+                raise BadRequest(str(error), "home", 502) from error
 
     async def close(self, _: web.Application) -> None:
         for task in self._following:

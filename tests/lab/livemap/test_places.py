@@ -9,7 +9,3 @@ def test_video_comes_from_the_scenarios_senders_and_goes_no_further_than_a_route
     places = Places(chain(*STARTS, relays="abcdefghijk"))
     assert (places.busiest_home, places.home_for("b"), places.home_for("i")) == ("k", "a", "k")
     assert places.reach("k")[0] == "h" and set(places.reach("k")) == set("cdefghij")
-
-
-def test_relays_without_positions_are_spread_out():
-    assert len(set(Places(chain()).positions().values())) == 3

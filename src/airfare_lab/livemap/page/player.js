@@ -1,7 +1,7 @@
 // An unmodified Shaka Player, playing through the origin. Only its settings are ours.
 
-import { $, html, show } from "./dom.js";
-import { address, button, mbps, relayLink } from "./words.js";
+import { $, html, show } from "../page/dom.js";
+import { address, button, mbps, relayLink } from "../page/words.js";
 
 const DELAY_S = 8; // behind the live edge: enough to ride out a cut, and little enough that a step shows soon
 const OUTAGES = { 503: "Refused", 410: "Stopped" };
@@ -36,7 +36,7 @@ async function loadShaka() {
   if (window.shaka) return;
   await new Promise((onload, fail) => {
     const onerror = () => fail(new Error("the player could not be loaded"));
-    document.head.append(Object.assign(document.createElement("script"), { src: "player.js", onload, onerror }));
+    document.head.append(Object.assign(document.createElement("script"), { src: "lab/shaka.js", onload, onerror }));
   });
   shaka.polyfill.installAll();
 }
@@ -50,16 +50,16 @@ export class Player {
   #name = null;
   #video = $("video");
 
-  constructor(valley) {
-    this.valley = valley;
-    this.source = valley.layout.video;
+  /** `anyFaded` tells whether a link has been faded by hand. */
+  constructor(mesh, source, anyFaded) {
+    Object.assign(this, { mesh, source, anyFaded });
     this.to = this.source.to;
     for (const event of ["playing", "waiting", "resize"]) this.#video.addEventListener(event, () => this.show());
     addEventListener("pagehide", () => this.stop());
   }
 
   get stream() {
-    return this.valley.stream(this.source.home, this.#name);
+    return this.mesh.stream(this.source.home, this.#name);
   }
 
   get #url() {
@@ -71,7 +71,7 @@ export class Player {
     this.stop();
     this.to = to;
     this.#sid = Math.random().toString(36).slice(2);
-    const tooYoung_s = this.source.began_at + DELAY_S + 1 - this.valley.view.t;
+    const tooYoung_s = this.source.began_at + DELAY_S + 1 - this.mesh.t;
     this.#timer = setTimeout(() => this.#open(), 1000 * tooYoung_s);
     this.show();
   }
@@ -137,11 +137,10 @@ export class Player {
 
   #viewing() {
     const { stream } = this;
-    const faded = [...this.valley.links.values()].some(({ fade }) => fade < 1);
     return html`<p>At ${relayLink(this.to)}${stream && html`, ${stream.kbps > 0 ? html`granted <b>${mbps(stream.kbps)}</b>` : stream.state}.
       <a href="${address("stream", stream.home, stream.name)}">Why?</a>`}</p>
       <div class="row">${stream?.kbps > 0 && button("fadeVideo", "Fade its link by 60%")}
-        ${faded && button("mendAll", "Mend")}${button("stopVideo", "Stop", {}, "last")}</div>`;
+        ${this.anyFaded() && button("mendAll", "Mend")}${button("stopVideo", "Stop", {}, "last")}</div>`;
   }
 }
 

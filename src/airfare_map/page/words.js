@@ -3,12 +3,24 @@
 import { html } from "./dom.js";
 
 export const MAX_LOAD = 0.95;
-export const MARKS = { active: "●", stalled: "◐", preempted: "‖", stopped: "○" };
+export const MARKS = { active: "●", stalled: "◐", preempted: "‖", stopped: "○", unknown: "?" };
+export const HEALTHS = { up: "● up", down: "✕ down", unhealthy: "▲ unhealthy", unreadable: "? unreadable", new: "○ not asked yet" };
 
-export const mbps = (kbps) => `${Number((kbps / 1000).toPrecision(3))} Mbps`;
+export const mbps = (kbps) => `${Number((kbps / 1000).toPrecision(3)).toLocaleString("en")} Mbps`;
 export const percent = (share) => `${Math.round(100 * share)}%`;
 export const count = (number, noun) => `${number.toLocaleString("en")} ${noun}${number === 1 ? "" : "s"}`;
 export const address = (...chosen) => `#${chosen.map(encodeURIComponent).join("/")}`;
+
+export const medium = ({ channel }) => (channel === null ? "wire" : String(channel));
+
+/** The relay at which a stream leaves the mesh, or else its address. */
+export const destination = ({ to, path }) => path.at(-1) ?? to;
+
+export function ago(seconds) {
+  if (seconds === undefined) return "never";
+  const [size, unit] = [[86400, "d"], [3600, "h"], [60, "min"]].find(([size]) => seconds >= 2 * size) ?? [1, "s"];
+  return `${Math.round(seconds / size)} ${unit} ago`;
+}
 
 export const relayLink = (id) => html`<a href="${address("relay", id)}">${id}</a>`;
 export const linkLink = (a, b) => html`<a href="${address("link", a, b)}">${a} – ${b}</a>`;
@@ -23,6 +35,10 @@ export const meter = (share, kind = "") =>
   html`<span class="meter ${kind}"><span style="width: ${percent(Math.min(1, share))}"></span></span>`;
 
 export const loadMeter = (load) => (load === null ? "idle" : html`${percent(load)} ${meter(load, band(load))}`);
+
+export const loadOf = (link) => (link.broken ? html`<span class="bad">broken</span>` : loadMeter(link.load));
+
+export const healthOf = ({ health }) => html`<span class="${health}">${HEALTHS[health]}</span>`;
 
 export const stateOf = ({ state, kbps }) =>
   html`<span class="${state}">${MARKS[state]} ${state === "active" ? mbps(kbps) : state}</span>`;

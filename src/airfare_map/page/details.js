@@ -1,0 +1,185 @@
+// The panel about whatever is chosen: a link, a relay or a stream.
+
+import { plot } from "./chart.js";
+import { $, html, show } from "./dom.js";
+import { ask, hops } from "./mesh.js";
+import { address, ago, count, destination, healthOf, linkLink, loadOf, loadMeter, mbps, medium, relayLink, stateOf, streamLink } from "./words.js";
+
+const MOST_ROWS = 12;
+const WHY_EVERY_MS = 4000; // each question crosses the stream's path and comes back
+const MEANINGS = {
+  down: "It does not answer, and no relay that the map can reach hears it. It has stopped, or it is cut off.",
+  unreadable: "It is running, but the map cannot read it.",
+  new: "A neighbour has named it, and the map has not asked it yet.",
+};
+
+const heading = (title) => html`<div class="row"><h2>${title}</h2><a class="last" href="#">Close</a></div>`;
+
+function table(headings, rows, most = MOST_ROWS) {
+  if (!rows.length) return html`<p class="soft">None.</p>`;
+  return html`<table><tr>${headings.map((text) => html`<th>${text}</th>`)}</tr>
+    ${rows.slice(0, most).map((cells) => html`<tr>${cells.map((cell) => html`<td>${cell}</td>`)}</tr>`)}</table>
+    ${rows.length > most && html`<p class="soft">And ${rows.length - most} more.</p>`}`;
+}
+
+const streamTable = (streams) =>
+  table(["stream", "to", "bitrate"], streams.map((stream) => [streamLink(stream), destination(stream), stateOf(stream)]));
+
+const facts = (pairs) => html`<dl class="facts">${pairs.filter(([, value]) => value).map(([name, value]) => html`<dt>${name}</dt><dd>${value}</dd>`)}</dl>`;
+
+/** A panel has `marked` for the map, and `show`. A `fetch` brings what the view of the whole mesh leaves out. */
+export function panelFor(mesh, extension, [kind, ...names]) {
+  const panels = new Map([["link", LinkPanel], ["relay", RelayPanel], ["stream", StreamPanel]]);
+  return Object.assign(new (panels.get(kind) ?? Overview)(), { mesh, extension, names });
+}
+
+class Overview {
+  marked = { relays: [], links: [] };
+
+  show() {
+    const { mesh } = this;
+    const troubled = ["down", "unhealthy", "unreadable"].flatMap((health) => mesh.relaysThatAre(health));
+    const links = [...mesh.links.values()].filter(({ load }) => load !== null).sort((a, b) => b.load - a.load);
+    const answered = [...mesh.relays.values()].filter(({ version }) => version);
+    const versions = [...new Set(answered.map(({ version }) => version))].sort(new Intl.Collator("en", { numeric: true }).compare).reverse();
+    const versionRow = (version) => [
+      html`<button class="plain" data-do="findRelays" data-search="${version}">${version}</button>`,
+      answered.filter((relay) => relay.version === version).length,
+    ];
+    if (!answered.length) return show($("#details"), html`<h2>No relay has answered yet</h2>
+      ${[...mesh.relays.values()].map(({ id, reason }) => html`<p><code>${id}</code>: ${reason ?? "Asking…"}</p>`)}`);
+    show($("#details"), html`<h2>${troubled.length ? `${count(troubled.length, "relay")} to look at` : "No relay is in trouble"}</h2>
+      ${troubled.length > 0 && table(["relay", "health", "last answer"], troubled.map((relay) => [relayLink(relay.id), healthOf(relay), ago(relay.age_s)]), 6)}
+      <h3>Fullest links</h3>
+      ${table(["link", "load", "price"], links.slice(0, 6).map((link) => [linkLink(link.a, link.b), loadOf(link), link.price.toFixed(2)]))}
+      <h3>Versions</h3>${table(["version", "relays"], versions.map(versionRow))}
+      <p class="soft">Links that interfere with each other share their airtime as a <b>group</b>. A link's <b>load</b> is the share of
+        airtime that is reserved in its fullest group, and airfare keeps it at or under 95%. Its <b>price</b> is above zero when
+        streams want more than fits, so a high price shows where more capacity would help most.</p>`);
+  }
+}
+
+class LinkPanel {
+  details = null;
+  pointedAt = 0;
+
+  get marked() {
+    const [link, group] = [this.mesh.link(...this.names), this.details?.groups[this.pointedAt]];
+    return { relays: this.names, links: link ? [link] : [], group: group && this.#members(group) };
+  }
+
+  /** A relay lists each direction of a link by itself. */
+  #members({ links }) {
+    return [...new Set(links.map((ends) => this.mesh.link(...ends)))].filter(Boolean);
+  }
+
+  async fetch() {
+    const [a, b] = this.names;
+    this.details = await ask("api/link", { a, b });
+  }
+
+  show() {
+    const link = this.mesh.link(...this.names);
+    if (!link) return show($("#details"), [heading("Link"), html`<p class="soft">No relay reports this link.</p>`]);
+    const { guess_kbps, groups } = this.details ?? {};
+    const streams = this.mesh.crossing(link);
+    const groupRow = (group, index) => [
+      html`<button data-do="group" data-index="${index}" aria-pressed="${String(index === this.pointedAt)}">${count(this.#members(group).length, "link")}</button>`,
+      loadMeter(group.load),
+      group.price.toFixed(2),
+    ];
+    show($("#details"), html`${heading(html`Link ${relayLink(link.a)} – ${relayLink(link.b)}`)}
+      ${link.broken && html`<p><b class="bad">It is broken:</b> one of its ends does not hear the other.</p>`}
+      ${facts([
+        ["Channel", medium(link)],
+        ["Capacity", link.capacity_kbps && `${mbps(link.capacity_kbps)}${guess_kbps ? `, learned from a first guess of ${mbps(guess_kbps)}` : ""}`],
+        ["Video", mbps(streams.reduce((sum, { kbps }) => sum + kbps, 0))],
+      ])}
+      ${this.extension.linkControls?.(link)}
+      <h3>Its groups</h3>
+      ${groups?.length ? table(["shaded on the map", "load", "price"], groups.map(groupRow), 8)
+        : html`<p class="soft">${groups ? "A link joins groups only while it carries a stream." : "Asking its relays…"}</p>`}
+      <h3>Streams on it</h3>${streamTable(streams)}`);
+  }
+}
+
+class RelayPanel {
+  get marked() {
+    return { relays: this.names, links: this.mesh.relays.get(this.names[0])?.links ?? [] };
+  }
+
+  show() {
+    const [id] = this.names;
+    const relay = this.mesh.relays.get(id);
+    if (!relay) return show($("#details"), [heading(`Relay ${id}`), html`<p class="soft">The map has not found this relay.</p>`]);
+    const streams = this.mesh.streams.filter(({ home, path, state }) => state !== "stopped" && [home, ...path].includes(id));
+    const fullestFirst = relay.links.toSorted((a, b) => (b.load ?? -1) - (a.load ?? -1));
+    const linkRow = (link) => [
+      html`<a href="${address("link", link.a, link.b)}">${link.a === id ? link.b : link.a}</a>`,
+      medium(link),
+      link.broken ? "" : mbps(link.capacity_kbps),
+      loadOf(link),
+    ];
+    const { latitude, longitude } = relay.location ?? {};
+    show($("#details"), html`${heading(`Relay ${id}`)}
+      <p><b>${healthOf(relay)}</b> ${MEANINGS[relay.health]} ${relay.reason}</p>
+      ${facts([
+        ["Version", relay.version],
+        ["Mode", relay.observe_only && "It only observes, and shapes no traffic."],
+        ["Last answer", ago(relay.age_s)],
+        ["API", relay.url && html`<code>${relay.url}</code>`],
+        ["Location", relay.location ? `${latitude.toFixed(5)}, ${longitude.toFixed(5)}` : "Unknown, so it is drawn near its neighbours."],
+      ])}
+      ${this.extension.relayControls?.(relay)}
+      <h3>Its links</h3>${table(["to", "channel", "capacity", "load"], fullestFirst.map(linkRow), Infinity)}
+      <h3>Streams from, to or through it</h3>${streamTable(streams)}`);
+  }
+}
+
+class StreamPanel {
+  bitrates = [];
+  why = null;
+  #asked = { at: -Infinity, about: null };
+
+  get stream() {
+    return this.mesh.stream(...this.names);
+  }
+
+  get marked() {
+    const path = this.stream?.path ?? [];
+    return { relays: [this.names[0], ...path], links: this.mesh.linksOn(path) };
+  }
+
+  async fetch() {
+    if (!this.stream) return;
+    const [home, name] = this.names;
+    this.bitrates = await ask("api/stream", { home, name });
+    const about = `${this.stream.state} ${this.stream.kbps}`;
+    if (about !== this.#asked.about) this.why = null;
+    if (this.why && Date.now() < this.#asked.at + WHY_EVERY_MS) return;
+    this.#asked = { at: Date.now(), about };
+    this.why = await ask("api/why", { home, name });
+  }
+
+  show() {
+    const { stream } = this;
+    if (!stream) return show($("#details"), [heading(`Stream ${this.names[1]}`), html`<p class="soft">Its relay does not list it.</p>`]);
+    const hopRow = ([a, b]) => {
+      const link = this.mesh.link(a, b);
+      return [html`<a href="${address("link", a, b)}">${a} → ${b}</a>`, link && loadOf(link), link?.price.toFixed(2)];
+    };
+    show($("#details"), html`${heading(`Stream ${stream.name}`)}
+      <div class="row"><span><b>${stateOf(stream)}</b>${stream.layer > 0 && `, layer ${stream.layer} of ${stream.layers}`},
+        from ${relayLink(stream.home)} to ${stream.to}</span>${this.extension.streamControls?.(stream)}</div>
+      <div class="why">${(this.why ?? ["Asking its path what limits it…"]).map((text) => html`<p>${text.replaceAll(" > ", "→")}</p>`)}</div>
+      <h3>Bitrate, in Mbps</h3><div class="chart" id="bitrates"></div>
+      ${stream.path.length > 1 && html`<h3>Path</h3>${table(["hop", "load", "price"], hops(stream.path).map(hopRow))}`}`);
+    plot($("#bitrates"), {
+      lines: [{ kind: "actual", points: this.bitrates, steps: true }],
+      now: this.mesh.t,
+      span: Number($("#span").value),
+      top: 1.1 * Math.max(1000, ...this.bitrates.map(([, kbps]) => kbps)),
+      label: (kbps) => kbps / 1000,
+    });
+  }
+}
