@@ -39,6 +39,7 @@ export class MeshMap {
   /** `relays` are ids to ring and name; `links` stand out from the rest; the links of `group` are shaded. */
   mark(marked) {
     this.#marked = marked;
+    this.#project();
     this.redraw();
   }
 
@@ -93,7 +94,7 @@ export class MeshMap {
     return { x: (left + right) / 2, y: (low + high) / 2, scale };
   }
 
-  #inSight = ({ x, y }) => x > 0 && y > 0 && x < this.#canvas.width / devicePixelRatio && y < this.#canvas.height / devicePixelRatio;
+  #inSight = ({ x, y }) => x > 0 && y > 0 && x < this.#canvas.clientWidth && y < this.#canvas.clientHeight;
   #crowd = () => [...this.mesh.relays.values()].filter(this.#inSight);
   #ends = (link) => [this.mesh.relays.get(link.a), this.mesh.relays.get(link.b)];
 
@@ -120,14 +121,20 @@ export class MeshMap {
     return relay ? { relay } : { link: nearest(this.mesh.links.values(), reach, (link) => distance(x, y, ...this.#ends(link))) };
   }
 
-  #draw() {
+  /** Sets each relay's `x` and `y` on the canvas. */
+  #project() {
     const { clientWidth: width, clientHeight: height } = this.#canvas;
-    Object.assign(this.#canvas, { width: width * devicePixelRatio, height: height * devicePixelRatio });
     if (!this.#moved) this.#camera = this.#whole();
     for (const relay of this.mesh.relays.values()) {
       relay.x = width / 2 + (relay.x_m - this.#camera.x) * this.#camera.scale;
       relay.y = height / 2 - (relay.y_m - this.#camera.y) * this.#camera.scale;
     }
+  }
+
+  #draw() {
+    const { clientWidth: width, clientHeight: height } = this.#canvas;
+    Object.assign(this.#canvas, { width: width * devicePixelRatio, height: height * devicePixelRatio });
+    this.#project();
     const style = getComputedStyle(this.#canvas);
     const crowd = this.#crowd();
     const look = { colour: (name) => style.getPropertyValue(`--${name}`), size: Math.max(0.4, Math.min(1, Math.sqrt((width * height) / crowd.length) / 50)) };

@@ -1,17 +1,17 @@
 """A real browser on the live map of a mesh of real relay processes."""
 
 import re
-import shutil
 import subprocess
 from dataclasses import dataclass
 
 import pytest
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 
 from airfare_lab import scenario
 from airfare_lab.livemap.brief import PLAYER
 from airfare_lab.scenario import Control, Link, Scenario, Site
 from tests.daemon.rooftops import AIRFARE
+from tests.map.conftest import browser as browser
 
 RELAYS = "gate", "mill", "ford", "farm"
 LANE = Scenario(
@@ -22,8 +22,6 @@ LANE = Scenario(
     links=tuple(Link(RELAYS[i], RELAYS[i + 1], 36, 10, ((0, 27),)) for i in range(3)),
 )
 """One group. It has room for 8 Mbps from end to end, and for 5.6 once a link has faded by 60%."""
-
-expect.set_options(timeout=30_000)
 
 
 @dataclass
@@ -45,15 +43,6 @@ def launcher(browser, tmp_path):
             yield Launcher(process.pid, re.search(r"map is at (\S+)", printed)[1], re.search(r"http\S+", printed)[0])
         finally:
             process.terminate()
-
-
-@pytest.fixture
-def browser():
-    path = shutil.which("chromium") or shutil.which("google-chrome")
-    if path is None:
-        pytest.skip("there is no chromium: `make browser` installs it")
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=path, args=["--disable-quic"])
 
 
 @pytest.fixture

@@ -36,7 +36,7 @@ def test_each_control_works_the_mesh_and_the_page_shows_what_follows(page):
     expect(tiles).to_contain_text(re.compile(r"Video\s*8 Mbps\s*Fullest group\s*89%"))
 
     page.locator("#map").click()  # The middle link runs through the middle of the map.
-    expect(details.locator("h2")).to_have_text("Link mill – ford")  # noqa: RUF001
+    expect(details.locator("h2")).to_have_text("Link ford – mill")  # noqa: RUF001
     expect(details.locator("tr", has_text="3 links")).to_contain_text(re.compile(r"89%\s+\d+\.\d\d"))
     press(page, "Fade by 60%")
     expect(row).to_contain_text("4 Mbps")

@@ -1,0 +1,62 @@
+"""A thousand stand-ins for relays behind one server, of which some hang, some lie and some are gone."""
+
+import asyncio
+import time
+from collections import Counter
+
+import msgspec
+from aiohttp import web
+
+from airfare.daemon.server import serving
+from airfare.model.summary import LinkSummary, Summary
+from airfare_map.crawler import Crawler
+from airfare_map.directory import EXCHANGE_BYTES, Directory, Health
+
+RELAYS = 1000
+HANGING, GARBLED, GONE = range(501, 551), range(601, 651), range(701, 751)  # leaves of the tree
+
+
+async def crawl(budget_kbps, until):
+    """Returns the directory, how many requests were made, and how long that took."""
+    requests = 0
+
+    def link(to):
+        api = "127.0.0.1:1" if to in GONE else f"127.0.0.1:{port}/{to}"
+        return LinkSummary(str(to), api, to not in GONE, 36, 20_000)
+
+    async def summary(request):
+        nonlocal requests
+        requests += 1
+        number = int(request.match_info["number"])
+        if number in HANGING:
+            await asyncio.Future()
+        links = tuple(link(to) for to in (number // 10, *range(10 * number, 10 * number + 10)) if to < RELAYS)
+        body = msgspec.json.encode(Summary(str(number), "1.0.0", links=tuple(x for x in links if x.to != str(number))))
+        return web.Response(body=body[:-1] if number in GARBLED else body)
+
+    app = web.Application()
+    app.router.add_get("/{number}/v1/summary", summary)
+    async with serving(app, "127.0.0.1", 0) as port:
+        directory, began = Directory([f"http://127.0.0.1:{port}/0"]), time.monotonic()
+        async with Crawler(directory, None, budget_kbps) as crawler, asyncio.timeout(120):
+            running = asyncio.create_task(crawler.run())
+            while not until(directory, requests):
+                crawler.note_viewer()
+                await asyncio.wait([running], timeout=0.2)
+            running.cancel()
+            await asyncio.wait([running])
+        return directory, requests, time.monotonic() - began
+
+
+def test_every_relay_is_found_and_judged_although_many_are_slow_or_dead():
+    def all_judged(directory, _):
+        return len(directory.relays) == RELAYS and all(r.summary or r.failures for r in directory.relays.values())
+
+    directory, _, _ = asyncio.run(crawl(4000, all_judged))
+    healths = Counter(directory.health(relay) for relay in directory.relays.values())
+    assert healths == {Health.UP: 850, Health.UNREADABLE: 100, Health.DOWN: 50}
+
+
+def test_its_requests_stay_within_the_budget():
+    _, requests, seconds = asyncio.run(crawl(100, lambda _, requests: requests >= 40))
+    assert (requests - 1) * EXCHANGE_BYTES <= 100 * 125 * (seconds + 0.25)

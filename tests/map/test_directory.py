@@ -1,0 +1,124 @@
+"""What the map concludes from the answers that it gets, and from those that it does not."""
+
+from msgspec.structs import replace
+
+from airfare.model.stream import State
+from airfare.model.summary import LinkSummary, StreamSummary, Summary
+from airfare_map import memory
+from airfare_map.directory import FORGET_S, Directory, Failure, Health
+from airfare_map.positions import Positions
+from airfare_map.view import NO_API, view
+
+NEWS = StreamSummary("news", "10.0.3.2", State.ACTIVE, 2000, 3, 5, ("a", "b", "c"))
+NEIGHBOURS = {"a": "b", "b": "ac", "c": "bd", "d": "c"}
+NO_ANSWER = Failure("It did not answer.")
+
+
+def summary(name, silent="", **more):
+    links = [LinkSummary(to, f"{to}:7400", to not in silent, 36, 20_000) for to in NEIGHBOURS[name]]
+    return Summary(name, "1.0.0", links=tuple(links), **more)
+
+
+def answer(directory, now, summary):
+    relay = directory.relays[summary.name]
+    relay.asked_at = now
+    directory.answered(now, relay, summary, 300)
+
+
+def chain():
+    directory = Directory(["http://seed:7400"])
+    directory.answered(1, directory.relays["http://seed:7400"], summary("a"), 300)
+    for each in summary("a", streams=(NEWS,)), *map(summary, "bcd"):
+        answer(directory, 1, each)
+    return directory
+
+
+def fail(directory, name, times=1, failure=NO_ANSWER):
+    for _ in range(times):
+        directory.failed(2, directory.relays[name], failure)
+
+
+def healths(directory):
+    return [directory.health(relay) for relay in directory.relays.values()]
+
+
+def test_one_address_leads_to_every_relay_and_stays_the_way_to_its_own():
+    directory = chain()
+    assert list(directory.relays) == list("abcd")
+    assert directory.relays["a"].urls[0] == "http://seed:7400"
+    fail(directory, "a")
+    assert directory.relays["a"].urls[0] == "http://a:7400"
+
+
+def test_a_relay_is_down_only_when_no_neighbour_hears_it_either():
+    directory = chain()
+    fail(directory, "d")
+    assert healths(directory)[-1] is Health.UP
+    fail(directory, "d")
+    assert healths(directory)[-1] is Health.UNREADABLE
+    answer(directory, 3, summary("c", silent="d"))
+    assert healths(directory)[-1] is Health.DOWN
+    answer(directory, 4, summary("d", trouble="the disk refuses writes"))
+    assert healths(directory)[-1] is Health.UNHEALTHY
+
+
+def test_relays_beyond_a_break_do_not_vouch_for_each_other():
+    directory = chain()
+    answer(directory, 2, summary("b", silent="c"))
+    for name in "cd":
+        fail(directory, name, 2)
+    assert healths(directory) == [Health.UP, Health.UP, Health.DOWN, Health.DOWN]
+    assert [link.broken for link in view(3, directory, Positions()).links] == [False, True, True]
+
+
+def test_a_relay_that_refuses_the_token_or_has_no_open_api_is_not_called_down():
+    directory = Directory(["http://a:7400", "http://z:7400"])
+    closed = replace(summary("a"), links=(LinkSummary("b", None, True, 36, 20_000),))
+    directory.answered(1, directory.relays["http://a:7400"], closed, 300)
+    fail(directory, "http://z:7400", 2, Failure("It refuses the token.", running=True))
+    shown = {relay.id: (relay.health, relay.reason) for relay in view(2, directory, Positions()).relays}
+    assert shown["b"] == (Health.UNREADABLE, NO_API)
+    assert shown["http://z:7400"] == (Health.UNREADABLE, "It refuses the token.")
+
+
+def test_busy_relays_are_asked_first_unless_a_neighbour_says_that_one_has_gone_silent():
+    directory = chain()
+    assert [relay.name for relay in directory.due(10)] == list("abcd")
+    answer(directory, 10, summary("c", silent="d"))
+    assert [relay.name for relay in directory.due(10)] == list("dab")
+
+
+def test_the_streams_of_a_relay_that_cannot_be_read_are_unknown_and_count_for_nothing():
+    directory = chain()
+    assert view(2, directory, Positions()).granted_kbps == 2000
+    fail(directory, "a", 2)
+    mesh = view(3, directory, Positions())
+    assert ([stream.state for stream in mesh.streams], mesh.granted_kbps) == (["unknown"], 0)
+
+
+def test_an_address_that_has_passed_to_another_relay_does_not_keep_the_first_one_up():
+    directory = chain()
+    answer(directory, 2, summary("c", silent="d"))
+    directory.answered(2, directory.relays["d"], Summary("e", "1.0.0"), 300)
+    assert healths(directory)[-2:] == [Health.DOWN, Health.UP]
+
+
+def test_a_restarted_map_remembers_a_dead_relay_until_a_week_has_passed(tmp_path):
+    memory.save(chain(), tmp_path / "relays.json")
+    assert "news" not in (tmp_path / "relays.json").read_text()
+    directory = Directory([])
+    memory.load(directory, tmp_path / "relays.json")
+    assert set(healths(directory)) == {Health.NEW}
+    for now in 2, FORGET_S + 2:
+        for each in summary("a"), summary("b"), replace(summary("c"), links=summary("c").links[:1]):
+            answer(directory, now, each)
+        fail(directory, "d")
+        assert healths(directory) == [Health.UP] * 3 + [Health.DOWN]
+        directory.forget(now)
+    assert list(directory.relays) == list("abc")
+
+
+def test_a_damaged_state_file_is_passed_over(tmp_path):
+    (tmp_path / "relays.json").write_text('[{"urls": ')
+    memory.load(directory := Directory([]), tmp_path / "relays.json")
+    assert not directory.relays

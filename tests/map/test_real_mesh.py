@@ -1,0 +1,104 @@
+"""`airfare map` in a browser, against relays that were configured as an operator would, with only a read-only token."""
+
+import json
+import re
+import signal
+import subprocess
+from contextlib import contextmanager
+
+import pytest
+from playwright.sync_api import expect
+
+from tests.daemon.rooftops import AIRFARE, chain
+
+pytestmark = pytest.mark.realtime
+
+READ_TOKEN, FULL_TOKEN = "a-token-that-only-reads", "a-token-that-does-everything"
+PHONE = {"viewport": {"width": 390, "height": 844}, "has_touch": True, "is_mobile": True}
+
+
+def bearer(token):
+    return {"Authorization": f"Bearer {token}"}
+
+
+@pytest.fixture
+def rooftops(tmp_path):
+    (tmp_path / "read.token").write_text(READ_TOKEN)
+    (tmp_path / "full.token").write_text(FULL_TOKEN)
+    tokens = 'token_file = "../full.token"\nread_token_file = "../read.token"'
+    with chain(tmp_path, top="location = { latitude = 54.5, longitude = -3.1 }", api=tokens) as relays:
+        body = {"to": "c", "ladder": [[500, 55], [2000, 82]]}
+        assert relays[0].call("PUT", "/v1/streams/news", body, bearer(FULL_TOKEN))[0] == 200
+        yield relays
+
+
+@contextmanager
+def opened(browser, *arguments, **device):
+    command = [AIRFARE, "map", *arguments, "--port", "0"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as server:
+        try:
+            page, errors = browser.new_page(**device), []
+            page.on("pageerror", lambda error: errors.append(error))
+            page.goto(server.stdout.readline().split()[-1])
+            yield page
+            assert not errors
+        finally:
+            server.terminate()
+    assert server.returncode == 0
+
+
+def test_the_read_only_token_can_neither_change_nor_follow_a_stream(rooftops):
+    def status(method, path, body=None):
+        return rooftops[0].call(method, path, body, bearer(READ_TOKEN))[0]
+
+    readable = "/v1/summary", "/v1/status", "/v1/streams", "/v1/streams/news", "/v1/streams/news/why", "/metrics"
+    assert {status("GET", path) for path in readable} == {200}
+    assert status("GET", "/v1/streams/news/grants") == status("GET", "/v1/grants") == 403
+    assert status("DELETE", "/v1/streams/news") == status("PUT", "/v1/streams/news/cap", {"kbps": 500}) == 403
+    assert status("PUT", "/v1/streams/other", {"to": "c", "ladder": [[500, 55]]}) == 403
+    assert rooftops[0].call("GET", "/v1/summary")[0] == 401
+
+
+def test_it_finds_the_mesh_from_one_address_and_shows_who_is_down(browser, rooftops, tmp_path):
+    nodes = [
+        {"hostname": name, "location": {"latitude": 54.5, "longitude": east}}
+        for name, east in (("b", -3.09), ("c", -3.08))
+    ]
+    (tmp_path / "meshviewer.json").write_text(json.dumps({"nodes": nodes}))
+    files = "--token-file", tmp_path / "read.token", "--positions", tmp_path / "meshviewer.json"
+    with opened(browser, rooftops[0].url, *files, **PHONE) as page:
+        details, tiles = page.locator("#details"), page.locator("#tiles")
+        expect(tiles).to_contain_text(re.compile(r"3 of 3\s*Streams\s*1"))
+        assert page.evaluate("document.documentElement.scrollWidth") == PHONE["viewport"]["width"]
+
+        page.locator("#map").tap()
+        expect(details).to_contain_text(re.compile(r"Relay b.*Version.*54\.50000, -3\.09000", re.DOTALL))
+        expect(page.locator("#scale")).to_have_text("200 m")
+        pinch(page, 4)
+        expect(page.locator("#scale")).to_have_text("100 m")
+
+        page.locator("#list a", has_text="news").tap()
+        expect(details.locator(".why")).to_contain_text("the top of its ladder")
+        assert page.get_by_role("button", name="Stop", exact=True).count() == 0
+
+        rooftops[2].process.send_signal(signal.SIGSTOP)
+        expect(page.locator("#list")).to_contain_text("stalled")
+        expect(tiles).to_contain_text("2 of 3")
+        details.get_by_role("link", name="Close").tap()
+        expect(details).to_contain_text(re.compile(r"1 relay to look at.*c\s*✕ down", re.DOTALL))
+        rooftops[2].process.send_signal(signal.SIGCONT)
+        expect(tiles).to_contain_text("3 of 3")
+
+
+def test_a_wrong_token_is_named_as_the_cause(browser, rooftops):
+    with opened(browser, rooftops[0].url, "--token", "wrong") as page:
+        expect(page.locator("#details")).to_contain_text("does not accept the map's token")
+
+
+def pinch(page, factor):
+    box, touches = page.locator("#map").bounding_box(), page.context.new_cdp_session(page)
+    x, y = box["x"] + box["width"] / 2, box["y"] + box["height"] / 2
+    for kind, reach in ("touchStart", 30), ("touchMove", 15 * factor), ("touchMove", 30 * factor):
+        fingers = [{"x": x - reach, "y": y, "id": 0}, {"x": x + reach, "y": y, "id": 1}]
+        touches.send("Input.dispatchTouchEvent", {"type": kind, "touchPoints": fingers})
+    touches.send("Input.dispatchTouchEvent", {"type": "touchEnd", "touchPoints": []})
