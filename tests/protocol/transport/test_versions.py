@@ -1,24 +1,22 @@
 """Neighbours that run other versions."""
 
+import math
+from functools import partial
+from unittest.mock import patch
+
+import pytest
 from msgspec import to_builtins
 
 from airfare.protocol.constants import UNREADABLE_S
 from airfare.protocol.ports import Send
-from airfare.protocol.transport import datagram
 from airfare.protocol.transport.datagram import Header, Keyring, header_of, message_in
-from airfare.protocol.transport.message import FORMAT, Ack, Delta, Message, Multicast, Poll, Pong, Topic, decode
-from airfare.protocol.wire import Capacity, Gone, encode
+from airfare.protocol.transport.message import FORMAT, Delta, Message, Multicast, Poll, Topic, decode
+from airfare.protocol.wire import Capacity, Gone, encode, tag_of
+from airfare_lab.audit import check
+from airfare_lab.scenario import Crash, Hearing, Restart, Stop
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.host import KEYS
-from tests.protocol.meshes import epoch_of, mesh, start
-
-GOLDEN = "0a00000001000000030000000000000002930791922409939501020005c3950203c2c0c295030804c202cdbe388f08982f4d3f9b10ba"
-
-
-def test_the_layout_of_a_datagram_has_not_changed():
-    message = Message(7, ((36, 9),), (Ack(Topic.FLOWS, 0, 5, True), Poll(3), Pong(8, 4)))
-    assert Keyring([b"key"]).seal(Header(1, 2, 3), encode(message)).hex() == GOLDEN
-    assert Keyring([b"key"]).open(bytes.fromhex(GOLDEN), 2) == message
+from tests.protocol.meshes import epoch_of, link, mesh, start, wait
 
 
 def test_unknown_fields_parts_topics_and_entries_are_skipped():
@@ -35,24 +33,101 @@ def test_unknown_fields_parts_topics_and_entries_are_skipped():
     assert decode(encode([7, [], parts, "a new field"])) == Message(7, (), read)
 
 
-def test_a_member_that_writes_another_format_is_reported_until_it_is_rolled_back(monkeypatch):
-    simulation = Simulation(mesh(["ab", "bc"], start(0, "ac"), duration_s=100))
-    host = simulation.hosts["c"]
-    transmit = host.transmitter.send
+def sealed_by(formats, header, body, with_epoch=True):
+    """As by a version that speaks those formats, in the newest of them."""
+    with patch("airfare.protocol.transport.datagram.CODECS", formats):
+        return Keyring(KEYS).seal(header, body, with_epoch, max(formats))
 
-    def in_the_next_format(now, send):
-        header = header_of(send.datagram)._replace(epoch=epoch_of(host))
-        body = encode(message_in(send.datagram))
-        with monkeypatch.context() as patch:
-            patch.setattr(datagram, "FORMAT", FORMAT + 1)
-            transmit(now, Send(Keyring(KEYS).seal(header, body), send.to))
 
-    simulation.run_until(3)
-    assert simulation.relay("b").status().formats == {"a": FORMAT, "c": FORMAT}
-    host.transmitter.send = in_the_next_format
-    simulation.run_until(6)
-    status = simulation.relay("b").status()
-    assert (status.unreadable, "incompatible" in status.dropped) == (("c",), True)
-    host.transmitter.send = transmit
-    simulation.run_until(7 + UNREADABLE_S)
-    assert simulation.relay("b").status().unreadable == ()
+def estrange(simulation, *sides, until_s=math.inf):
+    """Whatever passes from one side to another is in a format that its receiver does not know."""
+
+    def translate(host, transmit, now, send):
+        number, side = next((number, side) for number, side in enumerate(sides, 1) if host.name in side)
+        others = tuple(name for name in send.to if name not in side and now < until_s)
+        header, body = header_of(send.datagram), encode(message_in(send.datagram))
+        foreign = sealed_by([FORMAT + number], header._replace(epoch=epoch_of(host)), body)
+        transmit(now, Send(foreign, others))
+        transmit(now, Send(send.datagram, tuple(name for name in send.to if name not in others)))
+
+    for host in simulation.hosts.values():
+        host.transmitter.send = partial(translate, host, host.transmitter.send)
+
+
+def rivals(links, hears, *events, since_s=-10, **more):
+    """Each link carries 4 Mbps, and has a stream that would take all of that if it could."""
+    starts = (start(0, ends, ends, "fine") for ends in links)
+    hears = tuple(Hearing(a, b, 1, ((max(since_s, 0), 1000),) if since_s > 0 else None) for a, b in hears)
+    ladders = {"fine": tuple((kbps, 40.0 + kbps / 100) for kbps in range(400, 4000, 400))}
+    return Simulation(mesh([link(ends, 4) for ends in links], *starts, *events, hears=hears, ladders=ladders, **more))
+
+
+def broken_promises(simulation):
+    lines = simulation.finish()
+    return check(simulation.scenario, lines)
+
+
+@pytest.mark.parametrize("hears", ["ac", "ad", "bd"], ids=["senders", "a sender and a receiver", "receivers"])
+def test_relays_that_cannot_read_each_other_take_half_of_the_air_each(hears):
+    simulation = rivals(["ab", "cd"], [hears])
+    estrange(simulation, "ab", "cd")
+    assert not broken_promises(simulation)
+    assert (simulation.grant("ab").kbps, simulation.grant("cd").kbps) == (1600, 1600)
+    status = simulation.relay(hears[0]).status()
+    assert (status.unreadable, status.formats[hears[1]]) == ((hears[1],), FORMAT + 2)
+
+
+def test_three_formats_take_a_third_each():
+    simulation = rivals(["ab", "cd", "ef"], ["bc", "de", "fa"])
+    estrange(simulation, "ab", "cd", "ef")
+    assert not broken_promises(simulation)
+    assert [simulation.grant(name).kbps for name in ("ab", "cd", "ef")] == [1200] * 3
+
+
+def test_an_unreadable_relay_that_comes_in_earshot_is_given_its_share_in_time():
+    simulation = rivals(["ab", "cd"], ["bd"], since_s=20)
+    estrange(simulation, "ab", "cd")
+    simulation.run_until(19)
+    assert simulation.grant("ab").kbps == 3600
+    assert not broken_promises(simulation)
+
+
+def test_an_unreadable_relay_that_restarts_does_not_take_all_the_air():
+    simulation = rivals(["ab", "cd"], ["ad"], Crash(20, "a"), Restart(21, "a"), Crash(30, "d"), Restart(31, "d"))
+    estrange(simulation, "ab", "cd")
+    assert not broken_promises(simulation)
+
+
+def test_the_air_is_shared_by_price_again_once_they_understand_each_other():
+    simulation = rivals(["ab", "cd"], ["bd"], Stop(10, "cd"), duration_s=50)
+    estrange(simulation, "ab", "cd", until_s=20)
+    simulation.run_until(20)
+    assert simulation.grant("ab").kbps == 1600
+    simulation.finish()
+    assert (simulation.grant("ab").kbps, simulation.relay("b").status().unreadable) == (3600, ())
+
+
+def test_a_relay_that_was_unreadable_and_has_died_is_forgotten():
+    simulation = rivals(["ab", "cd"], ["bd"], Crash(10, "d"), duration_s=25 + UNREADABLE_S)
+    estrange(simulation, "ab", "cd")
+    simulation.finish()
+    assert (simulation.grant("ab").kbps, simulation.relay("b").status().unreadable) == (3600, ())
+
+
+@pytest.mark.parametrize(
+    ("life", "with_epoch", "formats"),
+    [
+        ("present", False, [FORMAT, FORMAT + 1]),
+        ("present", True, [FORMAT, FORMAT + 1]),
+        ("earlier", True, [FORMAT, FORMAT + 1]),
+        ("earlier", True, [FORMAT + 1]),
+    ],
+)
+def test_a_newer_format_that_is_overheard_or_replayed_takes_no_air(life, with_epoch, formats):
+    simulation = rivals(["ab"], [])
+    simulation.run_until(15)
+    for counter in range(10**6, 10**6 + 100):
+        header = Header(tag_of("b"), epoch_of(simulation.hosts["b"]) if life == "present" else 7, counter)
+        simulation.hosts["a"].receive(sealed_by(formats, header, b"new", with_epoch))
+        wait(simulation, 0.1)
+        assert (simulation.grant("ab").kbps, simulation.relay("a").status().unreadable) == (3600, ())

@@ -1,9 +1,10 @@
 """A datagram on the wire: who sent it, in which life, and proof that they hold the mesh's key.
 
-    format and flags (1) | sender's tag (4) | counter (4) | epoch (8, optional) | message | MAC (12)
+    format and flags (1) | sender's tag (4) | counter (4) | epoch (8) | formats (2) | message | MAC (12)
 
-The MAC always covers the sender's whole epoch, which is spelt out only for receivers that may not know it. This layout
-is the same in every format, so that a relay can tell a member whom it does not understand from a stranger.
+The sender's epoch, and the oldest and newest formats that it speaks, are sent only to receivers that may not know them.
+The MAC always covers the epoch. This layout must stay the same in every format, so that any two versions can find a
+format that they share, and a relay can tell a member whom it does not understand from a stranger.
 """
 
 import struct
@@ -16,7 +17,7 @@ from typing import NamedTuple
 from msgspec import DecodeError
 
 from airfare.protocol.constants import DEFLATE_BYTES, MAX_DATAGRAM
-from airfare.protocol.transport.message import FORMAT, Message, decode
+from airfare.protocol.transport.message import CODECS, FORMAT, Message
 
 FLAG_BITS = 2  # of the first byte, below the format
 HAS_EPOCH = 2
@@ -25,8 +26,9 @@ DEFLATED = 1
 HEADER = struct.Struct("!BII")
 EPOCH = struct.Struct("!Q")
 LONG_HEADER = struct.Struct("!BIIQ")  # both
+MESSAGE_AFTER_EPOCH = LONG_HEADER.size + 2
 MAC_BYTES = 12
-ROOM = MAX_DATAGRAM - HEADER.size - EPOCH.size - MAC_BYTES  # for a message
+ROOM = MAX_DATAGRAM - MESSAGE_AFTER_EPOCH - MAC_BYTES  # for a message
 MAX_COUNTER = (1 << 32) - (1 << 20)  # a relay takes a new epoch well before its counter would wrap
 RAW_2_KB = -11  # zlib's name for no header, and a window that holds any message
 
@@ -51,13 +53,14 @@ class Keyring:
     def __init__(self, keys: Sequence[bytes]) -> None:
         self._macs = [blake2b(key=blake2b(key).digest(), digest_size=MAC_BYTES) for key in keys]
 
-    def seal(self, header: Header, body: bytes, with_epoch: bool = True) -> bytes:
-        first = FORMAT << FLAG_BITS | (HAS_EPOCH if with_epoch else 0)
+    def seal(self, header: Header, body: bytes, with_epoch: bool = True, wire_format: int = FORMAT) -> bytes:
+        first = wire_format << FLAG_BITS | (HAS_EPOCH if with_epoch else 0)
         if len(body) > DEFLATE_BYTES and len(deflated := _deflate(body)) < len(body):
             first |= DEFLATED
             body = deflated
         epoch = EPOCH.pack(header.epoch)
-        signed = HEADER.pack(first, header.tag, header.counter) + (epoch if with_epoch else b"") + body
+        introduction = epoch + bytes((min(CODECS), max(CODECS))) if with_epoch else b""
+        signed = HEADER.pack(first, header.tag, header.counter) + introduction + body
         mac = self._macs[0].copy()
         mac.update(epoch + signed)
         return signed + mac.digest()
@@ -82,16 +85,29 @@ def header_of(datagram: bytes) -> Header:
     return Header(tag, epoch, counter)
 
 
+def format_of(datagram: bytes) -> int:
+    return datagram[0] >> FLAG_BITS
+
+
+def formats_spoken(datagram: bytes) -> range:
+    """By its sender. The range is empty unless the datagram spells out its epoch."""
+    if not datagram[0] & HAS_EPOCH:
+        return range(0)
+    oldest, newest = datagram[LONG_HEADER.size : MESSAGE_AFTER_EPOCH]
+    return range(oldest, newest + 1)
+
+
 def message_in(datagram: bytes) -> Message:
     """What a datagram says, whoever sent it."""
-    if datagram[0] >> FLAG_BITS != FORMAT:
+    codec = CODECS.get(format_of(datagram))
+    if codec is None:
         raise Unreadable("incompatible")
-    start = HEADER.size + EPOCH.size if datagram[0] & HAS_EPOCH else HEADER.size
+    start = MESSAGE_AFTER_EPOCH if datagram[0] & HAS_EPOCH else HEADER.size
     body = datagram[start:-MAC_BYTES]
     try:
         if datagram[0] & DEFLATED:
             body = zlib.decompressobj(RAW_2_KB).decompress(body, ROOM)
-        return decode(body)
+        return codec.decode(body)
     except (DecodeError, ValueError, TypeError, OverflowError, RecursionError, zlib.error):
         raise Unreadable("malformed") from None
 

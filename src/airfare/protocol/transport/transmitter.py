@@ -21,12 +21,14 @@ class Transmitter:
         self.polls += 1
         return self.polls
 
-    def send(self, to: tuple[str, ...], bodies: Iterable[bytes], copies: int, with_epoch: bool) -> None:
+    def send(
+        self, to: tuple[str, ...], bodies: Iterable[bytes], copies: int, with_epoch: bool, wire_format: int
+    ) -> None:
         sends = []
         for body in bodies:
             self.counter += 1
             header = Header(self._tag, self._epoch, self.counter)
-            sends.append(Send(self.keyring.seal(header, body, with_epoch), to))
+            sends.append(Send(self.keyring.seal(header, body, with_epoch, wire_format), to))
         self._outputs += sends
         for gaps in COPY_AFTER[: copies - 1]:
             Alarm(self._clock, lambda: self._outputs.extend(sends)).within(gaps * COPY_GAP_S)
