@@ -7,6 +7,7 @@ import traceback
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from random import Random
 
@@ -18,6 +19,7 @@ from airfare_lab.chaos.judge import judge
 from airfare_lab.chaos.saboteur import Saboteur
 from airfare_lab.chaos.story import story
 from airfare_lab.chaos.trial import Climate, Trial, draw_trial, save_trial
+from airfare_lab.policies import relays_with
 from airfare_lab.record import Line, write
 from airfare_lab.scenario import Scenario, save
 from airfare_lab.simulator import Simulation
@@ -39,7 +41,8 @@ class Outcome(Struct, frozen=True):
     def describe(self) -> str:
         """The first breach of each promise, and the command that replays the run."""
         firsts = (f"  {promise} at {cases[0].t:.2f} s: {cases[0].what}" for promise, cases in self.broken.items())
-        replay = f"  replay: airfare chaos --seed {self.seed} --runs 1"
+        option = "" if self.trial.policy == "airfare" else f" --policy {self.trial.policy}"
+        replay = f"  replay: airfare chaos --seed {self.seed} --runs 1{option}"
         return "\n".join([f"FAILED {self.scenario.name}", *firsts, replay])
 
     def story(self) -> str:
@@ -57,13 +60,13 @@ class Outcome(Struct, frozen=True):
         save_trial(self.trial, folder / f"{self.seed}.trial.json")
 
 
-def stage(seed: int) -> Simulation:
+def stage(seed: int, policy: str = "airfare") -> Simulation:
     """A seed's run, ready to be stepped through. Its faults fall as they do in `run`."""
-    return _stage(draw_trial(seed))
+    return _stage(replace(draw_trial(seed), policy=policy))
 
 
 def _simulation(trial: Trial) -> Simulation:
-    simulation = Simulation(trial.scenario, trial.hazards)
+    simulation = Simulation(trial.scenario, trial.hazards, relays_with(trial.policy))
     for host in simulation.hosts.values():
         host.log_prices()
     return simulation
@@ -80,8 +83,8 @@ def _stage(trial: Trial) -> Simulation:
     return simulation
 
 
-def run(seed: int) -> Outcome:
-    trial = draw_trial(seed)
+def run(seed: int, policy: str = "airfare") -> Outcome:
+    trial = replace(draw_trial(seed), policy=policy)
     return _finish(trial, _stage(trial))
 
 
@@ -100,13 +103,14 @@ def _finish(trial: Trial, simulation: Simulation) -> Outcome:
     return Outcome(replace(trial, scenario=simulation.scenario), broken, lines)
 
 
-def run_many(seeds: Iterable[int], jobs: int) -> Iterator[Outcome]:
+def run_many(seeds: Iterable[int], jobs: int, policy: str = "airfare") -> Iterator[Outcome]:
     """In the order of the seeds."""
+    run_one = partial(run, policy=policy)
     if jobs == 1:
-        yield from map(run, seeds)
+        yield from map(run_one, seeds)
         return
     with multiprocessing.get_context("fork").Pool(jobs, _prepare_worker) as pool:
-        yield from pool.imap(run, seeds)
+        yield from pool.imap(run_one, seeds)
 
 
 def _prepare_worker() -> None:

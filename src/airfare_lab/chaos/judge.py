@@ -16,7 +16,8 @@ REPLACING_S = 30.0
 
 def judge(trial: Trial, scenario: Scenario, lines: Sequence[Line]) -> dict[str, list[Breach]]:
     """The broken promises."""
-    audit = Audit(scenario, lines, optimum=trial.climate not in (Climate.HARSH, Climate.HARSH_STEADY), cores=1)
+    optimum = trial.policy == "airfare" and trial.climate not in (Climate.HARSH, Climate.HARSH_STEADY)
+    audit = Audit(scenario, lines, optimum=optimum, cores=1)
     breaches = audit.judge(all_promises=True)
     broken = {name: [each for each in cases if not trial.excuses(name, each.t)] for name, cases in breaches.items()}
     broken["prices"] = list(prices(comebacks(audit.run, trial.unable_to_save)))

@@ -58,6 +58,7 @@ class Trial(Struct, frozen=True):
     timetable: Timetable
     scenario: Scenario  # it is drawn with no faults, since those are aimed as it runs
     hazards: Hazards
+    policy: str = "airfare"  # any other is judged on every promise but `optimum`
 
     def excuses(self, promise: str, t: float) -> bool:
         return any(promise in excuse.promises and excuse.begin <= t <= excuse.end for excuse in self._excuses())

@@ -62,6 +62,7 @@ def chaos(
     seed: Annotated[int, typer.Option(help="The first seed.")] = 1,
     jobs: Jobs = None,
     keep: Annotated[Path | None, typer.Option(help="A folder for the scenarios and records of failed runs.")] = None,
+    policy: PolicyName = "airfare",
 ) -> None:
     """Audit small random meshes under faults that are aimed at the worst moments. Exits 1 if a run fails."""
     from airfare_lab.chaos import Tally, run_many
@@ -69,7 +70,7 @@ def chaos(
     tally = Tally()
     with _progress_bar() as bar:
         task = bar.add_task("chaos", total=runs)
-        for outcome in run_many(range(seed, seed + runs), min(runs, cores(jobs))):
+        for outcome in run_many(range(seed, seed + runs), min(runs, cores(jobs)), policy):
             tally.add(outcome)
             if outcome.broken:
                 if runs == 1:

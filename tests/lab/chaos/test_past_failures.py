@@ -9,11 +9,6 @@ from airfare_lab.chaos.trial import load_trial
 
 STILL_FAILING = {
     "821167": "a start that fits is refused as busy",
-    "904032": "a relay on an old path thins a running stream to nothing",
-    "904604": "capacities are rounded to whole kbps",
-    "909389": "a start is judged on a route that it got after it was admitted",
-    "42100018": "capacities are rounded to whole kbps",
-    "42501065": "capacities are rounded to whole kbps",
 }
 
 

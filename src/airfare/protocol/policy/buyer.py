@@ -41,7 +41,7 @@ class Buyer:
                 self._guide.note(path[1], offer.price)
             self._bid = offer.price
         deal = self._claimant.advise(outlook if offer and not offer.obstacle else None, top, held)
-        self.want = min(top, deal.want or self._policy.choose(self._terms, self._bid, held))
+        self.want = min(top, deal.want or max(self._policy.choose(self._terms, self._bid, held), 1))
         self._dealt = deal.dealt
 
     def wish(self, standing: Standing, sending: bool = False, explain: bool = False) -> Wish:

@@ -15,13 +15,13 @@ class Gauge:
     """
 
     def __init__(self) -> None:
-        self.firm_kbps = 0  # or 0, while the capacity does more than wobble
-        self._kbps = 0
-        self._past: deque[tuple[float, int]] = deque()  # earlier readings within the band, and when each ended
+        self.firm_kbps: float = 0  # or 0, while the capacity does more than wobble
+        self._kbps = 0.0
+        self._past: deque[tuple[float, float]] = deque()  # earlier readings within the band, and when each ended
         self._steady_since = -math.inf
         self._born_at = math.inf
 
-    def read(self, now: float, kbps: int) -> None:
+    def read(self, now: float, kbps: float) -> None:
         self._born_at = min(self._born_at, now)
         was_still = not self._past
         if self._kbps and kbps != self._kbps:
@@ -41,11 +41,11 @@ class Gauge:
             if is_new or was_still or is_wrong:
                 self.firm_kbps = int(max(self._readings(since=now - FIRM_S / 2)) / WOBBLE)
 
-    def _readings(self, since: float) -> list[int]:
+    def _readings(self, since: float) -> list[float]:
         return [self._kbps, *[kbps for ended_at, kbps in self._past if ended_at > since]]
 
     def _forget_what_was_no_wobble(self) -> None:
-        """Readings are whole kbps, so a wobble can look one kbps wider than it is."""
+        """Readings may be rounded to whole kbps, so a wobble can look one kbps wider than it is."""
         while self._past:
             readings = self._readings(since=-math.inf)
             if max(readings) <= WOBBLE * (min(readings) + 1):
