@@ -3,7 +3,8 @@ from typer.testing import CliRunner
 
 from airfare import __version__
 from airfare.cli import app
-from airfare.daemon.config import NEW_RELAY_FILE, load_config, read_keys
+from airfare.daemon.config import NEW_RELAY_FILE, Tokens, load_config, read_keys, read_tokens
+from airfare.model.summary import Location
 from airfare.radio.settings import InterfaceSettings
 
 ANSWERS = "--name", "mill", "--interface", "wlan0"
@@ -41,6 +42,15 @@ def test_it_asks_for_the_name_and_the_interfaces_and_whether_the_relay_is_new(se
     assert (config.name, config.radio.interfaces) == ("mill", (InterfaceSettings("wlan0"), bridged))
     assert read_keys(config.key_file) == read_keys(tmp_path / "copy.key")
     assert (config.data_dir / NEW_RELAY_FILE).exists() == new
+
+
+def test_it_can_open_the_relay_to_a_map(setup, tmp_path):
+    (tmp_path / "copy.token").write_text("a-token-that-only-reads\n")
+    assert "54.4609,-3.0886" in str(setup(*ANSWERS, "--new", "--location", "54N 3W").exception)
+    assert setup(*ANSWERS, "--new", "--location", "54.5,-3.1", "--read-token", tmp_path / "copy.token").exit_code == 0
+    config = load_config(tmp_path / "etc/relay.toml")
+    assert (config.location, config.api.host) == (Location(54.5, -3.1), "0.0.0.0")
+    assert read_tokens(config.api) == Tokens(full=None, read="a-token-that-only-reads")
 
 
 @pytest.mark.parametrize(

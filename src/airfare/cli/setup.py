@@ -8,7 +8,15 @@ from typing import Annotated
 import typer
 
 from airfare.daemon import setup as steps
-from airfare.daemon.config import DATA_DIR, SERVICE_CONFIG, ConfigError, load_config, read_keys
+from airfare.daemon.config import (
+    DATA_DIR,
+    SERVICE_CONFIG,
+    ApiSettings,
+    ConfigError,
+    load_config,
+    read_keys,
+    read_tokens,
+)
 from airfare.errors import UserError
 
 SERVICE_KEY = SERVICE_CONFIG.with_name("mesh.key")
@@ -37,20 +45,25 @@ def setup(
     new: Annotated[bool | None, typer.Option("--new/--lost-disk", help=NEW_HELP, show_default=False)] = None,
     key: Annotated[Path | None, typer.Option(help="A copy of the mesh key, to install on this relay.")] = None,
     enforce: Annotated[bool, typer.Option("--enforce", help="Shape traffic, instead of only observing it.")] = False,
+    location: Annotated[str | None, typer.Option(metavar="LAT,LON", help="Where the map draws it.")] = None,
+    read_token: Annotated[Path | None, typer.Option(help="A file with a token that lets the map read it.")] = None,
     config: Annotated[Path, typer.Option(help="The configuration file to write.")] = SERVICE_CONFIG,
     data_dir: Annotated[Path, typer.Option(help="Where the relay saves its streams and prices.")] = DATA_DIR,
 ) -> None:
     """Make this machine a relay, and start it. It asks for whatever the options leave out."""
     with _plain_errors():
         if config.exists():
-            if name or interface or enforce:
+            if name or interface or enforce or location or read_token:
                 raise UserError(f"{config} exists: edit it, or remove it to set this relay up again")
             text, settings = None, load_config(config)
         else:
             name = name or typer.prompt("This relay's name, which must be unique in the mesh")
             interface = interface or typer.prompt(f"Its mesh interfaces, such as {steps.INTERFACE_EXAMPLE}").split()
-            text, settings = steps.draft_config(config, name, interface, data_dir, enforce)
+            text, settings = steps.draft_config(
+                config, name, interface, data_dir, enforce=enforce, location=location, readable=read_token is not None
+            )
         keys = _keys_to_install(key, settings.key_file)
+        token = read_tokens(ApiSettings(read_token_file=read_token)).read
         if new is None:
             new = typer.confirm(NEW_QUESTION, default=None)
         if new:
@@ -58,6 +71,9 @@ def setup(
 
         if keys:
             steps.write_key(settings.key_file, keys)
+        if token and (token_file := settings.api.read_token_file):
+            token_file.unlink(missing_ok=True)
+            steps.write_secret(token_file, f"{token}\n")
         steps.prepare_disk(settings.data_dir, new)
         if text:
             steps.write_config(config, text)

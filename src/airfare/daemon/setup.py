@@ -25,12 +25,18 @@ TEMPLATE = """\
 name = {name}
 key_file = "mesh.key"
 data_dir = {data_dir}
-
+{location}{api}
 [radio]
 kind = "linux"
 
 # While this is true, the relay measures links and grants bitrates, but shapes and drops no traffic.
 observe_only = {observe_only}
+"""
+READABLE_API = """
+# Other machines that have this token, such as the map's, can read the API. They cannot change anything.
+[api]
+host = "0.0.0.0"  # on a mesh that routes only IPv6, use "::"
+read_token_file = "read.token"
 """
 
 
@@ -44,16 +50,35 @@ def service_user() -> pwd.struct_passwd | None:
 
 def write_key(path: Path, keys: Sequence[bytes] = ()) -> None:
     """Writes the given keys, or a new one. It never replaces a file, since that would cut the relay off its mesh."""
+    write_secret(path, "".join(f"{key.hex()}\n" for key in keys or [secrets.token_bytes(KEY_BYTES)]))
+
+
+def write_secret(path: Path, text: str) -> None:
+    """Only its owner and the service can read it."""
     path.parent.mkdir(parents=True, exist_ok=True)
-    _create(path, "".join(f"{key.hex()}\n" for key in keys or [secrets.token_bytes(KEY_BYTES)]), 0o640)
+    _create(path, text, 0o640)
     if user := service_user():
         os.chown(path, -1, user.pw_gid)
 
 
-def draft_config(path: Path, name: str, interfaces: Sequence[str], data_dir: Path, enforce: bool) -> tuple[str, Config]:
+def draft_config(
+    path: Path,
+    name: str,
+    interfaces: Sequence[str],
+    data_dir: Path,
+    *,
+    enforce: bool,
+    location: str | None,
+    readable: bool,
+) -> tuple[str, Config]:
     """The text of a new configuration, and what it means. Raises ConfigError if a relay would refuse it."""
     values = {"name": name, "data_dir": str(data_dir.absolute()), "observe_only": not enforce}
-    text = TEMPLATE.format(example=EXAMPLE, **{key: json.dumps(value) for key, value in values.items()})
+    text = TEMPLATE.format(
+        example=EXAMPLE,
+        location=_location_line(location) if location else "",
+        api=READABLE_API if readable else "",
+        **{key: json.dumps(value) for key, value in values.items()},
+    )
     text += "".join(map(_interface_table, interfaces))
     return text, parse_config(text, path.parent)
 
@@ -88,6 +113,14 @@ def start_service() -> bool:
         if subprocess.run(["systemctl", "--quiet", verb, "airfare.service"], check=False).returncode:
             raise UserError(f"systemctl could not {verb} the relay; `journalctl -u airfare` may say why")
     return True
+
+
+def _location_line(location: str) -> str:
+    try:
+        latitude, longitude = map(float, location.split(","))
+    except ValueError:
+        raise UserError(f"--location {location}: expected decimal degrees, such as 54.4609,-3.0886") from None
+    return f"location = {{ latitude = {latitude}, longitude = {longitude} }}\n"
 
 
 def _interface_table(interface: str) -> str:
