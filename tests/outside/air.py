@@ -16,7 +16,6 @@ MUST_RESUME = 0.945
 OVERLOAD_S = 2
 ADMISSION_S = 6
 SEAT_S = 10
-UNDECIDED_S = 7.5
 UNNAMED = "?"
 """Stands in a cause for a relay whose name the guard does not know."""
 
@@ -121,7 +120,7 @@ def admission(history: History) -> Iterator[Case]:
             since, until, cause = story.requests[0].sent - ADMISSION_S, refusal.ended, refusal.answer["cause"]
             if history.routes_known(since, until) and history.whole_route(story.stream, since, until):
                 load = _base_load(history, story, admitted, since, until)
-                kept = load > MUST_ADMIT and (cause["why"] == "busy" or bool(cause["group"]))
+                kept = load > MUST_ADMIT and bool(cause["group"])
                 yield Case(until, kept, f"{name} was refused at a base load of at most {load:.1%}: {cause}")
 
 
@@ -137,14 +136,14 @@ def _preemptions(story: Story) -> Iterator[tuple[float, Sighting]]:
 
 
 def causes(history: History) -> Iterator[Case]:
-    """`full` and a preemption name links of one true group on the route. `busy` is said only after 7.5 s."""
+    """`full` and a preemption name links of one true group on the route. `busy` is never a refusal."""
     for name, story in history.stories.items():
         asked = story.requests[0].sent
         told = [(request.ended, request.answer["cause"]) for request in story.requests if request.result == "refused"]
         told += [(sighting.t, sighting.grant.cause) for _, sighting in _preemptions(story)]
         for t, cause in told:
             if cause["why"] == "busy":
-                yield Case(t, t - asked >= UNDECIDED_S, f"{name} was refused as busy after {t - asked:.2f} s")
+                yield Case(t, False, f"{name} was refused as busy after {t - asked:.2f} s")
             elif cause["why"] != "unreachable":
                 links = [set(link) - {UNNAMED} for link in (cause["group"] or {"links": []})["links"]]
                 steady = history.route_steady(story.stream, asked - RESUME_S, t)

@@ -223,7 +223,7 @@ LIES = {
     "a slow stall on a short path": (timely.stall_bound, retold(5, 21.6, grant(7, state="stalled"))),
     "a stall for a fault elsewhere": (timely.service, stalled_by_a_bystander),
     "an overload before a break": (air.overload, overloaded_before_a_break),
-    "a hasty busy": (air.causes, refused_for({"why": "busy", "group": None})),
+    "a refusal as busy": (air.causes, refused_for({"why": "busy", "group": None})),
     "a group that is none": (air.causes, refused_for({"why": "full", "group": {"links": [["a", "c"]]}})),
     "a path off the route": (timely.paths, retold(6, 29, Grant((1, 8), "active", 2000, ("a", "c")))),
     "a home that says nothing": (timely.replies, lambda r: ask(r, 18, "why", "ok", ended=28.2)),

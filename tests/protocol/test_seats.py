@@ -22,6 +22,24 @@ def test_a_second_break_does_not_renew_the_seat_of_an_orphan():
     assert (last.result, last.t < 28) == (Result.OK, True)
 
 
+def beyond_a_break(crash_at, asked_at):
+    """The relays beyond b keep a seat for the first start. The second needs that air, and is 3 hops from the fault."""
+    links = [link(ends, channel=n) for n, ends in enumerate(["ab", "bc", "cd", "ef", "fg"], 2)]
+    events = start(0, "ae", "first"), Crash(crash_at, "b"), start(asked_at, "gd", "second")
+    _, lines = kept_promises(mesh([*links, link("de", 0.8)], *events, duration_s=30))
+    return replies(lines)
+
+
+def test_a_start_behind_the_seat_of_one_that_was_never_admitted_is_late_and_is_not_refused():
+    first, second = beyond_a_break(crash_at=1.1, asked_at=2)
+    assert (first.result, second.result, second.t > 12) == (Result.REFUSED, Result.OK, True)
+
+
+def test_a_start_behind_the_seat_of_a_stalled_stream_is_refused_in_time():
+    first, second = beyond_a_break(crash_at=6, asked_at=7)
+    assert (first.result, second.result, second.t < 17) == (Result.OK, Result.REFUSED, True)
+
+
 def test_orphans_do_not_keep_their_own_streams_out_of_a_relay_that_is_full(monkeypatch):
     monkeypatch.setattr(transit, "MAX_FLOWS", 8)
     starts = [start(n / 10, "ac", f"s{n}") for n in range(8)]
@@ -52,7 +70,7 @@ def seated(*bases):
 
 def test_a_stream_has_one_firm_seat_while_the_flow_of_its_old_path_lingers():
     _, group = seated(500, 500)
-    assert group.firm_seats() == 0.25
+    assert group.seats_from(Standing.NEW) == 0.25
 
 
 @pytest.mark.parametrize("slots", [(0, 1), (1, 0)])

@@ -13,7 +13,7 @@ from aiohttp.test_utils import TestServer
 
 from airfare.client import Client
 from airfare.model.following import Bulletin, Order
-from airfare.model.stream import Cause, Grant, Reply, Result, State, Why
+from airfare.model.stream import BUSY, Cause, Grant, Reply, Result, State, Why
 from airfare_video.origin.app import Origin, Settings
 from airfare_video.origin.asking import Places
 from airfare_video.origin.serving import listening
@@ -26,6 +26,7 @@ class Home:
     def __init__(self) -> None:
         self.kbps: float | None = 4000  # for a new stream; None refuses it
         self.refusal = Why.FULL
+        self.busy_answers = 0  # that it gives before it decides on a start
         self.decides = asyncio.Event()
         self.decides.set()
         self.amnesic = False
@@ -53,6 +54,9 @@ class Home:
         name = request.match_info["name"]
         self.starts[name] = await request.json()
         await self.decides.wait()
+        if self.busy_answers:
+            self.busy_answers -= 1
+            return _reply(BUSY, 503)
         if self.kbps is None:
             return _reply(Reply(Result.REFUSED, cause=Cause(self.refusal, "a", "b")), 409)
         return _reply(Reply(Result.OK, self._set(name, State.ACTIVE, self.kbps)))

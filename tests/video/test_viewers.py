@@ -87,7 +87,6 @@ async def test_a_stream_that_an_operator_stops_is_not_held(title):
         (Why.UNREACHABLE, 1000, (200, "unmanaged")),
         (Why.UNREACHABLE, None, (503, "refused")),
         (Why.FULL, 1000, (503, "refused")),
-        (Why.BUSY, 1000, (503, "refused")),
     ],
 )
 @in_a_loop
@@ -96,6 +95,15 @@ async def test_only_a_viewer_with_no_path_is_served_unmanaged_and_only_by_choice
         home.kbps, home.refusal = None, why
         response = await player.head("/small.m4s")
         assert (response.status, response.headers["Airfare-State"]) == answer
+
+
+@in_a_loop
+async def test_a_viewer_is_not_turned_away_while_the_mesh_is_too_busy_to_decide(title):
+    async with origin(title, home := Home()) as player:
+        home.busy_answers = 3
+        response = await player.get("/small.m4s")
+        assert (response.status, len(home.starts)) == (200, 1)
+        await until_told(player, "Airfare-State", "active")
 
 
 @pytest.mark.parametrize(("kbps", "state"), [(500, "active"), (None, "refused")])

@@ -109,7 +109,7 @@ class Client:
 
     def _failure(self, status: int, answer: bytes) -> ClientError:
         if status >= 500:
-            return Unreachable(f"{self.url} cannot answer yet: it may be catching up, or unable to save")
+            return Unreachable(f"{self.url} cannot answer yet: it may be busy, catching up, or unable to save")
         try:
             problem = msgspec.json.decode(answer, type=Problem)
         except msgspec.DecodeError:

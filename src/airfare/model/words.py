@@ -12,14 +12,14 @@ WHYS = {
     Why.CANCELLED: "it was stopped before it was admitted",
     Why.ABANDONED: "no sender was following it",
     Why.LOST: "its home lost a change with its disk, and no witness that has the change came back",
-    Why.BUSY: "a relay is too busy, or the mesh did not decide in time",
+    Why.BUSY: "a relay is too busy, or the mesh has yet to decide",
 }
 RESULTS = {
     Result.REFUSED: "was refused",
     Result.UNKNOWN: "is not a stream of this relay",
     Result.INVALID: "cannot be capped below its base layer",
     Result.CONFLICT: "is already the name of a different stream",
-    Result.UNAVAILABLE: "could not be saved yet",
+    Result.UNAVAILABLE: "has no definite answer yet",
 }
 
 

@@ -6,8 +6,9 @@ from itertools import pairwise
 from math import inf
 
 from airfare_lab import record
+from airfare_lab.audit.answers import ANSWER_S, able_to_answer
 from airfare_lab.audit.run import Breach, Run
-from airfare_lab.audit.saving import ANSWER_S, comebacks
+from airfare_lab.audit.saving import comebacks
 from airfare_lab.audit.signal import Signal
 from airfare_lab.scenario import Crash, Fault, Restart
 
@@ -62,12 +63,12 @@ def _listings(run: Run) -> Iterator[Breach]:
     home_since = {stream.start.home: stream.opening.sent for stream in reversed(run.streams.values())}
     end = run.duration_s
     for home in (home for home, since in home_since.items() if since < end):
-        if run.air.sound_around(home).always(end - ANSWER_S, end) and max(listed[home], default=-inf) < end - ANSWER_S:
+        if able_to_answer(run, home).always(end - ANSWER_S, end) and max(listed[home], default=-inf) < end - ANSWER_S:
             yield Breach(end, f"no listing from {home} at the end")
     for t, fault in run.air.faults:
         if isinstance(fault, Restart) and home_since.get(fault.relay, inf) < t:
             answered = min([end, *(when for when in listed[fault.relay] if when >= fault.t)])
-            if _lasts(run.air.sound_around(fault.relay), ANSWER_S + LATE_S, t, answered):
+            if _lasts(able_to_answer(run, fault.relay), ANSWER_S + LATE_S, t, answered):
                 yield Breach(t, f"no listing from {fault.relay} after its restart")
 
 

@@ -1,4 +1,4 @@
-"""The promises about what relays save: `durability`, `answer` and `prices`."""
+"""The promises about what relays save: `durability` and `prices`."""
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
@@ -7,12 +7,10 @@ from math import inf
 
 from airfare.model.stream import Result, State
 from airfare_lab.audit.run import Breach, Run
-from airfare_lab.audit.signal import Signal
 from airfare_lab.audit.streams import History
 from airfare_lab.record import Listing, Prices
 from airfare_lab.scenario import Crash, Restart
 
-ANSWER_S = 10.0
 PRICED_S = 10.0
 
 
@@ -65,17 +63,6 @@ def _disagreement(listing: Listing, stream: History) -> str | None:
     if (listing.streams[stream.name] or inf) not in (saved, *pending):
         return f"lists {stream.name} with the cap {listing.streams[stream.name]}"
     return None
-
-
-def answer(run: Run) -> Iterator[Breach]:
-    for stream in run.streams.values():
-        for exchange in stream.exchanges:
-            due, end = exchange.sent + ANSWER_S, min(exchange.answered, run.duration_s)
-            if due >= end:
-                continue
-            overdue = run.air.sound_around(stream.start.home).lowest(ANSWER_S) & Signal.during(due, end)
-            for t, _ in list(overdue.spans())[:1]:
-                yield Breach(t, f"{exchange} had no answer for {end - exchange.sent:.1f} s")
 
 
 @dataclass(frozen=True)

@@ -8,6 +8,7 @@ from msgspec import Struct
 
 from airfare_lab.audit import grants, saving
 from airfare_lab.audit.admission import Admissions, refusal
+from airfare_lab.audit.answers import answer
 from airfare_lab.audit.bases import BaseLoads
 from airfare_lab.audit.driver import driver
 from airfare_lab.audit.figures import Figures, measure
@@ -67,7 +68,7 @@ class Audit:
             "version": grants.version(run),
             "durability": saving.durability(run),
             "prices": saving.prices(saving.comebacks(run)),
-            "answer": saving.answer(run),
+            "answer": answer(run, bases),
             **({"optimum": self.utility.promise()} if self.utility else {}),
             "driver": driver(run),
         }

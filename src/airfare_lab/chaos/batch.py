@@ -14,14 +14,16 @@ from random import Random
 from msgspec import Struct
 from msgspec.structs import replace
 
+from airfare_lab.audit.answers import UNREMEMBERED_S
 from airfare_lab.audit.run import Breach
 from airfare_lab.chaos.judge import judge
 from airfare_lab.chaos.saboteur import Saboteur
 from airfare_lab.chaos.story import story
+from airfare_lab.chaos.timetable import LAST_WORD_S
 from airfare_lab.chaos.trial import Climate, Trial, draw_trial, save_trial
 from airfare_lab.policies import relays_with
 from airfare_lab.record import Line, write
-from airfare_lab.scenario import Scenario, save
+from airfare_lab.scenario import Restart, Scenario, save
 from airfare_lab.simulator import Simulation
 
 
@@ -96,11 +98,28 @@ def replay(trial: Trial) -> Outcome:
 def _finish(trial: Trial, simulation: Simulation) -> Outcome:
     lines: list[Line] = []
     try:
+        simulation.run_until(trial.scenario.duration_s)
+        if trial.scenario.duration_s == trial.timetable.duration_s and _awaits_abandonment(simulation):
+            simulation.prolong(UNREMEMBERED_S + LAST_WORD_S)
         lines = simulation.finish()
         broken = judge(trial, simulation.scenario, lines)
     except Exception:
         broken = {"error": [Breach(simulation.now, traceback.format_exc())]}
     return Outcome(replace(trial, scenario=simulation.scenario), broken, lines)
+
+
+def _awaits_abandonment(simulation: Simulation) -> bool:
+    """Whether some homes are still recovering, and all of them must come out of it with nothing lost, given the time.
+
+    That is not so for one that has lost its disk and whose ledger is on others, since those may be dead for good.
+    """
+    hosts, events = simulation.hosts.values(), simulation.scenario.events
+    lost_disks = {event.relay for event in events if isinstance(event, Restart) and event.disk != "kept"}
+    waiting = [host.name for host in hosts if host.senders and host.relay and not host.relay.ready]
+    return bool(waiting) and all(
+        home not in lost_disks or not any(f"ledger/{home}/manifest" in host.disk.saved for host in hosts)
+        for home in waiting
+    )
 
 
 def run_many(seeds: Iterable[int], jobs: int, policy: str = "airfare") -> Iterator[Outcome]:

@@ -26,7 +26,6 @@ class Blows:
         scenario = simulation.scenario
         self.near = nx.Graph([(link.a, link.b) for link in scenario.links] + [(p.a, p.b) for p in scenario.hears])
         self.hop_s = (scenario.control.hop_delay_ms + scenario.control.jitter_ms) / 1000
-        self._founders = {end for link in scenario.links if link.mbps[0][1] for end in (link.a, link.b)}
         self._back_at: dict[str, float] = defaultdict(lambda: -math.inf)
         self._healed_at = -math.inf
         self._lost_disks: list[str] = []
@@ -105,20 +104,9 @@ class Blows:
         back = t + max(0.01, rng.choice([0.3 * rng.random(), near_a_timeout, near_a_timeout, long]))
         return back if back <= self._act_ends else self._repair_at
 
-    def _is_remembered(self, relay: str) -> bool:
-        """Whether it had a neighbour at the founding, or has since left its ledger's manifest with one."""
-        others = (host for host in self._simulation.hosts.values() if host.name != relay)
-        return relay in self._founders or any(f"ledger/{relay}/manifest" in host.disk.saved for host in others)
-
     def _disk(self, relay: str, lose: bool) -> Disk:
-        """A relay that nobody remembers keeps its disk. Else it would rightly wait minutes for its witnesses."""
         near = nx.ego_graph(self.near, relay, DISK_LOSS_HOPS)
-        if (
-            not lose
-            or not self._is_remembered(relay)
-            or any(other in near for other in self._lost_disks if other != relay)
-        ):
+        if not lose or any(other in near for other in self._lost_disks if other != relay):
             return "kept"
         self._lost_disks.append(relay)
-        self._founders -= set(self.near[relay])  # This disk may have been the only one that knew of them.
         return "empty" if self._rng.random() < 0.5 else "old"

@@ -3,6 +3,7 @@
 from collections.abc import Iterator, Sequence
 
 from airfare_lab.audit import Audit
+from airfare_lab.audit.answers import UNREMEMBERED_S, able_to_answer
 from airfare_lab.audit.bases import BaseLoads
 from airfare_lab.audit.preemption import Preemptions
 from airfare_lab.audit.run import Breach, Run
@@ -22,18 +23,20 @@ def judge(trial: Trial, scenario: Scenario, lines: Sequence[Line]) -> dict[str, 
     broken = {name: [each for each in cases if not trial.excuses(name, each.t)] for name, cases in breaches.items()}
     broken["prices"] = list(prices(comebacks(audit.run, trial.unable_to_save)))
     broken["recovery"] = []
-    if not trial.excuses("stall", scenario.duration_s):
-        broken["recovery"] += [*_left_hanging(audit.run), *_waits_for_the_dead(audit.run)]
-    if not trial.excuses("resume", scenario.duration_s):
-        broken["recovery"] += Preemptions(audit.run, BaseLoads(audit.run)).resume(not_before=scenario.duration_s - 1)
+    for end in sorted({trial.timetable.duration_s, scenario.duration_s}):  # they differ if the run was prolonged
+        if not trial.excuses("stall", end):
+            broken["recovery"] += _left_hanging(audit.run, end)
+            broken["recovery"] += _waits_for_the_dead(audit.run, end)
+        if not trial.excuses("resume", end):
+            broken["recovery"] += Preemptions(audit.run, BaseLoads(audit.run)).resume(not_before=end - 1)
     return {promise: cases for promise, cases in broken.items() if cases}
 
 
-def _left_hanging(run: Run) -> Iterator[Breach]:
+def _left_hanging(run: Run, end: float) -> Iterator[Breach]:
     """A breach is excused by when it began, so this catches one that began with an excuse and never ended."""
-    begin, end = run.duration_s - AFTERMATH_S, run.duration_s
+    begin = end - AFTERMATH_S
     for stream in run.streams.values():
-        if run.air.sound_around(stream.start.home).always(begin, end):
+        if able_to_answer(run, stream.start.home).always(begin, end):
             routed = stream.route.settled(AFTERMATH_S).at(end)
             if routed and stream.stalled.always(begin, end):
                 yield Breach(end, f"{stream.name} is still stalled")
@@ -41,13 +44,15 @@ def _left_hanging(run: Run) -> Iterator[Breach]:
                 yield Breach(end, f"{stream.name} still waits for an answer")
 
 
-def _waits_for_the_dead(run: Run) -> Iterator[Breach]:
-    """Any fault nearby excuses a home from `answer`. But one that has kept running must replace its dead witnesses."""
-    begin, end = run.duration_s - REPLACING_S, run.duration_s
+def _waits_for_the_dead(run: Run, end: float) -> Iterator[Breach]:
+    """Any fault nearby excuses a home from `answer`. But with a live neighbour it must go on without the dead.
+
+    One that has kept running replaces its witnesses. One that has restarted may have to wait for abandonment.
+    """
     for stream in run.streams.values():
-        home = stream.start.home
-        has_company = any(run.air.working[link].always(begin, end) for link in run.air.neighbours[home].values())
-        if has_company and run.air.running[home].always(0, end):
+        home, air = stream.start.home, run.air
+        begin = end - (REPLACING_S if air.running[home].always(0, end) else UNREMEMBERED_S)
+        if any(air.working[link].always(begin, end) for link in air.neighbours[home].values()):
             for exchange in stream.exchanges:
                 if exchange.sent < begin and exchange.answered > end:
-                    yield Breach(end, f"{exchange} has no answer, though {home} never stopped and has a live neighbour")
+                    yield Breach(end, f"{exchange} has no answer, though {home} runs and has a live neighbour")

@@ -8,7 +8,7 @@ from airfare.model.stream import Grant
 from airfare.protocol.relay import Relay
 from airfare.radio.script import Steps
 from airfare_lab import air, record
-from airfare_lab.scenario import Event, Heal, Link, Partition, RelayFault, Scenario
+from airfare_lab.scenario import Event, Heal, Hearing, Link, Partition, RelayFault, Scenario
 from airfare_lab.simulator.agenda import Action
 from airfare_lab.simulator.hazards import NO_HAZARDS, Hazards
 from airfare_lab.simulator.host import Watcher
@@ -69,6 +69,12 @@ class Simulation:
         self.scenario = replace(self.scenario, links=tuple(links))
         self._amend_air()
 
+    def prolong(self, by_s: float) -> None:
+        """Makes the run longer. Hearing that lasted to its end still does."""
+        end = self.scenario.duration_s
+        hears = tuple(_prolonged(hearing, end, by_s) for hearing in self.scenario.hears)
+        self.scenario = replace(self.scenario, duration_s=end + by_s, hears=hears)
+
     def add(self, *events: Event) -> None:
         """Adds events, for now or later. A fault for now happens before this returns."""
         first = len(self._events)
@@ -92,6 +98,12 @@ class Simulation:
     def _amend_air(self) -> None:
         for name, script in air.scripts(self.scenario).items():
             self.hosts[name].follow(script)
+
+
+def _prolonged(hearing: Hearing, end: float, by_s: float) -> Hearing:
+    if hearing.spans is None:
+        return hearing
+    return replace(hearing, spans=tuple((since, until + by_s * (until >= end)) for since, until in hearing.spans))
 
 
 def _limited(link: Link, begin: float, end: float, mbps: float) -> Link:

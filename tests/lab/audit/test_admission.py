@@ -117,3 +117,25 @@ def test_a_stream_that_is_admitted_without_air_must_have_had_room_since_it_asked
     story.lines.clear()
     story.tell(13, "s", State.PREEMPTED)
     assert story.broken() == broken
+
+
+@pytest.mark.parametrize(("mbps", "broken"), [(1.1, False), (1.0, True)])
+def test_a_start_that_is_stalled_in_the_instant_of_its_admission_is_judged_on_its_path(story, mbps, broken):
+    story.reroute_s = 1
+    story.link("ab", mbps=mbps)
+    story.link("bc", (9, 0), (9.5, 10), channel=1)
+    story.start(1, "s", "ab")
+    story.start(10.01, "t", "abc", wait=0.02)
+    story.tell(10.03, "t", State.STALLED)
+    assert ("squeezed" in story.broken()) == broken
+
+
+@pytest.mark.parametrize(("taken_at", "crashed", "broken"), [(8, "a", False), (1, "a", True), (8, "f", True)])
+def test_a_start_whose_home_crashed_before_the_answer_needs_to_have_had_room_before_the_crash(
+    story, taken_at, crashed, broken
+):
+    story.link("bc", mbps=1, channel=1)
+    story.start(taken_at, "s", "bc")
+    story.start(5, "t", "abc", wait=10)
+    story.bounce(crashed, crash=6, restart=12)
+    assert ("squeezed" in story.broken()) == broken

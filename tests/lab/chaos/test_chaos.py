@@ -5,9 +5,12 @@ import sys
 import pytest
 
 from airfare_lab import record, scenario
-from airfare_lab.chaos import run, stage
-from airfare_lab.chaos.trial import Climate, draw_trial
+from airfare_lab.chaos import replay, run, stage
+from airfare_lab.chaos.timetable import Timetable
+from airfare_lab.chaos.trial import Climate, Trial, draw_trial
+from airfare_lab.simulator.hazards import Hazards
 from tests.lab.chaos.plants import PLANTS, answer_before_catching_up
+from tests.protocol.meshes import link, mesh, replies, start
 
 
 def first_failure(promise):
@@ -19,6 +22,14 @@ def test_a_fixed_batch_keeps_its_promises(seed):
     outcome = run(seed)
     scenario.check(outcome.scenario)
     assert not outcome.broken, outcome.describe()
+
+
+def test_a_run_goes_on_until_a_relay_that_nobody_remembers_has_answered():
+    links = [link("ab", ((0, 0), (10, 40))), link("bc")]
+    lonely = mesh(links, scenario.Crash(3, "a"), scenario.Restart(5, "a", "empty"), start(30, "ac"), duration_s=50)
+    outcome = replay(Trial(Climate.FAIR, Timetable(((0, 10),), 50, 50), lonely, Hazards()))
+    assert not outcome.broken
+    assert [(reply.result, 300 < reply.t < 320) for reply in replies(outcome.lines)] == [("ok", True)]
 
 
 def test_the_fixed_batch_meets_every_climate():

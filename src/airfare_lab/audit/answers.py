@@ -1,0 +1,81 @@
+"""The promise that every request gets an `answer`, with the two cases in which that may be late."""
+
+from collections.abc import Iterator
+from math import inf
+
+from airfare_lab.audit.bases import BaseLoads
+from airfare_lab.audit.run import Breach, Run
+from airfare_lab.audit.signal import INSTANT_S, Signal, greatest
+from airfare_lab.audit.streams import Exchange, History
+from airfare_lab.record import Listing
+from airfare_lab.scenario import WARM_UP_S, Restart, Resume
+
+ANSWER_S = 10.0
+BEHIND_A_LOST_START_S = 20.0
+"""For a start, if another start through one of its groups lost its path while it was pending."""
+LOST_SEAT_S = 15.0
+"""For so long after that, the relays beyond the break may keep a seat for the other start."""
+UNREMEMBERED_S = 315.0
+"""For a relay that has lost its disk, and that no neighbour remembers."""
+MEETING_S = 3.0
+"""A neighbour remembers a relay once their link has worked for this long."""
+
+
+def answer(run: Run, bases: BaseLoads) -> Iterator[Breach]:
+    for stream in run.streams.values():
+        for exchange in stream.exchanges:
+            t = _overdue_at(run, stream, exchange, ANSWER_S)
+            if t < inf and exchange is stream.opening and _is_behind_a_lost_start(bases, stream):
+                t = _overdue_at(run, stream, exchange, BEHIND_A_LOST_START_S)
+            if t < inf:
+                waited_s = min(exchange.answered, run.duration_s) - exchange.sent
+                yield Breach(t, f"{exchange} had no answer for {waited_s:.1f} s")
+
+
+def able_to_answer(run: Run, home: str) -> Signal:
+    """When everything within 2 hops of a relay works, and it is not waiting because nobody remembers it."""
+    waits = [_wait_from(run, home, t) for t in _disk_losses(run, home) if not _is_remembered(run, home, t)]
+    return run.air.sound_around(home) & ~greatest(waits)
+
+
+def _overdue_at(run: Run, stream: History, exchange: Exchange, within_s: float) -> float:
+    due, end = exchange.sent + within_s, min(exchange.answered, run.duration_s)
+    if due >= end:
+        return inf
+    overdue = able_to_answer(run, stream.start.home).lowest(ANSWER_S) & Signal.during(due, end)
+    return next((t for t, _ in overdue.spans()), inf)
+
+
+def _is_behind_a_lost_start(bases: BaseLoads, stream: History) -> bool:
+    begin, end = stream.opening.sent - LOST_SEAT_S, stream.opening.answered
+    return any(begin <= t <= end for rival in bases.rivals(stream, (begin, end)) for t in _lost_while_pending(rival))
+
+
+def _lost_while_pending(stream: History) -> Iterator[float]:
+    """The times at which its route broke while its start waited for an answer."""
+    asked, answered = stream.opening.sent, stream.opening.answered
+    return (t for _, t in stream.route.whole.spans() if asked <= t <= answered and t < inf)
+
+
+def _disk_losses(run: Run, relay: str) -> list[float]:
+    restarts = ((t, fault) for t, fault in run.air.faults if isinstance(fault, Restart))
+    return [t for t, restart in restarts if restart.relay == relay and restart.disk != "kept"]
+
+
+def _is_remembered(run: Run, home: str, t: float) -> bool:
+    """Whether some neighbour has met it since that neighbour last lost its own disk."""
+    for neighbour, link in run.air.neighbours[home].items():
+        since = max([-WARM_UP_S, *(lost_at for lost_at in _disk_losses(run, neighbour) if lost_at <= t)])
+        if (run.air.working[link] & Signal.during(since)).lowest(MEETING_S).ever(since, t - INSTANT_S):
+            return True
+    return False
+
+
+def _wait_from(run: Run, home: str, lost_at: float) -> Signal:
+    """The wait begins again if the relay is restarted or paused, and it ends when the relay lists its streams."""
+    until = lost_at + UNREMEMBERED_S - ANSWER_S
+    for t, fault in run.air.faults:
+        if isinstance(fault, Restart | Resume) and fault.relay == home and lost_at < t < until:
+            until = t + UNREMEMBERED_S - ANSWER_S
+    listings = (line.t for line in run.each(Listing) if line.relay == home and line.t > lost_at)
+    return Signal.during(lost_at, min([until, *listings]))
