@@ -99,6 +99,18 @@ def test_a_relay_that_restarts_meets_even_its_faint_neighbours_again():
     assert (a.knows(100), b.knows(100)) == ({"b"}, {"a"})
 
 
+def test_a_hidden_sender_is_found_whatever_the_relays_are_called():
+    for number in range(200):
+        a, b, hidden = Peer("a"), Peer("b"), Peer(f"hidden {number}")
+        meet(0, hidden, b)
+        meet(0, a, b)
+        found = False
+        for now in range(1, 9):
+            b.tell(now, a)
+            found |= a.discovery.neighbours(now)["b"].hears_hidden
+        assert found
+
+
 def test_replays_neither_keep_a_neighbour_alive_nor_fool_a_restarted_relay():
     a, b = Peer("a"), Peer("b")
     recording = meet(0, a, b)[-1]
