@@ -15,7 +15,7 @@ from airfare_map.directory import EXCHANGE_BYTES, Directory, Failure, Relay
 TICK_S = 0.25
 TIMEOUT_S = 10  # opening a connection over seven slow hops and using it takes over 4 s
 KEEPALIVE_S = 25  # a relay closes an idle connection after 30 s
-CONNECTION_BYTES = 500  # the packets that open and close one
+CONNECTION_BYTES = 400  # the packets that open and close one
 MAX_BODY_BYTES = 4_000_000
 MAX_PENDING = 500  # requests, each of which takes a file descriptor
 UNSEEN_AFTER_S = 60
@@ -72,7 +72,7 @@ class Crawler:
                         break
                     if relay.name not in self._pending:
                         self._pending.add(relay.name)
-                        relay.asked_at = now
+                        self.directory.asking(now, relay)
                         self.spent_bytes += relay.exchange_bytes  # in advance, until the real size is known
                         tasks.create_task(self._poll(relay, relay.exchange_bytes))
                 await asyncio.sleep(TICK_S)

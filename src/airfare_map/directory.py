@@ -10,18 +10,19 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from enum import StrEnum
 
-from airfare.model.summary import Summary
+from airfare.model.summary import HEARD_S, Contact, Summary
 
 # How often each kind of relay is asked, if the traffic budget allows. If it does not, all of these stretch alike.
 WATCHED_EVERY_S = 1.0
 BUSY_EVERY_S = 4.0
 IDLE_EVERY_S = 20.0
-SHORTEST_INTERVAL_S = 1.0
+URGENT_S = 1e-6
+SHORTEST_INTERVAL_S = 1.0  # whatever the budget
 
-WATCH_S = 8.0  # for which a relay is asked more often, after someone has chosen it or something has happened to it
+WATCH_S = 8.0  # for which a relay is asked more often, after someone has chosen it on the page
 FORGET_S = 7 * 86_400  # a relay that nobody has heard for this long has been taken down for good
-EXCHANGE_BYTES = 700  # the HTTP headers and TCP/IP packets of one request, beside its body
-USUAL_BYTES = 1000  # of a whole exchange
+EXCHANGE_BYTES = 500  # the HTTP headers and TCP/IP packets of one request, beside its body
+USUAL_BYTES = 800  # of a whole exchange
 MAX_RELAYS = 10_000
 MAX_URLS = 4
 MAX_CHANGES = 1000  # of one stream's bitrate
@@ -32,7 +33,7 @@ class Health(StrEnum):
     UP = "up"
     UNHEALTHY = "unhealthy"  # it answers, and its health check fails
     UNREADABLE = "unreadable"  # it runs, but the map cannot read it
-    DOWN = "down"  # it does not answer, and no relay that answers can hear it
+    DOWN = "down"  # it does not answer, and no relay that answers has heard it since
 
 
 @dataclass(frozen=True)
@@ -50,16 +51,23 @@ class Relay:
     recalled: bool = False  # the summary is from an earlier run of the map
     asked_at: float = -math.inf
     watched_until: float = -math.inf
+    urgent_from: float = math.inf  # from then on, it goes ahead of all others for one request
     failure: Failure | None = None
+    failing_since: float = -math.inf
     failures: int = 0  # in a row
     exchange_bytes: int = USUAL_BYTES
-    heard_by: dict[str, bool] = field(default_factory=dict)  # whether each neighbour last said that it was alive
+    contacts: dict[str, Contact] = field(default_factory=dict)  # what each neighbour last said of it
     bitrates: dict[str, deque[tuple[float, int]]] = field(default_factory=dict)  # each change, for each of its streams
 
 
 class Directory:
     def __init__(self, urls: Iterable[str]) -> None:
         self.relays = {url: Relay(url, deque([url], MAX_URLS)) for url in urls}
+
+    def asking(self, now: float, relay: Relay) -> None:
+        relay.asked_at = now
+        if now >= relay.urgent_from:
+            relay.urgent_from = math.inf
 
     def answered(self, now: float, asked: Relay, summary: Summary, body_bytes: int) -> None:
         url = asked.urls[0]
@@ -79,10 +87,13 @@ class Directory:
                 relay.summary, relay.answered_at, relay.recalled = summary, answered_at, True
 
     def failed(self, now: float, relay: Relay, failure: Failure) -> None:
+        """After a first failure it is asked again at once, and its neighbours once they can tell if it still runs."""
         relay.failure, relay.failures = failure, relay.failures + 1
         relay.urls.rotate(-1)
-        if relay.failures == 1 and relay.summary:
-            self.watch(now, [relay.name, *relay.heard_by])
+        if relay.failures == 1:
+            relay.failing_since = relay.urgent_from = now
+            for name in self.relays.keys() & relay.contacts:
+                self.relays[name].urgent_from = min(self.relays[name].urgent_from, now + HEARD_S + 1)
 
     def watch(self, now: float, names: Iterable[str]) -> None:
         for name in self.relays.keys() & names:
@@ -101,14 +112,14 @@ class Directory:
         return sorted(ready, key=lambda relay: (relay.asked_at - now) / _interval_s(now, relay, on_paths))
 
     def health(self, relay: Relay) -> Health:
-        """One lost request proves little on a radio link, so it is overlooked while neighbours hear the relay."""
-        has_answered = relay.summary is not None and not relay.recalled
-        if relay.urls and not has_answered and not relay.failures:
-            return Health.NEW
-        heard = any(alive and self._answers(name) for name, alive in relay.heard_by.items())
-        if relay.summary and has_answered and relay.failures <= (1 if heard else 0):
+        if relay.summary and _answers(relay):
             return Health.UNHEALTHY if relay.summary.trouble else Health.UP
-        return Health.UNREADABLE if heard or (relay.failure and relay.failure.running) else Health.DOWN
+        if relay.urls and not relay.failures:
+            return Health.NEW
+        running = (relay.failure and relay.failure.running) or any(
+            self._vouches(name, relay) for name in relay.contacts
+        )
+        return Health.UNREADABLE if running else Health.DOWN
 
     def forget(self, now: float) -> None:
         """Drops the relays that have not answered for a week, and that no other relay names as its neighbour."""
@@ -123,15 +134,16 @@ class Directory:
     def _take(self, now: float, relay: Relay, summary: Summary) -> None:
         for link in relay.summary.links if relay.summary else ():
             if link.to in self.relays and all(link.to != other.to for other in summary.links):
-                self.relays[link.to].heard_by.pop(relay.name, None)
+                self.relays[link.to].contacts.pop(relay.name, None)
         relay.summary, relay.answered_at, relay.failure, relay.failures = summary, now, None, 0
         relay.recalled = False
         for link in summary.links:
             if neighbour := self._add(link.to, link.api and f"http://{link.api}"):
-                changed = neighbour.heard_by.get(relay.name, link.alive) != link.alive
-                neighbour.heard_by[relay.name] = link.alive
-                if changed and link.alive == bool(neighbour.failures):  # which contradicts the map's own last attempt
-                    self.watch(now, [neighbour.name])
+                before = neighbour.contacts.get(relay.name, link.contact)
+                neighbour.contacts[relay.name] = link.contact
+                contradicts_the_map = link.contact > before if neighbour.failures else link.contact < before
+                if contradicts_the_map:
+                    neighbour.urgent_from = min(neighbour.urgent_from, max(now, neighbour.asked_at + BUSY_EVERY_S))
         old = relay.bitrates
         relay.bitrates = {stream.name: old.get(stream.name) or deque(maxlen=MAX_CHANGES) for stream in summary.streams}
         for stream in summary.streams:
@@ -149,13 +161,26 @@ class Directory:
             relay.urls.append(url)
         return relay
 
-    def _answers(self, name: str) -> bool:
-        relay = self.relays.get(name)
-        return relay is not None and relay.summary is not None and relay.failures <= 1
+    def _vouches(self, name: str, relay: Relay) -> bool:
+        """Whether that neighbour shows that a relay runs: it must have heard the relay after the map last could."""
+        neighbour, contact = self.relays.get(name), relay.contacts[name]
+        if neighbour is None or neighbour.answered_at is None or not _answers(neighbour):
+            return False
+        if not relay.urls:
+            return contact is not Contact.SILENT
+        return contact is Contact.HEARD and neighbour.answered_at - HEARD_S >= relay.failing_since
+
+
+def _answers(relay: Relay) -> bool:
+    """One lost request proves little on a radio link, so it is overlooked unless a neighbour has lost the relay too."""
+    forgiven = 0 if Contact.SILENT in relay.contacts.values() else 1
+    return relay.summary is not None and not relay.recalled and relay.failures <= forgiven
 
 
 def _interval_s(now: float, relay: Relay, on_paths: set[str]) -> float:
     """Under a fixed budget, the mean age of the answers is least if intervals grow with the root of their size."""
+    if now >= relay.urgent_from:
+        return URGENT_S
     if now < relay.watched_until:
         interval_s = WATCHED_EVERY_S
     elif not relay.failures and (relay.name in on_paths or relay.bitrates):

@@ -6,7 +6,7 @@ from collections.abc import Iterator, Sequence
 from msgspec import Struct
 
 from airfare.model.stream import State
-from airfare.model.summary import LinkSummary, Location, Summary
+from airfare.model.summary import Contact, LinkSummary, Location, Summary
 from airfare_map.directory import Directory, Health, Relay
 from airfare_map.positions import Positions
 
@@ -112,7 +112,7 @@ def _link(a: str, b: str, reports: Sequence[tuple[LinkSummary, Health]], an_end_
     current = [link for link, health in reports if _current(health)]
     channel = reports[0][0].channel
     capacity_kbps = min(link.capacity_kbps for link in current or [reports[0][0]])
-    if an_end_is_down or not all(link.alive and link.capacity_kbps for link in current):
+    if an_end_is_down or any(link.contact is Contact.SILENT or not link.capacity_kbps for link in current):
         return LinkView(a, b, channel, capacity_kbps, broken=True)
     load = max((link.load for link in current if link.load is not None), default=None)
     airtime = round(sum(link.held_kbps / link.capacity_kbps for link in current), 3)

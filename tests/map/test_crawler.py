@@ -8,7 +8,7 @@ import msgspec
 from aiohttp import web
 
 from airfare.daemon.server import serving
-from airfare.model.summary import LinkSummary, Summary
+from airfare.model.summary import Contact, LinkSummary, Summary
 from airfare_map.crawler import Crawler
 from airfare_map.directory import EXCHANGE_BYTES, Directory, Health
 
@@ -17,12 +17,12 @@ HANGING, GARBLED, GONE = range(501, 551), range(601, 651), range(701, 751)  # le
 
 
 async def crawl(budget_kbps, until):
-    """Returns the directory, how many requests were made, and how long that took."""
+    """Returns how many requests were made, and how long that took."""
     requests = 0
 
     def link(to):
         api = "127.0.0.1:1" if to in GONE else f"127.0.0.1:{port}/{to}"
-        return LinkSummary(str(to), api, to not in GONE, 36, 20_000)
+        return LinkSummary(str(to), api, Contact.SILENT if to in GONE else Contact.HEARD, 36, 20_000)
 
     async def summary(request):
         nonlocal requests
@@ -45,18 +45,17 @@ async def crawl(budget_kbps, until):
                 await asyncio.wait([running], timeout=0.2)
             running.cancel()
             await asyncio.wait([running])
-        return directory, requests, time.monotonic() - began
+        return requests, time.monotonic() - began
 
 
 def test_every_relay_is_found_and_judged_although_many_are_slow_or_dead():
     def all_judged(directory, _):
-        return len(directory.relays) == RELAYS and all(r.summary or r.failures for r in directory.relays.values())
+        healths = Counter(directory.health(relay) for relay in directory.relays.values())
+        return healths == {Health.UP: 850, Health.UNREADABLE: 100, Health.DOWN: 50}
 
-    directory, _, _ = asyncio.run(crawl(4000, all_judged))
-    healths = Counter(directory.health(relay) for relay in directory.relays.values())
-    assert healths == {Health.UP: 850, Health.UNREADABLE: 100, Health.DOWN: 50}
+    asyncio.run(crawl(4000, all_judged))
 
 
 def test_its_requests_stay_within_the_budget():
-    _, requests, seconds = asyncio.run(crawl(100, lambda _, requests: requests >= 40))
+    requests, seconds = asyncio.run(crawl(100, lambda _, requests: requests >= 40))
     assert (requests - 1) * EXCHANGE_BYTES <= 100 * 125 * (seconds + 0.25)

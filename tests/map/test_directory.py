@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from airfare.model.stream import State
-from airfare.model.summary import LinkSummary, StreamSummary, Summary
+from airfare.model.summary import HEARD_S, Contact, LinkSummary, StreamSummary, Summary
 from airfare_map import memory
 from airfare_map.directory import FORGET_S, Directory, Failure, Health
 from airfare_map.positions import Positions
@@ -14,14 +14,17 @@ NEIGHBOURS = {"a": "b", "b": "ac", "c": "bd", "d": "c"}
 NO_ANSWER = Failure("It did not answer.")
 
 
-def summary(name, silent="", **more):
-    links = [LinkSummary(to, f"{to}:7400", to not in silent, 36, 20_000) for to in NEIGHBOURS[name]]
+def summary(name, silent="", contact=Contact.HEARD, **more):
+    links = [
+        LinkSummary(to, f"{to}:7400", Contact.SILENT if to in silent else contact, 36, 20_000)
+        for to in NEIGHBOURS[name]
+    ]
     return Summary(name, "1.0.0", links=tuple(links), **more)
 
 
 def answer(directory, now, summary):
     relay = directory.relays[summary.name]
-    relay.asked_at = now
+    directory.asking(now, relay)
     directory.answered(now, relay, summary, 300)
 
 
@@ -50,16 +53,25 @@ def test_one_address_leads_to_every_relay_and_stays_the_way_to_its_own():
     assert directory.relays["a"].urls[0] == "http://a:7400"
 
 
-def test_a_relay_is_down_only_when_no_neighbour_hears_it_either():
+def test_a_relay_that_fails_twice_is_down_unless_a_neighbour_has_heard_it_since():
     directory = chain()
     fail(directory, "d")
     assert healths(directory)[-1] is Health.UP
     fail(directory, "d")
-    assert healths(directory)[-1] is Health.UNREADABLE
-    answer(directory, 3, summary("c", silent="d"))
     assert healths(directory)[-1] is Health.DOWN
-    answer(directory, 4, summary("d", trouble="the disk refuses writes"))
+    answer(directory, 2 + HEARD_S, summary("c"))
+    assert healths(directory)[-1] is Health.UNREADABLE
+    answer(directory, 20, summary("c", silent="d"))
+    assert healths(directory)[-1] is Health.DOWN
+    answer(directory, 30, summary("d", trouble="the disk refuses writes"))
     assert healths(directory)[-1] is Health.UNHEALTHY
+
+
+def test_a_neighbour_that_only_assumes_that_an_idle_relay_runs_does_not_vouch_for_it():
+    directory = chain()
+    fail(directory, "d", 2)
+    answer(directory, 60, summary("c", contact=Contact.ASSUMED))
+    assert healths(directory)[-1] is Health.DOWN
 
 
 def test_relays_beyond_a_break_do_not_vouch_for_each_other():
@@ -73,7 +85,7 @@ def test_relays_beyond_a_break_do_not_vouch_for_each_other():
 
 def test_a_relay_that_refuses_the_token_or_has_no_open_api_is_not_called_down():
     directory = Directory(["http://a:7400", "http://z:7400"])
-    closed = replace(summary("a"), links=(LinkSummary("b", None, True, 36, 20_000),))
+    closed = replace(summary("a"), links=(LinkSummary("b", None, Contact.HEARD, 36, 20_000),))
     directory.answered(1, directory.relays["http://a:7400"], closed, 300)
     fail(directory, "http://z:7400", 2, Failure("It refuses the token.", running=True))
     shown = {relay.id: (relay.health, relay.reason) for relay in view(2, directory, Positions()).relays}

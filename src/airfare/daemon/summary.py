@@ -7,7 +7,8 @@ from airfare.daemon.config import Config
 from airfare.daemon.shell import Shell
 from airfare.model.ladder import layers_under
 from airfare.model.status import Session
-from airfare.model.summary import LinkSummary, StreamSummary, Summary
+from airfare.model.summary import HEARD_S, Contact, LinkSummary, StreamSummary, Summary
+from airfare.radio.base import Sighting
 from airfare.radio.settings import MAX_CHANNEL, LinuxSettings
 
 
@@ -24,14 +25,16 @@ def summarize(shell: Shell, config: Config) -> Summary:
 
 
 def _links(shell: Shell) -> Iterator[LinkSummary]:
-    status, apis = shell.relay.status(), shell.neighbour_apis()
+    status, sightings = shell.relay.status(), shell.sightings()
     busy = {link.to: link for link in status.links}
     for name, link in shell.survey.links.items():
         groups = busy[name].groups if name in busy else ()
+        sighting = sightings.get(name, Sighting())
+        contact = Contact.HEARD if sighting.beacon_age_s < HEARD_S else Contact.ASSUMED
         yield LinkSummary(
             to=name,
-            api=apis.get(name),
-            alive=status.neighbours.get(name, False),
+            api=sighting.api,
+            contact=contact if status.neighbours.get(name) else Contact.SILENT,
             channel=link.channel if link.channel <= MAX_CHANNEL else None,
             capacity_kbps=round(link.kbps),
             held_kbps=round(busy[name].held_kbps) if name in busy else 0,

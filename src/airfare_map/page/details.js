@@ -8,7 +8,7 @@ import { address, ago, count, destination, healthOf, linkLink, loadOf, loadMeter
 const MOST_ROWS = 12;
 const WHY_EVERY_MS = 4000; // each question crosses the stream's path and comes back
 const MEANINGS = {
-  down: "It does not answer, and no relay that the map can reach hears it. It has stopped, or it is cut off.",
+  down: "It does not answer, and no neighbour has heard it since. It has stopped, or it is cut off.",
   unreadable: "It is running, but the map cannot read it.",
   new: "A neighbour has named it, and the map has not asked it yet.",
 };
