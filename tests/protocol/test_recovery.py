@@ -213,3 +213,12 @@ def test_a_start_that_was_saved_before_a_crash_is_not_admitted_anew_into_air_tha
     lines = simulation.finish()
     assert [rate.state for rate in rates(lines, "s")] == [State.STALLED, State.ACTIVE]
     assert check(simulation.scenario, lines) == {}
+
+
+@pytest.mark.parametrize("fade_at", [11 + n / 5 for n in range(12)])
+def test_a_stream_that_is_leaving_a_long_path_is_not_thinned_to_nothing_without_being_told(fade_at):
+    """The new path is held long before the last hop of the old one hears of the move."""
+    old = [link(ends, channel=n) for n, ends in enumerate(["ab", "bc", "cd", "de", "ef", "fg", "gh"], 2)]
+    links = [*old, link("hi", ((0, 40), (fade_at, 0.1))), link("ai", ((0, 0), (10, 40)), channel=9)]
+    simulation, _ = kept_promises(mesh(links, start(5, "ai"), reroute_s=1, duration_s=20))
+    assert simulation.grant("s").path == ("a", "i")

@@ -4,12 +4,15 @@ A group can apply the rule only to its own air, and a stream needs room in every
 *contends* only while no group shuts it out, and one that does not contend takes no room anywhere. By induction on rank,
 there is exactly one outcome in which all groups agree, whatever the order of messages. All waiting streams are judged
 at once, so they come back together.
+
+A stream that only just fits would be preempted again by every ripple. So from its second preemption on, unless it has
+room to spare, it comes back only if it fits even at the lowest capacities of the last few seconds (`hold_down`).
 """
 
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
-from airfare.protocol.constants import MAX_LOAD, RESUME_LIMIT
+from airfare.protocol.constants import COMEBACK_S, MAX_LOAD, RESUME_LIMIT, RESUME_S, ROOMY_LIMIT
 
 
 class Base(NamedTuple):
@@ -18,6 +21,19 @@ class Base(NamedTuple):
     airtime: float  # on all of the stream's links in the group
     contending: float  # the part of that on links where it contends
     preempted: bool  # so it comes back only with a margin against flapping
+    surge: float = 0  # how much more airtime it would take at the lowest capacities of the hold-down
+
+    def fits(self, load: float, surge: float) -> bool:
+        """Beside the streams above it, which have that load and that surge."""
+        load += self.airtime
+        if not self.preempted:
+            return load <= MAX_LOAD
+        return load <= ROOMY_LIMIT or load + surge + self.surge <= RESUME_LIMIT
+
+
+def hold_down(preemptions: int, hops: int, hop_s: float) -> float:
+    """For how long a stream must have fitted. It is all of the promised time that coming back cannot need."""
+    return max(0, RESUME_S - COMEBACK_S - 2 * (hops - 1) * hop_s) if preemptions > 1 else 0
 
 
 def runs(ranked: Iterable[Sequence[Base]]) -> list[bool]:
@@ -26,10 +42,12 @@ def runs(ranked: Iterable[Sequence[Base]]) -> list[bool]:
     A stream that is changing paths has one for each. Only one path carries it at a time, so each is judged alone, and
     the larger counts against the streams below.
     """
-    load, verdicts = 0.0, []
+    load, surge, verdicts = 0.0, 0.0, []
     for paths in ranked:
-        fitting = [load + base.airtime <= (RESUME_LIMIT if base.preempted else MAX_LOAD) for base in paths]
-        load += max([base.contending for base, fits in zip(paths, fitting, strict=True) if fits], default=0)
+        fitting = [base.fits(load, surge) for base in paths]
+        running = [base for base, fits in zip(paths, fitting, strict=True) if fits and base.contending]
+        load += max([base.contending for base in running], default=0)
+        surge += max([base.surge for base in running], default=0)
         verdicts += fitting
     assert load <= MAX_LOAD + 1e-9
     return verdicts
