@@ -1,5 +1,6 @@
 """The contract's figures."""
 
+from collections import defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
 from statistics import fmean
@@ -12,7 +13,7 @@ from airfare_lab.audit.load import Loads, Queues
 from airfare_lab.audit.packets import delivery, on_wifi
 from airfare_lab.audit.run import ROUNDING, Run
 from airfare_lab.audit.saving import comebacks
-from airfare_lab.audit.signal import Signal
+from airfare_lab.audit.signal import Signal, total
 from airfare_lab.audit.streams import History
 from airfare_lab.audit.utility import Utility, path_load
 from airfare_lab.record import Cost, Rate
@@ -34,8 +35,10 @@ class Figures(Struct, frozen=True, kw_only=True):
     control_air: float | None = None
     queue_s: float | None = None
     reaction_s: float | None = None
+    spell_max_s: float | None = None
     overfull: float | None = None
     switches: float | None = None
+    seen_switches: float | None = None
     undone: float | None = None
     outages: float | None = None
     start_p50_s: float | None = None
@@ -65,6 +68,7 @@ def measure(run: Run, loads: Loads, queues: Queues, utility: Utility | None) -> 
         "served": _served(run),
         **(delivery(run) if on_wifi(run) else _crowding(run, loads, queues)),
         "switches": _switches(run),
+        "seen_switches": _seen_switches(run),
         "undone": _undone(run),
         "outages": _outages(run),
         "start_p50_s": float(np.percentile(waits, 50)) if waits else None,
@@ -86,6 +90,7 @@ def _crowding(run: Run, loads: Loads, queues: Queues) -> dict[str, float | None]
     return {
         "queue_s": max((backlog_s for backlog_s, _ in queues.peaks.values()), default=0.0),
         "reaction_s": loads.reaction_s(),
+        "spell_max_s": loads.spell_max_s(),
         "overfull": _overfull(run),
     }
 
@@ -136,6 +141,19 @@ def _layer_changes(run: Run) -> Iterator[tuple[History, Rate, Rate]]:
 
 def _switches(run: Run) -> float | None:
     return _per_stream_minute(run, sum(1 for _ in _layer_changes(run)))
+
+
+def _seen_switches(run: Run) -> float | None:
+    """Of the layer that reaches the viewer, after thinning."""
+    arriving: dict[str, list[Signal]] = defaultdict(list)
+    for flow in run.flows:
+        arriving[flow.stream.name].append(flow.forwarded[-1])
+    count = 0
+    for name, parts in arriving.items():
+        seen = total(parts)
+        settled = (seen.changes > run.streams[name].admitted + SETTLING_S) & (seen.changes <= run.duration_s)
+        count += int(np.sum(settled & (seen.values[:-1] > 0) & (seen.values[1:] > 0)))
+    return _per_stream_minute(run, count)
 
 
 def _undone(run: Run) -> float | None:

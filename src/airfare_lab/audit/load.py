@@ -45,6 +45,14 @@ class Loads:
                 steps = enough
         return steps * REACTION_STEP_S
 
+    def spell_max_s(self) -> float:
+        """The longest unbroken time for which one group is over its limit, at each instant's capacities."""
+        airtime = {link: kbps / self._run.air.kbps[link] for link, kbps in self._sent.items()}
+        spells = (
+            span for group in self._run.groups for span in self._run.spans(group.load(airtime) > CEILING + ROUNDING)
+        )
+        return max((end - begin for begin, end in spells), default=0.0)
+
     def groups_on(self, path: Path) -> list[Group]:
         links = self._run.air.hops(path)
         return [group for group in self._groups if not group.links.isdisjoint(links)]

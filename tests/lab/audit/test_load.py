@@ -13,6 +13,24 @@ def test_a_fall_in_capacity_has_two_seconds_of_grace(story, cut_at, broken):
     assert story.verdict().figures.reaction_s == pytest.approx(cut_at - 10)
 
 
+def test_falls_in_a_row_make_one_long_spell_although_each_is_cut_in_time(story):
+    story.link("ab", (10, 4.1), (11.4, 2.05))
+    story.start(1, "s", "ab", 4000)
+    story.rate(11.5, "s", 2000)
+    story.rate(12.9, "s", 1000)
+    assert not story.broken()
+    assert story.verdict().figures.spell_max_s == pytest.approx(2.9)
+
+
+def test_a_viewer_sees_a_thinning_that_passes_but_sees_a_cut_only_once(story):
+    story.start(1, "s", "abc", 4000)
+    for t, kbps in (10, 2000), (11, None), (15, 2000), (17, None):
+        story.thin(t, "s", "b", kbps)
+    story.rate(16, "s", 2000)
+    figures = story.verdict().figures
+    assert figures.seen_switches == pytest.approx(3 * figures.switches, abs=1e-3)
+
+
 def test_a_raise_has_no_grace(story):
     story.link("ab", mbps=4.1)
     story.start(1, "s", "ab", 2000)
