@@ -18,7 +18,7 @@ if TYPE_CHECKING:
 HOME = "http://127.0.0.1:7400"
 PATIENCE_S = 10
 LADDER = "500:55,1000:70,2000:82,4000:91,8000:96"
-MATCH_HELP = "Picks out other traffic: protocol, source, source_port, destination or destination_port. Repeatable."
+MATCH_HELP = "Picks out other traffic: protocol, source, source_port, destination, destination_port or borrows."
 
 Answer = TypeVar("Answer")
 Name = Annotated[str, typer.Argument(metavar="STREAM", help="The stream's name.")]

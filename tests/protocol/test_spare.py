@@ -1,0 +1,49 @@
+"""What the home of a stream that borrows is told of the groups on its path."""
+
+import pytest
+
+from airfare.model.stream import Borrowing, Match, Start, Stop, Stream
+from airfare.protocol.ports import PathCosts
+from airfare_lab.simulator import Simulation
+from tests.protocol.meshes import ask, link, mesh, wait
+
+RATE = ((4000, 50.0),)
+
+
+def watched(*links):
+    """Returns a simulation, and the costs that each stream's home has last given out."""
+    simulation, costs = Simulation(mesh(links, duration_s=100)), {}
+
+    def note(_, output):
+        if isinstance(output, PathCosts):
+            costs[output.stream] = output.groups
+
+    wait(simulation, 6)
+    for host in simulation.hosts.values():
+        host.watcher = note
+    return simulation, costs
+
+
+def start(simulation, ends, borrows=Borrowing.FIRST):
+    ask(simulation, ends[0], Start(Stream(ends, ends[1], RATE, 0, match=Match(borrows=borrows))))
+    wait(simulation, 4)
+
+
+def test_a_home_learns_the_airtime_that_its_stream_takes_in_groups_beyond_its_hearing():
+    simulation, costs = watched(link("ab", 100), link("bc", 40, channel=2), link("cd", 10, channel=2))
+    start(simulation, "ad")
+    village, trunk = costs["ad"]
+    assert (village.per_kbps, trunk.per_kbps) == pytest.approx((1 / 40_000 + 1 / 10_000, 1 / 100_000), rel=0.01)
+    assert (village.spare, trunk.spare) == pytest.approx((0.95 - 0.5, 0.95 - 0.04), abs=0.02)
+    ask(simulation, "a", Stop("ad"))
+    assert costs["ad"] == ()
+
+
+def test_homes_that_lend_in_one_group_share_what_nobody_holds():
+    simulation, costs = watched(link("ab", 40), link("bc", 40), link("bd", 40))
+    start(simulation, "ab")
+    start(simulation, "cb")
+    start(simulation, "db", Borrowing.NEVER)
+    (ours,), (theirs,) = costs.values()
+    assert ours.group == theirs.group
+    assert 0.6 <= ours.spare + theirs.spare <= 0.95 - 0.3
