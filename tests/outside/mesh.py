@@ -13,6 +13,7 @@ from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
 from . import web
+from .valley import Valley
 
 
 class Mesh:
@@ -69,7 +70,7 @@ class Mesh:
             command = sys.executable, "-m", "airfare", "relay", "--config", config
             process = await asyncio.create_subprocess_exec(*command, stdout=log, stderr=log)
         try:
-            while not await _listens(port):
+            while not await listens(port):
                 assert process.returncode is None, output.read_text()
                 await asyncio.sleep(0.2)
             yield process.pid
@@ -83,7 +84,7 @@ class Mesh:
         return [f"{relay}: {log[log.index('Traceback') :][:3000]}" for relay, log in logs.items() if "Traceback" in log]
 
 
-async def _listens(port: int) -> bool:
+async def listens(port: int) -> bool:
     with suppress(*web.BROKEN):
         async with web.opened(port, "GET", "/healthz"):
             return True
@@ -101,8 +102,8 @@ def free_ports(count: int) -> int:
 
 
 @asynccontextmanager
-async def up(scenario: dict, folder: Path, first_port: int) -> AsyncIterator[Mesh]:
-    (folder / "scenario.json").write_text(json.dumps(scenario))
+async def up(valley: Valley, seed: int, folder: Path, first_port: int) -> AsyncIterator[Mesh]:
+    (folder / "scenario.json").write_text(json.dumps(valley.scenario(seed)))
     output = folder / "up.log"
     options = ["--data-dir", folder / "disks", "--base-port", str(first_port), "--map-port", "0"]
     with output.open("w") as log:

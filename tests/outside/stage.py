@@ -4,7 +4,7 @@ import asyncio
 import random
 import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterator
-from contextlib import contextmanager
+from contextlib import AbstractAsyncContextManager, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -88,6 +88,8 @@ class Run:
     """Checks that do not apply."""
     watched: bool = True
     """Whether every relay's listing and status are read each second."""
+    launch: Callable[[Valley, int, Path, int], AbstractAsyncContextManager[Mesh]] = up
+    """Starts the relays, given the seed, a folder and the first port."""
 
 
 async def perform(run: Run, seed: int, folder: Path, first_port: int) -> Record:
@@ -96,7 +98,7 @@ async def perform(run: Run, seed: int, folder: Path, first_port: int) -> Record:
     for link in record.valley.links:
         if link.found_at:
             record.faults.append(Fault("fade", [link.a, link.b], -60, link.found_at, factor=0))
-    async with up(record.valley.scenario(seed), folder, first_port) as mesh, asyncio.TaskGroup() as tasks:
+    async with run.launch(record.valley, seed, folder, first_port) as mesh, asyncio.TaskGroup() as tasks:
         clients = Clients(record, mesh.ports, Clock(await mesh.now()))
         stage = Stage(mesh, clients, tasks, rng)
         stage.meanwhile(_note_lags(record, clients.clock))

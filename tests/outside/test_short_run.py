@@ -7,6 +7,7 @@ from .drawn import drawn
 from .history import History
 from .mesh import free_ports
 from .stage import perform
+from .upgrade import rolling_upgrade
 
 
 @pytest.mark.realtime
@@ -18,3 +19,11 @@ def test_clients_get_no_wrong_answer_while_relays_fail(tmp_path):
     assert [case for promise in always.PROMISES for case in promise(history) if not case.kept] == []
     survivors = [listing for listing in history.looks("list") if listing.sent > history.record.faults[-1].ended]
     assert sum(len(listing.answer) for listing in survivors) > 10
+
+
+@pytest.mark.realtime
+def test_clients_get_no_wrong_answer_while_a_mesh_is_upgraded_and_rolled_back(tmp_path):
+    run = rolling_upgrade("short", relays=4, households=20, gap_s=3, calm_s=0)
+    history = History(asyncio.run(perform(run, 1, tmp_path, free_ports(4))))
+
+    assert [case for promise in always.PROMISES for case in promise(history) if not case.kept] == []
