@@ -110,8 +110,16 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} cannot decode a relay in earshot, so both may take the same air"
+          summary: "{{ $labels.instance }} cannot decode a relay in earshot, and leaves half of the air to it"
           description: "`airfare doctor` names it. Upgrade whichever of the two runs the older version."
+
+      - alert: DuplicateName
+        expr: airfare_duplicate_name > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Two relays near {{ $labels.instance }} are both named {{ $labels.name }}"
+          description: Run `airfare doctor` on that instance, which says how to rename one of them.
 
       - alert: WrongKey
         expr: rate(airfare_bad_beacons_total[10m]) > 0.1

@@ -72,7 +72,7 @@ add_libraries airfare
 add_code airfare airfare
 install -D packaging/debian/airfare.py "$work/airfare/usr/bin/airfare"
 mkdir "$work/airfare/usr/lib/airfare/bin"
-ln -s ../../../bin/python3.11 "$work/airfare/usr/lib/airfare/bin/python"
+ln -s /usr/bin/python3.11 "$work/airfare/usr/lib/airfare/bin/python"
 printf 'home = /usr/bin\ninclude-system-site-packages = false\n' > "$work/airfare/usr/lib/airfare/pyvenv.cfg"
 add_files airfare lib/systemd/system packaging/airfare.service packaging/airfare-gate.service
 add_files airfare usr/share/doc/airfare/examples packaging/relay.toml packaging/alerts.yml packaging/dashboard.json

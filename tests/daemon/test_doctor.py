@@ -1,5 +1,8 @@
 import contextlib
-from itertools import pairwise
+import pwd
+import subprocess
+from functools import partial
+from itertools import dropwhile, pairwise
 from pathlib import Path
 
 import pytest
@@ -7,6 +10,7 @@ from typer.testing import CliRunner
 
 from airfare.cli import app
 from airfare_lab.packets.namespace import Namespace
+from tests.daemon.rooftops import AIRFARE, airfare, wait_for
 from tests.radio.linux.namespaces import require
 
 EXAMPLE = Path(__file__).parents[2] / "packaging/relay.toml"
@@ -68,3 +72,88 @@ def test_each_fault_comes_with_its_mend(rooftop, damage, fact, mend):
     rooftop.run(damage)
     lines = doctor("relay.toml").output.splitlines()
     assert any(fact in line and mend in following for line, following in pairwise(lines)), lines
+
+
+@pytest.fixture
+def service(rooftop, monkeypatch, tmp_path):
+    """The configuration is the service's, and the service runs as `nobody`."""
+    user = pwd.getpwnam("nobody")
+    monkeypatch.setattr("airfare.daemon.doctor.SERVICE_CONFIG", Path("relay.toml"))
+    monkeypatch.setattr("airfare.daemon.doctor.service_user", lambda: user)
+    monkeypatch.setattr("airfare.daemon.permissions.HIDDEN_FOLDERS", (tmp_path / "home",))
+    rooftop.run(
+        "chmod 755 .", "chmod 644 relay.toml eth1", f"chgrp {user.pw_gid} mesh.key", "install -d -o nobody data"
+    )
+    return rooftop
+
+
+@pytest.mark.parametrize(
+    ("damage", "complaint"),
+    [
+        (["chmod 600 mesh.key"], "cannot read mesh.key"),
+        (["chmod 600 eth1"], "cannot read eth1"),
+        (["mkdir home", "mv mesh.key home", "ln -s home/mesh.key"], "cannot see mesh.key"),
+        (["touch data/airfare.db"], "cannot write to data/airfare.db"),
+    ],
+)
+def test_a_file_that_root_can_use_and_the_service_cannot_is_a_failure(service, damage, complaint):
+    assert "the service" not in doctor("relay.toml").output
+    service.run(*damage)
+    result = doctor("relay.toml")
+    assert (result.exit_code, complaint in result.output) == (1, True)
+    assert ("ok    key" in result.output) == ("mesh.key" not in complaint)
+
+
+@pytest.fixture
+def mesh(tmp_path):
+    """Starts real relays in a chain of namespaces, and returns a function that runs `doctor` on one of them."""
+
+    def examine(namespaces, number):
+        with namespaces[number].entered():
+            lines = doctor(tmp_path / f"{number}/relay.toml").output.splitlines()
+        return "\n".join(dropwhile(lambda line: line.split()[1] != "relay", lines))
+
+    def start(*names, keys="aaa"):
+        namespaces = [stack.enter_context(contextlib.closing(Namespace())) for _ in names]
+        for number, (left, right) in enumerate(pairwise(namespaces)):
+            left.join(f"to{number + 1}", right, f"to{number}")
+        for number, name in enumerate(names):
+            folder = tmp_path / str(number)
+            folder.mkdir()
+            (folder / "mesh.key").write_text(keys[number] * 64)
+            links = [f"--interface=to{other}:mbps=9" for other in (number - 1, number + 1) if 0 <= other < len(names)]
+            places = "--config", folder / "relay.toml", "--data-dir", folder / "data"
+            assert airfare("setup", *places, "--name", name, *links, "--new").returncode == 0
+            with namespaces[number].entered():
+                relay = stack.enter_context(subprocess.Popen([AIRFARE, "relay", *places[:2]]))
+            stack.callback(relay.terminate)
+        return partial(examine, namespaces)
+
+    require()
+    with contextlib.ExitStack() as stack:
+        yield start
+
+
+@pytest.mark.realtime
+@pytest.mark.parametrize(
+    ("names", "facts"),
+    [
+        (("mill", "mill"), ["a neighbour is also named mill"] * 2),
+        (("mill", "ridge", "mill"), [f"named mill, and {who} hears both" for who in ("ridge", "this one", "ridge")]),
+    ],
+)
+def test_a_duplicate_name_is_found_and_the_firewall_is_not_blamed(mesh, names, facts):
+    examine = mesh(*names)
+    for number, fact in enumerate(facts):
+        wait_for(lambda: fact in examine(number), 60)  # noqa: B023
+        report = examine(number)
+        assert report.startswith("fail") and "firewall" not in report
+
+
+@pytest.mark.realtime
+def test_a_neighbour_with_another_key_is_found_from_both_sides(mesh):
+    examine = mesh("mill", "ridge", "farm", keys="aab")
+    wait_for(lambda: examine(0).startswith("ok    relay    ready, and hears ridge"), 60)
+    for number in 1, 2:
+        wait_for(lambda: "not signed with the mesh key" in examine(number), 60)  # noqa: B023
+        assert "firewall" not in examine(number)

@@ -9,6 +9,7 @@ import threading
 from contextlib import ExitStack, suppress
 from itertools import takewhile
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
@@ -19,8 +20,10 @@ from airfare.daemon.shell import Tally
 from airfare.daemon.store import Store
 from airfare.model.stream import Cap, Result, Start, Stream
 from airfare.protocol.ports import Link
+from airfare.protocol.transport.datagram import Header, Keyring
+from airfare.protocol.wire import tag_of
 from airfare.radio.base import Enforcer
-from airfare.radio.emulated import EmulatedRadio, FixedAir
+from airfare.radio.emulated import STAMP, EmulatedRadio, FixedAir
 from tests.daemon.rooftops import AIRFARE, KEY, airfare, chain, wait_for
 
 pytestmark = pytest.mark.realtime
@@ -261,3 +264,20 @@ def test_a_relay_that_was_set_up_as_new_serves_at_once_and_is_new_only_once(tmp_
         home.wait_until_ready()
         assert home.start_stream("first", to="b")[0] == 200
         wait_for(lambda: not (home.folder / "disk/new").exists())
+
+
+def test_a_neighbour_that_it_cannot_understand_shows_in_its_health_its_metrics_and_doctor(tmp_path):
+    with chain(tmp_path, "ab") as (home, neighbour), socket.socket(type=socket.SOCK_DGRAM) as radio:
+
+        def speak_a_later_format():
+            with patch("airfare.protocol.transport.datagram.CODECS", [40]):
+                datagram = Keyring([bytes.fromhex(KEY)]).seal(Header(tag_of("b"), 7, 1), b"later", wire_format=40)
+            radio.sendto(STAMP.pack(0) + datagram, ("127.0.0.1", home.port))
+            return home.call("GET", "/healthz")[1]
+
+        neighbour.stop()
+        wait_for(lambda: "cannot understand b" in speak_a_later_format())
+        assert "airfare_unreadable 1" in home.call("GET", "/metrics")[1]
+        report = airfare("doctor", "--config", home.folder / "relay.toml").stdout
+        assert "fail  relay    it cannot understand b, which writes wire format 40" in report
+        assert "firewall" not in report

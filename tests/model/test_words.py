@@ -18,3 +18,8 @@ def test_an_explanation_says_where_a_stream_is_limited_and_what_its_next_layer_w
 
 def test_a_stream_at_its_cap_is_not_said_to_be_limited_by_the_air():
     assert "cap of 1500 kbps" in explanation_words(ACTIVE, Explanation(1500, 0.3, 3000, 0.1, MAX_LOAD))[-1]
+
+
+def test_a_destination_with_no_route_is_told_from_a_broken_link():
+    assert "relay a has no route to the destination (check its address" in cause_words(Cause(Why.UNREACHABLE, "a"))
+    assert "broken or silent at the hop a > b" in cause_words(Cause(Why.UNREACHABLE, "a", "b"))

@@ -12,8 +12,8 @@ KEY, NEW_KEY = b"k" * 16, b"n" * 16
 
 
 class Peer:
-    def __init__(self, name, keys=(KEY,)):
-        self.address = name.encode()[-16:].ljust(16)
+    def __init__(self, name, keys=(KEY,), address=None):
+        self.address = (address or name.encode())[-16:].ljust(16)
         self.says = Self(name, 36, b"\2" * 6, (self.address,) * MAX_ADDRESSES)
         self.discovery = Discovery(name, keys)
 
@@ -173,3 +173,31 @@ def test_garbage_makes_no_neighbour(garbage):
     with contextlib.suppress(BadFrame):
         a.discovery.hear(0, b"", garbage)
     assert not a.knows(0)
+
+
+def duplicates(now, *peers):
+    return [peer.discovery.namesakes.duplicates(now) for peer in peers]
+
+
+def test_two_relays_with_one_name_learn_of_it_from_a_relay_that_hears_both():
+    one, middle, other = Peer("a"), Peer("m"), Peer("a", address=b"another")
+    for now in range(5):
+        middle.tell(now, one, other)
+        one.tell(now + 0.3, middle)
+        other.tell(now + 0.6, middle)
+    assert duplicates(5, one, middle, other) == [{"a": "m"}] * 3
+    for now in range(5, 40):
+        meet(now, one, middle)
+    assert duplicates(40, one, middle) == [{}, {}]
+
+
+def test_neither_a_restart_nor_a_recording_nor_our_own_beacon_is_a_duplicate_name():
+    a, b = Peer("a"), Peer("b")
+    recording = meet(0, a, b)[-1]
+    a = Peer("a")
+    for now in range(1, 10):
+        meet(now, a, b)
+        a.tell(now, a)
+        for victim in a, b:
+            victim.discovery.hear(now, a.address, recording)
+        assert duplicates(now, a, b) == [{}, {}]

@@ -13,7 +13,10 @@ from pathlib import Path
 import aiohttp
 import msgspec
 
-from airfare.daemon.config import Config, ConfigError, load_config, read_keys, read_token
+from airfare import __version__
+from airfare.daemon.config import EXAMPLE, SERVICE_CONFIG, Config, ConfigError, load_config, read_keys, read_token
+from airfare.daemon.permissions import check_permissions
+from airfare.daemon.setup import service_user
 from airfare.model.status import RelayStatus
 from airfare.radio.linux.checks import Finding, Level, advise_rts, check_network
 from airfare.radio.settings import LinuxSettings
@@ -27,16 +30,26 @@ def examine(path: Path) -> Iterator[Finding]:
     try:
         config = load_config(path)
     except ConfigError as error:
-        yield Finding(Level.FAIL, "config", f"{path}: {error}", "Compare it with packaging/relay.toml.")
+        mend = f"Compare it with {EXAMPLE}." if os.path.lexists(path) else "As root, run: airfare setup"
+        yield Finding(Level.FAIL, "config", f"{path}: {error}", mend)
         return
-    yield Finding(Level.OK, "config", f"{path} describes the relay {config.name}")
-    yield _key(config)
+    yield Finding(Level.OK, "config", f"{path} describes the relay {config.name}{_mode(config)}")
+    user = service_user() if path.resolve() == SERVICE_CONFIG.resolve() else None
+    denied = list(check_permissions(user, path, config)) if user else []
+    yield from denied
+    if not any(finding.subject == "key" for finding in denied):
+        yield _key(config)
     if isinstance(config.radio, LinuxSettings):
         yield from check_network(config.radio)
     yield _clock()
     yield _disk(config.data_dir)
-    yield _daemon(config)
+    yield from _daemon(config)
     yield from _hidden_senders(config)
+
+
+def _mode(config: Config) -> str:
+    observes = isinstance(config.radio, LinuxSettings) and config.radio.observe_only
+    return ", which shapes no traffic while observe_only is true" if observes else ""
 
 
 def _key(config: Config) -> Finding:
@@ -44,6 +57,8 @@ def _key(config: Config) -> Finding:
     try:
         keys = read_keys(path)
     except ConfigError as error:
+        if isinstance(error.__cause__, PermissionError):
+            return Finding(Level.FAIL, "key", str(error), "Run this as root, or as the relay's user.")
         return Finding(Level.FAIL, "key", str(error), "Copy the mesh's key from another relay. All use the same one.")
     if path.stat().st_mode & 0o007:
         return Finding(Level.WARN, "key", f"every user can reach {path}", f"chmod 640 {path}")
@@ -88,26 +103,63 @@ def _filesystem(folder: Path) -> str:
     return next((kinds[each] for each in (folder, *folder.parents) if each in kinds), "")
 
 
-def _daemon(config: Config) -> Finding:
+def _daemon(config: Config) -> list[Finding]:
     try:
         status = msgspec.json.decode(asyncio.run(_ask_relay(config, "/v1/status")), type=RelayStatus)
     except ConfigError as error:
-        return Finding(Level.FAIL, "relay", str(error), "Make a token with `openssl rand -hex 16`.")
+        return [Finding(Level.FAIL, "relay", str(error), "Make a token with `airfare keygen FILE`.")]
     except aiohttp.ClientConnectorError:
-        return Finding(Level.WARN, "relay", "it is not running", "systemctl start airfare")
+        mend = "systemctl start airfare. If it stops again, `journalctl -u airfare` says why."
+        return [Finding(Level.WARN, "relay", "it is not running", mend)]
     except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError):
         mend = "Restart the relay if its token has changed; otherwise another program has the port."
-        return Finding(Level.FAIL, "relay", f"what listens on api.port {config.api.port} gives no status", mend)
-    if not status.neighbours:
-        mend = "Neighbours need the same key and radio.port, and a firewall that lets that UDP port in over IPv6."
-        return Finding(Level.FAIL, "relay", "it hears no other relay", mend)
-    if status.unreadable:
-        fact = f"it cannot decode {', '.join(status.unreadable)}, and so cannot see what air they take"
-        return Finding(Level.FAIL, "relay", fact, "Upgrade whichever of the two runs the older version.")
-    if not status.ready:
+        return [Finding(Level.FAIL, "relay", f"what listens on api.port {config.api.port} gives no status", mend)]
+    faults = [*_neighbours(status), *_readiness(config, status)]
+    return faults or [Finding(Level.OK, "relay", f"ready, and hears {', '.join(sorted(status.neighbours))}")]
+
+
+def _neighbours(status: RelayStatus) -> Iterator[Finding]:
+    """A silent neighbour is blamed on the firewall only if nothing else explains it."""
+    radio = status.radio
+    for name, hearer in radio.duplicate_names.items():
+        fact = f"two relays are named {name}, and {'this one' if hearer == status.name else hearer} hears both"
+        if name == hearer:
+            fact = f"a neighbour is also named {name}"
+        mend = "On the newer of the two: stop airfare, change `name`, empty data_dir, and run `airfare setup --new`."
+        yield Finding(Level.FAIL, "relay", fact, mend)
+    for interface, refusal in radio.refused.items():
+        mend = "If that is a relay of this mesh, give both the same key file, and run `systemctl reload airfare`."
+        level = Level.WARN if status.neighbours else Level.FAIL
+        yield Finding(level, "relay", f"it drops a beacon on {interface} {refusal}", mend)
+    for name in status.unreadable:
+        ours = " and ".join(map(str, status.wire_formats))
+        fact = f"it cannot understand {name}, which writes wire format {status.formats[name]}; it speaks {ours}"
+        mend = "Upgrade whichever of the two runs the older version. Until then, each takes only half of the air."
+        yield Finding(Level.FAIL, "relay", fact, mend)
+
+    explained = {*status.unreadable, *radio.duplicate_names}
+    silent = sorted(name for name, alive in status.neighbours.items() if not alive and name not in explained)
+    if status.name in explained:
+        return
+    if silent:
+        level = Level.WARN if any(status.neighbours.values()) else Level.FAIL
+        mend = "Check that airfare runs there, and that the firewalls at both ends let in radio.port over UDP and IPv6."
+        yield Finding(level, "relay", f"it gets no answer from {', '.join(silent)}", mend)
+    elif not status.neighbours and not radio.refused:
+        mend = "Neighbours must run airfare with the same radio.port, and firewalls must let it in over UDP and IPv6."
+        yield Finding(Level.FAIL, "relay", "it hears no other relay", mend)
+
+
+def _readiness(config: Config, status: RelayStatus) -> Iterator[Finding]:
+    if (status.name, status.version) != (config.name, __version__):
+        fact = f"it is running as {status.name} with airfare {status.version}, not as {config.name} with {__version__}"
+        yield Finding(Level.WARN, "relay", fact, "systemctl restart airfare")
+    if not status.ready and any(status.neighbours.values()):
         mend = "Bring the relays around it back up, or wait for abandon_after_s. It carries others' streams."
-        return Finding(Level.WARN, "relay", "it is still catching up from its witnesses", mend)
-    return Finding(Level.OK, "relay", f"ready, and hears {', '.join(sorted(status.neighbours))}")
+        yield Finding(Level.WARN, "relay", "it is still catching up from its witnesses", mend)
+    if status.short_of_processor:
+        mend = "Stop other work on this machine, or use a faster one."
+        yield Finding(Level.WARN, "relay", "it is short of processor time, and reacts more slowly", mend)
 
 
 def _hidden_senders(config: Config) -> Iterator[Finding]:

@@ -32,7 +32,7 @@ class _Metrics(Collector):
 
     def collect(self) -> Iterator[Metric]:
         shell = self.shell
-        status, sessions = shell.relay.status(), shell.sessions() or []
+        status, sessions = shell.status(), shell.sessions() or []
         grants = [session.grant for session in sessions]
         states, alive = Counter(grant.state for grant in grants), sum(status.neighbours.values())
         neighbours = {"alive": alive, "silent": len(status.neighbours) - alive}
@@ -51,6 +51,8 @@ class _Metrics(Collector):
         yield GaugeMetricFamily(
             "airfare_turn_gap_seconds", "For which it holds back news that can wait", status.turn_gap_s
         )
+        duplicates = dict.fromkeys(status.radio.duplicate_names, 1)
+        yield _gauge("duplicate_name", "1 for each name that two relays are using", "name", duplicates)
         yield from _delivery_metrics(sessions)
         yield from _link_metrics(status.links)
         for name, meaning in TALLIES.items():

@@ -1,6 +1,6 @@
 """Grants, causes and explanations in an operator's plain words."""
 
-from airfare.model.stream import Cause, Explanation, Grant, Group, Reply, Result, State, Why
+from airfare.model.stream import MAX_HOPS, Cause, Explanation, Grant, Group, Reply, Result, State, Why
 
 MAX_LINKS_NAMED = 6
 SHORT_SHARE = 0.5  # of a grant: delivering less deserves a remark
@@ -14,6 +14,7 @@ WHYS = {
     Why.LOST: "its home lost a change with its disk, and no witness that has the change came back",
     Why.BUSY: "a relay is too busy, or the mesh has yet to decide",
 }
+NO_ROUTE_ADVICE = f"check its address, and that it is 1 to {MAX_HOPS} hops away, with a running relay at each hop"
 RESULTS = {
     Result.REFUSED: "was refused",
     Result.UNKNOWN: "is not a stream of this relay",
@@ -37,6 +38,8 @@ def grant_words(grant: Grant) -> str:
 
 
 def cause_words(cause: Cause) -> str:
+    if cause.why is Why.UNREACHABLE and cause.relay and not cause.next_hop:
+        return f"relay {cause.relay} has no route to the destination ({NO_ROUTE_ADVICE})"
     words = f"{WHYS[cause.why]} at {_hop_words(cause)}" if cause.relay else WHYS[cause.why]
     return f"{words}, in {group_words(cause.group)}" if cause.group else words
 
