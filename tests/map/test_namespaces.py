@@ -14,7 +14,7 @@ from tests.radio.linux.namespaces import require
 
 pytestmark = pytest.mark.realtime
 
-HOSTS = {"gate": "0.0.0.0", "mill": "0.0.0.0", "ford": "::", "farm": "127.0.0.1"}
+HOSTS = {"gate": "0.0.0.0", "mill": "10.99.0.2", "ford": "::", "farm": "127.0.0.1"}
 
 
 def test_the_map_finds_relays_by_their_beacons_and_other_machines_can_only_read(tmp_path):
@@ -59,4 +59,4 @@ def test_the_map_finds_relays_by_their_beacons_and_other_machines_can_only_read(
         stream = "http://10.99.0.2:7400/v1/streams/news"
         assert status(gate.namespace, stream, "DELETE", {"Host": "127.0.0.1"}) == 401
         assert status(gate.namespace, stream, "DELETE", {"Authorization": "Bearer a-token-that-only-reads"}) == 403
-        assert status(rooftops[1].namespace, "http://127.0.0.1:7400/v1/streams/news", "DELETE") == 404
+        assert status(rooftops[1].namespace, stream, "DELETE") == 404
