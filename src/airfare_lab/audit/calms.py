@@ -9,7 +9,7 @@ import numpy as np
 from airfare.model.stream import State
 from airfare_lab.audit.run import Run
 from airfare_lab.audit.signal import Array, instants
-from airfare_lab.record import Reply, Request
+from airfare_lab.record import Listing, Reply, Request
 
 CALM_S = 30.0  # the optimum is due after this long
 WOBBLE = 1.02  # in a calm, the most that a link's highest capacity may be over its lowest
@@ -57,6 +57,7 @@ def _calm(begin: float, end: float, lowest: Array, highest: Array) -> Calm:
 
 
 def _moves(run: Run) -> set[float]:
-    """When a stream was preempted, or came back."""
+    """When a stream was preempted or came back, or a home that had restarted began to take up waiting requests."""
     changes = (change for stream in run.streams.values() for change in pairwise(stream.rates))
-    return {rate.t for last, rate in changes if {last.state, rate.state} == {State.ACTIVE, State.PREEMPTED}}
+    moves = {rate.t for last, rate in changes if {last.state, rate.state} == {State.ACTIVE, State.PREEMPTED}}
+    return moves | {line.t for line in run.each(Listing)}
