@@ -24,12 +24,15 @@ MEETING_S = 3.0
 def answer(run: Run, bases: BaseLoads) -> Iterator[Breach]:
     for stream in run.streams.values():
         for exchange in stream.exchanges:
-            t = _overdue_at(run, stream, exchange, ANSWER_S)
-            if t < inf and exchange is stream.opening and _is_behind_a_lost_start(bases, stream):
-                t = _overdue_at(run, stream, exchange, BEHIND_A_LOST_START_S)
-            if t < inf:
+            is_slow = exchange.answered > exchange.sent + ANSWER_S
+            if is_slow and (t := _overdue_at(run, stream, exchange, allowed_s(bases, stream, exchange))) < inf:
                 waited_s = min(exchange.answered, run.duration_s) - exchange.sent
                 yield Breach(t, f"{exchange} had no answer for {waited_s:.1f} s")
+
+
+def allowed_s(bases: BaseLoads, stream: History, exchange: Exchange) -> float:
+    may_be_late = exchange is stream.opening and _is_behind_a_lost_start(bases, stream)
+    return BEHIND_A_LOST_START_S if may_be_late else ANSWER_S
 
 
 def able_to_answer(run: Run, home: str) -> Signal:

@@ -14,7 +14,7 @@ from random import Random
 from msgspec import Struct
 from msgspec.structs import replace
 
-from airfare_lab.audit.answers import UNREMEMBERED_S
+from airfare_lab.audit.answers import BEHIND_A_LOST_START_S, UNREMEMBERED_S
 from airfare_lab.audit.run import Breach
 from airfare_lab.chaos.judge import judge
 from airfare_lab.chaos.saboteur import Saboteur
@@ -99,13 +99,21 @@ def _finish(trial: Trial, simulation: Simulation) -> Outcome:
     lines: list[Line] = []
     try:
         simulation.run_until(trial.scenario.duration_s)
-        if trial.scenario.duration_s == trial.timetable.duration_s and _awaits_abandonment(simulation):
-            simulation.prolong(UNREMEMBERED_S + LAST_WORD_S)
+        if trial.scenario.duration_s == trial.timetable.duration_s:  # A saved trial may have been prolonged already.
+            simulation.prolong(_time_for_late_answers(simulation))
         lines = simulation.finish()
         broken = judge(trial, simulation.scenario, lines)
     except Exception:
         broken = {"error": [Breach(simulation.now, traceback.format_exc())]}
     return Outcome(replace(trial, scenario=simulation.scenario), broken, lines)
+
+
+def _time_for_late_answers(simulation: Simulation) -> float:
+    """Two kinds of answer may be late, and a run must last long enough to hold them to their bounds."""
+    if _awaits_abandonment(simulation):
+        return UNREMEMBERED_S + LAST_WORD_S
+    senders = (sender for host in simulation.hosts.values() if host.running for sender in host.senders.values())
+    return BEHIND_A_LOST_START_S if any(sender.starting for sender in senders) else 0
 
 
 def _awaits_abandonment(simulation: Simulation) -> bool:

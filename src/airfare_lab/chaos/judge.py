@@ -3,7 +3,7 @@
 from collections.abc import Iterator, Sequence
 
 from airfare_lab.audit import Audit
-from airfare_lab.audit.answers import UNREMEMBERED_S, able_to_answer
+from airfare_lab.audit.answers import UNREMEMBERED_S, able_to_answer, allowed_s
 from airfare_lab.audit.bases import BaseLoads
 from airfare_lab.audit.preemption import Preemptions
 from airfare_lab.audit.run import Breach, Run
@@ -40,7 +40,8 @@ def _left_hanging(run: Run, end: float) -> Iterator[Breach]:
             routed = stream.route.settled(AFTERMATH_S).at(end)
             if routed and stream.stalled.always(begin, end):
                 yield Breach(end, f"{stream.name} is still stalled")
-            if any(exchange.sent < begin and exchange.answered > end for exchange in stream.exchanges):
+            waiting = (each for each in stream.exchanges if each.sent < begin and each.answered > end)
+            if any(each.sent + allowed_s(BaseLoads(run), stream, each) < end for each in waiting):
                 yield Breach(end, f"{stream.name} still waits for an answer")
 
 

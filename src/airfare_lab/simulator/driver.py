@@ -44,6 +44,11 @@ class Sender:
         self._logged: Grant | None = None
         self._connection = 0  # an answer on an earlier one is not heard
 
+    @property
+    def starting(self) -> bool:
+        """Its start has yet to be answered."""
+        return self._asking is not None and isinstance(self._asking[1], Start)
+
     def play(self, index: int, event: scenario.StreamEvent) -> None:
         self._waiting.append((index, event))
         self._ask_next()
