@@ -5,7 +5,7 @@ import os
 import sys
 from dataclasses import replace
 
-from verify.mutants.plant import PROTOCOL, Mutant, Target, by_hand, by_operators, load_catalogue
+from verify.mutants.plant import PACKAGE, Mutant, Target, by_hand, by_operators, load_catalogue
 from verify.mutants.trial import survivors
 
 
@@ -20,7 +20,11 @@ def main() -> int:
 
     catalogue = load_catalogue()
     targets = [target for target in catalogue.target if chosen(target.file)]
-    mutants = [by_hand(bug) for bug in catalogue.planted if chosen(bug.file)]
+    planted = {bug: by_hand(bug) for bug in catalogue.planted if chosen(bug.file)}
+    misplaced = [bug for bug, mutant in planted.items() if mutant is None]
+    for bug in misplaced:
+        print(f"CANNOT BE PLANTED {bug.file}  {bug.name}: {bug.old!r} must occur exactly once")
+    mutants = [mutant for mutant in planted.values() if mutant]
     mutants += [mutant for target in targets for mutant in by_operators(target)]
     if not mutants:
         parser.error("the catalogue has no such file")
@@ -36,13 +40,13 @@ def main() -> int:
         print(f"LISTED AS EQUIVALENT, BUT KILLED OR GONE {file}  {name}")
     killed, equivalent = len(mutants) - len(alive), len(alive) - len(unexplained)
     print(f"{len(mutants)} mutants: {killed} killed, {equivalent} change nothing, {len(unexplained)} survived")
-    return 1 if unexplained or needless else 0
+    return 1 if unexplained or needless or misplaced else 0
 
 
 def _checks_pass_unmutated(mutants: list[Mutant], jobs: int) -> bool:
     """Checks that fail anyway would seem to kill everything."""
     samples = {mutant.checks: mutant for mutant in mutants}
-    controls = [replace(mutant, source=(PROTOCOL / mutant.file).read_text()) for mutant in samples.values()]
+    controls = [replace(mutant, source=(PACKAGE / mutant.file).read_text()) for mutant in samples.values()]
     failing = samples.keys() - {control.checks for control in survivors(controls, jobs)}
     for checks in failing:
         print(f"FAILS WITHOUT ANY MUTATION {' '.join(checks.tests + checks.models)}")

@@ -12,7 +12,7 @@ import msgspec
 from mutmut.mutation.mutators import mutation_operators
 
 ROOT = Path(__file__).parents[2]
-PROTOCOL = ROOT / "src" / "airfare" / "protocol"
+PACKAGE = ROOT / "src" / "airfare"
 
 
 class Checks(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -30,12 +30,13 @@ class Target(Checks, frozen=True, kw_only=True):
 
 
 class Planted(Checks, frozen=True, kw_only=True):
-    """A bug that is written by hand."""
+    """A bug that is written by hand. `equivalent` is the reason that it changes nothing, if it does not."""
 
     name: str
     file: str
     old: str
     new: str
+    equivalent: str | None = None
 
 
 class Catalogue(msgspec.Struct, forbid_unknown_fields=True):
@@ -45,7 +46,7 @@ class Catalogue(msgspec.Struct, forbid_unknown_fields=True):
 
 @dataclass(frozen=True)
 class Mutant:
-    file: str  # under protocol/
+    file: str  # under src/airfare
     line: int
     name: str
     source: str
@@ -57,19 +58,23 @@ def load_catalogue() -> Catalogue:
     return msgspec.convert(tomllib.loads(Path(__file__).with_name("catalogue.toml").read_text()), Catalogue)
 
 
-def by_hand(bug: Planted) -> Mutant:
-    source = (PROTOCOL / bug.file).read_text()
-    if source.count(bug.old) != 1:
-        raise ValueError(f"{bug.name}: {bug.old!r} must occur exactly once in {bug.file}")
-    line = source[: source.index(bug.old)].count("\n") + 1
-    return Mutant(
-        bug.file, line, bug.name, source.replace(bug.old, bug.new), Checks(tests=bug.tests, models=bug.models)
-    )
+def by_hand(bug: Planted) -> Mutant | None:
+    """None unless the old text occurs exactly once. It is found however the formatter has broken its lines since."""
+    path = PACKAGE / bug.file
+    source = path.read_text() if path.exists() else ""
+    found = list(re.finditer(r"\s+".join(map(re.escape, bug.old.split())), source))
+    if len(found) != 1:
+        return None
+    begin, end = found[0].span()
+    mutated = source[:begin] + bug.new.strip() + source[end:]
+    compile(mutated, bug.name, "exec")  # A bug that does not even compile would pass for killed.
+    line = source[:begin].count("\n") + 1
+    return Mutant(bug.file, line, bug.name, mutated, Checks(tests=bug.tests, models=bug.models), bug.equivalent)
 
 
 def by_operators(target: Target) -> Iterator[Mutant]:
     """A mutant is named by the text of the lines that it has changed."""
-    source = (PROTOCOL / target.file).read_text()
+    source = (PACKAGE / target.file).read_text()
     module = libcst.parse_module(source)
     checks = Checks(tests=target.tests, models=target.models)
     for node in _mutable_nodes(module, in_function=False):

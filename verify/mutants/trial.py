@@ -15,7 +15,7 @@ import pytest
 
 from verify.explorer import explore
 from verify.models import cases_of
-from verify.mutants.plant import PROTOCOL, ROOT, Mutant
+from verify.mutants.plant import PACKAGE, ROOT, Mutant
 
 MOST_CPU_S = 60  # a mutant that loops for ever is killed by this
 
@@ -24,8 +24,8 @@ class _Substitute(SourceFileLoader):
     """Finds and loads one module."""
 
     def __init__(self, mutant: Mutant) -> None:
-        module = "airfare.protocol." + mutant.file.removesuffix(".py").replace("/", ".")
-        super().__init__(module, str(PROTOCOL / mutant.file))
+        module = "airfare." + mutant.file.removesuffix(".py").replace("/", ".")
+        super().__init__(module, str(PACKAGE / mutant.file))
         self._source = mutant.source
 
     def find_spec(self, name: str, path: Sequence[str] | None, target: ModuleType | None = None) -> ModuleSpec | None:
@@ -37,7 +37,7 @@ class _Substitute(SourceFileLoader):
 
 def _run_checks(mutant: Mutant) -> None:
     """Exits with 0 if they all pass."""
-    assert "airfare.protocol" not in sys.modules, "the real code must not have been imported yet"
+    assert "airfare" not in sys.modules, "the real code must not have been imported yet"
     resource.setrlimit(resource.RLIMIT_CPU, (MOST_CPU_S, MOST_CPU_S))
     os.chdir(ROOT)
     silence = os.open(os.devnull, os.O_WRONLY)
