@@ -10,7 +10,7 @@ from airfare_lab import record
 from airfare_lab.audit import check
 from airfare_lab.scenario import Control, Crash, Heal, Hearing, Partition, Pause, Restart, Resume, Stop
 from airfare_lab.simulator import Simulation
-from tests.protocol.meshes import LADDERS, chain, kept_promises, link, mesh, rates, replies, start
+from tests.protocol.meshes import LADDERS, ask, chain, kept_promises, link, mesh, rates, replies, start
 
 
 def test_a_start_of_high_priority_evicts_nobody_while_only_its_first_hop_is_held():
@@ -211,7 +211,8 @@ def test_a_start_that_was_saved_before_a_crash_is_not_admitted_anew_into_air_tha
 
     simulation.watch(crash_before_the_ok)
     lines = simulation.finish()
-    assert [rate.state for rate in rates(lines, "s")] == [State.STALLED, State.ACTIVE]
+    assert (replies(lines)[-1].result, rates(lines, "s")) == ("refused", [])
+    assert simulation.grant("old").state is State.ACTIVE
     assert check(simulation.scenario, lines) == {}
 
 
@@ -222,3 +223,34 @@ def test_a_stream_that_is_leaving_a_long_path_is_not_thinned_to_nothing_without_
     links = [*old, link("hi", ((0, 40), (fade_at, 0.1))), link("ai", ((0, 0), (10, 40)), channel=9)]
     simulation, _ = kept_promises(mesh(links, start(5, "ai"), reroute_s=1, duration_s=20))
     assert simulation.grant("s").path == ("a", "i")
+
+
+def saved_but_not_answered(back_at):
+    """Its home crashes with the `ok` in hand. Meanwhile a stream of a lower priority is given the only air."""
+    links = [link("ab", channel=2), link("bc", 0.8), link("aw", channel=3), link("bx", channel=4)]
+    events = start(1, "ac", priority=1), start(20, "bc", "other"), Restart(25, "a"), Restart(back_at, "w")
+    simulation = Simulation(mesh(links, *events, duration_s=back_at + 10))
+
+    def crash_before_the_ok(host, output):
+        if isinstance(output, Answer) and (now := simulation.now) < 5:
+            simulation.add(Crash(now, "a"), Crash(now, "w"))
+
+    simulation.watch(crash_before_the_ok)
+    return simulation
+
+
+@pytest.mark.parametrize("back_at", [25, 35])
+def test_a_start_that_was_saved_before_a_crash_evicts_nobody_if_its_sender_has_had_no_answer(back_at):
+    simulation = saved_but_not_answered(back_at)
+    lines = simulation.finish()
+    assert check(simulation.scenario, lines) == {}
+    assert [reply.result for reply in replies(lines)] == ["ok", "refused"]
+    assert [rate.state for rate in rates(lines, "other")] == [State.ACTIVE]
+
+
+def test_one_that_is_only_repeated_may_have_been_answered_and_so_is_not_taken_back():
+    simulation = saved_but_not_answered(25)
+    simulation.run_until(24)
+    _, request = simulation.hosts["a"].senders.pop("s")._asking
+    simulation.run_until(25.1)
+    assert ask(simulation, "a", replace(request, unanswered=False)).result == "ok"

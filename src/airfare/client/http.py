@@ -48,8 +48,10 @@ class Client:
         await self.feed.close()
         await self._http.close()
 
-    async def start(self, stream: Stream) -> Reply:
+    async def start(self, stream: Stream, *, unanswered: bool = False) -> Reply:
+        """`unanswered` tells a home that restarts meanwhile that it may still refuse this start."""
         body = msgspec.structs.asdict(stream)
+        body["unanswered"] = unanswered
         return await self._ask("PUT", _stream_path(body.pop("name")), Reply, body)
 
     async def cap(self, name: str, kbps: Kbps | None) -> Reply:

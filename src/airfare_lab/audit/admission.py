@@ -11,7 +11,6 @@ from airfare_lab.audit.load import Loads
 from airfare_lab.audit.run import CEILING, ROUNDING, Breach, Flow, Run, sum_by_link
 from airfare_lab.audit.signal import INSTANT_S, NEVER, Signal, greatest, total
 from airfare_lab.audit.streams import History
-from airfare_lab.scenario import Crash
 
 MEMORY_S = 6.0  # how far back "at the worst" looks
 ROOMY = 0.90  # a start that would load its groups to this or less must be admitted
@@ -41,17 +40,10 @@ class Admissions:
             t = stream.admitted
             if t >= self._run.duration_s:
                 continue
-            if (load := self._load_at_admission(stream)) > CEILING + ROUNDING:
+            path = stream.rates[0].path if stream.rates[0].state is State.ACTIVE else None
+            load = self._load_on(stream, path) if path else self._least_load_since_it_asked(stream)
+            if load > CEILING + ROUNDING:
                 yield Breach(t, f"{stream.name} was admitted, and base layers load a group to {load:.3f}")
-
-    def _load_at_admission(self, stream: History) -> float:
-        """A start that was saved before its home crashed was admitted then, and comes back like any stalled stream."""
-        first, asked = stream.rates[0], stream.opening.sent
-        if first.state is not State.ACTIVE or not first.path:
-            return self._least_load_since_it_asked(stream, until=first.t + INSTANT_S)
-        crashes = (t for t, fault in self._run.air.faults if isinstance(fault, Crash) and fault.relay == first.path[0])
-        before_a_crash = (self._least_load_since_it_asked(stream, until=t) for t in crashes if asked < t < first.t)
-        return min([self._load_on(stream, first.path), *before_a_crash])
 
     def _load_on(self, stream: History, path: Path) -> float:
         """At its admission. Its own base layer counts even if it is stalled or preempted again in that same instant."""
@@ -65,9 +57,9 @@ class Admissions:
                 airtime[link] = airtime.get(link, 0) + own.at(t)
         return max((sum(airtime.get(link, 0) for link in group.links) for group in groups), default=0.0)
 
-    def _least_load_since_it_asked(self, stream: History, until: float) -> float:
+    def _least_load_since_it_asked(self, stream: History) -> float:
         """For a stream that is not active when it is admitted. Its room may have gone while it was being saved."""
-        asking = Signal.during(stream.opening.sent, until)
+        asking = Signal.during(stream.opening.sent, stream.admitted + INSTANT_S)
         least = inf
         for path, routed in stream.route.paths.items():
             kbps = dict(self._running)

@@ -76,7 +76,8 @@ class Sender:
     def _request(self, event: scenario.StreamEvent) -> Request:
         if isinstance(event, scenario.Start):
             to, asked_at = address_behind(event.to), self._home.wall_time
-            return Start(Stream(event.stream, to, self._ladder, asked_at, event.priority, event.weight))
+            stream = Stream(event.stream, to, self._ladder, asked_at, event.priority, event.weight)
+            return Start(stream, unanswered=True)
         return Cap(event.stream, event.kbps) if isinstance(event, scenario.Cap) else Stop(event.stream)
 
     def _ask(self, connection: int) -> None:

@@ -128,14 +128,3 @@ def test_a_start_that_is_stalled_in_the_instant_of_its_admission_is_judged_on_it
     story.start(10.01, "t", "abc", wait=0.02)
     story.tell(10.03, "t", State.STALLED)
     assert ("squeezed" in story.broken()) == broken
-
-
-@pytest.mark.parametrize(("taken_at", "crashed", "broken"), [(8, "a", False), (1, "a", True), (8, "f", True)])
-def test_a_start_whose_home_crashed_before_the_answer_needs_to_have_had_room_before_the_crash(
-    story, taken_at, crashed, broken
-):
-    story.link("bc", mbps=1, channel=1)
-    story.start(taken_at, "s", "bc")
-    story.start(5, "t", "abc", wait=10)
-    story.bounce(crashed, crash=6, restart=12)
-    assert ("squeezed" in story.broken()) == broken
