@@ -65,6 +65,13 @@ older ones use older names, and their figures are of the commits that they name.
 | [an-hour-of-churn](an-hour-of-churn.md) | Does a relay's memory grow? | No. | figures of an old commit |
 | [finding-neighbours-without-a-counter](finding-neighbours-without-a-counter.md) | How does a radio find neighbours safely? | Beacons with a challenge. | current |
 
+## Installing and upgrading
+
+| entry | question | answer | status |
+| --- | --- | --- | --- |
+| [a-package](a-package.md) | How does a volunteer install a relay with no compiler or network? | Pinned wheels in a Debian package, and a set-up command that asks whether it is new. | current |
+| [mixed-versions](mixed-versions.md) | What do relays of different versions do? | They agree on a format in the header. With none in common, each takes half of the air. | current |
+
 ## Senders and viewers
 
 | entry | question | answer | status |

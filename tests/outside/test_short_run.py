@@ -27,3 +27,4 @@ def test_clients_get_no_wrong_answer_while_a_mesh_is_upgraded_and_rolled_back(tm
     history = History(asyncio.run(perform(run, 1, tmp_path, free_ports(4))))
 
     assert [case for promise in always.PROMISES for case in promise(history) if not case.kept] == []
+    assert sum(len(listing.answer) for listing in history.looks("list")) > 100
