@@ -7,9 +7,10 @@ import re
 import shutil
 import signal
 import sys
+from dataclasses import replace
 from pathlib import Path
 
-from tests.players import footage, trial, village
+from tests.players import footage, trial, village, wire
 from tests.players.trial import PHASES, Case, Outcome
 
 FORMS = [
@@ -30,46 +31,54 @@ CASES = [
     *(Case(player, form, live=True) for player, form in FORMS),
     Case("GStreamer", "DASH", live=True, timeline=False),
 ]
-PLAYERS_A_CORE = 8
+ROUND_TRIPS_S = 0, 0.2, 0.6
+PLAYERS_A_CORE, MOST_PLAYERS = 3, 24
+"""At once. One process carries the packets of them all, so more cores do not help beyond that."""
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(prog="python -m tests.players", description=__doc__)
-    parser.add_argument("--only", default="", help="a pattern for the cases to run, such as 'VLC.*live' or 'village'")
-    parser.add_argument("--compare", action="store_true", help="also run from nginx the cases that pass")
+    parser.add_argument("--only", default="", help="a pattern for the cases to run, such as 'VLC.*0.6' or 'village'")
+    parser.add_argument("--compare", action="store_true", help="also run every case from nginx")
     parser.add_argument("--logs", type=Path, default=Path("out/players"), help="a folder, which is emptied first")
     options = parser.parse_args()
+    if os.getuid():
+        parser.error("it needs root, for a network namespace")
+    wire.enter_own_network()
     logs = options.logs.resolve()
     shutil.rmtree(logs, ignore_errors=True)
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the players end too.
     footage.prepare()
 
-    ours = _run([case for case in CASES if re.search(options.only, str(case))], logs / "origin", plain=False)
-    plain = _run([case for case in ours if ours[case].failures or options.compare], logs / "nginx", plain=True)
-    print("\n| player | admitted | first frame | frozen: " + " | ".join(PHASES) + " | Mbps | verdict |")
-    print("| --- " * (5 + len(PHASES)) + "|")
-    for case, outcome in ours.items():
-        print(_row(str(case), outcome, _verdict(case, outcome, plain.get(case))))
-        if case in plain:
-            print(_row("↳ from nginx", plain[case], _failed(plain[case].failures) or "passes"))
-    passed = not any(_unexcused(case, outcome, plain.get(case)) for case, outcome in ours.items())
-
-    if re.search(options.only, "village"):
-        shared = village.run(logs / "village")
-        passed &= shared.passed
-        print(
-            f"\n{len(shared.mbps)} live viewers behind one path got {min(shared.mbps):.2f} to {max(shared.mbps):.2f}"
-            f" Mbps, at no less than {min(shared.speeds):.2f} of real time. The path carried {shared.path_mbps:.2f}"
-            f" Mbps, in these streams: {', '.join(shared.streams)}."
-            "\nTwo more watched in browsers, and then the village's origin was killed."
-        )
-        for player, (before_s, after_s) in shared.frozen_s.items():
-            print(f"{player} froze for {before_s:.1f} s before that, and for {after_s:.1f} s after.")
+    cases = [replace(case, round_trip_s=round_trip_s) for round_trip_s in ROUND_TRIPS_S for case in CASES]
+    passed = _try_players([case for case in cases if re.search(options.only, str(case))], logs, options.compare)
+    for round_trip_s in ROUND_TRIPS_S:
+        if re.search(options.only, name := f"village, {round_trip_s:g} s"):
+            outcome = village.run(logs / name, round_trip_s)
+            print(f"\n{name}: {'passes' if outcome.passed else '**fails**'}\n{outcome}", flush=True)
+            passed &= outcome.passed
     return 0 if passed else 1
 
 
+def _try_players(cases: list[Case], logs: Path, compare: bool) -> bool:
+    """Each phase that a player fails is played again from nginx by itself, where nothing earlier can kill it."""
+    ours = _run(cases, logs / "origin", plain=False)
+    controls = [replace(case, only=phase) for case in cases for phase in sorted(ours[case].failures)]
+    plain = _run(controls + cases * compare, logs / "nginx", plain=True)
+    if cases:
+        print("\n| player | admitted | first frame | frozen: " + " | ".join(PHASES) + " | Mbps | granted | verdict |")
+        print("| --- " * (6 + len(PHASES)) + "|")
+    for case, outcome in ours.items():
+        print(_row(str(case), outcome, _verdict(case, outcome, plain)))
+        for control in plain:
+            if replace(control, only=None) == case:
+                name = f"↳ from nginx, only the {control.only}" if control.only else "↳ from nginx"
+                print(_row(name, plain[control], _failed(plain[control].failures) or "passes"))
+    return not any(_unexcused(case, outcome, plain) for case, outcome in ours.items())
+
+
 def _run(cases: list[Case], logs: Path, plain: bool) -> dict[Case, Outcome]:
-    rounds = math.ceil(len(cases) / (PLAYERS_A_CORE * len(os.sched_getaffinity(0))))
+    rounds = math.ceil(len(cases) / min(MOST_PLAYERS, PLAYERS_A_CORE * len(os.sched_getaffinity(0))))
     outcomes: dict[Case, Outcome] = {}
     for number in range(rounds):
         some = cases[number * len(cases) // rounds : (number + 1) * len(cases) // rounds]
@@ -80,13 +89,13 @@ def _run(cases: list[Case], logs: Path, plain: bool) -> dict[Case, Outcome]:
     return outcomes
 
 
-def _unexcused(case: Case, outcome: Outcome, plain: Outcome | None) -> set[str]:
+def _unexcused(case: Case, outcome: Outcome, plain: dict[Case, Outcome]) -> set[str]:
     """What a player also fails from nginx is its own fault, except a fade in which the origin chose for it."""
-    excused = plain.failures if plain else set()
+    excused = {phase for phase in outcome.failures if phase in plain[replace(case, only=phase)].failures}
     return outcome.failures - (excused - {"fade"} if case.form == "server-chosen" else excused)
 
 
-def _verdict(case: Case, outcome: Outcome, plain: Outcome | None) -> str:
+def _verdict(case: Case, outcome: Outcome, plain: dict[Case, Outcome]) -> str:
     if unexcused := _unexcused(case, outcome, plain):
         return f"**{_failed(unexcused)}**"
     return f"excused: {_failed(outcome.failures)}, as from nginx" if outcome.failures else "passes"
@@ -101,7 +110,8 @@ def _row(name: str, outcome: Outcome, verdict: str) -> str:
         return "-" if value is None else f"{value:.1f}"
 
     frozen = ["for good" if phase == outcome.died_in else seconds(outcome.frozen_s[phase]) for phase in PHASES]
-    cells = [name, seconds(outcome.admitted_s), seconds(outcome.first_frame_s), *frozen, f"{outcome.mbps:.1f}", verdict]
+    cells = [name, seconds(outcome.admitted_s), seconds(outcome.first_frame_s), *frozen]
+    cells += [f"{outcome.mbps:.1f}", f"{outcome.granted_mbps:.1f}", verdict]
     return "| " + " | ".join(cells) + " |"
 
 

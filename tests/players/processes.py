@@ -18,7 +18,7 @@ http {{
   types {{ application/dash+xml mpd; application/vnd.apple.mpegurl m3u8; video/mp4 m4s; }}
   add_header Access-Control-Allow-Origin * always;
   server {{
-    listen 127.0.0.1:{port};
+    listen {port};
     root {root};
     location = /time {{ return 200 $time_iso8601; }}
   }}
@@ -39,7 +39,9 @@ def running(command: Sequence[object], log: Path, **options) -> Iterator[subproc
 
 @asynccontextmanager
 async def origin(source: object, relay: str, port: int, log: Path, *options: str) -> AsyncIterator[subprocess.Popen]:
-    with running([AIRFARE, "origin", source, "--relay", relay, "--port", port, *options], log) as process:
+    with running(
+        [AIRFARE, "origin", source, "--relay", relay, "--port", port, "--host=0.0.0.0", *options], log
+    ) as process:
         await _listening(port)
         yield process
 

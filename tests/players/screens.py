@@ -62,7 +62,7 @@ const video = document.querySelector("video"), url = await (await fetch("url")).
 </script>"""
 CHROMIUM = [
     *("chromium", "--no-sandbox", "--test-type", "--disable-gpu", "--no-first-run", "--disable-background-networking"),
-    *("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--enable-logging=stderr", "--kiosk"),
+    *("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE 10.1.*", "--enable-logging=stderr", "--kiosk"),
     *("--window-position=0,0", f"--window-size={WIDTH},{HEIGHT}"),
 ]
 ENVIRONMENT = {"SDL_AUDIODRIVER": "dummy", "SDL_RENDER_DRIVER": "software", "SDL_FRAMEBUFFER_ACCELERATION": "0"}

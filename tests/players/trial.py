@@ -1,4 +1,4 @@
-"""Some players, each on a 6 Mbps path of seven hops, through four kinds of trouble.
+"""Some players, each on a 6 Mbps path of seven hops with its own round trip, through four kinds of trouble.
 
 fade      The last link loses 60% of its capacity for 35 s.
 restart   A relay on the way is down for 2 s, and nothing passes.
@@ -12,16 +12,18 @@ import time
 from collections.abc import Callable
 from contextlib import AsyncExitStack
 from dataclasses import dataclass
+from itertools import pairwise
 from pathlib import Path
 
 from airfare.client import Client
+from airfare.model.stream import Grant
 from airfare_lab.emulator import Mesh
 from airfare_lab.scenario import Crash, Restart
 from tests.players import footage
 from tests.players.meshes import AMPLE_MBPS, PATH_MBPS, TRUNK, valley
 from tests.players.processes import free_port, nginx, origin, running
 from tests.players.screens import Screen
-from tests.players.wire import Wire
+from tests.players.wire import Wire, connected
 
 FADE_AT, FADE_S, FADE_FACTOR = 30, 35, 0.4
 RESTART_AT, RESTART_S = 75, 2
@@ -43,7 +45,7 @@ STAGGER_S = 1.5
 CHANNEL_AGE_S = 16
 
 FROM_ORIGIN = {"HLS": "manifest.m3u8", "DASH": "manifest.mpd", "server-chosen": "manifest.auto.m3u8"}
-FROM_NGINX = {"HLS": "master.m3u8", "DASH": "manifest.mpd", "server-chosen": "master.m3u8"}
+FROM_NGINX = {"HLS": "master.m3u8", "DASH": "manifest.mpd", "server-chosen": footage.ONE_TRACK}
 
 
 @dataclass(frozen=True)
@@ -53,10 +55,13 @@ class Case:
     live: bool
     proxied: bool = False  # through `airfare origin URL`, in front of nginx
     timeline: bool = True  # of a live manifest
+    round_trip_s: float = 0.0
+    only: str | None = None  # the one phase whose trouble it meets, if not all of them
 
     def __str__(self) -> str:
         words = [self.player, self.form, "live" if self.live else "on demand"]
-        return ", ".join(words + ["proxied"] * self.proxied + ["no timeline"] * (not self.timeline))
+        words += ["proxied"] * self.proxied + ["no timeline"] * (not self.timeline) + [f"{self.round_trip_s:g} s"]
+        return ", ".join(words + [f"only the {self.only}"] * bool(self.only))
 
     def path(self, plain: bool) -> str:
         names = FROM_NGINX if plain or (self.proxied and self.form == "HLS") else FROM_ORIGIN
@@ -71,6 +76,7 @@ class Outcome:
     frozen_s: dict[str, float]  # by phase
     died_in: str | None  # the phase after which it never played again
     mbps: float  # received before the outage
+    granted_mbps: float  # on average, in the same time
 
     @property
     def failures(self) -> set[str]:
@@ -87,24 +93,30 @@ def run(cases: list[Case], plain: bool, folder: Path) -> dict[Case, Outcome]:
         return asyncio.run(_Trial(mesh, houses, plain, folder).run())
 
 
-async def note_grants(mesh: Mesh, list_for: Callable[[str], list[tuple[float, str]]]) -> None:
+async def note_grants(mesh: Mesh, list_for: Callable[[str], list[tuple[float, Grant]]]) -> None:
     """Runs for ever, adding each change of the town's grants to the list for its destination."""
     async with Client(mesh.url(TRUNK[0])) as home:
-        last: dict[str, str] = {}
+        last: dict[str, Grant] = {}
         while True:
             for session in await home.sessions():
-                words = f"grant: {session.grant.state} at {session.grant.kbps:g} kbps"
-                if last.get(session.stream.name) != words:
-                    last[session.stream.name] = words
-                    list_for(session.stream.to).append((time.monotonic(), words))
+                if last.get(session.stream.name) != session.grant:
+                    last[session.stream.name] = session.grant
+                    list_for(session.stream.to).append((time.monotonic(), session.grant))
             await asyncio.sleep(0.1)
+
+
+def in_words(grants: list[tuple[float, Grant]]) -> list[tuple[float, str]]:
+    return [(at, f"{grant.stream}: {grant.state} at {grant.kbps:g} kbps") for at, grant in grants]
 
 
 class _Trial:
     def __init__(self, mesh: Mesh, houses: dict[str, Case], plain: bool, folder: Path) -> None:
         self._mesh, self._houses, self._plain, self._folder = mesh, houses, plain, folder
-        self._wires = {house: Wire(1000 * PATH_MBPS, f"127.0.1.{n}") for n, house in enumerate(houses, 1)}
-        self._grants: dict[str, list[tuple[float, str]]] = {house: [] for house in houses}
+        self._wires = {
+            house: Wire(f"10.1.1.{number}", 1000 * PATH_MBPS, case.round_trip_s)
+            for number, (house, case) in enumerate(houses.items(), 1)
+        }
+        self._grants: dict[str, list[tuple[float, Grant]]] = {house: [] for house in houses}
         self._zero = 0.0
 
     async def run(self) -> dict[Case, Outcome]:
@@ -130,40 +142,42 @@ class _Trial:
 
     async def _serve(self, stack: AsyncExitStack) -> dict[str, str]:
         """Starts the servers, and gives each house its URL."""
-        root, relay = self._folder / "titles", self._mesh.url(TRUNK[0])
-        footage.copy_film(root / "film")
+        root, relay = stack.enter_context(footage.television()), self._mesh.url(TRUNK[0])
         for name, timeline in (("channel", True), ("plain-channel", False)):
             stack.enter_context(running(footage.channel(root / name, timeline), self._folder / f"{name}.log"))
         nginx_port, ports = await stack.enter_async_context(nginx(root, self._folder)), {}
         for proxied, source in ((False, root), (True, f"http://127.0.0.1:{nginx_port}")):
             ports[proxied], log = free_port(), self._folder / "origin.log"
             await stack.enter_async_context(origin(source, relay, ports[proxied], log, "--any-relay"))
+        await stack.enter_async_context(connected(list(self._wires.values()), {nginx_port, *ports.values()}))
         urls = {}
         for house, case in self._houses.items():
-            server, prefix = (nginx_port, "") if self._plain else (ports[case.proxied], f"/to/{house}")
-            port = await stack.enter_async_context(self._wires[house].to(server))
-            urls[house] = f"http://127.0.0.1:{port}{prefix}/{case.path(self._plain)}"
+            port, prefix = (nginx_port, "") if self._plain else (ports[case.proxied], f"/to/{house}")
+            urls[house] = f"http://{self._wires[house].address}:{port}{prefix}/{case.path(self._plain)}"
         return urls
 
     async def _make_trouble(self) -> dict[str, int]:
         """Gives the bytes that each house had received when the outage began."""
         for at, factor in ((FADE_AT, FADE_FACTOR), (FADE_AT + FADE_S, 1)):
             await self._until(at)
-            for house, wire in self._wires.items():
+            for house, wire in self._troubled("fade").items():
                 self._mesh.fade(TRUNK[-1], house, factor)
                 wire.kbps = 1000 * PATH_MBPS * factor
-        await self._kill_relay(RESTART_AT, RESTART_S, Wire.cut)
+        await self._kill_relay("restart", RESTART_AT, RESTART_S, Wire.cut)
         await self._until(OUTAGE_AT)
         carried = {house: wire.carried for house, wire in self._wires.items()}
-        await self._kill_relay(OUTAGE_AT, OUTAGE_S, Wire.cut if self._plain else lambda wire: None)
-        await self._kill_relay(BLACKOUT_AT, BLACKOUT_S, Wire.cut_in_a_download)
+        await self._kill_relay("outage", OUTAGE_AT, OUTAGE_S, Wire.cut if self._plain else lambda wire: None)
+        await self._kill_relay("blackout", BLACKOUT_AT, BLACKOUT_S, Wire.cut_in_a_download)
         await self._until(END_AT)
         return carried
 
-    async def _kill_relay(self, at: float, for_s: float, harm: Callable[[Wire], None]) -> None:
+    def _troubled(self, phase: str) -> dict[str, Wire]:
+        return {house: wire for house, wire in self._wires.items() if self._houses[house].only in (None, phase)}
+
+    async def _kill_relay(self, phase: str, at: float, for_s: float, harm: Callable[[Wire], None]) -> None:
         await self._until(at)
         await self._mesh.apply(Crash(0, TRUNK[3]))
-        for wire in self._wires.values():
+        for wire in self._troubled(phase).values():
             harm(wire)
         await self._until(at + for_s)
         for wire in self._wires.values():
@@ -177,7 +191,7 @@ class _Trial:
         """Its requests, grants and freezes in order, for whoever must find out why it failed."""
         freezes = [(last, f"frozen for {new - last:.1f} s") for last, new in screen.freezes()]
         first = [(at, "first frame") for at in screen.changes[:1]]
-        events = sorted([*self._wires[house].requests, *self._grants[house], *freezes, *first])
+        events = sorted([*self._wires[house].requests, *in_words(self._grants[house]), *freezes, *first])
         story = "".join(f"{at - self._zero:6.1f} {words}\n" for at, words in events)
         (self._folder / f"{self._houses[house]}.story").write_text(story)
 
@@ -188,11 +202,15 @@ class _Trial:
         played_until = screen.played_until() - self._zero
         died = played_until < END_AT - LAST_S
         died_in = next(phase for phase, (_, end) in PHASES.items() if played_until < end) if died else None
-        admitted_at = next((at for at, words in self._grants[house] if "active" in words), None)
+        admitted_at = next((at for at, grant in self._grants[house] if grant.kbps), None)
+        outage_at = self._zero + OUTAGE_AT
+        steps = [*((at, grant.kbps) for at, grant in self._grants[house] if at < outage_at), (outage_at, 0)]
+        granted_kbit = sum(kbps * (until - at) for (at, kbps), (until, _) in pairwise(steps))
         return Outcome(
             admitted_s=admitted_at and admitted_at - screen.asked_at,
             first_frame_s=screen.changes[0] - screen.asked_at if screen.changes else None,
             frozen_s={phase: frozen_s(*span) for phase, span in PHASES.items()},
             died_in=died_in,
-            mbps=8e-6 * carried / (self._zero + OUTAGE_AT - screen.asked_at),
+            mbps=8e-6 * carried / (outage_at - screen.asked_at),
+            granted_mbps=granted_kbit / 1000 / (outage_at - screen.asked_at),
         )

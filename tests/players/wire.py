@@ -1,41 +1,63 @@
-"""What a path does to the video's own bytes, which an emulated mesh does not carry.
+"""What a path does to the video's own packets, which an emulated mesh does not carry: capacity, delay and breaks.
 
-It passes no more than the path's capacity, and nothing at all while the path is broken. It adds no delay.
+The players and servers use the kernel's own TCP, so they meet real handshakes, slow starts and losses. Every packet for
+a wire's address is read from a TUN device, and written back later with its two addresses swapped. A player that
+connects to that address therefore reaches a server on this machine, which sees the player at that address.
 """
 
 import asyncio
+import fcntl
+import os
 import re
 import socket
+import struct
+import subprocess
+import sys
 import time
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, closing, suppress
+from collections import deque
+from collections.abc import AsyncIterator, Iterator
+from contextlib import asynccontextmanager, suppress
 
-from airfare_video.manifests.title import PAYLOAD
-
-CHUNK_BYTES = 16_384
-MEDIA_BYTES = 2000
-"""A chunk of more than this, after the headers, is taken for the middle of a segment."""
+SERVER = "10.1.0.1"
+QUEUE_S = 0.5
+"""A wire's buffer, at its first capacity. Packets that do not fit are dropped."""
+FULL_PACKET_BYTES = 1500
+DOWNLOAD_PACKETS = 5
+"""After this many full packets in a row, the wire is taken to be in the middle of a segment."""
 LONGEST_WAIT_S = 3.0
 """For a download to cut."""
-CREDIT_S = 0.03
+TICK_S = 0.002
+TUNSETIFF, IFF_TUN, IFF_NO_PI = 0x400454CA, 0x1, 0x1000
+
+
+def enter_own_network() -> None:
+    """Starts this program again in a network namespace of its own, unless it is in one already."""
+    if "AIRFARE_OWN_NETWORK" not in os.environ:
+        os.execvpe("unshare", ["unshare", "--net", *sys.orig_argv], os.environ | {"AIRFARE_OWN_NETWORK": "1"})
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
 
 class Wire:
-    def __init__(self, kbps: float, address: str = "127.0.0.1") -> None:
-        """`address` is where the server sees the players come from."""
+    """While it is cut it keeps its packets, so that TCP goes on at once when it is mended."""
+
+    def __init__(self, address: str, kbps: float, round_trip_s: float) -> None:
         self.address = address
         self.kbps = kbps
-        self._whole = asyncio.Event()
-        self._whole.set()
         self.carried = 0
         """Bytes, towards the players."""
         self.requests: list[tuple[float, str]] = []
         """When each was made, and for what."""
+        self._one_way_s = round_trip_s / 2
+        self._queue_bytes = kbps * 125 * QUEUE_S
+        self._ups: deque[tuple[float, bytes]] = deque()  # each with the time at which it arrives
+        self._downs: deque[tuple[float, bytes]] = deque()
         self._free_at = 0.0
+        self._is_cut = False
         self._cut_is_due = False
+        self._full_packets = 0
 
     def cut(self) -> None:
-        self._whole.clear()
+        self._is_cut = True
 
     def cut_in_a_download(self) -> None:
         """That is the worst moment for a player, so it is not left to chance."""
@@ -43,61 +65,71 @@ class Wire:
         asyncio.get_running_loop().call_later(LONGEST_WAIT_S, self._cut_if_due)
 
     def mend(self) -> None:
-        self._whole.set()
+        self._is_cut = False
+
+    def send_up(self, packet: bytes, now: float) -> None:
+        if asked := re.findall(rb"(?:GET|Range:) \S+", packet):
+            self.requests.append((now, b" ".join(asked).decode(errors="replace")))
+        self._ups.append((now + self._one_way_s, packet))
+
+    def send_down(self, packet: bytes, now: float) -> None:
+        bytes_per_s = self.kbps * 125
+        if (self._free_at - now) * bytes_per_s < self._queue_bytes:
+            self._free_at = max(self._free_at, now) + len(packet) / bytes_per_s
+            self._downs.append((self._free_at + self._one_way_s, packet))
+
+    def arrivals(self, now: float) -> Iterator[bytes]:
+        while self._ups and self._ups[0][0] <= now and not self._is_cut:
+            yield self._ups.popleft()[1]
+        while self._downs and self._downs[0][0] <= now and not self._is_cut:
+            _, packet = self._downs.popleft()
+            self.carried += len(packet)
+            self._full_packets = self._full_packets + 1 if len(packet) == FULL_PACKET_BYTES else 0
+            if self._full_packets >= DOWNLOAD_PACKETS:
+                self._cut_if_due()
+            yield packet
 
     def _cut_if_due(self) -> None:
         if self._cut_is_due:
             self._cut_is_due = False
             self.cut()
 
-    @asynccontextmanager
-    async def to(self, port: int) -> AsyncIterator[int]:
-        """Gives a port that leads to that one."""
-        connections: set[asyncio.Task] = set()
 
-        def accept(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-            connections.add(task := asyncio.create_task(self._join(reader, writer, port)))
-            task.add_done_callback(connections.discard)
+@asynccontextmanager
+async def connected(wires: list[Wire], ports: set[int]) -> AsyncIterator[None]:
+    """The wires lie between players and the servers at those ports. Any other port is reached at once."""
+    by_address = {socket.inet_aton(wire.address): wire for wire in wires}
+    tun = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
+    fcntl.ioctl(tun, TUNSETIFF, struct.pack("16sH", b"wires", IFF_TUN | IFF_NO_PI))
+    for command in (f"address add {SERVER}/16 dev wires", "link set wires up txqueuelen 10000"):
+        subprocess.run(["ip", *command.split()], check=True)
 
-        with closing(await asyncio.start_server(accept, "127.0.0.1", 0)) as server:
-            try:
-                yield server.sockets[0].getsockname()[1]
-            finally:
-                for task in connections:
-                    task.cancel()
+    def route(packet: bytes, now: float) -> None:
+        if wire := by_address.get(packet[16:20]):
+            source_port, destination_port = struct.unpack_from("!HH", packet, 20)
+            swapped = packet[:12] + packet[16:20] + packet[12:16] + packet[20:]  # Both checksums stay right.
+            if source_port in ports:
+                wire.send_down(swapped, now)
+            elif destination_port in ports:
+                wire.send_up(swapped, now)
+            else:
+                os.write(tun, swapped)
 
-    async def _join(self, asks: asyncio.StreamReader, player: asyncio.StreamWriter, port: int) -> None:
-        with closing(player), suppress(OSError):
-            answers, server = await asyncio.open_connection(
-                "127.0.0.1", port, limit=CHUNK_BYTES, local_addr=(self.address, 0)
-            )
-            server.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 65_536)
-            player.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 65_536)
-            ways = [asyncio.create_task(way) for way in (self._up(asks, server), self._down(answers, player))]
-            try:
-                await asyncio.wait(ways, return_when=asyncio.FIRST_COMPLETED)
-            finally:
-                server.close()
-                for way in ways:
-                    way.cancel()
+    async def carry() -> None:
+        while True:
+            now = time.monotonic()
+            with suppress(BlockingIOError):
+                while True:
+                    route(os.read(tun, FULL_PACKET_BYTES), now)
+            for wire in wires:
+                for packet in wire.arrivals(now):
+                    os.write(tun, packet)
+            await asyncio.sleep(TICK_S)
 
-    async def _up(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        with suppress(OSError):
-            while chunk := await reader.read(CHUNK_BYTES):
-                asked = re.findall(r"^(?:GET|Range:) \S+", chunk.decode(errors="replace"), re.MULTILINE)
-                self.requests.append((time.monotonic(), " ".join(asked)))
-                await self._whole.wait()
-                writer.write(chunk)
-
-    async def _down(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        with suppress(OSError):
-            while chunk := await reader.read(CHUNK_BYTES):
-                await self._whole.wait()
-                now = time.monotonic()
-                self._free_at = max(self._free_at, now - CREDIT_S) + len(chunk) / (self.kbps * PAYLOAD * 125)
-                await asyncio.sleep(self._free_at - now)
-                writer.write(chunk)
-                self.carried += len(chunk)
-                if len(chunk) > MEDIA_BYTES and not chunk.startswith(b"HTTP/"):
-                    self._cut_if_due()
-                await writer.drain()
+    try:
+        async with asyncio.TaskGroup() as tasks:
+            carrying = tasks.create_task(carry())
+            yield
+            carrying.cancel()
+    finally:
+        os.close(tun)
