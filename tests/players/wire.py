@@ -69,7 +69,8 @@ class Wire:
 
     def send_up(self, packet: bytes, now: float) -> None:
         if asked := re.findall(rb"(?:GET|Range:) \S+", packet):
-            self.requests.append((now, b" ".join(asked).decode(errors="replace")))
+            words = b" ".join(asked).decode(errors="replace")
+            self.requests.append((now, f"{words} ({self.carried // 1000} kB have arrived)"))
         self._ups.append((now + self._one_way_s, packet))
 
     def send_down(self, packet: bytes, now: float) -> None:

@@ -13,6 +13,7 @@ from aiohttp.test_utils import TestServer
 
 from airfare.client import Client
 from airfare.model.following import Bulletin, Order
+from airfare.model.status import RelayStatus
 from airfare.model.stream import BUSY, Cause, Grant, Reply, Result, State, Why
 from airfare_video.origin.app import Origin, Settings
 from airfare_video.origin.asking import Places
@@ -30,13 +31,16 @@ class Home:
         self.decides = asyncio.Event()
         self.decides.set()
         self.amnesic = False
+        self.shapes = False
+        self.caps: list[float | None] = []
         self.starts: dict[str, dict] = {}
         self.grants: dict[str, Grant] = {}
         self._counter = itertools.count()
         self.app = web.Application()
         stream = "/v1/streams/{name}"
         self.app.add_routes([web.put(stream, self._start), web.delete(stream, self._stop)])
-        self.app.add_routes([web.get("/v1/grants", self._follow)])
+        self.app.add_routes([web.get("/v1/grants", self._follow), web.get("/v1/status", self._status)])
+        self.app.add_routes([web.put(f"{stream}/cap", self._cap)])
 
     def grant(self, state: State, kbps: float = 0, cause: Cause | None = None) -> None:
         for name in self.grants:
@@ -67,6 +71,13 @@ class Home:
             return _reply(Reply(Result.UNKNOWN), 404)
         return _reply(Reply(Result.OK, self._set(name, State.STOPPED)))
 
+    async def _cap(self, request: web.Request) -> web.Response:
+        self.caps.append((await request.json())["kbps"])
+        return _reply(Reply(Result.OK, self.grants[request.match_info["name"]]))
+
+    async def _status(self, request: web.Request) -> web.Response:
+        return web.Response(body=msgspec.json.encode(RelayStatus("a", True, {}, (), (), 0, {}, shapes=self.shapes)))
+
     async def _follow(self, request: web.Request) -> web.StreamResponse:
         websocket, followed = web.WebSocketResponse(), {}
         await websocket.prepare(request)
@@ -95,7 +106,8 @@ async def origin(
         relay = await stack.enter_async_context(TestServer(home.app))
         client = await stack.enter_async_context(Client(str(relay.make_url(""))))
         if isinstance(source, str):
-            files = await stack.enter_async_context(aclosing(Server(source, settings.pop("silence_s", 60))))
+            server = Server(source, settings.get("other_bitrates"), settings.pop("silence_s", 60))
+            files = await stack.enter_async_context(aclosing(server))
         else:
             files = Folder(source)
         app = Origin(files, client, Settings(places or Places(any_relay=True), terms or Terms(), **settings)).app()

@@ -35,7 +35,8 @@ def test_each_layer_has_a_measured_quality_and_steers_to_its_own_rendition(tmp_p
         (tmp_path / "title" / part.ref[1:]).read_bytes() for part in (low.init, high.init, high.segments[1].part)
     )
     assert mp4.is_initialization(high_init) and not mp4.is_initialization(segment)
-    assert mp4.can_follow(segment[: mp4.HEAD_BYTES], high_init, low_init)
+    assert mp4.with_parameters(segment, mp4.read_setup(high_init)) == segment
+    assert mp4.read_setup(high_init).tracks == mp4.read_setup(low_init).tracks
 
 
 def test_a_still_silent_video_gets_one_cheap_layer_and_an_audio_track(tmp_path):

@@ -1,5 +1,6 @@
 """The command in docs/video.md, as it is written there."""
 
+import asyncio
 import os
 import re
 import signal
@@ -8,8 +9,10 @@ import subprocess
 import time
 from pathlib import Path
 
-from airfare_video.manifests import mp4
 from airfare_video.packager import ffmpeg
+from airfare_video.sources.catalogue import Catalogue
+from airfare_video.sources.folder import Folder
+from airfare_video.sources.renditions import Renditions
 from tests.video.titles import read_title
 
 DOCS = Path(__file__).parents[2] / "docs/video.md"
@@ -35,6 +38,5 @@ def test_the_documented_command_turns_rtmp_into_a_channel_whose_renditions_can_r
 
     title = read_title(channel)
     assert [kbps for kbps, _ in title.ladder] == [500, 1000, 2000, 4000] and title.sounds
-    low, high = (title.renditions[index].playlist(0) for index in (0, -1))
-    parts = high.segments[0].part, high.init, low.init
-    assert high.live and mp4.can_follow(*((channel / part.ref[1:]).read_bytes() for part in parts))
+    assert title.renditions[-1].playlist(0).live
+    asyncio.run(Renditions(Catalogue(Folder(channel)), title, {}).check())

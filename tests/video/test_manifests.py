@@ -82,5 +82,5 @@ def test_a_live_manifest_is_given_the_origins_clock_a_safe_delay_and_a_short_fir
 def test_editing_a_playlist_of_spaces_takes_no_more_work_than_its_length_explains(filling):
     text = f"#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\n{filling * 100}".encode()
     began = time.process_time()
-    hls.edit(text, str)
+    hls.edit(text, str, str)
     assert time.process_time() - began < 5  # It takes some milliseconds, and took minutes when patterns backtracked.

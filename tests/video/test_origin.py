@@ -5,13 +5,18 @@ from ipaddress import ip_network
 from pathlib import Path
 
 import pytest
+from aiohttp.test_utils import TestClient, TestServer
 from yarl import URL
 
+from airfare.client import Client
 from airfare.model.stream import State
+from airfare_video.origin.app import Origin, Settings
 from airfare_video.origin.asking import Places
+from airfare_video.sources import catalogue
+from airfare_video.sources.folder import Folder
 from airfare_video.viewers.booking import Terms
 from tests.video.home import Home, fetch, in_a_loop, origin, root, until, until_told
-from tests.video.titles import segment
+from tests.video.titles import init, segment
 
 ANN = {"CMCD": 'br=340,cid="a,sid=\\"not this\\"",sid="ann",su'}
 
@@ -29,13 +34,13 @@ async def test_a_first_request_starts_a_stream_to_the_viewers_relay_with_the_mea
 
 @in_a_loop
 async def test_a_viewer_is_known_by_its_session_id_in_the_query_a_header_or_the_path(title):
-    async with origin(title, home := Home()) as player:
+    async with origin(title, Home()) as player:
         await asyncio.gather(player.head("/manifest.mpd", params=ANN), player.head("/small.m4s", params=ANN))
         await player.head("/small.m4s", headers={"CMCD-Session": 'sf=d,sid="ann"'})
-        assert len(home.starts) == 1
+        assert b'viewers{state="active"} 1.0' in await fetch(player, "/metrics")
         await player.head("/small.m4s", headers={"CMCD-Session": 'sid="bob"'})
         await player.head("/screen/kitchen/small.m4s")
-        assert len(home.starts) == 3
+        assert b'viewers{state="active"} 3.0' in await fetch(player, "/metrics")
 
 
 @pytest.mark.parametrize(("trusted", "to"), [("127.0.0.1/32", "10.0.0.7"), ("10.9.9.9/32", "127.0.0.1")])
@@ -128,7 +133,8 @@ async def test_the_origin_chooses_each_segments_rendition_from_the_grant_if_it_c
         await until_told(player, "CMSD-Dynamic", "mb=789")
         assert await fetch(player, urls[3], headers={"Range": "bytes=20-"}) == segment("high", 4)[20:]
         assert await fetch(player, urls[1]) == segment("middle", 2)
-        (title / "middle-03.m4s").write_bytes(b"It does not repeat its parameters.")
+        (title / "init-middle.m4s").write_bytes(init("middle", b"vp09"))
+        await asyncio.sleep(2 * catalogue.FRESH_S)
         assert await fetch(player, urls[2]) == segment("low", 3)
         assert (await player.get("/manifest.mpd.auto-10.m4s")).status == 404
 
@@ -218,3 +224,35 @@ async def test_a_player_that_never_reads_loses_its_connection(title, monkeypatch
 
 def is_open(path):
     return any(descriptor.resolve() == path for descriptor in Path("/proc/self/fd").iterdir())
+
+
+@in_a_loop
+async def test_behind_a_relay_that_shapes_it_serves_at_once_at_full_speed_and_still_holds_in_an_outage(title):
+    home = Home()
+    home.shapes, home.kbps = True, 500
+    home.decides.clear()
+    async with origin(title, home) as player:
+        manifest = await player.get("/manifest.mpd")
+        assert "CMSD-Dynamic" not in manifest.headers and b"OperatingBandwidth" not in await manifest.read()
+        assert await fetch(player, "/high-01.m4s") == segment("high", 1)
+        home.decides.set()
+        await until_told(player, "Airfare-State", "active")
+        assert len(await fetch(player, "/large.m4s")) == 5_000_000  # At its grant, that would outlast the test.
+        home.grant(State.PREEMPTED)
+        await until_told(player, "Airfare-State", "preempted")
+        held = asyncio.create_task((await player.get("/low-01.m4s")).read())
+        assert not (await asyncio.wait([held], timeout=0.3))[0]
+        held.cancel()
+
+
+@in_a_loop
+async def test_an_origin_with_no_relay_is_unhealthy_and_does_not_tell_viewers_that_the_mesh_is_full(title):
+    async with Client("http://127.0.0.1:1", patience_s=0) as client:
+        app = Origin(Folder(title), client, Settings()).app()
+        async with TestClient(TestServer(app)) as player:
+            health, answer = await player.get("/health"), await player.get("/small.m4s")
+            assert health.status == 503 and "127.0.0.1:1" in await health.text()
+            assert answer.status == 503 and "cannot reach its own relay" in await answer.text()
+            assert "airfare_origin_relay_up 0.0" in await (await player.get("/metrics")).text()
+    async with origin(title, Home()) as player:
+        assert (await player.get("/health")).status == 200

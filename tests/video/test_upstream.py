@@ -146,12 +146,12 @@ async def test_nothing_is_fetched_from_outside_the_servers_folder_nor_anything_b
     async with server(title, asked := []) as url, origin(url, Home()) as player:
         for path in ["/%2e%2e/a.ts", "/a/..%2f..%2fa.ts", "/%252e%252e/a.ts", "/..%5ca.ts", "/admin", "/users.json"]:
             assert (await player.get(URL(path, encoded=True))).status == 404, path
-        for target in ["/notes.txt#.ts", "/notes.txt;.ts", "/a.ts?airfare-title=/.%09./admin/reboot%23.m3u8"]:
+        for target in ["/notes.txt#.ts", "/notes.txt;.ts", "/a.ts?airfare-key-of=/.%09./admin/reboot%23.m3u8"]:
             reader, writer = await asyncio.open_connection("127.0.0.1", URL(root(player)).port)
             writer.write(f"GET {target} HTTP/1.0\r\n\r\n".encode())  # A client library would leave out the fragment.
             assert (await reader.read()).split()[1] == b"404", target
             writer.close()
-    assert asked in ([], ["/videos/a.ts"])
+    assert not asked
 
 
 PIECES = ["/", ".", "..", "#", "?", ";", "\\", "%", " ", "\t", "\n", "\0", "@", ":", "a", "notes.txt", ".ts", ".m3u8"]

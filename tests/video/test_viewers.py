@@ -1,14 +1,12 @@
 """What becomes of a viewer when the mesh says no, or its stream is interrupted."""
 
 import asyncio
-from ipaddress import ip_network
 
 import pytest
 
 from airfare.model.stream import State, Why
-from airfare_video.origin.asking import Places
-from airfare_video.viewers import viewer
-from airfare_video.viewers.audience import MAX_STREAMS_AN_ADDRESS, REVIEW_S, STARTS_AT_ONCE
+from airfare_video.viewers import reservation
+from airfare_video.viewers.audience import REVIEW_S
 from airfare_video.viewers.booking import Status, Terms
 from tests.video.home import Home, fetch, in_a_loop, origin, until, until_told
 from tests.video.titles import segment
@@ -20,7 +18,7 @@ async def report(player):
 
 @in_a_loop
 async def test_a_refusal_says_why_and_stands_until_its_retry_after(title, monkeypatch):
-    monkeypatch.setitem(viewer.RETRY_AFTER_S, Status.REFUSED, 600)
+    monkeypatch.setitem(reservation.RETRY_AFTER_S, Status.REFUSED, 600)
     async with origin(title, home := Home()) as player:
         home.kbps = None
         response = await player.get("/small.m4s")
@@ -29,7 +27,7 @@ async def test_a_refusal_says_why_and_stands_until_its_retry_after(title, monkey
         home.kbps = 500
         assert (await player.head("/manifest.mpd")).status == 503
         assert len(home.starts) == 1
-        monkeypatch.setitem(viewer.RETRY_AFTER_S, Status.REFUSED, 0)
+        monkeypatch.setitem(reservation.RETRY_AFTER_S, Status.REFUSED, 0)
         assert (await player.head("/small.m4s")).status == 200
 
 
@@ -63,7 +61,7 @@ async def test_a_player_that_falls_silent_in_an_outage_keeps_its_stream(title, m
 
 @in_a_loop
 async def test_a_download_outlives_a_stream_that_the_relay_has_forgotten(title, monkeypatch):
-    monkeypatch.setitem(viewer.ASK_AGAIN_S, Status.STALLED, 0)
+    monkeypatch.setitem(reservation.ASK_AGAIN_S, Status.STALLED, 0)
     async with origin(title, home := Home()) as player:
         download = await player.get("/large.m4s")
         home.amnesic, home.kbps = True, 10**6
@@ -114,26 +112,5 @@ async def test_an_unmanaged_viewer_obeys_the_mesh_once_its_path_has_relays(title
         assert await fetch(player, "/low-01.m4s") == segment("low", 1)
         await until_told(player, "CMSD-Dynamic", "mb=789")
         home.kbps, home.refusal = kbps, Why.FULL
-        monkeypatch.setitem(viewer.ASK_AGAIN_S, Status.UNMANAGED, 0)
+        monkeypatch.setitem(reservation.ASK_AGAIN_S, Status.UNMANAGED, 0)
         await until_told(player, "Airfare-State", state)
-
-
-@in_a_loop
-async def test_one_address_cannot_collect_streams_without_end(title):
-    async with origin(title, home := Home(), terms=Terms(idle_s=600)) as player:
-        for sid in range(MAX_STREAMS_AN_ADDRESS + 1):
-            response = await player.head(f"/screen/{sid}/small.m4s")
-        assert (response.status, len(home.starts)) == (429, MAX_STREAMS_AN_ADDRESS)
-
-
-@in_a_loop
-async def test_a_viewer_who_starts_and_leaves_in_a_loop_is_told_to_wait_and_others_are_served(title, monkeypatch):
-    monkeypatch.setattr("airfare_video.viewers.audience.STARTS_PER_S", 0.001)
-    places = Places(proxies=[ip_network("127.0.0.1")])
-    async with origin(title, home := Home(), places) as player:
-        while (response := await player.get("/low-01.m4s")).ok:
-            await response.read()
-            await player.post("/manifest.mpd")
-        assert response.status == 429 and "too many videos" in await response.text()
-        assert STARTS_AT_ONCE - 1 <= len(home.starts) <= STARTS_AT_ONCE
-        assert await fetch(player, "/low-01.m4s", headers={"X-Forwarded-For": "10.0.0.2"})

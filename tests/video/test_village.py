@@ -6,21 +6,23 @@ from contextlib import AsyncExitStack, asynccontextmanager
 from dataclasses import dataclass
 from functools import partial
 from ipaddress import ip_network
+from pathlib import Path
 
 import pytest
 from aiohttp import ClientSession
 
-from airfare_video.manifests.names import AutoSegmentName
 from airfare_video.origin.asking import Places
 from airfare_video.sources.cache import Cache
+from airfare_video.sources.folder import Folder
 from airfare_video.sources.source import Body
-from airfare_video.sources.village import Village
 from airfare_video.viewers.booking import Terms
 from tests.video.home import Home, fetch, in_a_loop, origin, root, until
-from tests.video.titles import segment
+from tests.video.titles import MANIFEST, segment
 
 PLACES = Places(proxies=[ip_network("127.0.0.1")])
 """The test speaks for viewers at many addresses."""
+OPENED: list[str] = []
+"""The files that the town has read."""
 
 
 @dataclass
@@ -30,17 +32,37 @@ class Valley:
     town: Home
     village: Home
     village_origin: AsyncExitStack
+    channel: Path
+    newest: int = 3
 
     async def watch(self, house: str, name: str) -> bytes:
-        return await fetch(self.player, f"/{name}", headers={"X-Forwarded-For": house})
+        return await fetch(self.villager, f"/{name}", headers={"X-Forwarded-For": house})
 
-    async def is_referred(self, house: str, name: str = "low-01.m4s") -> bool:
-        response = await self.player.head(f"/{name}", headers={"X-Forwarded-For": house})
+    async def is_referred(self, house: str) -> bool:
+        response = await self.player.post("/manifest.mpd", headers={"X-Forwarded-For": house}, allow_redirects=False)
         return response.status == 307
+
+    async def tune_in(self, house: str) -> None:
+        await fetch(self.player, "/manifest.mpd", headers={"X-Forwarded-For": house})
+        await self.watch(house, "high-01.m4s")
+
+    async def publish(self) -> int:
+        """Lists another segment, and gives its number once the village has fetched it."""
+        self.newest += 1
+        list_segments(self.channel, self.newest)
+        await until(lambda: f"/high-{self.newest:02}.m4s" in OPENED and f"/sound-{self.newest:02}.m4s" in OPENED)
+        return self.newest
+
+
+def list_segments(channel, count):
+    text = MANIFEST.format(type="dynamic").replace('r="7"/><S d="5"/>', f'r="{count - 1}"/>')
+    (channel / "new").write_text(text)
+    (channel / "new").rename(channel / "manifest.mpd")
 
 
 @asynccontextmanager
 async def valley(folder):
+    list_segments(folder, Valley.newest)
     with socket.socket() as placeholder:  # It keeps the port for the village, which needs the town's URL first.
         placeholder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         placeholder.bind(("127.0.0.1", 0))
@@ -50,64 +72,89 @@ async def valley(folder):
         async with origin(folder, town, PLACES, terms, villages=villages) as player, AsyncExitStack() as stack:
             its = origin(root(player), village, PLACES, terms, port, village_cache_bytes=32_000_000)
             villager = await stack.enter_async_context(its)
-            yield Valley(player, villager, town, village, stack)
+            yield Valley(player, villager, town, village, stack, folder)
 
 
 async def until_the_village_is(up, valley):
     while await valley.is_referred("10.1.9.9") != up:
-        await valley.player.post("/manifest.mpd", headers={"X-Forwarded-For": "10.1.9.9"}, allow_redirects=False)
-        await asyncio.sleep(0.25)
+        await asyncio.sleep(0.05)
 
 
 @pytest.fixture(autouse=True)
 def quick(monkeypatch):
+    def noted(folder, part, headers):
+        OPENED.append(part.ref)
+        return open_file(folder, part, headers)
+
+    open_file = Folder.open
+    OPENED.clear()
+    monkeypatch.setattr(Folder, "open", noted)
     monkeypatch.setattr("airfare_video.origin.villages.PROBE_EVERY_S", 0.05)
     monkeypatch.setattr("airfare_video.origin.villages.PROBE_S", 60)
-    monkeypatch.setattr("airfare_video.viewers.viewer.SETTLE_S", 0.1)
-    monkeypatch.setattr("airfare_video.viewers.audience.STARTS_PER_S", 1000)
-
-
-def villages_streams(home):
-    return [start for start in home.running() if start["to"] == "127.0.0.1"]
+    monkeypatch.setattr("airfare_video.sources.village.WANTED_S", 600)
+    monkeypatch.setattr("airfare_video.viewers.chooser.STEADY_SEGMENTS", 0)
+    monkeypatch.setattr("airfare_video.viewers.reservation.OVERLAP_S", 0.1)
+    monkeypatch.setattr("airfare_video.viewers.household.VILLAGE_REPLACE_EVERY_S", 0.1)
 
 
 @in_a_loop
-async def test_a_village_takes_one_copy_as_one_stream_weighted_by_its_audience(channel):
+async def test_a_village_fetches_one_copy_ahead_of_its_viewers_as_one_stream_weighted_by_their_number(channel):
     async with valley(channel) as it:
         await until_the_village_is(True, it)
         houses = [f"10.1.0.{house}" for house in range(1, 9)]
-        assert await it.watch(houses[0], "high-01.m4s") == segment("high", 1)
-        (channel / "high-01.m4s").write_bytes(b"parameters of high, as a second copy")
-        assert {await it.watch(house, "high-01.m4s") for house in houses} == {segment("high", 1)}
-        assert await it.watch(houses[0], "manifest.mpd.auto-2.m4s") == segment("high", 2)
-        assert await it.watch(houses[0], "sound-02.m4s") == segment("sound", 2)
+        for house in houses:
+            await it.tune_in(house)
+        number = await it.publish()
+        assert {await it.watch(house, f"high-0{number}.m4s") for house in houses} == {segment("high", number)}
+        assert await it.watch(houses[0], f"manifest.mpd.auto-{number}.m4s") == segment("high", number)
+        assert await it.watch(houses[0], f"sound-0{number}.m4s") == segment("sound", number)
+        assert OPENED.count(f"/high-0{number}.m4s") == OPENED.count(f"/sound-0{number}.m4s") == 1
 
-        await until(lambda: [start["weight"] for start in villages_streams(it.town)] in ([6], [7], [8]))
+        await until(lambda: [start["weight"] for start in it.town.running()] in ([6], [7], [8]))
         assert not any(start["to"] in houses for start in it.town.starts.values())
         assert sorted(start["to"] for start in it.village.running()) == houses
+
+
+@in_a_loop
+async def test_a_village_answers_for_a_manifest_without_waiting_for_the_town(channel, monkeypatch):
+    @asynccontextmanager
+    async def far_away(*_):
+        yield await asyncio.Event().wait()
+
+    monkeypatch.setattr("airfare_video.sources.village.MANIFEST_STALE_S", 600)
+    monkeypatch.setattr("airfare_video.sources.catalogue.JOINABLE_S", 600)
+    async with valley(channel) as it:
+        await until_the_village_is(True, it)
+        await it.tune_in("10.1.0.1")
+        monkeypatch.setattr(Folder, "open", far_away)
+        await asyncio.sleep(1)
+        assert b"auto-3.m4s" in await it.watch("10.1.0.1", "manifest.mpd.track-auto.m3u8")
 
 
 @in_a_loop
 async def test_a_villager_with_a_low_grant_gets_the_lowest_rendition_and_lowers_nobody_elses(channel):
     async with valley(channel) as it:
         await until_the_village_is(True, it)
-        assert await it.watch("10.1.0.1", "high-01.m4s") == segment("high", 1)
-        assert await it.watch("10.1.0.1", "middle-01.m4s") == segment("high", 1)
-        assert await it.watch("10.1.0.1", "low-01.m4s") == segment("low", 1)
+        await it.tune_in("10.1.0.1")
         it.village.kbps = 1000
-        assert await it.watch("10.1.0.2", "middle-01.m4s") == segment("low", 1)
-        assert await it.watch("10.1.0.1", "high-02.m4s") == segment("high", 2)
+        await it.tune_in("10.1.0.2")
+        number = await it.publish()
+        assert await it.watch("10.1.0.1", f"middle-0{number}.m4s") == segment("high", number)
+        assert await it.watch("10.1.0.1", f"low-0{number}.m4s") == segment("low", number)
+        assert await it.watch("10.1.0.2", f"middle-0{number}.m4s") == segment("low", number)
 
 
 @in_a_loop
-async def test_others_are_served_from_upstream_and_so_are_villagers_once_their_village_dies(channel):
+async def test_a_villages_manifests_name_the_town_which_serves_its_viewers_once_it_dies(channel):
     async with valley(channel) as it:
         await until_the_village_is(True, it)
         assert not await it.is_referred("10.2.0.1")
-        await it.watch("10.1.0.1", "high-01.m4s")
+        assert f"<Location>{root(it.player)}/manifest.mpd<".encode() in await it.watch("10.1.0.1", "manifest.mpd")
+        *_, backup = (await it.watch("10.1.0.1", "manifest.m3u8")).decode().split()
+        assert backup == f"{root(it.player)}/manifest.mpd.track-auto.m3u8"
         await it.village_origin.aclose()
         await until_the_village_is(False, it)
-        assert await it.watch("10.1.0.1", "high-02.m4s") == segment("high", 2)
+        assert await fetch(it.player, "/high-02.m4s", headers={"X-Forwarded-For": "10.1.0.1"}) == segment("high", 2)
         assert "10.1.0.1" in [start["to"] for start in it.town.running()]
 
 
@@ -119,27 +166,13 @@ async def test_a_stranger_cannot_claim_an_audience(channel):
 
 
 @in_a_loop
-async def test_a_village_takes_no_film_whatever_a_referral_says(title):
+async def test_a_village_sends_those_who_ask_it_for_a_film_to_the_town(title):
     async with valley(title) as it:
-        assert (await it.villager.get("/low-01.m4s?airfare-title=/manifest.mpd")).status == 404
+        (title / "manifest.mpd").write_text(MANIFEST.format(type="static"))
+        for name in ("manifest.mpd", "manifest.mpd.auto-1.m4s", "low-01.m4s"):
+            response = await it.villager.get(f"/{name}", allow_redirects=False)
+            assert response.headers["Location"] == f"{root(it.player)}/{name}"
         assert not it.town.starts
-
-
-@in_a_loop
-async def test_a_village_fetches_a_few_segments_at_a_time_and_the_oldest_first():
-    class Upstream:
-        @asynccontextmanager
-        async def open(self, part, headers):
-            fetched.append(AutoSegmentName.parse(part.ref).number)
-            await go.wait()
-            yield Body.of(b"segment")
-
-    fetched, go, village = [], asyncio.Event(), Village(Upstream(), 32_000_000)
-    asks = asyncio.gather(*(village.segment("/a.mpd", number, 1, 1) for number in (7, 8, 9, 10, 3)))
-    await until(lambda: len(fetched) >= 2)
-    go.set()
-    await asks
-    assert fetched == [7, 8, 3, 9, 10]
 
 
 @in_a_loop
@@ -150,6 +183,6 @@ async def test_the_cache_stays_within_its_size_by_dropping_the_oldest():
 
     cache = Cache(most_bytes=500, file_bytes=100, fresh_s=600)
     for number in range(20):
-        assert await (await cache.open(number, partial(opener, number))).whole(100) == bytes([number]) * 100
+        assert await cache.download(number, partial(opener, number)).whole() == bytes([number]) * 100
         assert cache.size <= 500
-    assert [number for number in range(20) if number in cache] == [15, 16, 17, 18, 19]
+    assert [number for number in range(20) if cache.get(number)] == [15, 16, 17, 18, 19]

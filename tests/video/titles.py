@@ -29,9 +29,7 @@ def write_title(folder: Path, live: bool = False) -> Path:
     folder.mkdir()
     (folder / "manifest.mpd").write_text(MANIFEST.format(type="dynamic" if live else "static"))
     for track in ("low", "middle", "high", "sound"):
-        parameters = f"parameters of {track}".encode()
-        record = b"avcC" + bytes(6) + len(parameters).to_bytes(2) + parameters
-        (folder / f"init-{track}.m4s").write_bytes(box(b"ftyp", b"") + box(b"moov", record))
+        (folder / f"init-{track}.m4s").write_bytes(init(track))
         for number in range(1, 10):
             (folder / f"{track}-{number:02}.m4s").write_bytes(segment(track, number))
     return folder
@@ -45,8 +43,20 @@ def steers_to_each_rendition(title: Title) -> bool:
     return [Bid.of_player(title).rendition(kbps) for kbps, _ in title.ladder] == list(range(len(title.renditions)))
 
 
+def init(track: str, codec: bytes = b"avc1") -> bytes:
+    record = bytes([1, 0, 0, 0, 0xFF, 0xE1]) + _parameters(track)[2:] + bytes(1)
+    entries = box(b"stsd", bytes(8) + box(codec, bytes(78) + box(b"avcC", record)))
+    media = box(b"mdia", box(b"mdhd", bytes(16)) + box(b"minf", box(b"stbl", entries)))
+    return box(b"ftyp", b"") + box(b"moov", box(b"trak", box(b"tkhd", bytes(16)) + media))
+
+
 def segment(track: str, number: int) -> bytes:
-    return box(b"moof", b"") + box(b"mdat", f"parameters of {track}, picture {number}".encode())
+    return box(b"moof", b"") + box(b"mdat", _parameters(track) + f", picture {number}".encode())
+
+
+def _parameters(track: str) -> bytes:
+    parameters = f"{track}'s parameters".encode()
+    return len(parameters).to_bytes(4) + parameters
 
 
 def box(kind: bytes, content: bytes) -> bytes:

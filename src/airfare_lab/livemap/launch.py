@@ -91,6 +91,8 @@ class LiveMap:
             return
         with tempfile.TemporaryDirectory(dir=mesh.folder, prefix="channel-") as folder:
             serve = [sys.executable, "-m", "airfare", "origin", folder, "--any-relay", "--port", "0"]
+            to = [*self._places.reach(home), home][0]
+            serve += [f"--subnet=127.0.0.0/8={to}"]  # The origin's own page names no relay, so it watches from there.
             env = os.environ | {"AIRFARE_RELAY": mesh.url(home), "AIRFARE_TOKEN": mesh.token or ""}
             with (
                 _child(channel(self._clip, Path(folder)), log, stdin=subprocess.DEVNULL),
@@ -99,7 +101,6 @@ class LiveMap:
                 assert origin.stdout is not None
                 greeting = (await asyncio.to_thread(origin.stdout.readline)).decode()
                 if greeting:
-                    to = [*self._places.reach(home), home][0]
                     yield Video(greeting.split()[-1], home, to, self._missing, time.time())
                 else:
                     yield Video(missing=f"The origin did not start: see {log}")

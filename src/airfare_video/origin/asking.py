@@ -1,6 +1,8 @@
 """Works out who is asking, where they are, and what for."""
 
 import re
+import socket
+import struct
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from ipaddress import IPv4Address, IPv4Network, IPv6Address, IPv6Network, ip_address
@@ -13,13 +15,19 @@ from aiohttp import web
 from airfare.model.stream import Name, Port
 from airfare_video.manifests.title import Part
 from airfare_video.origin import cmcd
-from airfare_video.sources.village import Referral
-from airfare_video.viewers.booking import Screen
+from airfare_video.sources.village import AUDIENCE
+from airfare_video.viewers.audience import Audience
+from airfare_video.viewers.booking import Place
+from airfare_video.viewers.household import Household
 
 Subnet: TypeAlias = IPv4Network | IPv6Network
 Value = TypeVar("Value")
 
 HTTPS_PORT = 443
+KEY_OF = "airfare-key-of"
+"""In the URL of a key: the playlist that names it."""
+TCP_INFO_MIN_RTT = struct.Struct("148xI")
+"""Where Linux's `tcp_info` has the shortest round trip, in microseconds."""
 _PATH = re.compile(r"(?P<prefix>(?:/to/(?P<relay>[^/]+))?(?:/screen/(?P<screen>[\w-]{1,64}))?)(?P<path>/.*)")
 _OURS = ("CMCD=", "airfare-")
 """Query parameters that are for the origin, and not for its source."""
@@ -28,15 +36,29 @@ _OURS = ("CMCD=", "airfare-")
 @dataclass(frozen=True)
 class Ask:
     request: web.Request
-    screen: Screen
+    address: str
+    household: Household
+    screen: str  # its name; empty for all of an address's players that give none
     prefix: str  # of the URL's path; it says who is asking, so the URLs in an answer keep it
     ref: str
-    referral: Referral | None
     credentials: Mapping[str, str]  # headers for the source, which decides who may watch
 
     @property
     def part(self) -> Part:
         return Part(self.ref, self.request.headers.get("Range"))
+
+    @property
+    def is_from_village(self) -> bool:
+        """So it claims. That earns it nothing unless it comes from a village's address."""
+        return AUDIENCE in self.request.headers
+
+    @property
+    def round_trip_s(self) -> float:
+        """The shortest that the kernel has measured on this connection."""
+        if (tcp := self.request.get_extra_info("socket")) is None:
+            return 0
+        info = tcp.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO_MIN_RTT.size)
+        return float(TCP_INFO_MIN_RTT.unpack(info)[0]) / 1e6
 
     @property
     def resumes(self) -> bool:
@@ -55,8 +77,8 @@ class Places:
     def is_proxy(self, address: str) -> bool:
         return any(_parse(address) in subnet for subnet in self.proxies)
 
-    def read(self, request: web.Request) -> Ask:
-        """Raises an HTTP error."""
+    def read(self, request: web.Request, audience: Audience) -> Ask:
+        """Raises an HTTP error, or TooMany."""
         path, _, query = request.raw_path.partition("?")
         found = _PATH.fullmatch(path)
         if not found or (found["relay"] and not self.any_relay):
@@ -65,15 +87,14 @@ class Places:
             address = self._address(request)
             # With no relay named, the address itself is the destination, which is how a real mesh names places.
             to = unquote(found["relay"] or "") or next(iter(narrowest_first(self.relays, address)), address)
-            sid = found["screen"] or cmcd.session_id(request.query, request.headers)
-            screen = Screen(address, sid, msgspec.convert(to, Name), self._server_port(request))
-            referral = Referral.read(request.query)
+            place = Place(address, msgspec.convert(to, Name), self._server_port(request))
         except (ValueError, msgspec.ValidationError):
-            raise web.HTTPBadRequest(text="The request names no relay, address or segment that could exist.") from None
+            raise web.HTTPBadRequest(text="The request names no relay or address that could exist.") from None
         kept = "&".join(parameter for parameter in query.split("&") if not parameter.startswith(_OURS))
         ref = f"{found['path']}?{kept}" if kept else found["path"]
         credentials = {name: request.headers[name] for name in ["Authorization"] if name in request.headers}
-        return Ask(request, screen, found["prefix"], ref, referral, credentials)
+        screen = found["screen"] or cmcd.session_id(request.query, request.headers)
+        return Ask(request, address, audience.household(place), screen, found["prefix"], ref, credentials)
 
     def _server_port(self, request: web.Request) -> int:
         """Behind a proxy, the packets that cross the mesh are the proxy's."""

@@ -4,12 +4,11 @@ In an outage the answer is held, with its headers sent. Most players give up for
 and all of them wait for a server that has only gone quiet.
 """
 
-import asyncio
 import gzip
 import logging
 import math
 import socket
-import struct
+from functools import partial
 from http import HTTPStatus
 
 import msgspec
@@ -22,10 +21,11 @@ from airfare_video.manifests import mp4
 from airfare_video.manifests.title import suffix_of
 from airfare_video.origin import cmcd
 from airfare_video.origin.asking import Ask
+from airfare_video.sources.cache import in_thread
 from airfare_video.sources.source import MANIFEST_TYPES, MEDIA_TYPES, Body
-from airfare_video.viewers.audience import TooMany
-from airfare_video.viewers.booking import Status
-from airfare_video.viewers.viewer import HOLD_S, NoVideo, Viewer
+from airfare_video.viewers.booking import Status, TooMany
+from airfare_video.viewers.household import HOLD_S, Household, NoVideo
+from airfare_video.viewers.viewer import Viewer
 
 log = logging.getLogger(__name__)
 
@@ -33,8 +33,8 @@ UNSENT_BYTES = 16_384
 """The most that waits for a slow reader, so that it cannot save up a burst."""
 UNREAD_S = HOLD_S
 """A reader that takes nothing for this long loses its connection. A broken path looks the same, so it is long."""
-TCP_INFO_RTT = struct.Struct("68xI")
-"""Where Linux's `tcp_info` has the smoothed round trip, in microseconds."""
+EARLY_BYTES = 256_000
+"""A manifest that is larger is paced as media is."""
 
 SENTENCES = {
     Status.STARTING: "Asking the mesh for room for your video.",
@@ -45,6 +45,8 @@ SENTENCES = {
     Status.STOPPED: "Your video was stopped.",
 }
 NO_PATH = "The mesh has no working path to you just now."
+NO_RELAY = "The video's server cannot reach its own relay just now. The mesh's operator must look into it."
+OTHER_SCREENS = "Other screens in your home use all the air that it has just now. The video goes on when there is room."
 LOW_PICTURE = "The picture is lower than it could be, because the air on the way to you is shared or weak just now."
 
 
@@ -57,29 +59,39 @@ class Report(msgspec.Struct, frozen=True):
     cause: Cause | None = None
 
     @classmethod
-    def of(cls, viewer: Viewer) -> "Report":
-        message = SENTENCES.get(viewer.status, "")
-        if viewer.status is Status.ACTIVE and viewer.kbps < viewer.title.ladder[-1][0]:
-            message = LOW_PICTURE
-        if viewer.status is Status.REFUSED and viewer.cause and viewer.cause.why is Why.UNREACHABLE:
-            message = NO_PATH
-        return cls(viewer.status, message, viewer.kbps, viewer.cause)
+    def of(cls, household: Household, viewer: Viewer) -> "Report":
+        status, cause = household.status(viewer), household.reservation.cause
+        message = SENTENCES.get(status, "")
+        if status is Status.ACTIVE and household.reservation.booking and not household.reservation.booking.cap:
+            message = LOW_PICTURE if household.share(viewer) < viewer.top_kbps and not household.is_shaped else ""
+        if status is Status.PREEMPTED and household.reservation.status is Status.ACTIVE:
+            message = OTHER_SCREENS
+        if status is Status.REFUSED and not (cause and cause.why is Why.FULL):
+            message = NO_PATH if cause else NO_RELAY
+        return cls(status, message, round(household.share(viewer)), cause)
 
 
-def turn_away(viewer: Viewer) -> web.Response:
+def turn_away(ask: Ask, viewer: Viewer) -> web.Response:
+    report = Report.of(ask.household, viewer)
     return web.Response(
-        status=HTTPStatus.GONE if viewer.status is Status.STOPPED else HTTPStatus.SERVICE_UNAVAILABLE,
-        headers=_about(viewer) | {"Retry-After": str(max(1, math.ceil(viewer.retry_after_s)))},
-        body=msgspec.json.encode(Report.of(viewer)),
+        status=HTTPStatus.GONE if report.state is Status.STOPPED else HTTPStatus.SERVICE_UNAVAILABLE,
+        headers=_about(ask, viewer) | {"Retry-After": str(max(1, math.ceil(ask.household.reservation.retry_after_s)))},
+        body=msgspec.json.encode(report),
         content_type="application/json",
     )
 
 
+async def send_page(ask: Ask, content: bytes, media_type: str) -> web.Response:
+    """For what is no part of any stream. Raises TooMany once the household has had its allowance."""
+    content, headers = await _compressed(ask, content)
+    if not ask.household.allowance.spend(len(content)):
+        raise TooMany("Your address has fetched too much in a short time.")
+    return web.Response(body=content, content_type=media_type, headers=headers)
+
+
 async def send_manifest(ask: Ask, viewer: Viewer, text: bytes) -> web.StreamResponse:
-    if "gzip" in ask.request.headers.get("Accept-Encoding", ""):
-        packed = await asyncio.to_thread(gzip.compress, text, 3)
-        return await _send_early(ask, viewer, Body.of(packed), {"Content-Encoding": "gzip"})
-    return await _send_early(ask, viewer, Body.of(text), {})
+    text, headers = await _compressed(ask, text)
+    return await _send_early(ask, viewer, Body.of(text), headers)
 
 
 async def send_file(ask: Ask, viewer: Viewer, body: Body) -> web.StreamResponse:
@@ -90,7 +102,7 @@ async def send_file(ask: Ask, viewer: Viewer, body: Body) -> web.StreamResponse:
 
 
 async def send_media(ask: Ask, viewer: Viewer, body: Body, headers: dict[str, str]) -> web.StreamResponse:
-    await viewer.admitted()
+    await ask.household.admitted(viewer)
     async with Answer(ask, viewer, body.size, headers | _range_of(body)) as answer:
         await answer.pour(body)
     return answer.response
@@ -99,15 +111,21 @@ async def send_media(ask: Ask, viewer: Viewer, body: Body, headers: dict[str, st
 async def _send_early(ask: Ask, viewer: Viewer, body: Body, headers: dict[str, str]) -> web.StreamResponse:
     """For what holds no media. A little of it needs no grant, so a player gets ready while its start is decided."""
     size = body.size or 0
-    if viewer.retry_after_s > 0:
+    if ask.household.reservation.retry_after_s > 0:
         raise NoVideo(viewer)
-    if not viewer.allowance.spend(size):
+    if size > EARLY_BYTES or not ask.household.allowance.spend(size):
         return await send_media(ask, viewer, body, headers)
-    viewer.pacer.charge(size)
+    ask.household.pacer.charge(size)
     async with Answer(ask, viewer, size, headers | _range_of(body)) as answer:
         if ask.request.method != "HEAD":
             await answer.response.write(await body.whole(size))
     return answer.response
+
+
+async def _compressed(ask: Ask, content: bytes) -> tuple[bytes, dict[str, str]]:
+    if "gzip" not in ask.request.headers.get("Accept-Encoding", ""):
+        return content, {}
+    return await in_thread(partial(gzip.compress, content, 3)), {"Content-Encoding": "gzip"}
 
 
 class Answer:
@@ -117,18 +135,18 @@ class Answer:
         media_type = (MEDIA_TYPES | MANIFEST_TYPES).get(suffix_of(ask.ref), "application/octet-stream")
         self.response = web.StreamResponse(
             status=HTTPStatus.PARTIAL_CONTENT if "Content-Range" in headers else HTTPStatus.OK,
-            headers={"Content-Type": media_type, "Accept-Ranges": "bytes", **_about(viewer), **headers},
+            headers={"Content-Type": media_type, "Accept-Ranges": "bytes", **_about(ask, viewer), **headers},
         )
         self.response.content_length = size
         self._request = ask.request
-        self._viewer = viewer
+        self._household, self._viewer = ask.household, viewer
+        self._household.pacer.round_trip_s = ask.round_trip_s
 
     async def __aenter__(self) -> "Answer":
         if transport := self._request.transport:
             tcp = transport.get_extra_info("socket")
             tcp.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, UNSENT_BYTES)
             tcp.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, round(1000 * UNREAD_S))
-            self._viewer.pacer.round_trip_s = _round_trip_s(tcp)
             transport.set_write_buffer_limits(UNSENT_BYTES)
         await self.response.prepare(self._request)
         return self
@@ -144,22 +162,21 @@ class Answer:
             return
         left = math.inf if body.size is None else body.size
         while left and (ready := await body.ready()):
-            chunk = body.take(await self._viewer.take(int(min(ready, left))))
+            chunk = body.take(await self._household.take(self._viewer, int(min(ready, left))))
             await self.response.write(chunk)
             left -= len(chunk)
         if 0 < left < math.inf:
             raise VideoError("the file has ended early")
 
 
-def _round_trip_s(tcp: socket.socket) -> float:
-    """As the kernel has measured it on this connection."""
-    info = tcp.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO_RTT.size)
-    return float(TCP_INFO_RTT.unpack(info)[0]) / 1e6
-
-
-def _about(viewer: Viewer) -> dict[str, str]:
-    headers = cmcd.advice(viewer.title.media_kbps[viewer.rendition]) | {"Airfare-State": viewer.status.value}
-    return headers | ({"Airfare-Stream": viewer.stream_name} if viewer.stream_name else {})
+def _about(ask: Ask, viewer: Viewer) -> dict[str, str]:
+    """A viewer who can borrow air is given no advice on its bitrate, since its grant is only a floor."""
+    household = ask.household
+    headers = {} if household.is_shaped else cmcd.advice(viewer.title.media_kbps[household.rendition(viewer)])
+    headers["Airfare-State"] = household.status(viewer).value
+    if booking := household.reservation.booking:
+        headers["Airfare-Stream"] = booking.stream.name
+    return headers
 
 
 def _range_of(body: Body) -> dict[str, str]:

@@ -1,56 +1,48 @@
-"""Answers the requests that the origin upstream has sent on to this one, in a village."""
+"""Serves live channels to the viewers whom the origin upstream has sent on to this one, in a village.
+
+Every manifest also names the origin upstream, in the way that its format allows, so that a player can go back there
+by itself if this origin dies.
+"""
 
 from aiohttp import web
 
-from airfare_video.errors import Missing
-from airfare_video.manifests.title import path_of
-from airfare_video.origin import delivery
+from airfare_video.manifests.title import Title, path_of
 from airfare_video.origin.asking import Ask
-from airfare_video.sources.catalogue import Catalogue
-from airfare_video.sources.village import AUDIENCE, Village
+from airfare_video.origin.playback import Playback
+from airfare_video.origin.villages import Villages
+from airfare_video.sources.renditions import Renditions
+from airfare_video.sources.village import Village, VillageRenditions
 from airfare_video.viewers.audience import Audience
 from airfare_video.viewers.viewer import Viewer
 
-AS_A_VILLAGE = {AUDIENCE: ""}
-"""Asks upstream for a manifest without being sent back here, and without starting a stream."""
 
+class VillagePlayback(Playback):
+    def __init__(self, village: Village, audience: Audience) -> None:
+        super().__init__(village.catalogue, audience, Villages({}))
+        self._village = village
 
-class VillagePlayback:
-    def __init__(self, catalogue: Catalogue, audience: Audience, cache_bytes: int) -> None:
-        self._catalogue = catalogue
-        self._audience = audience
-        self._village = Village(catalogue.source, cache_bytes)
+    async def _title(self, ask: Ask, ref: str) -> Title:
+        """The cache serves everyone alike, and is there for live channels, so all else is sent back upstream."""
+        if not ask.credentials and ref == path_of(ref):
+            title = await super()._title(ask, ref)
+            if await self._catalogue.is_live(title, {}):
+                return title
+        raise web.HTTPFound(self._fallback(ask) + ask.ref)
 
-    async def close(self) -> None:
-        await self._village.close()
+    async def _viewer_of_file(self, ask: Ask) -> Viewer:
+        if viewer := self._viewer_around(ask):
+            return viewer
+        raise web.HTTPFound(self._fallback(ask) + ask.ref)
 
-    async def serve(self, ask: Ask) -> web.StreamResponse:
-        if ask.referral is None:
-            raise web.HTTPFound(self._catalogue.source.url_of(ask.ref))
-        channel, number, asked = ask.referral
-        viewer = await self._viewer(ask, channel)
-        await viewer.admitted()
-        audience = self._audience.watching(viewer.title)
-        if number is None:
-            return await delivery.send_file(ask, viewer, await self._village.file(ask.part, channel, audience))
+    def _renditions(self, ask: Ask, title: Title) -> Renditions:
+        return VillageRenditions(self._catalogue, title, {}, self._village)
 
-        chooser = viewer.chooser
-        resumes = ask.resumes and number in chooser.chosen
-        if not resumes:
-            # There is no middle rendition here, so a player that asks for one gets the best that its grant carries.
-            chooser.remember(number, 0 if asked == 0 else viewer.rendition)
-        body = await self._village.segment(channel, number, chooser.chosen[number], audience)
-        if resumes:
-            await body.narrow(ask.part.byte_range)
-        return await delivery.send_media(ask, viewer, body, {})
+    def _chooses_for(self, ask: Ask) -> bool:
+        return True
 
-    async def _viewer(self, ask: Ask, channel: str) -> Viewer:
-        """Anyone can write a referral, and each title costs the village a stream, so only live channels are taken."""
-        for viewer in self._audience.viewers_at(ask.screen):
-            if viewer.title.ref == channel:
-                return viewer
-        if channel == path_of(channel):
-            title = await self._catalogue.title(channel, AS_A_VILLAGE)
-            if await self._catalogue.is_live(title, AS_A_VILLAGE):
-                return self._audience.viewer(ask.screen, title)
-        raise Missing("A village serves only live channels.")
+    def _highest(self, viewer: Viewer, asked: int) -> int:
+        """There is no middle rendition here, so a player that asks for one gets the best that its grant carries."""
+        return len(viewer.title.renditions) if asked else 0
+
+    def _fallback(self, ask: Ask) -> str:
+        return self._village.url_of("/").removesuffix("/") + ask.prefix

@@ -2,6 +2,7 @@
 
 import asyncio
 import signal
+import sys
 from collections.abc import AsyncIterator, Callable
 from contextlib import aclosing, asynccontextmanager
 from pathlib import Path
@@ -16,11 +17,15 @@ from airfare_video.sources.folder import Folder
 from airfare_video.sources.server import Server
 from airfare_video.sources.source import Source
 
+THREAD_SWITCH_S = 0.0005
+"""How long a thread that works on a long manifest may keep the event loop waiting, at each of its system calls."""
+
 
 async def serve(
     where: str, relay: str, token: str | None, settings: Settings, address: tuple[str, int], say: Callable[[str], None]
 ) -> None:
     """`where` is a folder or a URL. Raises VideoError."""
+    sys.setswitchinterval(THREAD_SWITCH_S)
     stop = asyncio.Event()
     for number in (signal.SIGINT, signal.SIGTERM):
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
@@ -39,10 +44,12 @@ async def serve(
 @asynccontextmanager
 async def _source(where: str, settings: Settings) -> AsyncIterator[Source]:
     if "://" in where:
-        async with aclosing(Server(where)) as server:
+        async with aclosing(Server(where, settings.other_bitrates)) as server:
             yield server
     elif settings.village_cache_bytes:
         raise VideoError("an origin in a village takes the URL of the origin upstream, and not a folder")
+    elif settings.other_bitrates:
+        raise VideoError("--other-bitrates is for a server that transcodes, and not for a folder")
     elif Path(where).is_dir():
         yield Folder(Path(where))
     else:

@@ -23,7 +23,7 @@ MAX_AUDIENCE = 10_000
 class Villages:
     def __init__(self, urls: Mapping[Subnet, str]) -> None:
         self._urls = {subnet: url.rstrip("/") for subnet, url in urls.items()}
-        self._alive: set[str] = set()
+        self.alive: set[str] = set()
         self._addresses: dict[str, set[str]] = {}
 
     def nearest(self, ask: Ask) -> str | None:
@@ -31,14 +31,14 @@ class Villages:
 
         A village's cache serves everyone alike, so a request with credentials is never sent to one.
         """
-        if AUDIENCE in ask.request.headers or ask.credentials:
+        if ask.is_from_village or ask.credentials:
             return None
-        return next((url for url in narrowest_first(self._urls, ask.screen.address) if url in self._alive), None)
+        return next((url for url in narrowest_first(self._urls, ask.address) if url in self.alive), None)
 
     def audience_of(self, ask: Ask) -> int | None:
         """For how many viewers a village speaks. From any other address the claim counts for nothing."""
         claimed = ask.request.headers.get(AUDIENCE, "")
-        is_village = any(ask.screen.address in addresses for addresses in self._addresses.values())
+        is_village = any(ask.address in addresses for addresses in self._addresses.values())
         return min(MAX_AUDIENCE, max(1, int(claimed))) if is_village and claimed.isdecimal() else None
 
     async def run(self) -> None:
@@ -47,30 +47,38 @@ class Villages:
 
     async def _watch(self, http: aiohttp.ClientSession, url: str) -> None:
         while True:
-            alive = await self._probe(http, url)
-            if alive != (url in self._alive):
-                log.info("The village at %s is %s", url, "up" if alive else "down")
-                self._alive ^= {url}
-            await (_until_it_hangs_up(URL(url)) if alive else asyncio.sleep(PROBE_EVERY_S))
+            self._note(url, await self._probe(http, url))
+            if url in self.alive:
+                self._note(url, await _stays_connected(URL(url)))
+            else:
+                await asyncio.sleep(PROBE_EVERY_S)
+
+    def _note(self, url: str, alive: bool) -> None:
+        if alive != (url in self.alive):
+            log.info("The village at %s is %s", url, "up" if alive else "down")
+            self.alive ^= {url}
 
     async def _probe(self, http: aiohttp.ClientSession, url: str) -> bool:
         with suppress(aiohttp.ClientError, OSError):
-            if url not in self._alive:
+            if url not in self.alive:
                 found = await asyncio.get_running_loop().getaddrinfo(URL(url).host, None, type=socket.SOCK_STREAM)
                 self._addresses[url] = {str(address[0]) for *_, address in found}
-            async with http.get(f"{url}/time", allow_redirects=False) as response:
+            async with http.get(f"{url}/health", allow_redirects=False) as response:
                 await response.read()
                 return response.status == 200
         return False
 
 
-async def _until_it_hangs_up(url: URL) -> None:
+async def _stays_connected(url: URL) -> bool:
     """Waits for the next probe on an open connection, so that a crash is seen at once.
 
     hls.js gives a channel up if it is sent to a dead address even for a second.
     """
-    with suppress(OSError):  # A time-out is one too.
+    try:
         async with asyncio.timeout(PROBE_EVERY_S):
             reader, writer = await asyncio.open_connection(url.host, url.port)
             with closing(writer):
                 await reader.read(1)
+    except OSError as error:
+        return isinstance(error, TimeoutError)
+    return False

@@ -18,10 +18,11 @@ Opener: TypeAlias = Callable[[], AbstractAsyncContextManager[Body]]
 Result = TypeVar("Result")
 
 
-class _Download:
+class Download:
     """It runs by itself, so a viewer who leaves does not take the file from the others."""
 
     def __init__(self, opener: Opener, most_bytes: int) -> None:
+        self.earlier: Download | None = None  # of the same file, whose content may serve until this one has ended
         self.content: bytes | bytearray = bytearray()  # It becomes immutable once it is whole.
         self.began_at = time.monotonic()
         self.error: SourceError | None = None
@@ -38,6 +39,8 @@ class _Download:
 
     async def whole(self) -> bytes:
         """Every caller gets the same object, so that many readers of a large file cost the memory of one."""
+        if self.earlier:
+            return bytes(self.earlier.content)
         await outlasting(self.task)
         if self.error:
             raise self.error
@@ -74,7 +77,7 @@ class _Download:
             error = SourceError("The video's server is too slow to answer.", 504)
         if error:
             self.error = error if isinstance(error, SourceError) else SourceError(f"Cannot read it: {error}", 502)
-        self.ended_at = time.monotonic()
+        self.ended_at, self.earlier = time.monotonic(), None
         self._wake()
 
     def _wake(self) -> None:
@@ -85,26 +88,37 @@ class _Download:
 class Cache:
     """When it is over its size, the files that were fetched first go first, as suits a live channel."""
 
-    def __init__(self, most_bytes: int, file_bytes: int, fresh_s: float, joinable_s: float = DOWNLOAD_S) -> None:
-        """A download that has run for `joinable_s` may be stuck, so a new reader gets another."""
-        self._joinable_s = joinable_s
+    def __init__(
+        self, most_bytes: int, file_bytes: int, fresh_s: float, stale_s: float = 0, joinable_s: float = DOWNLOAD_S
+    ) -> None:
+        """A file is fetched again once it is `fresh_s` old. Until it is `stale_s` old, it serves while that is done.
+
+        A download that has run for `joinable_s` may be stuck, so a new reader gets another.
+        """
         self._most_bytes = most_bytes
         self._file_bytes = file_bytes
         self._fresh_s = fresh_s
-        self._downloads: dict[Hashable, _Download] = {}
-
-    def __contains__(self, key: Hashable) -> bool:
-        return key in self._downloads and self._is_good(self._downloads[key])
+        self._stale_s = max(stale_s, fresh_s)
+        self._joinable_s = joinable_s
+        self._downloads: dict[Hashable, Download] = {}
 
     @property
     def size(self) -> int:
         return sum(len(download.content) for download in self._downloads.values())
 
-    async def open(self, key: Hashable, opener: Opener) -> Body:
-        return await self._download(key, opener).body()
+    def get(self, key: Hashable) -> Download | None:
+        download = self._downloads.get(key)
+        return download if download and self._is_good(download, self._fresh_s) else None
 
-    async def whole(self, key: Hashable, opener: Opener) -> bytes:
-        return await self._download(key, opener).whole()
+    def download(self, key: Hashable, opener: Opener) -> Download:
+        """Finds a good one, or starts one."""
+        if download := self.get(key):
+            return download
+        self._make_room()
+        download, earlier = Download(opener, self._file_bytes), self._downloads.pop(key, None)
+        download.earlier = earlier if earlier and earlier.ended_at else None
+        self._downloads[key] = download
+        return download
 
     async def close(self) -> None:
         tasks = [download.task for download in self._downloads.values()]
@@ -112,19 +126,13 @@ class Cache:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
 
-    def _download(self, key: Hashable, opener: Opener) -> _Download:
-        if key not in self:
-            self._make_room()
-            self._downloads[key] = _Download(opener, self._file_bytes)
-        return self._downloads[key]
-
-    def _is_good(self, download: _Download) -> bool:
+    def _is_good(self, download: Download, for_s: float) -> bool:
         if download.ended_at is None:
             return time.monotonic() < download.began_at + self._joinable_s
-        return download.error is None and time.monotonic() < download.ended_at + self._fresh_s
+        return download.error is None and time.monotonic() < download.ended_at + for_s
 
     def _make_room(self) -> None:
-        self._downloads = {key: download for key, download in self._downloads.items() if self._is_good(download)}
+        self._downloads = {key: each for key, each in self._downloads.items() if self._is_good(each, self._stale_s)}
         excess = self.size + self._file_bytes - self._most_bytes
         while self._downloads and (excess > 0 or len(self._downloads) >= MAX_FILES):
             oldest = self._downloads.pop(next(iter(self._downloads)))
@@ -148,6 +156,11 @@ class Memo:
             del self._jobs[next(iter(self._jobs))]
         await outlasting(job)
         return cast(Result, job.result())
+
+
+async def in_thread(work: Callable[[], Result]) -> Result:
+    await outlasting(job := asyncio.create_task(asyncio.to_thread(work)))
+    return job.result()
 
 
 async def outlasting(task: asyncio.Task[Any]) -> None:

@@ -1,1 +1,1 @@
-"""The sender's side of an origin: a stream on the mesh for each viewer."""
+"""The sender's side of an origin: one stream on the mesh for each household, which its screens share."""

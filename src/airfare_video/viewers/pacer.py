@@ -1,4 +1,4 @@
-"""Spaces out one viewer's bytes, over however many connections it opens."""
+"""Spaces out one household's bytes, over however many connections it opens."""
 
 import asyncio
 import time
@@ -20,20 +20,25 @@ class Pacer:
 
     async def take(self, wanted: int) -> int:
         """Waits for a turn, and returns how many of the wanted bytes may go now: none while the rate is 0."""
+        self.charge(0)
         async with self._turn:
             await asyncio.sleep(max(0, self._free_at - time.monotonic()))
-            bytes_per_s = self.kbps * 125
-            if not bytes_per_s:
+            if not self.kbps:
                 return 0
-            allowed = min(wanted, max(1, int(bytes_per_s * SLICE_S)))
-            self.charge(allowed)
+            now = time.monotonic()
+            self._free_at = max(self._free_at, now - MOST_CREDIT_S)
+            due_s = max(SLICE_S, now - self._free_at)  # A turn that comes late, in a busy origin, makes up for it.
+            allowed = min(wanted, max(1, int(self.kbps * 125 * due_s)))
+            self._free_at += allowed / (self.kbps * 125)
             return allowed
 
     def charge(self, sent: int) -> None:
         """Counts bytes against the rate, if there is one."""
-        if self.kbps:
+        if not self._turn.locked():
             credit_s = min(CREDIT_S + self.round_trip_s, MOST_CREDIT_S)
-            self._free_at = max(self._free_at, time.monotonic() - credit_s) + sent / (self.kbps * 125)
+            self._free_at = max(self._free_at, time.monotonic() - credit_s)
+        if self.kbps:
+            self._free_at += sent / (self.kbps * 125)
 
 
 class Allowance:
