@@ -29,12 +29,8 @@ async def test_a_first_request_starts_a_stream_to_the_viewers_relay_with_the_mea
         assert await response.read() == (title / "small.m4s").read_bytes()
     start = home.starts[response.headers["Airfare-Stream"]]
     assert (start["to"], start["priority"], start["ladder"]) == ("mill", 2, [[500, 40], [1000, 75], [3950, 90]])
-    assert start["match"] == {
-        "protocol": "tcp",
-        "source_port": response.url.port,
-        "destination": "127.0.0.1",
-        "borrows": "first",
-    }
+    match = {"protocol": "tcp", "source_port": response.url.port, "destination": "127.0.0.1", "borrows": "first"}
+    assert start["match"] == match
 
 
 @in_a_loop

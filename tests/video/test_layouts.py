@@ -1,0 +1,78 @@
+"""Titles that other packagers have made, played through the origin by ffmpeg."""
+
+import asyncio
+import subprocess
+from contextlib import asynccontextmanager
+
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer
+
+from airfare_video.packager import ffmpeg
+from airfare_video.viewers.chooser import Chooser
+from tests.video.home import Home, in_a_loop, origin, root
+from tests.video.layouts import FRAMES_PER_S, HEIGHTS, LAYOUTS, SECONDS, encoded
+
+RENDITIONS = [0, 2, 2, 1, 0, 2]
+"""Of each second, as the origin is made to choose them."""
+
+
+@pytest.fixture(scope="module")
+def renditions(tmp_path_factory):
+    return tmp_path_factory.mktemp("renditions")
+
+
+@asynccontextmanager
+async def serving(folder, proxied):
+    app = web.Application()
+    app.router.add_static("/videos", folder)
+    home = Home()
+    home.kbps = 100_000
+    async with (
+        TestServer(app) as server,
+        origin(str(server.make_url("/videos")) if proxied else folder, home) as player,
+    ):
+        yield player
+
+
+async def frames(source) -> list[str]:
+    """The checksum of each frame that ffmpeg decodes."""
+    options = "-v error -map 0:v:0 -s 128x72 -fps_mode passthrough -f framecrc -"
+    command = ffmpeg.command("-i", str(source), *options.split())
+    played = await asyncio.to_thread(subprocess.run, command, stdout=subprocess.PIPE, text=True, timeout=50, check=True)
+    return [line.split(",")[5] for line in played.stdout.splitlines() if not line.startswith("#")]
+
+
+@pytest.mark.parametrize("proxied", [False, True], ids=["folder", "server"])
+@pytest.mark.parametrize("name", [name for name in LAYOUTS if not LAYOUTS[name].obstacle])
+@in_a_loop
+async def test_the_server_chosen_url_changes_rendition_and_every_frame_is_as_it_was_encoded(
+    renditions, tmp_path, monkeypatch, name, proxied
+):
+    choices = iter(RENDITIONS)
+    monkeypatch.setattr(Chooser, "choose", lambda self, most: next(choices))
+    LAYOUTS[name].pack(renditions, tmp_path / "film")
+    async with serving(tmp_path, proxied) as player:
+        played = await frames(f"{root(player)}/film/master.auto.m3u8")
+    originals = [await frames(encoded(renditions, LAYOUTS[name].codec, index)) for index in range(len(HEIGHTS))]
+    assert played == [originals[RENDITIONS[frame // FRAMES_PER_S]][frame] for frame in range(SECONDS * FRAMES_PER_S)]
+
+
+@pytest.mark.parametrize("name", [name for name in LAYOUTS if LAYOUTS[name].obstacle])
+@in_a_loop
+async def test_where_it_cannot_change_rendition_it_says_why(renditions, tmp_path, name):
+    LAYOUTS[name].pack(renditions, tmp_path / "film")
+    async with serving(tmp_path, proxied=True) as player:
+        response = await player.get("/film/master.auto.m3u8")
+        assert response.status == 501 and LAYOUTS[name].obstacle in await response.text()
+
+
+@pytest.mark.parametrize("proxied", [False, True], ids=["folder", "server"])
+@in_a_loop
+async def test_a_key_of_any_name_is_served_if_a_playlist_names_it_and_no_other_file_is(renditions, tmp_path, proxied):
+    LAYOUTS["ffmpeg HLS, AES"].pack(renditions, tmp_path / "film")
+    (tmp_path / "film/server.key").write_text("secret")
+    async with serving(tmp_path, proxied) as player:
+        assert await frames(f"{root(player)}/film/master.m3u8") == await frames(encoded(renditions, "h264", 0))
+        for name in ("key.bin", "server.key", "key-info?airfare-key-of=/film/0.m3u8"):
+            assert (await player.get(f"/film/{name}")).status == 404
