@@ -86,7 +86,9 @@ LAYOUTS = {
     ),
     "Shaka HLS, fMP4": Layout(_TO_HLS, _NUMBERED),
     "Shaka HLS, fMP4 by byte ranges": Layout(_TO_HLS, "output={n}.mp4"),
-    "Shaka HLS, MPEG-TS": Layout(f"{_TO_HLS} --transport_stream_timestamp_offset_ms=900", "segment_template={n}-$Number$.ts"),
+    "Shaka HLS, MPEG-TS": Layout(
+        f"{_TO_HLS} --transport_stream_timestamp_offset_ms=900", "segment_template={n}-$Number$.ts"
+    ),
 }
 
 
