@@ -44,7 +44,7 @@ def test_every_command_of_the_tutorial_prints_what_the_page_shows(tmp_path):
         return output, int(status)
 
     require("babeld", "ffmpeg", "openssl")
-    env = os.environ | {"PATH": f"{AIRFARE.parent}:{os.environ['PATH']}", "COLUMNS": "120"}
+    env = os.environ | {"PATH": f"{AIRFARE.parent}:{os.environ['PATH']}"}
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
     with subprocess.Popen(ISOLATED.split(), env=env, text=True, **pipes) as shell:
         try:

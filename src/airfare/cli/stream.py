@@ -17,6 +17,7 @@ if TYPE_CHECKING:
 
 HOME = "http://127.0.0.1:7400"
 PATIENCE_S = 10
+UNLIMITED_COLUMNS = 10_000
 LADDER = "500:55,1000:70,2000:82,4000:91,8000:96"
 MATCH_HELP = "Picks out other traffic: protocol, source, source_port, destination, destination_port or borrows."
 
@@ -82,7 +83,7 @@ def stop(name: Name, relay: Home = HOME, token: Token = None, as_json: AsJson = 
 @app.command("list")
 def list_(relay: Home = HOME, token: Token = None, as_json: AsJson = False) -> None:
     """List the streams that start at a relay, with those that ended lately."""
-    import rich
+    from rich.console import Console
     from rich.table import Table
     from rich.text import Text
 
@@ -97,7 +98,8 @@ def list_(relay: Home = HOME, token: Token = None, as_json: AsJson = False) -> N
         delivered = "" if session.delivered_kbps is None else f"{session.delivered_kbps:.0f}"
         cells = (stream.name, grant.state, grant.kbps, capped, delivered, stream.priority, stream.to)
         table.add_row(*(Text(str(cell)) for cell in (*cells, " > ".join(grant.path))))
-    rich.print(table if sessions else "No streams.")
+    # Names and addresses are copied into other commands, so a narrow terminal must not cut them short.
+    Console(width=UNLIMITED_COLUMNS).print(table if sessions else "No streams.")
 
 
 @app.command("watch")

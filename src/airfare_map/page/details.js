@@ -40,6 +40,8 @@ class Overview {
     const { mesh } = this;
     const troubled = ["down", "unhealthy", "unreadable"].flatMap((health) => mesh.relaysThatAre(health));
     const links = [...mesh.links.values()].filter(({ load }) => load !== null).sort((a, b) => b.load - a.load);
+    const isUp = (id) => mesh.relays.get(id).health !== "down";
+    const broken = [...mesh.links.values()].filter(({ a, b, broken }) => broken && isUp(a) && isUp(b));
     const answered = [...mesh.relays.values()].filter(({ version }) => version);
     const versions = [...new Set(answered.map(({ version }) => version))].sort(new Intl.Collator("en", { numeric: true }).compare).reverse();
     const versionRow = (version) => [
@@ -48,14 +50,16 @@ class Overview {
     ];
     if (!answered.length) return show($("#details"), html`<h2>No relay has answered yet</h2>
       ${[...mesh.relays.values()].map(({ id, reason }) => html`<p><code>${id}</code>: ${reason ?? "Asking…"}</p>`)}`);
-    show($("#details"), html`<h2>${troubled.length ? `${count(troubled.length, "relay")} to look at` : "No relay is in trouble"}</h2>
+    show($("#details"), html`<h2>${troubled.length ? `${count(troubled.length, "relay")} to look at` : mesh.relaysThatAre("new").length ? "Finding the relays…" : "All relays are healthy"}</h2>
       ${troubled.length > 0 && table(["relay", "health", "last answer"], troubled.map((relay) => [relayLink(relay.id), healthOf(relay), ago(relay.age_s)]), 6)}
+      ${broken.length > 0 && html`<h3>Broken links between running relays</h3>
+        ${table(["link", "channel"], broken.map((link) => [linkLink(link.a, link.b), medium(link)]), 4)}`}
       <h3>Fullest links</h3>
       ${table(["link", "load", "price"], links.slice(0, 6).map((link) => [linkLink(link.a, link.b), loadOf(link), link.price.toFixed(2)]))}
       <h3>Versions</h3>${table(["version", "relays"], versions.map(versionRow))}
       <p class="soft">Links that interfere with each other share their airtime as a <b>group</b>. A link's <b>load</b> is the share of
-        airtime that is reserved in its fullest group, and airfare keeps it at or under 95%. Its <b>price</b> is above zero when
-        streams want more than fits, so a high price shows where more capacity would help most.</p>`);
+        airtime that is reserved in its fullest group, and airfare keeps it at or under 95%. Its <b>price</b> rises as
+        streams compete for that airtime, so a high price shows where more capacity would help most.</p>`);
   }
 }
 

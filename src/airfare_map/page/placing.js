@@ -6,7 +6,7 @@
 const METRES_PER_DEGREE = 111200;
 const USUAL_LINK_M = 300;
 const ROUNDS = 15;
-const MOST_PAIRS = 400000; // which take a phone about a second
+const MOST_PAIRS = 150000; // the page is frozen while they are worked through
 const NEARBY_HOPS = 3; // among located relays, only those this close have a say in where a relay goes
 const GOLDEN_ANGLE = 2.39996;
 
