@@ -94,7 +94,8 @@ older ones use older names, and their figures are of the commits that they name.
 | [one-record-on-any-number-of-cores](one-record-on-any-number-of-cores.md) | How is a simulation both quick and repeatable? | Lock step, one hop delay at a time. | current |
 | [air-without-a-central-process](air-without-a-central-process.md) | Who delays the emulator's datagrams? | Their receivers. | current |
 | [keeping-time-with-a-thousand-processes](keeping-time-with-a-thousand-processes.md) | How does the launcher stay on time? | See its list. | current |
-| [the-live-map](the-live-map.md) | How does a page show 1,000 relays? | See its list. | current |
+| [the-live-map](the-live-map.md) | How does a page show 1,000 relays? | One canvas, and a server that only polls. | its polling and its optimum are replaced |
+| [a-map-of-a-real-mesh](a-map-of-a-real-mesh.md) | How is a mesh watched across its own radio links? | By following neighbours from one address, within a budget of traffic. | current |
 | [what-chaos-found](what-chaos-found.md) | What did faults at the worst moments find? | See its list. | history |
 | [reading-all-but-the-protocol](reading-all-but-the-protocol.md) | What did a reader of the daemon and the client find? | See its list. | history |
 | [independent-check](independent-check.md) | Do the promises hold for a real client? | See its rounds. | current |

@@ -1,7 +1,7 @@
 """What is known of every relay, and whose turn it is to be asked. It has no sockets or clocks.
 
 Each relay's summary names its neighbours and their API addresses, so one address leads to the whole mesh. It also says
-which neighbours have gone silent, so a failure is noticed long before the failed relay's own turn would come.
+which neighbours have gone silent, so a failure can be noticed before the failed relay's own turn comes.
 """
 
 import math
@@ -12,7 +12,7 @@ from enum import StrEnum
 
 from airfare.model.summary import HEARD_S, Contact, Summary
 
-# How often each kind of relay is asked, if the traffic budget allows. If it does not, all of these stretch alike.
+# How often each kind of relay is asked, relative to the others. All stretch or shrink alike to fit the traffic budget.
 WATCHED_EVERY_S = 1.0
 BUSY_EVERY_S = 4.0
 IDLE_EVERY_S = 20.0
@@ -62,7 +62,8 @@ class Relay:
 
 class Directory:
     def __init__(self, urls: Iterable[str]) -> None:
-        self.relays = {url: Relay(url, deque([url], MAX_URLS)) for url in urls}
+        self._given = list(urls)
+        self.relays = {url: Relay(url, deque([url], MAX_URLS)) for url in self._given}
 
     def asking(self, now: float, relay: Relay) -> None:
         relay.asked_at = now
@@ -71,9 +72,7 @@ class Directory:
 
     def answered(self, now: float, asked: Relay, summary: Summary, body_bytes: int) -> None:
         url = asked.urls[0]
-        if asked.name == url:
-            del self.relays[url]
-        elif asked.name != summary.name:
+        if asked.name not in (url, summary.name):
             self.failed(now, asked, Failure(f"Another relay, {summary.name}, answers at its address."))
         if relay := self._add(summary.name, url):
             relay.urls.rotate(-relay.urls.index(url))
@@ -116,10 +115,9 @@ class Directory:
             return Health.UNHEALTHY if relay.summary.trouble else Health.UP
         if relay.urls and not relay.failures:
             return Health.NEW
-        running = (relay.failure and relay.failure.running) or any(
-            self._vouches(name, relay) for name in relay.contacts
-        )
-        return Health.UNREADABLE if running else Health.DOWN
+        refusing = relay.failure is not None and relay.failure.running
+        heard = any(self._vouches(name, relay) for name in relay.contacts)
+        return Health.UNREADABLE if refusing or heard else Health.DOWN
 
     def forget(self, now: float) -> None:
         """Drops the relays that have not answered for a week, and that no other relay names as its neighbour."""
@@ -127,9 +125,9 @@ class Directory:
             if relay.answered_at is not None and now - relay.answered_at > FORGET_S:
                 relay.summary = relay.answered_at = None
         named = {link.to for relay in self.relays.values() if relay.summary for link in relay.summary.links}
-        self.relays = {
-            name: relay for name, relay in self.relays.items() if relay.summary or name in named or name in relay.urls
-        }
+        for name, relay in list(self.relays.items()):
+            if not relay.summary and name not in named and set(relay.urls).isdisjoint(self._given):
+                del self.relays[name]
 
     def _take(self, now: float, relay: Relay, summary: Summary) -> None:
         for link in relay.summary.links if relay.summary else ():
@@ -152,6 +150,8 @@ class Directory:
                 changes.append((now, stream.kbps))
 
     def _add(self, name: str, url: str | None) -> Relay | None:
+        if url and url in self._given:
+            self.relays.pop(url, None)  # It stood for this relay, whose name is now known.
         if name not in self.relays and len(self.relays) < MAX_RELAYS:
             self.relays[name] = Relay(name)
         relay = self.relays.get(name)

@@ -53,6 +53,19 @@ def test_one_address_leads_to_every_relay_and_stays_the_way_to_its_own():
     assert directory.relays["a"].urls[0] == "http://a:7400"
 
 
+def test_a_given_address_that_is_down_is_not_counted_again_once_a_neighbour_has_named_its_relay():
+    directory = Directory(["http://d:7400", "http://c:7400"])
+    fail(directory, "http://d:7400")
+    directory.answered(3, directory.relays["http://c:7400"], summary("c"), 300)
+    assert sorted(directory.relays) == list("bcd")
+
+
+def test_the_given_address_is_still_tried_after_the_whole_mesh_has_been_gone_for_a_week():
+    directory = chain()
+    directory.forget(FORGET_S + 2)
+    assert [relay.urls[0] for relay in directory.due(FORGET_S + 2)] == ["http://seed:7400"]
+
+
 def test_a_relay_that_fails_twice_is_down_unless_a_neighbour_has_heard_it_since():
     directory = chain()
     fail(directory, "d")

@@ -64,7 +64,7 @@ function showTiles() {
     tile("Streams", inState("active")),
     tile("Interrupted", inState("stalled", "preempted"), inState("stalled", "preempted") > 0),
     tile("Video", mbps(mesh.streams.reduce((sum, { kbps }) => sum + kbps, 0))),
-    tile("Fullest group", percent(fullest), fullest > 1),
+    tile("Top load", percent(fullest), fullest > 1),
   ]);
 }
 

@@ -137,7 +137,7 @@ export class MeshMap {
     this.#project();
     const style = getComputedStyle(this.#canvas);
     const crowd = this.#crowd();
-    const look = { colour: (name) => style.getPropertyValue(`--${name}`), size: Math.max(0.4, Math.min(1, Math.sqrt((width * height) / crowd.length) / 50)) };
+    const look = { colour: (name) => style.getPropertyValue(`--${name}`), size: Math.max(0.25, Math.min(1, Math.sqrt((width * height) / crowd.length) / 50)) };
     this.#pen.scale(devicePixelRatio, devicePixelRatio);
     Object.assign(this.#pen, { lineCap: "round", lineJoin: "round", textAlign: "center", font: `11px ${style.fontFamily}` });
     this.#drawLinks(look);
@@ -197,7 +197,7 @@ export class MeshMap {
     }
   }
 
-  /** Relays in trouble are drawn last and at full size, so that they stand out in a mesh of any size. */
+  /** Relays in trouble are drawn last and larger, so that they stand out in a mesh of any size. */
   #drawRelays(crowd, { colour, size }) {
     const pen = this.#pen;
     const [soft, ink, bad, warn, card] = ["soft", "ink", "bad", "warn", "card"].map(colour);
@@ -212,14 +212,15 @@ export class MeshMap {
       pen.stroke();
       pen.fill();
     }
+    const radius = 2.5 + 5 * size;
     for (const { x, y, health } of crowd.filter(({ health }) => health in SIGNS)) {
       pen.beginPath();
-      pen.arc(x, y, size < 0.6 ? 5.5 : 7.5, 0, 2 * Math.PI);
+      pen.arc(x, y, radius, 0, 2 * Math.PI);
       Object.assign(pen, { fillStyle: health === "down" ? bad : warn, strokeStyle: card, lineWidth: 2 });
       pen.stroke();
       pen.fill();
-      Object.assign(pen, { fillStyle: card, font: `bold ${size < 0.6 ? 9 : 11}px sans-serif` });
-      pen.fillText(SIGNS[health], x, y + (size < 0.6 ? 3 : 4));
+      Object.assign(pen, { fillStyle: card, font: `bold ${1.5 * radius}px sans-serif` });
+      pen.fillText(SIGNS[health], x, y + 0.55 * radius);
     }
   }
 

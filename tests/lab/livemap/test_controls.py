@@ -33,7 +33,7 @@ def test_each_control_works_the_mesh_and_the_page_shows_what_follows(page):
     row = start_viewer(page)
     expect(details).to_contain_text("mill → ford")
     expect(details.locator(".why")).to_contain_text("the top of its ladder")
-    expect(tiles).to_contain_text(re.compile(r"Video\s*8 Mbps\s*Fullest group\s*89%"))
+    expect(tiles).to_contain_text(re.compile(r"Video\s*8 Mbps\s*Top load\s*89%"))
 
     page.locator("#map").click()  # The middle link runs through the middle of the map.
     expect(details.locator("h2")).to_have_text("Link ford – mill")  # noqa: RUF001
