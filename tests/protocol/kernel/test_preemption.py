@@ -3,8 +3,10 @@
 from itertools import product
 from random import Random
 
-from airfare.protocol.constants import MAX_LOAD, RESUME_LIMIT
-from airfare.protocol.kernel.preemption import Base, runs
+import pytest
+
+from airfare.protocol.constants import COMEBACK_S, MAX_LOAD, RESUME_LIMIT, RESUME_S, ROOMY_LIMIT
+from airfare.protocol.kernel.preemption import Base, hold_down, runs
 
 GROUPS = 3
 
@@ -73,3 +75,27 @@ def test_the_paths_of_one_stream_are_judged_alone_and_the_larger_counts_against_
         False,
         True,
     ]
+
+
+def test_a_stream_that_only_just_fits_must_fit_at_the_lowest_recent_capacities_too():
+    def waiting(airtime, surge):
+        return [Base(airtime, 0, preempted=True, surge=surge)]
+
+    assert runs([waiting(0.9, 0.04)]) == [True]
+    assert runs([waiting(0.9, 0.05)]) == [False]
+    assert runs([waiting(ROOMY_LIMIT, 5)]) == [True]
+    above = [Base(0.4, 0.4, preempted=False, surge=0.02)]
+    assert runs([above, above, waiting(0.1, 0.005)])[-1]
+    assert not runs([above, above, waiting(0.1, 0.007)])[-1]
+
+
+def test_a_stream_that_does_not_contend_adds_no_surge():
+    elsewhere = [Base(0.4, 0, preempted=False, surge=5)]
+    assert runs([elsewhere, [Base(RESUME_LIMIT, 0, preempted=True)]]) == [True, True]
+
+
+def test_a_hold_down_follows_a_second_preemption_and_leaves_time_to_come_back():
+    assert hold_down(1, 1, 0.18) == 0
+    assert hold_down(2, 1, 0.18) == pytest.approx(RESUME_S - COMEBACK_S)
+    assert hold_down(2, 8, 0.18) == pytest.approx(RESUME_S - COMEBACK_S - 14 * 0.18)
+    assert hold_down(2, 8, 1) == 0
