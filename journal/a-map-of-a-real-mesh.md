@@ -58,4 +58,4 @@ froze the page for 2.5 s, so the number of pairs is now limited to 150,000.
 ## The tutorial is a test
 
 `tests/docs/test_tutorial.py` runs each command of `docs/tutorial.md` in one shell, and compares what it prints. Following that page, and planting faults in its mesh, showed that `airfare stream list` cut names short in 80 columns, so that they
-could not be copied. It also showed that a relay which does not list its onward interface ends streams early, with no error. The troubleshooting page now has that symptom.
+could not be copied. It also showed that a relay which does not list its onward interface ends streams early, with no error. `airfare doctor` now warns of that.

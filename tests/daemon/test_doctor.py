@@ -37,7 +37,7 @@ def rooftop(tmp_path):
     (tmp_path / "mesh.key").write_text("ab" * 32)
     (tmp_path / "mesh.key").chmod(0o640)
     with contextlib.closing(Namespace()) as here, contextlib.closing(Namespace()) as there:
-        for name in "wlan0", "eth0", "eth1":
+        for name in "wlan0", "eth0", "eth1", "eth2":
             here.join(name, there, name)
             here.run(f"ip address add fe80::2/64 dev {name}")
         here.run("ip route add fd01::/64 via fe80::1 dev eth0")
@@ -59,6 +59,7 @@ def test_a_sound_machine_has_no_failure_in_its_network_or_key(rooftop):
         ("ip link set eth1 multicast off", "multicast is off", "multicast on"),
         ("ip address flush dev eth1", "no link-local", "disable_ipv6=0"),
         ("ip route del fd01::/64", "none leads through", "babeld"),
+        ("ip route add fd02::/64 via fe80::1 dev eth2 proto babel", "it is not listed", "radio.interfaces"),
         ("tc qdisc add dev eth0 root handle af: htb", "earlier run", "tc qdisc del dev eth0 root"),
         ("truncate -s 0 eth1", "gives no figure", "NEIGHBOUR MBPS"),
         ("touch -t 200101010000 eth1", "minutes old", "still running"),

@@ -48,9 +48,12 @@ class Overview {
       html`<button class="plain" data-do="findRelays" data-search="${version}">${version}</button>`,
       answered.filter((relay) => relay.version === version).length,
     ];
+    const worries = [troubled.length && count(troubled.length, "relay"), broken.length && count(broken.length, "link")].filter(Boolean);
+    const calm = mesh.relaysThatAre("new").length ? "Finding the relays…" : "All relays and links are working";
+    const headline = worries.length ? `${worries.join(" and ")} to look at` : calm;
     if (!answered.length) return show($("#details"), html`<h2>No relay has answered yet</h2>
       ${[...mesh.relays.values()].map(({ id, reason }) => html`<p><code>${id}</code>: ${reason ?? "Asking…"}</p>`)}`);
-    show($("#details"), html`<h2>${troubled.length ? `${count(troubled.length, "relay")} to look at` : mesh.relaysThatAre("new").length ? "Finding the relays…" : "All relays are healthy"}</h2>
+    show($("#details"), html`<h2>${headline}</h2>
       ${troubled.length > 0 && table(["relay", "health", "last answer"], troubled.map((relay) => [relayLink(relay.id), healthOf(relay), ago(relay.age_s)]), 6)}
       ${broken.length > 0 && html`<h3>Broken links between running relays</h3>
         ${table(["link", "channel"], broken.map((link) => [linkLink(link.a, link.b), medium(link)]), 4)}`}

@@ -20,6 +20,8 @@ _ADDRESS_ANY, _ADDRESS_LOCAL = 1, 2
 _ROUTE = struct.Struct("=BB5xBI")  # family, prefix length, type, flags
 _ROUTE_TO, _ROUTE_INTERFACE, _ROUTE_GATEWAY, _ROUTE_VIA = 1, 4, 5, 18
 _UNICAST, _LOCAL = 1, 2
+_ROUTE_PROTOCOL_BYTE = 5
+_ROUTING_DAEMONS = 11, 12, 42, 188  # the protocols of routes from Quagga, BIRD, babeld and FRR's OSPF
 _WHOLE_ENTRY = 0x2000  # RTM_F_FIB_MATCH
 _ROUTING_NEWS = 0x1 | 0x10 | 0x40 | 0x80 | 0x100 | 0x400  # links, addresses, routes and rules
 
@@ -64,6 +66,12 @@ class Kernel:
 
     def routes(self) -> list[Route]:
         return [route for reply in self._netlink.dump(_GET_ROUTE, bytes(_ROUTE.size)) if (route := _parse_route(reply))]
+
+    def daemon_interfaces(self) -> set[str]:
+        """Those through which a routing daemon has found other routers."""
+        replies = self._netlink.dump(_GET_ROUTE, bytes(_ROUTE.size))
+        routes = (_parse_route(reply) for reply in replies if reply[_ROUTE_PROTOCOL_BYTE] in _ROUTING_DAEMONS)
+        return {socket.if_indextoname(route.interface) for route in routes if route and route.gateway}
 
     def close(self) -> None:
         self._netlink.close()
