@@ -1,9 +1,11 @@
 """A home's seam with policy: how many layers a sender wants, from its path's price and its own quality curve."""
 
+import math
 from collections import deque
 from statistics import median_high
 
-from airfare.protocol.constants import GUESSED_FROM
+from airfare.protocol.clock import Alarm
+from airfare.protocol.constants import GUESSED_FROM, STEP_DOWN_S
 from airfare.protocol.policy.deals.dealer import Claimant
 from airfare.protocol.policy.rules import Policy
 from airfare.protocol.wire import Offer, Outlook, Standing, Terms, Wish
@@ -27,11 +29,14 @@ class Buyer:
     """One stream, on one path."""
 
     def __init__(
-        self, policy: Policy, terms: Terms, first_hop: str | None, guide: PriceGuide, claimant: Claimant
+        self, policy: Policy, terms: Terms, first_hop: str | None, guide: PriceGuide, claimant: Claimant, wake: Alarm
     ) -> None:
+        """`wake` rings when it is time to `choose` again, though nothing new has come."""
         self._policy, self._terms, self._guide, self._claimant = policy, terms, guide, claimant
         self._bid = guide.guess(first_hop, terms)
         self._dealt = 0
+        self._wake = wake
+        self._step_down_at = math.inf
         self.want = policy.choose(terms, self._bid, 0)
 
     def choose(self, offer: Offer | None, outlook: Outlook | None, top: int, held: int, path: tuple[str, ...]) -> None:
@@ -41,7 +46,8 @@ class Buyer:
                 self._guide.note(path[1], offer.price)
             self._bid = offer.price
         deal = self._claimant.advise(outlook if offer and not offer.obstacle else None, top, held)
-        self.want = min(top, deal.want or max(self._policy.choose(self._terms, self._bid, held), 1))
+        chosen = self._after_waiting(max(self._policy.choose(self._terms, self._bid, held), 1), held)
+        self.want = min(top, deal.want or chosen)
         self._dealt = deal.dealt
 
     def wish(self, standing: Standing, sending: bool = False, explain: bool = False) -> Wish:
@@ -49,3 +55,15 @@ class Buyer:
 
     def close(self) -> None:
         self._claimant.close()
+
+    def _after_waiting(self, chosen: int, held: int) -> int:
+        """A step down waits to see whether the price stays high, since prices leap briefly when groups change."""
+        if chosen >= held:
+            self._step_down_at = math.inf
+            return chosen
+        now = self._wake.clock.now
+        self._step_down_at = min(self._step_down_at, now + STEP_DOWN_S)
+        if now >= self._step_down_at:
+            return chosen
+        self._wake.by(self._step_down_at)
+        return held

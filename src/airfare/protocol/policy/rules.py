@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping
 
-from airfare.protocol.constants import WANT_WORTH
+from airfare.protocol.constants import KEEP_WORTH, RAISE_WORTH
 from airfare.protocol.linkstate.demand import Bidder
 from airfare.protocol.policy import prices
 from airfare.protocol.policy.draft import Scene
@@ -15,15 +15,23 @@ class Policy:
     """The rules that rooftops run. A subclass may replace any of them without breaking a promise about safety."""
 
     deals = True  # whether homes search for the best whole layers in a steady state
+    raise_worth = RAISE_WORTH
+    keep_worth = KEEP_WORTH
 
     def next_price(self, market: Market) -> float:
         """A group's price for the next period."""
-        return prices.next_price(market)
+        return prices.next_price(market, self.raise_worth)
 
     def choose(self, terms: Terms, price: int, held: int) -> int:
-        """The layers that a sender wants at its path's `price`, while it has `held` layers."""
-        slopes = enumerate(terms.slopes, 2)
-        return max(held, max((layers for layers, slope in slopes if slope - price >= WANT_WORTH), default=1))
+        """The layers that a sender wants at its path's `price`, while it is sending `held` layers.
+
+        It takes the highest layer that is worth its cost. A layer that it already sends is held to a lower standard.
+        """
+        for layers in range(len(terms.rates), 1, -1):
+            worth = terms.slopes[layers - 2] - price
+            if worth >= (self.keep_worth if layers <= held else self.raise_worth):
+                return layers
+        return 1
 
     def offers(self, scene: Scene) -> Mapping[Bidder, int]:
         """The most layers that a guard offers each of its wards. A ward that is left out is not limited."""
