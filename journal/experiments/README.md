@@ -22,7 +22,7 @@ Designs that were built and measured, and lost. Each patch adds its design behin
 
     git worktree add ../trial da2f611 && git -C ../trial apply "$PWD/journal/experiments/best-fit-and-prefetch.patch"
 
-`frontier.py` is a model, not a patch: it shows what picture can be had for how many switches.
+`frontier.py` is a model, not a patch, and runs at `6a1825c`: it shows what picture can be had for how many switches.
 `plain_annealing.py` is a search for deals that lost; see [deals-that-survive-a-wobble.md](../deals-that-survive-a-wobble.md).
 `neighbourhoods.py` is another: it shows how far a calm must look to find the best layers. Trades, which [deals](../deals.md) replaced, are whole at `e326bc1`.
 `changing_hands.py` races two guards while their conflict passes between pairs of relays; see [conflicts-that-change-hands.md](../conflicts-that-change-hands.md).

@@ -4,16 +4,78 @@ from collections.abc import Callable, Mapping
 from functools import partial
 from random import Random
 
+from msgspec.structs import replace
+
+from airfare.model.ladder import slopes
+from airfare.protocol.constants import MAX_LOAD, PRICE_PERIOD_S
 from airfare.protocol.linkstate.demand import Bidder
-from airfare.protocol.policy.draft import Scene
+from airfare.protocol.policy.curve import Curve
+from airfare.protocol.policy.draft import Draft, Scene
 from airfare.protocol.policy.market import Market
 from airfare.protocol.policy.rules import Policy
 from airfare.protocol.relay import Relay
-from airfare.protocol.wire import Terms
+from airfare.protocol.wire import Terms, scaled
 
 
 class WithoutDeals(Policy):
+    """Prices and the planner, with no search in a steady state."""
+
     deals = False
+
+
+class WithoutPrices(Policy):
+    """Every price stays at zero, so the planner and the deals do all the work."""
+
+    def next_price(self, market: Market) -> float:
+        return 0.0
+
+
+class WithoutChoice(Policy):
+    """Prices inform the planner, but every sender always asks for its top layer."""
+
+    def choose(self, terms: Terms, price: int, held: int) -> int:
+        return len(terms.rates)
+
+
+class PricesAlone(WithoutDeals):
+    """Senders choose by price. A guard only passes on the raises that fit, and never takes a layer for another."""
+
+    raise_worth = scaled(1.0)  # With no planner to choose among them, senders should ask for no more than fits.
+    keep_worth = scaled(0.83)
+
+    def offers(self, scene: Scene) -> Mapping[Bidder, int]:
+        """Layers go in order of worth. One that another hop is blocking is offered, but takes no room."""
+        draft = Draft(scene)
+        draft.make_room()
+        limits = [market.hold_limit() for market in scene.markets]
+        offers = {bidder: stream.layers for bidder, stream in draft.streams.items()}
+        wanted = [(bidder, layer) for bidder in offers for layer in range(offers[bidder] + 1, bidder.want + 1)]
+        for bidder, layer in [] if scene.cutting else sorted(wanted, key=_worth, reverse=True):
+            stream = draft.streams[bidder]
+            changes = zip(draft.loads, stream.load_changes(layer), limits, strict=True)
+            if layer == offers[bidder] + 1 and all(load + more <= limit for load, more, limit in changes if more):
+                offers[bidder] = layer
+                if layer <= stream.offered_elsewhere:
+                    draft.change(stream, layer)
+        return {ward: offers[ward] for ward in scene.wards if ward in offers}
+
+
+class DualGradient(PricesAlone):
+    """The textbook's law (Low and Lapsley): a price follows the excess demand, and senders have no hysteresis."""
+
+    STEP = 0.5  # of price, for each second and each unit of excess load. It is the best of those tried on evenings.
+    raise_worth = keep_worth = scaled(1.0)
+
+    def next_price(self, market: Market) -> float:
+        return max(0.0, market.price + self.STEP * PRICE_PERIOD_S * (market.group.load.wanted - MAX_LOAD))
+
+
+class EqualShares(WithoutChoice, WithoutPrices, WithoutDeals):
+    """No prices. Guards aim at equal bitrates, by planning as if every stream's utility were the log of its rate."""
+
+    def offers(self, scene: Scene) -> Mapping[Bidder, int]:
+        curves = {bidder: Curve(_with_log_utility(bidder.terms), 0) for bidder in scene.curves}
+        return super().offers(scene._replace(curves=curves))
 
 
 class Silent(WithoutDeals):
@@ -40,12 +102,26 @@ class Erratic(WithoutDeals):
         return {ward: dice.randint(0, len(ward.terms.rates)) for ward in scene.wards}
 
 
-POLICIES: dict[str, Callable[[], Policy]] = {
+def _worth(wanted: tuple[Bidder, int]) -> int:
+    bidder, layer = wanted
+    return max(bidder.terms.slopes[layer - 2 :]) - bidder.bid
+
+
+def _with_log_utility(terms: Terms) -> Terms:
+    ladder = tuple((kbps, float(kbps)) for kbps in terms.rates)
+    return replace(terms, slopes=tuple(scaled(1000 * slope) for slope in slopes(ladder, 1)))
+
+
+RIVALS: dict[str, Callable[[], Policy]] = {
     "airfare": Policy,
     "no-deals": WithoutDeals,
-    "silent": Silent,
-    "random": Erratic,
+    "prices-alone": PricesAlone,
+    "no-choice": WithoutChoice,
+    "no-prices": WithoutPrices,
+    "dual-gradient": DualGradient,
+    "equal-shares": EqualShares,
 }
+POLICIES = RIVALS | {"silent": Silent, "random": Erratic}
 
 
 def relays_with(policy: str) -> Callable[..., Relay]:

@@ -6,7 +6,7 @@ from typing import Annotated
 import msgspec
 import typer
 
-from airfare_lab.cli.options import Jobs, RecordToRead, ScenarioFile, cores
+from airfare_lab.cli.options import Jobs, RecordToRead, ScenarioFile, cores, known_policy
 
 app = typer.Typer()
 
@@ -64,32 +64,25 @@ def report(
 @app.command()
 def compare(
     scenario_file: ScenarioFile,
+    policies: Annotated[list[str] | None, typer.Argument(metavar="[POLICY]...", show_default="all rivals")] = None,
     plot: Annotated[Path, typer.Option(help="The plot to write: .png, .svg or .pdf.")] = Path("compare.png"),
-    record_file: Annotated[
-        Path | None, typer.Option("--record", help="A record of airfare's run.", show_default="simulate one")
-    ] = None,
-    tuning: Annotated[bool, typer.Option("--tuning", help="Also print every setting that was tried.")] = False,
     jobs: Jobs = None,
 ) -> None:
-    """Run rival allocators on a scenario beside airfare, each at its best setting."""
-    from airfare_lab import files, record, scenario, simulator
-    from airfare_lab.rivals import compare, show, world
+    """Simulate a scenario under airfare's policy, under that policy with parts taken out, and under rival ones."""
+    from airfare_lab import compare, files, scenario
+    from airfare_lab.policies import RIVALS
 
     if plot.suffix not in (".png", ".svg", ".pdf"):
         raise typer.BadParameter("it must end in .png, .svg or .pdf", param_hint="--plot")
+    names = [known_policy(name) for name in policies or RIVALS]
     played = scenario.load(scenario_file)
     files.check_writable(plot)
-    try:
-        model = world.World(played)
-    except world.Unmodelled as error:
-        raise files.BadFile(f"{scenario_file}: {error}") from None
-    _note("Running airfare")
-    ours = record.read(record_file, played) if record_file else simulator.simulate(played, cores(jobs))
-    comparison = compare.compare(model, ours, cores(jobs), _note)
-    show.plot(comparison, played.duration_s).savefig(plot)
-    if tuning:
-        typer.echo(show.tuning(comparison) + "\n")
-    typer.echo(f"{show.table(comparison)}\n\n{show.LEFT_OUT} The plot is {plot}")
+    results = []
+    for name in names:
+        _note(f"Running {name}")
+        results.append(compare.play(played, name, cores(jobs)))
+    compare.plot(results, played.duration_s).savefig(plot)
+    typer.echo(f"{compare.table(results)}\n\nThe plot is {plot}")
 
 
 @app.command()

@@ -11,7 +11,7 @@ RecordToRead = Annotated[Path, typer.Argument(metavar="RECORD", help="The record
 Jobs = Annotated[int | None, typer.Option("--jobs", "-j", min=1, help="Cores to use.", show_default="all")]
 
 
-def _known_policy(name: str) -> str:
+def known_policy(name: str) -> str:
     from airfare_lab.policies import POLICIES
 
     if name not in POLICIES:
@@ -19,7 +19,7 @@ def _known_policy(name: str) -> str:
     return name
 
 
-PolicyName = Annotated[str, typer.Option(callback=_known_policy, help="The relays' policy. See `airfare compare`.")]
+PolicyName = Annotated[str, typer.Option(callback=known_policy, help="The relays' policy. See `airfare compare`.")]
 
 
 def cores(jobs: int | None) -> int:

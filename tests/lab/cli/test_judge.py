@@ -49,20 +49,10 @@ def test_a_report_is_one_file_that_fetches_and_runs_nothing(run, story, tmp_path
     assert not any(outside in page for outside in ("<script", "src=", 'href="http'))
 
 
-def test_compare_prints_every_rival_and_writes_a_plot(tmp_path):
-    played, lines = story_at(4000).files()
+def test_compare_prints_a_row_for_each_policy_and_writes_a_plot(tmp_path):
+    played, _ = story_at(4000).files()
     scenario.save(played, tmp_path / "s.json")
-    record.write(lines, tmp_path / "r.jsonl")
-    arguments = [
-        "compare",
-        tmp_path / "s.json",
-        "--record",
-        tmp_path / "r.jsonl",
-        "--plot",
-        tmp_path / "p.png",
-        "-j",
-        1,
-    ]
+    arguments = ["compare", tmp_path / "s.json", "airfare", "equal-shares", "--plot", tmp_path / "p.png", "-j", 1]
     result = CliRunner().invoke(app, list(map(str, arguments)), catch_exceptions=False)
-    assert all(name in result.stdout for name in ("| airfare", "equal shares", "careless", "central solver"))
+    assert all(f"| {name}" in result.stdout for name in ("airfare", "equal-shares"))
     assert (tmp_path / "p.png").read_bytes().startswith(b"\x89PNG")
