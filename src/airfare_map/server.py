@@ -17,10 +17,10 @@ from msgspec import Struct
 
 from airfare.daemon.api import BadRequest, check_access, json_response, report_problems
 from airfare.daemon.config import Tokens, is_loopback
-from airfare.daemon.server import Handler
 from airfare.model.status import RelayStatus
 from airfare.model.stream import Reply, State
 from airfare.model.words import delivery_words, explanation_words
+from airfare.serving import Handler
 from airfare_map import memory
 from airfare_map.crawler import Crawler, NoAnswer
 from airfare_map.directory import Directory, Relay

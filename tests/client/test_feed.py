@@ -9,9 +9,9 @@ from aiohttp import web
 
 from airfare.client import Client, Sender
 from airfare.client.feed import CHANGES_PER_ORDER
-from airfare.daemon.server import serving
 from airfare.model.following import MAX_ORDER_BYTES, Bulletin, Order
 from airfare.model.stream import MAX_NAME_BYTES, Grant, Refresh, State
+from airfare.serving import serving
 
 HOUR_S = 3600
 

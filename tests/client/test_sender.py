@@ -10,10 +10,10 @@ from aiohttp import WSMsgType, web
 
 from airfare.client import Client, Refused, Rejected, Sender, Unreachable, send
 from airfare.daemon.api import STATUS, json_response
-from airfare.daemon.server import serving
 from airfare.model.following import Bulletin, Order
 from airfare.model.status import Problem
 from airfare.model.stream import Cause, Grant, Reply, Result, State, Stream, Why
+from airfare.serving import serving
 
 pytestmark = pytest.mark.realtime
 

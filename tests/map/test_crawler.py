@@ -7,8 +7,8 @@ from collections import Counter
 import msgspec
 from aiohttp import web
 
-from airfare.daemon.server import serving
 from airfare.model.summary import Contact, LinkSummary, Summary
+from airfare.serving import serving
 from airfare_map.crawler import Crawler
 from airfare_map.directory import EXCHANGE_BYTES, Directory, Health
 

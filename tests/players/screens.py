@@ -17,7 +17,7 @@ from pathlib import Path
 
 from aiohttp import web
 
-from airfare_video.origin.serving import listening
+from airfare.serving import serving
 from tests.players.processes import running
 
 WIDTH, HEIGHT = 320, 136
@@ -146,7 +146,7 @@ class Screen:
 
         app = web.Application()
         app.router.add_get("/{path:.*}", answer)
-        port = await self._stack.enter_async_context(listening(app, "127.0.0.1", 0))
+        port = await self._stack.enter_async_context(serving(app, "127.0.0.1", 0))
         command = [*CHROMIUM, f"--user-data-dir={self._folder}/profile", f"http://127.0.0.1:{port}/"]
         self._stack.enter_context(running(command, self._log, env=self._environment))
         await asyncio.wait_for(loaded.wait(), 120)

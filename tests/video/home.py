@@ -15,9 +15,9 @@ from airfare.client import Client
 from airfare.model.following import Bulletin, Order
 from airfare.model.status import RelayStatus
 from airfare.model.stream import BUSY, Cause, Grant, Reply, Result, State, Why
+from airfare.serving import Public, serving
 from airfare_video.origin.app import Origin, Settings
 from airfare_video.origin.asking import Places
-from airfare_video.origin.serving import listening
 from airfare_video.sources.folder import Folder
 from airfare_video.sources.server import Server
 from airfare_video.viewers.booking import Terms
@@ -111,7 +111,7 @@ async def origin(
         else:
             files = Folder(source)
         app = Origin(files, client, Settings(places or Places(any_relay=True), terms or Terms(), **settings)).app()
-        port = await stack.enter_async_context(listening(app, "127.0.0.1", port))
+        port = await stack.enter_async_context(serving(app, "127.0.0.1", port, public=Public()))
 
         async def close_at_the_end(request, send):
             """Tests leave answers unread, and an answer that is collected while open raises a warning."""

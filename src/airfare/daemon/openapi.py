@@ -7,9 +7,9 @@ from typing import Any
 import msgspec
 
 from airfare import __version__
-from airfare.daemon.server import Handler
 from airfare.model.status import Problem
 from airfare.model.stream import Name, Reply
+from airfare.serving import Handler
 
 MEANINGS = {
     400: "Bad input, which changed nothing",

@@ -199,6 +199,7 @@ def _run_mesh(
     import uvloop
 
     from airfare.daemon.config import ConfigError
+    from airfare.serving import CannotListen
     from airfare_lab.emulator import EmulatorError, Mesh
 
     async def until_told(mesh: Mesh) -> None:
@@ -213,6 +214,6 @@ def _run_mesh(
     except asyncio.CancelledError:
         typer.echo("Stopped every relay.", err=True)
         raise typer.Exit(0 if endless else 130) from None
-    except (EmulatorError, ConfigError) as error:
+    except (EmulatorError, ConfigError, CannotListen) as error:
         typer.echo(f"airfare: {error}", err=True)
         raise typer.Exit(2) from None

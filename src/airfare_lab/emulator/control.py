@@ -8,7 +8,7 @@ from msgspec import Meta, Struct
 
 from airfare.daemon.api import BadRequest, check_access, json_response, read_body, report_problems
 from airfare.daemon.config import Tokens
-from airfare.daemon.server import Handler
+from airfare.serving import Handler
 from airfare_lab.emulator.mesh import Mesh
 from airfare_lab.scenario import Fault
 

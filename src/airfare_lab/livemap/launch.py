@@ -17,7 +17,7 @@ from typing import Any
 
 import msgspec
 
-from airfare.daemon.server import serving
+from airfare.serving import serving
 from airfare_lab.emulator import EmulatorError, Mesh, control_app
 from airfare_lab.emulator.nursery import PR_SET_PDEATHSIG
 from airfare_lab.livemap.brief import PLAYER, Brief, Video

@@ -45,7 +45,8 @@ class Ask:
 
     @property
     def part(self) -> Part:
-        return Part(self.ref, self.request.headers.get("Range"))
+        byte_range = self.request.headers.get("Range")
+        return Part(self.ref, None if byte_range == "bytes=0-" else byte_range)  # ffmpeg asks so for a whole file.
 
     @property
     def is_from_village(self) -> bool:
@@ -63,7 +64,7 @@ class Ask:
     @property
     def resumes(self) -> bool:
         """It asks for the rest of a file, whose first bytes it already has."""
-        return self.part.byte_range not in (None, "bytes=0-")
+        return self.part.byte_range is not None
 
 
 @dataclass(frozen=True)

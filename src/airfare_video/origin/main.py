@@ -10,9 +10,9 @@ from pathlib import Path
 from yarl import URL
 
 from airfare.client import Client
+from airfare.serving import Public, serving
 from airfare_video.errors import VideoError
 from airfare_video.origin.app import Origin, Settings
-from airfare_video.origin.serving import listening
 from airfare_video.sources.folder import Folder
 from airfare_video.sources.server import Server
 from airfare_video.sources.source import Source
@@ -31,7 +31,7 @@ async def serve(
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
     async with _source(where, settings) as source, Client(relay, token) as client:
         origin = Origin(source, client, settings)
-        async with listening(origin.app(), *address, settings.places.is_proxy) as port:
+        async with serving(origin.app(), *address, public=Public(is_proxy=settings.places.is_proxy)) as port:
             url = str(URL.build(scheme="http", host=address[0], port=port))
             say(f"Serving at {url}")
             root = f"{url}/to/RELAY" if settings.places.any_relay else url

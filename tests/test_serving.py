@@ -4,7 +4,7 @@ from contextlib import AsyncExitStack, asynccontextmanager, closing, suppress
 import pytest
 from aiohttp import web
 
-from airfare_video.origin.serving import listening
+from airfare.serving import Public, serving
 
 
 @asynccontextmanager
@@ -28,14 +28,12 @@ async def callers():
 
     app = web.Application()
     app.router.add_get("/", answer)
-    async with asyncio.timeout(60), listening(app, "127.0.0.1", 0) as port, AsyncExitStack() as stack:
+    async with (
+        asyncio.timeout(60),
+        serving(app, "127.0.0.1", 0, public=Public(5, 3)) as port,
+        AsyncExitStack() as stack,
+    ):
         yield connect
-
-
-@pytest.fixture(autouse=True)
-def small_bounds(monkeypatch):
-    monkeypatch.setattr("airfare_video.origin.serving.MAX_CONNECTIONS", 5)
-    monkeypatch.setattr("airfare_video.origin.serving.MAX_CONNECTIONS_AN_ADDRESS", 3)
 
 
 def test_an_address_with_too_many_connections_loses_the_one_that_it_has_used_least_lately():
