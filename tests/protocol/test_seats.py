@@ -40,6 +40,18 @@ def test_a_start_behind_the_seat_of_a_stalled_stream_is_refused_in_time():
     assert (first.result, second.result, second.t < 17) == (Result.OK, Result.REFUSED, True)
 
 
+@pytest.mark.parametrize("ends", ["xs", "sx"], ids=["at its first hop", "at its last"])
+@pytest.mark.parametrize("asked_at", [14 + n / 2 for n in range(6)])
+def test_a_long_start_behind_the_seat_of_a_stream_that_was_stopped_at_a_break_is_answered_rightly_and_in_time(
+    ends, asked_at
+):
+    """Both paths have 8 hops, and share only the link from x to y."""
+    others = [link(each, channel=n) for n, each in enumerate([*pairwise("bcdefgx"), *pairwise("ymnopqrs"), "aw"], 3)]
+    links = [link("ab", ((0, 40), (10, 0)), channel=2), link("xy", 0.8), *others]
+    events = start(0, "ay", "old"), Stop(10.01, "old"), start(asked_at, ends)
+    kept_promises(mesh(links, *events, control=Control(170, 10), duration_s=30))
+
+
 def test_orphans_do_not_keep_their_own_streams_out_of_a_relay_that_is_full(monkeypatch):
     monkeypatch.setattr(transit, "MAX_FLOWS", 8)
     starts = [start(n / 10, "ac", f"s{n}") for n in range(8)]

@@ -37,9 +37,11 @@ def base(run: Run) -> Iterator[Breach]:
 
 
 def _is_silencing(run: Run, stream: History, thin: Thin) -> bool:
-    """Whether the stream is stalled or preempted, or is about to be."""
+    """Whether the stream is stalled or preempted, or is about to be unless a break in its path loses that news."""
     end = thin.t + NOTICE_S
-    return end >= run.duration_s or not stream.active.always(thin.t, end)
+    paths = (path for path, on in stream.paths.items() if thin.relay in path and on.at(thin.t))
+    news_is_lost = any(not run.air.whole(path).always(thin.t, end) for path in paths)
+    return end >= run.duration_s or news_is_lost or not stream.active.always(thin.t, end)
 
 
 def _left_dark(run: Run, stream: History) -> Iterator[Breach]:

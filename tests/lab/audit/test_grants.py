@@ -49,6 +49,17 @@ def test_a_relay_may_silence_a_stream_that_it_stalls(story):
     assert story.broken() == set()
 
 
+@pytest.mark.parametrize(("thinner", "broken"), [("b", set()), ("e", {"base"})])
+def test_a_relay_on_the_path_may_silence_a_stream_that_moves_away_because_that_path_breaks(story, thinner, broken):
+    story.reroute_s = 0
+    story.link("bc", (5.2, 0), channel=1)
+    story.link("ac", cost=5, channel=7)
+    story.start(1, "s", "abc")
+    story.thin(5.1, "s", thinner, 0)
+    story.rate(6, "s", 500, path="ac")
+    assert story.broken() == broken
+
+
 @pytest.mark.parametrize(("lifted", "broken"), [(9.9, set()), (10.1, {"base"})])
 def test_a_thinning_to_nothing_must_be_lifted_when_its_stream_comes_back(story, lifted, broken):
     story.link("bc", (5, 0.4), (6, 10), channel=1)
