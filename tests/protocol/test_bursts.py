@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from airfare.model.stream import Result, Why
 from airfare.protocol.ports import Answer
 from airfare_lab.audit import check
-from airfare_lab.scenario import Control, Heal, Partition
+from airfare_lab.scenario import Control, Heal, Partition, Stop
 from airfare_lab.simulator import Simulation
 from tests.protocol.meshes import kept_promises, link, mesh, start
 
@@ -39,6 +39,15 @@ def burst(seed):
 def test_starts_that_block_each_other_are_all_decided_on_their_merits(seed):
     reasons, broken = burst(seed)
     assert (set(reasons), broken) == ({Why.FULL}, {})
+
+
+@pytest.mark.parametrize("seed", [7, 15, 16, 20])
+def test_a_backlog_of_streams_that_stop_as_soon_as_they_are_admitted_keeps_no_start_waiting_for_long(seed):
+    """They take turns at the air, so no group is ever full of admitted streams."""
+    rng = Random(seed)
+    links = [link(ends, rng.choice([3, 4, 6])) for ends in pairwise(RELAYS)]
+    starts = [start(round(rng.uniform(0, 6), 2), rng.choice(["ah", "ha", "bf", "gc"]), f"s{n}") for n in range(24)]
+    kept_promises(mesh(links, *starts, *[Stop(each.t, each.stream) for each in starts], seed=seed, duration_s=20))
 
 
 def scramble(seed, rough):
