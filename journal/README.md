@@ -37,8 +37,8 @@ older ones use older names, and their figures are of the commits that they name.
 | [one-author-for-a-capacity](one-author-for-a-capacity.md) | Whose figure counts on a lopsided link? | Its guard's. | current |
 | [finding-groups](finding-groups.md) | How does a guard learn its cliques? | From both ends' boards. | current |
 | [preemption-is-a-state](preemption-is-a-state.md) | Who runs when base layers do not fit? | Those that fit in rank order; the others wait, and nothing is saved. | current |
-| [seats](seats.md) | Who keeps a stalled stream's place? | Its flows, as orphans beyond the break. | current |
-| [starts-in-a-queue](starts-in-a-queue.md) | How do competing starts take turns? | In one order, and taking no room while they wait. | current, but for unsaved starts |
+| [seats](seats.md) | Who keeps a stalled stream's place? | Its flows, as orphans beyond the break. | current, but `busy` is no longer a refusal |
+| [starts-in-a-queue](starts-in-a-queue.md) | How do competing starts take turns? | In one order, and taking no room while they wait. | current, but for unsaved starts and missed turns |
 | [evicting-nobody-for-a-start](evicting-nobody-for-a-start.md) | May a start that is then refused evict a stream? | Pledges made it rare. | replaced: preemption is a state |
 | [verdicts-that-come-late](verdicts-that-come-late.md) | What of a preemption that is saved too late? | A reprieve. | replaced: preemption is a state |
 | [protocol-review](protocol-review.md) | What did a second reader of the first core find? | See its list. | history |
@@ -53,7 +53,8 @@ older ones use older names, and their figures are of the commits that they name.
 | [control-in-bad-air](control-in-bad-air.md) | How does control stay cheap when half of it is lost? | Timeouts and copies follow the measured delay and loss. | current |
 | [a-relay-that-takes-work-for-a-pause](a-relay-that-takes-work-for-a-pause.md) | Why did a busy home restart itself for ever? | Its steps had no bound. | current |
 | [witnesses](witnesses.md) | How does an `ok` outlive a disk? | Copies on neighbours, and a fence. | partly replaced by the next |
-| [dead-witnesses](dead-witnesses.md) | How does a home go on without them? | Majority writes, a wait for rollbacks, and senders who vouch. | current |
+| [dead-witnesses](dead-witnesses.md) | How does a home go on without them? | Majority writes, a wait for rollbacks, and senders who vouch. | current, but senders no longer vouch |
+| [late-rather-than-wrong](late-rather-than-wrong.md) | What replaces the shortcuts that could give a wrong answer? | Waits with a bound, an id for each ledger, and "ask again" in place of `busy`. | current |
 | [a-disk-that-cannot-be-written](a-disk-that-cannot-be-written.md) | Should a relay run on a full disk? | Yes, and say so. | current |
 
 ## Control traffic and cost

@@ -108,6 +108,9 @@ Seeds from here on are of the chaos that also draws lopsided links, wobble, dips
 | 904604 | `preemption` | A base layer fitted at 0.9499, and did not once the capacity had been rounded down to whole kbps. | Open. |
 | 909389 | `squeezed` | A start was admitted with room, and stalled in the same instant by a change of route. The audit judges it on the new route, which is down. | Open: probably the audit's mistake. |
 
+All five have since been mended: see [late-rather-than-wrong.md](late-rather-than-wrong.md) for the first two. 909389 was the audit's mistake. These runs, and those that
+have failed since, are kept in `tests/lab/chaos/trials/`. A saved run keeps its faults at fixed times, so a change of timing can let it pass by luck. Each fix therefore has a direct test too.
+
 ## What was still open in the first core
 
 - **Three crashes within 3 s, or a crash and a pause, can break `stale`** on a long path. Two crashes could, until

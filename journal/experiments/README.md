@@ -15,6 +15,7 @@ Designs that were built and measured, and lost. Each patch adds its design behin
 | `turns-for-starts.patch` | `7d0a1b0` | `LOCAL`, `LATE` (both kept), `GHOST`, `SOLE`, `EARLY`, `KEEP`, `QUICK`; see [starts-in-a-queue.md](../starts-in-a-queue.md) |
 | `air-for-a-base-layer.patch` | `3f9e7b7` | `BACK=2` and `LZ=3` (kept), `UPPER`, `RUSH`; the same entry |
 | `planner-variants.patch` | `7ed8068` | `SOLE`, `BOLD`, `FIRST`, `BLIND`, `CUT_POW`, `RAISE_ROOM`, `START_SHARE`; `FREEZE`, `ALL`, `RELATIVE` (kept); see [a-planner-and-a-grace.md](../a-planner-and-a-grace.md) |
+| `give-up-and-ask-again.patch` | `406bb82` | none; see [late-rather-than-wrong.md](../late-rather-than-wrong.md) |
 | `wait-for-the-furthest.patch` | `32b77aa` | none; see [the-hold-protocol.md](../the-hold-protocol.md) |
 | `a-pulse-from-end-to-end.patch` | `7ed8068` | none; see [faults-in-a-row.md](../faults-in-a-row.md) |
 | `fixed-long-timeouts.patch` | `397edee` | none; see [control-in-bad-air.md](../control-in-bad-air.md) |

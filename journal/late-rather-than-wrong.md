@@ -1,0 +1,85 @@
+# Late rather than wrong
+
+**The problem.** A check from outside found five ways in which a home still gave a wrong answer, or none at all. Most were shortcuts that we had taken to
+save time, and had then listed as known limits. We now follow one rule: a fault may cost time, within a stated bound, but not a right answer.
+
+## Senders cannot vouch for an empty disk
+
+A home with an empty disk and a dead neighbour used to go on after 7 s, if the sender of every live session had seen nothing newer than the copy that it had found.
+But a stop need not come from the sender that follows the stream. Kill one of two witnesses, disconnect the sender, and stop the stream. Then kill the other witness, and bring
+back the first with the home on an empty disk. The stale witness and the sender agree that the stream is running, and it ran again. In 18 cases aimed at this, that proof
+undid an acknowledged change in 4, and without it none was undone. We deleted it. Such a home now waits for its neighbour, or for 300 s.
+
+## A ledger needs an identity
+
+After `--trust-disk` on an empty disk, a home began again at incarnation 1. If it restarted just as a forgotten witness returned, that witness had the higher version,
+and every start since was lost.
+
+| option | why, or why not |
+| --- | --- |
+| Always skip 1,000 incarnations. | The forgotten witness may have been through a skip too. The test does that twice. |
+| Take the incarnation from the wall clock. | A rooftop has no clock that survives a power cut. |
+| Believe only the witnesses that the home's own manifest names. | An old disk names the wrong ones, and would then ignore the right ones. |
+| **Give each ledger a random id when it is begun from an empty disk.** | Chosen. It is one field, and a replica with another id counts as an empty disk. |
+
+Only the last was built. A home that loses its disk a second time, before it has overwritten the forgotten witness, still finds two ledgers and cannot tell them apart.
+
+## No follower may hold up its home for ever
+
+A sender that had seen a commit which the disks had lost blocked every proof for as long as it followed. So did one that showed no version, such as `curl -N`. The idea was that a
+followed stream is never dropped, but the price was that no other household of that home was ever served again. Both now go on at abandonment, in different ways:
+
+- A sender that has seen more proves that a change is missing, and it may be that stream's own cap. The stream is stopped with the cause `lost`.
+- A sender that shows no version proves nothing. Stopping its stream would be wrong after any power cut that leaves two witnesses dead, with no disk lost at all. Keeping it is wrong only if
+  a disk was lost too. So it is kept.
+
+Chaos then found that a home with no live neighbour at all gave up after 300 s, and answered `unknown` for streams that its only witness still had. It could serve nobody anyway, so it now waits for a first report.
+
+## A start that is undecided
+
+A start that was still queued behind other starts after 7.5 s was refused as `busy`, and the origin turned its viewer away. [We had guessed](seats.md#a-queue-that-a-fault-has-set-back) that waiting
+would make about 30 answers late for each wrong refusal that it saved. That guess was wrong: it makes about one.
+
+These are 100 bursts of 80 starts with a partition in the middle (`scramble` in `tests/protocol/test_bursts.py`, seeds 1000 to 1099).
+
+| design | refused as `busy` | of those, starts that fitted | answers later than 10 s | slowest 1% | slowest |
+| --- | --- | --- | --- | --- | --- |
+| refuse after 7.5 s | 144 | 6 | 0 | 7.5 s | 8.9 s |
+| give up after 7.5 s, and let the sender ask again ([patch](experiments/give-up-and-ask-again.patch)) | 0 | 0 | 46 | 8.7 s | 13.6 s |
+| **stay in the queue while the sender asks again** | 0 | 0 | 7 | 8.0 s | 10.9 s |
+
+Without the partition, 100 bursts had no answer later than 8.4 s. The chosen design also deletes the rules by which a start timed its own path and stopped asking when it was too late for a turn.
+
+One kind of wait still ends in a refusal. The seat of an admitted stream beyond a break is a good reason to refuse, and an answer is owed in 10 s. The seat of a start that may never have been admitted is
+no reason. Guards did not tell the two apart, so there is now one more standing. A start waits 6.8 s for the first kind, in case its stream was stopped just as the path broke, plus the time that the
+news takes to come from that guard. With a flat 7.5 s, 8 of 704 runs aimed at this were answered up to 0.5 s late, all on 8 hops. Now none of 800 is late or wrong.
+
+Chaos then found the price of never giving up, in 2 of some 10,000 runs. After an outage, a backlog of streams that each stop as soon as they are admitted takes turns at the same air. The last waited over 20 s,
+because the group was never full of admitted streams at any one instant. Guards now also count the seats that were vacated in the last 6.8 s. A start that has waited that long, and has no room beside all the streams
+that were admitted meanwhile, is refused as `full`. Of 60 such backlogs, 31 had a late answer, of up to 24 s, and now none has.
+
+## A start that was saved just before a crash
+
+The home cannot tell whether its `ok` got out, so it took the start for admitted. If the air had gone meanwhile, the stream came back at its rank and evicted others. That broke `squeezed` in three chaos runs.
+
+| option | result |
+| --- | --- |
+| Answer `ok` and `stalled` at once. | It still evicts, and 8 of 7,500 runs then broke `stall`. |
+| Let the audit accept room at any time before the crash. | We did this first, and took it back. It is defensible, but the viewer who is evicted gains nothing from it. |
+| Refuse any such start that is asked for again. | A request may be repeated blindly, so this could take back an `ok`. |
+| Save a second record after the `ok`. | It doubles the writes, and only moves the doubt to a crash between the `ok` and that write. On paper only. |
+| **The sender says that it has had no answer.** | Chosen. Only the sender knows. The library sets `unanswered`, and the home then judges the start afresh. |
+
+## A full disk at one of two witnesses
+
+A test once required a home to serve within 10 s of a restart although one of its two witnesses had a full disk. It was later given 15 s, and no audit. We found no acceptable design that meets the 10 s.
+
+Say that the home acknowledges a change without that witness, sooner than 10 s after it has decided to. It then crashes, and its disk comes back 10 s old, from before the decision. The full disk has been cleared, and the
+other witness is down. What the home now sees is exactly what a plain power cut leaves, with one neighbour still dark. So it must either wait for both witnesses after every power cut, or wait out an old disk before it
+goes on without one. [The first stranded homes for 300 s](dead-witnesses.md#two-witnesses-one-or-both), and the second costs 13 s. The first limit is back as a strict expected failure, and the test with 15 s is audited.
+
+## Planted bugs
+
+About half of some thirty one-line bugs outside the kernel had survived the tests, among them `PRAGMA synchronous = OFF`. A killed process leaves its writes in the page cache, so no test with real processes can see a missing sync.
+`tests/daemon/test_power_cut.py` hooks SQLite's own file layer, keeps each file as of its last sync, and opens those copies at every `ok`. For the rules of the shells, we wrote one small direct test each, and did not hunt
+for chaos seeds that kill them, since a seed stops doing so at the next change of timing. All thirty are in `make mutants`. One changes nothing, and the others die.
