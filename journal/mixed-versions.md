@@ -56,6 +56,17 @@ The rules differ by one line, `LinkState._share`, and [the script](experiments/u
 allow: a format that this version cannot read, a new field on everything in the old format, new kinds of part and entry, and additions to the
 store. Real processes of both versions then share a mesh.
 
-RESULTS
+Four runs of `make outside ARGS=rolling-upgrade` (seeds 101 to 104) made 128 upgrades and rollbacks, with 16 lost disks, among 26,435 requests.
+A stream that crossed a restarting relay ran again after 3.2 s in the median case, and 6.5 s at worst. No answer was wrong, and no group was overloaded.
+
+One run (seed 103) failed one check: a start took 10.2 s, where the check allows 10 s. It was queued behind another start, whose
+path broke when a distant relay was restarted. That is the case in which [a start may take 20 s](../docs/audit.md). The check of real
+clients does not know that exception, and has been left as it is.
+
+The very first runs refused most starts, because the fixed emulated radio had no routes to households' addresses. The short
+test had passed all the same, so it now also counts the streams that were admitted.
+
+For relays with no shared format, 700 simulated runs at 5% loss, with restarts, pauses, relays coming into earshot and relays that skip a
+release, broke no promise. The optimum was left out of that, since halving gives it up.
 
 The test is no better than that made-up release. A real change of meaning needs a real translation in its codec, and a run of this test against the real previous release.

@@ -258,12 +258,14 @@ def test_a_relay_that_was_set_up_as_new_serves_at_once_and_is_new_only_once(tmp_
             rooftop.stop()
             shutil.rmtree(rooftop.folder / "disk")
             assert airfare("setup", "--config", rooftop.folder / "relay.toml", "--new").returncode == 0
+        home = rooftops[0]
+        home.start()
+        wait_for(lambda: not (home.folder / "disk/new").exists())
+        home.stop()  # The first relay of a mesh is often switched off before the second is set up.
         for rooftop in rooftops:
             rooftop.start()
-        home = rooftops[0]
         home.wait_until_ready()
         assert home.start_stream("first", to="b")[0] == 200
-        wait_for(lambda: not (home.folder / "disk/new").exists())
 
 
 def test_a_neighbour_that_it_cannot_understand_shows_in_its_health_its_metrics_and_doctor(tmp_path):

@@ -78,6 +78,11 @@ says "^fail +key" airfare doctor
 chmod 640 /etc/airfare/mesh.key
 systemctl reload airfare
 
+step "the gate"
+printf '[[gate.households]]\nprefix = "10.2.0.0/16"\nlength = 24\n' >> /etc/airfare/relay.toml
+systemctl enable --quiet --now airfare-gate
+soon says gate nft list tables
+
 step "the origin and the map"
 install /mnt/this/airfare-{origin,map}_*.deb
 mkdir /srv/airfare
@@ -103,7 +108,7 @@ stream_is_shaped
 
 step "remove, and install again"
 apt-get remove -qq airfare > /dev/null
-for unit in airfare airfare-origin airfare-map; do fails systemctl is-active --quiet $unit; done
+for unit in airfare airfare-gate airfare-origin airfare-map; do fails systemctl is-active --quiet $unit; done
 fails says "af:" tc qdisc show dev mesh0
 fails says airfare nft list tables
 [ ! -e /usr/lib/airfare ]

@@ -39,12 +39,12 @@ def sealed_by(formats, header, body, with_epoch=True):
         return Keyring(KEYS).seal(header, body, with_epoch, max(formats))
 
 
-def estrange(simulation, *sides, until_s=math.inf):
+def estrange(simulation, *sides, since_s=-math.inf, until_s=math.inf):
     """Whatever passes from one side to another is in a format that its receiver does not know."""
 
     def translate(host, transmit, now, send):
         number, side = next((number, side) for number, side in enumerate(sides, 1) if host.name in side)
-        others = tuple(name for name in send.to if name not in side and now < until_s)
+        others = tuple(name for name in send.to if name not in side and since_s <= now < until_s)
         header, body = header_of(send.datagram), encode(message_in(send.datagram))
         foreign = sealed_by([FORMAT + number], header._replace(epoch=epoch_of(host)), body)
         transmit(now, Send(foreign, others))
@@ -96,6 +96,15 @@ def test_an_unreadable_relay_that_restarts_does_not_take_all_the_air():
     simulation = rivals(["ab", "cd"], ["ad"], Crash(20, "a"), Restart(21, "a"), Crash(30, "d"), Restart(31, "d"))
     estrange(simulation, "ab", "cd")
     assert not broken_promises(simulation)
+
+
+@pytest.mark.parametrize("hears", ["ac", "ad", "bd"])
+def test_relays_that_skip_a_release_do_not_take_the_air_of_the_neighbours_that_they_leave_behind(hears):
+    upgrade = Crash(20, "c"), Crash(20, "d"), Restart(20.5, "c"), Restart(20.5, "d")
+    simulation = rivals(["ab", "cd"], [hears], *upgrade)
+    estrange(simulation, "ab", "cd", since_s=20.5)
+    assert not broken_promises(simulation)
+    assert (simulation.grant("ab").kbps, simulation.grant("cd").kbps) == (1600, 1600)
 
 
 def test_the_air_is_shared_by_price_again_once_they_understand_each_other():
