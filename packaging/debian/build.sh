@@ -13,7 +13,7 @@ arch=$1
 mkdir -p "$2"
 out=$(realpath "$2")
 cd "$(dirname "$0")/../.."
-python=${PYTHON:-.venv/bin/python}
+python=.venv/bin/python
 site=usr/lib/airfare/lib/python3.11/site-packages
 version=$(sed -n 's/^__version__ = "\(.*\)"/\1/p' src/airfare/__init__.py)
 case $arch in
