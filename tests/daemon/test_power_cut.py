@@ -77,6 +77,9 @@ class Wire:
     def send(self, send):
         asyncio.get_running_loop().call_soon(self._shells[self._neighbour].received, [send.datagram])
 
+    def unread(self):
+        return ()
+
     def next_hop(self, destination):
         return destination
 

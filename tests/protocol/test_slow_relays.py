@@ -53,3 +53,12 @@ def test_a_neighbour_that_has_stuttered_is_missed_as_soon_as_any_other(pauses, c
     last = rates(lines, "s")[-1]
     assert last.state is State.STALLED
     assert last.t < crash.t + 1.5
+
+
+def test_a_flood_of_starts_across_a_slow_relay_stalls_none_of_the_streams_that_run():
+    """As 3,000 starts would be on a server. Its neighbours are fast, so they send it all of them in one go."""
+    backbone = [link(ends, 1000, channel=n) for n, ends in enumerate(pairwise("abc"))]
+    starts = [start(0 if n < 5 else 5, "ac", f"s{n}", "tiny") for n in range(305)]
+    scenario = mesh(backbone, *starts, duration_s=16, ladders={"tiny": ((10, 50.0), (20, 60.0))})
+    _, lines = kept_promises(scenario, hazards=Hazards(processors=(SlowProcessor("b", begin=4, call_s=1e-5),)))
+    assert {line.state for line in lines if isinstance(line, record.Rate)} == {State.ACTIVE}

@@ -43,3 +43,25 @@ def test_copies_are_delayed_lost_duplicated_and_reordered_and_outlive_their_send
     assert len(numbers) / len(set(numbers)) == pytest.approx(1.2, abs=0.08)
     assert list(numbers) != sorted(numbers)
     assert max(numbers) > SENT - 20
+
+
+def test_a_lazy_datagram_waits_to_be_fetched_and_a_copy_goes_only_to_those_who_missed_the_original():
+    async def run():
+        port, heard = find_ports(None, range(2), "127.0.0.1", "127.0.0.1"), Ear()
+        peers = {"b": Peer("127.0.0.1", port + 1)}
+        a = EmulatedRadio(EmulatedSettings(port, hop_delay_ms=50), FixedAir("a", peers))
+        b = EmulatedRadio(EmulatedSettings(port + 1, hop_delay_ms=50), FixedAir("b", {}))
+        await a.open(Ear())
+        await b.open(heard)
+        sent_at = time.monotonic()
+        for send in (Send(b"lazy", ("b",), lazy=True), *[Send(b"1 0", ("b",))] * 4):
+            a.send(send)
+        await asyncio.sleep(0.5)
+        unread = b.unread()
+        await a.close()
+        await b.close()
+        return heard, [(at >= sent_at + 0.049, datagram) for at, datagram in unread]
+
+    heard, unread = asyncio.run(run())
+    assert [number for number, _ in heard] == [1]
+    assert unread == [(True, b"lazy")]

@@ -1,5 +1,6 @@
 """Work that can come for thousands of streams at once, done a slice at a time so that heartbeats go out between."""
 
+import math
 from collections.abc import Callable, Iterable
 from itertools import islice
 from typing import Generic, TypeVar
@@ -14,10 +15,12 @@ class Worklist(Generic[Item]):
     def __init__(self, clock: Clock, work: Callable[[Item], None]) -> None:
         self._work = work
         self._waiting: dict[Item, None] = {}  # oldest first
+        self._clock = clock
         self._alarm = Alarm(clock, self._do_a_slice)
+        self._slice_at, self._left = -math.inf, 0  # when the present slice began, and the room that it still has
 
     def add(self, items: Iterable[Item]) -> None:
-        """The first slice is done at once, unless others are waiting."""
+        """They are done at once, as far as this step's slice has room and no others are waiting."""
         self._waiting.update(dict.fromkeys(items))
         if not self._alarm.armed:
             self._do_a_slice()
@@ -26,8 +29,11 @@ class Worklist(Generic[Item]):
         self._waiting.pop(item, None)
 
     def _do_a_slice(self) -> None:
-        for item in list(islice(self._waiting, SLICE)):
+        if self._slice_at != self._clock.now:
+            self._slice_at, self._left = self._clock.now, SLICE
+        for item in list(islice(self._waiting, max(self._left, 0))):
             if item in self._waiting:
+                self._left -= 1
                 del self._waiting[item]
                 self._work(item)
         if self._waiting:

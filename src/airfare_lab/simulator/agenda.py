@@ -14,6 +14,11 @@ Each host draws tiebreaks from a range of its own, so their order does not depen
 It is a plain tuple because the heap compares millions of them.
 """
 
+
+class LazyDatagram(bytes):
+    """One that does not wake its receiver at once."""
+
+
 TIEBREAKS_PER_HOST = 1 << 40
 
 

@@ -9,7 +9,7 @@ from msgspec import Struct
 from airfare.protocol.ports import Send, Survey
 from airfare.radio.script import Script, Surveyor
 from airfare_lab.scenario import Scenario
-from airfare_lab.simulator.agenda import Entry
+from airfare_lab.simulator.agenda import Entry, LazyDatagram
 from airfare_lab.simulator.hazards import Hazards
 
 MAX_DATAGRAM_BYTES = 1400
@@ -72,7 +72,8 @@ class Transmitter:
         return Surveyor(self.script)
 
     def send(self, now: float, send: Send) -> None:
-        datagram, control, random, script = send.datagram, self._control, self._random, self.script
+        control, random, script = self._control, self._random, self.script
+        datagram = LazyDatagram(send.datagram) if send.lazy else send.datagram
         assert len(datagram) <= MAX_DATAGRAM_BYTES, f"{script.relay} sent a datagram of {len(datagram)} bytes"
         self.sent_bytes += len(datagram)
         earliest, jitter_s = now + control.hop_delay_ms / 1000, control.jitter_ms / 1000

@@ -22,13 +22,13 @@ class Transmitter:
         return self.polls
 
     def send(
-        self, to: tuple[str, ...], bodies: Iterable[bytes], copies: int, with_epoch: bool, wire_format: int
+        self, to: tuple[str, ...], bodies: Iterable[bytes], copies: int, with_epoch: bool, wire_format: int, lazy: bool
     ) -> None:
         sends = []
         for body in bodies:
             self.counter += 1
             header = Header(self._tag, self._epoch, self.counter)
-            sends.append(Send(self.keyring.seal(header, body, with_epoch, wire_format), to))
+            sends.append(Send(self.keyring.seal(header, body, with_epoch, wire_format), to, lazy))
         self._outputs += sends
         for gaps in COPY_AFTER[: copies - 1]:
             Alarm(self._clock, lambda: self._outputs.extend(sends)).within(gaps * COPY_GAP_S)
