@@ -8,7 +8,7 @@ from airfare.protocol.ports import LinkUse
 from airfare.radio.capacity.estimator import FIRST_SHARE, Estimator
 from airfare.radio.capacity.guess import Guess
 from airfare.radio.capacity.health import Strain
-from airfare.radio.capacity.readings import Counters, Meter
+from airfare.radio.capacity.readings import Counters, Meter, Reading
 
 TICK_S = 0.1
 CLAIM = 50_000
@@ -20,7 +20,7 @@ class Hop:
 
     def __init__(self, true_kbps, base_kbps=2000, wanted_kbps=CLAIM):
         self.true_kbps, self.base_kbps, self.wanted_kbps = true_kbps, base_kbps, wanted_kbps
-        self.nearby, self.admitting = Strain.SLACK, False
+        self.nearby, self.applying_kbps = Strain.SLACK, 0
         self.estimator = Estimator(0, CLAIM)
         self.now = self.queued = self.acked = self.lost = 0
         self.history = []
@@ -42,7 +42,8 @@ class Hop:
             backlog = self.queued + offered * 0.002 / max(1 - offered / rate, 0.04)
             reading = self._meter.read(self.now, Counters(round(self.acked), round(self.lost), round(backlog)))
             capacity = self.estimator.kbps
-            use = LinkUse(self.kbps, self.base_kbps, self.kbps / capacity, self.base_kbps / capacity, self.admitting)
+            loads = (kbps / capacity for kbps in (self.kbps, self.base_kbps, self.applying_kbps))
+            use = LinkUse(self.kbps, self.base_kbps, *loads)
             self.estimator.update(self.now, reading, use, self.nearby)
             self.history.append(self.estimator.kbps)
 
@@ -94,9 +95,26 @@ def test_it_does_not_climb_into_air_that_a_neighbour_needs():
 
 def test_the_control_traffic_of_a_start_is_no_reason_to_refuse_it():
     hop = Hop(30_000)
-    hop.admitting = True
+    hop.applying_kbps = 30_000
     hop.run(2)
     assert (hop.estimator.strain, hop.estimator.share) == (Strain.CONGESTED, FIRST_SHARE)
+
+
+def test_a_start_that_is_being_decided_does_not_keep_a_fading_link_from_falling():
+    hop = Hop(16_000)
+    hop.applying_kbps = 500
+    hop.run(3)
+    assert hop.kbps < 16_000
+
+
+def test_a_loss_as_the_modulation_falls_lowers_the_guess_and_not_the_share():
+    estimator, use = Estimator(0, CLAIM), LinkUse(30_000, 2000, load=0.8, base_load=0.05)
+    for tick in range(1, 40):
+        reading = Reading(0.01, delivered=200, lost=60 * (tick == 20), bitrate_kbps=65_000 if tick < 20 else 39_000)
+        estimator.guess.follow(tick * TICK_S, CLAIM, reading.bitrate_kbps)
+        estimator.update(tick * TICK_S, reading, use, Strain.SLACK)
+    assert estimator.share == FIRST_SHARE
+    assert estimator.guess.kbps < 39_000
 
 
 def test_base_layers_that_really_do_not_fit_are_given_up():

@@ -15,6 +15,7 @@ class Guess:
     def __init__(self, kbps: float) -> None:
         self.kbps = kbps
         self.fell_at = -math.inf
+        self.falling = False  # the latest figure is far lower, but has not lasted long enough to be believed
         self._figures: deque[tuple[float, float]] = deque()
 
     def follow(self, now: float, claimed_kbps: float, bitrate_kbps: float) -> None:
@@ -29,3 +30,4 @@ class Guess:
             self.kbps, self.fell_at = highest_lately, now
         elif min(usual, highest_lately) > self.kbps * NEWS or figures[0] == figures[-1]:
             self.kbps = usual
+        self.falling = figure * NEWS < self.kbps

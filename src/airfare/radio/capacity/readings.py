@@ -15,6 +15,7 @@ class Reading(Struct, frozen=True):
     delivered: int  # packets
     lost: int
     bitrate_kbps: int = 0  # 0 if it is not known
+    backlog: int = 0  # the packets that are waiting now; 0 if that is not known
 
 
 class Counters(Struct, frozen=True):
@@ -44,7 +45,8 @@ class Meter:
         if seconds > 0:
             self._rate += (delivered / seconds - self._rate) * weight(seconds, RATE_MEMORY_S)
         rate = max(self._rate, delivered / seconds if seconds > 0 else 0, LEAST_RATE)
-        return Reading(counters.backlog / rate, delivered, lost, self._bitrate_kbps)  # Little's law
+        delay_s = counters.backlog / rate  # Little's law
+        return Reading(delay_s, delivered, lost, self._bitrate_kbps, counters.backlog)
 
 
 def weight(seconds: float, memory_s: float) -> float:
