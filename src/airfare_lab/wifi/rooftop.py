@@ -73,7 +73,8 @@ class Rooftop:
         assert self.host.relay
         uses = self.host.relay.uses()
         for antenna, interface in self.interfaces.items():
-            interface.discovery.needed = claims = self._claims(antenna)
+            claims = self._claims(antenna)
+            interface.discovery.unrouted = interface.discovery.in_reach(now).keys() - claims.keys()
             if now < self._settled_at:
                 interface.discovery.hurry()
             self._transmit(now, antenna, interface.look_around(now, _says(antenna)))

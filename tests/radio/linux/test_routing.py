@@ -1,5 +1,6 @@
 from ipaddress import ip_address
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 from airfare.radio.discovery import Self
 from airfare.radio.linux.kernel import Route
@@ -29,7 +30,7 @@ def test_a_change_of_routes_looks_up_only_the_destinations_that_are_still_in_use
     assert kernel.asked == ["fd00::7"]
 
 
-def test_a_faint_relay_is_needed_if_a_route_leads_through_it_or_straight_to_it():
+def test_a_faint_relay_is_kept_if_a_route_leads_through_it_or_straight_to_it():
     addresses = {"gateway": "fe80::1", "direct": "10.0.0.2", "around": "10.0.0.3", "unused": "fe80::4"}
     faint = [Self(name, 36, bytes(6), (ip_address(address).packed,)) for name, address in addresses.items()]
     through_gateway = Route(7, ip_address("fe80::1"))
@@ -37,9 +38,7 @@ def test_a_faint_relay_is_needed_if_a_route_leads_through_it_or_straight_to_it()
         routes=lambda: [through_gateway, Route(7, None)],
         route=lambda to: through_gateway if str(to) == addresses["around"] else Route(7, None),
     )
-    discovery = SimpleNamespace(needed=())
-    interface = SimpleNamespace(
-        index=7, faint_relays=lambda _: faint, neighbourhood=SimpleNamespace(discovery=discovery)
-    )
-    Routing("a", kernel, [interface]).keep_faint_next_hops(0)
-    assert discovery.needed == {"gateway", "direct"}
+    discovery = SimpleNamespace(unrouted=())
+    interface = Mock(index=7, faint_relays=lambda _: faint, neighbourhood=SimpleNamespace(discovery=discovery))
+    Routing("a", kernel, [interface]).release_faint_relays(0)
+    assert discovery.unrouted == {"around", "unused"}
