@@ -74,7 +74,8 @@ async def test_the_suggested_bitrate_follows_the_grant_and_covers_the_audio(titl
 async def test_a_greedy_player_gets_no_more_than_its_grant_over_all_its_connections_even_after_a_cut(
     title, monkeypatch
 ):
-    monkeypatch.setattr("airfare_video.viewers.pacer.MOST_CREDIT_S", 0.02)  # A busy machine has long round trips.
+    monkeypatch.setattr("airfare_video.viewers.pacer.MOST_CREDIT_S", 0.02)  # A busy machine has long round trips,
+    monkeypatch.setattr("airfare_video.viewers.pacer.LATE_S", 0.02)  # and late timers.
 
     async def download():
         nonlocal received
@@ -257,3 +258,17 @@ async def test_an_origin_with_no_relay_is_unhealthy_and_does_not_tell_viewers_th
             assert "airfare_origin_relay_up 0.0" in await (await player.get("/metrics")).text()
     async with origin(title, Home()) as player:
         assert (await player.get("/health")).status == 200
+
+
+@in_a_loop
+async def test_ffmpeg_gets_each_track_of_a_live_channel_as_one_file_that_follows_the_channel(channel):
+    async with origin(channel, Home()) as player:
+        player.headers["User-Agent"] = "Lavf/59.27.100"
+        for track, name in (("auto", "low"), ("3", "sound")):
+            *_, url = (await fetch(player, f"/manifest.mpd.track-{track}.m3u8")).decode().split()
+            endless, listed = await player.get(f"/{url}"), b"".join(segment(name, number) for number in (7, 8, 9))
+            assert await endless.content.readexactly(len(listed)) == listed
+        (channel / "sound-10.m4s").write_bytes(b"the next")
+        (channel / "new").write_text((channel / "manifest.mpd").read_text().replace('r="7"', 'r="8"'))
+        (channel / "new").rename(channel / "manifest.mpd")
+        assert await endless.content.readexactly(8) == b"the next"

@@ -5,7 +5,7 @@ import pytest
 from airfare_video.viewers.pacer import Pacer
 
 
-@pytest.mark.parametrize(("round_trip_s", "burst_s"), [(0, 0.02), (0.1, 0.12), (2, 0.25)])
+@pytest.mark.parametrize(("round_trip_s", "burst_s"), [(0, 0.02), (0.1, 0.12), (2, 0.7)])
 def test_idle_time_earns_back_a_requests_round_trip_and_no_more(monkeypatch, round_trip_s, burst_s):
     async def sleep(seconds):
         waits.append(seconds)

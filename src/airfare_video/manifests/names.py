@@ -7,6 +7,8 @@ For `film/manifest.mpd`, and likewise for `film/master.m3u8`:
     film/manifest.mpd.track-2.m3u8      the segments of one track
     film/manifest.mpd.track-auto.m3u8   the segments of the track that the origin chooses for
     film/manifest.mpd.auto-17.m4s       one of those segments
+    film/manifest.mpd.auto-from-17.m4s  that segment of a live channel and all that follow, as one endless file
+    film/manifest.mpd.2-from-17.m4s     likewise, of one track
 """
 
 import re
@@ -15,7 +17,7 @@ from typing import NamedTuple
 from airfare_video.manifests.title import path_of, suffix_of
 
 _TRACK = re.compile(r"(.+\.(?:mpd|m3u8))\.track-(\d{1,3}|auto)\.m3u8")
-_AUTO_SEGMENT = re.compile(r"(.+\.(?:mpd|m3u8))\.auto-(\d{1,18})\.(?:m4s|ts)")
+_SEGMENT = re.compile(r"(.+\.(?:mpd|m3u8))\.(auto|\d{1,3}(?=-from))(-from)?-(\d{1,18})\.(?:m4s|ts)")
 
 
 class TrackName(NamedTuple):
@@ -32,19 +34,24 @@ class TrackName(NamedTuple):
         return found and cls(found[1] + _query(ref), None if found[2] == "auto" else int(found[2]))
 
 
-class AutoSegmentName(NamedTuple):
+class SegmentName(NamedTuple):
     manifest: str
     number: int
     suffix: str = ".m4s"
+    track: int | None = None
+    endless: bool = False
 
     @property
     def ref(self) -> str:
-        return _extend(self.manifest, f".auto-{self.number}{self.suffix}")
+        track = "auto" if self.track is None else self.track
+        return _extend(self.manifest, f".{track}{'-from' * self.endless}-{self.number}{self.suffix}")
 
     @classmethod
-    def parse(cls, ref: str) -> "AutoSegmentName | None":
-        found = _AUTO_SEGMENT.fullmatch(path_of(ref))
-        return found and cls(found[1] + _query(ref), int(found[2]), suffix_of(ref))
+    def parse(cls, ref: str) -> "SegmentName | None":
+        if not (found := _SEGMENT.fullmatch(path_of(ref))):
+            return None
+        track = None if found[2] == "auto" else int(found[2])
+        return cls(found[1] + _query(ref), int(found[4]), suffix_of(ref), track, bool(found[3]))
 
 
 def with_suffix(ref: str, suffix: str) -> str:

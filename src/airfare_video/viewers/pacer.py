@@ -7,8 +7,10 @@ SLICE_S = 0.02
 """Bytes go out this much at a time, so a cut takes effect this soon."""
 CREDIT_S = 0.02
 """What idle time earns on any path. It makes up for timers that wake late."""
-MOST_CREDIT_S = 0.25
-"""Idle time also earns the round trip that each request costs, up to the burst that a relay's shaper lets through."""
+MOST_CREDIT_S = 0.7
+"""Idle time also earns the round trip that each request costs, up to this much."""
+LATE_S = 0.25
+"""In a busy origin a turn may come late, and then makes up for this much of the lost time."""
 
 
 class Pacer:
@@ -18,6 +20,10 @@ class Pacer:
         self._turn = asyncio.Lock()
         self._free_at = 0.0
 
+    @property
+    def _credit_s(self) -> float:
+        return min(CREDIT_S + self.round_trip_s, MOST_CREDIT_S)
+
     async def take(self, wanted: int) -> int:
         """Waits for a turn, and returns how many of the wanted bytes may go now: none while the rate is 0."""
         self.charge(0)
@@ -26,8 +32,8 @@ class Pacer:
             if not self.kbps:
                 return 0
             now = time.monotonic()
-            self._free_at = max(self._free_at, now - MOST_CREDIT_S)
-            due_s = max(SLICE_S, now - self._free_at)  # A turn that comes late, in a busy origin, makes up for it.
+            self._free_at = max(self._free_at, now - max(self._credit_s, LATE_S))
+            due_s = max(SLICE_S, now - self._free_at)
             allowed = min(wanted, max(1, int(self.kbps * 125 * due_s)))
             self._free_at += allowed / (self.kbps * 125)
             return allowed
@@ -35,8 +41,7 @@ class Pacer:
     def charge(self, sent: int) -> None:
         """Counts bytes against the rate, if there is one."""
         if not self._turn.locked():
-            credit_s = min(CREDIT_S + self.round_trip_s, MOST_CREDIT_S)
-            self._free_at = max(self._free_at, time.monotonic() - credit_s)
+            self._free_at = max(self._free_at, time.monotonic() - self._credit_s)
         if self.kbps:
             self._free_at += sent / (self.kbps * 125)
 
