@@ -20,9 +20,13 @@ http {{
   server {{
     listen {port};
     root {root};
+    # GStreamer does not know a manifest with so long a first tag, and so could not be compared at all.
+    sub_filter_types application/dash+xml;
+    sub_filter 'xsi:schemaLocation="urn:mpeg:DASH:schema:MPD:2011 {schema}"' '';
     location = /time {{ return 200 $time_iso8601; }}
   }}
 }}"""
+SCHEMA = "http://standards.iso.org/ittf/PubliclyAvailableStandards/MPEG-DASH_schema_files/DASH-MPD.xsd"
 
 
 @contextmanager
@@ -49,7 +53,7 @@ async def origin(source: object, relay: str, port: int, log: Path, *options: str
 @asynccontextmanager
 async def nginx(root: Path, folder: Path) -> AsyncIterator[int]:
     port = free_port()
-    (folder / "nginx.conf").write_text(NGINX.format(folder=folder, port=port, root=root))
+    (folder / "nginx.conf").write_text(NGINX.format(folder=folder, port=port, root=root, schema=SCHEMA))
     with running(["nginx", "-c", folder / "nginx.conf"], folder / "nginx.log"):
         await _listening(port)
         yield port

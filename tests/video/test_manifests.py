@@ -73,7 +73,7 @@ all.mp4
 def test_a_live_manifest_is_given_the_origins_clock_a_safe_delay_and_a_short_first_tag(channel):
     schema = f'<MPD xmlns:xsi="xsi" xsi:schemaLocation="{"x" * 500}" suggestedPresentationDelay="PT2S" '
     text = (channel / "manifest.mpd").read_text().replace("<MPD ", schema)
-    edited = dash.edit(text.replace("</MPD>", '<UTCTiming value="http://a.example"/></MPD>').encode(), str, 400)
+    edited = dash.edit(text.replace("</MPD>", '<UTCTiming value="http://a.example"/></MPD>').encode(), str)
     assert b'value="/time"' in edited and b"a.example" not in edited
     assert b'suggestedPresentationDelay="PT8S"' in edited[:512] and b"schemaLocation" not in edited
 

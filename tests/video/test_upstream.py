@@ -83,7 +83,7 @@ async def test_an_hls_server_is_paced_by_the_ladder_in_its_manifest_and_every_ur
         assert (master[2], master[4]) == ("low.m3u8?key=k", "/to/mill/film/high.m3u8?key=k")
         assert b"\n/to/mill/chunks/high-0.ts?key=k\n" in await fetch(player, master[4])
         assert await fetch(player, "/to/mill/chunks/high-0.ts?key=k&CMCD=su") == b"high-0.ts"
-        chosen = [await fetch(player, "/to/mill/film/master.m3u8.auto-0.ts?key=k") for _ in range(4)]
+        chosen = [await fetch(player, "/to/mill/film/master.m3u8.track-auto-0.ts?key=k") for _ in range(4)]
         assert (chosen[0], chosen[-1]) == (b"low-0.ts", b"high-0.ts")
         assert (await player.get("/to/mill/chunks/high-0.ts")).status == 403
     assert [[kbps for kbps, _ in start["ladder"]] for start in home.starts.values()] == [[500, 4000]]

@@ -106,7 +106,7 @@ async def test_a_village_fetches_one_copy_ahead_of_its_viewers_as_one_stream_wei
             await it.tune_in(house)
         number = await it.publish()
         assert {await it.watch(house, f"high-0{number}.m4s") for house in houses} == {segment("high", number)}
-        assert await it.watch(houses[0], f"manifest.mpd.auto-{number}.m4s") == segment("high", number)
+        assert await it.watch(houses[0], f"manifest.mpd.track-auto-{number}.m4s") == segment("high", number)
         assert await it.watch(houses[0], f"sound-0{number}.m4s") == segment("sound", number)
         assert OPENED.count(f"/high-0{number}.m4s") == OPENED.count(f"/sound-0{number}.m4s") == 1
 
@@ -142,6 +142,8 @@ async def test_a_villager_with_a_low_grant_gets_the_lowest_rendition_and_lowers_
         assert await it.watch("10.1.0.1", f"middle-0{number}.m4s") == segment("high", number)
         assert await it.watch("10.1.0.1", f"low-0{number}.m4s") == segment("low", number)
         assert await it.watch("10.1.0.2", f"middle-0{number}.m4s") == segment("low", number)
+        copy = await it.villager.get("/high-01.m4s?copy=2", headers={"X-Forwarded-For": "10.1.0.2"})
+        assert str(copy.url).startswith(root(it.player))
 
 
 @in_a_loop
@@ -169,7 +171,7 @@ async def test_a_stranger_cannot_claim_an_audience(channel):
 async def test_a_village_sends_those_who_ask_it_for_a_film_to_the_town(title):
     async with valley(title) as it:
         (title / "manifest.mpd").write_text(MANIFEST.format(type="static"))
-        for name in ("manifest.mpd", "manifest.mpd.auto-1.m4s", "low-01.m4s"):
+        for name in ("manifest.mpd", "manifest.mpd.track-auto-1.m4s", "low-01.m4s"):
             response = await it.villager.get(f"/{name}", allow_redirects=False)
             assert response.headers["Location"] == f"{root(it.player)}/{name}"
         assert not it.town.starts

@@ -18,6 +18,7 @@ from typing import Any
 import msgspec
 
 from airfare.serving import serving
+from airfare_lab.clip import cached_clip, channel
 from airfare_lab.emulator import EmulatorError, Mesh, control_app
 from airfare_lab.emulator.nursery import PR_SET_PDEATHSIG
 from airfare_lab.livemap.brief import PLAYER, Brief, Video
@@ -27,7 +28,6 @@ from airfare_lab.scenario import Scenario
 from airfare_map.cli import PORT as USUAL_PORT
 from airfare_video.errors import VideoError
 from airfare_video.packager import ffmpeg
-from airfare_video.packager.clip import cached_clip, channel
 from airfare_video.packager.progress import progress_bar
 
 HOST = "127.0.0.1"

@@ -7,10 +7,10 @@ from pathlib import Path
 import msgspec
 
 from airfare.model.ladder import Ladder
+from airfare_lab.clip import LAYERS, cached_clip
 from airfare_lab.packets.namespace import Namespace
 from airfare_video.manifests.title import LADDER, MANIFEST
 from airfare_video.packager import ffmpeg
-from airfare_video.packager.clip import LAYERS, cached_clip
 from airfare_video.packager.encode import SILENCE, dash_output
 
 ADDRESS = "198.51.100.2"

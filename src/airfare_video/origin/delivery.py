@@ -21,8 +21,8 @@ from airfare_video.manifests import mp4
 from airfare_video.manifests.title import suffix_of
 from airfare_video.origin import cmcd
 from airfare_video.origin.asking import Ask
-from airfare_video.sources.cache import in_thread
 from airfare_video.sources.source import MANIFEST_TYPES, MEDIA_TYPES, Body
+from airfare_video.tasks import in_thread
 from airfare_video.viewers.booking import Status, TooMany
 from airfare_video.viewers.household import HOLD_S, Household, NoVideo
 from airfare_video.viewers.viewer import Viewer

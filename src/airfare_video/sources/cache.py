@@ -4,10 +4,11 @@ import asyncio
 import time
 from collections.abc import AsyncIterator, Callable, Hashable, Mapping
 from contextlib import AbstractAsyncContextManager
-from typing import Any, TypeAlias, TypeVar, cast
+from typing import Any, TypeAlias, cast
 
-from airfare_video.errors import SourceError
+from airfare_video.errors import SourceError, VideoError
 from airfare_video.sources.source import CHUNK_BYTES, Body
+from airfare_video.tasks import Result, cancel, outlasting
 
 MAX_FILES = 2048
 MAX_RESULTS = 256
@@ -15,7 +16,6 @@ DOWNLOAD_S = 30.0
 """A server that drips is never silent for long, so the whole download has a deadline too."""
 
 Opener: TypeAlias = Callable[[], AbstractAsyncContextManager[Body]]
-Result = TypeVar("Result")
 
 
 class Download:
@@ -25,15 +25,14 @@ class Download:
         self.earlier: Download | None = None  # of the same file, whose content may serve until this one has ended
         self.content: bytes | bytearray = bytearray()  # It becomes immutable once it is whole.
         self.began_at = time.monotonic()
-        self.error: SourceError | None = None
+        self.error: VideoError | None = None
         self.ended_at: float | None = None
         self._head: tuple[int | None, Mapping[str, str]] | None = None
         self._progress = asyncio.Event()
         self.task = asyncio.create_task(self._run(opener, most_bytes))
-        self.task.add_done_callback(self._end)
 
     async def body(self) -> Body:
-        while self._head is None:
+        while self._head is None or not (self.content or self.ended_at):
             await self._wait()
         return Body(self._chunks(), *self._head)
 
@@ -61,24 +60,23 @@ class Download:
         await self._progress.wait()
 
     async def _run(self, opener: Opener, most_bytes: int) -> None:
-        async with asyncio.timeout(DOWNLOAD_S), opener() as body:
-            self._head = body.size, body.headers
-            self._wake()
-            while count := await body.ready():
-                self.content += body.take(count)
-                if len(self.content) > most_bytes:
-                    raise SourceError(f"The file is too large: the most is {most_bytes} bytes.", 502)
-                self._wake()
-        self.content = bytes(self.content)
-
-    def _end(self, task: asyncio.Task[None]) -> None:
-        error = SourceError("The origin is too busy.", 503) if task.cancelled() else task.exception()
-        if isinstance(error, TimeoutError):
+        error: VideoError | None = SourceError("The origin could not read the file.", 502)
+        try:
+            async with asyncio.timeout(DOWNLOAD_S), opener() as body:
+                self._head = body.size, body.headers
+                while count := await body.ready():
+                    self.content += body.take(count)
+                    if len(self.content) > most_bytes:
+                        raise SourceError(f"The file is too large: the most is {most_bytes} bytes.", 502)
+                    self._wake()
+            self.content, error = bytes(self.content), None
+        except TimeoutError:
             error = SourceError("The video's server is too slow to answer.", 504)
-        if error:
-            self.error = error if isinstance(error, SourceError) else SourceError(f"Cannot read it: {error}", 502)
-        self.ended_at, self.earlier = time.monotonic(), None
-        self._wake()
+        except VideoError as raised:
+            error = raised
+        finally:
+            self.error, self.ended_at, self.earlier = error, time.monotonic(), None
+            self._wake()
 
     def _wake(self) -> None:
         self._progress.set()
@@ -121,10 +119,7 @@ class Cache:
         return download
 
     async def close(self) -> None:
-        tasks = [download.task for download in self._downloads.values()]
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
+        await cancel(download.task for download in self._downloads.values())
 
     def _is_good(self, download: Download, for_s: float) -> bool:
         if download.ended_at is None:
@@ -136,7 +131,6 @@ class Cache:
         excess = self.size + self._file_bytes - self._most_bytes
         while self._downloads and (excess > 0 or len(self._downloads) >= MAX_FILES):
             oldest = self._downloads.pop(next(iter(self._downloads)))
-            oldest.task.cancel()
             excess -= len(oldest.content)
 
 
@@ -154,23 +148,4 @@ class Memo:
         self._jobs[text, key] = job
         while len(self._jobs) > MAX_RESULTS or sum(len(each) for each, _ in self._jobs) > self._most_bytes:
             del self._jobs[next(iter(self._jobs))]
-        await outlasting(job)
-        return cast(Result, job.result())
-
-
-async def in_thread(work: Callable[[], Result]) -> Result:
-    await outlasting(job := asyncio.create_task(asyncio.to_thread(work)))
-    return job.result()
-
-
-async def outlasting(task: asyncio.Task[Any]) -> None:
-    """Waits for the task's end even if the caller is cancelled.
-
-    Otherwise a client could give up its turn by hanging up, and start any amount of work.
-    """
-    try:
-        if not task.done():
-            await asyncio.wait([task])
-    except asyncio.CancelledError:
-        await asyncio.wait([task])
-        raise
+        return cast(Result, await outlasting(job))

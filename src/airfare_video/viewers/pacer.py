@@ -54,10 +54,6 @@ class Allowance:
         self._per_s = per_s
         self._full_at = 0.0
 
-    @property
-    def full(self) -> bool:
-        return self._full_at <= time.monotonic()
-
     def spend(self, amount: float) -> bool:
         """Spends all of the amount, or none."""
         now = time.monotonic()

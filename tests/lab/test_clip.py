@@ -1,8 +1,8 @@
 import subprocess
 import time
 
+from airfare_lab.clip import LAYERS, cached_clip, channel
 from airfare_video.manifests.title import MANIFEST
-from airfare_video.packager.clip import LAYERS, cached_clip, channel
 from tests.video.titles import read_title, steers_to_each_rendition
 
 
