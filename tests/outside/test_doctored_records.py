@@ -67,6 +67,18 @@ def refused(record: Record) -> None:
     ask(record, 50, "start", "refused", stream="film", status=409)
 
 
+def started_late(other_asked: float, took_s: float) -> Callable[[Record], None]:
+    """Relay b crashes at 20 s. Another start was pending for 0.5 s from `other_asked`."""
+
+    def doctor(record: Record) -> None:
+        for name in ("other", "film"):
+            record.streams[name] = Stream(name, "a", "c", LADDER, 0, 1, 50)
+        ask(record, other_asked, "start", "refused", stream="other", status=409)
+        ask(record, 30, "start", "refused", stream="film", status=409, ended=30 + took_s)
+
+    return doctor
+
+
 def refused_for(cause: dict) -> Callable[[Record], None]:
     def doctor(record: Record) -> None:
         refused(record)
@@ -229,6 +241,8 @@ LIES = {
     "a home that says nothing": (timely.replies, lambda r: ask(r, 18, "why", "ok", ended=28.2)),
     "a late resumption": (timely.service, retold(6, 36.6, grant(8, 2000))),
     "a late answer": (timely.answers, lambda r: ask(r, 50, "why", "ok", ended=60.2)),
+    "a late start behind none that lost its path": (timely.answers, started_late(18, took_s=10.2)),
+    "a start that is too late even behind one": (timely.answers, started_late(19.8, took_s=20.2)),
     "a poor picture": (calms.optimum, retold(6, 29, grant(8, 1000))),
     "a poor picture on wobbling links": (calms.optimum, wobbling_and_a_layer_short),
     "an overload in the weak direction": (air.overload, lopsided),
@@ -262,3 +276,9 @@ def test_a_lie_is_caught(lie):
     record = honest()
     doctor(record)
     assert not all(case.kept for case in promise(History(record)))
+
+
+def test_a_start_may_take_20_s_behind_one_that_lost_its_path():
+    record = honest()
+    started_late(19.8, took_s=19.8)(record)
+    assert all(case.kept for case in timely.answers(History(record)))

@@ -19,6 +19,8 @@ FORGIVEN_S = 1.05
 FROZEN_HOME_S = 0.43
 RESUME_S = 10
 ANSWER_S = 10
+BEHIND_A_LOST_START_S = 20
+LOST_SEAT_S = 15
 
 
 def _cuts(fault: Fault, path: Sequence[str]) -> bool:
@@ -142,8 +144,26 @@ def replies(history: History) -> Iterator[Case]:
                 yield Case(until, until - since <= limit_s, f"{until - since:.2f} s of waiting at a {what} of {name}")
 
 
+def _behind_a_lost_start(history: History, start: Exchange, answered: float) -> bool:
+    """Whether another start through one of its groups lost its path while pending, lately enough to keep a seat."""
+    story = history.stories[start.stream]
+    groups = history.groups_on(history.route(story.stream))
+    for other in history.stories.values():
+        route = history.route(other.stream)
+        if other is not story and other.requests and any(group.intersection(hops(route)) for group in groups):
+            since = max(other.requests[0].sent, start.sent - LOST_SEAT_S)
+            until = min(other.admitted, other.over, answered)
+            new_faults = (fault for fault in history.faults(since, until) if since <= fault.began + LEVER_S)
+            if since <= until and any(_cuts(fault, route) for fault in new_faults):
+                return True
+    return False
+
+
 def answers(history: History) -> Iterator[Case]:
-    """No request goes without a definite answer for 10 s in which all within two hops of its home works."""
+    """No request goes without a definite answer for 10 s in which all within two hops of its home works.
+
+    A start has 20 s if it is behind another that lost its path.
+    """
     errands: dict[int, list[Exchange]] = defaultdict(list)
     for story in history.stories.values():
         for request in story.requests:
@@ -151,9 +171,12 @@ def answers(history: History) -> Iterator[Case]:
     for first, *retries in errands.values():
         answered = next((r.ended for r in (first, *retries) if r.definite), history.record.ended)
         near = history.valley.near(first.relay, 2)
+        due = first.sent + ANSWER_S
+        if first.verb == "start" and answered > due and _behind_a_lost_start(history, first, answered):
+            due = first.sent + BEHIND_A_LOST_START_S
         ignored = [
             t
-            for t in numpy.arange(first.sent + ANSWER_S, answered, 0.1)
+            for t in numpy.arange(due, answered, 0.1)
             if not history.broken(near, t - ANSWER_S, t) and not history.disk_failed(near, t - ANSWER_S, t)
         ]
         yield Case(
