@@ -22,7 +22,7 @@ def kept_waiting(**starts):
     demand.settle()
     group = Group((LINK,), list(demand.links.values()))
     group.weigh()
-    obstacles = _admit(group)
+    obstacles = _admit(0, group)
     assert set(obstacles.values()) == {Obstacle.QUEUED}
     return {bidder.terms.name for bidder in obstacles}
 
