@@ -7,16 +7,15 @@ from airfare_lab.scenario import WARM_UP_S
 
 Action: TypeAlias = Callable[[], None]
 
-Entry: TypeAlias = tuple[float, int, int, bytes | Action]
+Arrival: TypeAlias = tuple[bytes, bool]
+"""A datagram, and whether it is lazy."""
+
+Entry: TypeAlias = tuple[float, int, int, Arrival | Action]
 """A time, a tiebreak, a host's index, and the datagram that the host receives then or the action that it takes.
 
 Each host draws tiebreaks from a range of its own, so their order does not depend on which hosts share a core.
 It is a plain tuple because the heap compares millions of them.
 """
-
-
-class LazyDatagram(bytes):
-    """One that does not wake its receiver at once."""
 
 
 TIEBREAKS_PER_HOST = 1 << 40

@@ -20,6 +20,7 @@ import msgspec
 from airfare.protocol.relay import Relay
 from airfare_lab import air, record
 from airfare_lab.scenario import WARM_UP_S, Scenario
+from airfare_lab.simulator.agenda import Arrival
 from airfare_lab.simulator.hazards import NO_HAZARDS
 from airfare_lab.simulator.shard import Shard, merge
 from airfare_lab.simulator.teams import share_out
@@ -28,7 +29,7 @@ MIN_WINDOW_S = 0.005
 """With shorter windows than this, one core is quicker than many."""
 MIN_RELAYS_PER_CORE = 4
 
-_mail = msgspec.msgpack.Decoder(list[tuple[float, int, int, bytes]])
+_mail = msgspec.msgpack.Decoder(list[tuple[float, int, int, Arrival]])
 
 
 class ShardError(RuntimeError):

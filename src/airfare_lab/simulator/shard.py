@@ -67,8 +67,8 @@ class Shard:
         try:
             while heap and heap[0][0] < end:
                 agenda.now, _, index, what = heappop(heap)
-                if isinstance(what, bytes):
-                    hosts[index].receive(what)
+                if isinstance(what, tuple):
+                    hosts[index].receive(*what)
                 else:
                     what()
         except Exception as error:

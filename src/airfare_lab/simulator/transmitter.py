@@ -9,7 +9,7 @@ from msgspec import Struct
 from airfare.protocol.ports import Send, Survey
 from airfare.radio.script import Script, Surveyor
 from airfare_lab.scenario import Scenario
-from airfare_lab.simulator.agenda import Entry, LazyDatagram
+from airfare_lab.simulator.agenda import Entry
 from airfare_lab.simulator.hazards import Hazards
 
 MAX_DATAGRAM_BYTES = 1400
@@ -72,8 +72,8 @@ class Transmitter:
         return Surveyor(self.script)
 
     def send(self, now: float, send: Send) -> None:
-        control, random, script = self._control, self._random, self.script
-        datagram = LazyDatagram(send.datagram) if send.lazy else send.datagram
+        datagram, control, random, script = send.datagram, self._control, self._random, self.script
+        arrival = datagram, send.lazy
         assert len(datagram) <= MAX_DATAGRAM_BYTES, f"{script.relay} sent a datagram of {len(datagram)} bytes"
         self.sent_bytes += len(datagram)
         earliest, jitter_s = now + control.hop_delay_ms / 1000, control.jitter_ms / 1000
@@ -81,12 +81,12 @@ class Transmitter:
             if random() < control.loss or not script.reaches(to, now) or (self._losses and self._lost(now, to)):
                 continue
             address = self._addresses[to]
-            address.post((earliest + jitter_s * random(), next(self._tiebreaks), address.index, datagram))
+            address.post((earliest + jitter_s * random(), next(self._tiebreaks), address.index, arrival))
             if random() < control.duplicate:
-                address.post((earliest + jitter_s * random(), next(self._tiebreaks), address.index, datagram))
+                address.post((earliest + jitter_s * random(), next(self._tiebreaks), address.index, arrival))
             if self._replayed and random() < self._replayed:
                 late = earliest + jitter_s + LATEST_REPLAY_S * random() ** 2
-                address.post((late, next(self._tiebreaks), address.index, datagram))
+                address.post((late, next(self._tiebreaks), address.index, arrival))
 
     def _lost(self, now: float, to: str) -> bool:
         return any(
