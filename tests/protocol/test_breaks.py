@@ -8,7 +8,7 @@ import pytest
 from airfare.model.stream import State
 from airfare.protocol.constants import DOUBT_S, HOP_S, PROBE_S, SILENCE_S
 from airfare.protocol.transport.feed import Urgency
-from airfare_lab.scenario import Control, Crash, Pause
+from airfare_lab.scenario import Control, Crash, Pause, Resume
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.hazards import DiskState, DiskTrouble, Hazards
 from tests.protocol.meshes import kept_promises, link, mesh, rates, start, wait
@@ -117,3 +117,8 @@ def test_a_sender_does_not_stall_itself_in_the_past_for_a_doubt_that_has_long_st
     events = start(0, "ab"), Crash(10, "b"), Pause(paused_at, "a")
     _, lines = kept_promises(mesh(["ab"], *events, control=Control(600, 0), duration_s=16))
     assert rates(lines, "s")[-1].t >= paused_at
+
+
+def test_a_home_that_is_paused_again_and_again_with_a_doubt_in_hand_stalls_its_sender_within_3_s():
+    pauses = [fault for t in (6.6, 7.2, 7.8, 8.4, 9) for fault in (Pause(t, "a"), Resume(t + 0.59, "a"))]
+    kept_promises(path(2, Crash(6, "b"), *pauses))
