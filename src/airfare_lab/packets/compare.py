@@ -20,7 +20,7 @@ from airfare_lab.packets.site import Site
 from airfare_lab.wifi.ns3 import CannotPlay
 
 PROGRAMS = "ip", "tc", "nft", "setpriv", "unshare", "nginx", "curl", "openssl", "chromium"
-CORES_PER_RUN = 3
+CORES_PER_RUN = 4
 LEAST_OF_GRANT, LONGEST_FREEZE_S, LEVEL_VMAF = 0.9, 2.0, 0.5
 TITLES = {
     Sharing.NONE: "no allocator",
@@ -33,6 +33,7 @@ TITLES = {
 COLUMNS: dict[str, tuple[Callable[[Outcome], float | None], str]] = {
     "VMAF": (lambda run: run.mean_quality, ".1f"),
     "worst player": (lambda run: run.worst_quality, ".1f"),
+    "VMAF while not frozen": (lambda run: run.shown_quality, ".1f"),
     "frozen, s": (lambda run: run.frozen_s, ".1f"),
     "longest freeze, s": (lambda run: run.longest_freeze_s, ".1f"),
     "first picture, s": (lambda run: run.start_s, ".1f"),

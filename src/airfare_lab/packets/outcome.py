@@ -11,9 +11,15 @@ CALL_BOUND_S = 0.15
 
 
 class Viewing(Struct, frozen=True):
-    quality: float  # the mean VMAF of the frames that were shown, or 0 if there were none
+    shown_quality: float  # the mean VMAF of the frames that were shown, or 0 if there were none
     start_s: float  # the wait for the first picture
     freezes_s: list[float]
+    watched_s: float  # from the first picture, or from when it was overdue, to the end
+
+    @property
+    def quality(self) -> float:
+        """A frozen picture scores 0, or a player could improve its mean by showing less."""
+        return self.shown_quality * (1 - sum(self.freezes_s) / self.watched_s) if self.watched_s > 0 else 0
 
 
 class Outcome(Struct, frozen=True):
@@ -31,6 +37,10 @@ class Outcome(Struct, frozen=True):
     @property
     def mean_quality(self) -> float:
         return fmean(each.quality for each in self.viewings)
+
+    @property
+    def shown_quality(self) -> float:
+        return fmean(each.shown_quality for each in self.viewings)
 
     @property
     def worst_quality(self) -> float:
