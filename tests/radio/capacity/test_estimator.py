@@ -20,7 +20,7 @@ class Hop:
 
     def __init__(self, true_kbps, base_kbps=2000, wanted_kbps=CLAIM):
         self.true_kbps, self.base_kbps, self.wanted_kbps = true_kbps, base_kbps, wanted_kbps
-        self.nearby, self.applying_kbps = Strain.SLACK, 0
+        self.nearby, self.applying_kbps, self.lent = Strain.SLACK, 0, False
         self.estimator = Estimator(0, CLAIM)
         self.now = self.queued = self.acked = self.lost = 0
         self.history = []
@@ -43,7 +43,7 @@ class Hop:
             reading = self._meter.read(self.now, Counters(round(self.acked), round(self.lost), round(backlog)))
             capacity = self.estimator.kbps
             loads = (kbps / capacity for kbps in (self.kbps, self.base_kbps, self.applying_kbps))
-            use = LinkUse(self.kbps, self.base_kbps, *loads)
+            use = LinkUse(self.kbps, self.base_kbps, *loads, lent=self.lent)
             self.estimator.update(self.now, reading, use, self.nearby)
             self.history.append(self.estimator.kbps)
 
@@ -140,3 +140,16 @@ def test_a_guess_follows_a_lasting_fall_in_half_a_second_and_a_rise_in_two():
 
 def test_a_guess_is_never_more_than_the_modulation_carries():
     assert list(follow(Guess(CLAIM), [CLAIM] * 10, bitrate_kbps=26_000))[-1] < 26_000
+
+
+def test_a_lent_link_finds_its_capacity_within_ten_seconds_and_follows_a_fall_that_its_driver_misses():
+    hop = Hop(true_kbps=CLAIM)
+    hop.lent = True
+    hop.run(10)
+    assert hop.kbps > 0.85 * hop.true_kbps
+    hop.true_kbps = CLAIM / 2
+    hop.run(10)
+    lost = hop.lost
+    hop.run(30)
+    assert hop.lost == lost
+    assert 0.75 * hop.true_kbps < hop.kbps < hop.true_kbps
