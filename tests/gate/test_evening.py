@@ -8,7 +8,7 @@ import pytest
 
 from airfare.client import Client, Sender
 from airfare.gate.table import TABLE
-from airfare.model.stream import Match, Result, Stream
+from airfare.model.stream import Match, Result, State, Stream
 from airfare_lab.packets.mesh import Mesh
 from airfare_lab.packets.receivers import Call
 from airfare_lab.packets.rooftop import API
@@ -30,7 +30,8 @@ SCRIPT = Script(
 
 
 async def gate_grants(client):
-    return [session.grant.kbps for session in await client.sessions() if session.stream.name.startswith("gate ")]
+    sessions = [session for session in await client.sessions() if session.grant.state is not State.STOPPED]
+    return [session.grant.kbps for session in sessions if session.stream.name.startswith("gate ")]
 
 
 async def eventually(check, what):
@@ -49,10 +50,13 @@ async def evening(mesh, stack, client):
         grants = await gate_grants(client)
         received = await asyncio.gather(*(each.kbps(2) for each in downloads))
         print(f"granted {grants}, received {received}")
-        return len(grants) == len(downloads) and sorted(received) == pytest.approx(sorted(grants), rel=0.1)
+        if len(grants) != len(downloads) or min(received) < 0.9 * max(grants):
+            return False
+        return received == pytest.approx([(0.95 * LINK_MBPS * 1000 - LADDER[-1][0]) / len(downloads)] * 4, rel=0.1)
 
     async def the_link_is_full():
-        return sum(await gate_grants(client)) > 0.7 * LINK_MBPS * 1000
+        received = await asyncio.gather(*(each.kbps() for each in downloads))
+        return len(await gate_grants(client)) == len(downloads) and sum(received) > 0.85 * LINK_MBPS * 1000
 
     async def the_call_is_prompt():
         since = time.time()
@@ -73,7 +77,7 @@ async def evening(mesh, stack, client):
         assert (await sender.start(film)).result is Result.OK
         await until(lambda: sender.grant.kbps == LADDER[-1][0], "the film's top layer")
         await download(viewer, FILM_PORT).settles_at(LADDER[-1][0])
-        await eventually(each_download_gets_its_grant, "each download to get its grant")
+        await eventually(each_download_gets_its_grant, "each download to get its grant, and its share of the rest")
         call = Call(mesh.internet, others[0].namespace, others[0].address)
         talking = asyncio.create_task(call.talk())
         await eventually(the_call_is_prompt, "a call to pass its own household's download")
@@ -89,7 +93,7 @@ async def evening(mesh, stack, client):
 
 def test_a_film_and_a_call_are_protected_beside_four_downloads_that_never_ask(tmp_path):
     async def run(mesh, stack):
-        await mesh.start_airfare(light_share=0.05)
+        await mesh.start_airfare()
         async with Client(API) as client:
             await evening(mesh, stack, client)
 

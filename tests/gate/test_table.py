@@ -8,7 +8,7 @@ import pytest
 
 from airfare.gate.household import Household
 from airfare.gate.settings import Pool
-from airfare.gate.table import VOICE_MARK, Table
+from airfare.gate.table import VOICE_MARK, Counts, Table
 from airfare.radio.linux.enforcer import TcEnforcer
 from airfare.radio.linux.shaping.programs import succeeds
 from airfare.radio.settings import InterfaceSettings, LightSettings, LinuxSettings
@@ -18,7 +18,8 @@ from tests.radio.linux.test_enforcer import PORT, V4, V6, Bench, comes_to_pass, 
 
 pytestmark = pytest.mark.realtime
 
-SETTINGS = LinuxSettings((InterfaceSettings("mesh0"),), light=LightSettings(share=0.1, kbps=800))
+SETTINGS = LinuxSettings((InterfaceSettings("mesh0"),), light=LightSettings(kbps=800))
+HOUSEHOLD = Household(Pool("10.0.0.2/32", 32), "10.0.0.2")
 
 
 @pytest.fixture
@@ -53,7 +54,7 @@ def play(monkeypatch):
 def test_a_household_is_counted_but_not_for_small_packets_or_an_apps_own_stream(play, pool, to, first):
     async def story(bench, enforcer, table):
         async def counted():
-            return (await table.read()).get(Household(pool, first), 0)
+            return (await table.read()).get(Household(pool, first), Counts()).bytes
 
         enforcer.resume([session(500, to=to)])
         await comes_to_pass(app := bench.traffic(to), 1)
@@ -66,6 +67,35 @@ def test_a_household_is_counted_but_not_for_small_packets_or_an_apps_own_stream(
         assert 1000 < await counted() - before < 1100
 
     play(pool, story)
+
+
+def test_a_request_is_a_pause_unless_it_follows_straight_on_from_a_long_answer(play, monkeypatch):
+    async def story(bench, enforcer, table):
+        with bench.here.entered():
+            listener = socket.create_server(("", PORT))
+        with listener:
+            with bench.there.entered():
+                client = socket.create_connection(("10.0.0.1", PORT), timeout=10)
+            with client, listener.accept()[0] as server:
+                assert await pauses_after(table, client, server, answer_bytes=[1000]) == 1
+                assert await pauses_after(table, client, server, answer_bytes=[100_000] * 5) == 2
+                assert await pauses_after(table, client, server, answer_bytes=[1000] * 5) == 6
+
+    monkeypatch.setattr("airfare.gate.table.REST_MS", 60_000)  # so that a slow machine does not look like a rest
+    play(HOUSEHOLD.pool, story)
+
+
+async def pauses_after(table, client, server, answer_bytes):
+    for size in answer_bytes:
+        client.sendall(b"GET")
+        server.recv(3)
+        await asyncio.gather(asyncio.to_thread(server.sendall, bytes(size)), asyncio.to_thread(receive, client, size))
+    return (await table.read())[HOUSEHOLD].pauses
+
+
+def receive(connection, size):
+    while size:
+        size -= len(connection.recv(size))
 
 
 def test_the_light_rate_and_the_voice_mark_last_only_as_long_as_the_lease(play, monkeypatch):

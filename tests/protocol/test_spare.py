@@ -47,3 +47,4 @@ def test_homes_that_lend_in_one_group_share_what_nobody_holds():
     (ours,), (theirs,) = costs.values()
     assert ours.group == theirs.group
     assert 0.6 <= ours.spare + theirs.spare <= 0.95 - 0.3
+    assert ours.shared == pytest.approx(1 - 0.1, abs=0.1)

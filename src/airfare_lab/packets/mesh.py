@@ -91,12 +91,12 @@ class Mesh:
             ],
         )
 
-    async def start_airfare(self, light_share: float = 0.25) -> None:
+    async def start_airfare(self) -> None:
         """The gateways gate what households receive, and the households' own rooftops what they send."""
         inhabited, paths = {household.plan.at for household in self.households}, self.paths()
         for name, rooftop in self.rooftops.items():
             uploads = "" if rooftop in self.gateways else f'uploads_to = "{self.rooftops[paths[name][0]].v4}"'
-            rooftop.configure(f"[radio.light]\nshare = {light_share}\n{GATE_TOML}\n{uploads}")
+            rooftop.configure(f"{GATE_TOML}\n{uploads}")
             rooftop.start_relay()
             if rooftop in self.gateways or name in inhabited:
                 rooftop.start_gate()

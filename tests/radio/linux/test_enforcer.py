@@ -8,11 +8,12 @@ import time
 
 import pytest
 import uvloop
+from msgspec.structs import replace
 
 from airfare.model.marks import MARKS, traffic_class
 from airfare.model.status import Session
-from airfare.model.stream import Grant, Match, State, Stream
-from airfare.protocol.ports import Thin
+from airfare.model.stream import Borrowing, Grant, Match, State, Stream
+from airfare.protocol.ports import GroupCost, PathCosts, Thin
 from airfare.radio.frames import Frame, Kind
 from airfare.radio.linux import enforcer as enforcer_module
 from airfare.radio.linux.enforcer import Observer, TcEnforcer
@@ -292,3 +293,24 @@ def test_observing_changes_nothing(bench, caplog):
     caplog.set_level("INFO")
     bench.run(story, Observer())
     assert "would thin news from far to 500 kbps" in caplog.text
+
+
+def test_a_download_borrows_the_airtime_of_a_resting_film_and_gives_it_back(bench):
+    """The film's path takes twice the airtime of the download's."""
+
+    def borrowing(name, kbps, port, borrows):
+        each = matched(name, kbps, protocol="tcp", destination_port=port, borrows=borrows)
+        return replace(each, grant=replace(each.grant, path=("here", "there")))
+
+    async def story(enforcer):
+        enforcer.resume(
+            [borrowing("film", 4000, PORT, Borrowing.FIRST), borrowing("file", 1000, PORT + 1, Borrowing.LAST)]
+        )
+        for name, mbps in ("film", 10), ("file", 20):
+            enforcer.path_costs(PathCosts(name, (GroupCost(1, 1 / (1000 * mbps), spare=0, shared=1),)))
+        await until(lambda: "htb" in bench.qdiscs(), "the rules")
+        download = bench.download(port=PORT + 1)
+        await download.settles_at(1000 + 2 * 4000)
+        await asyncio.gather(bench.download().settles_at(4000), download.settles_at(1000))
+
+    bench.run(story)

@@ -1,29 +1,34 @@
 """What guards tell the home of a stream that borrows, so that it can lend airtime without overloading a group."""
 
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from operator import attrgetter
 
-from airfare.protocol.constants import MAX_LENDING_GROUPS, MAX_LOAD, SPARE_STEP
+from airfare.protocol.constants import MAX_LENDING_GROUPS, MAX_LOAD, SHARED_STEP, SPARE_STEP
 from airfare.protocol.linkstate.demand import Bidder
 from airfare.protocol.linkstate.loads import Group
 from airfare.protocol.wire import GroupAir, scaled
 
 
 class SpareAir:
-    """The fullest groups of one link, as of one plan."""
+    """One group, as of one plan."""
 
-    def __init__(self, groups: Sequence[Group]) -> None:
-        groups = sorted(groups, key=lambda group: -group.load.kept)[:MAX_LENDING_GROUPS]
-        costs = [group.costs(attrgetter("capacity")) for group in groups]
-        self._groups = [(group, each, _borrowers(each)) for group, each in zip(groups, costs, strict=True)]
+    def __init__(self, group: Group) -> None:
+        self._name, self._spare = group.name, max(MAX_LOAD - group.load.kept, 0)
+        self._costs = group.costs(attrgetter("capacity"))
+        self._borrowers = Counter(bidder.terms.home for bidder in self._costs if bidder.terms.borrows)
+        firm = sum(cost * each.terms.kbps(each.kept) for each, cost in self._costs.items() if not each.terms.borrows)
+        self._shared = _percent(max(1 - firm, 0), SHARED_STEP)
 
-    def of(self, bidder: Bidder) -> tuple[GroupAir, ...]:
-        return tuple(
-            GroupAir(_spare(group, homes[bidder.terms.home] / homes.total()), group.name, scaled(1000 * costs[bidder]))
-            for group, costs, homes in self._groups
-            if bidder in costs
-        )
+    def of(self, bidder: Bidder) -> GroupAir:
+        """Homes share the spare airtime in proportion to the number of their streams that borrow."""
+        spare = self._spare * self._borrowers[bidder.terms.home] / self._borrowers.total()
+        return GroupAir(_percent(spare, SPARE_STEP), self._name, scaled(1000 * self._costs[bidder]), self._shared)
+
+
+def spare_air(groups: Iterable[Group]) -> list[SpareAir]:
+    """Of the fullest of a link's groups."""
+    return [SpareAir(group) for group in sorted(groups, key=lambda group: -group.load.kept)[:MAX_LENDING_GROUPS]]
 
 
 def fullest(groups: Iterable[GroupAir]) -> tuple[GroupAir, ...]:
@@ -32,11 +37,5 @@ def fullest(groups: Iterable[GroupAir]) -> tuple[GroupAir, ...]:
     return tuple(sorted(once.values(), key=attrgetter("spare", "group"))[:MAX_LENDING_GROUPS])
 
 
-def _borrowers(bidders: Iterable[Bidder]) -> Counter[str]:
-    """How many each home has. Homes share a group's spare airtime in that proportion."""
-    return Counter(bidder.terms.home for bidder in bidders if bidder.terms.borrows)
-
-
-def _spare(group: Group, share: float) -> int:
-    percent = 100 * share * max(MAX_LOAD - group.load.kept, 0)
-    return int(percent // SPARE_STEP) * SPARE_STEP
+def _percent(share: float, step: int) -> int:
+    return int(100 * share // step) * step

@@ -1,0 +1,84 @@
+"""The arithmetic of lending, with no kernel."""
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from airfare.model.stream import Borrowing
+from airfare.protocol.ports import GroupCost
+from airfare.radio.linux.shaping.lending import START_S, START_SHARE, Borrower, Lender, Use
+
+HUNGRY, RESTING = Use(1000, queued=True), Use(0, queued=False)
+FIRST, LAST = Borrowing.FIRST, Borrowing.LAST
+
+
+def borrower(grant_kbps, borrows, spare=0.0, shared=1.0, **mbps):
+    """`mbps` has what the stream could carry in each of its groups, with all of the airtime."""
+    groups = (GroupCost(ord(group), 1 / (1000 * each), spare, shared) for group, each in mbps.items())
+    return Borrower(grant_kbps, borrows, tuple(groups))
+
+
+def loans(*streams):
+    """Each stream is a borrower and its latest use. All have been sending for a while before that."""
+    borrowers, uses = ({number: stream[part] for number, stream in enumerate(streams)} for part in (0, 1))
+    lender = Lender()
+    for second in range(10):
+        lender.note(second, dict.fromkeys(borrowers, HUNGRY))
+    lender.note(10, uses)
+    return list(lender.lend(10, borrowers).streams.values())
+
+
+def ceilings(*streams):
+    return [loan.ceiling_kbps for loan in loans(*streams)]
+
+
+def test_a_grant_that_is_left_unused_is_lent_as_airtime_and_not_as_bytes():
+    far_film, near_download = borrower(4000, FIRST, g=10), borrower(1000, LAST, g=50)
+    film, download = ceilings((far_film, RESTING), (near_download, HUNGRY))
+    assert download == pytest.approx(1000 + 5 * 4000)
+    assert film >= 4000
+
+
+def test_a_film_that_wants_more_comes_before_any_download():
+    film, download = borrower(4000, FIRST, spare=0.2, g=10), borrower(1000, LAST, spare=0.2, g=50)
+    assert ceilings((film, HUNGRY), (download, HUNGRY)) == pytest.approx([6000, 1000])
+
+
+def test_the_film_with_the_lowest_rate_borrows_first():
+    poor, rich = borrower(1000, FIRST, spare=0.1, g=10), borrower(4000, FIRST, spare=0.1, g=10)
+    assert ceilings((poor, HUNGRY), (rich, HUNGRY)) == pytest.approx([2000, 4000])
+
+
+def test_downloads_get_equal_airtime():
+    near, far = borrower(1, LAST, spare=0.6, g=50), borrower(1, LAST, spare=0.6, g=10)
+    assert ceilings((near, HUNGRY), (far, HUNGRY)) == pytest.approx([15_000, 3000], rel=0.01)
+
+
+def test_airtime_is_not_lent_from_one_village_to_another():
+    resting, elsewhere = borrower(8000, FIRST, t=100, a=20), borrower(1000, LAST, t=100, b=20)
+    assert ceilings((resting, RESTING), (elsewhere, HUNGRY))[1] == pytest.approx(1000)
+
+
+@pytest.mark.parametrize(("shared", "newcomers"), [(1.0, 1), (0.1, 1), (1.0, 4)])
+def test_newcomers_start_fast_on_the_airtime_of_borrowers_and_then_keep_to_their_grants(shared, newcomers):
+    lender, borrowers = Lender(), dict.fromkeys(range(newcomers), borrower(1, FIRST, shared=shared, g=20))
+    for now, kbps in (0, START_SHARE * shared * 20_000 / newcomers), (START_S / 2, None), (START_S, 1):
+        lender.note(now, dict.fromkeys(borrowers, HUNGRY))
+        assert kbps is None or lender.lend(now, borrowers).streams[0].ceiling_kbps == pytest.approx(kbps)
+
+
+RATES = st.floats(1, 20_000)
+PATHS = st.dictionaries(st.sampled_from("abcd"), st.floats(1, 100), min_size=1)
+USES = st.builds(Use, st.just(0.0) | RATES, st.booleans())
+
+
+@given(st.lists(st.tuples(RATES, st.sampled_from([FIRST, LAST]), PATHS, USES), min_size=1), st.floats(0, 0.9))
+def test_no_grant_is_touched_and_no_group_is_lent_more_than_it_has(drawn, spare):
+    streams = [(borrower(kbps, borrows, spare, **path), use) for kbps, borrows, path, use in drawn]
+    over = dict.fromkeys(map(ord, "abcd"), -spare)
+    for (each, use), loan in zip(streams, loans(*streams), strict=True):
+        assert loan.ceiling_kbps >= each.grant_kbps
+        sent_kbps = loan.ceiling_kbps if use.queued else min(use.kbps, loan.ceiling_kbps)
+        for group in each.groups:
+            over[group.group] += group.per_kbps * (sent_kbps - each.grant_kbps)
+    assert max(over.values()) < 1e-6
