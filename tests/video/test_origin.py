@@ -142,13 +142,15 @@ async def test_the_origin_chooses_each_segments_rendition_from_the_grant_if_it_c
 
 
 @in_a_loop
-async def test_a_player_that_does_not_adapt_gets_no_higher_a_rendition_than_its_grant_carries(title, monkeypatch):
+async def test_a_player_that_does_not_adapt_gets_one_track_in_the_rendition_that_its_grant_carries(title, monkeypatch):
     monkeypatch.setattr("airfare_video.viewers.chooser.STEADY_SEGMENTS", 0)
     async with origin(title, home := Home()) as player:
         home.kbps, vlc = 1000, {"User-Agent": "VLC/3.0.21 LibVLC/3.0.21"}
         assert await fetch(player, "/high-02.m4s", headers=vlc) == segment("middle", 2)
         assert await fetch(player, "/high-02.m4s", headers=vlc | {"Range": "bytes=9-"}) == segment("middle", 2)[9:]
-        assert await fetch(player, "/low-03.m4s", headers=vlc) == segment("low", 3)
+        assert await fetch(player, "/low-03.m4s", headers=vlc) == segment("middle", 3)
+        assert (await fetch(player, "/manifest.mpd", headers=vlc)).count(b"height=") == 1
+        assert (await fetch(player, "/manifest.m3u8", headers=vlc)).count(b"STREAM-INF") == 1
         assert await fetch(player, "/sound-03.m4s", headers=vlc) == segment("sound", 3)
         assert await fetch(player, "/high-04.m4s") == segment("high", 4)
 

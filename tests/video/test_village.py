@@ -140,7 +140,6 @@ async def test_a_villager_with_a_low_grant_gets_the_lowest_rendition_and_lowers_
         await it.tune_in("10.1.0.2")
         number = await it.publish()
         assert await it.watch("10.1.0.1", f"middle-0{number}.m4s") == segment("high", number)
-        assert await it.watch("10.1.0.1", f"low-0{number}.m4s") == segment("low", number)
         assert await it.watch("10.1.0.2", f"middle-0{number}.m4s") == segment("low", number)
         copy = await it.villager.get("/high-01.m4s?copy=2", headers={"X-Forwarded-For": "10.1.0.2"})
         assert str(copy.url).startswith(root(it.player))
