@@ -10,7 +10,7 @@ import sys
 from dataclasses import replace
 from pathlib import Path
 
-from tests.players import footage, trial, village, wire
+from tests.players import footage, neighbours, trial, village, wire
 from tests.players.trial import PHASES, Case, Outcome
 
 FORMS = [
@@ -57,6 +57,8 @@ def main() -> int:
             outcome = village.run(logs / name, round_trip_s)
             print(f"\n{name}: {'passes' if outcome.passed else '**fails**'}\n{outcome}", flush=True)
             passed &= outcome.passed
+    if re.search(options.only, "neighbours"):
+        passed &= neighbours.run(logs / "neighbours")
     return 0 if passed else 1
 
 

@@ -10,13 +10,14 @@ from yarl import URL
 
 from airfare.client import Client
 from airfare.model.stream import State
+from airfare_video.origin import playback
 from airfare_video.origin.app import Origin, Settings
 from airfare_video.origin.asking import Places
 from airfare_video.sources import catalogue
 from airfare_video.sources.folder import Folder
 from airfare_video.viewers.booking import Terms
 from tests.video.home import Home, fetch, in_a_loop, origin, root, until, until_told
-from tests.video.titles import init, segment
+from tests.video.titles import box, init, segment
 
 ANN = {"CMCD": 'br=340,cid="a,sid=\\"not this\\"",sid="ann",su'}
 
@@ -263,13 +264,16 @@ async def test_an_origin_with_no_relay_is_unhealthy_and_does_not_tell_viewers_th
 
 
 @in_a_loop
-async def test_ffmpeg_gets_each_track_of_a_live_channel_as_one_file_that_follows_the_channel(channel):
+async def test_far_away_ffmpeg_gets_each_track_of_a_live_channel_as_one_file_that_follows_it(channel, monkeypatch):
+    def padded(content):
+        return content + box(b"free", bytes(playback.FFMPEG_READ_BYTES - len(content) - 8))
+
+    monkeypatch.setattr(playback, "FAR_S", -1)
     async with origin(channel, Home()) as player:
         player.headers["User-Agent"] = "Lavf/59.27.100"
-        for track, name in (("auto", "low"), ("3", "sound")):
-            *_, url = (await fetch(player, f"/manifest.mpd.track-{track}.m3u8")).decode().split()
-            endless, listed = await player.get(f"/{url}"), b"".join(segment(name, number) for number in (7, 8, 9))
-            assert await endless.content.readexactly(len(listed)) == listed
+        *_, url = (await fetch(player, "/manifest.mpd.track-3.m3u8")).decode().split()
+        endless, listed = await player.get(f"/{url}"), b"".join(padded(segment("sound", n)) for n in range(6, 10))
+        assert await endless.content.readexactly(len(listed)) == listed
         (channel / "sound-10.m4s").write_bytes(b"the next")
         (channel / "new").write_text((channel / "manifest.mpd").read_text().replace('r="7"', 'r="8"'))
         (channel / "new").rename(channel / "manifest.mpd")

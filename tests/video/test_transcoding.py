@@ -1,0 +1,87 @@
+"""The recipe for Jellyfin in docs/video.md, against a stand-in that answers its URLs as Jellyfin does.
+
+Like Jellyfin, the stand-in lists one rendition, repeats the query in every URL, and keeps one transcoding for each
+`PlaySessionId`, whatever bitrate later requests name.
+"""
+
+import asyncio
+import re
+import shlex
+from contextlib import asynccontextmanager
+from pathlib import Path
+
+from aiohttp import web
+from aiohttp.test_utils import TestServer
+
+from airfare.model.stream import State
+from airfare_video.packager import ffmpeg
+from tests.video.home import Home, fetch, in_a_loop, origin, until_told
+
+DOCS = Path(__file__).parents[2] / "docs/video.md"
+FILM = "/videos/4f2a"
+QUERY = "DeviceId=tv&VideoCodec=h264&VideoBitrate=7616000&AudioBitrate=384000&PlaySessionId=9c1e&ApiKey=secret"
+SEGMENTS = 6
+
+
+def documented_query() -> str:
+    command = shlex.split(re.search(r"### Jellyfin.*?```sh\n(.*?)```", DOCS.read_text(), re.DOTALL)[1])
+    return command[command.index("--other-bitrates") + 1]
+
+
+@asynccontextmanager
+async def jellyfin(folder: Path):
+    async def answer(request: web.Request) -> web.StreamResponse:
+        query = {name.lower(): value for name, value in request.query.items()}
+        if query.get("apikey") != "secret":
+            raise web.HTTPUnauthorized
+        name, picture_bps = request.match_info["name"], int(query["videobitrate"])
+        if name == "master.m3u8":
+            bps = picture_bps + int(query["audiobitrate"])
+            variant = f'#EXT-X-STREAM-INF:BANDWIDTH={bps},AVERAGE-BANDWIDTH={bps},CODECS="avc1.640028,mp4a.40.2"'
+            return web.Response(text=f"#EXTM3U\n{variant},RESOLUTION=320x180\nmain.m3u8?{request.query_string}\n")
+        if name == "main.m3u8":
+            urls = (f"hls1/main/{n}.ts?{request.query_string}&runtimeTicks={n * 10**7}" for n in range(SEGMENTS))
+            listed = "".join(f"#EXTINF:1.000000, nodesc\n{url}\n" for url in urls)
+            return web.Response(text=f"#EXTM3U\n#EXT-X-TARGETDURATION:1\n{listed}#EXT-X-ENDLIST\n")
+        assert query["allowvideostreamcopy"] == "false"  # A copy would be cut at the film's own key frames.
+        if not (job := folder / query["playsessionid"]).exists():
+            job.mkdir()
+            source = "-f lavfi -i testsrc2=s=320x180:r=10,noise=c0s=60:c0f=t -f lavfi -i anoisesrc"
+            picture = f"-b:v {picture_bps} -maxrate {picture_bps} -bufsize {picture_bps // 2} -preset ultrafast -g 10"
+            packing = f"-t {SEGMENTS} -hls_time 1 -hls_segment_filename {job}/%d.ts {job}/a.m3u8"
+            await asyncio.to_thread(ffmpeg.run, f"{source} {picture} -b:a {query['audiobitrate']} {packing}".split())
+        return web.FileResponse(job / Path(name).name)
+
+    app = web.Application()
+    app.router.add_get(FILM + "/{name:.*}", answer)
+    async with TestServer(app) as server:
+        yield str(server.make_url("/"))
+
+
+def urls_in(playlist: bytes) -> list[str]:
+    return [f"{FILM}/{line}" for line in playlist.decode().splitlines() if not line.startswith("#")]
+
+
+@in_a_loop
+async def test_a_film_of_8_mbps_is_admitted_at_a_low_base_layer_and_each_rendition_has_its_own_bitrate(tmp_path):
+    async with jellyfin(tmp_path) as url, origin(url, home := Home(), other_bitrates=documented_query()) as player:
+        renditions = urls_in(await fetch(player, f"{FILM}/master.m3u8?{QUERY}"))
+        for playlist, kbps in zip(renditions, (400, 800, 1600), strict=False):
+            segment = await fetch(player, urls_in(await fetch(player, playlist))[3])
+            assert 0.7 * kbps < len(segment) / 125 < 1.15 * kbps
+        assert (await player.get(renditions[0].replace("secret", "guess"))).status == 401
+    (start,) = home.starts.values()
+    assert [kbps for kbps, _ in start["ladder"]] == [500, 1000, 2000, 3000, 4000, 6000, 8000, 10_000]
+
+
+@in_a_loop
+async def test_a_player_that_does_not_adapt_is_moved_to_a_lower_transcoding_in_a_fade(tmp_path, monkeypatch):
+    monkeypatch.setattr("airfare_video.viewers.chooser.STEADY_SEGMENTS", 0)
+    async with jellyfin(tmp_path) as url, origin(url, home := Home(), other_bitrates=documented_query()) as player:
+        home.kbps, player.headers["User-Agent"] = 3000, "libmpv"
+        (playlist,) = urls_in(await fetch(player, master := f"{FILM}/master.m3u8?{QUERY}"))
+        segments = urls_in(await fetch(player, playlist))
+        before = await fetch(player, segments[2])
+        home.grant(State.ACTIVE, 1000)
+        await until_told(player, "CMSD-Dynamic", "mb=800", master)
+        assert len(await fetch(player, segments[3])) < 1000 * 125 < len(before) / 2
