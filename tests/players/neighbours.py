@@ -1,6 +1,6 @@
 """A bystander downloads video as fast as it may, while others treat the origin badly. It must keep 90% of its rate.
 
-Its rate is first measured beside one honest viewer at another address, behind the same link of 8.3 Mbps.
+Its rate is first measured beside one honest viewer at another address, behind the same link of 8.8 Mbps.
 """
 
 import asyncio
@@ -17,7 +17,7 @@ from tests.players import footage
 from tests.players.meshes import AMPLE_MBPS, TRUNK, valley
 from tests.players.processes import free_port, nginx, origin
 
-SHARED_MBPS = 8.3
+SHARED_MBPS = 8.8
 SETTLE_S, MEASURE_S, REST_S = 12, 15, 18
 LEAST_SHARE = 0.9
 OTHERS = [f"house-{number}" for number in range(1, 21)]
