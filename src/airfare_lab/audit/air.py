@@ -85,14 +85,11 @@ class Air:
         )
 
     def _hearing(self) -> dict[tuple[str, int], list[tuple[str, Signal]]]:
+        """A radio cannot tell that a neighbour has crashed or is paused, so neither ends its hearing."""
         hears = defaultdict(list)
-        ways: list[tuple[Link | Hearing, Signal]] = list(zip(self.links, self.working, strict=True))
-        ways += [
-            (hearing, listed & self._on_one_side(hearing.a, hearing.b))
-            for hearing, listed in zip(self.scenario.hears, self.listed, strict=True)
-        ]
-        for pair, when in ways:
-            if when.ever():
+        pairs: list[Link | Hearing] = [*self.links, *self.scenario.hears]
+        for pair, in_range in zip(pairs, [*(kbps > 0 for kbps in self.kbps), *self.listed], strict=True):
+            if (when := in_range & self._on_one_side(pair.a, pair.b)).ever():
                 when = ALWAYS if when.values.all() else when
                 hears[pair.a, pair.channel].append((pair.b, when))
                 hears[pair.b, pair.channel].append((pair.a, when))
