@@ -25,7 +25,7 @@ RESULTS = (
     "calm_share",
     "control_kbps",
 )
-SIZES = (300, 600, 1000, 5000)
+SIZES = (300, 600, 1000, 5000, 10_000)
 SCALE_S = 60.0
 COSTS = ("picture", "served", "control_kbps", "control_kbps_max", "syncs_per_min")
 

@@ -88,7 +88,7 @@ def compare(
 @app.command()
 def bench(
     presets: Annotated[list[str] | None, typer.Argument(metavar="[PRESET]...", show_default="all but demo")] = None,
-    scale: Annotated[bool, typer.Option("--scale", help="Run one evening at 300 to 5,000 relays instead.")] = False,
+    scale: Annotated[bool, typer.Option("--scale", help="Run one evening at 300 to 10,000 relays instead.")] = False,
     seed: Annotated[int, typer.Option(min=0)] = 1,
     jobs: Jobs = None,
 ) -> None:
