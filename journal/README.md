@@ -52,6 +52,8 @@ older ones use older names, and their figures are of the commits that they name.
 | [faults-in-a-row](faults-in-a-row.md) | Can any design stall in 3 s under every sequence of faults? | No. A pulse from end to end covers crashes, for a third more traffic. | current |
 | [control-in-bad-air](control-in-bad-air.md) | How does control stay cheap when half of it is lost? | Timeouts and copies follow the measured delay and loss. | current |
 | [a-relay-that-takes-work-for-a-pause](a-relay-that-takes-work-for-a-pause.md) | Why did a busy home restart itself for ever? | Its steps had no bound. | current |
+| [slow-down-do-not-collapse](slow-down-do-not-collapse.md) | What does a relay do when it falls behind? | It and its neighbours send in turns, and raises wait. | current |
+| [what-a-relay-spends](what-a-relay-spends.md) | Where do a relay's time and traffic go? | To waking, to plans that change nothing, and to claims. | current |
 | [witnesses](witnesses.md) | How does an `ok` outlive a disk? | Copies on neighbours, and a fence. | partly replaced by the next |
 | [dead-witnesses](dead-witnesses.md) | How does a home go on without them? | Majority writes, a wait for rollbacks, and senders who vouch. | current, but senders no longer vouch |
 | [late-rather-than-wrong](late-rather-than-wrong.md) | What replaces the shortcuts that could give a wrong answer? | Waits with a bound, an id for each ledger, and "ask again" in place of `busy`. | current |

@@ -34,3 +34,4 @@ Designs that were built and measured, and lost. Each patch adds its design behin
 `a-new-field.patch` applies to `639d2e1`, and lost nothing: it is [a new reader's exercise](../a-core-to-read.md).
 `wifi_capacity.py` plays rival estimators and Wi-Fi queues on ns-3, and `one-channel-for-each-reader.patch`, which applies to `102210d`, is a way to address datagrams that lost; see [learning-capacity.md](../learning-capacity.md).
 `households.py` puts 3,000 households behind one gate, and `households-in-background.patch` applies to `26445f0`; see [a-gate-for-households.md](../a-gate-for-households.md).
+`heartbeats-first.patch`, `put-off-lazy-work.patch` and `ticks-of-25-ms.patch` apply to `6a1825c` in that order, and `plan-only-for-air-taken.patch` to `23b7da5`; see [slow-down-do-not-collapse.md](../slow-down-do-not-collapse.md) and [what-a-relay-spends.md](../what-a-relay-spends.md).

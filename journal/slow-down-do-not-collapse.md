@@ -1,0 +1,57 @@
+# Slow down; do not collapse
+
+**The problem.** At `6a1825c`, a thousand real relays kept every promise on 32 quiet cores, and had up to 1,149 false stalls on a busy machine. Sixty relays
+on one core served as little as 6% of their streams' time. A rooftop board is that slow all the time.
+
+**The test.** "The sixty" is the `thousand` valley cut to 60 relays and 30 s, in which 60 streams start within 10 s. In the simulator, every relay
+pays a fixed time for each input, poll and output; a server takes about 0.16 ms. At 2 ms, seed 1 served 8% and broke 62 promises.
+
+**The cause.** With time to spare, the busiest of the sixty handles 1,900 events a second during the starts, and 500 afterward. At 2 ms it can
+handle 500. Nothing bounded that number: every change went out at once, in its own datagram, with up to three copies. Once the relay was behind, its
+acknowledgements came late, so its neighbours sent everything again, and then probed it with four copies each. That is a metastable failure: the
+overload makes the work that sustains it.
+
+## What we tried
+
+An earlier study patched the symptoms. It dropped waiting copies, backed off retransmissions, sent heartbeats first, and had a late relay put off its own lazy work.
+That moved the cliff by a third and no more, because a slow relay's load is mostly what *others* send it. Pacing starts at the home, shorter steps and
+process priorities gained nothing for the same reason. [The patch that put work off](experiments/put-off-lazy-work.patch) is kept.
+
+| design | served at 2 ms (broken promises) | at 4 ms | real, on one core |
+| --- | --- | --- | --- |
+| `6a1825c` | 0.08 (62) on seed 1, 0.86 (6) on seed 2 | collapses | 0.06 to 0.92 (1 to 78) |
+| the study's patches | 0.88 (2), 1.00 (0) | collapses | 0.80 (43), 0.98 (0) |
+| turns | 0.998 or more on ten seeds (0) | 0.96 or more on ten seeds (0) | 0.63 to 0.97 on four seeds (31 on one) |
+| turns, and raises wait | 0.998 or more on eight seeds (0) | 0.99 or more on eight seeds (0) | 0.94 to 0.99 on five seeds (0) |
+
+**Turns are flow control.** Relays exchange tables, not commands, so a change that waits is simply replaced by the next. A relay that runs late says so in every
+datagram, and it and its neighbours then send in turns. Its input is bounded by its neighbours over the gap, however much is happening. The gap follows the
+lateness of its timers, which is the one signal that is the same for a slow core and for a shared one. This worked at the first try, and is most of the cure.
+
+**Raises wait.** Turns save datagrams, but on a real core most of the time goes to the entries in them, and most entries come from new streams finding their layers. So at the
+longest gap a home admits streams at their base layers and lets them rise slowly. That has a price: at 4 ms, the picture from second 15 to 30 fell from about 0.89 to 0.56.
+We take it, because the alternative on one core was starts that waited 20 s, and some false stalls.
+
+**A flood at one relay** needed three more things. With 600 starts at once across a relay ten times slower than a server, 1,800 datagrams waited to be read, and the
+heartbeats among them came too late. New flows and requests are now taken up a slice at a time, behind the news of flows that run. A step is measured in entries, not bytes, since
+4 kB of deflated offers once took 1.15 s. And the time that datagrams wait is not held against their senders. No stream stalls in that flood now.
+
+## Wrong guesses
+
+- **Any late timer began turns.** On virtual machines, which stop for 50 ms now and then, the slowest starts went from 4.0 s to 4.4 to 6.4 s. It now takes 0.15 s of lateness within about a second.
+- **We expected the burst of 3,500 starts to need a window of admissions.** With turns, all were admitted within 10 to 15 s. But 20 s later all of them stalled, with no fault at all:
+  in a steady state every stream filed a claim for a deal, even with nothing at stake, and the home compared each claim with each. Claims with no stakes are no longer filed.
+- **3,500 streams that changed route at once all stalled for 5 s,** because a home's own moves counted against its limit on strangers' starts, and then ran out of time together. They now move in 9.7 s, and one stalled.
+
+## A neighbour that stutters
+
+Eight pauses of 0.9 s left a neighbour's timeouts stretched, so that a crash 12 s later took 4.2 s to report. Three slow round trips in a row look like a slow hop,
+and nothing ever measured it again. With 25 pauses there was a second cause: the late heartbeats looked like loss, and earned 1.5 s of patience. A relay that has been paused now says
+that it is behind, and neither its round trips nor its late heartbeats count. Stretched timeouts are also measured again each second. With the crash one hop from the home, 0.05 to 12 s after
+any of seven kinds of stutter, the slowest report went from 4.3 s to 1.45 s.
+
+## What is left
+
+- At 8 ms an event, nine seeds of ten collapsed with turns alone. The busiest relay then spends 90% of its time just receiving, much of it heartbeats and falls of capacity, which cannot wait.
+- A plan is not sliced. At about 300 flows on a processor twenty times slower than a server's, one takes so long that its neighbours begin to doubt.
+- In the burst of 3,500, a few hundred senders stalled themselves for a moment. The home's signs of life left on time, but the one process that played all the senders read them late.
