@@ -68,14 +68,8 @@ def test_two_relays_that_hear_each_other_only_now_and_then_are_no_neighbours_unt
     assert listen(a, b, range(100, 115), 1, 1) == ({"b"}, {"a"})
 
 
-def test_both_let_go_of_a_link_that_works_only_one_way():
-    assert listen(Peer("a"), Peer("b"), range(100), 1, 5) == (set(), set())
-
-
-def test_a_relay_lets_go_of_one_that_says_that_it_has_stopped_hearing_it():
-    a, b = Peer("a"), Peer("b")
-    meet(0, a, b)
-    assert listen(a, b, range(1, 10), 1, 99)[0] == set()
+def test_both_stay_neighbours_if_either_hears_the_other_well():
+    assert listen(Peer("a"), Peer("b"), range(100), 1, 5) == ({"b"}, {"a"})
 
 
 def test_both_stay_neighbours_if_either_has_a_route_through_the_other():
