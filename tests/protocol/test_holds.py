@@ -13,7 +13,7 @@ from airfare.protocol.constants import PROBE_S, SILENCE_S
 from airfare.protocol.linkstate.database import LinkState
 from airfare.protocol.ports import Send
 from airfare.protocol.transport.datagram import message_in
-from airfare.protocol.transport.message import Delta, Pong
+from airfare.protocol.transport.message import Delta, Poll, Pong
 from airfare_lab.audit import check
 from airfare_lab.scenario import Control, Hearing, Stop
 from airfare_lab.simulator import Simulation
@@ -230,3 +230,28 @@ def test_hearing_that_flickers_faster_than_a_round_of_echoes_does_not_hold_up_a_
     starts = start(0, "xy", "rival"), start(3, "ab")
     _, lines = kept_promises(mesh(["ab", "xy"], *starts, hears=tuple(hears), duration_s=12))
     assert [(reply.result, reply.t < 7) for reply in replies(lines)] == [("ok", True)] * 2
+
+
+class Drowner(Adversary):
+    """From 3 s on, loses the first eight polls from a to b, as Wi-Fi does when b is beside a busy sender."""
+
+    polls_left = 8
+
+    def delays(self, now, writer, reader, datagram):
+        polling = any(isinstance(part, Poll) for part in message_in(datagram).parts)
+        if (writer, reader) == ("a", "b") and now >= 3 and polling and self.polls_left:
+            self.polls_left -= 1
+            return []
+        return [0]
+
+
+def test_on_fast_hops_a_neighbour_that_misses_poll_after_poll_holds_a_start_up_only_briefly():
+    starts = start(0, "bB", "rival", "trickle"), start(0, "aA", "first", "trickle"), start(3, "aA", "late", "half")
+    scenario = mesh(
+        [link("aA", 0.6), link("bB", 9)], *starts, hears=(Hearing("a", "b", 1),), ladders=LADDERS, control=Control(1)
+    )
+    simulation = Simulation(scenario)
+    simulation.run_until(0)
+    adversary = Drowner(simulation, seed=0)
+    simulation.run_until(4.5)
+    assert (adversary.polls_left, active(simulation, ["late"])) == (0, 1)

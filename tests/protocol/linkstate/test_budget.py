@@ -1,6 +1,5 @@
 """A budget becomes usable only when its guard has seen every rival's, whichever datagrams are lost."""
 
-from airfare.protocol.transport.message import Poll
 from airfare.protocol.wire import Budget, Capacity, tag_of
 from tests.protocol.linkstate.bench import HOP_S, Bench, entries
 
@@ -161,19 +160,3 @@ def test_rivals_meet_even_if_they_never_hear_each_other_for_a_whole_round_trip()
         bench.toggle_hearing("ab")
         bench.wait(0.3)
     assert bench.sees("a", "bB") == 0
-
-
-def test_on_fast_hops_a_neighbour_that_misses_poll_after_poll_holds_a_raise_up_only_briefly():
-    bench, ours, _ = rivals("ab")
-    missed = []
-
-    def lost(way, message):
-        if way == "ab" and len(missed) < 6 and any(isinstance(part, Poll) for part in message.parts):
-            missed.append(message)
-            return True
-        return False
-
-    bench.lost = lost
-    ours.announce(500)
-    bench.wait(1.2)
-    assert (len(missed), ours.usable) == (6, 500)
