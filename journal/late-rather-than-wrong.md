@@ -56,7 +56,7 @@ news takes to come from that guard. With a flat 7.5 s, 8 of 704 runs aimed at th
 
 Chaos then found the price of never giving up, in 2 of some 10,000 runs. After an outage, a backlog of streams that each stop as soon as they are admitted takes turns at the same air. The last waited over 20 s,
 because the group was never full of admitted streams at any one instant. Guards now also count the seats that were vacated in the last 6.8 s. A start that has waited that long, and has no room beside all the streams
-that were admitted meanwhile, is refused as `full`. Of 60 such backlogs, 31 had a late answer, of up to 24 s, and now none has.
+that were admitted meanwhile, is refused as `full`. Of 60 such backlogs, 31 had a late answer, of up to 24 s, and now none has. Of 1,000 more varied ones, with streams that last up to 12 s, one had an answer after 10.1 s.
 
 ## A start that was saved just before a crash
 
@@ -77,6 +77,19 @@ A test once required a home to serve within 10 s of a restart although one of it
 Say that the home acknowledges a change without that witness, sooner than 10 s after it has decided to. It then crashes, and its disk comes back 10 s old, from before the decision. The full disk has been cleared, and the
 other witness is down. What the home now sees is exactly what a plain power cut leaves, with one neighbour still dark. So it must either wait for both witnesses after every power cut, or wait out an old disk before it
 goes on without one. [The first stranded homes for 300 s](dead-witnesses.md#two-witnesses-one-or-both), and the second costs 13 s. The first limit is back as a strict expected failure, and the test with 15 s is audited.
+
+## What chaos found afterward
+
+Each is now a saved trial in `tests/lab/chaos/trials/`.
+
+| seed | promise | cause | outcome |
+| --- | --- | --- | --- |
+| 71900579, 72102979 | `answer` | The backlog of short streams, above. | Vacated seats count. |
+| 72003766 | `refusal` | A start came 2 ms after its route had changed, and was refused on the old one, since routes are read every 0.1 s. | No start is refused in its first 0.2 s. |
+| 81900792 | `stale` | A home was paused three times in a row, and each pause excused its doubt about a broken path. | A doubt is excused for 1.05 s at most. Of 600 runs aimed at this, 34 are still late, against 63. |
+| 61903085 | `base` | A relay preempted a stream and crashed in that instant. The stream moved to another route, and never stalled. | The audit was wrong to expect news from a dead relay. |
+| 82003714 | `refusal` | A link came up while one of its ends was crashed, and a guard counted its conflicts. | The audit was wrong not to: a radio cannot tell. |
+| 61800085 and three more | `recovery` | A start took over 12 s behind one that had lost its path. | Chaos had not been told of the bound of 20 s. It now runs on, and checks that. |
 
 ## Planted bugs
 
