@@ -11,9 +11,11 @@ from pathlib import Path
 from airfare.client import Client
 from airfare_lab.packets.mesh import Mesh
 from airfare_lab.packets.rooftop import API
+from airfare_lab.packets.script import Habit, Plan, Script, Trunk
 
 HOUSEHOLDS, BUSY, SECONDS = 3000, 500, 60
 BUSY_PACKETS_PER_S, PACKET_BYTES = 25, 1400
+SCRIPT = Script(SECONDS, ("town",), (Plan("far", Habit.WATCH),), trunks=(Trunk(("town", "far"), 400),))
 
 
 def address(number):
@@ -39,15 +41,15 @@ async def draw(source):
 
 
 async def evening(mesh):
-    gateway, far = mesh.rooftops
-    gateway.configure('[radio.light]\nshare = 0.05\n[[gate.households]]\nprefix = "10.64.0.0/16"\nlength = 32')
+    gateway, far = mesh.rooftops.values()
+    gateway.configure('[[gate.households]]\nprefix = "10.64.0.0/16"\nlength = 32')
     far.namespace.run("ip route add local 10.64.16.0/20 dev lo")
-    gateway.namespace.run(f"ip route add 10.64.16.0/20 via {far.v4} dev wire onlink")
-    for rooftop in mesh.rooftops:
+    gateway.namespace.run(f"ip route add 10.64.16.0/20 via {far.v4} dev to-far onlink")
+    mesh.provider.run(f"ip route add 10.64.16.0/20 via {gateway.v4} dev to-town onlink")
+    for rooftop in gateway, far:
         rooftop.start_relay()
     gateway.start_gate()
-    await mesh.route()
-    await mesh.await_airfare()
+    await asyncio.sleep(10)
     with mesh.internet.entered():
         source = socket.socket(type=socket.SOCK_DGRAM)
     async with Client(API) as client:
@@ -66,9 +68,7 @@ async def evening(mesh):
 
 
 with tempfile.TemporaryDirectory() as folder, ExitStack() as stack:
-    mesh = Mesh(stack, Path(folder), relays=2, household_hops=[1])
-    mesh.gateway.namespace.join("wire", mesh.rooftops[1].namespace, "wire")
-    for rooftop in mesh.rooftops:
-        rooftop.add("wire", "mbps = 400")
-    with mesh.gateway.namespace.entered():
+    mesh = Mesh(stack, Path(folder), SCRIPT)
+    mesh.route()
+    with mesh.gateways[0].namespace.entered():
         asyncio.run(evening(mesh))

@@ -123,7 +123,8 @@ class Script(Struct, frozen=True, forbid_unknown_fields=True):
             yield "two rooftops are joined by more than one link"
         for name in graph.nodes - paths_from(graph, self.gateways).keys():
             yield f"no gateway reaches {name}"
-        for name in {name for plan in self.households for name in (plan.at, plan.origin) if name} - graph.nodes:
+        named = {name for plan in self.households for name in (plan.at, plan.origin) if name}
+        for name in named.union(*self.shapers.values()) - graph.nodes:
             yield f"no link ends at {name}"
         if not any(plan.does is Habit.WATCH for plan in self.households):
             yield "no household watches a film"
