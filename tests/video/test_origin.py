@@ -232,7 +232,7 @@ def is_open(path):
 
 
 @in_a_loop
-async def test_behind_a_relay_that_shapes_it_serves_at_once_at_full_speed_and_still_holds_in_an_outage(title):
+async def test_behind_a_relay_that_shapes_it_serves_at_once_and_then_at_full_speed_and_still_holds_in_an_outage(title):
     home = Home()
     home.shapes, home.kbps = True, 500
     home.decides.clear()
@@ -240,9 +240,11 @@ async def test_behind_a_relay_that_shapes_it_serves_at_once_at_full_speed_and_st
         manifest = await player.get("/manifest.mpd")
         assert "CMSD-Dynamic" not in manifest.headers
         assert await fetch(player, "/high-01.m4s") == segment("high", 1)
+        large = asyncio.create_task(fetch(player, "/large.m4s"))
+        assert not (await asyncio.wait([large], timeout=0.5))[0]  # The relay does not shape it yet.
         home.decides.set()
         await until_told(player, "Airfare-State", "active")
-        assert len(await fetch(player, "/large.m4s")) == 5_000_000  # At its grant, that would outlast the test.
+        assert len(await large) == 5_000_000  # At its grant, that would outlast the test.
         home.grant(State.PREEMPTED)
         await until_told(player, "Airfare-State", "preempted")
         held = asyncio.create_task((await player.get("/low-01.m4s")).read())

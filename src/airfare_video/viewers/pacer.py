@@ -14,8 +14,8 @@ LATE_S = 0.25
 
 
 class Pacer:
-    def __init__(self) -> None:
-        self.kbps = 0.0
+    def __init__(self, kbps: float = 0.0) -> None:
+        self.kbps = kbps
         self.round_trip_s = 0.0
         self._turn = asyncio.Lock()
         self._free_at = 0.0
