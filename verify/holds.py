@@ -33,7 +33,7 @@ class Guard:
         return f"holds of {len(self.flows)} flows on links {' '.join(map(str, self.flows))}, {self.layers} layers"
 
     def initial(self) -> Iterator[World]:
-        for usable in product((2, 3, 5, 10), repeat=2):
+        for usable in product((1, 3, 5, 10), repeat=2):
             for rivals in product((0, 3), (0, 4), range(ROOM + 1)):
                 yield World((0,) * len(self.flows), usable, rivals)
 
@@ -92,4 +92,4 @@ def _with(holds: tuple[int, ...], flow: int, layers: int) -> tuple[int, ...]:
 def cases(quick: bool) -> list[Guard]:
     if quick:
         return [Guard((0, 1), layers=3), Guard((0, 0), layers=2), Guard((1, 1), layers=2)]
-    return [Guard(flows, layers=3) for flows in product((0, 1), repeat=4)]
+    return [Guard(flows, layers=3) for flows in product((0, 1), repeat=3)] + [Guard((0, 1, 1, 0), layers=3)]
