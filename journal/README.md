@@ -10,7 +10,9 @@ older ones use older names, and their figures are of the commits that they name.
 | [the-price-law](the-price-law.md) | How does a price find its level under delay? | A multiplicative step on the marginal layer's worth, at a gain of 0.15. | current |
 | [closing-in-on-the-optimum](closing-in-on-the-optimum.md) | Where does the evening's picture go? | Mostly to unused air. | its bound was beaten by the planner |
 | [who-may-push-whom](who-may-push-whom.md) | When may a new layer push out a held one? | When it uses this group's air better. | replaced by the planner |
-| [a-planner-and-a-grace](a-planner-and-a-grace.md) | Which changes of layer are worth making in fading air? | Those that pay for a switch and a soft barrier; and a slight overload may wait. | current |
+| [a-planner-and-a-grace](a-planner-and-a-grace.md) | Which changes of layer are worth making in fading air? | Those that pay for a switch and a soft barrier; and a slight overload may wait. | current, but for its grace |
+| [one-deadline-for-an-overload](one-deadline-for-an-overload.md) | How long may a cut wait, if falls come in a row? | So long that a second cut still arrives within 2 s of the first fall. | current |
+| [air-in-advance](air-in-advance.md) | Does a raise that needs no echo pay? | No: 0.1 point, for many more switches. | an experiment that lost |
 | [raising-from-hop-to-hop](raising-from-hop-to-hop.md) | Must a raise go by way of the home? | No: limits travel both ways. | current |
 | [coming-back-together](coming-back-together.md) | What happens to prices while streams are stalled? | They lie dormant. | current |
 | [calms](calms.md) | How does a calm reach the last 5%? | By trades. | replaced by deals |
@@ -37,6 +39,7 @@ older ones use older names, and their figures are of the commits that they name.
 | [one-author-for-a-capacity](one-author-for-a-capacity.md) | Whose figure counts on a lopsided link? | Its guard's. | current |
 | [finding-groups](finding-groups.md) | How does a guard learn its cliques? | From both ends' boards. | current |
 | [preemption-is-a-state](preemption-is-a-state.md) | Who runs when base layers do not fit? | Those that fit in rank order; the others wait, and nothing is saved. | current |
+| [base-layers-at-the-edge](base-layers-at-the-edge.md) | Who makes room for a base layer, and what keeps one from flapping? | The kernel; and a hold-down within the promised 10 s. | current |
 | [seats](seats.md) | Who keeps a stalled stream's place? | Its flows, as orphans beyond the break. | current, but `busy` is no longer a refusal |
 | [starts-in-a-queue](starts-in-a-queue.md) | How do competing starts take turns? | In one order, and taking no room while they wait. | current, but for unsaved starts and missed turns |
 | [evicting-nobody-for-a-start](evicting-nobody-for-a-start.md) | May a start that is then refused evict a stream? | Pledges made it rare. | replaced: preemption is a state |

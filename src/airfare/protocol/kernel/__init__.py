@@ -1,1 +1,4 @@
-"""What makes overload impossible, as pure functions of plain values. `make verify` explores them exhaustively."""
+"""What makes overload impossible, as pure functions of plain values.
+
+`make verify` explores holds, budgets and reads exhaustively. Cuts, preemption and admission are tested on samples.
+"""
