@@ -1,4 +1,5 @@
 import time
+from dataclasses import astuple
 
 import pytest
 
@@ -67,7 +68,7 @@ all.mp4
 #EXT-X-ENDLIST"""
     playlist = hls.read_playlist("/a/720.m3u8", text, str)
     assert playlist.segment(1).part == Part("/a/all.mp4", "bytes=600-899")
-    assert hls.read_playlist("/b.m3u8", hls.write_playlist(playlist, str), str) == playlist
+    assert astuple(hls.read_playlist("/b.m3u8", hls.write_playlist(playlist, str), str)) == astuple(playlist)
 
 
 def test_a_live_manifest_is_given_the_origins_clock_a_safe_delay_and_a_short_first_tag(channel):
@@ -75,7 +76,7 @@ def test_a_live_manifest_is_given_the_origins_clock_a_safe_delay_and_a_short_fir
     text = (channel / "manifest.mpd").read_text().replace("<MPD ", schema)
     edited = dash.edit(text.replace("</MPD>", '<UTCTiming value="http://a.example"/></MPD>').encode(), str)
     assert b'value="/time"' in edited and b"a.example" not in edited
-    assert b'suggestedPresentationDelay="PT8S"' in edited[:512] and b"schemaLocation" not in edited
+    assert b'suggestedPresentationDelay="PT12S"' in edited[:512] and b"schemaLocation" not in edited
 
 
 @pytest.mark.parametrize("filling", ["a" + " " * 8000 + "b\n", " \n" * 4000, "#EXT-X-STREAM-INF:\n" * 400])

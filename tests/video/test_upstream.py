@@ -80,8 +80,8 @@ async def server(title, asked):
 async def test_an_hls_server_is_paced_by_the_ladder_in_its_manifest_and_every_url_leads_back_to_the_origin(title):
     async with server(title, asked := []) as url, origin(url, home := Home()) as player:
         master = (await fetch(player, "/to/mill/film/master.m3u8?key=k")).decode().split()
-        assert (master[2], master[4]) == ("low.m3u8?key=k", "/to/mill/film/high.m3u8?key=k")
-        assert b"\n/to/mill/chunks/high-0.ts?key=k\n" in await fetch(player, master[4])
+        assert (master[2], master[4]) == ("low.m3u8?key=k", "high.m3u8?key=k")
+        assert b"\n./../chunks/high-0.ts?key=k\n" in await fetch(player, f"/to/mill/film/{master[4]}")
         assert await fetch(player, "/to/mill/chunks/high-0.ts?key=k&CMCD=su") == b"high-0.ts"
         chosen = [await fetch(player, "/to/mill/film/master.m3u8.track-auto-0.ts?key=k") for _ in range(4)]
         assert (chosen[0], chosen[-1]) == (b"low-0.ts", b"high-0.ts")

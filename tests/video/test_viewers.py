@@ -39,11 +39,12 @@ async def test_a_request_is_held_through_an_outage_and_goes_on_with_the_same_str
         home.grant(outage)
         await until_told(player, "Airfare-State", outage)
         response = await player.get("/low-01.m4s")
+        first_byte = await response.content.readexactly(1)
         held = asyncio.create_task(response.read())
         assert response.status == 200 and not (await asyncio.wait([held], timeout=0.3))[0]
         assert "goes on by itself" in (await report(player))["message"]
         home.grant(State.ACTIVE, 500)
-        assert await held == segment("low", 1)
+        assert first_byte + await held == segment("low", 1)
         assert "picture is lower" in (await report(player))["message"]
         assert len(home.starts) == 1
 

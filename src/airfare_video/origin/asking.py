@@ -61,11 +61,6 @@ class Ask:
         info = tcp.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO_MIN_RTT.size)
         return float(TCP_INFO_MIN_RTT.unpack(info)[0]) / 1e6
 
-    @property
-    def resumes(self) -> bool:
-        """It asks for the rest of a file, whose first bytes it already has."""
-        return self.part.byte_range is not None
-
 
 @dataclass(frozen=True)
 class Places:

@@ -138,7 +138,7 @@ class Answer:
             headers={"Content-Type": media_type, "Accept-Ranges": "bytes", **_about(ask, viewer), **headers},
         )
         self.response.content_length = size
-        self._request = ask.request
+        self._request, self._begun = ask.request, False
         self._household, self._viewer = ask.household, viewer
         self._household.pacer.round_trip_s = ask.round_trip_s
 
@@ -162,7 +162,9 @@ class Answer:
             return
         left = math.inf if body.size is None else body.size
         while left and (ready := await body.ready()):
-            chunk = body.take(await self._household.take(self._viewer, int(min(ready, left))))
+            # The first byte needs no grant. Until it comes a browser hides the headers, and hls.js soon gives up.
+            chunk = body.take(await self._household.take(self._viewer, int(min(ready, left))) if self._begun else 1)
+            self._begun = True
             await self.response.write(chunk)
             left -= len(chunk)
         if 0 < left < math.inf:

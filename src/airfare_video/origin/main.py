@@ -46,10 +46,8 @@ async def _source(where: str, settings: Settings) -> AsyncIterator[Source]:
     if "://" in where:
         async with aclosing(Server(where, settings.other_bitrates)) as server:
             yield server
-    elif settings.village_cache_bytes:
-        raise VideoError("an origin in a village takes the URL of the origin upstream, and not a folder")
-    elif settings.other_bitrates:
-        raise VideoError("--other-bitrates is for a server that transcodes, and not for a folder")
+    elif settings.village_cache_bytes or settings.other_bitrates:
+        raise VideoError("--in-village and --other-bitrates need the URL of a server, and not a folder")
     elif Path(where).is_dir():
         yield Folder(Path(where))
     else:

@@ -138,14 +138,13 @@ class Memo:
     """Works on manifests in a thread, where a long one holds up no video, and does the same work only once."""
 
     def __init__(self, most_bytes: int) -> None:
-        """The bound is on the size of the manifests whose results are kept."""
         self._most_bytes = most_bytes
-        self._jobs: dict[tuple[bytes, Hashable], asyncio.Task[Any]] = {}
+        self._jobs: dict[tuple[Hashable, int], asyncio.Task[Any]] = {}
 
-    async def result(self, text: bytes, key: Hashable, work: Callable[[], Result]) -> Result:
-        """`key` holds all that the work depends on, besides the text."""
-        job = self._jobs.pop((text, key), None) or asyncio.create_task(asyncio.to_thread(work))
-        self._jobs[text, key] = job
-        while len(self._jobs) > MAX_RESULTS or sum(len(each) for each, _ in self._jobs) > self._most_bytes:
+    async def result(self, key: Hashable, size: int, work: Callable[[], Result]) -> Result:
+        """`key` holds all that the work depends on. `size` is that of the manifest, and counts against the bound."""
+        job = self._jobs.pop((key, size), None) or asyncio.create_task(asyncio.to_thread(work))
+        self._jobs[key, size] = job
+        while len(self._jobs) > MAX_RESULTS or sum(size for _, size in self._jobs) > self._most_bytes:
             del self._jobs[next(iter(self._jobs))]
         return cast(Result, await outlasting(job))
