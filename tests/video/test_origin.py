@@ -268,13 +268,14 @@ async def test_an_origin_with_no_relay_is_unhealthy_and_does_not_tell_viewers_th
 @in_a_loop
 async def test_far_away_ffmpeg_gets_each_track_of_a_live_channel_as_one_file_that_follows_it(channel, monkeypatch):
     def padded(content):
-        return content + box(b"free", bytes(playback.FFMPEG_READ_BYTES - len(content) - 8))
+        return content + box(b"free", bytes(2 * playback.LEAST_BYTES_PER_S - len(content) - 8))
 
     monkeypatch.setattr(playback, "FAR_S", -1)
     async with origin(channel, Home()) as player:
         player.headers["User-Agent"] = "Lavf/59.27.100"
+        (channel / "manifest.mpd").write_text((channel / "manifest.mpd").read_text().replace('d="5"', 'd="20"'))
         *_, url = (await fetch(player, "/manifest.mpd.track-3.m3u8")).decode().split()
-        endless, listed = await player.get(f"/{url}"), b"".join(padded(segment("sound", n)) for n in range(6, 10))
+        endless, listed = await player.get(f"/{url}"), b"".join(padded(segment("sound", n)) for n in range(4, 10))
         assert await endless.content.readexactly(len(listed)) == listed
         (channel / "sound-10.m4s").write_bytes(b"the next")
         (channel / "new").write_text((channel / "manifest.mpd").read_text().replace('r="7"', 'r="8"'))

@@ -157,18 +157,19 @@ class Answer:
             self._request.transport.abort()
         return isinstance(error, OSError | VideoError | NoVideo | TooMany)
 
-    async def pour(self, body: Body) -> None:
-        if self._request.method == "HEAD":
-            return
-        left = math.inf if body.size is None else body.size
-        while left and (ready := await body.ready()):
+    async def pour(self, body: Body) -> int:
+        """Gives the number of bytes that it has sent."""
+        sent, size = 0, math.inf if body.size is None else body.size
+        while self._request.method != "HEAD" and sent < size:
+            if not (ready := int(min(await body.ready(), size - sent))):
+                if body.size is None:
+                    break
+                raise VideoError("the file has ended early")
             # The first byte needs no grant. Until it comes a browser hides the headers, and hls.js soon gives up.
-            chunk = body.take(await self._household.take(self._viewer, int(min(ready, left))) if self._begun else 1)
-            self._begun = True
+            chunk = body.take(await self._household.take(self._viewer, ready) if self._begun else 1)
             await self.response.write(chunk)
-            left -= len(chunk)
-        if 0 < left < math.inf:
-            raise VideoError("the file has ended early")
+            sent, self._begun = sent + len(chunk), True
+        return sent
 
 
 def _about(ask: Ask, viewer: Viewer) -> dict[str, str]:
