@@ -52,6 +52,7 @@ older ones use older names, and their figures are of the commits that they name.
 | entry | question | answer | status |
 | --- | --- | --- | --- |
 | [doubts-ahead-of-a-break](doubts-ahead-of-a-break.md) | What if a relay dies with the news of a break? | A doubt has gone ahead. | current |
+| [coming-back-in-time](coming-back-in-time.md) | How soon does a stalled stream run again? | After one round trip, plus about 0.3 s if a link mends, or up to 1.7 s if its home restarts. | current |
 | [faults-in-a-row](faults-in-a-row.md) | Can any design stall in 3 s under every sequence of faults? | No. A pulse from end to end covers crashes, for a third more traffic. | current |
 | [control-in-bad-air](control-in-bad-air.md) | How does control stay cheap when half of it is lost? | Timeouts and copies follow the measured delay and loss. | current |
 | [a-relay-that-takes-work-for-a-pause](a-relay-that-takes-work-for-a-pause.md) | Why did a busy home restart itself for ever? | Its steps had no bound. | current |

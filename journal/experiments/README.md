@@ -29,6 +29,7 @@ Designs that were built and measured, and lost. Each patch adds its design behin
 `neighbourhoods.py` is another: it shows how far a calm must look to find the best layers. Trades, which [deals](../deals.md) replaced, are whole at `e326bc1`.
 `changing_hands.py` races two guards while their conflict passes between pairs of relays; see [conflicts-that-change-hands.md](../conflicts-that-change-hands.md).
 `power_cuts.py` counts the homes that a power cut leaves stuck, under either quorum for two witnesses; see [dead-witnesses.md](../dead-witnesses.md).
+`time_to_come_back.py` times a stream's return after each kind of fault; see [coming-back-in-time.md](../coming-back-in-time.md).
 `chain_of_ranks.py` finds how deep a chain of preempted streams comes back in time; see [a-second-reading.md](../a-second-reading.md).
 `preemption_rules.py` plays the rules of preemption that lost; see [preemption-is-a-state.md](../preemption-is-a-state.md).
 `price_law.py` draws the plot in `docs/protocol.md`.
