@@ -89,7 +89,10 @@ Each is now a saved trial in `tests/lab/chaos/trials/`.
 | 81900792 | `stale` | A home was paused three times in a row, and each pause excused its doubt about a broken path. | A doubt is excused for 1.05 s at most. Of 600 runs aimed at this, 34 are still late, against 63. |
 | 61903085 | `base` | A relay preempted a stream and crashed in that instant. The stream moved to another route, and never stalled. | The audit was wrong to expect news from a dead relay. |
 | 82003714 | `refusal` | A link came up while one of its ends was crashed, and a guard counted its conflicts. | The audit was wrong not to: a radio cannot tell. |
+| 204802810 | `answer` | With no fault, the last of 35 starts was admitted after 11.2 s. The streams that took its air stopped within 0.5 s of their admission, which is probably too soon for its guard to hear that they had seats. | **Open.** Sending the news of every admission at once might mend it, for more control traffic. We have not tried that. |
 | 61800085 and three more | `recovery` | A start took over 12 s behind one that had lost its path. | Chaos had not been told of the bound of 20 s. It now runs on, and checks that. |
+
+At `869980b`, 30,100 fresh runs in a row kept every promise. The open seed came in the next batch, on a later commit.
 
 ## Planted bugs
 
