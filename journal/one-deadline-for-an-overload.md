@@ -14,9 +14,12 @@ We printed every change of capacity and of rate during the longest spells. That 
 | cause | what happened | what we do now |
 | --- | --- | --- |
 | A cut was taken for the end of the overload. | A guard counted a layer as gone when it cut it. The sender went on for half a second more, and a fall in that time got a whole new grace. | The overload lasts until the furthest sender can have heard. |
-| The overload only seemed to pass. | News of a rise nearby can overtake news of a fall three hops away. The guard then sees the group fit for a moment, and begins a new grace. | It is over only when the load fits at the lowest capacities of the last 0.64 s, which is how late news can be. |
+| The overload only seemed to pass. | News of a rise nearby can overtake news of a fall three hops away. The guard then sees the group fit for a moment, and begins a new grace. | It is over only when the load fits at the lowest capacities of the last 0.1 to 0.64 s, which is how late news can be. |
 | The first cut came so late that a second had no time. | It reached the sender at 1.4 s, and capacity had fallen again meanwhile. | The grace ends early enough for two cuts in a row. |
 | Each cut only just fitted. | After a deep fade, four cuts in a row were each undone by the next small fall, half a second apart. This needs no grace at all. | The second cut of an overload leaves 1% of the air free, the third 3%, and later ones 7%. |
+
+At first we let those two waits run side by side. On a fresh gateway a fall then came just as a cut reached its sender, the guard declared the overload over before it had heard of the fall, and the spell took 2.0 s.
+The waits must be added: the cut has to have arrived by the last instant of which all news has come.
 
 A group that gains or loses a link now carries its overload on. A guard that wakes from a pause gives no grace, since it cannot date the fall.
 
