@@ -12,13 +12,16 @@ from pathlib import Path
 
 import aiohttp
 
+from airfare.client import Client
+from airfare.model.stream import Grant
 from airfare_lab.emulator import Mesh
 from tests.players import footage
 from tests.players.meshes import AMPLE_MBPS, TRUNK, valley
 from tests.players.processes import free_port, nginx, origin
+from tests.players.trial import in_words, note_grants
 
 SHARED_MBPS = 8.8
-SETTLE_S, MEASURE_S, REST_S = 12, 15, 18
+SETTLE_S, MEASURE_S = 12, 15
 LEAST_SHARE = 0.9
 OTHERS = [f"house-{number}" for number in range(1, 21)]
 SEGMENT = "film/chunk-stream7-00001.m4s"
@@ -90,6 +93,8 @@ async def _measure(mesh: Mesh, folder: Path) -> list[float]:
         process = await stack.enter_async_context(serving)
         http = await stack.enter_async_context(aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)))
         await mesh.until(0)
+        grants: list[tuple[float, Grant]] = []
+        stack.callback(asyncio.create_task(note_grants(mesh, lambda to: grants if to == "shared" else [])).cancel)
 
         def getter(address: str, received: list[int]) -> Get:
             async def get(path: str, method: str = "GET", house: str = "shared") -> None:
@@ -118,7 +123,11 @@ async def _measure(mesh: Mesh, folder: Path) -> list[float]:
                 task.cancel()
                 with suppress(asyncio.CancelledError):
                     await task
-            await asyncio.sleep(REST_S)
+            (folder / f"{name}.story").write_text("".join(f"{at - began:6.1f} {it}\n" for at, it in in_words(grants)))
+            async with Client(mesh.url(TRUNK[0])) as home:
+                while any(session.grant.kbps for session in await home.sessions()):
+                    await asyncio.sleep(1)
+            grants.clear()
         return rates
 
 
