@@ -65,8 +65,8 @@ class Case:
 
     def path(self, plain: bool) -> str:
         names = FROM_NGINX if plain or (self.proxied and self.form == "HLS") else FROM_ORIGIN
-        if plain and self.player == "GStreamer" and self.form == "HLS":
-            names = {"HLS": footage.ONE_TRACK}  # It stops within seconds on several, and the origin gives it one too.
+        if plain and self.player == "GStreamer" and (self.form == "HLS" or (self.live and self.timeline)):
+            names = {self.form: footage.ONE_TRACK}  # It cannot play those even untroubled, so the origin gives it this.
         channel = "channel" if self.timeline else "plain-channel"
         return f"{channel if self.live else 'film'}/{names[self.form]}"
 

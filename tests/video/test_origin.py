@@ -157,6 +157,13 @@ async def test_a_player_that_does_not_adapt_gets_one_track_in_the_rendition_that
 
 
 @in_a_loop
+async def test_gstreamer_is_sent_from_a_live_timeline_to_the_server_chosen_url(channel):
+    async with origin(channel, Home()) as player:
+        response = await player.get("/to/mill/manifest.mpd", headers={"User-Agent": "GStreamer souphttpsrc 1.22.0"})
+        assert response.url.path == "/to/mill/manifest.auto.m3u8" and response.ok
+
+
+@in_a_loop
 async def test_the_page_lists_the_titles_that_can_be_served(title, channel):
     (title.parent / "broken").mkdir()
     (title.parent / "broken/manifest.mpd").write_text("<MPD")

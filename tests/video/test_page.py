@@ -1,5 +1,6 @@
 """The page to watch on, in a real browser with a phone's screen."""
 
+import itertools
 import shutil
 
 import pytest
@@ -9,11 +10,21 @@ from airfare.model.stream import State
 from airfare_video.origin.app import PAGE_FILES
 from airfare_video.packager import ffmpeg
 from airfare_video.packager.encode import Encoder
+from airfare_video.viewers.chooser import Chooser
 from tests.video.home import Home, in_a_loop, origin, root, until
+from tests.video.layouts import HEIGHTS, LAYOUTS
 
 pytestmark = pytest.mark.realtime
 
 PATIENCE_MS = 40_000
+PLAY_TO_THE_END = """url => new Promise((ended, failed) => {
+  const video = Object.assign(document.createElement("video"), {muted: true, autoplay: true}), hls = new Hls();
+  video.onended = () => ended(video.videoHeight);
+  video.onerror = () => failed(video.error.message);
+  document.body.prepend(video);
+  hls.loadSource(url);
+  hls.attachMedia(video);
+})"""
 
 
 @pytest.fixture
@@ -45,3 +56,20 @@ async def test_the_page_plays_a_title_says_why_it_is_paused_and_frees_the_air_wh
         await browser.close()
     assert not errors
     assert all(url.removeprefix("blob:").startswith((root(player), "data:")) for url in urls)
+
+
+@pytest.mark.parametrize("name", ["ffmpeg HLS, fMP4 by byte ranges, as PeerTube packs", "Shaka DASH, indexed"])
+@in_a_loop
+async def test_hls_js_plays_a_foreign_title_to_its_end_while_the_origin_changes_its_rendition(
+    television, tmp_path, monkeypatch, name
+):
+    monkeypatch.setattr(Chooser, "choose", lambda self, most: next(choices))
+    choices = itertools.chain([0, 2, 0, 1], itertools.repeat(2))
+    LAYOUTS[name].pack(tmp_path, television / "film")
+    async with origin(television, Home()) as player, async_playwright() as playwright:
+        browser = await playwright.chromium.launch(executable_path=shutil.which("chromium"))
+        await (page := await browser.new_page()).goto(root(player))
+        await page.wait_for_function("'Hls' in window", timeout=PATIENCE_MS)
+        height = await page.evaluate(PLAY_TO_THE_END, "film/master.auto.m3u8")
+        await browser.close()
+    assert height == HEIGHTS[-1]

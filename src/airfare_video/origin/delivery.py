@@ -23,8 +23,8 @@ from airfare_video.origin import cmcd
 from airfare_video.origin.asking import Ask
 from airfare_video.sources.source import MANIFEST_TYPES, MEDIA_TYPES, Body
 from airfare_video.tasks import in_thread
-from airfare_video.viewers.booking import Status, TooMany
-from airfare_video.viewers.household import HOLD_S, Household, NoVideo
+from airfare_video.viewers.booking import Status
+from airfare_video.viewers.household import HOLD_S, Household, NoVideo, TooMany
 from airfare_video.viewers.viewer import Viewer
 
 log = logging.getLogger(__name__)

@@ -1,26 +1,34 @@
-"""The recipe for Jellyfin in docs/video.md, against a stand-in that answers its URLs as Jellyfin does.
+"""The recipes for Jellyfin and PeerTube in docs/video.md, against stand-ins that answer as those servers do.
 
-Like Jellyfin, the stand-in lists one rendition, repeats the query in every URL, and keeps one transcoding for each
+Like Jellyfin, its stand-in lists one rendition, repeats the query in every URL, and keeps one transcoding for each
 `PlaySessionId`, whatever bitrate later requests name.
 """
 
 import asyncio
 import re
 import shlex
+import shutil
 from contextlib import asynccontextmanager
+from ipaddress import ip_network
 from pathlib import Path
 
-from aiohttp import web
+import pytest
+from aiohttp import ClientSession, web
 from aiohttp.test_utils import TestServer
 
 from airfare.model.stream import State
+from airfare_video.origin.asking import Places
 from airfare_video.packager import ffmpeg
-from tests.video.home import Home, fetch, in_a_loop, origin, until_told
+from tests.players.processes import free_port, running
+from tests.video.home import Home, fetch, in_a_loop, origin, root, until, until_told
+from tests.video.layouts import LAYOUTS
 
 DOCS = Path(__file__).parents[2] / "docs/video.md"
 FILM = "/videos/4f2a"
 QUERY = "DeviceId=tv&VideoCodec=h264&VideoBitrate=7616000&AudioBitrate=384000&PlaySessionId=9c1e&ApiKey=secret"
 SEGMENTS = 6
+NGINX = """daemon off; master_process off; pid {folder}/pid; error_log stderr; events {{}}
+http {{ access_log off; server {{ listen {port}; {location} location / {{ return 200 "the server's own"; }} }} }}"""
 
 
 def documented_query() -> str:
@@ -85,3 +93,57 @@ async def test_a_player_that_does_not_adapt_is_moved_to_a_lower_transcoding_in_a
         home.grant(State.ACTIVE, 1000)
         await until_told(player, "CMSD-Dynamic", "mb=800", master)
         assert len(await fetch(player, segments[3])) < 1000 * 125 < len(before) / 2
+
+
+@asynccontextmanager
+async def documented_nginx(recipe: str, origin_url: str, folder: Path):
+    """Gives a session with an nginx that has the recipe's settings."""
+    if not shutil.which("nginx"):
+        pytest.skip("there is no nginx: `make players` installs it")
+    shared, location = (
+        re.search(f"{heading}.*?```nginx\n(.*?)```", DOCS.read_text(), re.DOTALL)[1]
+        for heading in ("## In front of another server", f"### {recipe}")
+    )
+    (folder / "airfare.conf").write_text(shared.replace("http://127.0.0.1:7480", origin_url))
+    location, port = location.replace("/etc/nginx", str(folder)), free_port()
+    (folder / "nginx.conf").write_text(NGINX.format(folder=folder, port=f"127.0.0.1:{port}", location=location))
+    with running(["nginx", "-c", folder / "nginx.conf"], folder / "nginx.log"):
+        await until(lambda: (folder / "pid").exists())
+        async with ClientSession(f"http://127.0.0.1:{port}") as player:
+            yield player
+
+
+@in_a_loop
+async def test_nginx_sends_jellyfins_video_to_the_origin_and_the_rest_to_jellyfin(tmp_path):
+    places = Places(proxies=[ip_network("127.0.0.1")])
+    async with (
+        jellyfin(tmp_path) as url,
+        origin(url, Home(), places, other_bitrates=documented_query()) as direct,
+        documented_nginx("Jellyfin", root(direct), tmp_path) as player,
+    ):
+        lowest, *_ = urls_in(await fetch(player, f"{FILM}/master.m3u8?{QUERY}"))
+        response = await player.get(urls_in(await fetch(player, lowest))[0])
+        assert response.headers["Airfare-State"] == "active" and await response.read()
+        assert await fetch(player, "/Items/4f2a/PlaybackInfo") == b"the server's own"
+
+
+@in_a_loop
+async def test_peertubes_byte_ranges_pass_through_nginx_and_the_origin_unchanged(tmp_path):
+    film = "/static/streaming-playlists/hls/4f2a"
+    (folder := tmp_path / "peertube" / film[1:]).parent.mkdir(parents=True)
+    LAYOUTS["ffmpeg HLS, fMP4 by byte ranges, as PeerTube packs"].pack(tmp_path, folder)
+    app = web.Application()
+    app.router.add_static("/", tmp_path / "peertube")
+    async with (
+        TestServer(app) as peertube,
+        origin(str(peertube.make_url("/")), Home(), Places(proxies=[ip_network("127.0.0.1")])) as direct,
+        documented_nginx("PeerTube", root(direct), tmp_path) as player,
+    ):
+        await fetch(player, f"{film}/master.m3u8")
+        playlist = (await fetch(player, f"{film}/2.m3u8")).decode()
+        length, offset, name = re.findall(r"BYTERANGE:(\d+)@(\d+)\n(.+)", playlist)[1]
+        span = slice(int(offset), int(offset) + int(length))
+        response = await player.get(f"{film}/{name}", headers={"Range": f"bytes={span.start}-{span.stop - 1}"})
+        assert response.headers["Airfare-State"] == "active"
+        assert await response.read() == (folder / name).read_bytes()[span]
+        assert await fetch(player, f"{film}/segments-sha256.json") == b"the server's own"
