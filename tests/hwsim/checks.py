@@ -177,6 +177,8 @@ def test_the_reader_finds_the_channel_and_what_iw_finds_of_a_station(chain, traf
     shown = first.namespace.run(f"iw dev {first.interface} station get {middle.mac.hex(':')}")
     mbps = float(re.search(r"expected throughput:\s*([\d.]+)", shown)[1])
     assert first.read().channel == 6
+    dbm = int(re.search(r"signal avg:\s*(-\d+)", shown)[1])
+    assert first.read().signals_dbm[middle.mac] == pytest.approx(dbm, abs=1)
     assert first.read().expected_kbps[middle.mac] == pytest.approx(1000 * mbps, rel=0.05)
 
 

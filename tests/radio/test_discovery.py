@@ -16,9 +16,11 @@ class Peer:
         self.address = (address or name.encode())[-16:].ljust(16)
         self.says = Self(name, 36, b"\2" * 6, (self.address,) * MAX_ADDRESSES)
         self.discovery = Discovery(name, keys)
-        self.discovery.unrouted = {"a", "b"}
+        self.signal_dbm, self.routes_through = -81, set()
 
     def tell(self, now, *others):
+        faint = self.discovery.faint_relays(now, lambda _: self.signal_dbm)
+        self.discovery.unneeded = {relay.name for relay in faint} - self.routes_through
         beacon = self.discovery.beacon(now, self.says)
         for other in others:
             other.discovery.hear(now, self.address, beacon)
@@ -68,13 +70,20 @@ def test_two_relays_that_hear_each_other_only_now_and_then_are_no_neighbours_unt
     assert listen(a, b, range(100, 115), 1, 1) == ({"b"}, {"a"})
 
 
+@pytest.mark.parametrize("signal_dbm", [-70, None])
+def test_rivals_whose_beacons_collide_stay_neighbours_unless_their_signals_are_known_to_be_weak(signal_dbm):
+    a, b = Peer("a"), Peer("b")
+    a.signal_dbm = b.signal_dbm = signal_dbm
+    assert listen(a, b, range(100), 5, 5) == ({"b"}, {"a"})
+
+
 def test_both_stay_neighbours_if_either_hears_the_other_well():
     assert listen(Peer("a"), Peer("b"), range(100), 1, 5) == ({"b"}, {"a"})
 
 
 def test_both_stay_neighbours_if_either_has_a_route_through_the_other():
     a, b = Peer("a"), Peer("b")
-    a.discovery.unrouted = ()
+    a.routes_through = {"b"}
     assert listen(a, b, range(100), 5, 5) == ({"b"}, {"a"})
 
 

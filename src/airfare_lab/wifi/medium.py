@@ -120,6 +120,10 @@ class Medium:
             found[self.antennas[radio]][self.antennas[station].relay] = Counters(*values)
         return found
 
+    def signal_dbm(self, now: float, antenna: Antenna, relay: str) -> float:
+        """The mean that a driver would show, which fast fading leaves as it is."""
+        return self._dbm(self._numbers[antenna], self._numbers[Antenna(relay, antenna.channel)], now)
+
     def control_airtime(self, now: float) -> dict[str, float]:
         """The seconds of control frames that each relay has sent or sensed on its busiest channel since the last call.
 

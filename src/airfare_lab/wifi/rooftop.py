@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterable, Mapping
+from functools import partial
 from random import Random
 
 from airfare.protocol.ports import Link, Send, Survey
@@ -74,7 +75,8 @@ class Rooftop:
         uses = self.host.relay.uses()
         for antenna, interface in self.interfaces.items():
             claims = self._claims(antenna)
-            interface.discovery.unrouted = interface.discovery.in_reach(now).keys() - claims.keys()
+            faint = interface.discovery.faint_relays(now, partial(self._signal_dbm, now, antenna))
+            interface.discovery.unneeded = {relay.name for relay in faint} - claims.keys()
             if now < self._settled_at:
                 interface.discovery.hurry()
             self._transmit(now, antenna, interface.look_around(now, _says(antenna)))
@@ -83,6 +85,10 @@ class Rooftop:
             self._medium.demote(now, antenna, interface.demoting)
             self._medium.set_rts(now, antenna, interface.wants_rts)
         return self._take_survey() if now >= self._settled_at else None
+
+    def _signal_dbm(self, now: float, antenna: Antenna, relay: Self) -> float | None:
+        """A bridged radio shows no counters, and no signals either."""
+        return self._medium.signal_dbm(now, antenna, relay.name) if self.counters else None
 
     def _claims(self, antenna: Antenna) -> dict[str, float]:
         links = self._claimed.links.items()

@@ -60,7 +60,7 @@ class Driver:
             return [nest("ATTR", ifindex=INDEX, ifname="wlan0", wiphy_freq=self.mhz)]
         if question["cmd"] == NL80211_NAMES["NL80211_CMD_GET_STATION"]:
             return [
-                nest("ATTR", mac=MACS[name].hex(":"), sta_info=nest("STA_INFO", signal=-61, **info))
+                nest("ATTR", mac=MACS[name].hex(":"), sta_info=nest("STA_INFO", signal=-61, signal_avg=-79, **info))
                 for name, info in self.stations.items()
             ]
         assert question["cmd"] == NL80211_NAMES["NL80211_CMD_GET_SURVEY"]
@@ -95,6 +95,12 @@ def test_a_driver_that_shows_no_queues_gives_no_counters(driver):
     gauge = Gauge(InterfaceSettings("wlan0"))
     gauge.measure(0, INDEX, MACS)
     assert gauge.counters == {}
+
+
+def test_each_stations_mean_signal_is_read(driver):
+    gauge = Gauge(InterfaceSettings("wlan0"))
+    gauge.measure(0, INDEX, MACS)
+    assert gauge.signals_dbm == dict.fromkeys(MACS.values(), -79)
 
 
 def test_a_missing_or_zero_estimate_is_unknown(driver):

@@ -38,7 +38,7 @@ def test_a_faint_relay_is_kept_if_a_route_leads_through_it_or_straight_to_it():
         routes=lambda: [through_gateway, Route(7, None)],
         route=lambda to: through_gateway if str(to) == addresses["around"] else Route(7, None),
     )
-    discovery = SimpleNamespace(unrouted=())
+    discovery = SimpleNamespace(unneeded=())
     interface = Mock(index=7, faint_relays=lambda _: faint, neighbourhood=SimpleNamespace(discovery=discovery))
     Routing("a", kernel, [interface]).release_faint_relays(0)
-    assert discovery.unrouted == {"around", "unused"}
+    assert discovery.unneeded == {"around", "unused"}

@@ -15,7 +15,7 @@ _CONTROLLER, _GET_FAMILY, _FAMILY_ID, _FAMILY_NAME = 16, 3, 1, 2
 _GET_RADIO, _SET_RADIO, _GET_INTERFACE, _GET_STATION, _GET_SURVEY = 1, 2, 5, 17, 50
 _INDEX, _MAC, _STATION, _FREQUENCY, _RTS_THRESHOLD, _SURVEY = 3, 6, 21, 38, 64, 84
 _NO_RTS = 2**32 - 1
-_TX_BITRATE, _EXPECTED_KBPS, _PRIORITIES = 8, 27, 31
+_TX_BITRATE, _MEAN_SIGNAL, _EXPECTED_KBPS, _PRIORITIES = 8, 13, 27, 31
 _BITRATE_100_KBPS = 5
 _FAILED, _QUEUE = 4, 6
 _BACKLOG, _DROPPED, _DEQUEUED = 2, 4, 10
@@ -34,6 +34,7 @@ class Reading(Struct, frozen=True):
     channel: int | None
     expected_kbps: dict[bytes, int]  # by MAC address, for the stations that have an estimate
     counters: dict[bytes, Counters]  # likewise, for those whose queues the driver shows
+    signals_dbm: dict[bytes, int]  # likewise, the mean strength of their frames
     airtime: Airtime | None
 
 
@@ -87,7 +88,8 @@ def _read(netlink: Netlink, index: int) -> Reading:
         surveys = []  # not every driver keeps one
     expected = {mac: kbps for mac, station in stations.items() if (kbps := number(station, _EXPECTED_KBPS))}
     counters = {mac: counted for mac, station in stations.items() if (counted := _counters(station))}
-    return Reading(_channel(interface), expected, counters, _airtime(surveys))
+    signals = {mac: dbm for mac, each in stations.items() if (dbm := _signed_byte(each, _MEAN_SIGNAL))}
+    return Reading(_channel(interface), expected, counters, signals, _airtime(surveys))
 
 
 def _channel(interface: bytes) -> int | None:
@@ -122,6 +124,10 @@ def _counters(station: Attributes) -> Counters | None:
         backlog=sum(number(queue, _BACKLOG) for queue in queues),
         bitrate_kbps=100 * number(_nested(station, _TX_BITRATE), _BITRATE_100_KBPS),
     )
+
+
+def _signed_byte(found: Attributes, kind: int) -> int:
+    return int.from_bytes(found.get(kind, b"")[:1], signed=True)
 
 
 def _nested(outer: Attributes, kind: int) -> Attributes:
