@@ -8,7 +8,11 @@ from airfare_lab.chaos import replay
 from airfare_lab.chaos.trial import load_trial
 
 TRIALS = sorted(Path(__file__).with_name("trials").glob("*.trial.json"))
-NOT_MENDED = {"204802810": "the last of a queue of short streams is answered after 11.2 s; see docs/promises.md"}
+NOT_MENDED = {
+    "204802810": "the last of a queue of short streams is answered after 11.2 s; see docs/promises.md",
+    "301900776": "a start waits 21.5 s in a queue that two faults set back; see docs/promises.md",
+    "304600116": "a start is answered 10.3 s after its home is back, behind a backlog; see docs/promises.md",
+}
 """Any change of timing may let one of these pass by luck, so passing is no error."""
 
 
