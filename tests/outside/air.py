@@ -172,7 +172,7 @@ def preemption(history: History) -> Iterator[Case]:
             t, since, cause = told.t, active_at - STALL_S, told.grant.cause
             yield Case(t, bool(cause and cause["group"]), f"{name} was preempted with no group: {cause}")
             betters = [s for s in _betters(history, story) if not _shut_out(history, s, active_at - RESUME_S, t)]
-            faults = [f for f in history.faults(since - RESUME_S, t) if f.harm not in ("noise", "new key")]
+            faults = [f for f in history.faults(since - RESUME_S, t) if f.harm not in ("noise", "new key", "slow")]
             coming_back = any(_contends(history, better, story, since, t) for better in betters)
             yield Case(t, bool(faults) or coming_back, f"{name} was preempted though nothing had changed: {cause}")
             if history.routes_known(since - RESUME_S, t):

@@ -35,12 +35,17 @@ class Clients:
         """While this is clear, senders only follow."""
         self.on_ok: Callable[[Exchange], None] = lambda exchange: None
         self.subscriptions = {relay: Subscriptions(port, clock) for relay, port in ports.items()}
-        self._versions: dict[str, tuple[int, int]] = {}
+        self.versions: dict[str, tuple[int, int]] = {}
+        """The newest that each stream's sender has seen."""
+        self.say_unanswered = False
+        """Whether a start says so until it has had an `ok`, as the library's do."""
         self._errands = itertools.count()
 
     async def ask_once(self, exchange: Exchange, patience_s: float) -> Exchange:
         self.record.exchanges.append(exchange)
         method, path = ROUTES[exchange.verb]
+        if exchange.verb == "start" and self.say_unanswered and exchange.stream not in self.versions:
+            exchange.body = exchange.body | {"unanswered": True}
         with suppress(*web.BROKEN):
             async with asyncio.timeout(patience_s):
                 port = self.ports[exchange.relay]
@@ -55,7 +60,7 @@ class Clients:
         return exchange
 
     def _saw(self, stream: str, version: tuple[int, int]) -> None:
-        self._versions[stream] = max(version, self._versions.get(stream, version))
+        self.versions[stream] = max(version, self.versions.get(stream, version))
 
     async def look(self, relay: str, verb: Verb) -> Exchange:
         return await self.ask_once(Exchange(next(self._errands), relay, verb, None, None, self.clock()), 2)
@@ -81,6 +86,9 @@ class Clients:
                 return exchange
             await asyncio.sleep(0.2)
 
+    async def ask_and_hang_up(self, stream: Stream, verb: Verb, body: Any = None) -> None:
+        await self.ask_once(Exchange(next(self._errands), stream.home, verb, stream.name, body, self.clock()), 0.1)
+
     async def watch(self, relay: str) -> None:
         while True:
             await self.look(relay, "list")
@@ -95,10 +103,11 @@ class Clients:
             self.record.followings.append(following)
             with suppress(*web.BROKEN):
                 try:
-                    await listen(following, self._versions.get(stream.name) if shows_version else None)
+                    await listen(following, self.versions.get(stream.name) if shows_version else None)
                 except TimeoutError:
                     following.timed_out = True
-            following.closed = self.clock()
+                finally:
+                    following.closed = self.clock()
             if following.last_word:
                 return
             if following.grants:

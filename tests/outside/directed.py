@@ -6,7 +6,8 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from itertools import pairwise
 
-from . import air, strangers, timely
+from . import air, always, strangers, timely, viewers, web
+from .history import LEVER_S
 from .record import Stream
 from .stage import Run, Stage
 from .timely import RESUME_S
@@ -15,7 +16,11 @@ from .valley import Link, Valley, draw_valley, draw_wobble
 NEWS = [(500, 55.0), (1000, 70.0), (2000, 82.0), (4000, 91.0), (8000, 96.0)]
 SMALL = [(500, 50.0), (1000, 60.0)]
 LARGE = [(500, 30.0), (3500, 70.0)]
+BASE_ONLY = SMALL[:1]
 CALM_S = 42
+SERVES_WITHIN_S = 315
+SENDER_S = 0.15
+"""A sender may take this long to slow down, so it must be told that much before an overload's 2 s are over."""
 RUNS: list[Run] = []
 
 Play = Callable[[Stage], Awaitable[None]]
@@ -91,6 +96,76 @@ async def starts_while_a_home_restarts(stage: Stage) -> None:
         intruders = [intrude(f"rival{trial}-{n}", "abc"[n % 3], n * 0.15) for n in range(30)]
         with stage.expecting(seated, "active", "stalled"):
             await asyncio.gather(stage.saboteur.crash(["a"], 0), asyncio.sleep(RESUME_S), *intruders)
+
+
+@on(mesh(*chain("abcd"), link("de", 0.8), *chain("efg")))
+async def start_behind_a_lost_start(stage: Stage) -> None:
+    """The relays beyond a crash keep a seat for a start that is never admitted. The next must not be refused for it."""
+    for trial, crash_after_s in enumerate([0.7, 0.9, 1.1]):
+        lost = asyncio.create_task(stage.start(f"lost{trial}", "a", "e", BASE_ONLY))
+        await asyncio.sleep(crash_after_s)
+        async with stage.saboteur.dead(["b"]):
+            await asyncio.sleep(0.9)
+            streams = [await stage.start(f"next{trial}", "g", "d", BASE_ONLY), await lost]
+        stage.observe(any(streams), "there was room for one of two starts, and both were refused")
+        await asyncio.gather(*map(stage.stop, filter(None, streams)))
+        await asyncio.sleep(20)
+
+
+@on(mesh(link("ab", 4.5, 36), link("cb", 4.5, 36), link("bd"), link("be", 3)))
+async def base_layer_behind_a_budget(stage: Stage) -> None:
+    """While a stream is preempted, a rival at another relay takes its air. It must make way for its return."""
+    returning = await stage.admit("returning", "a", "d", [(1000, 50.0)])
+    await stage.admit("rival", "c", "e", NEWS)
+    await stage.admit("local", "c", "b", NEWS)
+    for _ in range(6):
+        async with stage.saboteur.faded("b", "d", 0.01):
+            await asyncio.sleep(2.1)
+            with stage.expecting([returning], "preempted"):
+                await asyncio.sleep(stage.rng.uniform(12, 16))
+        await stage.expect_active([returning], after_s=RESUME_S)
+
+
+@on(mesh(*chain("abc"), link("cd", 10, wobble=(1, 1.0075, 1, 0.9925))))
+async def stream_at_the_edge_of_fitting(stage: Stage) -> None:
+    """Its base layer's load wobbles between 94.1% and 95.5%. It must not stop and start with every ripple."""
+    stream = await stage.admit("edge", "a", "d", BASE_ONLY)
+    async with stage.saboteur.faded("c", "d", 0.05 / 0.948):
+        await asyncio.sleep(120)
+    await stage.expect_active([stream], after_s=RESUME_S)
+    states = [grant.state for _, grant in stage.grants(stream)]
+    times = sum(pair == ("active", "preempted") for pair in pairwise(states))
+    stage.observe(times <= 2, f"it was preempted {times} times in two minutes")
+
+
+# Overloads
+
+_ARMS = [["hub", *(f"{arm}{hop}" for hop in range(hops))] for hops, arm in enumerate("abcde", 1)]
+_TIGHT_MBPS = 4.25
+
+
+@on(mesh(*(link(ends, _TIGHT_MBPS if ends[1] == arm[-1] else 40) for arm in _ARMS for ends in pairwise(arm))))
+async def one_fall_after_another(stage: Stage) -> None:
+    """A slight fall is followed by one that undoes its cut. The two together get only 2 s, on paths of 1 to 5 hops."""
+
+    async def fall_twice(stream: Stream, ends: list[str], after_s: float) -> None:
+        await stage.expect_active([stream], after_s=30, for_s=stage.rng.uniform(0.5, 1), least_kbps=4000)
+        async with stage.saboteur.faded(*ends, 4.1 / _TIGHT_MBPS):
+            first = stage.now() + LEVER_S
+            await asyncio.sleep(after_s)
+            async with stage.saboteur.faded(*ends, 2.05 / _TIGHT_MBPS):
+                second = stage.now() + LEVER_S
+                await asyncio.sleep(4)
+        fits = (t for t, grant in stage.grants(stream) if t > first and grant.kbps <= (2000 if t < second else 1000))
+        took_s = next(fits, stage.now()) - first
+        stage.observe(took_s <= 2 - SENDER_S, f"with falls {after_s} s apart, {ends} was overloaded for {took_s:.2f} s")
+
+    async def play(arm: list[str]) -> None:
+        stream = await stage.admit(f"to-{arm[-1]}", "hub", arm[-1], NEWS)
+        for after_s in (0.3, 0.6, 0.8, 1.0, 1.2, 1.4, 1.6):
+            await fall_twice(stream, arm[-2:], after_s)
+
+    await asyncio.gather(*map(play, _ARMS))
 
 
 # The optimum
@@ -201,11 +276,112 @@ async def two_of_five_neighbours_dead(stage: Stage) -> None:
     await stage.expect_active([running, later], after_s=RESUME_S)
 
 
+@on(mesh(link("ha"), link("hb")))
+async def empty_disk_after_a_stop(stage: Stage) -> None:
+    """The sender was away when an operator stopped its stream, and so agrees with the witness that was dead."""
+    clients, saboteur, stream = stage.clients, stage.saboteur, stage.name("stopped", "h", "b", NEWS)
+    await clients.ask_patiently(stream, "start", stream.terms)
+    follower = stage.meanwhile(clients.follow(stream, shares_a_socket=False, shows_version=True))
+    await asyncio.sleep(5)
+    async with saboteur.dead(["b"]):
+        follower.cancel()
+        _, last_seen = stage.grants(stream)[-1]
+        await stage.stop(stream)
+        clients.versions[stream.name] = last_seen.version
+        losses = asyncio.gather(saboteur.crash(["a"], 40), saboteur.crash(["h"], 2, "empty"))
+        await asyncio.sleep(1)
+    follower = stage.meanwhile(clients.follow(stream, shares_a_socket=False, shows_version=True))
+    await losses
+    await asyncio.wait([follower], timeout=RESUME_S)
+    stage.observe(follower.done(), "the sender was never told of the stop")
+
+
+@on(mesh(link("hx"), link("hy"), link("hz"), link("hn", channel=36, found_at=24), link("nm")))
+async def start_after_trust_disk(stage: Stage) -> None:
+    """The home goes on from an empty disk, and restarts just as its old witnesses return with newer versions."""
+    saboteur, ports = stage.saboteur, stage.mesh.ports
+    for _ in range(2):
+        await asyncio.sleep(4)
+        await saboteur.crash(["h"], 0)
+    await asyncio.sleep(4)
+    peer = f'{{host = "127.0.0.1", port = {ports["n"]}, channel = 36, mbps = 40, reaches = ["n.lan"]}}'
+    async with saboteur.dead(list("xyz")):
+        with saboteur.noted("crash", ["h"], disk="empty"):
+            await stage.mesh.order("/faults", do="crash", relay="h")
+            await asyncio.sleep(25 - stage.now())
+            for path in stage.mesh.disk("h").glob("airfare.db*"):
+                path.unlink()
+        async with stage.mesh.by_hand("h", ports["h"], "--trust-disk", radio=f"hop_delay_ms = 150\npeers.n = {peer}"):
+            await asyncio.sleep(3)
+            stream = await stage.admit("new", "h", "n", NEWS)
+            await stage.expect_active([stream], after_s=1)
+            crash = asyncio.create_task(saboteur.crash(["h"], 2))
+    await crash
+    await stage.expect_active([stream], after_s=RESUME_S, for_s=10)
+
+
+@on(mesh(*chain("wab"), link("bc", 0.8)))
+async def start_asked_again_after_a_crash(stage: Stage) -> None:
+    """Its home dies before, while or after saving it. It was never answered, so it loses its air to another."""
+    stage.clients.say_unanswered = True
+    for trial, crash_after_s in enumerate([0.5, 0.7, 0.9, 1.1, 1.3, 2.5]):
+        first = stage.name(f"first{trial}", "a", "c", BASE_ONLY, priority=1)
+        await stage.clients.ask_and_hang_up(first, "start", first.terms)
+        await asyncio.sleep(crash_after_s - 0.1)
+        async with stage.saboteur.dead(["a"]):
+            again = asyncio.create_task(stage.ask_to_start(first))
+            await asyncio.sleep(18)
+            other = await stage.admit(f"other{trial}", "b", "c", BASE_ONLY)
+            await asyncio.sleep(1)
+        with stage.expecting([other], "active"):
+            stage.observe(await again is None, f"{first.name} was admitted to a full link")
+            await asyncio.sleep(RESUME_S)
+        await asyncio.gather(stage.stop(other), stage.stop(first))
+        await asyncio.sleep(5)
+
+
+async def _admit_after_a_long_recovery(stage: Stage, to: str, back_at: float) -> Stream:
+    stream = await stage.admit("new", "h", to, NEWS)
+    took_s = stage.now() - back_at
+    stage.observe(took_s <= SERVES_WITHIN_S, f"the home took its first start after {took_s:.0f} s")
+    return stream
+
+
+@on(mesh(link("hx"), link("hy")), unjudged=(always.finality, always.durability, timely.answers, timely.service))
+async def follower_of_a_lost_commit(stage: Stage) -> None:
+    """Every disk comes back old, which is more than the ledger allows. The sender is told so, and the home goes on."""
+    stage.senders_show_versions = True
+    capped = await stage.admit("capped", "h", "x", NEWS)
+    await asyncio.sleep(14)
+    await stage.cap(capped, 1000)
+    await asyncio.sleep(1)
+    await asyncio.gather(*(stage.saboteur.crash([relay], 1, "old") for relay in "hxy"))
+    with stage.expecting([capped], "stalled", "stopped"):
+        new = await _admit_after_a_long_recovery(stage, "x", back_at=stage.now())
+        await stage.expect_active([new], after_s=1, for_s=5)
+    _, last = stage.grants(capped)[-1]
+    stage.observe(last.state == "stopped" and last.cause["why"] == "lost", f"the sender's last grant is {last}")
+
+
+@on(mesh(*(link("h" + neighbour) for neighbour in "wxyz")))
+async def follower_with_no_version(stage: Stage) -> None:
+    """Two of three witnesses stay dead after a power cut. A follower that shows no version keeps its stream."""
+    await asyncio.sleep(5)
+    *dead, alive = (await stage.clients.look("h", "status")).answer["witnesses"]
+    stream = await stage.admit("followed", "h", alive, NEWS)
+    await asyncio.sleep(2)
+    restart = asyncio.create_task(stage.saboteur.crash(sorted(set(stage.valley.relays).difference(dead)), 1))
+    async with stage.saboteur.dead(dead):
+        await restart
+        new = await _admit_after_a_long_recovery(stage, alive, back_at=stage.now())
+        await stage.expect_active([stream, new], after_s=RESUME_S)
+
+
 @on(partial(draw_valley, size=60), watched=False)
 async def a_rooftop_stays_dark(stage: Stage) -> None:
     """Within 30 s of a power cut, every home that has a live neighbour takes changes again."""
     graph, relays = stage.valley.graph, stage.valley.relays
-    streams = await asyncio.gather(*(stage.admit(f"s-{home}", home, min(graph[home]), SMALL[:1]) for home in relays))
+    streams = await asyncio.gather(*(stage.admit(f"s-{home}", home, min(graph[home]), BASE_ONLY) for home in relays))
 
     async def change(stream: Stream, kbps: int, back_at: float) -> None:
         await stage.cap(stream, kbps)
@@ -253,6 +429,43 @@ async def busy_home_pauses(stage: Stage) -> None:
     await stage.clients.look("a", "list")
 
 
+# A slow relay
+
+
+@on(mesh(*chain("abcdefghi"), loss=0.01))
+async def crash_after_a_stutter(stage: Stage) -> None:
+    """Pauses in a row could pass for a slow hop, and stretch the timeouts. The stall must come as soon as ever."""
+    stream = await stage.admit("far", "a", "i", SMALL)
+    for pauses, crash_after_s in [(8, 12), (8, 3), (25, 4)]:
+        await stage.expect_active([stream], after_s=15)
+        for _ in range(pauses):
+            await stage.saboteur.pause(0.9, 0.9, "b")
+            await asyncio.sleep(0.02)
+        await asyncio.sleep(crash_after_s)
+        await stage.saboteur.crash(["b"], 6)
+
+
+@on(mesh(*chain("abc", 1000), link("cd", 20)), watched=False, unjudged=(timely.answers, air.squeezed))
+async def flood_across_a_slow_relay(stage: Stage) -> None:
+    """It has a tenth of a processor, and 600 starts come at once. They may wait, but no stream and no cut may."""
+    running = [await stage.admit(f"running{n}", "a", "d", NEWS) for n in range(5)]
+    await asyncio.sleep(15)
+
+    async def fade() -> None:
+        await asyncio.sleep(3)
+        async with stage.saboteur.faded("c", "d", 0.3):
+            await asyncio.sleep(10)
+
+    with stage.expecting(running, "active"):
+        async with stage.saboteur.slowed("b", 0.1):
+            flood = (stage.admit(f"s{n}", "a", "c", [(10, 50.0), (20, 60.0)]) for n in range(600))
+            _, *newcomers = await asyncio.gather(fade(), *flood)
+            await stage.expect_active(newcomers, after_s=1, for_s=20)
+        await asyncio.sleep(15)
+    async with web.opened(stage.mesh.ports["b"], "GET", "/healthz") as (status, body):
+        stage.observe(status == 200, f"with its processor back, the relay says {await body.read()!r}")
+
+
 # Edges
 
 
@@ -260,6 +473,15 @@ async def busy_home_pauses(stage: Stage) -> None:
 async def hostile_requests(stage: Stage) -> None:
     await strangers.ask_for_a_port_too_high(stage)
     await strangers.flood_with_expect_headers(stage)
+
+
+@on(mesh(link("ab")), watched=False)
+async def hostile_viewers(stage: Stage) -> None:
+    async with viewers.origin_before_a_server(stage) as origin:
+        await viewers.ask_for_other_files(stage, origin)
+        await viewers.ask_for_a_long_playlist(stage, origin)
+        await viewers.ask_for_a_playlist_that_drips(stage, origin)
+        await viewers.ask_for_a_playlist_of_spaces(stage, origin)
 
 
 @on(mesh(*chain("abcdefghi"), hop_delay_ms=500), unjudged=(*timely.PROMISES, *air.PROMISES))

@@ -23,11 +23,13 @@ def drawn(
     wobble: float = 0,
     seconds: float = 220,
     calm_s: float = 48,
+    say_unanswered: bool = False,
 ) -> Run:
     """The calms are the mesh as the faults left it, after a power cut, and with lasting harm."""
 
     async def play(stage: Stage) -> None:
         saboteur, clients = stage.saboteur, stage.clients
+        clients.say_unanswered = say_unanswered
         for n in range(households):
             stage.meanwhile(clients.household(f"h{n}", random.Random(stage.rng.random())))
         clients.busy.set()
@@ -54,4 +56,6 @@ RUNS = (
     drawn("lost-disks", 8, 60, LOST_DISKS),
     drawn("unwritable", 8, 80, UNWRITABLE),
     drawn("unwritable-rerouted", faults=(*UNWRITABLE, "frozen-home", "link-down", "partition"), reroutes=True),
+    drawn("asked-again", 12, 80, ("crash-while-starting", "crash-after-ok", "crash-loop"), say_unanswered=True),
+    drawn("slow-processors", faults=("slow-processor",)),
 )

@@ -1,14 +1,17 @@
 """Faults, each of which mends itself before it returns."""
 
 import asyncio
+import math
 import random
 import signal
 import socket
 import subprocess
+import sys
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from contextlib import asynccontextmanager, contextmanager, suppress
 from functools import partial
+from pathlib import Path
 
 from .clients import Clients
 from .mesh import Mesh
@@ -63,6 +66,8 @@ class Saboteur:
             "unsaved-crash": partial(self.crash_unsaved, "kept"),
             "unsaved-empty-disk": partial(self.crash_unsaved, "empty"),
             "unsaved-old-disk": partial(self.crash_unsaved, "old"),
+            "crash-while-starting": self.crash_while_starting,
+            "slow-processor": self.slow_processor,
         }
 
     async def run(self, names: list[str], until: float) -> None:
@@ -177,6 +182,32 @@ class Saboteur:
 
     async def crash_after_ok(self, reach: int, disk: str) -> None:
         await self.crash(await self._freeze_after_ok(reach), self.rng.choice([0, 1, 4]), disk)
+
+    async def crash_while_starting(self) -> None:
+        """Three homes die, each with a start in hand. They may stay down until its air has gone to others."""
+        waiting = (each for each in self.record.exchanges[-2000:] if each.verb == "start" and each.ended == math.inf)
+        if homes := list(dict.fromkeys(each.relay for each in waiting))[:3]:
+            await self.crash(homes, self.rng.choice([0, 4, 18]))
+
+    @asynccontextmanager
+    async def slowed(self, relay: str, share: float) -> AsyncIterator[None]:
+        """The relay runs for only this share of the time, in slices that are too short to count as pauses."""
+        with self.noted("slow", [relay], factor=share):
+            command = sys.executable, Path(__file__).with_name("throttle.py"), str(self.mesh.pids[relay]), str(share)
+            throttle = await asyncio.create_subprocess_exec(*command)
+            try:
+                yield
+            finally:
+                throttle.kill()
+                await throttle.wait()
+                self.mesh.signal([relay], signal.SIGCONT)
+
+    async def slow_processor(self) -> None:
+        """Links fade meanwhile, since cuts must not wait for a processor."""
+        async with self.slowed(self._busy_relay(), 0.15):
+            await self._wait(4, 8)
+            await self.fade(0.3, 0.6)
+            await self._wait(4, 8)
 
     async def freeze_home_with_news(self) -> None:
         """The far end of the longest path dies, and the home freezes between the first doubt and the stall."""

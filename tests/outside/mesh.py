@@ -60,14 +60,14 @@ class Mesh:
         await asyncio.sleep(1)
 
     @asynccontextmanager
-    async def by_hand(self, name: str, port: int, api: str = "", radio: str = "") -> AsyncIterator[int]:
+    async def by_hand(self, name: str, port: int, *flags: str, api: str = "", radio: str = "") -> AsyncIterator[int]:
         """A relay with the mesh's key, and settings that `airfare up` cannot give. Gives its process's id."""
         settings = [f'name = "{name}"', 'key_file = "mesh.key"', f'data_dir = "{self.disk(name).name}"']
         settings += ["[api]", f"port = {port}", api, "[radio]", 'kind = "emulated"', f"port = {port}", radio]
         config, output = self.folder / f"{name}.toml", self.folder / f"{name}.log"
         config.write_text("\n".join(settings))
         with output.open("w") as log:
-            command = sys.executable, "-m", "airfare", "relay", "--config", config
+            command = sys.executable, "-m", "airfare", "relay", "--config", config, *flags
             process = await asyncio.create_subprocess_exec(*command, stdout=log, stderr=log)
         try:
             while not await listens(port):
@@ -93,8 +93,9 @@ async def listens(port: int) -> bool:
 
 def free_ports(count: int) -> int:
     """The first of a free run, below those that the kernel hands to our thousands of connections."""
+    ephemeral = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
     while True:
-        first = random.randrange(10_000, 30_000)
+        first = random.randrange(8000, ephemeral - count)
         with suppress(OSError):
             for port in range(first, first + count):
                 socket.create_server(("127.0.0.1", port)).close()

@@ -9,7 +9,7 @@ from msgspec import Struct, field
 from .valley import Valley
 
 Verb = Literal["start", "cap", "stop", "why", "list", "status"]
-Harm = Literal["crash", "pause", "partition", "wrong key", "fade", "failing disk", "noise", "new key"]
+Harm = Literal["crash", "pause", "partition", "wrong key", "fade", "failing disk", "noise", "new key", "slow"]
 
 
 class Grant(Struct, frozen=True):

@@ -11,7 +11,7 @@ from pathlib import Path
 from .clients import Clients
 from .faults import Saboteur
 from .mesh import Mesh, up
-from .record import Case, Clock, Expectation, Fault, Record, Stream
+from .record import Case, Clock, Expectation, Fault, Grant, Record, Stream
 from .valley import Valley
 
 Ladder = list[tuple[int, float]]
@@ -29,8 +29,9 @@ class Stage:
         self._tasks = tasks
         self._background: list[asyncio.Task] = []
 
-    def meanwhile(self, work: Coroutine) -> None:
+    def meanwhile(self, work: Coroutine) -> asyncio.Task:
         self._background.append(self._tasks.create_task(work))
+        return self._background[-1]
 
     def close(self) -> None:
         for task in self._background:
@@ -40,7 +41,14 @@ class Stage:
 
     async def start(self, name: str, home: str, to: str, ladder: Ladder, priority: int = 0) -> Stream | None:
         """Starts a stream, and follows it if it is admitted."""
-        stream = self.record.streams[name] = Stream(name, home, to, ladder, priority, 1, time.time())
+        return await self.ask_to_start(self.name(name, home, to, ladder, priority))
+
+    def name(self, name: str, home: str, to: str, ladder: Ladder, priority: int = 0) -> Stream:
+        """Enters a stream in the record, before any request for it."""
+        self.record.streams[name] = Stream(name, home, to, ladder, priority, 1, time.time())
+        return self.record.streams[name]
+
+    async def ask_to_start(self, stream: Stream) -> Stream | None:
         if (await self.clients.ask_patiently(stream, "start", stream.terms)).result != "ok":
             return None
         self.meanwhile(self.clients.follow(stream, shares_a_socket=True, shows_version=self.senders_show_versions))
@@ -57,6 +65,11 @@ class Stage:
 
     async def stop(self, stream: Stream) -> None:
         await self.clients.ask_patiently(stream, "stop")
+
+    def grants(self, stream: Stream) -> list[tuple[float, Grant]]:
+        """All that its followers have been sent so far."""
+        followings = (following for following in self.record.followings if following.stream == stream.name)
+        return [told for following in followings for told in following.grants]
 
     async def calm(self, seconds: float) -> None:
         began = self.now()

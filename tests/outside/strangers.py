@@ -25,7 +25,7 @@ async def flood_with_expect_headers(stage: Stage) -> None:
     port = max(stage.mesh.ports.values()) + 1
     (stage.mesh.folder / "api.token").write_text("s" * 32)
     async with stage.mesh.by_hand("lone", port, api='token_file = "api.token"') as pid:
-        before_mb = _resident_mb(pid)
+        before_mb = resident_mb(pid)
         for expectation in ("x", "100-continue"):
             with ExitStack() as connections:
                 for _ in range(CONNECTIONS):
@@ -37,7 +37,7 @@ async def flood_with_expect_headers(stage: Stage) -> None:
                         stage.observe(b" 200 " not in answer, f"a stranger was told {answer!r}")
                         writer.write(HUGE_HEAD)
                 await asyncio.sleep(1)
-                grown_mb = _resident_mb(pid) - before_mb
+                grown_mb = resident_mb(pid) - before_mb
                 stage.observe(grown_mb < MOST_GROWTH_MB, f"`Expect: {expectation}` took {grown_mb:.0f} MB")
         status, _ = await web.fetch(port, "GET", "/v1/status")
         stage.observe(status == 401, f"after the flood, a stranger got {status}")
@@ -47,5 +47,5 @@ def _reset(writer: asyncio.StreamWriter) -> None:
     writer.transport.abort()
 
 
-def _resident_mb(pid: int) -> float:
+def resident_mb(pid: int) -> float:
     return int(re.findall(r"VmRSS:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[0]) / 1024
