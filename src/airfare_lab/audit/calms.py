@@ -57,7 +57,12 @@ def _calm(begin: float, end: float, lowest: Array, highest: Array) -> Calm:
 
 
 def _moves(run: Run) -> set[float]:
-    """When a stream was preempted or came back, or a home that had restarted began to take up waiting requests."""
+    """When a stream was preempted or came back, or a home that had restarted began to take up waiting starts."""
     changes = (change for stream in run.streams.values() for change in pairwise(stream.rates))
     moves = {rate.t for last, rate in changes if {last.state, rate.state} == {State.ACTIVE, State.PREEMPTED}}
-    return moves | {line.t for line in run.each(Listing)}
+    return moves | {line.t for line in run.each(Listing) if _has_a_waiting_start(run, line)}
+
+
+def _has_a_waiting_start(run: Run, listing: Listing) -> bool:
+    starts = (stream.opening for stream in run.streams.values() if stream.start.home == listing.relay)
+    return any(start.sent <= listing.t <= start.answered for start in starts)

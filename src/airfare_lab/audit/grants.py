@@ -37,10 +37,11 @@ def base(run: Run) -> Iterator[Breach]:
 
 
 def _is_silencing(run: Run, stream: History, thin: Thin) -> bool:
-    """Whether the stream is stalled or preempted, or is about to be unless a break in its path loses that news."""
+    """Whether the stream is stalled or preempted, or is about to be unless a break loses that news on its way home."""
     end = thin.t + NOTICE_S
     paths = (path for path, on in stream.paths.items() if thin.relay in path and on.at(thin.t))
-    news_is_lost = any(not run.air.whole(path).always(thin.t, end) for path in paths)
+    ways_home = (path[: path.index(thin.relay) + 1] for path in paths)
+    news_is_lost = any(not run.air.whole(way).always(thin.t, end) for way in ways_home if len(way) > 1)
     return end >= run.duration_s or news_is_lost or not stream.active.always(thin.t, end)
 
 

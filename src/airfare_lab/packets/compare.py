@@ -15,7 +15,7 @@ from msgspec import Struct
 
 from airfare_lab.packets.evening import Evening
 from airfare_lab.packets.outcome import CALL_BOUND_S, Outcome
-from airfare_lab.packets.script import Script, Sharing
+from airfare_lab.packets.script import Habit, Script, Sharing
 from airfare_lab.packets.site import Site
 from airfare_lab.wifi.ns3 import CannotPlay
 
@@ -100,8 +100,9 @@ def failures(script: Script, rows: Rows) -> Iterator[str]:
         for lag in (run.lag for run in runs if not run.lag.kept_time):
             yield f"{sharing}: ns-3 fell behind, by up to {lag.worst_s:.2f} s and for {lag.late_share:.1%} of the time"
     ours = rows.get(Sharing.AIRFARE, ())
+    has_downloads = any(plan.does is Habit.DOWNLOAD for plan in script.households)
     for run in ours:
-        if run.least_of_grant is not None and run.least_of_grant < LEAST_OF_GRANT:
+        if has_downloads and (run.least_of_grant or 0) < LEAST_OF_GRANT:
             yield f"a download received under {LEAST_OF_GRANT:.0%} of its grant"
         if run.longest_freeze_s > LONGEST_FREEZE_S and not script.overcrowded:
             yield f"a player froze for over {LONGEST_FREEZE_S:g} s"

@@ -49,13 +49,14 @@ def test_a_relay_may_silence_a_stream_that_it_stalls(story):
     assert story.broken() == set()
 
 
-@pytest.mark.parametrize(("thinner", "broken"), [("b", set()), ("e", {"base"})])
-def test_a_relay_on_the_path_may_silence_a_stream_that_moves_away_because_that_path_breaks(story, thinner, broken):
+@pytest.mark.parametrize(("thinner", "broken"), [("c", set()), ("b", {"base"}), ("e", {"base"})])
+def test_only_a_relay_beyond_a_break_may_silence_a_stream_that_moves_away_without_being_told(story, thinner, broken):
     story.reroute_s = 0
     story.link("bc", (5.2, 0), channel=1)
     story.link("ac", cost=5, channel=7)
     story.start(1, "s", "abc")
     story.thin(5.1, "s", thinner, 0)
+    story.thin(6, "s", thinner, None)
     story.rate(6, "s", 500, path="ac")
     assert story.broken() == broken
 

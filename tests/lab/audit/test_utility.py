@@ -4,6 +4,7 @@ import msgspec
 import pytest
 
 from airfare.model.stream import State
+from airfare_lab import record
 from airfare_lab.audit.optimum import solve
 from airfare_lab.audit.run import Run
 from airfare_lab.audit.utility import delivered, problem_at
@@ -131,3 +132,10 @@ def test_figures_of_service(story):
     assert figures.overfull == pytest.approx(2 / (24 + 14), abs=1e-3)
     assert figures.switches == pytest.approx(60 / (24 + 14), abs=1e-3)
     assert (figures.start_p50_s, figures.preempted, figures.syncs_per_min) == (1, 1, 12)
+
+
+def test_a_listing_ends_a_calm_only_if_a_start_was_waiting_at_that_home(story):
+    story.duration_s = 45
+    story.start(1, "s", "ab")
+    story.lines.append(record.Listing(25, "a", {"s": None}))
+    assert story.broken() == {"optimum"}

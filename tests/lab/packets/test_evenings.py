@@ -68,6 +68,10 @@ def test_airfare_must_be_level_with_the_best_rival_and_have_less_delay(ours, com
     assert complaint in found if complaint else not found
 
 
+def test_downloads_that_were_never_granted_anything_are_a_failure():
+    assert list(failures(load("valley"), {Sharing.AIRFARE: [replace(outcome(85), least_of_grant=None)]}))
+
+
 def test_the_table_and_the_plot_show_the_means_of_the_runs(tmp_path):
     rows = {Sharing.FIXED: [outcome(80), outcome(83)], Sharing.AIRFARE: [outcome(85)]}
     assert "| fixed shaper | 81.5 |" in table(rows)
