@@ -66,7 +66,7 @@ def durability(history: History) -> Iterator[Case]:
         listed = {session["stream"]["name"]: session for session in listing.answer}
         for name, story in history.stories.items():
             if story.stream.home == listing.relay and listing.ended < story.over + REMEMBERED_S - 60:
-                yield from _listed_rightly(story, listing, listed.get(name))
+                yield from _listed_rightly(history, story, listing, listed.get(name))
     for name, story in history.stories.items():
         for request in story.requests:
             if request.sent > story.admitted and request.definite:
@@ -77,11 +77,18 @@ def durability(history: History) -> Iterator[Case]:
             yield Case(following.closed, following.status != 404, f"{name} was unknown to its follower")
 
 
-def _listed_rightly(story: Story, listing: Exchange, session: dict | None) -> Iterator[Case]:
+def _disowned(history: History, story: Story, since: float, until: float) -> bool:
+    """Whether its home crashed in that time, and its sender then said that it had had no answer."""
+    crashes = [f.began for f in history.faults(since, until) if f.harm == "crash" and story.stream.home in f.relays]
+    asked = [start for start in story.asked("start") if start.sent < until and (start.body or {}).get("unanswered")]
+    return any(crash < start.ended for crash in crashes for start in asked)
+
+
+def _listed_rightly(history: History, story: Story, listing: Exchange, session: dict | None) -> Iterator[Case]:
     stream, t = story.stream, listing.ended
     if story.admitted < listing.sent:
         yield Case(t, session is not None, f"{stream.home} lost {stream.name}, acknowledged at {story.admitted:.2f}")
-    elif shown := [sighting.t for sighting in story.sightings if sighting.t < listing.sent]:
+    elif shown := [s.t for s in story.sightings if s.t < listing.sent and not _disowned(history, story, s.t, t)]:
         yield Case(t, session is not None, f"{stream.home} lost {stream.name}, which it had shown at {shown[0]:.2f}")
     if session is None:
         return

@@ -77,17 +77,19 @@ class Clients:
             elif exchange.result != "ok" or rng.random() > 0.15:
                 return exchange
 
-    async def ask_patiently(self, stream: Stream, verb: Verb, body: Any = None) -> Exchange:
-        """Asks until the answer is definite, and waits for each."""
-        errand = next(self._errands)
+    async def ask_patiently(self, stream: Stream, verb: Verb, body: Any = None, retries: int | None = None) -> Exchange:
+        """Asks until the answer is definite, and waits for each. It may go on with an errand that it `retries`."""
+        errand = next(self._errands) if retries is None else retries
         while True:
             exchange = await self.ask_once(Exchange(errand, stream.home, verb, stream.name, body, self.clock()), 12)
             if exchange.definite:
                 return exchange
             await asyncio.sleep(0.2)
 
-    async def ask_and_hang_up(self, stream: Stream, verb: Verb, body: Any = None) -> None:
-        await self.ask_once(Exchange(next(self._errands), stream.home, verb, stream.name, body, self.clock()), 0.1)
+    async def ask_and_hang_up(self, stream: Stream, verb: Verb, body: Any = None) -> int:
+        """Returns the errand, which is still to be finished."""
+        exchange = Exchange(next(self._errands), stream.home, verb, stream.name, body, self.clock())
+        return (await self.ask_once(exchange, 0.1)).errand
 
     async def watch(self, relay: str) -> None:
         while True:

@@ -324,14 +324,19 @@ async def start_after_trust_disk(stage: Stage) -> None:
 async def start_asked_again_after_a_crash(stage: Stage) -> None:
     """Its home dies before, while or after saving it. It was never answered, so it loses its air to another."""
     stage.clients.say_unanswered = True
-    for trial, crash_after_s in enumerate([0.5, 0.7, 0.9, 1.1, 1.3, 2.5]):
+
+    async def ask_again(stream: Stream, errand: int, after_s: float) -> Stream | None:
+        await asyncio.sleep(after_s)
+        return await stage.ask_to_start(stream, errand)
+
+    for trial, (crash_after_s, late_s) in enumerate([(0.5, 0), (0.9, 0), (1.3, 0), (2.5, 0), (1.3, 1), (1.3, 2)]):
         first = stage.name(f"first{trial}", "a", "c", BASE_ONLY, priority=1)
-        await stage.clients.ask_and_hang_up(first, "start", first.terms)
+        errand = await stage.clients.ask_and_hang_up(first, "start", first.terms)
         await asyncio.sleep(crash_after_s - 0.1)
         async with stage.saboteur.dead(["a"]):
-            again = asyncio.create_task(stage.ask_to_start(first))
             await asyncio.sleep(18)
             other = await stage.admit(f"other{trial}", "b", "c", BASE_ONLY)
+            again = asyncio.create_task(ask_again(first, errand, 1 + late_s if late_s else 0))
             await asyncio.sleep(1)
         with stage.expecting([other], "active"):
             stage.observe(await again is None, f"{first.name} was admitted to a full link")

@@ -48,8 +48,8 @@ class Stage:
         self.record.streams[name] = Stream(name, home, to, ladder, priority, 1, time.time())
         return self.record.streams[name]
 
-    async def ask_to_start(self, stream: Stream) -> Stream | None:
-        if (await self.clients.ask_patiently(stream, "start", stream.terms)).result != "ok":
+    async def ask_to_start(self, stream: Stream, retries: int | None = None) -> Stream | None:
+        if (await self.clients.ask_patiently(stream, "start", stream.terms, retries)).result != "ok":
             return None
         self.meanwhile(self.clients.follow(stream, shares_a_socket=True, shows_version=self.senders_show_versions))
         return stream
