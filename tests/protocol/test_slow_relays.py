@@ -18,7 +18,7 @@ LATE_ANSWERS = {"answer"}
 
 def crowded_villages(event_s, until_s):
     """Sixty relays, and sixty starts within seconds. A server takes about 0.16 ms for an event."""
-    scenario = generate("thousand", seed=1, relays=60, streams=60, duration_s=30)
+    scenario = generate("thousand", seed=1, relays=60, streams=60, duration_s=30, channels=8)
     slow = tuple(SlowProcessor(site.id, begin=0, end=until_s, event_s=event_s) for site in scenario.relays)
     return Simulation(scenario, Hazards(processors=slow))
 

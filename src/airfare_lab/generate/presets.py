@@ -10,7 +10,7 @@ from airfare_lab.generate import incidents
 from airfare_lab.generate.demand import Audience, ladders, lumpy_ladders
 from airfare_lab.generate.incidents import Stage
 from airfare_lab.generate.mesh import Mesh, hearings, links, plan_channels, scaled
-from airfare_lab.generate.radio import CHANNELS, Weather
+from airfare_lab.generate.radio import Weather
 from airfare_lab.generate.valley import valley, with_one_gateway
 from airfare_lab.scenario import Control, Link, Scenario, Site, check
 
@@ -28,7 +28,7 @@ class Preset:
     incident: Callable[[Stage], None] | None = None
     relays: int = 600
     streams: int = 250
-    channels: int = len(CHANNELS)
+    channels: int = 4
     reroute_s: float | None = None
     titles: Callable[[np.random.Generator], dict[str, Ladder]] = ladders
     one_gateway: bool = False
@@ -45,7 +45,7 @@ PRESETS = {
     "reroute": Preset(duration_s=175, incident=incidents.faults, reroute_s=4),
     "thousand": Preset(duration_s=120, relays=1000, streams=1000),
     "rough": Preset(duration_s=120, weather=Weather(3.0, 2.0, dips_per_min=0.4, lopsidedness=0.3), streams=400),
-    "gateway": Preset(duration_s=90, streams=1000, one_gateway=True),
+    "gateway": Preset(duration_s=90, streams=1000, channels=7, one_gateway=True),
     "lumpy": Preset(
         duration_s=75, weather=WOBBLY, churn=False, relays=14, streams=12, channels=2, titles=lumpy_ladders
     ),
@@ -61,6 +61,7 @@ def generate(
     relays: int | None = None,
     streams: int | None = None,
     duration_s: float | None = None,
+    channels: int | None = None,
     mesh: Mesh | None = None,
 ) -> Scenario:
     """On Larkfield Valley, unless a mesh is given. Streams keep their proportion to relays unless they are given.
@@ -78,7 +79,7 @@ def generate(
     stage = Stage(mesh, audience, list(viewers), streams, duration_s, rng)
     if preset.incident:
         preset.incident(stage)
-    mesh = plan_channels(mesh, preset.channels)
+    mesh = plan_channels(mesh, channels or preset.channels)
     scenario = Scenario(
         name=name,
         seed=seed,
