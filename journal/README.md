@@ -18,7 +18,8 @@ older ones use older names, and their figures are of the commits that they name.
 | [calms](calms.md) | How does a calm reach the last 5%? | By trades. | replaced by deals |
 | [deals](deals.md) | The same. | Every home runs one search on the same claims. | current, but for its search |
 | [deals-that-survive-a-wobble](deals-that-survive-a-wobble.md) | What if a calm's capacities wobble? | Guards publish a firm capacity; and one search replaces three. | current |
-| [rivals](rivals.md) | What do prices with holds buy over simpler allocators? | See its table. | figures of an old commit |
+| [rivals](rivals.md) | What do prices with holds buy over simpler allocators? | See its table. | its model is replaced by policies on real relays |
+| [senders-decide](senders-decide.md) | Can prices carry an evening by themselves? | Yes, if guards say which raises fit. The planner adds about half a point. | current |
 
 ## Real air
 
