@@ -69,4 +69,4 @@ A deal now needs to gain 0.8% of the utility that it moves, where it needed 0.5%
 
 ## Presets
 
-Our own presets scored up to 0.04 above the reference valleys of the same names, because they had 8 channels to spread over. With 4 channels, on 200 relays, `evening` went from 0.980 to 0.976 and `thousand` from 0.965 to 0.944. `gateway` fell from 0.925 to 0.854, which was too far, so it has 7.
+Our own presets scored up to 0.04 above the reference valleys of the same names, because they had 8 channels to spread over. They now have 4. On seed 1 at full size, `evening` scores 0.974, `thousand` 0.944, `storm` 0.943 and `rough` 0.922, all within about 0.01 of the reference valleys. `gateway` scores 0.938, which is still about 0.02 too kind.

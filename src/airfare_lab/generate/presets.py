@@ -45,7 +45,7 @@ PRESETS = {
     "reroute": Preset(duration_s=175, incident=incidents.faults, reroute_s=4),
     "thousand": Preset(duration_s=120, relays=1000, streams=1000),
     "rough": Preset(duration_s=120, weather=Weather(3.0, 2.0, dips_per_min=0.4, lopsidedness=0.3), streams=400),
-    "gateway": Preset(duration_s=90, streams=1000, channels=7, one_gateway=True),
+    "gateway": Preset(duration_s=90, streams=1000, one_gateway=True),
     "lumpy": Preset(
         duration_s=75, weather=WOBBLY, churn=False, relays=14, streams=12, channels=2, titles=lumpy_ladders
     ),
