@@ -123,6 +123,17 @@ def shown_and_taken_back(record: Record) -> None:
     listing(record).clear()
 
 
+def disowned(doctor: Callable[[Record], None], crash: bool) -> Callable[[Record], None]:
+    """The sender says at 33 s that its start has had no answer."""
+
+    def both(record: Record) -> None:
+        doctor(record)
+        record.faults += [Fault("crash", ["a"], 31, 32)] * crash
+        ask(record, 33, "start", "unavailable", status=503, body={"unanswered": True})
+
+    return both
+
+
 def granted_from_an_unwritable_disk(record: Record) -> None:
     record.faults += [Fault("failing disk", ["a"], 33, 45), Fault("crash", ["a"], 34, 35)]
     record.exchanges.append(Exchange(-1, "a", "status", None, None, 36, 36.1, 200, {"price_total": 0}))
@@ -221,6 +232,8 @@ LIES = {
     "a stream that was gone and runs": (always.finality, lambda r: ask(r, 35, "cap", "gone", status=410)),
     "a refused start that was kept": (always.durability, refused_yet_listed),
     "a start that was shown and taken back": (always.durability, shown_and_taken_back),
+    "a start that was disowned with no crash": (always.durability, disowned(shown_and_taken_back, crash=False)),
+    "a start that was disowned after its ok": (always.durability, disowned(lambda r: listing(r).clear(), crash=True)),
     "an ok with no witness": (always.no_false_ok, lambda r: r.faults.append(Fault("failing disk", ["b"], 4, 8))),
     "a grant from an unwritable disk": (always.unwritable, granted_from_an_unwritable_disk),
     "a home that falls silent": (timely.signs_of_life, lambda r: setattr(r.followings[0], "timed_out", True)),
