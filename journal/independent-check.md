@@ -1,15 +1,15 @@
 # An independent check of the promises
 
 This check was written by someone who had not written airfare and had not read its protocol or its audit: only the mission,
-the README, `docs/`, `--help` and the OpenAPI document. It is `tests/outside/`, and imports nothing of airfare. In the second,
-fourth and sixth rounds the promises were listed afresh, and the check was made stricter.
+the README, `docs/`, `--help` and the OpenAPI document. It is `tests/outside/`, and its clients and checks import nothing of airfare. In the second,
+fourth, sixth and seventh rounds the promises were listed afresh, and the check was made stricter.
 
 ```sh
-make outside                                  # 8 drawn runs and 16 directed cases side by side, with a fresh seed; exits 1 on a breach
+make outside                                  # 10 drawn runs, 28 directed cases and an upgrade, with a fresh seed; exits 1 on a breach
 make outside SEED=3 ARGS="bad-air brief-dips" # only these; --help lists them
 ```
 
-It takes 7 minutes on 32 quiet cores. Run it as root, or no disk is made to fail. A seed fixes the meshes and the
+It takes 8 minutes on 32 quiet cores. Run it as root, or no disk is made to fail. A seed fixes the meshes and the
 draws but not the timing, so each run keeps its record, and `--judge FOLDER` judges them again. `make test` has a short run.
 
 ## How it works
@@ -30,16 +30,18 @@ Meanwhile 21 kinds of fault are dealt like cards, with rests of 0.5 to 12 s (16 
 - a disk that refuses every write, during fades;
 - garbage, and real datagrams replayed whole, cut short and altered; a key rotation; a relay given the wrong key.
 
-Eight more have runs of their own:
+Ten more have runs of their own:
 
 - two or three relays of the longest path die in a row, 0.2 to 1.1 s apart, from its far end; or its far end dies, and its home freezes with the news in hand;
 - a relay restarts on a disk that stays unwritable for 12 s more;
 - a home, or all its neighbours, cannot write for 5 to 11 s, while one link fades and another goes down, so that starts are taken back.
-  The home may then die, just before or just after the disks mend, and come back with its disk kept, empty or old.
+  The home may then die, just before or just after the disks mend, and come back with its disk kept, empty or old;
+- three homes die, each with a start in hand, and stay down for up to 18 s, while senders mark their starts `unanswered`;
+- a busy relay runs for only 15% of every 40 ms, while links fade.
 
 Three calms of 48 s follow: one as the faults left the mesh; one after a power cut, when each home must still list all that it
 acknowledged; and one in which a relay stays dead and a link stays faded.
-`test_doctored_records.py` writes 50 lies into an honest record, at least one for each check, and each is caught.
+`test_doctored_records.py` writes 54 lies into an honest record, at least one for each check, and each is caught.
 
 ## The promises
 
@@ -52,32 +54,89 @@ acknowledged; and one in which a relay stays dead and a link stays faded.
 | A stream is held on its route | `paths` | every active grant |
 | Within 2 s every group is at or under 95%; no start, raise or reroute overloads one | `overload` | every 50 ms, on the rates that followers have in force; only fades get the 2 s; a path counts up to its break, each direction at its own capacity, with the conflicts that have lasted the 2 s |
 | A start is not refused with a whole route and bases at 90% or less; a refusal names the group | `admission` | every refusal on a route that was whole and steady, counting admitted streams only, on every route that they may have had |
-| `full` and a preemption name a true group on the route; `busy` comes only after 7.5 s | `causes` | every refusal and preemption |
+| `full` and a preemption name a true group on the route; `busy` is never a refusal | `causes` | every refusal and preemption |
 | Preemption follows the rule, names the group, and is never caused by a start | `preemption` | every preemption; a stream that is shut out is no excuse; also while routes change, but with reroutes, neither this ranking nor `admission` is judged within seconds of a power cut |
 | A cut-off stream is reported stalled within 3 s, even if a second relay dies | `stalls` | every stream that a fault cuts, with no allowance for further faults |
 | A stall takes at most 1.07 s, 0.18 s a hop, and what further faults add | `stall_bound` | the same, with 0.1 s to do the harm and hear of it |
-| Answers come within 10 s; stops and caps work during a stall | `answers` | every request, across its retries |
+| Answers come within 10 s; stops and caps work during a stall | `answers` | every request, across its retries; a start has 20 s if it is behind one that lost its path |
 | A running home says something within 10 s, whatever fails around it; a response ends at `stopped` | `replies` | every try, and every follower |
 | Utility is within 5% of the optimum after 30 s | `optimum` | an integer program of its own, twice a second, in all three calms; a link that wobbles gives it its lowest capacity over 1.02 |
 | An acknowledged start, stop or cap survives crashes, a power cut, and an empty, old or damaged disk; requests are idempotent | `durability`, `caps`, `finality` | every later listing, answer and grant |
-| A start that is taken back is shown to nobody, and a refused one is not kept | `durability`, `finality` | a stream that was once shown is always listed, and a refused one never; `gone` answers only a cap after a stop |
+| A start that is taken back is shown to nobody, and a refused one is not kept | `durability`, `finality` | a stream that was once shown is always listed, unless its sender says `unanswered` after a crash, and a refused one never; `gone` answers only a cap after a stop |
 | A relay that restarts on an unwritable disk runs and carries others' streams; its own stay stalled | `unwritable`, `service` | every such restart |
 | Versions rise across restarts and lost disks; a follower's first is fresh; only `stopped` is final | `versions`, `finality` | every grant |
 | No false `ok` from a failing disk or without witnesses; cuts wait for no disk; the relay carries on afterwards | `no_false_ok`, `overload`, `answers` | every change asked of a home whose disk fails, or all its neighbours' disks, or that is cut off |
 | A restarted relay resumes from its prices | `prices` | its first status is within half to twice its last 8 s |
 | Bad and replayed datagrams are counted and dropped; the key can be changed on a running mesh | `soundness` | they excuse no other check; a wrong key must stall streams |
 | A sign of life every 0.3 s, with the age of any doubt | `signs_of_life`, `stalls` | followers give up 1.05 s after the last, or after a doubt began, and must never have to while the home runs |
+| A second fall does not restart an overload's 2 s | `one-fall-after-another` | only in that case; in drawn runs each fall has its own 2 s |
+| A home with a live neighbour takes starts within 315 s of its restart; a sender that saw a lost commit is told `lost` | `follower-of-a-lost-commit`, `follower-with-no-version` | in real time, with the default `abandon_after_s` |
+| A relay that is short of processor time keeps its streams and its cuts | `slow-processors`, `flood-across-a-slow-relay` | a slow processor excuses nothing in the first, and only late starts in the second |
+| A start that is `unanswered` is judged afresh after a crash | `start-asked-again-after-a-crash`, `asked-again` | with retries that come at once, and 1 and 2 s after the restart |
+| Each version works beside the one before, and can be rolled back | `rolling-upgrade` | every other check, while 16 relays change versions |
+| The origin fetches only media from its server's folder, and one viewer cannot hold up another | `hostile-viewers` | by what reaches the server, and by a bystander's wait |
 | Status codes, names, limits on bodies, tokens, abandonment, a locked store, a really full disk, `--trust-disk`, the examples in api.md | by hand | first round only, on two relays configured from configuration.md |
-| Writes are synced before an `ok` | not checked | SIGKILL leaves the kernel's cache |
+| Writes are synced before an `ok` | not checked | SIGKILL leaves the kernel's cache; `tests/daemon/test_power_cut.py` covers it |
 | No backlog passes 0.5 s; relays thin; `tc` enforces | not checked | clients cannot see it in an emulated mesh |
 | A start that cannot be saved frees its air after 5 s | in part | `admission` gives it no air at all, but only a rival's refusal would show that it kept some |
 | `doubted_s` in the answer to a start | not checked | these clients send only on grants that they follow |
 | A refused start that is sent again is judged again | not checked | no check asks whether a refusal was remembered |
 | A resumed stream keeps its rank | `preemption` | it is ranked by its first start throughout |
 | What holds always, holds under any delay, duplication or reordering | in part | only 2% loss, pauses and replayed datagrams are dealt |
-| The README's results, the video server and the map | not checked | left to the benchmarks and the other tests |
+| The README's results, video playback and the map | not checked | left to the benchmarks and the other tests |
 | The library drops older grants | not checked | these clients are their own; what they are sent is checked |
 | Changes of hearing, jumping clocks, over 5% loss, 1,000 relays, bounded tables, 4,096 followers, forgetting after ten minutes or 512 sessions | not checked | left to chaos, the benchmarks and the other tests |
+
+## The seventh round
+
+A reviewer who wrote none of the code listed the promises again, added a case for each wrong answer and long wait that a study had found in `6a1825c`, and ran the new cases against that commit too.
+
+### New cases
+
+| case | what it asks | on `6a1825c` |
+| --- | --- | --- |
+| `empty-disk-after-a-stop` | A stop that only a dead witness has is not undone by an empty home, a stale witness and a sender that was away. | fails: it runs again at 8 Mbps |
+| `start-after-trust-disk` | A start after `--trust-disk` survives a restart just as the forgotten witnesses return. | fails: it is lost |
+| `start-behind-a-lost-start` | A start that fits is not refused for the seat of one that lost its path. | fails: refused as `busy` at a load of 62% |
+| `follower-of-a-lost-commit` | After every disk comes back old, the sender is told `lost`, and a new start is admitted within 315 s. | fails: no answer in 440 s |
+| `follower-with-no-version` | With two witnesses dead, such a follower keeps its stream, and a new start is admitted within 315 s. | fails: no answer in 440 s |
+| `one-fall-after-another` | After two falls 0.3 to 1.6 s apart, on 1 to 5 hops, the sender is told a rate that fits within 1.85 s of the first. | fails 8 times in 35, with up to 2.95 s |
+| `crash-after-a-stutter` | After 8 or 25 pauses in a row, a crash is reported as soon as ever. | fails `stall_bound`, with 2.6 to 2.8 s |
+| `stream-at-the-edge-of-fitting` | A wobble of 1.5% across the limit preempts a stream at most twice in two minutes. | fails: 30 times |
+| `hostile-viewers` | 1,500 drawn paths reach only media in the server's folder. A bystander is served within 1 s beside a long playlist and one of spaces, and a playlist that drips holds up no later viewer. | fails: `notes.txt` is fetched |
+| `flood-across-a-slow-relay` | 600 starts cross a relay that has a tenth of a core. None is refused, no stream stalls, and a fade is cut in time. | fails: streams stall, and starts are refused |
+| `base-layer-behind-a-budget` | A preempted stream comes back within 10 s, although rivals at another relay have taken its air. | **passes, so it does not show that bug** |
+| `start-asked-again-after-a-crash` | A start that was never answered does not evict a stream that got its air while its home was down. | not run: that commit has no `unanswered` |
+
+The base layer that waited behind a budget is a narrow race. On the old code, its own saved scenario shows it with one of eight seeds for the network, and 2,400 small drawn scenarios with a fade
+or a pause never did. Only the replay of chaos run 42201091 guards that fix.
+
+### What the runs found
+
+RUNS_GO_HERE
+
+### Changes to fault tests
+
+Each change since `6a1825c` was compared with what it replaced, up to `LAST_COMMIT`.
+
+| change | verdict |
+| --- | --- |
+| The fade behind a pause | **Restored** to its first limit of 2.01 s. One of its four cases meets it. Three are strict expected failures, and promises.md lists them. |
+| A full disk at one of two witnesses | **Restored** to 10 s, audited, as a strict expected failure. Its twin of 15 s is now audited too, for all but the promises about time. |
+| Chaos loses the disk of a relay that nobody knows | **Restored.** The run is made longer, so that the answer is held to 315 s. |
+| `make players` | **Restored,** and stricter: a phase is excused only if the player fails that phase from nginx when it meets no other trouble. The twenty viewers stay while their village dies. |
+| The eight chaos runs that had failed | All are saved, and replay without a breach. Three later ones, with answers after 10.3, 11.2 and 21.5 s, are expected to fail `answer`. Chaos still reports such runs. |
+| The planted bugs | All of the study's are in the catalogue. One is listed as changing nothing, and one went with its line. |
+| The audit, chaos and this check allow a start 20 s behind one that lost its path. The first two allow 315 s to a relay that nobody remembers. | As strict as the promises, which now name both cases. Each bound is tested from both sides. |
+| The audit excused a thinning to 0 if its path broke anywhere within 3 s. | **Too loose, and tightened.** Only a break between that relay and the home can lose the news. |
+| The audit ended a calm at any listing. | **Too loose, and tightened.** It ends only if a start was waiting at that home. |
+| `make packets` passed a run in which no download had any grant. | **Too loose, and tightened.** It fails again. |
+| A whole-mesh test of a rise whose news overtakes a fall was replaced by unit tests. | **Restored,** and it passes. |
+| `squeezed` counts a stream that is admitted and stalled in one instant on its granted path. A crash no longer ends hearing in the audit. | Justified. Both follow the definitions, and the second finds more conflicts. |
+| The ledger's tests, its model and `two-of-five-neighbours-dead` no longer expect senders to vouch for an empty disk. | As strict. The faults are the same, and they now demand the wait and then the right answer. |
+| An overload that would queue is thinned within 0.2 s, where it was cut within 0.2 to 0.4 s. A test of the planner assumes 5% of fading, and not 3%. | Changes of design. The sender is told later than before, but still within the 2 s, which other tests hold it to. |
+| `make packets` scores frozen time as VMAF 0, and allows freezes on an evening that is marked `overcrowded`. The new trial of bad neighbours had its link widened and its rests changed. | These touch only limits that are new in this round, but were changed after their first runs. The old VMAF is still shown. |
+| The gate's test no longer demands that a download stays within 10% of its grant. | Justified, since downloads now borrow. It demands 90% of the grant, and an equal share within 10%. |
 
 ## The sixth round
 
