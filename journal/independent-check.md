@@ -125,11 +125,11 @@ Each change since `6a1825c` was compared with what it replaced, up to `LAST_COMM
 | A full disk at one of two witnesses | **Restored** to 10 s, audited, as a strict expected failure. Its twin of 15 s is now audited too, for all but the promises about time. |
 | Chaos loses the disk of a relay that nobody knows | **Restored.** The run is made longer, so that the answer is held to 315 s. |
 | `make players` | **Restored,** and stricter: a phase is excused only if the player fails that phase from nginx when it meets no other trouble. The twenty viewers stay while their village dies. |
-| The eight chaos runs that had failed | All are saved, and replay without a breach. Three later ones, with answers after 10.3, 11.2 and 21.5 s, are expected to fail `answer`. Chaos still reports such runs. |
+| The eight chaos runs that had failed | All are saved, and replay without a breach. Four later ones are not mended, and are expected to fail: three answers after 10.3, 11.2 and 21.5 s, and one needless refusal. Chaos still reports such runs. |
 | The planted bugs | All of the study's are in the catalogue. One is listed as changing nothing, and one went with its line. |
 | The audit, chaos and this check allow a start 20 s behind one that lost its path. The first two allow 315 s to a relay that nobody remembers. | As strict as the promises, which now name both cases. Each bound is tested from both sides. |
 | The audit excused a thinning to 0 if its path broke anywhere within 3 s. | **Too loose, and tightened.** Only a break between that relay and the home can lose the news. |
-| The audit ended a calm at any listing. | **Too loose, and tightened.** It ends only if a start was waiting at that home. |
+| The audit ended a calm at any listing. | **Too loose, and tightened.** It ends only if a start or a stalled stream was waiting for that home. Our first rule forgot the stalled streams, and blamed chaos run 77002361, in which three came back 25 s into a calm. |
 | `make packets` passed a run in which no download had any grant. | **Too loose, and tightened.** It fails again. |
 | A whole-mesh test of a rise whose news overtakes a fall was replaced by unit tests. | **Restored,** and it passes. |
 | `squeezed` counts a stream that is admitted and stalled in one instant on its granted path. A crash no longer ends hearing in the audit. | Justified. Both follow the definitions, and the second finds more conflicts. |

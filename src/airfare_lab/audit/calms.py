@@ -57,12 +57,13 @@ def _calm(begin: float, end: float, lowest: Array, highest: Array) -> Calm:
 
 
 def _moves(run: Run) -> set[float]:
-    """When a stream was preempted or came back, or a home that had restarted began to take up waiting starts."""
+    """When a stream was preempted or came back, or a home that had restarted began to take up its streams."""
     changes = (change for stream in run.streams.values() for change in pairwise(stream.rates))
     moves = {rate.t for last, rate in changes if {last.state, rate.state} == {State.ACTIVE, State.PREEMPTED}}
-    return moves | {line.t for line in run.each(Listing) if _has_a_waiting_start(run, line)}
+    return moves | {line.t for line in run.each(Listing) if _was_awaited(run, line)}
 
 
-def _has_a_waiting_start(run: Run, listing: Listing) -> bool:
-    starts = (stream.opening for stream in run.streams.values() if stream.start.home == listing.relay)
-    return any(start.sent <= listing.t <= start.answered for start in starts)
+def _was_awaited(run: Run, listing: Listing) -> bool:
+    """Whether a start, or a stalled stream, was waiting for the home that has now answered."""
+    t, streams = listing.t, (stream for stream in run.streams.values() if stream.start.home == listing.relay)
+    return any(stream.opening.sent <= t <= stream.opening.answered or stream.stalled.at(t) for stream in streams)

@@ -134,7 +134,7 @@ def test_figures_of_service(story):
     assert (figures.start_p50_s, figures.preempted, figures.syncs_per_min) == (1, 1, 12)
 
 
-def test_a_listing_ends_a_calm_only_if_a_start_was_waiting_at_that_home(story):
+def test_a_listing_ends_a_calm_only_if_a_stream_was_waiting_for_that_home(story):
     story.duration_s = 45
     story.start(1, "s", "ab")
     story.lines.append(record.Listing(25, "a", {"s": None}))
