@@ -113,11 +113,11 @@ or a pause never did. Only the replay of chaos run 42201091 guards that fix.
 
 ### What the runs found
 
-RUNS_GO_HERE
+The runs are still going.
 
 ### Changes to fault tests
 
-Each change since `6a1825c` was compared with what it replaced, up to `LAST_COMMIT`.
+Each change since `6a1825c` was compared with what it replaced, up to `e896188`.
 
 | change | verdict |
 | --- | --- |
