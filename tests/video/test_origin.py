@@ -16,6 +16,7 @@ from airfare_video.origin.asking import Places
 from airfare_video.sources import catalogue
 from airfare_video.sources.folder import Folder
 from airfare_video.viewers.booking import Terms
+from airfare_video.viewers.chooser import Chooser
 from tests.video.home import Home, fetch, in_a_loop, origin, root, until, until_told
 from tests.video.titles import box, init, segment
 
@@ -154,6 +155,13 @@ async def test_a_player_that_does_not_adapt_gets_one_track_in_the_rendition_that
         assert (await fetch(player, "/manifest.m3u8", headers=vlc)).count(b"STREAM-INF") == 1
         assert await fetch(player, "/sound-03.m4s", headers=vlc) == segment("sound", 3)
         assert await fetch(player, "/high-04.m4s") == segment("high", 4)
+
+
+def test_after_an_outage_the_lowest_rendition_refills_the_buffer_however_often_the_player_asked_meanwhile():
+    chooser = Chooser()
+    chooser.remember(1, chooser.choose(2))
+    chooser.begin_again()
+    assert [chooser.choose(most) for most in [0] * 9 + [2] * 7] == [0] * 15 + [2]
 
 
 @in_a_loop
