@@ -91,7 +91,8 @@ older ones use older names, and their figures are of the commits that they name.
 | [a-mesh-that-carries-packets](a-mesh-that-carries-packets.md) | Is it better than equal shaping, on 802.11? | On a string with one gateway, no: about the same. | current |
 | [steering-real-players](steering-real-players.md) | How does a stock player follow a grant? | By the pace of its segments. | current |
 | [serving-any-player](serving-any-player.md) | How do seven players survive fades and outages? | The origin holds their requests, and chooses for those that will not. | current |
-| [one-copy-of-a-channel](one-copy-of-a-channel.md) | How does a village watch one live channel? | From an origin of its own. | current |
+| [one-copy-of-a-channel](one-copy-of-a-channel.md) | How does a village watch one live channel? | From an origin of its own. | partly replaced by the next |
+| [the-origin-on-real-paths](the-origin-on-real-paths.md) | What does the origin need on long paths, and in front of other servers? | It chooses renditions for more players, gives each household one stream, and lets a village serve its own manifests. | current |
 
 ## The lab, and what it measured
 

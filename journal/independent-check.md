@@ -215,7 +215,7 @@ These were compared with what they replaced, by someone who had not made them.
 | `87a320d`, `d35f60f`, `aebe990`, `6d732b8`, `7de862c` | Looser, but on the promises' own terms. |
 | `b845ed8`: the audit took any stalled rival for one that is coming back. | **Too loose, and tightened** in `b579b72`. So was this check's excuse for a home that had only paused, in `3b5be36`. |
 | `a59e26e`, `6772986`, `2b08695`, `15c3eda` | As strict, but that the tests beside babeld now run with configured capacities, and not learned ones. |
-| `f1fb207`: `make players` excuses any failure of a player that stops early from nginx; and twenty ffmpeg viewers leave before a village's origin is killed. | **Too loose, and not yet tightened.** [video.md](../docs/video.md) says what is excused. |
+| `f1fb207`: `make players` excuses any failure of a player that stops early from nginx; and twenty ffmpeg viewers leave before a village's origin is killed. | **Too loose, and [since tightened](the-origin-on-real-paths.md#a-trial-with-real-round-trips).** The twenty now stay. |
 
 ## The fifth round
 

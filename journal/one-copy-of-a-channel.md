@@ -1,5 +1,7 @@
 # One copy of a live channel
 
+[A later design](the-origin-on-real-paths.md#a-village-with-its-own-manifests) keeps the two renditions, but lets the village serve manifests and fetch ahead.
+
 **The problem.** Of 20 viewers of one channel behind one 6 Mbps path, 9 were refused and 11 got 500 kbps, because the path carried the same segments 11 times.
 
 Only the design below was built. The others were set aside by the arithmetic and reasons given, and were not measured.

@@ -159,7 +159,7 @@ async def test_a_player_that_does_not_adapt_gets_one_track_in_the_rendition_that
 
 def test_after_an_outage_the_lowest_rendition_refills_the_buffer_however_often_the_player_asked_meanwhile():
     chooser = Chooser()
-    chooser.remember(1, chooser.choose(2))
+    chooser.remember(1, 2)
     chooser.begin_again()
     assert [chooser.choose(most) for most in [0] * 9 + [2] * 7] == [0] * 15 + [2]
 
