@@ -77,8 +77,8 @@ def test_rivals_whose_beacons_collide_stay_neighbours_unless_their_signals_are_k
     assert listen(a, b, range(100), 5, 5) == ({"b"}, {"a"})
 
 
-def test_both_stay_neighbours_if_either_hears_the_other_well():
-    assert listen(Peer("a"), Peer("b"), range(100), 1, 5) == ({"b"}, {"a"})
+def test_both_let_go_of_a_weak_link_that_works_only_one_way():
+    assert listen(Peer("a"), Peer("b"), range(100), 1, 5) == (set(), set())
 
 
 def test_both_stay_neighbours_if_either_has_a_route_through_the_other():
