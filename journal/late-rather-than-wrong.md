@@ -92,10 +92,11 @@ Each is now a saved trial in `tests/lab/chaos/trials/`.
 | 204802810 | `answer` | With no fault, the last of 35 starts was admitted after 11.2 s. The streams that took its air stopped within 0.5 s of their admission, which is probably too soon for its guard to hear that they had seats. | **Open.** Sending the news of every admission at once might mend it, for more control traffic. We have not tried that. |
 | 304600116 | `answer` | A start waited 7 s in the backlog after its home's restart, and was admitted 10.3 s after the home was back. | **Open.** The wait for a turn does not allow for the time that catching up took. |
 | 301900776 | `answer` | A start was queued for 18 s and answered after 21.5 s, in a run with two crashes of one relay 10 s apart. Each probably left the seat of a pending start behind. | **Open.** |
-| 301800599 | `refusal` | A relay was paused for 12 s during a deep fade. For a moment after it woke, its neighbour saw the faded capacity again, and refused a start. It had probably sent the datagrams that it had in hand. | **Open,** and a wrong answer. |
+| 301800599 | `refusal` | A relay was paused for 12 s during a deep fade. For a moment after it woke, its neighbour saw the faded capacity again, and refused a start. It had sent the datagrams that it had in hand, and they counted until its new epoch was verified. | A refusal must now stand for 0.6 s before it is given, which also covers 72003766. Dropping old datagrams at the sender would leave a window before each send, and asking every returning neighbour for proof would add a round trip to every outage. We built neither. |
+| 77001033 | `optimum` | Two links stopped wobbling, so 20 s later their firm capacities rose, and a new deal gained a little. Utility dipped to 93% while it took effect. | Once a deal has stood for 20 s, a new one must gain about 3% for the streams that it changes. One that gains more can still dip. |
 | 61800085 and three more | `recovery` | A start took over 12 s behind one that had lost its path. | Chaos had not been told of the bound of 20 s. It now runs on, and checks that. |
 
-At `869980b`, 30,100 fresh runs in a row kept every promise. The four open seeds came in the next two batches, of about 58,000 runs on later commits.
+At `869980b`, 30,100 fresh runs in a row kept every promise. Four of these seeds came in the next two batches, of about 58,000 runs on later commits.
 
 ## Planted bugs
 

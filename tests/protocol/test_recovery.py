@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from airfare.model import stream
 from airfare.model.stream import Result, State, Stream
+from airfare.protocol.constants import REFUSAL_STANDS_S
 from airfare.protocol.ports import Answer
 from airfare_lab import record
 from airfare_lab.audit import check
@@ -107,7 +108,7 @@ def test_a_retry_that_arrives_just_after_the_refusal_is_refused_too_but_a_new_st
         request = stream.Start(Stream("s", "b", LADDERS["flat"], asked_at))
         simulation.hosts["a"].ask(request, lambda reply: results.append(reply.result))
 
-    ask(2.9, asked_at=1)
+    ask(2.9 - REFUSAL_STANDS_S, asked_at=1)
     ask(3.1, asked_at=1)
     ask(3.2, asked_at=2)
     simulation.run_until(9)
@@ -225,11 +226,11 @@ def test_a_stream_that_is_leaving_a_long_path_is_not_thinned_to_nothing_without_
     assert simulation.grant("s").path == ("a", "i")
 
 
-def saved_but_not_answered(back_at):
+def saved_but_not_answered(back_at, **more):
     """Its home crashes with the `ok` in hand. Meanwhile a stream of a lower priority is given the only air."""
     links = [link("ab", channel=2), link("bc", 0.8), link("aw", channel=3), link("bx", channel=4)]
     events = start(1, "ac", priority=1), start(20, "bc", "other"), Restart(25, "a"), Restart(back_at, "w")
-    simulation = Simulation(mesh(links, *events, duration_s=back_at + 10))
+    simulation = Simulation(mesh(links, *events, duration_s=back_at + 10, **more))
 
     def crash_before_the_ok(host, output):
         if isinstance(output, Answer) and (now := simulation.now) < 5:
@@ -246,6 +247,20 @@ def test_a_start_that_was_saved_before_a_crash_evicts_nobody_if_its_sender_has_h
     assert check(simulation.scenario, lines) == {}
     assert [reply.result for reply in replies(lines)] == ["ok", "refused"]
     assert [rate.state for rate in rates(lines, "other")] == [State.ACTIVE]
+
+
+def test_a_home_on_fast_hops_waits_for_such_a_sender_to_ask_again():
+    simulation = saved_but_not_answered(25, control=Control(2, 1))
+    simulation.run_until(24)
+    _, request = simulation.hosts["a"].senders.pop("s")._asking
+    simulation.run_until(25.5)
+    assert ask(simulation, "a", request).result == "refused"
+
+
+def test_a_start_is_not_refused_for_a_fade_that_is_over_within_a_round_trip():
+    blink = link("ab", ((0, 40), (10, 0.3), (10.5, 40)))
+    _, lines = kept_promises(mesh([blink], start(9.9, "ab"), duration_s=15))
+    assert [reply.result for reply in replies(lines)] == ["ok"]
 
 
 def test_one_that_is_only_repeated_may_have_been_answered_and_so_is_not_taken_back():
