@@ -31,3 +31,12 @@ round next to a busy neighbour that has just been lost takes up to 2 s longer. T
 well within the 6 s that `refusal` and `preemption` look back.
 
 The second and third designs are kept as planted bugs in `verify/mutants/catalogue.toml`.
+
+## Later: an idle neighbour that is lost
+
+A read waited for a lost neighbour only if that neighbour was busy. But a read polls idle neighbours too, just because one may have turned busy, and the moment of a hand-over is no exception. When the conflict
+passed to other relays in the middle of two reads, both gave up at once, and both guards took the air. A read now waits three hops for a lost neighbour that was idle, which is as long as its news takes by the new way.
+
+Against an adversary that makes links deaf for up to 0.6 s at a time, 3 of 12,000 hand-overs overloaded a group before, and 1 does now, for 0.18 s (`handed_over_rivals(30573)`). In that one a rival's board was kept from
+both ends of a link for 2 s, after which a read gives up. That is the known limit above, and it is not mended.
+We tried never giving up on a neighbour whose board is missing. That left 1 in 24,000, but a dead relay that the radio keeps losing and finding then held up every round for good, so we took it out.
