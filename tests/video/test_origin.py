@@ -165,6 +165,15 @@ def test_after_an_outage_the_lowest_rendition_refills_the_buffer_however_often_t
 
 
 @in_a_loop
+async def test_a_title_whose_segments_the_origin_cannot_list_is_left_to_the_player(title):
+    (title / "manifest.mpd").write_text((title / "manifest.mpd").read_text().replace('r="7"', 'r="-1"'))
+    async with origin(title, Home()) as player:
+        player.headers["User-Agent"] = "VLC/3.0.21"
+        assert (await fetch(player, "/manifest.mpd")).count(b"height=") == 3
+        assert await fetch(player, "/middle-01.m4s") == segment("middle", 1)
+
+
+@in_a_loop
 async def test_gstreamer_is_sent_from_a_live_timeline_to_the_server_chosen_url(channel):
     async with origin(channel, Home()) as player:
         response = await player.get("/to/mill/manifest.mpd", headers={"User-Agent": "GStreamer souphttpsrc 1.22.0"})
