@@ -34,7 +34,7 @@ A recording cannot do that. The relay that hears both tells them in its beacons.
 
 ## What running under systemd found
 
-`make deb-test` boots Debian 12 under QEMU, with no network and no compiler.
+`make deb-test` boots Debian 12 under QEMU, with no network and no compiler. It takes about 7 minutes for amd64 and 11 for arm64.
 
 - `systemctl reload` failed, because the unit called `/bin/kill`, which a minimal Debian does not have. A change of key depends on that command.
 - `doctor`, run as root, could read a key that the service could not. It now asks the kernel as the service's user, and knows which folders the unit hides.

@@ -61,7 +61,10 @@ A stream that crossed a restarting relay ran again after 3.2 s in the median cas
 
 One run (seed 103) failed one check: a start took 10.2 s, where the check allows 10 s. It was queued behind another start, whose
 path broke when a distant relay was restarted. That is the case in which [a start may take 20 s](../docs/audit.md). The check of real
-clients does not know that exception, and has been left as it is.
+clients did not know that exception then. It does now, and the same record passes it.
+
+On later code, those four seeds and four fresh ones (201 to 204) made 256 upgrades and rollbacks, with 32 lost disks, among 52,002 requests,
+and broke no promise. One of those runs had to be started twice, because a port was taken before it began.
 
 The very first runs refused most starts, because the fixed emulated radio had no routes to households' addresses. The short
 test had passed all the same, so it now also counts the streams that were admitted.
