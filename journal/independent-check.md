@@ -41,7 +41,7 @@ Ten more have runs of their own:
 
 Three calms of 48 s follow: one as the faults left the mesh; one after a power cut, when each home must still list all that it
 acknowledged; and one in which a relay stays dead and a link stays faded.
-`test_doctored_records.py` writes 54 lies into an honest record, at least one for each check, and each is caught.
+`test_doctored_records.py` writes 55 lies into an honest record, at least one for each check, and each is caught.
 
 ## The promises
 
@@ -57,7 +57,7 @@ acknowledged; and one in which a relay stays dead and a link stays faded.
 | `full` and a preemption name a true group on the route; `busy` is never a refusal | `causes` | every refusal and preemption |
 | Preemption follows the rule, names the group, and is never caused by a start | `preemption` | every preemption; a stream that is shut out is no excuse; also while routes change, but with reroutes, neither this ranking nor `admission` is judged within seconds of a power cut |
 | A cut-off stream is reported stalled within 3 s, even if a second relay dies | `stalls` | every stream that a fault cuts, with no allowance for further faults |
-| A stall takes at most 1.07 s, 0.18 s a hop, and what further faults add | `stall_bound` | the same, with 0.1 s to do the harm and hear of it |
+| A stall takes at most 1.07 s, 0.18 s a hop, and what further faults add | `stall_bound` | the same, with 0.1 s to do the harm and hear of it, and one turn of up to 0.256 s if a relay on the path says that it sends in turns |
 | Answers come within 10 s; stops and caps work during a stall | `answers` | every request, across its retries; a start has 20 s if it is behind one that lost its path |
 | A running home says something within 10 s, whatever fails around it; a response ends at `stopped` | `replies` | every try, and every follower |
 | Utility is within 5% of the optimum after 30 s | `optimum` | an integer program of its own, twice a second, in all three calms; a link that wobbles gives it its lowest capacity over 1.02 |
