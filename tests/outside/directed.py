@@ -18,6 +18,7 @@ SMALL = [(500, 50.0), (1000, 60.0)]
 LARGE = [(500, 30.0), (3500, 70.0)]
 BASE_ONLY = SMALL[:1]
 CALM_S = 42
+ROLL_CALL_S = 0.75
 SERVES_WITHIN_S = 315
 SENDER_S = 0.15
 """A sender may take this long to slow down, so it must be told that much before an overload's 2 s are over."""
@@ -322,14 +323,17 @@ async def start_after_trust_disk(stage: Stage) -> None:
 
 @on(mesh(*chain("wab"), link("bc", 0.8)))
 async def start_asked_again_after_a_crash(stage: Stage) -> None:
-    """Its home dies before, while or after saving it. It was never answered, so it loses its air to another."""
+    """Its home dies before, while or after saving it. It was never answered, so it loses its air to another.
+
+    If its sender says so only after the home's roll call, it may count as admitted, and then comes back at its rank.
+    """
     stage.clients.say_unanswered = True
 
     async def ask_again(stream: Stream, errand: int, after_s: float) -> Stream | None:
         await asyncio.sleep(after_s)
         return await stage.ask_to_start(stream, errand)
 
-    for trial, (crash_after_s, late_s) in enumerate([(0.5, 0), (0.9, 0), (1.3, 0), (2.5, 0), (1.3, 1), (1.3, 2)]):
+    for trial, (crash_after_s, late_s) in enumerate([(0.5, 0), (0.9, 0), (1.3, 0), (2.5, 0), (1.3, 0.6), (1.3, 2)]):
         first = stage.name(f"first{trial}", "a", "c", BASE_ONLY, priority=1)
         errand = await stage.clients.ask_and_hang_up(first, "start", first.terms)
         await asyncio.sleep(crash_after_s - 0.1)
@@ -338,9 +342,12 @@ async def start_asked_again_after_a_crash(stage: Stage) -> None:
             other = await stage.admit(f"other{trial}", "b", "c", BASE_ONLY)
             again = asyncio.create_task(ask_again(first, errand, 1 + late_s if late_s else 0))
             await asyncio.sleep(1)
-        with stage.expecting([other], "active"):
-            stage.observe(await again is None, f"{first.name} was admitted to a full link")
-            await asyncio.sleep(RESUME_S)
+        if late_s < ROLL_CALL_S:
+            with stage.expecting([other], "active"):
+                stage.observe(await again is None, f"{first.name} was admitted to a full link")
+                await asyncio.sleep(RESUME_S)
+        else:
+            await stage.expect_active([await again or other], after_s=2, for_s=8)
         await asyncio.gather(stage.stop(other), stage.stop(first))
         await asyncio.sleep(5)
 
