@@ -3,6 +3,7 @@
 import multiprocessing
 import os
 import shutil
+import signal
 import tempfile
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
@@ -75,7 +76,8 @@ def play(script: Script, runs: Sequence[Run], tcp: str | None) -> Iterator[Run]:
     side_by_side = max(len(os.sched_getaffinity(0)) // CORES_PER_RUN, 1)
     with tempfile.TemporaryDirectory(prefix="airfare-site-") as folder:
         site = Site(Path(folder), film_s=2 * script.duration_s)
-        with multiprocessing.Pool(side_by_side, maxtasksperchild=1) as pool:
+        mortal = partial(signal.signal, signal.SIGTERM, signal.SIG_DFL)  # A worker that caught it could hang the pool.
+        with multiprocessing.Pool(side_by_side, mortal, maxtasksperchild=1) as pool:
             yield from pool.imap_unordered(partial(_play, script, site, tcp), runs)
 
 
