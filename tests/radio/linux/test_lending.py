@@ -67,6 +67,13 @@ def test_newcomers_start_fast_on_the_airtime_of_borrowers_and_then_keep_to_their
         assert kbps is None or lender.lend(now, borrowers).streams[0].ceiling_kbps == pytest.approx(kbps)
 
 
+def test_a_newcomer_to_a_crowd_starts_at_twice_an_equal_share():
+    lender, borrowers = Lender(), dict.fromkeys(range(20), borrower(1, FIRST, g=20))
+    for second in range(10):
+        lender.note(second, dict.fromkeys(range(1, 20), HUNGRY))
+    assert lender.lend(10, borrowers).streams[0].ceiling_kbps == pytest.approx(2 * 20_000 / 20)
+
+
 RATES = st.floats(1, 20_000)
 PATHS = st.dictionaries(st.sampled_from("abcd"), st.floats(1, 100), min_size=1)
 USES = st.builds(Use, st.just(0.0) | RATES, st.booleans())
