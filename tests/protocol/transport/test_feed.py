@@ -6,8 +6,8 @@ from hypothesis.stateful import RuleBasedStateMachine, invariant, precondition, 
 
 from airfare.protocol.transport import feed
 from airfare.protocol.transport.feed import DELTA_ROOM, Feed, Replica, Urgency
-from airfare.protocol.transport.message import Topic
-from airfare.protocol.wire import Hearing, Kind, encode
+from airfare.protocol.transport.message import Delta, Topic
+from airfare.protocol.wire import Capacity, Hearing, Kind, encode
 
 RELAYS = st.integers(0, 4)
 
@@ -105,3 +105,14 @@ def test_a_replica_takes_no_more_keys_than_its_bound(monkeypatch):
         table.put(hearing(relay, 0), Urgency.LAZY)
         replica.apply(*table.news()[0])
     assert len(replica.entries) == 10
+
+
+def test_a_long_table_is_whole_once_each_of_its_deltas_has_come_in_some_repetition():
+    """The repetitions once filled the list of deltas beyond a gap, after which each could mend only one loss."""
+    deltas = [Delta(Topic.BOARD, 1, n, 1, 999 - n, (Capacity(n, 1),)) for n in range(1000)]
+    replica = Replica()
+    for lost in (0, 1):
+        for delta in deltas:
+            if delta.low % 50 != lost:
+                replica.apply(delta)
+    assert replica.solid == 1000
