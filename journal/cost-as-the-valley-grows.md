@@ -21,3 +21,18 @@ with other work. It includes the simulator's own work, and leaves out sockets, S
 
 **A flaw that we mended first.** Gateways were every fifth village in numbering order, which at some sizes puts them all in one row. They are now a
 knight's move apart on the grid of villages, so that inland every village is beside one at any size.
+
+## Again, to 10,000 relays
+
+At commit 0f44e5a, seed 1, one run each, on a machine with eight cores:
+
+| relays | streams | promises | picture | control_kbps | control_kbps_max | syncs_per_min | cpu_percent |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 300 | 152 | kept | 0.980 | 7.0 | 78 | 11.10 | 0.20 |
+| 600 | 284 | kept | 0.980 | 6.0 | 81 | 10.99 | 0.17 |
+| 1000 | 501 | kept | 0.984 | 6.2 | 96 | 10.98 | 0.17 |
+| 5000 | 2481 | kept | 0.985 | 6.2 | 111 | 11.10 | 0.21 |
+| 10000 | 4906 | kept | 0.982 | 6.2 | 126 | 11.05 | 0.22 |
+
+Bytes, syncs and picture do not move with size. The simulator's processor time for each relay is about 30% higher at the largest size than at 1,000. We expect that this is its own
+larger heap, since the relays send no more, but did not test it. At every size, a relay syncs its disk three times as often as in the first table.

@@ -22,14 +22,14 @@ process priorities gained nothing for the same reason. [The patch that put work 
 | `6a1825c` | 0.08 (62) on seed 1, 0.86 (6) on seed 2 | collapses | 0.06 to 0.92 (1 to 78) |
 | the study's patches | 0.88 (2), 1.00 (0) | collapses | 0.80 (43), 0.98 (0) |
 | turns | 0.998 or more on ten seeds (0) | 0.96 or more on ten seeds (0) | 0.63 to 0.97 on four seeds (31 on one) |
-| turns, and raises wait | 0.998 or more on eight seeds (0) | 0.99 or more on eight seeds (0) | 0.94 to 0.99 on five seeds (0) |
+| turns, and raises wait | 0.999 or more on five seeds (0) | 0.98 or more on five seeds (0) | 0.97 or more on five seeds (0) |
 
 **Turns are flow control.** Relays exchange tables, not commands, so a change that waits is simply replaced by the next. A relay that runs late says so in every
 datagram, and it and its neighbours then send in turns. Its input is bounded by its neighbours over the gap, however much is happening. The gap follows the
 lateness of its timers, which is the one signal that is the same for a slow core and for a shared one. This worked at the first try, and is most of the cure.
 
 **Raises wait.** Turns save datagrams, but on a real core most of the time goes to the entries in them, and most entries come from new streams finding their layers. So at the
-longest gap a home admits streams at their base layers and lets them rise slowly. That has a price: at 4 ms, the picture from second 15 to 30 fell from about 0.89 to 0.56.
+longest gap a home admits streams at their base layers and lets them rise slowly. That has a price: at 4 ms, the picture from second 15 to 30 fell from about 0.89 to 0.66.
 We take it, because the alternative on one core was starts that waited 20 s, and some false stalls.
 
 **A flood at one relay** needed three more things. With 600 starts at once across a relay ten times slower than a server, 1,800 datagrams waited to be read, and the
@@ -38,6 +38,10 @@ heartbeats among them came too late. New flows and requests are now taken up a s
 
 ## Wrong guesses
 
+- **Every stream of a swamped home waited up to 20 s to rise.** A real gateway with 1,000 streams counts as swamped although its starts take only 2 s, and its picture fell to 0.80. A stream now waits only in proportion to how slow its own start was.
+  The same seed then gave 0.91, though with the machine to itself.
+- **A home with 3,500 streams could take 19 s to come back from a pause,** which an outside check found. Its board of 330 datagrams was sent again and again. The reader kept a bounded list of the deltas beyond a gap, the repetitions filled it, and from then on
+  each sending mended one loss. Such deltas are now merged into spans. The same run takes 7 s, and three runs on real processes kept every promise.
 - **Any late timer began turns.** On virtual machines, which stop for 50 ms now and then, the slowest starts went from 4.0 s to 4.4 to 6.4 s. It now takes 0.15 s of lateness within about a second.
 - **We expected the burst of 3,500 starts to need a window of admissions.** With turns, all were admitted within 10 to 15 s. But 20 s later all of them stalled, with no fault at all:
   in a steady state every stream filed a claim for a deal, even with nothing at stake, and the home compared each claim with each. Claims with no stakes are no longer filed.
@@ -52,6 +56,8 @@ any of seven kinds of stutter, the slowest report went from 4.3 s to 1.45 s.
 
 ## What is left
 
-- At 8 ms an event, nine seeds of ten collapsed with turns alone. The busiest relay then spends 90% of its time just receiving, much of it heartbeats and falls of capacity, which cannot wait.
+- The cliff has moved from 1.5 ms an event to about 6, and is still there: at 6 ms one seed of four collapsed, and at 8 ms all four.
+  The busiest relay then spends 90% of its time just receiving, much of it heartbeats and falls of capacity, which cannot wait.
+- After a pause, 3,500 streams take 15 s to come back on a processor half as fast as a server's.
 - A plan is not sliced. At about 300 flows on a processor twenty times slower than a server's, one takes so long that its neighbours begin to doubt.
 - In the burst of 3,500, a few hundred senders stalled themselves for a moment. The home's signs of life left on time, but the one process that played all the senders read them late.
