@@ -64,3 +64,20 @@ The study had guessed that the long spells came from groups that change their me
 
 The bound that `constants.py` asserted left out the 0.15 s that a sender may take. With it, a fade three hops of news away from the eighth link of a path, at 180 ms a hop, comes to 2.07 s. No datagram can go faster,
 so no design can mend that. The three assertions now say what does hold: 2 s on seven hops of 180 ms and on eight of 170 ms, and in the one remaining case if the sender takes 0.08 s.
+
+## On whole valleys
+
+The reference valleys on seeds 1, 2 and 3, with all of the above and with the barrier retuned for the shorter grace. No promise broke in 45 runs of 15 kinds. The longest spell was 1.5 s, and the slowest reaction 1.4 s.
+
+| | picture | switches | longest spell, in s |
+| --- | --- | --- | --- |
+| `evening` | 0.973, 0.971, 0.968 | 1.75, 2.08, 2.01 | 1.3, 1.3, 1.25 |
+| `thousand` | 0.933, 0.934, 0.9295 | 1.95, 1.98, 1.90 | 1.3, 1.5, 1.35 |
+| `gateway` | 0.916, 0.907, 0.902 | 1.90, 1.98, 1.99 | 1.5, 1.5, 1.45 |
+| `hubs` | 0.970, 0.966, 0.971 | 1.88, 2.00, 1.86 | 1.35, 1.3, 1.2 |
+| `rough` | 0.921, 0.918, 0.927 | 4.06, 4.65, 4.04 | 1.3, 1.4, 1.3 |
+| `storm` | 0.943, 0.944, 0.932 | 3.16, 3.45, 3.56 | 1.4, 1.25, 1.4 |
+| `faults` | 0.956, 0.945, 0.956 | 3.78, 3.99, 4.06 | 1.3, 1.3, 1.25 |
+
+With a grace of 1.8 s for every fall, the study had 0.973 to 0.978 on `evening`, 0.95 on `thousand` and 0.94 on `gateway`, with spells of over 4 s. That difference is the price of the 2 s. What bounds the rest is
+the time that a raise takes, and [shortening that did not pay](air-in-advance.md).
