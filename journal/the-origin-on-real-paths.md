@@ -36,10 +36,18 @@ but hls.js would then keep a rendition that its grant no longer carries.
 A player that uses under half its grant for 20 s is capped at three times its use. With Shaka stuck at 0.4 Mbps, that lowered its mean grant over the first 110 s from 3.0 to 2.3 Mbps.
 
 All of this matters most where relays only observe. A relay that shapes packets can lend idle air, and pacing at the origin would hide that speed from the player. So behind such a relay the origin does not pace or advise at all.
-PACKETS_RESULTS
+On the `valley` evening of `make packets`, two viewers watch from origins. They had been 4 to 11 points of VMAF behind the same viewers under a shaper. These are means of three runs:
 
-## Three things that players taught us
+| sharing | at the church | at the school |
+| --- | --- | --- |
+| a plain server, fixed shaper | 91.4 | 81.5 |
+| a plain server, shaper steered by pings | 94.3 | 83.7 |
+| **our origin, under airfare** | 95.2 | 80.3 |
 
+## Four things that players taught us
+
+- **A player with an empty buffer needs longer at the lowest rendition.** In one run at 0.6 s, live Shaka stuttered for good after the outage, because its retries had used up the three low segments that were meant to refill its buffer.
+  Retries no longer count, and there are six.
 - **A browser hides a response's headers until the first byte of its body.** The origin sent headers and held the body, so hls.js saw no answer, timed out three times in 30 s, and gave up.
   The origin now sends one byte with the headers, and hls.js came through the outage at 0.6 s in every later run.
 - **ffmpeg spends six round trips on each live segment.** It reloads the playlist, the initialization segment and the media in turn, for both tracks. At 0.6 s, mpv and ffplay never played for 5 s on end, from nginx too.
@@ -56,8 +64,8 @@ PACKETS_RESULTS
 | --- | --- | --- | --- |
 | manifests in town, segments on demand | 0.35 | 0.25 | 39 s |
 | own manifests, fetching ahead, one segment at a time | 3.98 | 1.00 | 0 s |
-| several at a time, in four runs | 4.56 to 4.64 | 0.89 to 1.00 | 0 to 4.4 s |
-| **the same, listing each segment 6 s later, and with no bursts** | VILLAGE_ROW |
+| several at a time, in three runs | 4.56 to 4.64 | 0.89 to 1.00 | 0 to 4.4 s |
+| **the same, listing each segment 6 s later, and with no bursts** | 4.63 to 4.66, in two runs | 1.00 | 0 s |
 
 Sending one segment at a time looked right, since the oldest is the most urgent. But TCP on a long path pauses a connection for a second or more now and then, and the path then stood idle.
 
@@ -70,7 +78,13 @@ So an address has one stream, whose quality curve is that of one screen, continu
 
 A second screen needs a longer ladder, and so a new stream. At first the old one ran on for 5 s, as a village's does. That briefly made two streams of one, and a bystander fell to 94% of its rate, so it now ends at once.
 
-NEIGHBOURS_TABLE
+| a bystander, beside | its Mbps | the origin's peak MB |
+| --- | --- | --- |
+| one honest viewer | 3.79 | 68 |
+| one address with 16 screens | 3.79 | 84 |
+| one address that starts and leaves in a loop | 3.79 | 84 |
+| one address that asks for a long playlist on 100 connections | 3.79 | 146 |
+| twenty more viewers, of a long playlist | 3.79 | 196 |
 
 ## Other packagers' titles
 
