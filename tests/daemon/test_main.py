@@ -46,6 +46,15 @@ def test_sigterm_ends_it_cleanly_and_its_streams_come_back(tmp_path):
         assert "Traceback" not in home.log
 
 
+def test_the_log_says_when_a_stalled_stream_resumes(tmp_path):
+    with chain(tmp_path) as (home, middle, _):
+        home.start_stream("kept")
+        middle.stop()
+        wait_for(lambda: "kept is stalled" in home.log)
+        middle.start()
+        wait_for(lambda: "kept is active" in home.log.rpartition("kept is stalled")[2], 60)
+
+
 def test_a_damaged_store_is_set_aside_and_recovered_from_witnesses(tmp_path):
     with chain(tmp_path) as (home, *_):
         home.start_stream("kept")
