@@ -79,6 +79,7 @@ older ones use older names, and their figures are of the commits that they name.
 | --- | --- | --- | --- |
 | [a-package](a-package.md) | How does a volunteer install a relay with no compiler or network? | Pinned wheels in a Debian package, and a set-up command that asks whether it is new. | current |
 | [mixed-versions](mixed-versions.md) | What do relays of different versions do? | They agree on a format in the header. With none in common, each takes half of the air. | current |
+| [a-strangers-first-install](a-strangers-first-install.md) | Can a new reader install it and find a fault from the docs alone? | Yes, but a hung routing daemon misled `airfare doctor`, and the log never said that a stream had resumed. | current |
 
 ## Senders and viewers
 

@@ -62,7 +62,7 @@ def _key(config: Config) -> Finding:
         return Finding(Level.FAIL, "key", str(error), "Copy the mesh's key from another relay. All use the same one.")
     if path.stat().st_mode & 0o007:
         return Finding(Level.WARN, "key", f"every user can reach {path}", f"chmod 640 {path}")
-    return Finding(Level.OK, "key", f"{path} holds {len(keys)}")
+    return Finding(Level.OK, "key", f"{path} holds {'one key' if len(keys) == 1 else f'{len(keys)} keys'}")
 
 
 def _clock() -> Finding:
@@ -114,11 +114,11 @@ def _daemon(config: Config) -> list[Finding]:
     except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError):
         mend = "Restart the relay if its token has changed; otherwise another program has the port."
         return [Finding(Level.FAIL, "relay", f"what listens on api.port {config.api.port} gives no status", mend)]
-    faults = [*_neighbours(status), *_readiness(config, status)]
+    faults = [*_neighbours(status, config.radio.port), *_readiness(config, status)]
     return faults or [Finding(Level.OK, "relay", f"ready, and hears {', '.join(sorted(status.neighbours))}")]
 
 
-def _neighbours(status: RelayStatus) -> Iterator[Finding]:
+def _neighbours(status: RelayStatus, port: int) -> Iterator[Finding]:
     """A silent neighbour is blamed on the firewall only if nothing else explains it."""
     radio = status.radio
     for name, hearer in radio.duplicate_names.items():
@@ -141,12 +141,13 @@ def _neighbours(status: RelayStatus) -> Iterator[Finding]:
     silent = sorted(name for name, alive in status.neighbours.items() if not alive and name not in explained)
     if status.name in explained:
         return
+    firewalls = f"the firewalls at both ends let in UDP port {port} over IPv6 (`nft list ruleset`)"
     if silent:
         level = Level.WARN if any(status.neighbours.values()) else Level.FAIL
-        mend = "Check that airfare runs there, and that the firewalls at both ends let in radio.port over UDP and IPv6."
+        mend = f"Check that airfare runs there, and that {firewalls}."
         yield Finding(level, "relay", f"it gets no answer from {', '.join(silent)}", mend)
     elif not status.neighbours and not radio.refused:
-        mend = "Neighbours must run airfare with the same radio.port, and firewalls must let it in over UDP and IPv6."
+        mend = f"Check that its neighbours run airfare with the same radio.port, and that {firewalls}."
         yield Finding(Level.FAIL, "relay", "it hears no other relay", mend)
 
 
