@@ -72,7 +72,7 @@ acknowledged; and one in which a relay stays dead and a link stays faded.
 | A second fall does not restart an overload's 2 s | `one-fall-after-another` | only in that case; in drawn runs each fall has its own 2 s |
 | A home with a live neighbour takes starts within 315 s of its restart; a sender that saw a lost commit is told `lost` | `follower-of-a-lost-commit`, `follower-with-no-version` | in real time, with the default `abandon_after_s` |
 | A relay that is short of processor time keeps its streams and its cuts | `slow-processors`, `flood-across-a-slow-relay` | a slow processor excuses nothing in the first, and only late starts in the second |
-| A start that is `unanswered` is judged afresh after a crash | `start-asked-again-after-a-crash`, `asked-again` | with retries that come at once, and 1 and 2 s after the restart |
+| A start that is `unanswered` is judged afresh after a crash | `start-asked-again-after-a-crash`, `asked-again` | with retries that come at once and 0.6 s after the restart; one that comes after 2 s may go either way |
 | Each version works beside the one before, and can be rolled back | `rolling-upgrade` | every other check, while 16 relays change versions |
 | The origin fetches only media from its server's folder, and one viewer cannot hold up another | `hostile-viewers` | by what reaches the server, and by a bystander's wait |
 | Status codes, names, limits on bodies, tokens, abandonment, a locked store, a really full disk, `--trust-disk`, the examples in api.md | by hand | first round only, on two relays configured from configuration.md |
@@ -106,18 +106,38 @@ A reviewer who wrote none of the code listed the promises again, added a case fo
 | `hostile-viewers` | 1,500 drawn paths reach only media in the server's folder. A bystander is served within 1 s beside a long playlist and one of spaces, and a playlist that drips holds up no later viewer. | fails: `notes.txt` is fetched |
 | `flood-across-a-slow-relay` | 600 starts cross a relay that has a tenth of a core. None is refused, no stream stalls, and a fade is cut in time. | fails: streams stall, and starts are refused |
 | `base-layer-behind-a-budget` | A preempted stream comes back within 10 s, although rivals at another relay have taken its air. | **passes, so it does not show that bug** |
-| `start-asked-again-after-a-crash` | A start that was never answered does not evict a stream that got its air while its home was down. | not run: that commit has no `unanswered` |
+| `start-asked-again-after-a-crash` | A start that was never answered, and is asked again within 0.75 s of the restart, does not evict a stream that got its air meanwhile. | not run: that commit has no `unanswered` |
 
 The base layer that waited behind a budget is a narrow race. On the old code, its own saved scenario shows it with one of eight seeds for the network, and 2,400 small drawn scenarios with a fade
 or a pause never did. Only the replay of chaos run 42201091 guards that fix.
 
 ### What the runs found
 
-The runs are still going.
+Each batch ran once, with fresh seeds, on five machines of 8 cores. **Nothing acknowledged was lost, no version went back, no group was overloaded, and every calm was within 5%.**
+
+| commit | runs | requests | faults | breaches |
+| --- | --- | --- | --- | --- |
+| `d7130a6` | 39 | 75,400 | 601 | finding 1, and four runs that the check itself spoiled (finding 5) |
+| `b2a3089` | 39 | 83,600 | 642 | findings 2 and 3 |
+| `838f96a` | 31 | 67,000 | 453 | none |
+
+In the last batch one machine was lost. Its six directed cases had ended without a breach, and its two drawn runs were never judged.
+
+1. **A busy home took over 10 s to resume after a pause. The system's fault, and mended in `2f77474`.** `busy-home-pauses` failed three times in three, and once no stream was back after 15 s. It also failed once in two
+   on `6a1825c`, and it passed in the later batches, before the mend. In the simulator the wait was 19 s at one speed of processor and 7 s at a slower one, so it was no shortage of time. The home was sending its whole table
+   of 330 datagrams every second, and each repetition could mend only one loss. After the mend it passed on four machines, with all streams back in 6 to 10 s. So it still has little slack on a slow processor.
+2. **A start that was never answered evicted another stream. A promise that was too wide, and is now narrower.** api.md said that an `unanswered` start is judged afresh after a crash. That held only if the retry came while the home
+   was catching up. A retry 2 s after the restart found the stream running again, at its rank. The home now waits 0.75 s for senders, and api.md says that a later retry counts as admitted when it was saved. The case was changed to
+   those terms, so such an eviction can still happen.
+3. **One stall took 1.46 s, where `stall_bound` reckoned 1.35 s. The check's mistake.** Both relays were short of processor time, and reported turns of 0.256 s. promises.md allows 0.5 s more there. The check now adds the
+   reported turn. The promised 3 s have no such allowance.
+4. **A settled calm fell to 92.7% for 0.7 s,** in one of 2,500 chaos runs that tried the stricter audit. A late deal was the cause, and `0f5296a` makes such a deal need a clear gain.
+5. **Mistakes in the new cases.** One read `/healthz` as JSON. One ended its dripping playlist too soon. One took a retry for a new request, and blamed a home for forgetting a start that its sender had disowned; `durability` now
+   allows that, though only after a crash and before any `ok`. And the ports were drawn from a range that some kernels use for outgoing connections, so one mesh could not start.
 
 ### Changes to fault tests
 
-Each change since `6a1825c` was compared with what it replaced, up to `e896188`.
+Each change since `6a1825c` was compared with what it replaced, up to `c5d52ec`.
 
 | change | verdict |
 | --- | --- |
@@ -125,7 +145,7 @@ Each change since `6a1825c` was compared with what it replaced, up to `e896188`.
 | A full disk at one of two witnesses | **Restored** to 10 s, audited, as a strict expected failure. Its twin of 15 s is now audited too, for all but the promises about time. |
 | Chaos loses the disk of a relay that nobody knows | **Restored.** The run is made longer, so that the answer is held to 315 s. |
 | `make players` | **Restored,** and stricter: a phase is excused only if the player fails that phase from nginx when it meets no other trouble. The twenty viewers stay while their village dies. |
-| The eight chaos runs that had failed | All are saved, and replay without a breach. Four later ones are not mended, and are expected to fail: three answers after 10.3, 11.2 and 21.5 s, and one needless refusal. Chaos still reports such runs. |
+| The eight chaos runs that had failed | All are saved, and replay without a breach. Three later ones are not mended, and are expected to fail: their answers came after 10.3, 11.2 and 21.5 s. Chaos still reports such runs. |
 | The planted bugs | All of the study's are in the catalogue. One is listed as changing nothing, and one went with its line. |
 | The audit, chaos and this check allow a start 20 s behind one that lost its path. The first two allow 315 s to a relay that nobody remembers. | As strict as the promises, which now name both cases. Each bound is tested from both sides. |
 | The audit excused a thinning to 0 if its path broke anywhere within 3 s. | **Too loose, and tightened.** Only a break between that relay and the home can lose the news. |
@@ -136,6 +156,7 @@ Each change since `6a1825c` was compared with what it replaced, up to `e896188`.
 | The ledger's tests, its model and `two-of-five-neighbours-dead` no longer expect senders to vouch for an empty disk. | As strict. The faults are the same, and they now demand the wait and then the right answer. |
 | An overload that would queue is thinned within 0.2 s, where it was cut within 0.2 to 0.4 s. A test of the planner assumes 5% of fading, and not 3%. | Changes of design. The sender is told later than before, but still within the 2 s, which other tests hold it to. |
 | `make packets` scores frozen time as VMAF 0, and allows freezes on an evening that is marked `overcrowded`. The new trial of bad neighbours had its link widened and its rests changed. | These touch only limits that are new in this round, but were changed after their first runs. The old VMAF is still shown. |
+| A test of a retry just after a refusal asks 0.6 s earlier. | As strict. A refusal now takes 0.6 s longer, so that keeps the test's premise. |
 | The gate's test no longer demands that a download stays within 10% of its grant. | Justified, since downloads now borrow. It demands 90% of the grant, and an equal share within 10%. |
 
 ## The sixth round
