@@ -33,6 +33,7 @@ older ones use older names, and their figures are of the commits that they name.
 | entry | question | answer | status |
 | --- | --- | --- | --- |
 | [a-core-to-read](a-core-to-read.md) | How can a stranger change the core safely? | A pure kernel, policy behind two seams, and explicit life cycles. | current |
+| [the-fields-words](the-fields-words.md) | What should things be called? | What a network engineer would call them. It has the table of old and new names. | current |
 | [checking-the-kernel](checking-the-kernel.md) | How do we know that the kernel is right? | An explorer of the real functions, and mutants. | current |
 | [the-hold-protocol](the-hold-protocol.md) | How do two guards not take the same air? | Budgets that are written, and then read. | current |
 | [reading-idle-neighbours](reading-idle-neighbours.md) | May a read skip idle neighbours? | No. | current |

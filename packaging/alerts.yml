@@ -22,7 +22,7 @@ groups:
         for: 3m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} cannot catch up with its witnesses, and admits no stream"
+          summary: "{{ $labels.instance }} cannot catch up with its replicas, and admits no stream"
           description: Bring the relays around it back up.
 
       - alert: RelayAlone
@@ -38,7 +38,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} cannot save, so starts, stops and caps fail"
-          description: Free some space or replace the disk. With an empty one it recovers from its witnesses.
+          description: Free some space or replace the disk. With an empty one it recovers from its replicas.
 
       - alert: ShortOfProcessor
         expr: avg_over_time(airfare_short_of_processor[5m]) > 0.5
@@ -95,7 +95,7 @@ groups:
         annotations:
           summary: "Streams from {{ $labels.instance }} to {{ $labels.to }} deliver under 30% of their grants"
           description: >-
-            Either their senders hold air that they do not use, and should set a cap, or the path loses their packets:
+            Either their senders reserve air that they do not use, and should set a cap, or the path loses their packets:
             look for a capacity figure that is too high, or for heavy traffic that enters the mesh through no gate.
 
       - alert: ViewersRefused

@@ -1,9 +1,9 @@
 """Guards race for the same air, with the real steps of `kernel.budget` and `kernel.copies`, under any policy.
 
-Link i has a guard, relay 2i, and a receiver, relay 2i + 1. Each shows the link's budget on its board. A replica of a
-board may lag as far as it likes, except that a read brings it up to the moment at which the read began, which is
-what `verify.read` checks. Seeing more of a rival only makes a guard more careful, so a replica is kept as the least
-that it could show. docs/verification.md lists what is left out.
+Link i has a guard, relay 2i, and a receiver, relay 2i + 1. Each shows the link's budget in its advertisement. A mirror
+of an advertisement may lag as far as it likes, except that a read brings it up to the moment at which the read began,
+which is what `verify.read` checks. Seeing more of a rival only makes a guard more careful, so a mirror is kept as the
+least that it could show. docs/verification.md lists what is left out.
 """
 
 from collections.abc import Iterator
@@ -20,7 +20,7 @@ Hearing: TypeAlias = frozenset[frozenset[int]]
 """The pairs of relays, on different links, that hear each other."""
 
 Seen: TypeAlias = tuple[float, ...]
-"""For each relay, the least budget that a replica of its board could show."""
+"""For each relay, the least budget that a mirror of its advertisement could show."""
 
 RELAYS = "aAbBcC"  # guards are small letters, and their receivers capitals
 
@@ -36,11 +36,11 @@ class Read(NamedTuple):
 
 
 class Link(NamedTuple):
-    seen: Seen  # by the guard, on boards that it has read and in what its receiver has echoed
+    seen: Seen  # by the guard, in advertisements that it has read and in what its receiver has echoed
     budget: kernel.BudgetState = kernel.BudgetState()
-    held: float = 0
+    reserved: float = 0
     in_flight: tuple[Shown, ...] = ()  # announcements on their way to the receiver
-    copy: Shown = Shown()  # on the receiver's board
+    copy: Shown = Shown()  # in the receiver's advertisement
     reads: tuple[Read, ...] = ()  # the guard's, under way
     echoes: tuple[Read, ...] = ()  # the receiver's reads, under way or on their way to the guard
     echoed: int = 0  # the latest round whose echo the guard has
@@ -85,7 +85,7 @@ class Race:
 
     @cached_property
     def sources(self) -> list[set[int]]:
-        """For each relay, the boards that its read brings to its link's guard."""
+        """For each relay, the advertisements that its read brings to its link's guard."""
         relays = range(2 * self.links)
         heard = [{other for other in relays if frozenset((relay, other)) in self.hearing} for relay in relays]
         for guard in relays[::2]:
@@ -100,7 +100,9 @@ class Race:
 
     def check(self, world: World) -> None:
         for group in self.groups:
-            assert sum(world.links[index].held for index in group) <= self.room, "two guards have taken the same air"
+            assert sum(world.links[index].reserved for index in group) <= self.room, (
+                "two guards have taken the same air"
+            )
 
     def moves(self, world: World) -> Moves:
         for index in range(self.links):
@@ -108,13 +110,13 @@ class Race:
             yield from self._copies(world, index)
             yield from self._reads(world, index)
             yield from self._echoes(world, index)
-            yield from self._holds(world, index)
+            yield from self._reservations(world, index)
             yield from self._crashes(world, index)
 
     def _announcements(self, world: World, index: int) -> Moves:
-        """A guard may announce anything that covers its holds."""
+        """A guard may announce anything that covers its reservations."""
         link = world.links[index]
-        for kbps in range(int(link.held), self.most + 1) if world.announcements else ():
+        for kbps in range(int(link.reserved), self.most + 1) if world.announcements else ():
             budget = kernel.announce(link.budget, kbps)
             if kernel.needs_round(budget, kbps):
                 budget = kernel.begin_round(budget, budget.number + 1)
@@ -156,20 +158,20 @@ class Race:
             )
             yield (RELAYS[2 * index], "gets the echo of round", echo.round), _put(world, index, after)
 
-    def _holds(self, world: World, index: int) -> Moves:
-        """A guard may give up any hold, and take any for which the kernel finds room."""
+    def _reservations(self, world: World, index: int) -> Moves:
+        """A guard may give up any reservation, and take any for which the kernel finds room."""
         link = world.links[index]
         capacity = (self.room + 0.5) / MAX_LOAD
 
         def airtime(rival: int) -> float:
-            stale = 0  # from the board of a neighbour that is lost, and lingers
+            stale = 0  # from the advertisement of a neighbour that is lost, and lingers
             return cautious_budget([stale, link.seen[2 * rival], link.seen[2 * rival + 1]]) / capacity
 
         others = [sum(airtime(rival) for rival in group if rival != index) for group in self.groups if index in group]
-        most = link.held + kernel.headroom(link.budget.echoed, link.held, capacity, others)
+        most = link.reserved + kernel.headroom(link.budget.echoed, link.reserved, capacity, others)
         for kbps in range(int(most) + 1):
-            if kbps != link.held:
-                yield (RELAYS[2 * index], "holds", kbps), _put(world, index, link._replace(held=kbps))
+            if kbps != link.reserved:
+                yield (RELAYS[2 * index], "reservations", kbps), _put(world, index, link._replace(reserved=kbps))
 
     def _crashes(self, world: World, index: int) -> Moves:
         """Either breaks the link, which then carries nothing until its guard has noticed."""
@@ -180,7 +182,7 @@ class Race:
         yield (RELAYS[2 * index], "crashes"), _write(spent, index, blank)
         after = link._replace(
             budget=kernel.start_over(link.budget),
-            held=0,
+            reserved=0,
             in_flight=(Shown(link.budget.announced, link.budget.number),),
             copy=Shown(),
             echoes=(),
@@ -189,20 +191,20 @@ class Race:
         yield (RELAYS[2 * index + 1], "crashes"), _write(spent, index, after)
 
     def _begin_read(self, world: World, reader: int, number: int) -> Read:
-        boards = enumerate(_boards(world))
-        return Read(number, tuple([kbps if relay in self.sources[reader] else 0 for relay, kbps in boards]))
+        advertisements = enumerate(_advertisements(world))
+        return Read(number, tuple([kbps if relay in self.sources[reader] else 0 for relay, kbps in advertisements]))
 
 
 def _conflicts(hearing: Hearing) -> set[frozenset[int]]:
     return {frozenset(relay // 2 for relay in pair) for pair in hearing}
 
 
-def _boards(world: World) -> Seen:
+def _advertisements(world: World) -> Seen:
     return tuple([kbps for link in world.links for kbps in (link.budget.announced, link.copy.kbps)])
 
 
 def _latest(seen: Seen, read: Seen) -> Seen:
-    """Both are lower bounds for the same replicas."""
+    """Both are lower bounds for the same mirrors."""
     return tuple(map(max, seen, read))
 
 
@@ -211,14 +213,14 @@ def _put(world: World, index: int, link: Link) -> World:
 
 
 def _write(world: World, index: int, link: Link) -> World:
-    """Changes what a link's boards show. A lower budget may reach any replica at once."""
+    """Changes what a link's advertisements show. A lower budget may reach any mirror at once."""
     before, world = world.links[index], _put(world, index, link)
     if link.budget.announced >= before.budget.announced and link.copy.kbps >= before.copy.kbps:
         return world
-    boards = _boards(world)
+    advertisements = _advertisements(world)
 
     def lowered(seen: Seen) -> Seen:
-        return tuple(map(min, seen, boards))
+        return tuple(map(min, seen, advertisements))
 
     def lowered_reads(reads: tuple[Read, ...]) -> tuple[Read, ...]:
         return tuple(Read(read.round, lowered(read.seen)) for read in reads)

@@ -1,7 +1,8 @@
 """A cut is followed all the way to the sender, through the real `Flow` of each relay and the home's real `confirmed`.
 
-`verify.path` explores the holds alone, and carries each cut home by itself. Here limits, preemptions and breaks travel
-in the real `Ask` and `Offer`. A relay's view of its neighbour may be as old as it likes, and then skips to the latest.
+`verify.path` explores the reservations alone, and carries each cut home by itself. Here limits, preemptions and breaks
+travel in the real `Ask` and `Offer`. A relay's view of its neighbour may be as old as it likes, and then skips to the
+latest.
 
 Safety is checked in every state, and so is recovery: once messages arrive, the sender is within what every guard allows
 and nothing is left thinned; and once the guards relent, the stream gets all its layers again.
@@ -13,7 +14,7 @@ from functools import cache
 from typing import NamedTuple, TypeAlias
 
 from airfare.protocol.guarding.flow import Block, Flow, Guidance
-from airfare.protocol.kernel.hop import UNCUT, Source, raise_hold
+from airfare.protocol.kernel.hop import UNCUT, PathSource, raise_reservation
 from airfare.protocol.sessions.lease import confirmed
 from airfare.protocol.wire import Ask, Limit, Obstacle, Offer, Open, Standing, Terms, Wish
 
@@ -36,7 +37,7 @@ class Relay(NamedTuple):
 
 
 class World(NamedTuple):
-    source: Source
+    source: PathSource
     offer: Offer | None  # as the home has it
     want: int
     rate: int  # the most that the sender may still be sending
@@ -64,15 +65,15 @@ class Stream:
         path = tuple("abcdefgh"[: self.hops + 1])
         relays = []
         for n, name in enumerate(path):
-            flow = Flow(name, path[min(n + 1, self.hops)], Open(0, 0, TERMS, path[:n]), _ask(None, Source(), 0))
+            flow = Flow(name, path[min(n + 1, self.hops)], Open(0, 0, TERMS, path[:n]), _ask(None, PathSource(), 0))
             flow.downstream, flow.guidance = flow.downstream._replace(route=path[n + 1 :]), RELENTED
             relays.append(Relay(tuple(vars(flow).items())))
-        world = World(Source(), None, self.layers, 0, tuple(relays), self.events)
+        world = World(PathSource(), None, self.layers, 0, tuple(relays), self.events)
         return [_settle(world, air=True) if self.running else world]
 
     def check(self, world: World) -> None:
         guards = [relay.flow for relay in world.relays[:-1]]
-        assert all(world.rate <= flow.hop.hold for flow in guards), "the sender has passed a hold"
+        assert all(world.rate <= flow.hop.reservation for flow in guards), "the sender has passed a reservation"
         _check_recovery(world._replace(events=0), self.layers)
 
     def moves(self, world: World) -> Moves:
@@ -83,7 +84,7 @@ class Stream:
         for n in range(self.hops):
             yield ("relay", n, "hears from downstream"), _hear_downstream(world, n)
             flow = world.relays[n].flow
-            for layers in range(flow.hop.hold + 1, flow.asked + 1):
+            for layers in range(flow.hop.reservation + 1, flow.asked + 1):
                 yield ("relay", n, "gets air for", layers), _given_air(world, n, layers)
         if world.events:
             yield from self._events(world._replace(events=world.events - 1))
@@ -100,7 +101,7 @@ class Stream:
                 yield ("relay", n, "cuts it to", layers), _ruled(world, n, relay.flow.guidance, layers)
 
 
-def _ask(offer: Offer | None, source: Source, want: int) -> Ask:
+def _ask(offer: Offer | None, source: PathSource, want: int) -> Ask:
     return Ask(0, 0, offer.version if offer else 0, source.ceiling, Wish(Standing.SETTLED, want, sending=True))
 
 
@@ -143,7 +144,7 @@ def _hear_downstream(world: World, n: int) -> World:
 
 
 def _given_air(world: World, n: int, layers: int) -> World:
-    return _update(world, n, lambda flow: setattr(flow, "hop", raise_hold(flow.hop, layers)))
+    return _update(world, n, lambda flow: setattr(flow, "hop", raise_reservation(flow.hop, layers)))
 
 
 def _ruled(world: World, n: int, guidance: Guidance, cut_to: int = UNCUT) -> World:
@@ -177,7 +178,7 @@ def _settle(world: World, air: bool) -> World:
         for n in range(last + 1):
             world = _hear_upstream(world, n)
             flow = world.relays[n].flow
-            if air and n < last and flow.hop.hold < flow.asked:
+            if air and n < last and flow.hop.reservation < flow.asked:
                 world = _given_air(world, n, flow.asked)
         for n in reversed(range(last)):
             world = _hear_downstream(world, n)

@@ -3,8 +3,8 @@
 At any moment a hop may want any number of layers, be given air for any, or be cut to any. A feed may hold up or skip
 entries, but never goes back to an older one, whatever is lost, repeated or reordered beneath it.
 
-Safety is checked in every state: the sender is within every hop's promise and hold. So is recovery: if from there on
-all messages arrive, then every cut reaches the sender, and the stream gets all its layers again.
+Safety is checked in every state: the sender is within every hop's promise and reservation. So is recovery: if from
+there on all messages arrive, then every cut reaches the sender, and the stream gets all its layers again.
 """
 
 from collections.abc import Iterator
@@ -13,7 +13,7 @@ from functools import cache
 from typing import NamedTuple, TypeAlias
 
 from airfare.protocol.kernel import hop as kernel
-from airfare.protocol.kernel.hop import NO_REPORT, UNCUT, Hop, HopPhase, Report, Source, Usage
+from airfare.protocol.kernel.hop import NO_REPORT, UNCUT, Hop, HopPhase, HopReport, PathSource, Usage
 
 APPLY_S = 1.0  # the time is always 0, and a wait is either under way or over
 ROUNDS_TO_SETTLE = 30
@@ -25,12 +25,12 @@ class Stage(NamedTuple):
     hop: Hop
     usage: Usage  # as it has heard it
     usages: tuple[Usage, ...] = ()  # on their way to it
-    reports: tuple[Report, ...] = ()  # on their way from it
-    seen: Report = NO_REPORT  # its report, as the hop upstream has heard it
+    reports: tuple[HopReport, ...] = ()  # on their way from it
+    seen: HopReport = NO_REPORT  # its report, as the hop upstream has heard it
 
 
 class World(NamedTuple):
-    source: Source
+    source: PathSource
     rate: int  # the most that the sender may still be sending
     stages: tuple[Stage, ...]
     restarts: int  # how many more there may be
@@ -59,16 +59,18 @@ class Path:
         return ", ".join([f"a path of {self.hops} hops", f"{self.layers} layers", f"in flight {in_flight}", *faults])
 
     def initial(self) -> list[World]:
-        return [World(Source(), 0, (_opened(Usage(0, 0)),) * self.hops, self.restarts, self.hops)]
+        return [World(PathSource(), 0, (_opened(Usage(0, 0)),) * self.hops, self.restarts, self.hops)]
 
     def check(self, world: World) -> None:
         for stage in world.stages[: world.intact]:
             hop = stage.hop
-            assert world.rate <= hop.hold, "the sender has passed a hold"
-            assert world.rate <= hop.promised <= hop.hold, "a promise is not kept"
-            assert stage.usage.ceiling <= hop.hold, "a hop that never restarted lacks a hold that is counted on"
+            assert world.rate <= hop.reservation, "the sender has passed a reservation"
+            assert world.rate <= hop.promised <= hop.reservation, "a promise is not kept"
+            assert stage.usage.ceiling <= hop.reservation, (
+                "a hop that never restarted lacks a reservation that is counted on"
+            )
         stages = tuple([Stage(stage.hop, stage.usage, seen=stage.seen) for stage in world.stages])
-        source = Source(world.source.confirmed, world.source.ceiling)
+        source = PathSource(world.source.confirmed, world.source.ceiling)
         _check_recovery(source, stages, self.layers, world.intact)
 
     def moves(self, world: World) -> Moves:
@@ -113,8 +115,8 @@ class Path:
     def _hop_moves(self, world: World, index: int) -> Moves:
         hop = world.stages[index].hop
         yield from self._steps(world, index, hop, ("steps",))
-        for layers in range(hop.hold + 1, min(self.layers, hop.cut) + 1):
-            yield from self._steps(world, index, kernel.raise_hold(hop, layers), ("gets air for", layers))
+        for layers in range(hop.reservation + 1, min(self.layers, hop.cut) + 1):
+            yield from self._steps(world, index, kernel.raise_reservation(hop, layers), ("gets air for", layers))
         for layers in range(hop.kept) if self.cuts else ():
             yield from self._steps(world, index, kernel.cut(hop, layers), ("is cut to", layers))
 
@@ -142,21 +144,21 @@ def _put(world: World, index: int, stage: Stage) -> World:
     return World(world.source, world.rate, stages, world.restarts, world.intact)
 
 
-def _usage_for(source: Source, stages: tuple[Stage, ...], index: int) -> Usage:
+def _usage_for(source: PathSource, stages: tuple[Stage, ...], index: int) -> Usage:
     seen = stages[index].seen
     return kernel.usage(stages[index - 1].hop, seen) if index else Usage(seen.version, source.ceiling)
 
 
-def _report_for(stages: tuple[Stage, ...], index: int, layers: int) -> Report:
+def _report_for(stages: tuple[Stage, ...], index: int, layers: int) -> HopReport:
     """The destination needs no air."""
-    return stages[index + 1].seen if index + 1 < len(stages) else Report(0, layers)
+    return stages[index + 1].seen if index + 1 < len(stages) else HopReport(0, layers)
 
 
 @cache
-def _stepped(path: Path, stage: Stage, hop: Hop, below: Report) -> list[tuple[int, Stage]]:
-    """What a step can lead to, each with something that policy may want for it. A hop may also doubt the next one."""
+def _stepped(path: Path, stage: Stage, hop: Hop, below: HopReport) -> list[tuple[int, Stage]]:
+    """What a step can lead to, each with something that policy may want for it. A hop may also suspect the next one."""
     outcomes: dict[Stage, int] = {}
-    for report in (below, below._replace(held=0)):
+    for report in (below, below._replace(reserved=0)):
         for wanted in range(path.layers + 1):
             after = stage._replace(hop=kernel.step(hop, stage.usage, report, wanted))
             if not path.restarts:
@@ -170,8 +172,8 @@ def _renumbered(stage: Stage) -> Stage:
     """Versions only rise, and are only tested for being the latest. So 1 can stand for that, and 0 for all others."""
     latest = stage.hop.report.version
 
-    def report(old: Report) -> Report:
-        return Report(int(old.version == latest), old.held)
+    def report(old: HopReport) -> HopReport:
+        return HopReport(int(old.version == latest), old.reserved)
 
     def usage(old: Usage) -> Usage:
         return Usage(int(old.version == latest), old.ceiling)
@@ -182,19 +184,23 @@ def _renumbered(stage: Stage) -> Stage:
 
 
 @cache
-def _check_recovery(source: Source, stages: tuple[Stage, ...], layers: int, intact: int) -> None:
+def _check_recovery(source: PathSource, stages: tuple[Stage, ...], layers: int, intact: int) -> None:
     """Runs on with no delay or loss, first with no more air, and then with air for all."""
     lowest_cut = min([UNCUT, *[stage.hop.cut for stage in stages[:intact]]])
     source, stages, lowest_rate = _settle(source, stages, layers, air=False)
     assert lowest_rate <= lowest_cut, "a cut never reaches the sender"
-    assert all(source.confirmed <= stage.hop.hold for stage in stages), "the sender goes on without a hold"
+    assert all(source.confirmed <= stage.hop.reservation for stage in stages), (
+        "the sender goes on without a reservation"
+    )
     assert all(stage.hop.phase is not HopPhase.CUTTING for stage in stages), "a cut never ends"
     source, _, _ = _settle(source, stages, layers, air=True)
     assert source.confirmed == layers, "the stream never gets its layers back"
 
 
 @cache
-def _settle(source: Source, stages: tuple[Stage, ...], layers: int, air: bool) -> tuple[Source, tuple[Stage, ...], int]:
+def _settle(
+    source: PathSource, stages: tuple[Stage, ...], layers: int, air: bool
+) -> tuple[PathSource, tuple[Stage, ...], int]:
     """Everyone wants as much as the cuts leave, until nothing changes. Also returns the lowest rate on the way."""
     lowest_rate = source.confirmed
     for _ in range(ROUNDS_TO_SETTLE):
@@ -213,7 +219,7 @@ def _settle(source: Source, stages: tuple[Stage, ...], layers: int, air: bool) -
 
 
 def _given_air(hop: Hop, layers: int) -> Hop:
-    return kernel.raise_hold(hop, layers) if hop.cut == UNCUT and hop.hold < layers else hop
+    return kernel.raise_reservation(hop, layers) if hop.cut == UNCUT and hop.reservation < layers else hop
 
 
 def cases(quick: bool) -> list[Path]:

@@ -1,8 +1,9 @@
-"""A relay reads its neighbours' boards with the real steps of `kernel.read`, over a network that does its worst.
+"""A relay reads its neighbours' advertisements with the real steps of `kernel.read`, over a network that does its
+worst.
 
 A datagram that has been sent stays in the network for ever, so it may arrive late, in any order, many times or never.
-What must hold is what `verify.budget` takes for granted: when a read ends, the replica of every neighbour's board is
-at least as new as that board was when the read began.
+What must hold is what `verify.budget` takes for granted: when a read ends, the mirror of every neighbour's
+advertisement is at least as new as that advertisement was when the read began.
 """
 
 from collections.abc import Iterator
@@ -13,15 +14,15 @@ from airfare.protocol.kernel import read as kernel
 
 
 class Neighbour(NamedTuple):
-    head: int = 0  # of its board
-    solid: int = 0  # how far our replica has come
-    in_network: frozenset[kernel.Answer] = frozenset()
+    head: int = 0  # of its advertisement
+    solid: int = 0  # how far our mirror has come
+    in_network: frozenset[kernel.PollAnswer] = frozenset()
     answers: kernel.Answers = kernel.Answers()
 
 
 class Read(NamedTuple):
     poll: int
-    heads: tuple[int, ...]  # of the boards when it began, which the reader cannot know
+    heads: tuple[int, ...]  # of the advertisements when it began, which the reader cannot know
 
 
 class World(NamedTuple):
@@ -33,12 +34,12 @@ class World(NamedTuple):
 @dataclass(frozen=True)
 class Reading:
     neighbours: int
-    changes: int  # of each board
+    changes: int  # of each advertisement
     polls: int
 
     @property
     def name(self) -> str:
-        return f"reads of {self.neighbours} boards that change {self.changes} times, with {self.polls} polls"
+        return f"reads of {self.neighbours} advertisements that change {self.changes} times, with {self.polls} polls"
 
     def initial(self) -> list[World]:
         return [World((Neighbour(),) * self.neighbours)]
@@ -48,7 +49,7 @@ class Reading:
         for read in world.reads:
             if kernel.has_ended(read.poll, False, neighbours):
                 fresh = [each.solid >= head for each, head in zip(world.neighbours, read.heads, strict=True)]
-                assert all(fresh), "a read has ended on a stale replica"
+                assert all(fresh), "a read has ended on a stale mirror"
 
     def moves(self, world: World) -> Iterator[tuple[object, World]]:
         if world.polls < self.polls:
@@ -62,15 +63,15 @@ class Reading:
 
     def _steps(self, neighbour: Neighbour, polls: int) -> Iterator[tuple[tuple[object, ...], Neighbour]]:
         if neighbour.head < self.changes:
-            yield ("changes its board",), neighbour._replace(head=neighbour.head + 1)
+            yield ("changes its advertisement",), neighbour._replace(head=neighbour.head + 1)
         for poll in range(1, polls + 1):
-            answer = kernel.Answer(poll, neighbour.head)
+            answer = kernel.PollAnswer(poll, neighbour.head)
             yield ("sends", answer), neighbour._replace(in_network=neighbour.in_network | {answer})
         for answer in sorted(neighbour.in_network):
-            answers = kernel.on_replica(kernel.on_answer(neighbour.answers, answer), neighbour.solid)
+            answers = kernel.on_mirror(kernel.on_answer(neighbour.answers, answer), neighbour.solid)
             yield ("is heard to say", answer), neighbour._replace(answers=_without_repeats(answers))
         for solid in range(neighbour.solid + 1, neighbour.head + 1):
-            answers = kernel.on_replica(neighbour.answers, solid)
+            answers = kernel.on_mirror(neighbour.answers, solid)
             yield ("is replicated up to", solid), neighbour._replace(solid=solid, answers=answers)
 
 

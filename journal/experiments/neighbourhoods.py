@@ -1,4 +1,4 @@
-"""How far must a calm look? On paper, from the layers that prices had reached 6 s into it.
+"""How far must a steady state look? On paper, from the layers that prices had reached 6 s into it.
 
     PYTHONPATH=. python journal/experiments/neighbourhoods.py FIRST_SEED RUNS
 
@@ -21,7 +21,7 @@ from airfare_lab.scenario import Scenario
 from airfare_lab.simulator import simulate
 from tests.outside.valley import draw_valley
 
-CALM_FROM_S, END_S, ROUNDS = 19, 62, 3
+STEADY_STATE_FROM_S, END_S, ROUNDS = 19, 62, 3
 
 
 def draw(seed):
@@ -92,9 +92,9 @@ def measure(seed):
 
     member = paper.shares > 0
     scopes = {"one group": member, "one stream's groups": member.T @ member}
-    values = {"prices": paper.value(layers_at(CALM_FROM_S + 6))}
+    values = {"prices": paper.value(layers_at(STEADY_STATE_FROM_S + 6))}
     for name, rows in scopes.items():
-        layers, sets = layers_at(CALM_FROM_S + 6), {tuple(np.flatnonzero(row)) for row in rows if row.any()}
+        layers, sets = layers_at(STEADY_STATE_FROM_S + 6), {tuple(np.flatnonzero(row)) for row in rows if row.any()}
         for round_ in range(1, ROUNDS + 1):
             layers = paper.improve(layers, map(list, sorted(sets)))
             values[f"{name}, round {round_}"] = paper.value(layers)

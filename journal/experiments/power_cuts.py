@@ -3,7 +3,7 @@
     python journal/experiments/power_cuts.py FIRST_SEED TRIALS [--one-of-two]
 
 Half of the relays have a stream. A home is stuck if it has a live neighbour, and cannot have a new start decided.
-`--one-of-two` tries the other quorum for two witnesses: a write needs one, and a restart both.
+`--one-of-two` tries the other quorum for two replicas: a write needs one, and a restart both.
 """
 
 import sys
@@ -58,7 +58,7 @@ if __name__ == "__main__":
     if "--one-of-two" in sys.argv:
         from airfare.protocol.ledger import quorum
 
-        quorum.write_quorum = lambda witnesses: (witnesses + 1) // 2
+        quorum.write_quorum = lambda replicas: (replicas + 1) // 2
     first, count = map(int, sys.argv[1:3])
     with Pool(3) as pool:
         outcomes = pool.map(trial, range(first, first + count))

@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 
-from airfare.radio.routes import Edge, Routes, Routing
+from airfare.radio.routes import Edge, Routes, ScriptedRouting
 from airfare.radio.script import Script, ScriptedLink, Steps
 from airfare_lab.scenario import Heal, Hearing, Partition, RelayFault, Restart, Resume, Scenario
 
@@ -43,7 +43,7 @@ def scripts(scenario: Scenario) -> dict[str, Script]:
 def routes(scenario: Scenario) -> Routes:
     edges = [Edge(link.a, link.b, link.cost) for link in scenario.links]
     if scenario.reroute_s is None:
-        return Routes(edges, [Routing(0, frozenset())])
+        return Routes(edges, [ScriptedRouting(0, frozenset())])
     sides, running = _sides(scenario), _running(scenario)
     avoided: set[int] = set()
     flips: dict[float, set[int]] = defaultdict(set)
@@ -54,9 +54,9 @@ def routes(scenario: Scenario) -> Routes:
             avoided.add(index)
         for t in works.changes:
             flips[t].add(index)
-    routings = [Routing(0, frozenset(avoided))]
+    routings = [ScriptedRouting(0, frozenset(avoided))]
     for t in sorted(flips):
-        routings.append(Routing(round(t + scenario.reroute_s, 9), routings[-1].avoided ^ flips[t]))
+        routings.append(ScriptedRouting(round(t + scenario.reroute_s, 9), routings[-1].avoided ^ flips[t]))
     return Routes(edges, routings)
 
 

@@ -8,9 +8,9 @@ from msgspec.structs import replace
 
 from airfare.model.ladder import slopes
 from airfare.protocol.constants import MAX_LOAD, PRICE_PERIOD_S
-from airfare.protocol.linkstate.demand import Bidder
+from airfare.protocol.linkstate.demand import Competitor
 from airfare.protocol.policy.curve import Curve
-from airfare.protocol.policy.draft import Draft, Scene
+from airfare.protocol.policy.draft import Draft, PlannerScene
 from airfare.protocol.policy.market import Market
 from airfare.protocol.policy.rules import Policy
 from airfare.protocol.relay import Relay
@@ -33,7 +33,7 @@ class WithoutPrices(Policy):
 class WithoutChoice(Policy):
     """Prices inform the planner, but every sender always asks for its top layer."""
 
-    def choose(self, terms: Terms, price: int, held: int) -> int:
+    def choose(self, terms: Terms, price: int, reserved: int) -> int:
         return len(terms.rates)
 
 
@@ -43,21 +43,23 @@ class PricesAlone(WithoutDeals):
     raise_worth = scaled(1.0)  # With no planner to choose among them, senders should ask for no more than fits.
     keep_worth = scaled(0.83)
 
-    def offers(self, scene: Scene) -> Mapping[Bidder, int]:
+    def offers(self, scene: PlannerScene) -> Mapping[Competitor, int]:
         """Layers go in order of worth. One that another hop is blocking is offered, but takes no room."""
         draft = Draft(scene)
         draft.make_room()
-        limits = [market.hold_limit() for market in scene.markets]
-        offers = {bidder: stream.layers for bidder, stream in draft.streams.items()}
-        wanted = [(bidder, layer) for bidder in offers for layer in range(offers[bidder] + 1, bidder.want + 1)]
-        for bidder, layer in [] if scene.cutting else sorted(wanted, key=_worth, reverse=True):
-            stream = draft.streams[bidder]
+        limits = [market.reservation_limit() for market in scene.markets]
+        offers = {competitor: stream.layers for competitor, stream in draft.streams.items()}
+        wanted = [
+            (competitor, layer) for competitor in offers for layer in range(offers[competitor] + 1, competitor.want + 1)
+        ]
+        for competitor, layer in [] if scene.cutting else sorted(wanted, key=_worth, reverse=True):
+            stream = draft.streams[competitor]
             changes = zip(draft.loads, stream.load_changes(layer), limits, strict=True)
-            if layer == offers[bidder] + 1 and all(load + more <= limit for load, more, limit in changes if more):
-                offers[bidder] = layer
+            if layer == offers[competitor] + 1 and all(load + more <= limit for load, more, limit in changes if more):
+                offers[competitor] = layer
                 if layer <= stream.offered_elsewhere:
                     draft.change(stream, layer)
-        return {ward: offers[ward] for ward in scene.wards if ward in offers}
+        return {own_stream: offers[own_stream] for own_stream in scene.own_streams if own_stream in offers}
 
 
 class DualGradient(PricesAlone):
@@ -73,18 +75,18 @@ class DualGradient(PricesAlone):
 class EqualShares(WithoutChoice, WithoutPrices, WithoutDeals):
     """No prices. Guards aim at equal bitrates, by planning as if every stream's utility were the log of its rate."""
 
-    def offers(self, scene: Scene) -> Mapping[Bidder, int]:
-        curves = {bidder: Curve(_with_log_utility(bidder.terms), 0) for bidder in scene.curves}
+    def offers(self, scene: PlannerScene) -> Mapping[Competitor, int]:
+        curves = {competitor: Curve(_with_log_utility(competitor.terms), 0) for competitor in scene.curves}
         return super().offers(scene._replace(curves=curves))
 
 
 class Silent(WithoutDeals):
     """Senders want every layer, and guards limit nobody. Only the kernel shares out the air."""
 
-    def choose(self, terms: Terms, price: int, held: int) -> int:
+    def choose(self, terms: Terms, price: int, reserved: int) -> int:
         return len(terms.rates)
 
-    def offers(self, scene: Scene) -> Mapping[Bidder, int]:
+    def offers(self, scene: PlannerScene) -> Mapping[Competitor, int]:
         return {}
 
 
@@ -94,17 +96,17 @@ class Erratic(WithoutDeals):
     def next_price(self, market: Market) -> float:
         return 10 ** Random(f"{market.group.name} {market.price}").uniform(-2, 2)
 
-    def choose(self, terms: Terms, price: int, held: int) -> int:
+    def choose(self, terms: Terms, price: int, reserved: int) -> int:
         return Random(f"{terms.name} {price}").randint(0, len(terms.rates))
 
-    def offers(self, scene: Scene) -> Mapping[Bidder, int]:
+    def offers(self, scene: PlannerScene) -> Mapping[Competitor, int]:
         dice = Random(f"{scene.markets[0].group.name} {scene.now // 1}")
-        return {ward: dice.randint(0, len(ward.terms.rates)) for ward in scene.wards}
+        return {own_stream: dice.randint(0, len(own_stream.terms.rates)) for own_stream in scene.own_streams}
 
 
-def _worth(wanted: tuple[Bidder, int]) -> int:
-    bidder, layer = wanted
-    return max(bidder.terms.slopes[layer - 2 :]) - bidder.bid
+def _worth(wanted: tuple[Competitor, int]) -> int:
+    competitor, layer = wanted
+    return max(competitor.terms.slopes[layer - 2 :]) - competitor.path_price
 
 
 def _with_log_utility(terms: Terms) -> Terms:

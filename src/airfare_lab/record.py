@@ -10,7 +10,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from airfare.model.ladder import Kbps
-from airfare.model.status import Session
+from airfare.model.status import SessionStatus
 from airfare.model.stream import Grant, Result, State, Version
 from airfare_lab.files import BadFile, read_bytes, write_bytes
 from airfare_lab.scenario import Event, Scenario, Start, StreamEvent
@@ -71,7 +71,7 @@ class Listing(_Line, frozen=True):
     streams: dict[str, Kbps | None]
 
     @classmethod
-    def of(cls, t: float, relay: str, sessions: Iterable[Session]) -> "Listing":
+    def of(cls, t: float, relay: str, sessions: Iterable[SessionStatus]) -> "Listing":
         caps = {session.stream.name: session.cap for session in sessions if session.grant.state is not State.STOPPED}
         return cls(t, relay, dict(sorted(caps.items())))
 

@@ -115,7 +115,7 @@ def _link(a: str, b: str, reports: Sequence[tuple[LinkSummary, Health]], an_end_
     if an_end_is_down or any(link.contact is Contact.SILENT or not link.capacity_kbps for link in current):
         return LinkView(a, b, channel, capacity_kbps, broken=True)
     load = max((link.load for link in current if link.load is not None), default=None)
-    airtime = round(sum(link.held_kbps / link.capacity_kbps for link in current), 3)
+    airtime = round(sum(link.reserved_kbps / link.capacity_kbps for link in current), 3)
     return LinkView(a, b, channel, capacity_kbps, False, load, airtime, max((x.price for x in current), default=0))
 
 

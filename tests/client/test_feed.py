@@ -76,17 +76,20 @@ def test_streams_join_and_leave_without_a_new_connection(play):
     play(story)
 
 
-def test_a_doubt_stalls_only_its_own_stream_which_resumes_only_on_a_new_subscription(play):
+def test_a_suspicion_stalls_only_its_own_stream_which_resumes_only_on_a_new_subscription(play):
     async def story(home, client):
-        async with following(home, client, "doubted") as (old, changes), following(home, client, "other") as (_, other):
-            await home.tell(alive=True, doubts={old: HOUR_S})
+        async with (
+            following(home, client, "suspected") as (old, changes),
+            following(home, client, "other") as (_, other),
+        ):
+            await home.tell(alive=True, suspicions={old: HOUR_S})
             assert (await changes.get()).state is State.STALLED
-            await home.tell({old: active("doubted", 2)}, alive=True)
+            await home.tell({old: active("suspected", 2)}, alive=True)
             new, refresh = await home.subscribed()
-            assert refresh == Refresh("doubted", (1, 1))
-            await home.tell({old: active("doubted", 3)})
-            await home.tell({new: active("doubted", 4)})
-            assert await changes.get() == active("doubted", 4)
+            assert refresh == Refresh("suspected", (1, 1))
+            await home.tell({old: active("suspected", 3)})
+            await home.tell({new: active("suspected", 4)})
+            assert await changes.get() == active("suspected", 4)
             assert other.empty() and len(home.connections) == 1
 
     play(story)

@@ -33,7 +33,7 @@ def ok(*arguments, **options):
 async def scripted_home(replies, connections=(), patience_s=5):
     """Gives the replies in turn; and to each connection in turn, its one subscription's events.
 
-    A number is a sign of life with a doubt that old.
+    A number is a sign of life with a suspicion that old.
     """
     asked, replies, connections = [], iter(replies), iter(connections)
 
@@ -54,7 +54,7 @@ async def scripted_home(replies, connections=(), patience_s=5):
             if isinstance(event, Grant):
                 event = Bulletin({id: event}, alive=True)
             elif isinstance(event, float):
-                event = Bulletin(alive=True, doubts={id: event})
+                event = Bulletin(alive=True, suspicions={id: event})
             await websocket.send_frame(
                 event if isinstance(event, bytes) else msgspec.json.encode(event), WSMsgType.TEXT
             )
@@ -88,7 +88,7 @@ def test_a_sender_stalls_itself_and_resumes_under_a_fresh_version(ending):
     assert grants[1:] == [(2, "active", 500), (2, "stalled", 0), (3, "active", 500), (4, "stopped", 0)]
 
 
-def test_a_sign_of_life_that_tells_of_a_doubt_is_that_much_older(monkeypatch):
+def test_a_sign_of_life_that_tells_of_a_suspicion_is_that_much_older(monkeypatch):
     monkeypatch.setattr("airfare.client.feed.QUIET_S", 3600)
     grants, _ = seen([ok(1)], [[grant(2), 3599.9, SILENCE], [grant(3, state=State.STOPPED)]])
     assert [state for _, state, _ in grants] == ["active", "active", "stalled", "stopped"]
@@ -97,8 +97,8 @@ def test_a_sign_of_life_that_tells_of_a_doubt_is_that_much_older(monkeypatch):
 def test_so_is_the_answer_to_a_start(monkeypatch):
     monkeypatch.setattr("airfare.client.sender.QUIET_S", 3600)
     monkeypatch.setattr("airfare.client.feed.ATTEMPT_S", 3600)
-    doubted = Reply(Result.OK, grant(1), doubted_s=3599)
-    grants, _ = seen([doubted], [[SILENCE], [grant(2, state=State.STOPPED)]])
+    suspected = Reply(Result.OK, grant(1), suspected_s=3599)
+    grants, _ = seen([suspected], [[SILENCE], [grant(2, state=State.STOPPED)]])
     assert [state for _, state, _ in grants] == ["active", "stalled", "stopped"]
 
 

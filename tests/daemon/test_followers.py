@@ -26,15 +26,15 @@ def test_a_subscription_begins_with_its_refresh_and_a_slow_reader_gets_only_the_
     asyncio.run(story())
 
 
-def test_a_sign_of_life_tells_of_every_doubt_and_a_grant_only_of_its_own():
+def test_a_sign_of_life_tells_of_every_suspicion_and_a_grant_only_of_its_own():
     async def story():
         followers = Followers({"news": 0.25, "sport": 0.5, "film": 0}.get, lambda _: None)
         with followers.connected() as mailbox:
             for id, stream in enumerate(["news", "sport", "film"]):
                 followers.begin(followers.join(mailbox, id, stream), Reply(Result.OK, grant(1, stream=stream)))
-            assert (await mailbox.next()).doubts == {0: 0.25, 1: 0.5}
+            assert (await mailbox.next()).suspicions == {0: 0.25, 1: 0.5}
             followers.tell(grant(2))
-            assert await mailbox.next() == Bulletin({0: grant(2)}, doubts={0: 0.25})
+            assert await mailbox.next() == Bulletin({0: grant(2)}, suspicions={0: 0.25})
         assert followers.count == 0
 
     asyncio.run(story())

@@ -55,7 +55,7 @@ def test_the_log_says_when_a_stalled_stream_resumes(tmp_path):
         wait_for(lambda: "kept is active" in home.log.rpartition("kept is stalled")[2], 60)
 
 
-def test_a_damaged_store_is_set_aside_and_recovered_from_witnesses(tmp_path):
+def test_a_damaged_store_is_set_aside_and_recovered_from_replicas(tmp_path):
     with chain(tmp_path) as (home, *_):
         home.start_stream("kept")
         home.call("PUT", "/v1/streams/kept/cap", {"kbps": 1000})
@@ -104,7 +104,7 @@ def test_a_relay_that_starts_on_a_full_disk_carries_streams_and_takes_changes_on
         assert middle.live_streams() == {"own": 1000}
 
 
-def test_a_follower_is_told_how_long_its_path_has_been_in_doubt_before_it_is_told_of_the_break(tmp_path):
+def test_a_follower_is_told_how_long_its_path_has_been_under_suspicion_before_it_is_told_of_the_break(tmp_path):
     with chain(tmp_path) as (home, _, last):
         home.start_stream("news")
         with home.open("GET", "/v1/streams/news/grants") as events:
@@ -214,8 +214,8 @@ def test_datagrams_that_are_played_again_after_a_restart_are_counted_and_dropped
     def dropped():
         return sum(home.call("GET", "/v1/status")[1]["dropped"].values())
 
-    with chain(tmp_path, names="ab") as (home, witness), socket.socket(type=socket.SOCK_DGRAM) as eavesdropper:
-        witness.start_stream("theirs", to="a")
+    with chain(tmp_path, names="ab") as (home, replica), socket.socket(type=socket.SOCK_DGRAM) as eavesdropper:
+        replica.start_stream("theirs", to="a")
         home.stop()
         eavesdropper.bind(("127.0.0.1", home.port))
         eavesdropper.settimeout(10)

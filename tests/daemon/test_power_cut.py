@@ -14,7 +14,7 @@ from airfare.daemon.shell import Shell, Tally
 from airfare.daemon.store import FILES, Store
 from airfare.model.stream import Cap, Result, Start, State, Stop, Stream
 from airfare.protocol.clock import Clock
-from airfare.protocol.disk import Disk, load_shelves
+from airfare.protocol.disk import Disk, load_stored_ledgers
 from airfare.protocol.ports import Link, Survey
 from airfare.radio.base import Enforcer
 
@@ -85,7 +85,7 @@ class Wire:
 
 
 @asynccontextmanager
-async def home_with_a_witness(folder):
+async def home_with_a_replica(folder):
     """Gives the home, a, and the stores of both."""
     shells, stores = {}, {name: Store(folder / name) for name in "ab"}
     for name, other in ("ab", "ba"):
@@ -116,15 +116,15 @@ def after_a_power_cut(synced, folder):
     for name in FILES:
         (left / name).write_bytes(synced.get(folder / name, b""))
     with closing(Store(left)) as store:
-        shelf = load_shelves(Disk(Clock(0), store.load())).get("a")
-    return [(saved.stream, saved.cap, saved.end) for saved in shelf.sessions.values()] if shelf else []
+        stored_ledger = load_stored_ledgers(Disk(Clock(0), store.load())).get("a")
+    return [(saved.stream, saved.cap, saved.end) for saved in stored_ledger.sessions.values()] if stored_ledger else []
 
 
 def test_a_start_a_cap_and_a_stop_are_synced_on_both_disks_before_their_ok(tmp_path, synced):
     changes = [(Start(NEWS), None, None), (Cap("news", 500), 500, None), (Stop("news"), 500, State.STOPPED)]
 
     async def story():
-        async with home_with_a_witness(tmp_path) as (home, _):
+        async with home_with_a_replica(tmp_path) as (home, _):
             for request, cap, end in changes:
                 await until_ok(home, request)
                 at_the_ok = dict(synced)
@@ -135,7 +135,7 @@ def test_a_start_a_cap_and_a_stop_are_synced_on_both_disks_before_their_ok(tmp_p
 
 def test_a_change_that_the_homes_disk_refuses_gets_no_ok(tmp_path):
     async def story():
-        async with home_with_a_witness(tmp_path) as (home, stores):
+        async with home_with_a_replica(tmp_path) as (home, stores):
             await until_ok(home, Start(NEWS))
             stores["a"]._writer.submit(stores["a"]._db.execute, "PRAGMA query_only = ON").result()
             assert (await home.ask(Stop("news"))).result is Result.UNAVAILABLE

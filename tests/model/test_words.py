@@ -1,8 +1,8 @@
-from airfare.model.stream import Cause, Explanation, Grant, Group, Reply, Result, State, Why
+from airfare.model.stream import Cause, Explanation, Grant, GroupStatus, Reply, Result, State, Why
 from airfare.model.words import cause_words, explanation_words, reply_words
 
 ACTIVE = Grant("s", (1, 1), State.ACTIVE, 1000, ("a", "b"))
-MAX_LOAD = Cause(Why.LIMITED, "a", "b", Group(36, (("a", "b"), ("b", "c")), 0.94, 0.5))
+MAX_LOAD = Cause(Why.LIMITED, "a", "b", GroupStatus(36, (("a", "b"), ("b", "c")), 0.94, 0.5))
 
 
 def test_every_cause_and_every_result_has_words():

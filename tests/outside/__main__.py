@@ -15,14 +15,14 @@ from pathlib import Path
 
 import msgspec
 
-from . import air, always, calms, directed, drawn, timely, upgrade
+from . import air, always, directed, drawn, steady_states, timely, upgrade
 from .history import History
 from .mesh import free_ports
 from .record import Record
 from .stage import Run, perform
 
 RUNS = {run.name: run for run in (*drawn.RUNS, *directed.RUNS, *upgrade.RUNS)}
-PROMISES = (*always.PROMISES, *air.PROMISES, *timely.PROMISES, *calms.PROMISES)
+PROMISES = (*always.PROMISES, *air.PROMISES, *timely.PROMISES, *steady_states.PROMISES)
 PORTS_A_RUN = 64
 
 Outcome = tuple[str, Counter[str]]

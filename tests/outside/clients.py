@@ -123,11 +123,11 @@ class Clients:
             following.status, reader = response
             while True:
                 field, colon, value = (await reader.readuntil(b"\n")).strip().partition(b":")
-                doubted_s = float(value) if value and not field else 0
+                suspected_s = float(value) if value and not field else 0
                 if colon:
-                    quiet.reschedule(asyncio.get_running_loop().time() + QUIET_S - doubted_s)
-                if doubted_s:
-                    following.doubts.append((self.clock(), doubted_s))
+                    quiet.reschedule(asyncio.get_running_loop().time() + QUIET_S - suspected_s)
+                if suspected_s:
+                    following.suspicions.append((self.clock(), suspected_s))
                 if field == b"data":
                     following.grants.append((self.clock(), msgspec.convert(json.loads(value), Grant)))
 

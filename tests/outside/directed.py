@@ -17,7 +17,7 @@ NEWS = [(500, 55.0), (1000, 70.0), (2000, 82.0), (4000, 91.0), (8000, 96.0)]
 SMALL = [(500, 50.0), (1000, 60.0)]
 LARGE = [(500, 30.0), (3500, 70.0)]
 BASE_ONLY = SMALL[:1]
-CALM_S = 42
+STEADY_STATE_S = 42
 ROLL_CALL_S = 0.75
 SERVES_WITHIN_S = 315
 SENDER_S = 0.15
@@ -177,7 +177,7 @@ async def wobbling_link(stage: Stage) -> None:
     """Only one of the two upper layers fits, and the small one comes first."""
     await stage.admit("small", "a", "c", SMALL)
     await stage.admit("large", "a", "c", LARGE)
-    await stage.calm(CALM_S)
+    await stage.steady_state(STEADY_STATE_S)
 
 
 @on(mesh(link("ab", 10, wobble=wobble(0.009)), link("bc")))
@@ -187,7 +187,7 @@ async def stalled_streams_do_not_bid(stage: Stage) -> None:
     await stage.saboteur.kill("c")
     await asyncio.sleep(30)
     newcomer = await stage.admit("newcomer", "a", "b", NEWS)
-    await stage.calm(CALM_S)
+    await stage.steady_state(STEADY_STATE_S)
     await stage.expect_active([newcomer], after_s=0, least_kbps=8000)
 
 
@@ -196,16 +196,16 @@ async def deals_between_homes(stage: Stage) -> None:
     """Prices alone cannot find this optimum, and the streams go to addresses, as all do here."""
     await stage.admit("small", "a", "e", SMALL)
     await stage.admit("large", "b", "d", LARGE)
-    await stage.calm(CALM_S)
+    await stage.steady_state(STEADY_STATE_S)
 
 
 @on(mesh(link("ab", 20, 36, back=0.25), link("bc", 12, 36, back=2), link("cd", 20, 36)))
 async def lopsided_links(stage: Stage) -> None:
     for n, ends in enumerate(["ab", "ba", "ca", "bd", "db"]):
         await stage.admit(f"s{n}", *ends, NEWS)
-    await stage.calm(CALM_S)
+    await stage.steady_state(STEADY_STATE_S)
     async with stage.saboteur.faded("a", "b", 0.5):
-        await stage.calm(CALM_S)
+        await stage.steady_state(STEADY_STATE_S)
 
 
 # Sessions
@@ -218,13 +218,13 @@ async def _make_changes(stage: Stage) -> list[Stream]:
     await stage.stop(stopped)
     await stage.cap(capped, 1000)
     started = await stage.admit("started", "h", "x", NEWS)
-    await asyncio.sleep(1.5)  # By now every witness has them, and not only a majority.
+    await asyncio.sleep(1.5)  # By now every replica has them, and not only a majority.
     return [capped, started]
 
 
 @on(mesh(link("hx"), link("hy"), link("hz")))
 async def old_disk_and_empty_witnesses(stage: Stage) -> None:
-    """The only intact copy is at the witness that boots 6 s late."""
+    """The only intact copy is at the replica that boots 6 s late."""
     streams, crash = await _make_changes(stage), stage.saboteur.crash
     await asyncio.gather(crash(["h"], 1, "old"), crash(["x"], 1, "empty"), crash(["y"], 1, "empty"), crash(["z"], 7))
     await stage.expect_active(streams, after_s=RESUME_S)
@@ -254,13 +254,13 @@ async def empty_home_meets_a_stranger(stage: Stage) -> None:
 
 @on(mesh(*(link("h" + neighbour) for neighbour in "vwxyz")))
 async def two_of_five_neighbours_dead(stage: Stage) -> None:
-    """Both were witnesses. The home replaces them by itself, so well that it can then lose its disk.
+    """Both were replicas. The home replaces them by itself, so well that it can then lose its disk.
 
     With an empty disk it must not answer while a neighbour is dead, even if its senders show their versions.
     """
     stage.senders_show_versions = True
     await stage.admit("first", "h", "v", NEWS)
-    dead = (await stage.clients.look("h", "status")).answer["witnesses"][:2]
+    dead = (await stage.clients.look("h", "status")).answer["replicas"][:2]
     alive = min(set("vwxyz").difference(dead))
     running = await stage.admit("running", "h", alive, NEWS)
     await asyncio.sleep(2)
@@ -279,7 +279,7 @@ async def two_of_five_neighbours_dead(stage: Stage) -> None:
 
 @on(mesh(link("ha"), link("hb")))
 async def empty_disk_after_a_stop(stage: Stage) -> None:
-    """The sender was away when an operator stopped its stream, and so agrees with the witness that was dead."""
+    """The sender was away when an operator stopped its stream, and so agrees with the replica that was dead."""
     clients, saboteur, stream = stage.clients, stage.saboteur, stage.name("stopped", "h", "b", NEWS)
     await clients.ask_patiently(stream, "start", stream.terms)
     follower = stage.meanwhile(clients.follow(stream, shares_a_socket=False, shows_version=True))
@@ -299,7 +299,7 @@ async def empty_disk_after_a_stop(stage: Stage) -> None:
 
 @on(mesh(link("hx"), link("hy"), link("hz"), link("hn", channel=36, found_at=24), link("nm")))
 async def start_after_trust_disk(stage: Stage) -> None:
-    """The home goes on from an empty disk, and restarts just as its old witnesses return with newer versions."""
+    """The home goes on from an empty disk, and restarts just as its old replicas return with newer versions."""
     saboteur, ports = stage.saboteur, stage.mesh.ports
     for _ in range(2):
         await asyncio.sleep(4)
@@ -377,9 +377,9 @@ async def follower_of_a_lost_commit(stage: Stage) -> None:
 
 @on(mesh(*(link("h" + neighbour) for neighbour in "wxyz")))
 async def follower_with_no_version(stage: Stage) -> None:
-    """Two of three witnesses stay dead after a power cut. A follower that shows no version keeps its stream."""
+    """Two of three replicas stay dead after a power cut. A follower that shows no version keeps its stream."""
     await asyncio.sleep(5)
-    *dead, alive = (await stage.clients.look("h", "status")).answer["witnesses"]
+    *dead, alive = (await stage.clients.look("h", "status")).answer["replicas"]
     stream = await stage.admit("followed", "h", alive, NEWS)
     await asyncio.sleep(2)
     restart = asyncio.create_task(stage.saboteur.crash(sorted(set(stage.valley.relays).difference(dead)), 1))

@@ -1,4 +1,4 @@
-"""Runs that are drawn at random: households and faults, and then three calms."""
+"""Runs that are drawn at random: households and faults, and then three steady states."""
 
 import asyncio
 import random
@@ -22,10 +22,10 @@ def drawn(
     reroutes: bool = False,
     wobble: float = 0,
     seconds: float = 220,
-    calm_s: float = 48,
+    steady_state_s: float = 48,
     say_unanswered: bool = False,
 ) -> Run:
-    """The calms are the mesh as the faults left it, after a power cut, and with lasting harm."""
+    """The steady states are the mesh as the faults left it, after a power cut, and with lasting harm."""
 
     async def play(stage: Stage) -> None:
         saboteur, clients = stage.saboteur, stage.clients
@@ -36,13 +36,13 @@ def drawn(
         await asyncio.sleep(10)
         await saboteur.run(list(faults or saboteur.repertoire()), until=seconds)
         clients.busy.clear()
-        await stage.calm(calm_s)
+        await stage.steady_state(steady_state_s)
         await saboteur.revive()
         await saboteur.crash(stage.valley.relays, down_s=1)
-        await stage.calm(max(12, calm_s))
-        if calm_s:
+        await stage.steady_state(max(12, steady_state_s))
+        if steady_state_s:
             async with saboteur.lasting_harm():
-                await stage.calm(calm_s)
+                await stage.steady_state(steady_state_s)
 
     return Run(name, partial(draw_valley, size=relays, reroutes=reroutes, wobble=wobble), play)
 

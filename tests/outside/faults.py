@@ -210,7 +210,7 @@ class Saboteur:
             await self._wait(4, 8)
 
     async def freeze_home_with_news(self) -> None:
-        """The far end of the longest path dies, and the home freezes between the first doubt and the stall."""
+        """The far end of the longest path dies, and the home freezes between the first suspicion and the stall."""
         path = max(self._paths(), key=len, default=self.valley.relays[:2])
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.crash([path[-1]], 5))
@@ -313,7 +313,7 @@ class Saboteur:
             await self._wait(12, 14)
 
     async def unsaved(self, freeze: bool = False) -> str:
-        """A home, or all its witnesses, cannot write while starts are taken back, and fades and detours evict."""
+        """A home, or all its replicas, cannot write while starts are taken back, and fades and detours evict."""
         home = self._busy_relay()
         with self._unwritable(self.rng.choice([[home], sorted(self.valley.graph[home])])):
             other = self.rng.choice(sorted(self.valley.graph[home]))

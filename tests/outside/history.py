@@ -172,7 +172,7 @@ class History:
         return lasting, passing
 
     def restarted_unwritable(self, relay: str, since: float, until: float) -> bool:
-        """Whether failing disks, its own or too many witnesses', were keeping a restarted relay from catching up."""
+        """Whether failing disks, its own or too many replicas', were keeping a restarted relay from catching up."""
         neighbours = set(self.valley.graph[relay])
         for disk in (fault for fault in self.faults(since, until) if fault.harm == "failing disk"):
             if relay in disk.relays or len(neighbours.intersection(disk.relays)) >= min(2, len(neighbours)):

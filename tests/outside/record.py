@@ -79,8 +79,8 @@ class Following(Struct):
     closed: float = math.inf
     status: int = 0
     grants: list[tuple[float, Grant]] = field(default_factory=list)
-    doubts: list[tuple[float, float]] = field(default_factory=list)
-    """When the home told of a doubt, and of what age."""
+    suspicions: list[tuple[float, float]] = field(default_factory=list)
+    """When the home told of a suspicion, and of what age."""
     timed_out: bool = False
 
     @property
@@ -127,7 +127,7 @@ class Record(Struct):
     exchanges: list[Exchange] = field(default_factory=list)
     followings: list[Following] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
-    calms: list[tuple[float, float]] = field(default_factory=list)
+    steady_states: list[tuple[float, float]] = field(default_factory=list)
     expectations: list[Expectation] = field(default_factory=list)
     observations: list[Case] = field(default_factory=list)
     """What a directed case judged on the spot."""

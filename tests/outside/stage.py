@@ -71,10 +71,10 @@ class Stage:
         followings = (following for following in self.record.followings if following.stream == stream.name)
         return [told for following in followings for told in following.grants]
 
-    async def calm(self, seconds: float) -> None:
+    async def steady_state(self, seconds: float) -> None:
         began = self.now()
         await asyncio.sleep(seconds)
-        self.record.calms.append((began, self.now()))
+        self.record.steady_states.append((began, self.now()))
 
     def observe(self, kept: bool, what: str) -> None:
         self.record.observations.append(Case(self.now(), kept, what))

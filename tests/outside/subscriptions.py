@@ -75,20 +75,20 @@ class Subscriptions:
 
     def _take(self, bulletin: dict) -> None:
         now = self._clock()
-        grants, failed, doubts = (
+        grants, failed, suspicions = (
             {int(number): news for number, news in bulletin.get(key, {}).items() if int(number) in self._open}
-            for key in ("grants", "failed", "doubts")
+            for key in ("grants", "failed", "suspicions")
         )
         for number, grant in grants.items():
             following = self._open[number].following
             assert grant["stream"] == following.stream, f"a follower of {following.stream} got {grant}"
             following.status = 200
             following.grants.append((now, msgspec.convert(grant, Grant)))
-        for number, doubted_s in doubts.items():
-            self._open[number].following.doubts.append((now, doubted_s))
+        for number, suspected_s in suspicions.items():
+            self._open[number].following.suspicions.append((now, suspected_s))
         for number in self._open if bulletin.get("alive") else grants:
             if self._open[number].following.grants:
-                self._open[number].quiet_at = now + QUIET_S - doubts.get(number, 0)
+                self._open[number].quiet_at = now + QUIET_S - suspicions.get(number, 0)
         for number, result in failed.items():
             self._open[number].following.status = FAILURES[result]
             self._end(number)

@@ -6,7 +6,7 @@ import pytest
 from msgspec import to_builtins
 from msgspec.structs import replace
 
-from . import air, always, calms, timely
+from . import air, always, steady_states, timely
 from .history import History
 from .record import Case, Exchange, Expectation, Fault, Following, Grant, Record, Stream
 from .valley import Link, Valley
@@ -32,7 +32,7 @@ def honest() -> Record:
     record = Record(
         Valley([*PATH], [Link("a", "b", 36, 10, 1), Link("b", "c", 36, 10, 1)], [], False),
     )
-    record.calms = [(30, 70)]
+    record.steady_states = [(30, 70)]
     record.streams["news"] = Stream("news", "a", "c", LADDER, 0, 1, 0)
     record.faults = [Fault("fade", ["b", "c"], 10, 15, factor=0.2), Fault("crash", ["b"], 20, 26)]
     ask(record, 0, "start", "ok", grant(1, 1000))
@@ -145,7 +145,7 @@ def granted_from_an_unwritable_disk(record: Record) -> None:
 
 
 def stalled_after_catching_up(record: Record) -> None:
-    """The home restarts, and answers again, before its witness's disk fails."""
+    """The home restarts, and answers again, before its replica's disk fails."""
     record.faults += [Fault("crash", ["a"], 31, 32), Fault("failing disk", ["b"], 41, 60)]
     record.followings[0].grants[7:7] = [(31, grant(9, state="stalled")), (61, grant(10, 2000))]
 
@@ -239,12 +239,12 @@ LIES = {
     "a start that was shown and taken back": (always.durability, shown_and_taken_back),
     "a start that was disowned with no crash": (always.durability, disowned(shown_and_taken_back, crash=False)),
     "a start that was disowned after its ok": (always.durability, disowned(lambda r: listing(r).clear(), crash=True)),
-    "an ok with no witness": (always.no_false_ok, lambda r: r.faults.append(Fault("failing disk", ["b"], 4, 8))),
+    "an ok with no replica": (always.no_false_ok, lambda r: r.faults.append(Fault("failing disk", ["b"], 4, 8))),
     "a grant from an unwritable disk": (always.unwritable, granted_from_an_unwritable_disk),
     "a home that falls silent": (timely.signs_of_life, lambda r: setattr(r.followings[0], "timed_out", True)),
     "a needless refusal while routes change": (air.admission, beside_a_reroute(refused, 50)),
     "a needless preemption while routes change": (air.preemption, beside_a_reroute(preempted(11.5, FULL), 11)),
-    "a stall for a witness's disk": (timely.service, stalled_after_catching_up),
+    "a stall for a replica's disk": (timely.service, stalled_after_catching_up),
     "a late cut": (air.overload, retold(3, 12.2, grant(5, 1000))),
     "a needless refusal": (air.admission, refused),
     "a needless preemption": (air.preemption, preempted(11.5, FULL)),
@@ -262,8 +262,8 @@ LIES = {
     "a late answer": (timely.answers, lambda r: ask(r, 50, "why", "ok", ended=60.2)),
     "a late start behind none that lost its path": (timely.answers, started_late(18, took_s=10.2)),
     "a start that is too late even behind one": (timely.answers, started_late(19.8, took_s=20.2)),
-    "a poor picture": (calms.optimum, retold(6, 29, grant(8, 1000))),
-    "a poor picture on wobbling links": (calms.optimum, wobbling_and_a_layer_short),
+    "a poor picture": (steady_states.optimum, retold(6, 29, grant(8, 1000))),
+    "a poor picture on wobbling links": (steady_states.optimum, wobbling_and_a_layer_short),
     "an overload in the weak direction": (air.overload, lopsided),
     "a relay's name in place of an address": (always.durability, lambda r: listing(r)[0]["stream"].update(to="c")),
     "a cap that is gone with no stop": (always.durability, lambda r: ask(r, 50, "cap", "gone", body={"kbps": None})),
@@ -281,7 +281,7 @@ LIES = {
 }
 
 
-@pytest.mark.parametrize("promise", [*always.PROMISES, *air.PROMISES, *timely.PROMISES, *calms.PROMISES])
+@pytest.mark.parametrize("promise", [*always.PROMISES, *air.PROMISES, *timely.PROMISES, *steady_states.PROMISES])
 def test_an_honest_record_passes(promise):
     for vary in (lambda record: None, preempted_rightly, lopsided_the_other_way, wobbling):
         record = honest()

@@ -13,7 +13,7 @@ from .upgrade import rolling_upgrade
 @pytest.mark.realtime
 def test_clients_get_no_wrong_answer_while_relays_fail(tmp_path):
     """The promises about time are left to `make outside`, which needs a quiet machine."""
-    run = drawn("short", 8, 40, ("power-cut-empty-disk", "deep-fade", "crash-loop"), seconds=30, calm_s=0)
+    run = drawn("short", 8, 40, ("power-cut-empty-disk", "deep-fade", "crash-loop"), seconds=30, steady_state_s=0)
     history = History(asyncio.run(perform(run, 1, tmp_path, free_ports(8))))
 
     assert [case for promise in always.PROMISES for case in promise(history) if not case.kept] == []
@@ -23,7 +23,7 @@ def test_clients_get_no_wrong_answer_while_relays_fail(tmp_path):
 
 @pytest.mark.realtime
 def test_clients_get_no_wrong_answer_while_a_mesh_is_upgraded_and_rolled_back(tmp_path):
-    run = rolling_upgrade("short", relays=4, households=20, gap_s=3, calm_s=0)
+    run = rolling_upgrade("short", relays=4, households=20, gap_s=3, steady_state_s=0)
     history = History(asyncio.run(perform(run, 1, tmp_path, free_ports(4))))
 
     assert [case for promise in always.PROMISES for case in promise(history) if not case.kept] == []

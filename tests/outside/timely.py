@@ -93,7 +93,7 @@ def stall_bound(history: History) -> Iterator[Case]:
 
 
 def service(history: History) -> Iterator[Case]:
-    """No stream is stalled once its route has been whole for 10 s. Only a restart waits for witnesses."""
+    """No stream is stalled once its route has been whole for 10 s. Only a restart waits for replicas."""
     for name, story in history.stories.items():
         stream, route = story.stream, history.route(story.stream)
         end = min(story.stopping, story.over, history.record.ended)
@@ -138,7 +138,9 @@ def signs_of_life(history: History) -> Iterator[Case]:
         for following in (following for following in story.followings if following.status == 200):
             t = following.closed
             if not history.broken([story.stream.home], t - FORGIVEN_S, t):
-                yield Case(t, not following.timed_out, f"{name} gave up, after the doubts {following.doubts[-3:]}")
+                yield Case(
+                    t, not following.timed_out, f"{name} gave up, after the suspicions {following.suspicions[-3:]}"
+                )
 
 
 def replies(history: History) -> Iterator[Case]:

@@ -125,8 +125,8 @@ async def check_versions(stage: Stage, mesh: Rooftops) -> None:
         stage.observe("malformed" not in status["dropped"], f"{relay} has dropped {status['dropped']}")
 
 
-def rolling_upgrade(name: str, relays: int, households: int, gap_s: float, calm_s: float) -> Run:
-    """Halfway through each pass, a relay of each version loses its disk, and then the mixed mesh is left calm."""
+def rolling_upgrade(name: str, relays: int, households: int, gap_s: float, steady_state_s: float) -> Run:
+    """Halfway through each pass, a relay of each version loses its disk, and then the mixed mesh is left alone."""
 
     async def install(stage: Stage, version: str, batch: list[str]) -> None:
         mesh = stage.mesh
@@ -147,15 +147,15 @@ def rolling_upgrade(name: str, relays: int, households: int, gap_s: float, calm_
         for version in NEXT_VERSION, __version__:
             order = stage.rng.sample(stage.valley.relays, relays)
             await install(stage, version, order[: relays // 2])
-            if calm_s:
+            if steady_state_s:
                 for relay in order[0], order[-1]:
                     await stage.saboteur.crash([relay], down_s=1, disk="empty")
                     await asyncio.sleep(BETWEEN_LOST_DISKS_S)
                 stage.clients.busy.clear()
-                await stage.calm(calm_s)
+                await stage.steady_state(steady_state_s)
             await install(stage, version, order[relays // 2 :])
 
     return Run(name, partial(draw_valley, size=relays), play, launch=rooftops)
 
 
-RUNS = (rolling_upgrade("rolling-upgrade", relays=16, households=80, gap_s=5, calm_s=48),)
+RUNS = (rolling_upgrade("rolling-upgrade", relays=16, households=80, gap_s=5, steady_state_s=48),)

@@ -6,7 +6,7 @@ from itertools import combinations, pairwise, product
 import pytest
 
 from airfare.model.stream import State
-from airfare.protocol.constants import DOUBT_S, HOP_S, PROBE_S, SILENCE_S
+from airfare.protocol.constants import HOP_S, PROBE_S, SILENCE_S, SUSPICION_S
 from airfare.protocol.transport.feed import Urgency
 from airfare_lab.scenario import Control, Crash, Pause, Resume
 from airfare_lab.simulator import Simulation
@@ -65,8 +65,8 @@ def test_three_crashes_in_a_row_on_five_hops_stall_the_stream_within_3_s():
     assert slowest_stall(5, 3, (*WORST_DELAYS, 0.2, 0.72)) < 3
 
 
-def test_each_further_crash_on_eight_hops_adds_only_the_time_to_doubt():
-    assert slowest_stall(8, 3, WORST_DELAYS) < 8 * HOP_S + 3 * PROBE_S + DOUBT_S
+def test_each_further_crash_on_eight_hops_adds_only_the_time_to_suspect():
+    assert slowest_stall(8, 3, WORST_DELAYS) < 8 * HOP_S + 3 * PROBE_S + SUSPICION_S
 
 
 def seconds_to_stall_without_a_home(fault, after_s):
@@ -96,29 +96,29 @@ def test_an_eviction_that_is_being_saved_does_not_put_off_a_stall(faded, broken)
         hazards = Hazards(disks=(DiskTrouble("a", 5, 10, DiskState.FULL),))
         return next(rate.t for rate in rates(Simulation(scenario, hazards).finish(), "s") if not rate.kbps) - 6
 
-    assert max(seconds(n / 10) for n in range(-3, 14)) < PROBE_S + DOUBT_S + 2 * HOP_S
+    assert max(seconds(n / 10) for n in range(-3, 14)) < PROBE_S + SUSPICION_S + 2 * HOP_S
 
 
 @pytest.mark.parametrize("control", [Control(180, 0, 0.05), Control(160, 20, 0.05), Control(20, 160, 0.05)])
-def test_doubts_stall_nothing_on_eight_lossy_hops(control):
+def test_suspicions_stall_nothing_on_eight_lossy_hops(control):
     _, lines = kept_promises(path(8, control=control, duration_s=600))
     assert [rate.state for rate in rates(lines, "s")] == [State.ACTIVE]
 
 
-def test_a_sender_that_has_been_told_of_its_stall_is_told_of_no_more_doubts():
+def test_a_sender_that_has_been_told_of_its_stall_is_told_of_no_more_suspicions():
     simulation = Simulation(path(8, Crash(6, "i")))
     while simulation.now < 6 or simulation.grant("s").state is State.ACTIVE:
         wait(simulation, 0.02)
-    assert simulation.relay("a").doubted_since("s") == math.inf
+    assert simulation.relay("a").suspected_since("s") == math.inf
 
 
 @pytest.mark.parametrize("paused_at", [13.0, 13.5])
-def test_a_sender_does_not_stall_itself_in_the_past_for_a_doubt_that_has_long_stood(paused_at):
+def test_a_sender_does_not_stall_itself_in_the_past_for_a_suspicion_that_has_long_stood(paused_at):
     events = start(0, "ab"), Crash(10, "b"), Pause(paused_at, "a")
     _, lines = kept_promises(mesh(["ab"], *events, control=Control(600, 0), duration_s=16))
     assert rates(lines, "s")[-1].t >= paused_at
 
 
-def test_a_home_that_is_paused_again_and_again_with_a_doubt_in_hand_stalls_its_sender_within_3_s():
+def test_a_home_that_is_paused_again_and_again_with_a_suspicion_in_hand_stalls_its_sender_within_3_s():
     pauses = [fault for t in (6.6, 7.2, 7.8, 8.4, 9) for fault in (Pause(t, "a"), Resume(t + 0.59, "a"))]
     kept_promises(path(2, Crash(6, "b"), *pauses))

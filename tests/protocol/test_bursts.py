@@ -1,4 +1,4 @@
-"""More starts at once than fit, in both directions along a backbone, so that each holds what another waits for."""
+"""More starts at once than fit, in both directions along a backbone, so that each reserves what another waits for."""
 
 from itertools import pairwise
 from random import Random

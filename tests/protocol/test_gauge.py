@@ -32,9 +32,9 @@ def test_a_link_that_fades_has_no_firm_capacity_until_it_is_steady():
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_in_a_calm_it_is_one_figure_that_is_safe_and_no_less_than_the_optimum_gets(seed):
+def test_in_steady_state_it_is_one_figure_that_is_safe_and_no_less_than_the_optimum_gets(seed):
     rng = Random(seed)
     before = [rng.randint(9_900, 10_300)] * rng.randrange(1, 9)
-    calm = [rng.randint(10_000, 10_200) for _ in range(100)]
-    (firm,) = set(firm_capacities(before + calm)[len(before) + 25 :])
-    assert int(min(calm) / WOBBLE) <= firm <= min(calm)
+    steady_state = [rng.randint(10_000, 10_200) for _ in range(100)]
+    (firm,) = set(firm_capacities(before + steady_state)[len(before) + 25 :])
+    assert int(min(steady_state) / WOBBLE) <= firm <= min(steady_state)

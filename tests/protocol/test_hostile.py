@@ -68,7 +68,7 @@ def turn_traitor(host, rng, share, worth_it=lambda message: True):
 
 
 def betray(seed):
-    """The traitor, m, is a home, a hop, a destination, a rival and the only witness of a home that loses its disk."""
+    """The traitor, m, is a home, a hop, a destination, a rival and the only replica of a home that loses its disk."""
     rng = Random(seed)
     links = [link("am", 8), link("mb", ((0, 12), (5, 2), (7, 12))), link("bc", 8)]
     faults = Crash(6, "a"), Restart(6.5, "a", "empty"), Crash(9, "b"), Restart(9.5, "b")
@@ -125,7 +125,7 @@ def about_deals(part):
 )
 def test_an_entry_that_could_not_be_used_or_passed_on_is_malformed(entry):
     def sealed(*entries):
-        return KEYRING.seal(Header(1, 1, 1), encode([0, [], [[0, Topic.BOARD, 1, 0, 1, 0, entries]]]))
+        return KEYRING.seal(Header(1, 1, 1), encode([0, [], [[0, Topic.ADVERTISEMENT, 1, 0, 1, 0, entries]]]))
 
     KEYRING.open(sealed(), 1)
     with pytest.raises(Dropped, match="malformed"):

@@ -54,7 +54,7 @@ def test_a_link_works_on_a_new_channel_after_its_ends_have_met_on_many_others():
     assert simulation.grant("s").state is State.ACTIVE
 
 
-def test_a_hub_repairs_its_board_for_many_neighbours_at_once():
+def test_a_hub_repairs_its_advertisement_for_many_neighbours_at_once():
     def sent_bytes(loss):
         spokes = [f"r{n}" for n in range(40)]
         starts = (start(n / 10, (spoke, "hub"), spoke, "news") for n, spoke in enumerate(spokes))

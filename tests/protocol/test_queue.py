@@ -24,7 +24,7 @@ def kept_waiting(**starts):
     group.weigh()
     obstacles = _admit(0, group)
     assert set(obstacles.values()) == {Obstacle.QUEUED}
-    return {bidder.terms.name for bidder in obstacles}
+    return {competitor.terms.name for competitor in obstacles}
 
 
 @pytest.mark.parametrize("count", [1, 6])

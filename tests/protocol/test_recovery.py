@@ -14,7 +14,7 @@ from airfare_lab.simulator import Simulation
 from tests.protocol.meshes import LADDERS, ask, chain, kept_promises, link, mesh, rates, replies, start
 
 
-def test_a_start_of_high_priority_evicts_nobody_while_only_its_first_hop_is_held():
+def test_a_start_of_high_priority_evicts_nobody_while_only_its_first_hop_is_reserved():
     links = [link("ab", 20), link("bc", 1)]
     starts = start(1.3, "ac", "low"), start(6, "ac", "high", priority=5)
     simulation, lines = kept_promises(mesh(links, *starts, duration_s=12))
@@ -32,7 +32,7 @@ def test_a_start_outlasts_a_passing_break_however_late_and_far_it_comes():
     assert [reply.result for reply in replies(lines)] == ["ok"]
 
 
-def test_a_paused_home_resumes_its_streams_while_its_witnesses_are_down():
+def test_a_paused_home_resumes_its_streams_while_its_replicas_are_down():
     links = ["aw", "ax", "ay", link("ab", 10)]
     faults = Pause(5, "a"), Crash(6, "w"), Crash(6, "x"), Crash(6, "y"), Resume(10, "a")
     simulation, _ = kept_promises(mesh(links, start(1, "ab"), *faults))
@@ -170,7 +170,7 @@ def test_a_dead_relays_air_is_freed_although_the_radio_keeps_losing_and_finding_
     assert replies(lines)[-1].result == "ok"
 
 
-def test_a_start_that_has_room_when_its_wait_is_up_is_given_time_for_its_holds(monkeypatch):
+def test_a_start_that_has_room_when_its_wait_is_up_is_given_time_for_its_reservations(monkeypatch):
     simulation = Simulation(mesh([link("ab", 4.5)], start(0, "ab", "first", "news"), start(10, "ab"), duration_s=15))
     simulation.run_until(9)
     monkeypatch.setattr("airfare.protocol.sessions.session.ADMISSION_S", 0.1)  # less than a cut takes
@@ -219,7 +219,7 @@ def test_a_start_that_was_saved_before_a_crash_is_not_admitted_anew_into_air_tha
 
 @pytest.mark.parametrize("fade_at", [11 + n / 5 for n in range(12)])
 def test_a_stream_that_is_leaving_a_long_path_is_not_thinned_to_nothing_without_being_told(fade_at):
-    """The new path is held long before the last hop of the old one hears of the move."""
+    """The new path is reserved long before the last hop of the old one hears of the move."""
     old = [link(ends, channel=n) for n, ends in enumerate(["ab", "bc", "cd", "de", "ef", "fg", "gh"], 2)]
     links = [*old, link("hi", ((0, 40), (fade_at, 0.1))), link("ai", ((0, 0), (10, 40)), channel=9)]
     simulation, _ = kept_promises(mesh(links, start(5, "ai"), reroute_s=1, duration_s=20))

@@ -97,7 +97,7 @@ def test_flows_of_one_stream_with_different_base_layers_leave_no_seat_behind(slo
 
 
 @pytest.mark.parametrize("fade_at", [11.0, 11.2, 11.3, 11.5])
-def test_a_fade_that_catches_two_held_starts_neither_overloads_nor_squeezes(fade_at):
+def test_a_fade_that_catches_two_reserved_starts_neither_overloads_nor_squeezes(fade_at):
     """One is at its home's own link. The other must give way eight hops from its home, which is about to admit it."""
     links = [link(ends, channel=n) for n, ends in enumerate(pairwise("abcdefgh"))]
     links.append(link("hi", ((0, 12), (fade_at, 0.8)), channel=9))

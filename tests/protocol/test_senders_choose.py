@@ -49,12 +49,12 @@ def test_a_sender_steps_down_when_its_path_costs_too_much_and_up_when_the_price_
 def test_a_sender_keeps_a_layer_at_a_price_at_which_it_would_not_ask_for_it():
     terms = terms_of("s", TWO_LAYERS)
     price = terms.slopes[0] - (KEEP_WORTH + RAISE_WORTH) // 2
-    assert [DEFAULT_POLICY.choose(terms, price, held) for held in (1, 2)] == [1, 2]
+    assert [DEFAULT_POLICY.choose(terms, price, reserved) for reserved in (1, 2)] == [1, 2]
 
 
 def test_a_sender_steps_down_past_a_layer_that_is_worth_having_only_for_those_above_it():
     terms = terms_of("s", ((500, 40.0), (900, 40.5), (2000, 80.0)))
-    assert DEFAULT_POLICY.choose(terms, terms.slopes[1] - KEEP_WORTH + 1, held=3) == 1
+    assert DEFAULT_POLICY.choose(terms, terms.slopes[1] - KEEP_WORTH + 1, reserved=3) == 1
 
 
 @pytest.mark.parametrize("policy", RIVALS)

@@ -39,7 +39,7 @@ def test_a_home_learns_the_airtime_that_its_stream_takes_in_groups_beyond_its_he
     assert costs["ad"] == ()
 
 
-def test_homes_that_lend_in_one_group_share_what_nobody_holds():
+def test_homes_that_lend_in_one_group_share_what_nobody_reserves():
     simulation, costs = watched(link("ab", 40), link("bc", 40), link("bd", 40))
     start(simulation, "ab")
     start(simulation, "cb")

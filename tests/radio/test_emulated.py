@@ -5,7 +5,7 @@ import pytest
 
 from airfare.protocol.ports import Send
 from airfare.radio.emulated import EmulatedRadio, FixedAir
-from airfare.radio.settings import EmulatedSettings, Peer
+from airfare.radio.settings import EmulatedSettings, PeerAddress
 from airfare_lab.emulator.layout import find_ports
 
 pytestmark = pytest.mark.realtime
@@ -25,7 +25,7 @@ def test_copies_are_delayed_lost_duplicated_and_reordered_and_outlive_their_send
     async def run():
         port, heard = find_ports(None, range(2), "127.0.0.1", "127.0.0.1"), Ear()
         control = {"hop_delay_ms": 100, "jitter_ms": 20, "loss": 0.3, "duplicate": 0.2}
-        a = EmulatedRadio(EmulatedSettings(port, **control), FixedAir("a", {"b": Peer("127.0.0.1", port + 1)}))
+        a = EmulatedRadio(EmulatedSettings(port, **control), FixedAir("a", {"b": PeerAddress("127.0.0.1", port + 1)}))
         b = EmulatedRadio(EmulatedSettings(port + 1, **control), FixedAir("b", {}))
         await a.open(Ear())
         await b.open(heard)
@@ -48,7 +48,7 @@ def test_copies_are_delayed_lost_duplicated_and_reordered_and_outlive_their_send
 def test_a_lazy_datagram_waits_to_be_fetched_and_a_copy_goes_only_to_those_who_missed_the_original():
     async def run():
         port, heard = find_ports(None, range(2), "127.0.0.1", "127.0.0.1"), Ear()
-        peers = {"b": Peer("127.0.0.1", port + 1)}
+        peers = {"b": PeerAddress("127.0.0.1", port + 1)}
         a = EmulatedRadio(EmulatedSettings(port, hop_delay_ms=50), FixedAir("a", peers))
         b = EmulatedRadio(EmulatedSettings(port + 1, hop_delay_ms=50), FixedAir("b", {}))
         await a.open(Ear())

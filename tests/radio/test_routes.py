@@ -5,7 +5,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from airfare.model.stream import MAX_HOPS
-from airfare.radio.routes import Edge, Routes, Routing
+from airfare.radio.routes import Edge, Routes, ScriptedRouting
 
 NAMES = "abcdefghijklmn"
 pairs = st.frozensets(st.sampled_from(NAMES), min_size=2, max_size=2).map(sorted).map(tuple)
@@ -23,6 +23,6 @@ def hop_by_hop(graph, source, to):
 def test_routes_are_those_that_next_hops_of_least_cost_and_smallest_id_make(chords, source):
     costs = dict.fromkeys(pairwise(NAMES), 1) | chords
     graph = nx.Graph((a, b, {"weight": cost}) for (a, b), cost in costs.items())
-    routes = Routes([Edge(a, b, cost) for (a, b), cost in costs.items()], [Routing(0, frozenset())])
+    routes = Routes([Edge(a, b, cost) for (a, b), cost in costs.items()], [ScriptedRouting(0, frozenset())])
     paths = routes.paths_from(source, 0)
     assert [paths.get(to) for to in NAMES] == [hop_by_hop(graph, source, to) for to in NAMES]

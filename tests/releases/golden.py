@@ -18,7 +18,7 @@ from msgspec import inspect
 from airfare import __version__
 from airfare.daemon.store import Store
 from airfare.protocol.clock import Clock
-from airfare.protocol.disk import Disk, load_shelves
+from airfare.protocol.disk import Disk, load_stored_ledgers
 from airfare.protocol.ports import Send
 from airfare.protocol.relay import Relay
 from airfare.protocol.transport.datagram import HAS_EPOCH, message_in
@@ -56,8 +56,8 @@ def contents(saved: dict[str, bytes]) -> dict:
     """What a relay makes of a disk."""
     relay = Relay(HOME, now=0, rng=Random(), keys=KEYS, saved=saved, next_hop=lambda _: None)
     ledgers = {
-        home: {each.stream.name: [each.cap, each.end, each.stream.to] for each in shelf.sessions.values()}
-        for home, shelf in load_shelves(Disk(Clock(0), saved)).items()
+        home: {each.stream.name: [each.cap, each.end, each.stream.to] for each in stored_ledger.sessions.values()}
+        for home, stored_ledger in load_stored_ledgers(Disk(Clock(0), saved)).items()
     }
     return {"prices": round(relay.price_total, 6), "ledgers": ledgers}
 

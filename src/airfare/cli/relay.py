@@ -20,7 +20,7 @@ def relay(
         bool,
         typer.Option(
             "--trust-disk",
-            help="For this start only, vouch that the disk is current, and do not wait for witnesses to say so."
+            help="For this start only, vouch that the disk is current, and do not wait for replicas to say so."
             " Use it for a new relay, or when they are gone for good. Never put it in a service file.",
         ),
     ] = False,

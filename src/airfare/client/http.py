@@ -12,9 +12,9 @@ import msgspec
 from yarl import URL
 
 from airfare.client.errors import ATTEMPT_S, ClientError, Rejected, Unreachable, pause
-from airfare.client.feed import Feed
+from airfare.client.feed import GrantFeed
 from airfare.model.ladder import Kbps
-from airfare.model.status import Problem, RelayStatus, Session
+from airfare.model.status import Problem, RelayStatus, SessionStatus
 from airfare.model.stream import Reply, Stream
 
 CLOSING_S = 0.1  # for a WebSocket's closing handshake, which a silent home never finishes
@@ -35,7 +35,7 @@ class Client:
             timeout=aiohttp.ClientTimeout(),
             cookie_jar=aiohttp.DummyCookieJar(),
         )
-        self.feed = Feed(self._open_websocket)
+        self.feed = GrantFeed(self._open_websocket)
         """The one connection on which all its senders follow their streams."""
 
     async def __aenter__(self) -> Self:
@@ -65,8 +65,8 @@ class Client:
     async def why(self, name: str) -> Reply:
         return await self._ask("GET", f"{_stream_path(name)}/why", Reply)
 
-    async def sessions(self) -> list[Session]:
-        return await self._ask("GET", "/v1/streams", list[Session])
+    async def sessions(self) -> list[SessionStatus]:
+        return await self._ask("GET", "/v1/streams", list[SessionStatus])
 
     async def status(self) -> RelayStatus:
         return await self._ask("GET", "/v1/status", RelayStatus)

@@ -157,7 +157,7 @@ def _readiness(config: Config, status: RelayStatus) -> Iterator[Finding]:
         yield Finding(Level.WARN, "relay", fact, "systemctl restart airfare")
     if not status.ready and any(status.neighbours.values()):
         mend = "Bring the relays around it back up, or wait for abandon_after_s. It carries others' streams."
-        yield Finding(Level.WARN, "relay", "it is still catching up from its witnesses", mend)
+        yield Finding(Level.WARN, "relay", "it is still catching up from its replicas", mend)
     if status.short_of_processor:
         mend = "Stop other work on this machine, or use a faster one."
         yield Finding(Level.WARN, "relay", "it is short of processor time, and reacts more slowly", mend)

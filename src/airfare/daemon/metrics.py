@@ -9,7 +9,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 from prometheus_client.registry import Collector
 
 from airfare.daemon.shell import Shell
-from airfare.model.status import LinkStatus, Session
+from airfare.model.status import LinkStatus, SessionStatus
 from airfare.model.stream import State
 
 TALLIES = {
@@ -37,8 +37,8 @@ class _Metrics(Collector):
         states, alive = Counter(grant.state for grant in grants), sum(status.neighbours.values())
         neighbours = {"alive": alive, "silent": len(status.neighbours) - alive}
         yield _gauge("build_info", "Always 1, with the version of airfare as a label", "version", {status.version: 1})
-        yield GaugeMetricFamily("airfare_ready", "1 once the relay has caught up with its witnesses", status.ready)
-        yield GaugeMetricFamily("airfare_witnesses", "Relays that keep a copy of its sessions", len(status.witnesses))
+        yield GaugeMetricFamily("airfare_ready", "1 once the relay has caught up with its replicas", status.ready)
+        yield GaugeMetricFamily("airfare_replicas", "Relays that keep a copy of its sessions", len(status.replicas))
         yield GaugeMetricFamily("airfare_followers", "Subscriptions to grants", shell.followers.count)
         yield GaugeMetricFamily("airfare_price", "Sum of the prices that it holds", status.price_total)
         yield GaugeMetricFamily("airfare_granted_kbps", "Sum of its streams' rates", sum(g.kbps for g in grants))
@@ -62,7 +62,7 @@ class _Metrics(Collector):
         yield from REGISTRY.collect()
 
 
-def _delivery_metrics(sessions: Sequence[Session]) -> Iterable[Metric]:
+def _delivery_metrics(sessions: Sequence[SessionStatus]) -> Iterable[Metric]:
     """By destination, since streams' names come and go. Only streams whose delivery is measured count."""
     granted: defaultdict[str, float] = defaultdict(float)
     delivered: defaultdict[str, float] = defaultdict(float)
@@ -83,7 +83,7 @@ def _link_metrics(links: Sequence[LinkStatus]) -> Iterable[Metric]:
     return (
         _gauge("link_capacity_kbps", "A busy link's capacity", "to", {link.to: link.capacity_kbps for link in links}),
         _gauge("link_guess_kbps", "The first guess from which that was learned", "to", guesses),
-        _gauge("link_held_kbps", "Air held for streams", "to", {link.to: link.held_kbps for link in links}),
+        _gauge("link_reserved_kbps", "Air reserved for streams", "to", {link.to: link.reserved_kbps for link in links}),
         _gauge("link_streams", "Streams crossing a link", "to", {link.to: link.streams for link in links}),
         _gauge("link_load", "Load of the link's fullest group", "to", loads),
         _gauge("link_price", "Sum of the prices of the link's groups", "to", prices),

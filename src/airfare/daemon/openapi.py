@@ -22,7 +22,7 @@ MEANINGS = {
 
 
 @dataclass(frozen=True)
-class Route:
+class Endpoint:
     method: str
     path: str
     handler: Handler
@@ -33,7 +33,7 @@ class Route:
     upgrades: bool = False  # to a WebSocket, on which the client sends a `body` and gets an `answer`, many times over
 
 
-def document(routes: Sequence[Route]) -> dict[str, Any]:
+def document(routes: Sequence[Endpoint]) -> dict[str, Any]:
     types = [Name, Problem, Reply, *(shape for route in routes for shape in (route.answer, route.body) if shape)]
     schemas, components = msgspec.json.schema_components(types, ref_template="#/components/schemas/{name}")
     schema_of = dict(zip(types, schemas, strict=True))
@@ -49,7 +49,7 @@ def document(routes: Sequence[Route]) -> dict[str, Any]:
     }
 
 
-def _operation(route: Route, schema_of: dict[object, Any]) -> dict[str, Any]:
+def _operation(route: Endpoint, schema_of: dict[object, Any]) -> dict[str, Any]:
     def content(shape: object, media_type: str = "application/json") -> dict[str, Any]:
         return {"content": {media_type: {"schema": schema_of[shape]}}}
 

@@ -6,7 +6,7 @@ from airfare import __version__
 from airfare.daemon.config import Config
 from airfare.daemon.shell import Shell
 from airfare.model.ladder import layers_under
-from airfare.model.status import Session
+from airfare.model.status import SessionStatus
 from airfare.model.summary import HEARD_S, Contact, LinkSummary, StreamSummary, Summary
 from airfare.radio.base import Sighting
 from airfare.radio.settings import MAX_CHANNEL, LinuxSettings
@@ -37,13 +37,13 @@ def _links(shell: Shell) -> Iterator[LinkSummary]:
             contact=contact if status.neighbours.get(name) else Contact.SILENT,
             channel=link.channel if link.channel <= MAX_CHANNEL else None,
             capacity_kbps=round(link.kbps),
-            held_kbps=round(busy[name].held_kbps) if name in busy else 0,
+            reserved_kbps=round(busy[name].reserved_kbps) if name in busy else 0,
             load=max((round(group.load, 3) for group in groups), default=None),
             price=round(sum(group.price for group in groups), 3),
         )
 
 
-def _stream(session: Session) -> StreamSummary:
+def _stream(session: SessionStatus) -> StreamSummary:
     stream, grant = session.stream, session.grant
     layer = layers_under(stream.ladder, grant.kbps)
     return StreamSummary(stream.name, stream.to, grant.state, round(grant.kbps), layer, len(stream.ladder), grant.path)

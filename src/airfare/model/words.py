@@ -1,6 +1,6 @@
 """Grants, causes and explanations in an operator's plain words."""
 
-from airfare.model.stream import MAX_HOPS, Cause, Explanation, Grant, Group, Reply, Result, State, Why
+from airfare.model.stream import MAX_HOPS, Cause, Explanation, Grant, GroupStatus, Reply, Result, State, Why
 
 MAX_LINKS_NAMED = 6
 SHORT_SHARE = 0.5  # of a grant: delivering less deserves a remark
@@ -11,7 +11,7 @@ WHYS = {
     Why.RESTARTED: "its home has restarted, and is finding its path again",
     Why.CANCELLED: "it was stopped before it was admitted",
     Why.ABANDONED: "no sender was following it",
-    Why.LOST: "its home lost a change with its disk, and no witness that has the change came back",
+    Why.LOST: "its home lost a change with its disk, and no replica that has the change came back",
     Why.BUSY: "a relay is too busy, or the mesh has yet to decide",
 }
 NO_ROUTE_ADVICE = f"check its address, and that it is 1 to {MAX_HOPS} hops away, with a running relay at each hop"
@@ -44,7 +44,7 @@ def cause_words(cause: Cause) -> str:
     return f"{words}, in {group_words(cause.group)}" if cause.group else words
 
 
-def group_words(group: Group) -> str:
+def group_words(group: GroupStatus) -> str:
     links = ", ".join(f"{a} > {b}" for a, b in group.links[:MAX_LINKS_NAMED])
     more = " and more" if len(group.links) > MAX_LINKS_NAMED else ""
     return f"the group of {links}{more} on channel {group.channel} (load {group.load:.0%}, price {group.price:.3g})"

@@ -16,7 +16,7 @@ NETWORK_CONTROL = 48  # the DSCP of routing daemons, which Wi-Fi and bridged rad
 _Body = TypeVar("_Body", bound=Struct)
 
 
-class Kind(IntEnum):
+class FrameKind(IntEnum):
     BEACON = 0
     CONTROL = 1  # the relay's own datagrams, which it signs itself
     PROBE = 2
@@ -24,7 +24,7 @@ class Kind(IntEnum):
 
 
 class Frame(Struct, frozen=True):
-    kind: Kind
+    kind: FrameKind
     to: bytes | None  # a neighbour's link-local address, or None for everyone in reach
     payload: bytes
     dscp: int = NETWORK_CONTROL

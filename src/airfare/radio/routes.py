@@ -30,7 +30,7 @@ class Edge(Struct, frozen=True):
     cost: float
 
 
-class Routing(Struct, frozen=True):
+class ScriptedRouting(Struct, frozen=True):
     """From `since` on, routes avoid the edges at these indices."""
 
     since: float
@@ -40,7 +40,7 @@ class Routing(Struct, frozen=True):
 class Routes:
     """Least-cost routes over time, with the smallest id on a tie. The first routing holds from the very start."""
 
-    def __init__(self, edges: Iterable[Edge], routings: Sequence[Routing]) -> None:
+    def __init__(self, edges: Iterable[Edge], routings: Sequence[ScriptedRouting]) -> None:
         self.changes = [routing.since for routing in routings[1:]]
         self._routings = routings
         self._around: dict[str, list[tuple[str, int, int]]] = {}

@@ -20,7 +20,7 @@ class Claim(NamedTuple):
 
     stream: History
     kbps: float  # stretched, if it goes against a lopsided link
-    when: Signal  # it held that air, or may have been asking for it
+    when: Signal  # it reserved that air, or may have been asking for it
 
 
 class BaseLoads:
@@ -110,7 +110,7 @@ class BaseLoads:
 
 
 def _paths(stream: History) -> Iterator[tuple[Path, Signal]]:
-    """Where and when it held air, or may have been asking for it."""
+    """Where and when it reserved air, or may have been asking for it."""
     yield from stream.paths.items()
     yield from stream.wanted_routes.items()
 

@@ -24,7 +24,7 @@ PROMISES = {
     "durability": "an acknowledged start, stop or cap survives",
     "prices": "a restarted relay resumes from its saved prices",
     "answer": "every request is answered",
-    "optimum": "after 30 s of calm, utility is within 5% of the optimum",
+    "optimum": "after 30 s of steady state, utility is within 5% of the optimum",
     "driver": "the record is complete and on time",
 }
 FIGURES = {
@@ -44,9 +44,9 @@ FIGURES = {
     "outages": "stalls and preemptions per stream-minute",
     "start_p50_s": "median wait for a start",
     "start_p99_s": "wait of the slowest 1% of starts",
-    "calm_share": "lowest share of the optimum after 30 s of calm",
-    "settle_95_s": "time to stay over 95% of the optimum, in a calm",
-    "settle_99_s": "time to stay over 99% of the optimum, in a calm",
+    "calm_share": "lowest share of the optimum after 30 s of steady state",
+    "settle_95_s": "time to stay over 95% of the optimum, in steady state",
+    "settle_99_s": "time to stay over 99% of the optimum, in steady state",
     "control_kbps": "control traffic of the mean relay",
     "control_kbps_max": "control traffic of the busiest relay",
     "syncs_per_min": "disk syncs of the mean relay",

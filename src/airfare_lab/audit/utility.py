@@ -6,10 +6,10 @@ from functools import cached_property
 import numpy as np
 from scipy.sparse import csr_array
 
-from airfare_lab.audit.calms import CALM_S, Calm, find_calms
 from airfare_lab.audit.optimum import THOROUGH_NODES, Problem, solve, solve_all
 from airfare_lab.audit.run import CEILING, ROUNDING, Breach, Flow, Run
 from airfare_lab.audit.signal import ALWAYS, INSTANT_S, Array, Signal, combine, greatest, instants, total
+from airfare_lab.audit.steady_states import STEADY_STATE_S, SteadyState, find_steady_states
 from airfare_lab.audit.streams import History
 
 PICTURE_FROM_S = 15.0
@@ -67,7 +67,7 @@ def _matrix(cells: list[tuple[int, int, float]], rows: int, columns: int) -> csr
 
 
 class Utility:
-    """The promise needs one solution for each calm. Only `picture` and the plots need one for each second."""
+    """The promise needs one solution for each steady state. Only `picture` and the plots need one for each second."""
 
     def __init__(self, run: Run, cores: int) -> None:
         self._run = run
@@ -89,9 +89,14 @@ class Utility:
         return Signal.of(0, zip(times, (solution.bound for solution in solutions), strict=True))
 
     def promise(self) -> Iterator[Breach]:
-        for calm, share in self._shares.items():
-            for t, _ in (~(share > NEAR - ROUNDING) & Signal.during(calm.begin + CALM_S, calm.end)).spans():
-                yield Breach(t, f"utility is {share.at(t):.1%} of the optimum, in the calm since {calm.begin:.2f} s")
+        for steady_state, share in self._shares.items():
+            for t, _ in (
+                ~(share > NEAR - ROUNDING) & Signal.during(steady_state.begin + STEADY_STATE_S, steady_state.end)
+            ).spans():
+                yield Breach(
+                    t,
+                    f"utility is {share.at(t):.1%} of the optimum, in steady state since {steady_state.begin:.2f} s",
+                )
 
     def picture(self) -> float | None:
         times = self._samples[self._samples >= PICTURE_FROM_S]
@@ -99,29 +104,33 @@ class Utility:
         return float(self.delivered.sample(times).sum() / best) if best else None
 
     def calm_share(self) -> float | None:
-        return min((_lowest_once_due(share, calm) for calm, share in self._shares.items()), default=None)
+        return min(
+            (_lowest_once_due(share, steady_state) for steady_state, share in self._shares.items()), default=None
+        )
 
     def settle_s(self, goal: float) -> float | None:
-        """The slowest of the calms; None if one never settles."""
+        """The slowest of the steady states; None if one never settles."""
         waits = []
-        for calm, share in self._shares.items():
+        for steady_state, share in self._shares.items():
             enough = (share > goal - ROUNDING).spans()
-            waits += [max(0.0, since - calm.begin) for since, until in enough if since < calm.end <= until]
+            waits += [
+                max(0.0, since - steady_state.begin) for since, until in enough if since < steady_state.end <= until
+            ]
         return max(waits) if waits and len(waits) == len(self._shares) else None
 
     @cached_property
-    def _shares(self) -> dict[Calm, Signal]:
-        """Delivered utility, as a share of each calm's optimum."""
-        return {calm: self._share(calm) for calm in find_calms(self._run)}
+    def _shares(self) -> dict[SteadyState, Signal]:
+        """Delivered utility, as a share of each steady state's optimum."""
+        return {steady_state: self._share(steady_state) for steady_state in find_steady_states(self._run)}
 
-    def _share(self, calm: Calm) -> Signal:
+    def _share(self, steady_state: SteadyState) -> Signal:
         """A quick bound may be loose, so it is tightened before it is held against a run."""
-        problem = problem_at(self._run, calm.end - INSTANT_S, calm.kbps)
+        problem = problem_at(self._run, steady_state.end - INSTANT_S, steady_state.kbps)
         bound = solve(problem).bound
-        if _lowest_once_due(self.delivered, calm) < NEAR * bound:
+        if _lowest_once_due(self.delivered, steady_state) < NEAR * bound:
             bound = solve(problem, THOROUGH_NODES).bound
         return self.delivered.scaled(1 / bound) if bound > 1e-6 else ALWAYS
 
 
-def _lowest_once_due(signal: Signal, calm: Calm) -> float:
-    return float(signal.between(calm.begin + CALM_S, calm.end - INSTANT_S).min())
+def _lowest_once_due(signal: Signal, steady_state: SteadyState) -> float:
+    return float(signal.between(steady_state.begin + STEADY_STATE_S, steady_state.end - INSTANT_S).min())

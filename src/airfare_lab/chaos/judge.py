@@ -48,7 +48,7 @@ def _left_hanging(run: Run, end: float) -> Iterator[Breach]:
 def _waits_for_the_dead(run: Run, end: float) -> Iterator[Breach]:
     """Any fault nearby excuses a home from `answer`. But with a live neighbour it must go on without the dead.
 
-    One that has kept running replaces its witnesses. One that has restarted may have to wait for abandonment.
+    One that has kept running replaces its replicas. One that has restarted may have to wait for abandonment.
     """
     for stream in run.streams.values():
         home, air = stream.start.home, run.air

@@ -73,14 +73,14 @@ def _weather(rng: Random, timetable: Timetable) -> list[Factor]:
     factors: list[Factor] = []
     if rng.random() < 0.5:
         every_s = rng.choice([0.3, 1.0, 3.0])
-        starts = [round(k * every_s, 3) for k in range(int(timetable.calm_from / every_s) + 1)]
+        starts = [round(k * every_s, 3) for k in range(int(timetable.steady_from / every_s) + 1)]
         factors += [(span, rng.lognormvariate(0, 0.15)) for span in zip(starts, [*starts[1:], math.inf], strict=True)]
     for _ in range(rng.randint(0, 2)):
-        begin = round(rng.uniform(1, timetable.calm_from), 3)
+        begin = round(rng.uniform(1, timetable.steady_from), 3)
         end = round(begin + rng.expovariate(1 / 5), 3)
-        factors.append(((begin, end if end < timetable.calm_from else math.inf), rng.uniform(0.1, 0.7)))
+        factors.append(((begin, end if end < timetable.steady_from else math.inf), rng.uniform(0.1, 0.7)))
     for _ in range(rng.choice([0, 0, 1, 3])):
-        end = round(rng.uniform(3, timetable.calm_from), 3)
+        end = round(rng.uniform(3, timetable.steady_from), 3)
         factors.append(((round(end - rng.choice([0.05, 0.12, 0.5, 1, 2]), 3), end), rng.uniform(0.02, 0.5)))
     if rng.random() < 0.3:
         factors.append((timetable.span(rng, 10), 0))
@@ -88,7 +88,7 @@ def _weather(rng: Random, timetable: Timetable) -> list[Factor]:
 
 
 def _wobble(rng: Random, by: float, duration_s: float) -> list[Factor]:
-    """It goes on through a calm, as a real radio's estimate does."""
+    """It goes on through a steady state, as a real radio's estimate does."""
     starts = [0.0]
     while starts[-1] < duration_s:
         starts.append(round(starts[-1] + rng.uniform(0.5, 4), 3))
@@ -103,7 +103,7 @@ def _steps(mbps: float, factors: list[Factor]) -> tuple[tuple[float, float], ...
 def _flicker(rng: Random, timetable: Timetable) -> tuple[Span, ...]:
     mean_s, edges = rng.choice([0.3, 2.0, 10.0]), [0.0] if rng.random() < 0.5 else []
     t = rng.expovariate(1 / mean_s)
-    while t < timetable.calm_from:
+    while t < timetable.steady_from:
         edges.append(round(t, 3))
         t += rng.expovariate(1 / mean_s)
     return tuple(zip(edges[::2], [*edges[1::2], timetable.duration_s], strict=False))

@@ -54,7 +54,7 @@ class Saboteur:
         simulation.watch(self._watch)
 
     def plan_act(self, act: Span, repair_at: float) -> None:
-        """What would outlast the act is mended at `repair_at`. If that is never, some witnesses die for good too."""
+        """What would outlast the act is mended at `repair_at`. If that is never, some replicas die for good too."""
         rng, simulation = self._rng, self._simulation
         simulation.at(act[0], partial(self._blows.begin_act, act[1], repair_at))
         for _ in range(rng.choice([1, 2, 4, 8])):
@@ -64,7 +64,7 @@ class Saboteur:
         if rng.random() < 0.3:  # it seldom comes off, so it waits from the act's beginning
             simulation.at(act[0], partial(self._arm, lambda: [(_saves_its_own, self._lose_a_write_and_then_a_disk)]))
         if repair_at == math.inf:
-            simulation.at(rng.uniform(*act), partial(self._arm, lambda: [(_is_ok, self._kill_witnesses)]))
+            simulation.at(rng.uniform(*act), partial(self._arm, lambda: [(_is_ok, self._kill_replicas)]))
         simulation.at(act[1], self._armed.clear)
 
     def _arm(self, strikes: Callable[[], list[tuple[Cue, Strike]]]) -> None:
@@ -79,15 +79,15 @@ class Saboteur:
         return [
             (_is_ok, after(0, itself)),  # just before an acknowledgement
             (_is_ok, after(INSTANT_S, itself)),  # just after one
-            (_is_ok, self._hit_home_and_witnesses),
+            (_is_ok, self._hit_home_and_replicas),
             (_is_ok, self._cut_the_power),
-            (_is_ok, after(8 * hop_s, self._on_a_path)),  # while the new stream's next layers are being held
+            (_is_ok, after(8 * hop_s, self._on_a_path)),  # while the new stream's next layers are being reserved
             (partial(_grants, State.ACTIVE), after(0, itself)),  # a grant that has not left its home
             (partial(_grants, State.ACTIVE), after(4 * hop_s, self._on_a_path)),
             (partial(_grants, State.STOPPED), after(rng.choice([0, INSTANT_S]), itself)),
             (lambda _, output: isinstance(output, Thin), after(2 * hop_s, itself)),  # during a cut
             (lambda _, output: isinstance(output, Write), after(0.004, itself)),  # during a sync
-            (lambda _, output: isinstance(output, Write), after(2 * hop_s, self._a_witness)),
+            (lambda _, output: isinstance(output, Write), after(2 * hop_s, self._a_replica)),
             (lambda *_: True, after(0.5, self._on_a_path)),
             (lambda *_: True, after(0.5, lambda _: rng.choice(self._relays))),
         ]
@@ -125,11 +125,11 @@ class Saboteur:
     def _on_a_path(self, host: Host) -> str:
         return self._rng.choice([relay for path in self._paths(host) for relay in path] or [host.name])
 
-    def _witnesses(self, host: Host) -> list[str]:
-        return sorted(host.relay.status().witnesses if host.relay else ()) or sorted(self._blows.near[host.name])
+    def _replicas(self, host: Host) -> list[str]:
+        return sorted(host.relay.status().replicas if host.relay else ()) or sorted(self._blows.near[host.name])
 
-    def _a_witness(self, host: Host) -> str:
-        return self._rng.choice(self._witnesses(host))
+    def _a_replica(self, host: Host) -> str:
+        return self._rng.choice(self._replicas(host))
 
     # Strikes
 
@@ -142,22 +142,22 @@ class Saboteur:
             if self._rng.random() < 0.7:
                 self._arm(self._aftershocks)
 
-    def _kill_witnesses(self, host: Host) -> None:
-        witnesses = self._witnesses(host)
-        for relay in self._rng.sample(witnesses, self._rng.randint(1, len(witnesses))):
+    def _kill_replicas(self, host: Host) -> None:
+        replicas = self._replicas(host)
+        for relay in self._rng.sample(replicas, self._rng.randint(1, len(replicas))):
             self._blows.kill(relay, self._simulation.now + self._rng.random())
 
-    def _hit_home_and_witnesses(self, host: Host) -> None:
+    def _hit_home_and_replicas(self, host: Host) -> None:
         """Only what was synced before the `ok` can save the session."""
-        victims = [host.name, *self._witnesses(host)]
+        victims = [host.name, *self._replicas(host)]
         loser = self._rng.choice([host.name, self._rng.choice(victims)])
         for relay in victims:
             self._blows.crash(relay, self._simulation.now + INSTANT_S, lose_disk=relay == loser)
 
     def _lose_a_write_and_then_a_disk(self, home: Host) -> None:
-        """Each witness crashes while it syncs the change, and the home loses its disk once it has said `ok`."""
+        """Each replica crashes while it syncs the change, and the home loses its disk once it has said `ok`."""
 
-        def witnessing(host: Host, output: Output) -> bool:
+        def replicating(host: Host, output: Output) -> bool:
             return host is not home and _saves_a_session(home.name, output)
 
         def acknowledging(host: Host, output: Output) -> bool:
@@ -166,7 +166,7 @@ class Saboteur:
         def crash(host: Host) -> None:
             self._blows.crash(host.name, self._simulation.now + INSTANT_S, lose_disk=host is home)
 
-        self._armed += [(witnessing, crash)] * len(self._witnesses(home)) + [(acknowledging, crash)]
+        self._armed += [(replicating, crash)] * len(self._replicas(home)) + [(acknowledging, crash)]
 
     def _cut_the_power(self, _: Host) -> None:
         t = self._simulation.now + self._rng.choice([INSTANT_S, self._rng.random()])

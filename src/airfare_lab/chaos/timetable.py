@@ -8,18 +8,18 @@ from msgspec import Struct
 Span = tuple[float, float]
 
 LONG_ACT_S = 60
-"""Lets a fault outlast the time after which a witness is dismissed."""
+"""Lets a fault outlast the time after which a replica is dismissed."""
 RECOVERY_S = 16.0
 """Between acts. The contract lets another disk be lost after 15 s in which everything has worked."""
 LAST_WORD_S = 13.0
 """After the last act: long enough for the promises of an answer, and of an end to a stall, to fall due."""
-CALM_S = 36.0
+STEADY_STATE_S = 36.0
 """Or long enough for the promise about the optimum."""
 
 
 class Timetable(Struct, frozen=True):
     acts: tuple[Span, ...]  # faults begin and end within these
-    calm_from: float  # no capacity, hearing or request changes after this
+    steady_from: float  # no capacity, hearing or request changes after this
     duration_s: float
     late_repair: float | None = None  # if set, what would outlast the last act is left broken until then, or for good
 
@@ -41,8 +41,8 @@ def draw_timetable(rng: Random) -> Timetable:
         begin = acts[-1][1] + RECOVERY_S
     end = acts[-1][1]
     if rng.random() < 0.1:  # some relays stay dead, and the homes beside them have long to do without them
-        return Timetable(tuple(acts), end + 2, end + 2 + CALM_S, late_repair=math.inf)
-    calm_from, end = (end, end + CALM_S) if rng.random() < 0.25 else (end + LAST_WORD_S, end + LAST_WORD_S)
+        return Timetable(tuple(acts), end + 2, end + 2 + STEADY_STATE_S, late_repair=math.inf)
+    steady_from, end = (end, end + STEADY_STATE_S) if rng.random() < 0.25 else (end + LAST_WORD_S, end + LAST_WORD_S)
     if rng.random() < 0.15:
-        return Timetable(tuple(acts), calm_from, end + LAST_WORD_S, late_repair=end)
-    return Timetable(tuple(acts), calm_from, end)
+        return Timetable(tuple(acts), steady_from, end + LAST_WORD_S, late_repair=end)
+    return Timetable(tuple(acts), steady_from, end)

@@ -23,7 +23,7 @@ class Climate(StrEnum):
     WILD_CLOCKS = "wild clocks"  # wall clocks jump
     ONE_WAY = "one-way loss"
     HARSH = "harsh"  # loss, delay and slow processors beyond the contract's bounds
-    HARSH_STEADY = "harsh but steady"  # the same air with no faults or fades, so only a bad hold can overload
+    HARSH_STEADY = "harsh but steady"  # the same air with no faults or fades, so only a bad reservation can overload
 
 
 _ODDS = {
@@ -36,11 +36,11 @@ _ODDS = {
     Climate.HARSH_STEADY: 3,
 }
 
-_ABOUT_HOLDS = frozenset({"overload", "queue", "squeezed"})
+_ABOUT_RESERVATIONS = frozenset({"overload", "queue", "squeezed"})
 _ABOUT_TIME = frozenset({"refusal", "preemption", "resume", "stale", "stall", "answer", "optimum"})
 _NEED_A_DISK = frozenset({"refusal", "stall", "answer"})
 _LISTING = frozenset({"driver"})
-"""A restarted home owes its listing within 10 s, which it cannot give while its witnesses cannot save or be heard."""
+"""A restarted home owes its listing within 10 s, which it cannot give while its replicas cannot save or be heard."""
 AFTERMATH_S = 12.0
 """The promises about time look back 10 s, and a relay may take a little longer to find that its trouble is over."""
 LONGEST_POLL_S = 0.02
@@ -73,12 +73,12 @@ class Trial(Struct, frozen=True):
         hazards = self.hazards
         overworked = [Excuse(_LISTING, slow.begin - AFTERMATH_S, slow.end) for slow in hazards.processors]
         if self.climate is Climate.HARSH:
-            return [Excuse(_ABOUT_TIME | _ABOUT_HOLDS), *overworked]
+            return [Excuse(_ABOUT_TIME | _ABOUT_RESERVATIONS), *overworked]
         if self.climate is Climate.HARSH_STEADY:
             return [Excuse(_ABOUT_TIME), *overworked]
         spans = [(each.begin, each.end) for each in hazards.losses] + [(each.begin, each.end) for each in hazards.disks]
         return [
-            *(Excuse(_ABOUT_TIME | _ABOUT_HOLDS, loss.begin, loss.end + AFTERMATH_S) for loss in hazards.losses),
+            *(Excuse(_ABOUT_TIME | _ABOUT_RESERVATIONS, loss.begin, loss.end + AFTERMATH_S) for loss in hazards.losses),
             *(Excuse(_NEED_A_DISK, trouble.begin, trouble.end + AFTERMATH_S) for trouble in hazards.disks),
             *(Excuse(_LISTING, begin - AFTERMATH_S, end) for begin, end in spans),
             *(Excuse(frozenset({"preemption", "resume"}), jump.t) for jump in hazards.jumps if abs(jump.by_s) > 0.1),

@@ -35,11 +35,11 @@ def draw_requests(
         events += [start, *_changes(rng, start, ladders[ladder])]
     if rng.random() < 0.25:
         events += _races(rng, relays, timetable)
-    return sorted((event for event in events if event.t <= timetable.calm_from), key=lambda event: event.t)
+    return sorted((event for event in events if event.t <= timetable.steady_from), key=lambda event: event.t)
 
 
 def _races(rng: Random, relays: Sequence[str], timetable: Timetable) -> list[StreamEvent]:
-    """Short streams on a few routes, so that holds are always racing for air that has just been freed."""
+    """Short streams on a few routes, so that reservations are always racing for air that has just been freed."""
     routes = [rng.sample(relays, 2) for _ in range(rng.randint(2, 5))]
     events: list[StreamEvent] = []
     for number in range(30):

@@ -167,7 +167,7 @@ class _Board:
         return table
 
     def _fullest(self) -> Table:
-        table = _table("link", "load of its fullest group", "price", "Mbps held / capacity")
+        table = _table("link", "load of its fullest group", "price", "Mbps reserved / capacity")
         links = [
             (max(link.groups, key=lambda group: group.load), relay, link)
             for relay, links in self._links.items()
@@ -177,9 +177,9 @@ class _Board:
         for group, relay, link in sorted(links, key=lambda row: -row[0].load)[:LINKS_SHOWN]:
             filled = round(min(group.load, 1) * BAR_WIDTH)
             bar = f"{'█' * filled}{'·' * (BAR_WIDTH - filled)} {group.load:4.0%}"
-            held = f"{link.held_kbps / 1000:5.1f} / {link.capacity_kbps / 1000:.1f}"
+            reserved = f"{link.reserved_kbps / 1000:5.1f} / {link.capacity_kbps / 1000:.1f}"
             style = "red" if group.load > 0.95 else "blue"
-            table.add_row(Text(f"{relay} > {link.to}"), Text(bar, style), f"{group.price:5.2f}", held)
+            table.add_row(Text(f"{relay} > {link.to}"), Text(bar, style), f"{group.price:5.2f}", reserved)
         return table
 
 

@@ -9,7 +9,7 @@ from airfare.protocol.ports import Link, Send, Survey
 from airfare.radio.capacity.estimator import Estimator
 from airfare.radio.capacity.readings import Counters
 from airfare.radio.discovery import Self
-from airfare.radio.frames import Frame, Kind
+from airfare.radio.frames import Frame, FrameKind
 from airfare.radio.neighbourhood import SETTLE_S, TICK_S, Neighbourhood
 from airfare.radio.script import Script, Surveyor
 from airfare.radio.settings import MAX_CHANNEL
@@ -58,7 +58,7 @@ class Rooftop:
 
     def receive(self, now: float, antenna: Antenna, flight: Flight) -> None:
         frame = flight.frame
-        if frame.kind is Kind.CONTROL:
+        if frame.kind is FrameKind.CONTROL:
             self.host.receive(frame.payload)
         elif self.host.running:
             answers = self.interfaces[antenna].hear(now, flight.sender.relay.encode(), frame.kind, frame.payload)

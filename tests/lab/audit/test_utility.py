@@ -33,7 +33,7 @@ def test_the_optimum_of_textbook_meshes(story, monkeypatch, links, rates):
 
 
 @pytest.mark.parametrize(("kbps", "broken"), [(4000, set()), (2000, {"optimum"})])
-def test_a_calm_must_end_near_the_optimum(story, kbps, broken):
+def test_a_steady_state_must_end_near_the_optimum(story, kbps, broken):
     story.duration_s = 40
     story.link("ab", mbps=100)
     for name in "stuvwx":
@@ -55,13 +55,13 @@ def test_not_even_one_layer_is_forgiven(story):
 @pytest.mark.parametrize(
     ("low", "high", "broken"),
     [
-        pytest.param(10, 10.19, {"optimum"}, id="a wobble is a calm"),
+        pytest.param(10, 10.19, {"optimum"}, id="a wobble is a steady state"),
         pytest.param(10, 10.21, set(), id="more is not"),
         pytest.param(4.28, 4.3, set(), id="the optimum gets the lowest capacity over 1.02"),
         pytest.param(4.28, 4.28, {"optimum"}, id="but all of a still link's"),
     ],
 )
-def test_a_calm_may_wobble(story, low, high, broken):
+def test_a_steady_state_may_wobble(story, low, high, broken):
     story.duration_s = 40
     story.link("ab", *((t, high if t % 2 else low) for t in range(1, 40)), mbps=low)
     story.start(1, "s", "ab", 2000)
@@ -69,7 +69,7 @@ def test_a_calm_may_wobble(story, low, high, broken):
 
 
 @pytest.mark.parametrize(("back", "broken"), [(24.5, {"resume", "optimum"}), (25.5, {"resume"})])
-def test_a_stream_that_comes_back_late_begins_a_new_calm(story, back, broken):
+def test_a_stream_that_comes_back_late_begins_a_new_steady_state(story, back, broken):
     story.duration_s = 40
     story.link("ab", (3, 0.4), (5, 10))
     story.start(1, "s", "ab")
@@ -134,7 +134,7 @@ def test_figures_of_service(story):
     assert (figures.start_p50_s, figures.preempted, figures.syncs_per_min) == (1, 1, 12)
 
 
-def test_a_listing_ends_a_calm_only_if_a_stream_was_waiting_for_that_home(story):
+def test_a_listing_ends_a_steady_state_only_if_a_stream_was_waiting_for_that_home(story):
     story.duration_s = 45
     story.start(1, "s", "ab")
     story.lines.append(record.Listing(25, "a", {"s": None}))

@@ -6,7 +6,7 @@ from airfare.protocol.ledger import recovery, writer
 from airfare.protocol.ledger.ledger import Ledger
 from airfare.protocol.linkstate.budget import LinkBudget
 from airfare.protocol.policy.pricebook import PriceBook
-from airfare.protocol.transport.liveness import Liveness, State
+from airfare.protocol.transport.liveness import Liveness, PeerState
 
 
 def ok_before_any_save(patch):
@@ -24,7 +24,7 @@ def ok_before_the_sync(patch):
     patch.setattr(Disk, "when_synced", lambda disk, who, action: action())
 
 
-def ok_before_the_witnesses(patch):
+def ok_before_the_replicas(patch):
     patch.setattr(writer, "_synced_at", lambda name, view: view.synced)
 
 
@@ -32,14 +32,14 @@ def answer_before_catching_up(patch):
     patch.setattr(recovery, "prove", lambda *_: recovery.Proof.QUORUM)
 
 
-def hold_without_echoes(patch):
+def reserve_without_echoes(patch):
     patch.setattr(LinkBudget, "usable", LinkBudget.announced)
     patch.setattr(LinkBudget, "informed", True)
 
 
 def silence_goes_unnoticed(patch):
     watch = Liveness._watch
-    patch.setattr(Liveness, "_watch", lambda liveness: liveness.state is State.ALIVE or watch(liveness))
+    patch.setattr(Liveness, "_watch", lambda liveness: liveness.state is PeerState.ALIVE or watch(liveness))
 
 
 def prices_are_never_saved(patch):
@@ -49,9 +49,9 @@ def prices_are_never_saved(patch):
 PLANTS = {
     ok_before_any_save: "durability",
     ok_before_the_sync: "durability",
-    ok_before_the_witnesses: "durability",
+    ok_before_the_replicas: "durability",
     answer_before_catching_up: "durability",
-    hold_without_echoes: "overload",
+    reserve_without_echoes: "overload",
     silence_goes_unnoticed: "stale",
     prices_are_never_saved: "prices",
 }

@@ -12,7 +12,7 @@ from tests.lab.audit.story import Story
     ("relay", "begin", "end", "broken"),
     [
         pytest.param("f", 14, 21, set(), id="until it crashed"),
-        pytest.param("f", 19.9, 21, {"prices"}, id="only once it had held new prices for long"),
+        pytest.param("f", 19.9, 21, {"prices"}, id="only once it had reserved new prices for long"),
         pytest.param("f", 1, 8.5, {"prices"}, id="long before"),
         pytest.param("f", 30, 45, {"prices"}, id="only since"),
         pytest.param("a", 14, 45, {"prices"}, id="another relay's"),

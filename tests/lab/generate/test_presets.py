@@ -4,8 +4,8 @@ from itertools import pairwise
 import pytest
 
 from airfare.model.ladder import slopes
-from airfare_lab.audit.calms import find_calms
 from airfare_lab.audit.run import Run
+from airfare_lab.audit.steady_states import find_steady_states
 from airfare_lab.generate import PRESETS, generate
 from airfare_lab.scenario import Crash, Restart, Start, load, save
 
@@ -32,7 +32,7 @@ def test_a_seed_gives_one_scenario():
     assert generate("demo", seed=4) == generate("demo", seed=4) != generate("demo", seed=5)
 
 
-def test_a_calm_has_250_streams_of_2_to_7_hops_in_still_air():
+def test_a_steady_state_has_250_streams_of_2_to_7_hops_in_still_air():
     scenario = generate("calm")
     hops = [len(path) - 1 for path in routes(scenario)]
     assert (len(scenario.relays), len(hops)) == (600, 250)
@@ -62,10 +62,10 @@ def test_one_gateway_is_home_to_most_streams():
     assert Counter(start.home for start in starts).most_common(1)[0][1] > 0.7 * len(starts)
 
 
-def test_a_lumpy_hamlet_wobbles_and_is_calm():
+def test_a_lumpy_hamlet_wobbles_and_is_steady():
     scenario = generate("lumpy")
     assert all(len(link.mbps) > 1 for link in scenario.links)
-    assert find_calms(Run(scenario, []))
+    assert find_steady_states(Run(scenario, []))
 
 
 def test_some_rooftops_stay_dark_after_a_blackout():

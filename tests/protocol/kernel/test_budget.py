@@ -3,7 +3,7 @@
 import pytest
 
 from airfare.protocol.kernel import budget as kernel
-from airfare.protocol.kernel.budget import BudgetState, Phase, Round
+from airfare.protocol.kernel.budget import BudgetState, Round, RoundPhase
 
 
 def raised(budget, kbps):
@@ -39,27 +39,27 @@ def test_the_guard_reads_once_the_receiver_has_stored_the_round_and_only_once():
     assert not kernel.awaits_read(budget, 0)
     assert kernel.awaits_read(budget, 1)
     reading = kernel.begin_read(budget, 1)
-    assert phases(reading) == [Phase.READING, Phase.WRITTEN]
+    assert phases(reading) == [RoundPhase.READING, RoundPhase.WRITTEN]
     assert not kernel.awaits_read(reading, 1)
     assert kernel.awaits_read(reading, 2)
 
 
 def test_a_read_serves_only_the_rounds_that_were_stored_when_it_began():
     budget = raised(raised(BudgetState(), 500), 900)
-    assert phases(kernel.end_read(budget, 2)) == [Phase.WRITTEN, Phase.WRITTEN]
+    assert phases(kernel.end_read(budget, 2)) == [RoundPhase.WRITTEN, RoundPhase.WRITTEN]
     both_reading = kernel.begin_read(kernel.begin_read(budget, 1), 2)
-    assert phases(kernel.end_read(both_reading, 1)) == [Phase.READ, Phase.READING]
+    assert phases(kernel.end_read(both_reading, 1)) == [RoundPhase.READ, RoundPhase.READING]
 
 
 def test_an_echo_ends_its_own_round_and_earlier_ones():
     budget = read(raised(raised(raised(BudgetState(), 100), 200), 300), 3)
     after = kernel.take_echo(budget, 2)
-    assert (after.echoed, after.rounds) == (200, (Round(3, 300, Phase.READ),))
+    assert (after.echoed, after.rounds) == (200, (Round(3, 300, RoundPhase.READ),))
 
 
 def test_a_lower_budget_lowers_what_is_usable_and_what_is_under_way():
     budget = kernel.announce(raised(echoed(500), 900), 300)
-    assert budget == BudgetState(300, 2, 300, True, (Round(2, 300, Phase.WRITTEN),))
+    assert budget == BudgetState(300, 2, 300, True, (Round(2, 300, RoundPhase.WRITTEN),))
 
 
 def test_a_round_is_needed_for_more_than_is_covered_and_to_learn_the_rivals():
@@ -81,13 +81,13 @@ def test_the_invariants_are_asserted():
 
 
 @pytest.mark.parametrize(
-    ("usable", "held", "others", "room"),
+    ("usable", "reserved", "others", "room"),
     [
         (300, 100, [0.1], 200),  # the budget binds
         (900, 100, [0.2, 0.45], 400),  # the fullest group binds
-        (900, 600, [0.45], 0),  # it already holds more than fits
+        (900, 600, [0.45], 0),  # it already reserves more than fits
         (900, 0, [], 0),  # its groups are not known
     ],
 )
-def test_headroom_is_within_the_budget_and_beside_the_rivals(usable, held, others, room):
-    assert kernel.headroom(usable, held, 1000, others) == pytest.approx(room, abs=1e-6)
+def test_headroom_is_within_the_budget_and_beside_the_rivals(usable, reserved, others, room):
+    assert kernel.headroom(usable, reserved, 1000, others) == pytest.approx(room, abs=1e-6)

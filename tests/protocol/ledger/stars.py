@@ -1,4 +1,4 @@
-"""A home, h, in the middle of a star. It prefers x, y and z as its witnesses, and its streams go to d."""
+"""A home, h, in the middle of a star. It prefers x, y and z as its replicas, and its streams go to d."""
 
 from msgspec.structs import replace
 
@@ -72,9 +72,9 @@ def listing(simulation, t):
     return None if sessions is None else {each.stream.name: each.cap for each in sessions if not each.grant.state.final}
 
 
-def witnesses(simulation, t):
+def replicas(simulation, t):
     simulation.run_until(t)
-    return "".join(simulation.relay("h").status().witnesses)
+    return "".join(simulation.relay("h").status().replicas)
 
 
 def lose_senders(simulation, *streams):

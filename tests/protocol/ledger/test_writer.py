@@ -7,29 +7,31 @@ from msgspec.structs import replace
 
 from airfare.protocol.constants import ROLLBACK_S
 from airfare.protocol.ledger import versions
-from airfare.protocol.ledger.writer import Phase, View, Writer, advance, begin, offer, write
-from airfare.protocol.wire import DiskState, Manifest, Report
+from airfare.protocol.ledger.writer import DiskView, Writer, WriterPhase, advance, begin, offer, write
+from airfare.protocol.wire import DiskState, LedgerReport, Manifest
 
 XYZ = ("x", "y", "z")
 RECOVERED, FIRST = Manifest(4, (3, 41), XYZ), Manifest(4, (4, 1), XYZ)
-RUNNING = Writer(Phase.WRITING, FIRST, committed=(4, 1), configured=(4, 1))
-JOINT = Writer(Phase.WRITING, Manifest(4, (4, 2), ("v", "z"), XYZ), committed=(4, 1), configured=(4, 2))
+RUNNING = Writer(WriterPhase.WRITING, FIRST, committed=(4, 1), configured=(4, 1))
+JOINT = Writer(WriterPhase.WRITING, Manifest(4, (4, 2), ("v", "z"), XYZ), committed=(4, 1), configured=(4, 2))
 
 
 def view(synced, reachable="", now=0.0, **reports):
-    reports = {name: each if isinstance(each, Report) else on_disk(each) for name, each in reports.items()}
-    return View(synced, reports, reachable, now)
+    reports = {name: each if isinstance(each, LedgerReport) else on_disk(each) for name, each in reports.items()}
+    return DiskView(synced, reports, reachable, now)
 
 
 def on_disk(manifest, state=DiskState.SYNCED):
-    return Report(manifest, state)
+    return LedgerReport(manifest, state)
 
 
 def test_a_fence_needs_the_homes_disk_and_a_write_quorum():
     fencing, fenced = begin(RECOVERED), Manifest(4)
     assert advance(fencing, view(RECOVERED, x=fenced, y=Manifest(3))) is fencing
     assert advance(fencing, view(Manifest(3), x=fenced, y=fenced)) is fencing
-    assert advance(fencing, view(RECOVERED, x=fenced, y=fenced)) == Writer(Phase.WRITING, FIRST, configured=(4, 1))
+    assert advance(fencing, view(RECOVERED, x=fenced, y=fenced)) == Writer(
+        WriterPhase.WRITING, FIRST, configured=(4, 1)
+    )
 
 
 def test_a_change_during_a_fence_goes_with_the_first_write():
@@ -53,7 +55,7 @@ def test_only_versions_of_this_incarnation_are_committed():
 
 @pytest.mark.parametrize(("theirs", "fence"), [((4, 2), 5), ((9, 1), 10)])
 def test_a_higher_version_is_outbid(theirs, fence):
-    outbid = Writer(Phase.FENCING, replace(FIRST, fence=fence), committed=(4, 1))
+    outbid = Writer(WriterPhase.FENCING, replace(FIRST, fence=fence), committed=(4, 1))
     assert advance(RUNNING, view(FIRST, v=Manifest(theirs[0], theirs))) == outbid
 
 
@@ -63,18 +65,18 @@ def test_a_fence_outbids_only_a_version_of_its_own_incarnation_or_later():
     assert advance(fencing, view(RECOVERED, v=FIRST)).manifest.fence == 5
 
 
-def test_the_first_witnesses_are_the_best_three_that_have_reported():
+def test_the_first_replicas_are_the_best_three_that_have_reported():
     blank = Manifest()
     state = advance(begin(Manifest(1)), view(blank, "dzyvx", x=blank, y=blank, z=blank, v=blank))
-    assert state == begin(Manifest(1, witnesses=("v", "y", "z")))
+    assert state == begin(Manifest(1, replicas=("v", "y", "z")))
 
 
-def test_witnesses_stay_while_they_work_and_are_not_all_dropped():
+def test_replicas_stay_while_they_work_and_are_not_all_dropped():
     assert advance(RUNNING, view(FIRST, "vxyz", v=Manifest())) is RUNNING
     assert advance(RUNNING, view(FIRST, "")) is RUNNING
 
 
-def test_witnesses_that_are_lost_or_failing_are_replaced_by_a_joint_write():
+def test_replicas_that_are_lost_or_failing_are_replaced_by_a_joint_write():
     failing = on_disk(FIRST, DiskState.FAILING)
     assert advance(RUNNING, view(FIRST, "yzvw", y=failing, v=Manifest(), w=failing)) == JOINT
 
@@ -83,7 +85,7 @@ def test_a_change_ends_once_both_sets_have_committed_it():
     joint = JOINT.manifest
     assert advance(JOINT, view(joint, "x", v=joint, z=joint)).committed == (4, 1)
     committed = advance(JOINT, view(joint, v=joint, z=joint, x=joint))
-    alone = Writer(Phase.WRITING, Manifest(4, (4, 3), ("v", "z")), committed=(4, 2), configured=(4, 3))
+    alone = Writer(WriterPhase.WRITING, Manifest(4, (4, 3), ("v", "z")), committed=(4, 2), configured=(4, 3))
     assert advance(committed, view(joint)) == alone
 
 
@@ -96,16 +98,16 @@ def test_or_once_it_has_been_on_the_homes_disk_for_longer_than_a_rollback():
     assert (alone.manifest, alone.joint_since) == (Manifest(4, (4, 3), ("v", "z")), math.inf)
 
 
-def test_witnesses_are_offered_the_fence_and_then_replicas():
+def test_replicas_are_offered_the_fence_and_then_copies():
     assert offer(begin(RECOVERED), "x", None) == Manifest(4)
     assert offer(JOINT, "x", None) == offer(JOINT, "v", None) == JOINT.manifest
 
 
-def test_other_neighbours_are_offered_a_signpost_once_the_witnesses_are_settled():
-    signpost, stale = replace(FIRST, signpost=True), on_disk(RECOVERED)
-    assert offer(write(RUNNING)[0], "d", stale) == signpost
-    assert offer(RUNNING, "d", on_disk(Manifest(2, (2, 1), ("x",), signpost=True))) == signpost
-    assert offer(RUNNING, "d", on_disk(replace(RECOVERED, signpost=True))) is None
+def test_other_neighbours_are_offered_a_redirect_once_the_replicas_are_settled():
+    redirect, stale = replace(FIRST, redirect=True), on_disk(RECOVERED)
+    assert offer(write(RUNNING)[0], "d", stale) == redirect
+    assert offer(RUNNING, "d", on_disk(Manifest(2, (2, 1), ("x",), redirect=True))) == redirect
+    assert offer(RUNNING, "d", on_disk(replace(RECOVERED, redirect=True))) is None
     assert offer(RUNNING, "d", None) is None
     for unsettled in begin(RECOVERED), RUNNING._replace(committed=(0, 0)), JOINT._replace(committed=(4, 2)):
         assert offer(unsettled, "d", stale) is None

@@ -50,7 +50,8 @@ def test_an_echo_waits_for_what_the_receiver_passed_on_before_it():
 
 
 def test_a_round_is_not_stored_while_the_receiver_shows_the_link_as_down(monkeypatch):
-    monkeypatch.setattr("airfare.protocol.transport.feed.BOARD_OVERLAP", 0)  # or the capacity rides with the budget
+    # or the capacity rides with the budget
+    monkeypatch.setattr("airfare.protocol.transport.feed.ADVERTISEMENT_OVERLAP", 0)
     bench, ours, _ = rivals("AB")
     for kbps in (0, 10_000):
         bench.kbps["aA"] = kbps
@@ -63,7 +64,7 @@ def test_a_round_is_not_stored_while_the_receiver_shows_the_link_as_down(monkeyp
     assert bench.linkstate("a").stored_round(ours.peer) == 0
 
 
-def test_nothing_is_usable_while_a_new_neighbours_board_is_missing():
+def test_nothing_is_usable_while_a_new_neighbours_advertisement_is_missing():
     calls = []
     bench = Bench(["aA", "bB"], [])
     ours = bench.open("aA", 500, on_usable=lambda: calls.append(ours.usable))

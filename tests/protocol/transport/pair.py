@@ -12,7 +12,7 @@ CHANNEL = frozenset({1})
 
 
 class Bare:
-    """A listener that has no boards, and notes restarts."""
+    """A listener that has no advertisements, and notes restarts."""
 
     def __init__(self):
         self.restarts = 0

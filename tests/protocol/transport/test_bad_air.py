@@ -19,7 +19,7 @@ def test_a_crowded_channel_that_loses_a_third_of_its_datagrams_carries_only_a_fe
 
 @pytest.mark.parametrize("control", [Control(180, 0), Control(20, 160)], ids=["slow", "jittery"])
 def test_air_that_loses_nothing_earns_no_patience(control):
-    """Neither late heartbeats do, nor the delayed acknowledgements of an idle witness."""
+    """Neither late heartbeats do, nor the delayed acknowledgements of an idle replica."""
     caps = [Cap(3 + n, "s", 500 + n) for n in range(60)]
     simulation = Simulation(mesh(["ab", link("aw", channel=2)], start(0, "ab"), *caps, control=control, duration_s=70))
     simulation.run_until(63)

@@ -1,11 +1,11 @@
-"""A feed and its replica, with deltas lost, repeated and reordered at will."""
+"""A feed and its mirror, with deltas lost, repeated and reordered at will."""
 
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from hypothesis.stateful import RuleBasedStateMachine, invariant, precondition, rule
 
 from airfare.protocol.transport import feed
-from airfare.protocol.transport.feed import DELTA_ROOM, Feed, Replica, Urgency
+from airfare.protocol.transport.feed import DELTA_ROOM, Feed, Mirror, Urgency
 from airfare.protocol.transport.message import Delta, Topic
 from airfare.protocol.wire import Capacity, Hearing, Kind, encode
 
@@ -17,13 +17,13 @@ def hearing(relay, serial, size=0):
 
 
 def new_feed():
-    return Feed(Topic.BOARD, 1, lambda urgency: None)
+    return Feed(Topic.ADVERTISEMENT, 1, lambda urgency: None)
 
 
 class Replication(RuleBasedStateMachine):
     def __init__(self):
         super().__init__()
-        self.feed, self.replica = new_feed(), Replica()
+        self.feed, self.mirror = new_feed(), Mirror()
         self.history = [{}]  # the table at each position
         self.deltas = []
         self.told = {}  # the table that the reported changes add up to
@@ -41,12 +41,12 @@ class Replication(RuleBasedStateMachine):
 
     @rule(repair=st.booleans())
     def send(self, repair):
-        self.deltas += self.feed.since(self.replica.have) if repair else self.feed.news()[0]
+        self.deltas += self.feed.since(self.mirror.have) if repair else self.feed.news()[0]
 
     @precondition(lambda self: self.deltas)
     @rule(pick=st.runner().flatmap(lambda self: st.sampled_from(self.deltas)))
     def deliver(self, pick):
-        for key, entry in self.replica.apply(pick):
+        for key, entry in self.mirror.apply(pick):
             if entry is None:
                 del self.told[key]
             else:
@@ -55,22 +55,22 @@ class Replication(RuleBasedStateMachine):
 
     @invariant()
     def its_changes_add_up_to_its_entries(self):
-        assert self.told == self.replica.entries
+        assert self.told == self.mirror.entries
 
     @invariant()
-    def an_exact_replica_is_the_table_at_one_instant(self):
-        assert not self.replica.exact or self.replica.entries == self.history[self.replica.head]
+    def an_exact_mirror_is_the_table_at_one_instant(self):
+        assert not self.mirror.exact or self.mirror.entries == self.history[self.mirror.head]
 
     @invariant()
     def nothing_is_older_than_the_solid_position(self):
-        for key in self.history[self.replica.solid].keys() | self.replica.entries.keys():
-            assert self.replica.entries.get(key) in [table.get(key) for table in self.history[self.replica.solid :]]
+        for key in self.history[self.mirror.solid].keys() | self.mirror.entries.keys():
+            assert self.mirror.entries.get(key) in [table.get(key) for table in self.history[self.mirror.solid :]]
 
     def teardown(self):
         """One repair that gets through is enough, in any order."""
-        for delta in reversed(list(self.feed.since(self.replica.have))):
-            self.replica.apply(delta)
-        assert (self.replica.entries, self.replica.solid) == (self.feed.entries, self.feed.head)
+        for delta in reversed(list(self.feed.since(self.mirror.have))):
+            self.mirror.apply(delta)
+        assert (self.mirror.entries, self.mirror.solid) == (self.feed.entries, self.feed.head)
 
 
 TestReplication = Replication.TestCase
@@ -88,31 +88,31 @@ def test_a_large_table_goes_in_deltas_that_each_fit_a_datagram(sizes):
 
 
 def test_an_entry_is_settled_only_once_all_before_it_has_come():
-    table, replica, deltas = new_feed(), Replica(), []
+    table, mirror, deltas = new_feed(), Mirror(), []
     for relay in (1, 2):
         table.put(last := hearing(relay, 0), Urgency.LAZY)
         deltas += table.news()[0]
-    replica.apply(deltas[1])
-    assert (replica.entries[last.key], replica.settled(last.key)) == (last, None)
-    replica.apply(deltas[0])
-    assert replica.settled(last.key) == last
+    mirror.apply(deltas[1])
+    assert (mirror.entries[last.key], mirror.settled(last.key)) == (last, None)
+    mirror.apply(deltas[0])
+    assert mirror.settled(last.key) == last
 
 
-def test_a_replica_takes_no_more_keys_than_its_bound(monkeypatch):
+def test_a_mirror_takes_no_more_keys_than_its_bound(monkeypatch):
     monkeypatch.setattr(feed, "MAX_KEYS", 10)
-    table, replica = new_feed(), Replica()
+    table, mirror = new_feed(), Mirror()
     for relay in range(100):
         table.put(hearing(relay, 0), Urgency.LAZY)
-        replica.apply(*table.news()[0])
-    assert len(replica.entries) == 10
+        mirror.apply(*table.news()[0])
+    assert len(mirror.entries) == 10
 
 
 def test_a_long_table_is_whole_once_each_of_its_deltas_has_come_in_some_repetition():
     """The repetitions once filled the list of deltas beyond a gap, after which each could mend only one loss."""
-    deltas = [Delta(Topic.BOARD, 1, n, 1, 999 - n, (Capacity(n, 1),)) for n in range(1000)]
-    replica = Replica()
+    deltas = [Delta(Topic.ADVERTISEMENT, 1, n, 1, 999 - n, (Capacity(n, 1),)) for n in range(1000)]
+    mirror = Mirror()
     for lost in (0, 1):
         for delta in deltas:
             if delta.low % 50 != lost:
-                replica.apply(delta)
-    assert replica.solid == 1000
+                mirror.apply(delta)
+    assert mirror.solid == 1000

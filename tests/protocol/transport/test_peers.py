@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 from airfare.protocol.constants import HOP_S, PROBE_S, SILENCE_S, STALL_S
 from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.transport.handshake import Trust
-from airfare.protocol.transport.liveness import State
+from airfare.protocol.transport.liveness import PeerState
 from airfare.protocol.transport.message import Topic
 from airfare.protocol.wire import Capacity
 from tests.protocol.transport.pair import CHANNEL, Pair, met
@@ -42,25 +42,25 @@ def test_a_neighbour_that_owes_an_answer_is_late_then_silent_and_is_forgotten_on
     peer, began = pair.peer_of("a"), pair.clock.now
     pair.delays = lambda sender: []
     peer.expect()
-    for until_s, state in (PROBE_S, State.ALIVE), (SILENCE_S, State.LATE), (STALL_S, State.SILENT):
+    for until_s, state in (PROBE_S, PeerState.ALIVE), (SILENCE_S, PeerState.LATE), (STALL_S, PeerState.SILENT):
         pair.run(began + until_s - 0.001 - pair.clock.now)
         assert peer.liveness.state is state
     pair.run(0.1)
     assert peer.forgotten
     pair.delays = lambda sender: [0.15]
     pair.run(1)
-    assert peer.liveness.state is State.ALIVE
+    assert peer.liveness.state is PeerState.ALIVE
 
 
-def test_a_neighbour_that_the_radio_finds_is_in_doubt_until_it_speaks():
+def test_a_neighbour_that_the_radio_finds_is_under_suspicion_until_it_speaks():
     pair = met()
     peer = pair.peer_of("a")
     peer.tune(frozenset())
-    assert peer.liveness.state is State.SILENT
+    assert peer.liveness.state is PeerState.SILENT
     peer.tune(CHANNEL)
-    assert peer.liveness.state is State.LATE
+    assert peer.liveness.state is PeerState.LATE
     pair.run(0.31)
-    assert peer.liveness.state is State.ALIVE
+    assert peer.liveness.state is PeerState.ALIVE
 
 
 def test_a_link_that_works_one_way_counts_as_down_at_both_ends_until_it_is_mended():
@@ -79,11 +79,11 @@ def test_an_overheard_probe_of_a_dead_relay_says_nothing_against_us():
     dead = pair.ends["a"].meet("c")
     dead.tune(CHANNEL)
     pair.peer_of("b").expect()
-    doubted = []
+    suspected = []
     for _ in range(100):
         pair.run(0.05)
-        doubted.append(not pair.peer_of("b").hears_us)
-    assert not dead.alive and not any(doubted)
+        suspected.append(not pair.peer_of("b").hears_us)
+    assert not dead.alive and not any(suspected)
 
 
 def test_a_dead_neighbour_is_forgotten_and_stays_so_although_the_radio_keeps_finding_it():
@@ -126,7 +126,7 @@ def test_one_pause_of_a_neighbour_does_not_stretch_the_timeouts():
 
 @given(st.integers(0, 2**32), st.floats(0, 0.6))
 @settings(max_examples=40, deadline=None, derandomize=True)
-def test_a_replica_ends_equal_to_its_feed_whatever_is_lost_repeated_reordered_or_restarted(seed, loss):
+def test_a_mirror_ends_equal_to_its_feed_whatever_is_lost_repeated_reordered_or_restarted(seed, loss):
     pair, rng = Pair(), Random(seed)
     pair.delays = lambda sender: [rng.uniform(0, 1) for _ in range(2) if rng.random() > loss**0.5]
     feed = pair.peer_of("a").lane(Topic.VIEW).feed
@@ -141,4 +141,4 @@ def test_a_replica_ends_equal_to_its_feed_whatever_is_lost_repeated_reordered_or
         pair.run(rng.uniform(0, 0.4))
     pair.delays = lambda sender: [0.15]
     pair.run(10)
-    assert pair.peer_of("b").lane(Topic.VIEW).replica.entries == feed.entries
+    assert pair.peer_of("b").lane(Topic.VIEW).mirror.entries == feed.entries

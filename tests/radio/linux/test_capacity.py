@@ -8,7 +8,7 @@ import pytest
 from pyroute2.netlink import ctrlmsg
 from pyroute2.netlink.nl80211 import NL80211_NAMES, nl80211cmd
 
-from airfare.radio.linux.capacity import Gauge
+from airfare.radio.linux.capacity import InterfaceGauge
 from airfare.radio.settings import InterfaceSettings
 
 INDEX, FAMILY = 7, 31
@@ -77,7 +77,7 @@ def driver(monkeypatch):
 
 
 def oak_after(driver, *surveys):
-    gauge = Gauge(InterfaceSettings("wlan0"))
+    gauge = InterfaceGauge(InterfaceSettings("wlan0"))
     for driver.survey in surveys:
         kbps = gauge.measure(0, INDEX, MACS)["oak"]
     return kbps
@@ -88,24 +88,24 @@ def airtime(time, busy, tx=0, rx=0, **more):
 
 
 def test_each_station_gets_its_expected_throughput_from_a_driver_with_no_survey(driver):
-    assert Gauge(InterfaceSettings("wlan0")).measure(0, INDEX, MACS) == {"oak": 40_000, "elm": 12_000}
+    assert InterfaceGauge(InterfaceSettings("wlan0")).measure(0, INDEX, MACS) == {"oak": 40_000, "elm": 12_000}
 
 
 def test_a_driver_that_shows_no_queues_gives_no_counters(driver):
-    gauge = Gauge(InterfaceSettings("wlan0"))
+    gauge = InterfaceGauge(InterfaceSettings("wlan0"))
     gauge.measure(0, INDEX, MACS)
     assert gauge.counters == {}
 
 
 def test_each_stations_mean_signal_is_read(driver):
-    gauge = Gauge(InterfaceSettings("wlan0"))
+    gauge = InterfaceGauge(InterfaceSettings("wlan0"))
     gauge.measure(0, INDEX, MACS)
     assert gauge.signals_dbm == dict.fromkeys(MACS.values(), -79)
 
 
 def test_a_missing_or_zero_estimate_is_unknown(driver):
     driver.stations = {"oak": {"expected_throughput": 0}, "elm": {}}
-    assert Gauge(InterfaceSettings("wlan0")).measure(0, INDEX, MACS) == {}
+    assert InterfaceGauge(InterfaceSettings("wlan0")).measure(0, INDEX, MACS) == {}
 
 
 def test_airtime_that_others_use_is_taken_off_and_our_own_is_not(driver):
@@ -127,13 +127,13 @@ def test_a_jammed_channel_is_slow_but_not_down(driver):
 
 @pytest.mark.parametrize(("mhz", "channel"), [(2412, 1), (2484, 14), (4920, 184), (5745, 149), (5975, 5), (60480, 2)])
 def test_the_channel_is_the_radios_own(driver, mhz, channel):
-    driver.mhz, gauge = mhz, Gauge(InterfaceSettings("wlan0"))
+    driver.mhz, gauge = mhz, InterfaceGauge(InterfaceSettings("wlan0"))
     gauge.measure(0, INDEX, MACS)
     assert gauge.channel == channel
 
 
 def test_the_real_kernel_has_no_estimate_for_loopback():
-    gauge = Gauge(InterfaceSettings("lo"))
+    gauge = InterfaceGauge(InterfaceSettings("lo"))
     assert (gauge.measure(0, 1, MACS), gauge.channel) == ({}, None)
 
 
@@ -150,4 +150,7 @@ def test_the_real_kernel_has_no_estimate_for_loopback():
 def test_a_file_gives_figures_by_neighbour_or_for_all(tmp_path, text, kbps):
     if text is not None:
         (tmp_path / "mbps").write_text(text)
-    assert Gauge(InterfaceSettings("eth0", channel=1, capacity_file=tmp_path / "mbps")).measure(0, 1, MACS) == kbps
+    assert (
+        InterfaceGauge(InterfaceSettings("eth0", channel=1, capacity_file=tmp_path / "mbps")).measure(0, 1, MACS)
+        == kbps
+    )

@@ -11,10 +11,10 @@ import uvloop
 from msgspec.structs import replace
 
 from airfare.model.marks import MARKS, traffic_class
-from airfare.model.status import Session
+from airfare.model.status import SessionStatus
 from airfare.model.stream import Borrowing, Grant, Match, State, Stream
 from airfare.protocol.ports import GroupCost, PathCosts, Thin
-from airfare.radio.frames import Frame, Kind
+from airfare.radio.frames import Frame, FrameKind
 from airfare.radio.linux import enforcer as enforcer_module
 from airfare.radio.linux.enforcer import Observer, TcEnforcer
 from airfare.radio.linux.wire import Wire
@@ -74,7 +74,7 @@ def bench(namespace):
 
 def session(kbps, state=State.ACTIVE, to=V4, port=PORT):
     name = f"{to} {port}"
-    return Session(Stream(name, to, LADDER, 0, port=port), None, Grant(name, (1, 1), state, kbps))
+    return SessionStatus(Stream(name, to, LADDER, 0, port=port), None, Grant(name, (1, 1), state, kbps))
 
 
 def grant(enforcer, *arguments, **options):
@@ -83,7 +83,9 @@ def grant(enforcer, *arguments, **options):
 
 
 def matched(name, kbps, to=V4, **match):
-    return Session(Stream(name, to, LADDER, 0, match=Match(**match)), None, Grant(name, (1, 1), State.ACTIVE, kbps))
+    return SessionStatus(
+        Stream(name, to, LADDER, 0, match=Match(**match)), None, Grant(name, (1, 1), State.ACTIVE, kbps)
+    )
 
 
 def thin(layers, to=V4):
@@ -172,7 +174,8 @@ def test_control_datagrams_pass_a_full_queue_of_video(bench):
             far.move(None, json.loads(bench.there.run("ip -json link show mesh0"))[0]["ifindex"])
         with wire.socket, far.socket:
             wire.send(
-                json.loads(bench.here.run("ip -json link show mesh0"))[0]["ifindex"], Frame(Kind.CONTROL, None, b"x")
+                json.loads(bench.here.run("ip -json link show mesh0"))[0]["ifindex"],
+                Frame(FrameKind.CONTROL, None, b"x"),
             )
             await until(lambda: list(far.arrivals()), "the datagram")
         assert len(traffic.arrivals()) < 50

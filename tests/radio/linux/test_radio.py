@@ -176,7 +176,7 @@ def test_behind_a_bridged_radio_a_queue_that_only_probes_can_see_lowers_the_capa
     a, _ = station("a", here, claim), station("b", there, claim)
     wait(lambda: "b" in a.survey.links, "the neighbour")
     assert a.survey.links["b"].guess_kbps == 10_000
-    a.busy = {"b": LinkUse(held_kbps=2000, base_kbps=100, load=0.3, base_load=0.02)}
+    a.busy = {"b": LinkUse(reserved_kbps=2000, base_kbps=100, load=0.3, base_load=0.02)}
 
     async def overload():
         with contextlib.closing(Traffic(here, there, "10.0.0.2", 5000)) as traffic:

@@ -3,7 +3,7 @@ from types import SimpleNamespace
 from unittest.mock import Mock
 
 from airfare.radio.discovery import Self
-from airfare.radio.linux.kernel import Route
+from airfare.radio.linux.kernel import KernelRoute
 from airfare.radio.linux.routing import FORGET_S, Routing
 
 
@@ -13,7 +13,7 @@ class Kernel:
 
     def route(self, to):
         self.asked.append(str(to))
-        return Route(0, None)
+        return KernelRoute(0, None)
 
 
 def test_a_change_of_routes_looks_up_only_the_destinations_that_are_still_in_use():
@@ -33,10 +33,10 @@ def test_a_change_of_routes_looks_up_only_the_destinations_that_are_still_in_use
 def test_a_faint_relay_is_kept_if_a_route_leads_through_it_or_straight_to_it():
     addresses = {"gateway": "fe80::1", "direct": "10.0.0.2", "around": "10.0.0.3", "unused": "fe80::4"}
     faint = [Self(name, 36, bytes(6), (ip_address(address).packed,)) for name, address in addresses.items()]
-    through_gateway = Route(7, ip_address("fe80::1"))
+    through_gateway = KernelRoute(7, ip_address("fe80::1"))
     kernel = SimpleNamespace(
-        routes=lambda: [through_gateway, Route(7, None)],
-        route=lambda to: through_gateway if str(to) == addresses["around"] else Route(7, None),
+        routes=lambda: [through_gateway, KernelRoute(7, None)],
+        route=lambda to: through_gateway if str(to) == addresses["around"] else KernelRoute(7, None),
     )
     discovery = SimpleNamespace(unneeded=())
     interface = Mock(index=7, faint_relays=lambda _: faint, neighbourhood=SimpleNamespace(discovery=discovery))

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from operator import attrgetter
 
 from airfare.protocol.constants import MAX_LENDING_GROUPS, MAX_LOAD, SHARED_STEP, SPARE_STEP
-from airfare.protocol.linkstate.demand import Bidder
+from airfare.protocol.linkstate.demand import Competitor
 from airfare.protocol.linkstate.loads import Group
 from airfare.protocol.wire import GroupAir, scaled
 
@@ -16,14 +16,14 @@ class SpareAir:
     def __init__(self, group: Group) -> None:
         self._name, self._spare = group.name, max(MAX_LOAD - group.load.kept, 0)
         self._costs = group.costs(attrgetter("capacity"))
-        self._borrowers = Counter(bidder.terms.home for bidder in self._costs if bidder.terms.borrows)
+        self._borrowers = Counter(competitor.terms.home for competitor in self._costs if competitor.terms.borrows)
         firm = sum(cost * each.terms.kbps(each.kept) for each, cost in self._costs.items() if not each.terms.borrows)
         self._shared = _percent(max(1 - firm, 0), SHARED_STEP)
 
-    def of(self, bidder: Bidder) -> GroupAir:
+    def of(self, competitor: Competitor) -> GroupAir:
         """Homes share the spare airtime in proportion to the number of their streams that borrow."""
-        spare = self._spare * self._borrowers[bidder.terms.home] / self._borrowers.total()
-        return GroupAir(_percent(spare, SPARE_STEP), self._name, scaled(1000 * self._costs[bidder]), self._shared)
+        spare = self._spare * self._borrowers[competitor.terms.home] / self._borrowers.total()
+        return GroupAir(_percent(spare, SPARE_STEP), self._name, scaled(1000 * self._costs[competitor]), self._shared)
 
 
 def spare_air(groups: Iterable[Group]) -> list[SpareAir]:

@@ -6,14 +6,14 @@ from airfare.protocol.wire import NO_LIMIT, Ask, Offer
 
 def offer_urgency(old: Offer | None, new: Offer, promised: int, sending: bool) -> Urgency:
     if promised and old:
-        if old.doubts & ~new.doubts:
+        if old.suspicions & ~new.suspicions:
             return Urgency.SURE  # an all-clear that is lost stalls a stream for nothing
         is_cut = new.limit.layers < min(promised, old.limit.layers)
-        if is_cut or (new.obstacle.silences and not old.obstacle.silences) or new.doubts > old.doubts:
+        if is_cut or (new.obstacle.silences and not old.obstacle.silences) or new.suspicions > old.suspicions:
             return Urgency.URGENT
     if old is None or (new.obstacle, new.moved) != (old.obstacle, old.moved):
         return Urgency.PROMPT
-    if (new.held, new.limit.layers, new.cause) != (old.held, old.limit.layers, old.cause):
+    if (new.reserved, new.limit.layers, new.cause) != (old.reserved, old.limit.layers, old.cause):
         return Urgency.SOON if sending else Urgency.PROMPT
     return Urgency.LAZY
 

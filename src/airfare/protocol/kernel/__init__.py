@@ -1,4 +1,5 @@
 """What makes overload impossible, as pure functions of plain values.
 
-`make verify` explores holds, budgets and reads exhaustively. Cuts, preemption and admission are tested on samples.
+`make verify` explores reservations, budgets and reads exhaustively. Cuts, preemption and admission are tested on
+samples.
 """

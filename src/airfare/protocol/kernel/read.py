@@ -1,7 +1,8 @@
-"""A read: learning every neighbour's board as it stood at some time after the read began.
+"""A read: learning every neighbour's advertisement as it stood at some time after the read began.
 
-The reader sends a numbered poll. Each neighbour answers with its board's head, which is the position of the board's
-latest change. The answer counts once the reader's replica of that board has caught up with that head.
+The reader sends a numbered poll. Each neighbour answers with its advertisement's head, which is the position of the
+advertisement's latest change. The answer counts once the reader's mirror of that advertisement has caught up with that
+head.
 """
 
 from collections.abc import Iterable
@@ -19,7 +20,7 @@ class Wait(Enum):
     ALWAYS = auto()
 
 
-class Answer(NamedTuple):
+class PollAnswer(NamedTuple):
     poll: int
     head: int
 
@@ -28,15 +29,15 @@ class Answers(NamedTuple):
     """What one neighbour has answered."""
 
     read: int = 0  # the latest poll whose answer we have in full
-    pending: tuple[Answer, ...] = ()  # those for which our replica is still behind
+    pending: tuple[PollAnswer, ...] = ()  # those for which our mirror is still behind
 
 
-def on_answer(answers: Answers, answer: Answer) -> Answers:
+def on_answer(answers: Answers, answer: PollAnswer) -> Answers:
     return Answers(answers.read, (*answers.pending, answer)[-MAX_PENDING:])
 
 
-def on_replica(answers: Answers, solid: float) -> Answers:
-    """Nothing that we know of the neighbour's board is now older than position `solid`."""
+def on_mirror(answers: Answers, solid: float) -> Answers:
+    """Nothing that we know of the neighbour's advertisement is now older than position `solid`."""
     complete = [answer.poll for answer in answers.pending if answer.head <= solid]
     pending = tuple(answer for answer in answers.pending if answer.head > solid)
     return Answers(max([answers.read, *complete]), pending)

@@ -1,25 +1,25 @@
-"""How a ledger lies in a feed, on its way to a witness or back: an entry for each session, and one for the version."""
+"""How a ledger lies in a feed, on its way to a replica or back: an entry for each session, and one for the version."""
 
 from collections.abc import Mapping
 
-from airfare.protocol.transport.feed import Feed, Replica, Urgency
+from airfare.protocol.transport.feed import Feed, Mirror, Urgency
 from airfare.protocol.transport.message import Topic
 from airfare.protocol.transport.peer import Peer
-from airfare.protocol.wire import Kind, Report, Saved
+from airfare.protocol.wire import Kind, LedgerReport, Saved
 
 MANIFEST = (Kind.MANIFEST, 0, 0)
 RECALL = (Kind.RECALL, 0, 0)
 REPORT = (Kind.REPORT, 0, 0)
 
 
-def report_of(neighbour: Peer) -> Report | None:
+def report_of(neighbour: Peer) -> LedgerReport | None:
     lane = neighbour.lanes.get((Topic.COPY, 0))
-    report = lane.replica.entries.get(REPORT) if lane else None
-    return report if isinstance(report, Report) else None
+    report = lane.mirror.entries.get(REPORT) if lane else None
+    return report if isinstance(report, LedgerReport) else None
 
 
-def sessions_in(replica: Replica) -> dict[int, Saved]:
-    return {entry.slot: entry for entry in replica.entries.values() if isinstance(entry, Saved)}
+def sessions_in(mirror: Mirror) -> dict[int, Saved]:
+    return {entry.slot: entry for entry in mirror.entries.values() if isinstance(entry, Saved)}
 
 
 def put_session(feed: Feed, slot: int, saved: Saved | None) -> None:

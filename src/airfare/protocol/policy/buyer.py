@@ -33,32 +33,34 @@ class Buyer:
     ) -> None:
         """`wake` rings when it is time to `choose` again, though nothing new has come."""
         self._policy, self._terms, self._guide, self._claimant = policy, terms, guide, claimant
-        self._bid = guide.guess(first_hop, terms)
+        self._path_price = guide.guess(first_hop, terms)
         self._dealt = 0
         self._wake = wake
         self._step_down_at = math.inf
-        self.want = policy.choose(terms, self._bid, 0)
+        self.want = policy.choose(terms, self._path_price, 0)
 
-    def choose(self, offer: Offer | None, outlook: Outlook | None, top: int, held: int, path: tuple[str, ...]) -> None:
-        """On a calm path it wants all that is in reach, and leaves the choice to a deal."""
+    def choose(
+        self, offer: Offer | None, outlook: Outlook | None, top: int, reserved: int, path: tuple[str, ...]
+    ) -> None:
+        """On a steady path it wants all that is in reach, and leaves the choice to a deal."""
         if offer:
-            if held and offer.price != self._bid:
+            if reserved and offer.price != self._path_price:
                 self._guide.note(path[1], offer.price)
-            self._bid = offer.price
-        deal = self._claimant.advise(outlook if offer and not offer.obstacle else None, top, held)
-        chosen = self._after_waiting(max(self._policy.choose(self._terms, self._bid, held), 1), held)
+            self._path_price = offer.price
+        deal = self._claimant.advise(outlook if offer and not offer.obstacle else None, top, reserved)
+        chosen = self._after_waiting(max(self._policy.choose(self._terms, self._path_price, reserved), 1), reserved)
         self.want = min(top, deal.want or chosen)
         self._dealt = deal.dealt
 
     def wish(self, standing: Standing, sending: bool = False, explain: bool = False) -> Wish:
-        return Wish(standing, self.want, self._bid, sending, explain, self._dealt)
+        return Wish(standing, self.want, self._path_price, sending, explain, self._dealt)
 
     def close(self) -> None:
         self._claimant.close()
 
-    def _after_waiting(self, chosen: int, held: int) -> int:
+    def _after_waiting(self, chosen: int, reserved: int) -> int:
         """A step down waits to see whether the price stays high, since prices leap briefly when groups change."""
-        if chosen >= held:
+        if chosen >= reserved:
             self._step_down_at = math.inf
             return chosen
         now = self._wake.clock.now
@@ -66,4 +68,4 @@ class Buyer:
         if now >= self._step_down_at:
             return chosen
         self._wake.by(self._step_down_at)
-        return held
+        return reserved

@@ -3,9 +3,9 @@
 from collections.abc import Mapping
 
 from airfare.protocol.constants import KEEP_WORTH, RAISE_WORTH
-from airfare.protocol.linkstate.demand import Bidder
+from airfare.protocol.linkstate.demand import Competitor
 from airfare.protocol.policy import prices
-from airfare.protocol.policy.draft import Scene
+from airfare.protocol.policy.draft import PlannerScene
 from airfare.protocol.policy.market import Market
 from airfare.protocol.policy.planner import Planner
 from airfare.protocol.wire import Terms
@@ -22,19 +22,19 @@ class Policy:
         """A group's price for the next period."""
         return prices.next_price(market, self.raise_worth)
 
-    def choose(self, terms: Terms, price: int, held: int) -> int:
-        """The layers that a sender wants at its path's `price`, while it is sending `held` layers.
+    def choose(self, terms: Terms, price: int, reserved: int) -> int:
+        """The layers that a sender wants at its path's `price`, while it is sending `reserved` layers.
 
         It takes the highest layer that is worth its cost. A layer that it already sends is held to a lower standard.
         """
         for layers in range(len(terms.rates), 1, -1):
             worth = terms.slopes[layers - 2] - price
-            if worth >= (self.keep_worth if layers <= held else self.raise_worth):
+            if worth >= (self.keep_worth if layers <= reserved else self.raise_worth):
                 return layers
         return 1
 
-    def offers(self, scene: Scene) -> Mapping[Bidder, int]:
-        """The most layers that a guard offers each of its wards. A ward that is left out is not limited."""
+    def offers(self, scene: PlannerScene) -> Mapping[Competitor, int]:
+        """The most layers that a guard offers each of its own streams. One that is left out is not limited."""
         return Planner(scene).offers()
 
 

@@ -16,7 +16,7 @@ MAX_STAKE_BPS = 2**32 - 1
 
 
 class Stake(Value, frozen=True):
-    """A stream's part in a calm group whose streams want more than fits."""
+    """A stream's part in a steady group whose streams want more than fits."""
 
     group: Annotated[int, Meta(ge=0, lt=2**32)]
     roll: Annotated[int, Meta(ge=0, lt=ROLLS)]  # the sum of those streams' tags
@@ -33,16 +33,16 @@ Page: TypeAlias = Annotated[int, Meta(ge=0, lt=MAX_PAGES)]
 
 
 class Outlook(Value, frozen=True):
-    """What a stream can expect of some calm groups."""
+    """What a stream can expect of some steady groups."""
 
     reach: Annotated[int, Meta(ge=1, le=MAX_LAYERS)]  # the layers that would fit beside base layers alone
-    stakes: Stakes | None  # None while a rival's path is not calm
+    stakes: Stakes | None  # None while a rival's path is not steady
 
 
 class Forecast(Value, frozen=True, tag=int(Kind.FORECAST)):
     slot: Count
     serial: Count
-    outlook: Outlook | None  # from here to the end of the path, if all of that is calm
+    outlook: Outlook | None  # from here to the end of the path, if all of that is steady
     page: Page = 0
     more: bool = False
 
@@ -58,7 +58,7 @@ class Claim(Value, frozen=True):
     version: tuple[Serial, Serial]
     layers: Annotated[tuple[tuple[Extra, Extra], ...], Meta(max_length=MAX_LAYERS)]  # kbps and utility above the base
     stakes: Stakes
-    held: Layers = 0  # when the claim was made
+    reserved: Layers = 0  # when the claim was made
 
     def __post_init__(self) -> None:
         rising = all(low <= high for (low, _), (high, _) in pairwise(self.layers))  # rounding may make two equal

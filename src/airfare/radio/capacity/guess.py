@@ -4,7 +4,8 @@ import math
 from collections import deque
 
 BITRATE_SHARE = 0.92  # of the modulation's rate, the most that is left for payload
-NEWS = 1.2  # a smaller change is wobble. Passing it on would cost control traffic, and keep the mesh from a calm
+# a smaller change is wobble. Passing it on would cost control traffic, and keep the mesh from a steady state
+NEWS = 1.2
 FALL_S = 0.35  # for which a change must last
 RISE_S = 1.5
 

@@ -21,7 +21,7 @@ QUICKEST_OF = 300  # probes, which is a minute: in that time, clocks drift apart
 CLOCK_STEP_S = 10.0  # no queue is this long, so the neighbour's clock has started again
 
 
-class Probe(Struct, frozen=True, array_like=True):
+class CapacityProbe(Struct, frozen=True, array_like=True):
     nonce: int
 
 
@@ -40,12 +40,12 @@ class Prober:
         self._delivered = self._lost = 0
         self._arrivals: deque[tuple[int, int]] = deque(maxlen=LISTED)
 
-    def probe(self, now: float, nonce: int) -> Probe:
+    def probe(self, now: float, nonce: int) -> CapacityProbe:
         self.due = now + PROBE_S
         self._out[nonce] = now
-        return Probe(nonce)
+        return CapacityProbe(nonce)
 
-    def answer(self, now: float, probe: Probe) -> Receipt:
+    def answer(self, now: float, probe: CapacityProbe) -> Receipt:
         self._arrivals.append((probe.nonce, round(now * 1000)))
         return Receipt(tuple(self._arrivals))
 

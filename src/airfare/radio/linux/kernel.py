@@ -35,7 +35,7 @@ class Device(Struct, frozen=True):
     addresses: tuple[Address, ...]
 
 
-class Route(Struct, frozen=True):
+class KernelRoute(Struct, frozen=True):
     interface: int  # its index; 0 if the destination is this machine
     gateway: Address | None  # None if the destination is on that link
 
@@ -55,7 +55,7 @@ class Kernel:
         mac = link.get(_LINK_MAC, b"")
         return Device(index, bool(flags & _RUNNING), bool(flags & _MULTICAST), number(link, _LINK_MTU), mac, addresses)
 
-    def route(self, to: Address) -> Route | None:
+    def route(self, to: Address) -> KernelRoute | None:
         """Where a packet would go now, after policy rules and the longest match."""
         reply = self._look_up(to)
         return _parse_route(reply) if reply else None
@@ -64,7 +64,7 @@ class Kernel:
         reply = self._look_up(to, _WHOLE_ENTRY)
         return reply is not None and _ROUTE.unpack_from(reply)[1] == 0
 
-    def routes(self) -> list[Route]:
+    def routes(self) -> list[KernelRoute]:
         return [route for reply in self._netlink.dump(_GET_ROUTE, bytes(_ROUTE.size)) if (route := _parse_route(reply))]
 
     def daemon_interfaces(self) -> set[str]:
@@ -100,10 +100,10 @@ def routing_news() -> socket.socket:
     return news
 
 
-def _parse_route(reply: bytes) -> Route | None:
+def _parse_route(reply: bytes) -> KernelRoute | None:
     _, _, kind, _ = _ROUTE.unpack_from(reply)
     if kind != _UNICAST:
-        return Route(0, None) if kind == _LOCAL else None
+        return KernelRoute(0, None) if kind == _LOCAL else None
     found = attributes(reply[_ROUTE.size :])
     gateway = found.get(_ROUTE_GATEWAY) or found.get(_ROUTE_VIA, b"")[2:]  # a "via" is of the other family
-    return Route(number(found, _ROUTE_INTERFACE), ip_address(gateway) if gateway else None)
+    return KernelRoute(number(found, _ROUTE_INTERFACE), ip_address(gateway) if gateway else None)

@@ -30,7 +30,7 @@ class Airtime(Struct, frozen=True):
     others_ms: int
 
 
-class Reading(Struct, frozen=True):
+class InterfaceReading(Struct, frozen=True):
     channel: int | None
     expected_kbps: dict[bytes, int]  # by MAC address, for the stations that have an estimate
     counters: dict[bytes, Counters]  # likewise, for those whose queues the driver shows
@@ -38,7 +38,7 @@ class Reading(Struct, frozen=True):
     airtime: Airtime | None
 
 
-def read(index: int) -> Reading | None:
+def read(index: int) -> InterfaceReading | None:
     """None if that is no Wi-Fi interface. Some drivers ask their firmware, so this can block."""
     try:
         with closing(Netlink(GENERIC)) as netlink:
@@ -78,7 +78,7 @@ def _u32(kind: int, value: int) -> bytes:
     return attribute(kind, struct.pack("=I", value))
 
 
-def _read(netlink: Netlink, index: int) -> Reading:
+def _read(netlink: Netlink, index: int) -> InterfaceReading:
     family, about = _family(netlink), _u32(_INDEX, index)
     interface = netlink.get(family, _HEADER.pack(_GET_INTERFACE, 0) + about)
     stations = _by_mac(netlink.dump(family, _HEADER.pack(_GET_STATION, 0) + about))
@@ -89,7 +89,7 @@ def _read(netlink: Netlink, index: int) -> Reading:
     expected = {mac: kbps for mac, station in stations.items() if (kbps := number(station, _EXPECTED_KBPS))}
     counters = {mac: counted for mac, station in stations.items() if (counted := _counters(station))}
     signals = {mac: dbm for mac, each in stations.items() if (dbm := _signed_byte(each, _MEAN_SIGNAL))}
-    return Reading(_channel(interface), expected, counters, signals, _airtime(surveys))
+    return InterfaceReading(_channel(interface), expected, counters, signals, _airtime(surveys))
 
 
 def _channel(interface: bytes) -> int | None:

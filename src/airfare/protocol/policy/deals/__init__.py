@@ -1,1 +1,3 @@
-"""Whole layers in a calm: the streams that compete for air swap claims, and their homes all work out the same deal."""
+"""Whole layers in steady state: the streams that compete for air swap claims, and their homes all work
+out the same deal.
+"""

@@ -9,9 +9,9 @@ from airfare.protocol.constants import FIRM_S, STEADY_CAPACITY_S, WOBBLE
 class Gauge:
     """A link's guard keeps one, and publishes `firm_kbps`, so that all guards of a group plan with the same figure.
 
-    Any reading from within a calm will do, once it is divided by `WOBBLE`: no later reading of that calm is lower, and
-    the optimum is given no more. Nobody can tell when a calm began, so the figure follows recent readings for as long
-    as the link's steadiness is new. After that it moves only if it must.
+    Any reading from within a steady state will do, once it is divided by `WOBBLE`: no later reading of that steady
+    state is lower, and the optimum is given no more. Nobody can tell when a steady state began, so the figure follows
+    recent readings for as long as the link's steadiness is new. After that it moves only if it must.
     """
 
     def __init__(self) -> None:

@@ -21,8 +21,10 @@ def optimum(history: History) -> Iterator[Case]:
 
 
 def shares(history: History) -> Iterator[tuple[float, float]]:
-    """Twice a second in each calm, the share of the optimum. Which streams should run is for other checks to say."""
-    for began, ended in history.record.calms:
+    """Twice a second in each steady state, the share of the optimum. Which streams should run is for
+    other checks to say.
+    """
+    for began, ended in history.record.steady_states:
         requests = [r.ended for story in history.stories.values() for r in story.requests if r.sent < ended]
         settled = max([began, *requests]) + OPTIMUM_S
         bounds: dict[tuple[str, ...], float] = {}

@@ -1,4 +1,4 @@
-"""Who limits a stream for a group: its *steward*, the guard of its first link there.
+"""Who limits a stream for a group: its *designated guard*, the guard of its first link there.
 
 If every guard on its path did, each by its own view, the stream would get the worst of several plans.
 """
@@ -6,7 +6,7 @@ If every guard on its path did, each by its own view, the stream would get the w
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from airfare.protocol.linkstate.demand import Bidder
+from airfare.protocol.linkstate.demand import Competitor
 from airfare.protocol.policy.market import Market
 from airfare.protocol.wire import ends_of
 
@@ -20,25 +20,25 @@ class Sending(NamedTuple):
     offered_elsewhere: int  # the least that any other hop offers
 
 
-def stewarded(own: Mapping[Bidder, Sending], markets: list[Market]) -> dict[Bidder, list[Market]]:
-    """Those of our streams that want upper layers, each with the markets in which we are its steward."""
+def designated_for(own: Mapping[Competitor, Sending], markets: list[Market]) -> dict[Competitor, list[Market]]:
+    """Those of our streams that want upper layers, each with the markets in which we are its designated guard."""
     entered: dict[tuple[int, int], list[Market]] = {}  # many streams take the same two links
     found = {}
-    for bidder, sending in own.items():
-        if bidder.want < 2:
+    for competitor, sending in own.items():
+        if competitor.want < 2:
             continue
-        links = _link_before(bidder, sending.link), sending.link
+        links = _link_before(competitor, sending.link), sending.link
         if links not in entered:
             entered[links] = [market for market in markets if _enters(market, *links)]
         if entered[links]:
-            found[bidder] = entered[links]
+            found[competitor] = entered[links]
     return found
 
 
-def _link_before(bidder: Bidder, link: int) -> int:
+def _link_before(competitor: Competitor, link: int) -> int:
     """Or 0, if that is not on this channel."""
     guard, _ = ends_of(link)
-    for other, _ in bidder.states:
+    for other, _ in competitor.states:
         if ends_of(other)[1] == guard:
             return other
     return 0

@@ -1,4 +1,5 @@
-"""Our board on one channel: the facts about our busy links there, and their way to the neighbours that subscribe.
+"""Our advertisement on one channel: the facts about our busy links there, and their way to the neighbours that
+subscribe.
 
 It is one feed for all of them. Nobody acknowledges it: a heartbeat tells where it stands, and a subscriber that has
 missed something asks for a repair. Wi-Fi loses so many broadcasts that those requests would swamp it, so there each
@@ -8,7 +9,7 @@ datagram repeats the last few.
 import math
 
 from airfare.protocol.clock import Alarm
-from airfare.protocol.constants import BEAT_S, BOARD_OVERLAP, CROWD, CROWDED_DELAY_S
+from airfare.protocol.constants import ADVERTISEMENT_OVERLAP, BEAT_S, CROWD, CROWDED_DELAY_S
 from airfare.protocol.transport.feed import Feed, Urgency
 from airfare.protocol.transport.message import Delta, Poll, Pong, Topic
 from airfare.protocol.transport.peer import Peer, mostly_fast
@@ -17,14 +18,14 @@ from airfare.protocol.transport.peers import Peers
 REPAIR_GAP_S = 0.002  # between repairs, for each subscriber: at a hub, nearly every datagram is missed by somebody
 
 
-class Board:
+class Advertisement:
     def __init__(self, peers: Peers, channel: int) -> None:
-        self.feed = Feed(Topic.BOARD, channel, self._on_change)
+        self.feed = Feed(Topic.ADVERTISEMENT, channel, self._on_change)
         self.busy = False
         self.subscribers: dict[Peer, None] = {}
         self._peers = peers
         self._channel = channel
-        self._gaps: dict[Peer, int] = {}  # how far each has the board, of those that wait for a repair
+        self._gaps: dict[Peer, int] = {}  # how far each has the advertisement, of those that wait for a repair
         self._answers: dict[Peer, tuple[Pong, int]] = {}  # each with the broadcasts that it is still to ride on
         self._next_repair_at = -math.inf
         self._repair_alarm = Alarm(peers.clock, self._repair)
@@ -47,7 +48,7 @@ class Board:
         self._send_alarm.within(0)
 
     def subscribe(self, peer: Peer, urgency: Urgency) -> None:
-        """A new subscriber gets the whole board, once the changes of this instant are on it."""
+        """A new subscriber gets the whole advertisement, once the changes of this instant are on it."""
         if peer not in self.subscribers:
             self.subscribers[peer] = None
             peer.subscriptions += 1
@@ -60,7 +61,7 @@ class Board:
             peer.subscriptions -= 1
 
     def push(self, peer: Peer, urgency: Urgency) -> None:
-        """Sends a subscriber the whole board. Unless that is urgent, it may share the next repair."""
+        """Sends a subscriber the whole advertisement. Unless that is urgent, it may share the next repair."""
         if peer not in self.subscribers:
             return
         if urgency is Urgency.URGENT or self._peers.clock.now >= self._next_repair_at:
@@ -74,7 +75,7 @@ class Board:
         """
         if not (self.busy and peer in self.subscribers):
             return False
-        self._answers[peer] = Pong(peer.epoch, poll.number, on_board=True), BOARD_OVERLAP
+        self._answers[peer] = Pong(peer.epoch, poll.number, in_advertisement=True), ADVERTISEMENT_OVERLAP
         return True
 
     def on_gap(self, peer: Peer, have: int) -> None:
@@ -112,7 +113,7 @@ class Board:
             self._beat_alarm.within(BEAT_S)
 
     def _send_to_all(self, deltas: list[Delta], urgency: Urgency) -> None:
-        """A delta says by itself where the board stands."""
+        """A delta says by itself where the advertisement stands."""
         heads = () if deltas else ((self._channel, self.head),)
         pongs = [pong for pong, _ in self._answers.values()]
         self._answers = {peer: (pong, rides - 1) for peer, (pong, rides) in self._answers.items() if rides > 1}

@@ -1,4 +1,4 @@
-"""The calms of a run: spans in which nothing happens, except that capacities may wobble."""
+"""The steady states of a run: spans in which nothing happens, except that capacities may wobble."""
 
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -11,32 +11,40 @@ from airfare_lab.audit.run import Run
 from airfare_lab.audit.signal import Array, instants
 from airfare_lab.record import Listing, Reply, Request
 
-CALM_S = 30.0  # the optimum is due after this long
-WOBBLE = 1.02  # in a calm, the most that a link's highest capacity may be over its lowest
-LATE_MOVE_S = 20.0  # a stream that is preempted or comes back later than this begins a new calm
+STEADY_STATE_S = 30.0  # the optimum is due after this long
+WOBBLE = 1.02  # in steady state, the most that a link's highest capacity may be over its lowest
+LATE_MOVE_S = 20.0  # a stream that is preempted or comes back later than this begins a new steady state
 
 
 @dataclass(frozen=True, eq=False)
-class Calm:
+class SteadyState:
     begin: float
     end: float
     kbps: Array  # of each link, as the optimum gets it
 
 
-def find_calms(run: Run) -> list[Calm]:
+def find_steady_states(run: Run) -> list[SteadyState]:
     """Those that last long enough to be judged.
 
-    A small step in a still mesh is both a wobble and the start of a calm with no wobble, which owes more. So calms are
-    sought once with a wobble allowed, and once without.
+    A small step in a still mesh is both a wobble and the start of a steady state with no wobble, which owes more. So
+    steady states are sought once with a wobble allowed, and once without.
     """
     requests = [line.t for line in run.lines if isinstance(line, Request | Reply)]
     events = np.union1d(run.upsets, [0, *requests, run.duration_s]).clip(0, run.duration_s)
-    quiet = [(begin, end) for begin, end in pairwise(events.tolist()) if end - begin > CALM_S]
-    calms = (calm for span in quiet for wobble in (WOBBLE, 1.0) for calm in _split(run, *span, wobble))
-    return list({(calm.begin, calm.end): calm for calm in calms if calm.end - calm.begin > CALM_S}.values())
+    quiet = [(begin, end) for begin, end in pairwise(events.tolist()) if end - begin > STEADY_STATE_S]
+    steady_states = (
+        steady_state for span in quiet for wobble in (WOBBLE, 1.0) for steady_state in _split(run, *span, wobble)
+    )
+    return list(
+        {
+            (steady_state.begin, steady_state.end): steady_state
+            for steady_state in steady_states
+            if steady_state.end - steady_state.begin > STEADY_STATE_S
+        }.values()
+    )
 
 
-def _split(run: Run, begin: float, end: float, wobble: float) -> Iterator[Calm]:
+def _split(run: Run, begin: float, end: float, wobble: float) -> Iterator[SteadyState]:
     """Cuts a span with no request or fault wherever a capacity strays too far, or a stream moves late."""
     moves = _moves(run)
     times = np.union1d(instants(run.air.kbps), list(moves))
@@ -46,14 +54,14 @@ def _split(run: Run, begin: float, end: float, wobble: float) -> Iterator[Calm]:
     for t, kbps in zip(times.tolist(), capacities, strict=True):
         strays = np.any(np.maximum(highest, kbps) > wobble * np.minimum(lowest, kbps))
         if strays or (t in moves and t > begin + LATE_MOVE_S):
-            yield _calm(begin, t, lowest, highest)
+            yield _steady_state(begin, t, lowest, highest)
             begin, lowest, highest = t, kbps, kbps
         lowest, highest = np.minimum(lowest, kbps), np.maximum(highest, kbps)
-    yield _calm(begin, end, lowest, highest)
+    yield _steady_state(begin, end, lowest, highest)
 
 
-def _calm(begin: float, end: float, lowest: Array, highest: Array) -> Calm:
-    return Calm(begin, end, np.where(highest > lowest, lowest / WOBBLE, lowest))
+def _steady_state(begin: float, end: float, lowest: Array, highest: Array) -> SteadyState:
+    return SteadyState(begin, end, np.where(highest > lowest, lowest / WOBBLE, lowest))
 
 
 def _moves(run: Run) -> set[float]:
