@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import re
 import socket
 import time
 
@@ -86,6 +87,11 @@ def matched(name, kbps, to=V4, **match):
     return SessionStatus(
         Stream(name, to, LADDER, 0, match=Match(**match)), None, Grant(name, (1, 1), State.ACTIVE, kbps)
     )
+
+
+def borrowing(name, kbps, port, borrows):
+    each = matched(name, kbps, protocol="tcp", destination_port=port, borrows=borrows)
+    return replace(each, grant=replace(each.grant, path=("here", "there")))
 
 
 def thin(layers, to=V4):
@@ -298,12 +304,22 @@ def test_observing_changes_nothing(bench, caplog):
     assert "would thin news from far to 500 kbps" in caplog.text
 
 
+def test_a_wild_cost_from_another_relay_leaves_the_queue_standing(bench, caplog):
+    async def story(enforcer):
+        enforcer.resume([borrowing("film", 4000, PORT, Borrowing.FIRST), session(500, port=PORT + 1)])
+        await comes_to_pass(traffic := bench.traffic(port=PORT + 1), 1)
+        enforcer.path_costs(PathCosts("film", (GroupCost(1, 1e-40, spare=1, shared=1),)))
+        await until(
+            lambda: re.search(r"ceil \d{5}Mbit", bench.here.run("tc class show dev mesh0 classid af:1000")), "the loan"
+        )
+        await comes_to_pass(traffic, 1)
+        assert "disturbed" not in caplog.text
+
+    bench.run(story)
+
+
 def test_a_download_borrows_the_airtime_of_a_resting_film_and_gives_it_back(bench):
     """The film's path takes twice the airtime of the download's."""
-
-    def borrowing(name, kbps, port, borrows):
-        each = matched(name, kbps, protocol="tcp", destination_port=port, borrows=borrows)
-        return replace(each, grant=replace(each.grant, path=("here", "there")))
 
     async def story(enforcer):
         enforcer.resume(
