@@ -157,6 +157,17 @@ async def test_a_player_that_does_not_adapt_gets_one_track_in_the_rendition_that
         assert await fetch(player, "/high-04.m4s") == segment("high", 4)
 
 
+@in_a_loop
+async def test_a_browser_that_only_seemed_far_away_is_not_left_with_its_one_lowest_track(title, monkeypatch):
+    monkeypatch.setattr("airfare_video.viewers.chooser.STEADY_SEGMENTS", 0)
+    monkeypatch.setattr(playback, "FAR_S", -1)
+    async with origin(title, home := Home()) as player:
+        home.kbps, player.headers["User-Agent"] = 1000, "Mozilla/5.0 Chrome/140.0"
+        assert (await fetch(player, "/manifest.mpd")).count(b"height=") == 1
+        monkeypatch.setattr(playback, "FAR_S", 60)
+        assert await fetch(player, "/low-03.m4s") == segment("middle", 3)
+
+
 def test_after_an_outage_the_lowest_rendition_refills_the_buffer_however_often_the_player_asked_meanwhile():
     chooser = Chooser()
     chooser.remember(1, 2)

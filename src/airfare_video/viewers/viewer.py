@@ -22,6 +22,7 @@ class Viewer:
         self.title = title
         self.bid = bid
         self.chooser = Chooser()
+        self.given_one_track: tuple[str, ...] = ()  # a user agent for which the origin must now go on choosing
         self.seen_at = time.monotonic()
         """When it last asked for anything, or took bytes."""
         self.fetched_at = self.seen_at
