@@ -1,4 +1,4 @@
-"""How a ledger lies in a feed, on its way to a replica or back: an entry for each session, and one for the version."""
+"""The layout of a ledger in a feed, to or from a replica: an entry for each session, and one for the manifest."""
 
 from collections.abc import Mapping
 
@@ -30,7 +30,7 @@ def put_session(feed: Feed, slot: int, saved: Saved | None) -> None:
 
 
 def put_sessions(feed: Feed, sessions: Mapping[int, Saved]) -> None:
-    """Leaves exactly these sessions in the feed."""
+    """Replaces the sessions in the feed with these."""
     present = [slot for kind, _, slot in feed.entries if kind == Kind.SAVED]
     for slot in [*present, *sessions]:
         put_session(feed, slot, sessions.get(slot))

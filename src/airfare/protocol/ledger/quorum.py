@@ -1,4 +1,4 @@
-"""Quorums of replicas. Every write quorum meets every read quorum. The home's own disk comes on top of both."""
+"""Quorums of replicas. Every write quorum overlaps every read quorum, and neither counts the home's own disk."""
 
 from collections.abc import Container, Iterable, Sequence
 from typing import TypeVar
@@ -10,7 +10,7 @@ Progress = TypeVar("Progress", int, Version)
 
 
 def write_quorum(replicas: int) -> int:
-    """A majority. With two replicas that is both, so that either is enough after a power cut."""
+    """Returns a majority. With two replicas that is both, so either is enough for a recovery after a power cut."""
     return replicas // 2 + 1
 
 
@@ -19,7 +19,7 @@ def read_quorum(replicas: int) -> int:
 
 
 def configurations(manifest: Manifest) -> tuple[tuple[str, ...], ...]:
-    """The sets of replicas that each need a quorum: two during a change (joint consensus), and otherwise one."""
+    """Returns the sets of replicas that each need a quorum: two during a change (joint consensus), or else one."""
     return (manifest.replicas, manifest.former) if manifest.former else (manifest.replicas,)
 
 
@@ -28,12 +28,12 @@ def members(manifest: Manifest) -> tuple[str, ...]:
 
 
 def has_read_quorum(replicas: Sequence[str], voters: Container[str]) -> bool:
-    """A home that has no replicas yet has no quorum."""
+    """Whether the voters include a read quorum. A home that has no replicas yet has no quorum."""
     votes = sum(name in voters for name in replicas)
     return votes > 0 and votes >= read_quorum(len(replicas))
 
 
 def reached_by_write_quorum(progress: Iterable[Progress]) -> Progress:
-    """Given how far each replica has got, how far a write quorum of them has."""
+    """Given the progress of each replica, returns the progress that a write quorum of them has reached."""
     furthest_first = sorted(progress, reverse=True)
     return furthest_first[write_quorum(len(furthest_first)) - 1]

@@ -1,4 +1,4 @@
-"""A grant's version says which version of the ledger it follows, so that a sender can vouch for a disk.
+"""A grant's version includes a version of the ledger, so that a sender can show that a disk is stale.
 
 The grant (3, 41_000_017) is of incarnation 3, and the 17th since the ledger's version (3, 41) was committed.
 """
@@ -19,5 +19,5 @@ def ledger_version_of(grant: Version) -> Version:
 
 
 def running_out(grant: Version, written: Version) -> bool:
-    """True once half of the grants that follow a write are used. An empty write then makes room for more."""
+    """Whether half of the grant versions that follow a write are used. An empty write then makes room for more."""
     return grant >= (written[0], written[1] * GRANTS_PER_WRITE + GRANTS_PER_WRITE // 2)

@@ -1,1 +1,1 @@
-"""Authentic datagrams, liveness, and tables mirrored between neighbours."""
+"""The transport between neighbours: authenticated datagrams, failure detection, and replicated tables."""

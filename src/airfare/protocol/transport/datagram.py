@@ -1,10 +1,11 @@
-"""A datagram on the wire: who sent it, in which life, and proof that they hold the mesh's key.
+"""The layout of a datagram, which names its sender and proves that the sender has the mesh's key.
 
     format and flags (1) | sender's tag (4) | counter (4) | epoch (8) | formats (2) | message | MAC (12)
 
-The sender's epoch, and the oldest and newest formats that it speaks, are sent only to receivers that may not know them.
-The MAC always covers the epoch. This layout must stay the same in every format, so that any two versions can find a
-format that they share, and a relay can tell a member whom it does not understand from a stranger.
+An epoch is a random number that names one run of a relay. The sender's epoch, and the oldest and newest wire formats
+that it supports, are sent only to receivers that may not know them. The MAC always covers the epoch. This layout must
+stay the same in every format, so that any two versions can find a format that they share, and so that a relay can tell
+an incompatible member of the mesh from an outsider.
 """
 
 import struct
@@ -19,26 +20,26 @@ from msgspec import DecodeError
 from airfare.protocol.constants import DEFLATE_BYTES, MAX_DATAGRAM
 from airfare.protocol.transport.message import CODECS, FORMAT, Message
 
-FLAG_BITS = 2  # of the first byte, below the format
+FLAG_BITS = 2  # the low bits of the first byte; the format takes the rest
 HAS_EPOCH = 2
 DEFLATED = 1
 
 HEADER = struct.Struct("!BII")
 EPOCH = struct.Struct("!Q")
-LONG_HEADER = struct.Struct("!BIIQ")  # both
+LONG_HEADER = struct.Struct("!BIIQ")  # HEADER followed by EPOCH
 MESSAGE_AFTER_EPOCH = LONG_HEADER.size + 2
 MAC_BYTES = 12
-ROOM = MAX_DATAGRAM - MESSAGE_AFTER_EPOCH - MAC_BYTES  # for a message
+ROOM = MAX_DATAGRAM - MESSAGE_AFTER_EPOCH - MAC_BYTES  # the most bytes that a message may have
 MAX_COUNTER = (1 << 32) - (1 << 20)  # a relay takes a new epoch well before its counter would wrap
 RAW_2_KB = -11  # zlib's name for no header, and a window that holds any message
 
 
 class Dropped(Exception):
-    """A datagram is of no use; the argument says why, in one word."""
+    """A datagram must be discarded. The argument gives the reason in one word."""
 
 
 class Unreadable(Dropped):
-    """A member of the mesh sealed it, and yet it cannot be decoded."""
+    """A datagram has a valid MAC, so it is from a member of the mesh, but it cannot be decoded."""
 
 
 class Header(NamedTuple):
@@ -48,7 +49,7 @@ class Header(NamedTuple):
 
 
 class Keyring:
-    """The first key signs, and any of them verifies."""
+    """Signs datagrams with the first key and verifies them with any key, so that keys can be rotated."""
 
     def __init__(self, keys: Sequence[bytes]) -> None:
         self._macs = [blake2b(key=blake2b(key).digest(), digest_size=MAC_BYTES) for key in keys]
@@ -66,7 +67,7 @@ class Keyring:
         return signed + mac.digest()
 
     def open(self, datagram: bytes, epoch: int) -> Message:
-        """Decodes a datagram, provided that a holder of the key sealed it in that epoch."""
+        """Decodes a datagram, provided that its MAC is valid for one of the keys and for that epoch."""
         signed = EPOCH.pack(epoch) + datagram[:-MAC_BYTES]
         for keyed in self._macs:
             mac = keyed.copy()
@@ -77,7 +78,7 @@ class Keyring:
 
 
 def header_of(datagram: bytes) -> Header:
-    """What a datagram claims about itself. Nothing is proved until it is opened."""
+    """Returns a datagram's header, which is not authenticated until `Keyring.open` has checked the MAC."""
     if not HEADER.size + MAC_BYTES < len(datagram) <= MAX_DATAGRAM:
         raise Dropped("malformed")
     first, tag, counter = HEADER.unpack_from(datagram)
@@ -90,7 +91,7 @@ def format_of(datagram: bytes) -> int:
 
 
 def formats_spoken(datagram: bytes) -> range:
-    """By its sender. The range is empty unless the datagram spells out its epoch."""
+    """Returns the wire formats that the sender supports, or an empty range if the datagram omits its epoch."""
     if not datagram[0] & HAS_EPOCH:
         return range(0)
     oldest, newest = datagram[LONG_HEADER.size : MESSAGE_AFTER_EPOCH]
@@ -98,7 +99,7 @@ def formats_spoken(datagram: bytes) -> range:
 
 
 def message_in(datagram: bytes) -> Message:
-    """What a datagram says, whoever sent it."""
+    """Decodes the message in a datagram without checking its MAC."""
     codec = CODECS.get(format_of(datagram))
     if codec is None:
         raise Unreadable("incompatible")

@@ -1,4 +1,4 @@
-"""The wire format in which we write to one neighbour, and whether it writes one that we cannot read.
+"""Negotiates the wire format with one neighbour, and detects a neighbour whose format we cannot read.
 
 Until two relays have verified each other, each datagram's header announces the oldest and the newest format that its
 sender speaks. Every version can read that header, so one datagram is enough to find the newest format that both speak,
@@ -15,15 +15,15 @@ from airfare.protocol.transport.message import CODECS, FORMAT
 class Formats:
     def __init__(self, clock: Clock, changed: Callable[[], None]) -> None:
         """`changed` is called when `unreadable` changes."""
-        self.offered = min(CODECS)  # the best that we share with the last life that we heard, which may be a recording
-        self.agreed = min(CODECS)  # the best that we share with the life that we have verified
+        self.offered = min(CODECS)  # the newest shared with the last epoch heard, which may be a replay
+        self.agreed = min(CODECS)  # the newest shared with the verified epoch
         self.unreadable: int | None = None  # the format of its datagrams, while we cannot decode them
         self._unreadable_epoch = 0
         self._clock, self._changed = clock, changed
         self._expire_alarm = Alarm(clock, self._clear)
 
     def on_announcement(self, spoken: range) -> bool:
-        """False if we share no format with it."""
+        """Notes the formats that the neighbour supports. Returns False if we share none of them."""
         best = min(spoken.stop - 1, FORMAT)
         if best not in spoken or best not in CODECS:
             return False
@@ -35,7 +35,7 @@ class Formats:
         self._clear()
 
     def on_unreadable(self, epoch: int, wire_format: int) -> bool:
-        """True for the first such datagram from that life of the neighbour."""
+        """Notes a datagram that we cannot decode. Returns True if it is the first from that epoch."""
         first, self._unreadable_epoch = epoch != self._unreadable_epoch, epoch
         self._expire_alarm.move(self._clock.now + UNREADABLE_S)
         if wire_format != self.unreadable:

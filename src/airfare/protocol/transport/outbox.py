@@ -1,4 +1,4 @@
-"""What waits to be sent to one neighbour at the end of the relay's present step, or of its next turn."""
+"""Queues the parts for one neighbour until the end of the relay's current step, or until its next turn."""
 
 from collections.abc import Callable, Iterable
 
@@ -26,7 +26,7 @@ class Outbox:
             self._alarm.by(self._pace.turn_within(0))
 
     def acknowledge(self, ack: Ack) -> None:
-        """It rides with whatever is sent next, or goes alone after a delay."""
+        """Queues an acknowledgement, which is piggybacked on the next datagram or sent alone after a delay."""
         self._acks[ack.topic, ack.channel] = ack
         self._alarm.by(self._pace.turn_within(ACK_DELAY_S))
 
@@ -40,5 +40,5 @@ class Outbox:
         return list(acks.values())
 
     def forget_acks(self) -> None:
-        """They speak of the feeds of a life that has ended."""
+        """Discards the queued acknowledgements, which refer to the feeds of an epoch that has ended."""
         self._acks.clear()

@@ -1,6 +1,6 @@
-"""How much longer to wait for a neighbour whose air loses far more than the 5% that the promises allow for.
+"""Extends the failure detector's timeout on a link that loses far more than the 5% that the promises allow for.
 
-There, a verdict within the promised time would often be false, and a false one stalls streams.
+On such a link, the usual timeout would often declare a live neighbour dead, and that stalls streams.
 """
 
 import math
@@ -18,12 +18,12 @@ MAX_OPEN_PROBES = 16
 
 
 class Probe(NamedTuple):
-    lost_at: float  # when its answer is no longer coming
-    lapses: int  # that its loss counts for
+    lost_at: float  # the time after which no answer is expected
+    lapses: int  # how many lapses its loss counts as
 
 
 class Patience:
-    """Keeps a fading count of lapses: the times that a datagram which the neighbour owed us was lost."""
+    """Keeps a decaying count of lapses. A lapse is the loss of a datagram that was due from the neighbour."""
 
     def __init__(self) -> None:
         self._lapses = 0.0
@@ -36,7 +36,7 @@ class Patience:
         return min(unusual * PATIENCE_PER_LAPSE_S, MAX_PATIENCE_S)
 
     def on_overdue(self, lost_at: float) -> None:
-        """A datagram that comes before `lost_at` was only held up."""
+        """Notes that a datagram is overdue. If it arrives before `lost_at`, it counts as delayed and not as lost."""
         self._lost_at = lost_at
 
     def on_heard(self, now: float) -> None:
@@ -49,7 +49,7 @@ class Patience:
             self._open_probes[number] = Probe(lost_at, LOST_PROBE_LAPSES if urgent else 1)
 
     def on_pong(self, number: int, now: float) -> None:
-        """A relay that was only paused answers every probe, in order. So a probe that it skips was lost."""
+        """Counts earlier unanswered probes as lost, because a relay that was only paused answers them all in order."""
         self._open_probes.pop(number, None)
         skipped = [earlier for earlier, probe in self._open_probes.items() if earlier < number and probe.lost_at < now]
         if skipped:
@@ -57,7 +57,7 @@ class Patience:
             self._count(min(lapses, LOST_PROBE_LAPSES), now)
 
     def on_outage(self) -> None:
-        """What an outage swallowed says nothing about the air."""
+        """Forgets the pending losses, because an outage says nothing about the link's loss rate."""
         self._lost_at = math.inf
         self._open_probes.clear()
 

@@ -1,4 +1,4 @@
-"""Numbers, seals and sends the datagrams of one life of a relay."""
+"""Numbers, authenticates and sends a relay's datagrams, with their redundant copies."""
 
 from collections.abc import Iterable
 
@@ -7,7 +7,7 @@ from airfare.protocol.constants import COPY_GAP_S
 from airfare.protocol.ports import Output, Send
 from airfare.protocol.transport.datagram import Header, Keyring
 
-COPY_AFTER = (1, 2, 3, 7, 13)  # gaps after the original. The last two outlast a burst that takes all the others
+COPY_AFTER = (1, 2, 3, 7, 13)  # when each copy follows, in units of COPY_GAP_S; the last two outlast a burst of loss
 
 
 class Transmitter:

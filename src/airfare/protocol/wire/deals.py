@@ -16,11 +16,11 @@ MAX_STAKE_BPS = 2**32 - 1
 
 
 class Stake(Value, frozen=True):
-    """A stream's part in a steady group whose streams want more than fits."""
+    """A stream's stake in a group that is in steady state, and whose streams want more than fits."""
 
     group: Annotated[int, Meta(ge=0, lt=2**32)]
-    roll: Annotated[int, Meta(ge=0, lt=ROLLS)]  # the sum of those streams' tags
-    bps: Annotated[int, Meta(gt=0, le=MAX_STAKE_BPS)]  # above its base layer, that would take all the air there is
+    roll: Annotated[int, Meta(ge=0, lt=ROLLS)]  # the sum of the tags of the group's streams
+    bps: Annotated[int, Meta(gt=0, le=MAX_STAKE_BPS)]  # the rate above its base that would fill the group
 
     @property
     def key(self) -> tuple[int, int]:
@@ -28,18 +28,20 @@ class Stake(Value, frozen=True):
 
 
 Stakes: TypeAlias = Annotated[tuple[Stake, ...], Meta(max_length=STAKES_PER_PAGE)]
-"""The bound is on what one message holds. More travel in pages."""
+"""The length is limited to what one message can carry. Further stakes travel in further pages."""
 Page: TypeAlias = Annotated[int, Meta(ge=0, lt=MAX_PAGES)]
 
 
 class Outlook(Value, frozen=True):
-    """What a stream can expect of some steady groups."""
+    """What a stream can expect from the groups on a steady part of its path."""
 
     reach: Annotated[int, Meta(ge=1, le=MAX_LAYERS)]  # the layers that would fit beside base layers alone
     stakes: Stakes | None  # None while a rival's path is not steady
 
 
 class Forecast(Value, frozen=True, tag=int(Kind.FORECAST)):
+    """One page of a stream's outlook, on its way upstream to the home."""
+
     slot: Count
     serial: Count
     outlook: Outlook | None  # from here to the end of the path, if all of that is steady
@@ -52,13 +54,13 @@ class Forecast(Value, frozen=True, tag=int(Kind.FORECAST)):
 
 
 class Claim(Value, frozen=True):
-    """All that a deal needs to know of a stream. One with no stakes only replaces an earlier one."""
+    """Everything that a deal needs to know about a stream. A claim with no stakes only replaces an earlier one."""
 
     stream: Annotated[int, Meta(ge=0, lt=2**32)]
     version: tuple[Serial, Serial]
     layers: Annotated[tuple[tuple[Extra, Extra], ...], Meta(max_length=MAX_LAYERS)]  # kbps and utility above the base
     stakes: Stakes
-    reserved: Layers = 0  # when the claim was made
+    reserved: Layers = 0  # the layers that were reserved when the claim was made
 
     def __post_init__(self) -> None:
         rising = all(low <= high for (low, _), (high, _) in pairwise(self.layers))  # rounding may make two equal
@@ -69,6 +71,8 @@ class Claim(Value, frozen=True):
 
 
 class Filed(Value, frozen=True, tag=int(Kind.FILED)):
+    """One page of a claim, as it is stored in a feed."""
+
     slot: Count
     claim: Claim
     page: Page = 0
