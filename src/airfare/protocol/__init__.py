@@ -1,1 +1,1 @@
-"""The allocator, free of sockets, clocks and disks. `relay.Relay` is its one entrance."""
+"""The allocation protocol, which uses no sockets, clocks or disks. `relay.Relay` is its only entry point."""

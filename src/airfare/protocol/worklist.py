@@ -1,4 +1,4 @@
-"""Work that can come for thousands of streams at once, done a slice at a time so that heartbeats go out between."""
+"""A queue for work that can concern thousands of streams. It runs in slices, so that heartbeats go out in between."""
 
 import math
 from collections.abc import Callable, Iterable
@@ -17,10 +17,10 @@ class Worklist(Generic[Item]):
         self._waiting: dict[Item, None] = {}  # oldest first
         self._clock = clock
         self._alarm = Alarm(clock, self._do_a_slice)
-        self._slice_at, self._left = -math.inf, 0  # when the present slice began, and the room that it still has
+        self._slice_at, self._left = -math.inf, 0  # when the current slice began, and how many more items it may take
 
     def add(self, items: Iterable[Item]) -> None:
-        """They are done at once, as far as this step's slice has room and no others are waiting."""
+        """Adds items. They are processed at once if the current slice has room and no others are waiting."""
         self._waiting.update(dict.fromkeys(items))
         if not self._alarm.armed:
             self._do_a_slice()

@@ -1,4 +1,4 @@
-"""What guards tell the home of a stream that borrows, so that it can lend airtime without overloading a group."""
+"""Reports spare airtime to the home of a stream that borrows, so that the home can lend it without causing overload."""
 
 from collections import Counter
 from collections.abc import Iterable
@@ -11,7 +11,7 @@ from airfare.protocol.wire import GroupAir, scaled
 
 
 class SpareAir:
-    """One group, as of one plan."""
+    """The spare airtime of one group, as of one plan."""
 
     def __init__(self, group: Group) -> None:
         self._name, self._spare = group.name, max(MAX_LOAD - group.load.kept, 0)
@@ -21,18 +21,18 @@ class SpareAir:
         self._shared = _percent(max(1 - firm, 0), SHARED_STEP)
 
     def of(self, competitor: Competitor) -> GroupAir:
-        """Homes share the spare airtime in proportion to the number of their streams that borrow."""
+        """Returns the share of the stream's home. Homes share in proportion to their numbers of borrowing streams."""
         spare = self._spare * self._borrowers[competitor.terms.home] / self._borrowers.total()
         return GroupAir(_percent(spare, SPARE_STEP), self._name, scaled(1000 * self._costs[competitor]), self._shared)
 
 
 def spare_air(groups: Iterable[Group]) -> list[SpareAir]:
-    """Of the fullest of a link's groups."""
+    """Returns the spare airtime of a link's fullest groups."""
     return [SpareAir(group) for group in sorted(groups, key=lambda group: -group.load.kept)[:MAX_LENDING_GROUPS]]
 
 
 def fullest(groups: Iterable[GroupAir]) -> tuple[GroupAir, ...]:
-    """Several guards of a path may describe one group. The one that sees the least to spare is believed."""
+    """Returns the fullest groups. Where several guards describe one group, the report with least to spare counts."""
     once = {each.group: each for each in sorted(groups, key=attrgetter("spare", "group", "cost"), reverse=True)}
     return tuple(sorted(once.values(), key=attrgetter("spare", "group"))[:MAX_LENDING_GROUPS])
 

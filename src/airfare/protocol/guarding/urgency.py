@@ -1,4 +1,4 @@
-"""How soon the next hop, or the last, must hear of a change to a flow."""
+"""Decides how urgently a change to a flow must be sent to the hop upstream or downstream."""
 
 from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.wire import NO_LIMIT, Ask, Offer
@@ -7,7 +7,7 @@ from airfare.protocol.wire import NO_LIMIT, Ask, Offer
 def offer_urgency(old: Offer | None, new: Offer, promised: int, sending: bool) -> Urgency:
     if promised and old:
         if old.suspicions & ~new.suspicions:
-            return Urgency.SURE  # an all-clear that is lost stalls a stream for nothing
+            return Urgency.SURE  # losing the withdrawal of a suspicion would stall a healthy stream
         is_cut = new.limit.layers < min(promised, old.limit.layers)
         if is_cut or (new.obstacle.silences and not old.obstacle.silences) or new.suspicions > old.suspicions:
             return Urgency.URGENT

@@ -1,6 +1,6 @@
-"""A stream's reservation at one hop, and the rule by which its sender never passes it.
+"""A stream's reservation at one hop, and the rule that keeps its sender from exceeding it.
 
-Air is counted in layers: 0 is nothing, and 1 the base layer. Two messages pass between neighbouring hops:
+Reservations are counted in layers: 0 is nothing, and 1 is the base layer. Two messages pass between adjacent hops:
 
 - a `HopReport` goes upstream: "this many layers are reserved on every hop from here on";
 - a `Usage` goes downstream: "having seen your report of that version, I count on at most this many".
@@ -16,8 +16,8 @@ ceiling, and that ceiling is the upstream hop's own promise. So along a path, ra
 | `CUTTING`  | the sender may be above | `step`: the promise has fallen to the cut          | `RESERVED` |
 |            | the cut                 |                                                    | or `EMPTY` |
 
-A cut is latched because the news of it may be overtaken. Without the latch, a fade that ended at once could leave
-rivals believing in a cut that the sender never heard of.
+A cut stays in force until the sender has obeyed it, because a later update can replace it on the way there. Otherwise a
+very short fade could leave rival guards relying on a cut that the sender never heard of.
 """
 
 from enum import Enum, auto
@@ -32,7 +32,7 @@ class HopReport(NamedTuple):
 
 
 class Usage(NamedTuple):
-    version: int  # of the last report seen
+    version: int  # the version of the last report seen
     ceiling: int
 
 
@@ -46,9 +46,9 @@ class HopPhase(Enum):
 
 
 class Hop(NamedTuple):
-    reservation: int  # layers for which the link keeps air
+    reservation: int  # the layers for which the link keeps airtime
     promised: int  # the most that the hop upstream may be counting on
-    cut: int  # the sender is being brought down to this
+    cut: int  # the layers to which the sender is being brought down
     report: HopReport
 
     @property
@@ -64,12 +64,12 @@ class Hop(NamedTuple):
 
 
 def opened(upstream: Usage) -> Hop:
-    """Its first version is one that the hop upstream cannot have answered, even if we have restarted."""
+    """Returns a new hop. The hop upstream cannot have answered its first version, even if we have restarted."""
     return Hop(reservation=0, promised=0, cut=UNCUT, report=HopReport(upstream.version + 1, 0))
 
 
 def raise_reservation(hop: Hop, layers: int) -> Hop:
-    """The link's budget must have room for them: see `kernel.budget`."""
+    """Raises the reservation to `layers`. The caller must have found room for them: see `kernel.budget`."""
     assert hop.reservation < layers <= hop.cut
     return hop._replace(reservation=layers)
 
@@ -79,12 +79,12 @@ def cut(hop: Hop, layers: int) -> Hop:
 
 
 def step(hop: Hop, upstream: Usage, downstream: HopReport, wanted: int) -> Hop:
-    """Lets go of what nobody counts on, and reports what is reserved. Policy may want any number of layers."""
+    """Releases the layers that nobody counts on, and updates the report. It is safe for any value of `wanted`."""
     version, reported = hop.report
     promised = max(upstream.ceiling, reported) if upstream.version == version else hop.promised
 
     if max(promised, upstream.ceiling) > hop.reservation:
-        cut_to = 0  # the reservation was lost in a restart, so the sender must fall silent before it is taken again
+        cut_to = 0  # a restart lost the reservation, so the sender must stop before it is made again
     elif promised > hop.cut:
         cut_to = hop.cut
     else:
@@ -100,22 +100,23 @@ def step(hop: Hop, upstream: Usage, downstream: HopReport, wanted: int) -> Hop:
 
 
 def usage(hop: Hop, downstream: HopReport) -> Usage:
-    """What to tell the hop downstream, after a `step` that has seen its report."""
+    """Returns the message for the hop downstream. Call it after a `step` that has seen that hop's report."""
     return Usage(downstream.version, hop.promised)
 
 
 class PathSource(NamedTuple):
     """The home's end of a path."""
 
-    confirmed: int = 0  # layers that are reserved on every hop, which the sender may be granted
-    ceiling: int = 0  # the most that the sender may be sending
-    slowed_by: float = 0.0  # when the sender will have applied its last cut
+    confirmed: int = 0  # the layers that are reserved on every hop, which the sender may be granted
+    ceiling: int = 0  # the most layers that the sender may be sending
+    slowed_by: float = 0.0  # the time by which the sender will have applied its last cut
 
 
 def steer(source: PathSource, report: HopReport, wanted: int, now: float, apply_s: float) -> PathSource:
-    """Grants what is wanted and reserved. Air is given up only `apply_s` after the sender is told to do without it.
+    """Grants the layers that are both wanted and reserved.
 
-    A report is good even if it is old: it was promised, and only a lower ceiling from here releases it.
+    Airtime is released only `apply_s` after the sender is told to slow down. Even an old report is valid, because it is
+    a promise that only a lower ceiling from here can release.
     """
     confirmed = min(max(source.confirmed, report.reserved), wanted)
     slowed_by = now + apply_s if confirmed < source.confirmed else source.slowed_by

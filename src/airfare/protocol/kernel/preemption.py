@@ -1,12 +1,12 @@
-"""The rule of preemption: go down the streams in rank order, and run each whose base layer fits beside those above it.
+"""The rule of preemption: take the streams in rank order, and run each whose base layer fits beside those above it.
 
-A group can apply the rule only to its own air, and a stream needs room in every group on its path. So a stream
-*contends* only while no group shuts it out, and one that does not contend takes no room anywhere. By induction on rank,
-there is exactly one outcome in which all groups agree, whatever the order of messages. All waiting streams are judged
-at once, so they come back together.
+A group can apply the rule only to its own airtime, but a stream needs room in every group on its path. So a stream
+*contends* only while no group shuts it out, and a stream that does not contend takes no room anywhere. By induction on
+rank, there is exactly one outcome in which all groups agree, whatever the order of messages. All waiting streams are
+judged at once, so they resume together.
 
-A stream that only just fits would be preempted again by every ripple. So from its second preemption on, unless it has
-room to spare, it comes back only if it fits even at the lowest capacities of the last few seconds (`hold_down`).
+A stream that only just fits would be preempted by every small fade. So from its second preemption on, unless it has
+room to spare, it resumes only if it fits even at the lowest capacities of the last few seconds (`hold_down`).
 """
 
 from collections.abc import Iterable, Sequence
@@ -16,15 +16,15 @@ from airfare.protocol.constants import COMEBACK_S, MAX_LOAD, RESUME_LIMIT, RESUM
 
 
 class Base(NamedTuple):
-    """A stream's base layer on one path. Its figures are shares of one group's air."""
+    """A stream's base layer on one path. Its figures are shares of one group's airtime."""
 
     airtime: float  # on all of the stream's links in the group
-    contending: float  # the part of that on links where it contends
-    preempted: bool  # so it comes back only with a margin against flapping
+    contending: float  # the part of that airtime on links where the stream contends
+    preempted: bool  # a preempted stream resumes only with a margin, to prevent flapping
     surge: float = 0  # how much more airtime it would take at the lowest capacities of the hold-down
 
     def fits(self, load: float, surge: float) -> bool:
-        """Beside the streams above it, which have that load and that surge."""
+        """Whether it fits beside the streams of higher rank, which add up to `load` and `surge`."""
         load += self.airtime
         if not self.preempted:
             return load <= MAX_LOAD
@@ -32,15 +32,15 @@ class Base(NamedTuple):
 
 
 def hold_down(preemptions: int, hops: int, hop_s: float) -> float:
-    """For how long a stream must have fitted. It is all of the promised time that coming back cannot need."""
+    """Returns how long a stream must have fitted before it resumes: `RESUME_S`, less the time that resuming takes."""
     return max(0, RESUME_S - COMEBACK_S - 2 * (hops - 1) * hop_s) if preemptions > 1 else 0
 
 
 def runs(ranked: Iterable[Sequence[Base]]) -> list[bool]:
-    """Says of each base layer, in the order given, whether the group has room for it.
+    """Returns whether the group has room for each base layer, in the order given.
 
-    A stream that is changing paths has one for each. Only one path carries it at a time, so each is judged alone, and
-    the larger counts against the streams below.
+    A stream that is changing paths has a base layer on each. Only one path carries it at a time, so each is judged
+    alone, and the larger counts against the streams of lower rank.
     """
     load, surge, verdicts = 0.0, 0.0, []
     for paths in ranked:

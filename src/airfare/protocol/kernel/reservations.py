@@ -1,6 +1,6 @@
-"""How a guard shares its links' usable budgets among the flows that ask for more than they reserve.
+"""Shares a guard's usable link budgets among the flows that ask for more than they have reserved.
 
-Rivals' links count at their budgets. The guard's own links count at what they reserve, which it knows exactly.
+Rival guards' links count at their budgets. The guard's own links count at their reservations, which it knows exactly.
 """
 
 from bisect import bisect_right
@@ -29,10 +29,10 @@ class Request(NamedTuple):
 
 
 def draw(links: Sequence[LinkAir], rivals: Sequence[float], requests: Sequence[Request]) -> list[int]:
-    """The layers that each request may reserve. `rivals` is the airtime that other guards may take in each group.
+    """Returns the layers that each request may reserve.
 
-    Base layers go first, in the order given. The air of one that does not fit yet is set aside, or upper layers would
-    take it as it comes free.
+    `rivals` is the airtime that other guards may take in each group. Base layers go first, in the order given. Airtime
+    is set aside for a base layer that does not fit yet, because upper layers would otherwise take it as it comes free.
     """
     air = _Air(links, rivals)
     bases = [air.grant(request, request.reservation, most=1) for request in requests]
@@ -45,7 +45,7 @@ def draw(links: Sequence[LinkAir], rivals: Sequence[float], requests: Sequence[R
 
 
 class _Air:
-    """What each of the guard's links reserves, and what is taken of each group."""
+    """Tracks the kbps reserved on each of the guard's links, and the airtime taken in each group."""
 
     def __init__(self, links: Sequence[LinkAir], rivals: Sequence[float]) -> None:
         self._links = links

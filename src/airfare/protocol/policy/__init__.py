@@ -1,1 +1,1 @@
-"""Who should get the air. Policy only advises: a mistake here costs picture, and can overload nothing."""
+"""Decides which streams should get the airtime. Policy only advises, so a mistake costs quality but never overloads."""

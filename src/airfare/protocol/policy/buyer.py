@@ -1,4 +1,4 @@
-"""A home's seam with policy: how many layers a sender wants, from its path's price and its own quality curve."""
+"""The interface between a home and policy. It chooses a sender's layers from the path price and the quality curve."""
 
 import math
 from collections import deque
@@ -12,7 +12,10 @@ from airfare.protocol.wire import Offer, Outlook, Standing, Terms, Wish
 
 
 class PriceGuide:
-    """What paths have lately cost, by their first hop. With a guess, a new stream can ask for its layer at once."""
+    """Recent path prices, by first hop.
+
+    A new stream guesses its price from them, and so can ask for a layer at once.
+    """
 
     def __init__(self) -> None:
         self._prices: dict[str | None, deque[int]] = {}
@@ -21,17 +24,17 @@ class PriceGuide:
         self._prices.setdefault(first_hop, deque(maxlen=GUESSED_FROM)).append(price)
 
     def guess(self, first_hop: str | None, terms: Terms) -> int:
-        """With nothing to go by, the price at which a middle layer is just worth having."""
+        """Returns the median recent price or, without any, the price at which a middle layer is just worth its cost."""
         return median_high(self._prices.get(first_hop) or terms.slopes or (0,))
 
 
 class Buyer:
-    """One stream, on one path."""
+    """Chooses the layers that one stream wants on one path."""
 
     def __init__(
         self, policy: Policy, terms: Terms, first_hop: str | None, guide: PriceGuide, claimant: Claimant, wake: Alarm
     ) -> None:
-        """`wake` rings when it is time to `choose` again, though nothing new has come."""
+        """`wake` rings when `choose` must be called again even though no update has arrived."""
         self._policy, self._terms, self._guide, self._claimant = policy, terms, guide, claimant
         self._path_price = guide.guess(first_hop, terms)
         self._dealt = 0
@@ -42,7 +45,7 @@ class Buyer:
     def choose(
         self, offer: Offer | None, outlook: Outlook | None, top: int, reserved: int, path: tuple[str, ...]
     ) -> None:
-        """On a steady path it wants all that is in reach, and leaves the choice to a deal."""
+        """Updates `want`. On a steady path the stream wants every layer in reach, and a deal makes the choice."""
         if offer:
             if reserved and offer.price != self._path_price:
                 self._guide.note(path[1], offer.price)
@@ -59,7 +62,7 @@ class Buyer:
         self._claimant.close()
 
     def _after_waiting(self, chosen: int, reserved: int) -> int:
-        """A step down waits to see whether the price stays high, since prices leap briefly when groups change."""
+        """Delays a step down to see whether the price stays high, because prices spike briefly when groups change."""
         if chosen >= reserved:
             self._step_down_at = math.inf
             return chosen

@@ -1,11 +1,11 @@
-"""A stream's quality curve, as a guard can work it out from the stream's terms."""
+"""A stream's quality curve, as a guard reconstructs it from the stream's terms."""
 
 from airfare.protocol import constants as c
 from airfare.protocol.wire import Terms, unscaled
 
 
 class Curve:
-    """Its lists are by number of layers, from 0."""
+    """A stream's rates and utilities. The lists are indexed by the number of layers, from 0."""
 
     def __init__(self, terms: Terms, now: float) -> None:
         slopes = [unscaled(slope) / 1000 for slope in terms.slopes]
@@ -19,5 +19,5 @@ class Curve:
         mean_step = top_utility / len(slopes) if slopes else 0
         self.switch_cost = min(c.SWITCH_SHARE * top_utility, c.MAX_SWITCH_STEPS * mean_step)
         base_slope = c.BASE_SLOPE * slopes[0] if slopes else 0
-        # What it loses for each share of its rate that an overload takes.
+        # The utility that the stream loses for each share of its rate that an overload takes.
         self.elasticity = [slope * kbps for slope, kbps in zip([0, base_slope, *slopes], self.kbps, strict=True)]

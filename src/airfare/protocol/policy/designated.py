@@ -1,6 +1,6 @@
-"""Who limits a stream for a group: its *designated guard*, the guard of its first link there.
+"""Finds a stream's *designated guard* in a group: the guard of its first link there, which alone limits it.
 
-If every guard on its path did, each by its own view, the stream would get the worst of several plans.
+If every guard on the path limited the stream from its own view, the stream would get the worst of several plans.
 """
 
 from collections.abc import Mapping
@@ -16,13 +16,13 @@ class Sending(NamedTuple):
 
     link: int
     asked: int
-    promised: int  # its sender may have been granted these
+    promised: int  # the most that its sender may have been granted
     offered_elsewhere: int  # the least that any other hop offers
 
 
 def designated_for(own: Mapping[Competitor, Sending], markets: list[Market]) -> dict[Competitor, list[Market]]:
-    """Those of our streams that want upper layers, each with the markets in which we are its designated guard."""
-    entered: dict[tuple[int, int], list[Market]] = {}  # many streams take the same two links
+    """Returns our streams that want upper layers, each with the markets in which we are its designated guard."""
+    entered: dict[tuple[int, int], list[Market]] = {}  # a cache, because many streams take the same two links
     found = {}
     for competitor, sending in own.items():
         if competitor.want < 2:
@@ -36,7 +36,7 @@ def designated_for(own: Mapping[Competitor, Sending], markets: list[Market]) -> 
 
 
 def _link_before(competitor: Competitor, link: int) -> int:
-    """Or 0, if that is not on this channel."""
+    """Returns the stream's link before `link`, or 0 if it has none on this channel."""
     guard, _ = ends_of(link)
     for other, _ in competitor.states:
         if ends_of(other)[1] == guard:

@@ -12,20 +12,20 @@ from airfare.protocol.wire import Terms
 
 
 class Policy:
-    """The rules that rooftops run. A subclass may replace any of them without breaking a promise about safety."""
+    """The rules that real relays run. A subclass may replace any of them without breaking a promise about safety."""
 
     deals = True  # whether homes search for the best whole layers in a steady state
     raise_worth = RAISE_WORTH
     keep_worth = KEEP_WORTH
 
     def next_price(self, market: Market) -> float:
-        """A group's price for the next period."""
+        """Returns a group's price for the next period."""
         return prices.next_price(market, self.raise_worth)
 
     def choose(self, terms: Terms, price: int, reserved: int) -> int:
-        """The layers that a sender wants at its path's `price`, while it is sending `reserved` layers.
+        """Returns the layers that a sender wants at its path's `price`, while it is sending `reserved` layers.
 
-        It takes the highest layer that is worth its cost. A layer that it already sends is held to a lower standard.
+        It takes the highest layer that is worth its cost. A layer that it already sends has a lower threshold.
         """
         for layers in range(len(terms.rates), 1, -1):
             worth = terms.slopes[layers - 2] - price
@@ -34,7 +34,7 @@ class Policy:
         return 1
 
     def offers(self, scene: PlannerScene) -> Mapping[Competitor, int]:
-        """The most layers that a guard offers each of its own streams. One that is left out is not limited."""
+        """Returns the most layers that a guard offers each of its own streams. An unlisted stream is not limited."""
         return Planner(scene).offers()
 
 

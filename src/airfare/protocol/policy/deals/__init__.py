@@ -1,3 +1,4 @@
-"""Whole layers in steady state: the streams that compete for air swap claims, and their homes all work
-out the same deal.
+"""Deals, which choose whole layers in steady state.
+
+The streams that compete for airtime exchange claims, and each of their homes computes the same allocation from them.
 """

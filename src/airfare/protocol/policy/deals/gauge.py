@@ -1,4 +1,4 @@
-"""The capacity that a link can be counted on for, while its measured capacity only wobbles."""
+"""Estimates a link's firm capacity: what it can be relied on for while its measured capacity only wobbles."""
 
 import math
 from collections import deque
@@ -7,17 +7,18 @@ from airfare.protocol.constants import FIRM_S, STEADY_CAPACITY_S, WOBBLE
 
 
 class Gauge:
-    """A link's guard keeps one, and publishes `firm_kbps`, so that all guards of a group plan with the same figure.
+    """Computes `firm_kbps`, which the link's guard publishes so that all guards of a group plan with the same figure.
 
     Any reading from within a steady state will do, once it is divided by `WOBBLE`: no later reading of that steady
-    state is lower, and the optimum is given no more. Nobody can tell when a steady state began, so the figure follows
-    recent readings for as long as the link's steadiness is new. After that it moves only if it must.
+    state is lower, and the optimum is computed with no more. The start of a steady state cannot be observed, so the
+    figure follows recent readings for the first `FIRM_S` in which the link is steady. After that it changes only if it
+    must.
     """
 
     def __init__(self) -> None:
-        self.firm_kbps: float = 0  # or 0, while the capacity does more than wobble
+        self.firm_kbps: float = 0  # 0 while the capacity varies by more than a wobble
         self._kbps = 0.0
-        self._past: deque[tuple[float, float]] = deque()  # earlier readings within the band, and when each ended
+        self._past: deque[tuple[float, float]] = deque()  # the time at which each earlier reading ended, and its kbps
         self._steady_since = -math.inf
         self._born_at = math.inf
 
@@ -45,7 +46,7 @@ class Gauge:
         return [self._kbps, *[kbps for ended_at, kbps in self._past if ended_at > since]]
 
     def _forget_what_was_no_wobble(self) -> None:
-        """Readings may be rounded to whole kbps, so a wobble can look one kbps wider than it is."""
+        """Drops old readings until the rest lie within a wobble, allowing one kbps for their rounding."""
         while self._past:
             readings = self._readings(since=-math.inf)
             if max(readings) <= WOBBLE * (min(readings) + 1):

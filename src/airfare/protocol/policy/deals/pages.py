@@ -1,6 +1,6 @@
-"""On a crowded channel a stream has more stakes than fit in a datagram, so its outlook and its claim travel in pages.
+"""Splits outlooks and claims into pages, because on a crowded channel a stream's stakes do not fit in one datagram.
 
-Each page is an entry of its own, and says whether more follow. Pages can come in any order.
+Each page is a separate entry, and says whether more follow. Pages can arrive in any order.
 """
 
 from collections.abc import Iterator, Mapping, Sequence
@@ -20,7 +20,7 @@ def outlook_pages(slot: int, serial: int, outlook: Outlook | None) -> list[Forec
 
 
 def read_outlook(entries: Mapping[Key, Entry], slot: int, serial: int) -> Outlook | None:
-    """Its stakes are unknown while a page is missing."""
+    """Joins the pages of an outlook. Its stakes are None while a page is missing."""
     reach, stakes = 0, list[Stake]()
     for page in range(MAX_PAGES):
         forecast = entries.get((Kind.FORECAST, page, slot))
@@ -37,7 +37,7 @@ def read_outlook(entries: Mapping[Key, Entry], slot: int, serial: int) -> Outloo
 
 
 def outlook_keys(entries: Mapping[Key, Entry], slot: int) -> list[Key]:
-    """Of all the pages that have been written for a slot."""
+    """Returns the keys of all the pages that have been written for a slot."""
     return list(takewhile(entries.__contains__, [(Kind.FORECAST, page, slot) for page in range(MAX_PAGES)]))
 
 
@@ -48,7 +48,7 @@ def claim_pages(slot: int, claim: Claim) -> list[Filed]:
 
 
 def read_claim(entries: Mapping[Key, Entry], slot: int) -> Claim | None:
-    """None until all pages of one version have come."""
+    """Joins the pages of a claim. Returns None until all the pages of one version have arrived."""
     first = entries.get((Kind.FILED, 0, slot))
     if not isinstance(first, Filed):
         return None
@@ -66,13 +66,13 @@ def read_claim(entries: Mapping[Key, Entry], slot: int) -> Claim | None:
 
 
 def distinct(stakes: Sequence[Stake]) -> tuple[Stake, ...]:
-    """One for each group, since two hops in a group have the same. Of too many, those with the least room."""
+    """Returns one stake per group, as all hops in a group report the same. Of too many, the tightest are kept."""
     by_group = {stake.group: stake for stake in stakes}
     return tuple(sorted(by_group.values(), key=lambda stake: (stake.bps, stake.group))[: MAX_PAGES * STAKES_PER_PAGE])
 
 
 def _split(stakes: tuple[Stake, ...]) -> Iterator[tuple[int, tuple[Stake, ...], bool]]:
-    """Each page's number, its stakes, and whether more follow."""
+    """Yields each page's number, its stakes, and whether more pages follow."""
     for page, first in enumerate(range(0, len(stakes), STAKES_PER_PAGE)):
         end = first + STAKES_PER_PAGE
         yield page, stakes[first:end], end < len(stakes)
