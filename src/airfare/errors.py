@@ -2,4 +2,4 @@
 
 
 class UserError(Exception):
-    """Something that the user must mend, such as a bad file. The message is one line, and says what is wrong."""
+    """A problem that the user must fix, such as a bad file. The message is one line, and says what is wrong."""

@@ -1,4 +1,4 @@
-"""The `airfare` command: a rooftop's own commands, and those of the other packages that are installed beside it."""
+"""The `airfare` command. It has the relay's subcommands, and those of any optional package that is installed."""
 
 from importlib import import_module
 from importlib.util import find_spec
@@ -11,7 +11,7 @@ from airfare.cli import doctor, gate, relay, setup, stream
 from airfare.errors import UserError
 
 OPTIONAL_PACKAGES = ("airfare_video", "airfare_map", "airfare_lab")
-"""Each has its commands in `cli.app`. A rooftop needs none of them."""
+"""Each of these packages has its commands in `cli.app`. A relay needs none of them."""
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
 app.command()(relay.relay)

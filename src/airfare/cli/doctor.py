@@ -1,3 +1,5 @@
+"""`airfare doctor`."""
+
 from pathlib import Path
 from typing import Annotated
 

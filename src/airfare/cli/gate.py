@@ -7,7 +7,7 @@ import typer
 
 
 def gate(config: Annotated[Path, typer.Option(help="The relay's TOML file, which has a `gate` table.")]) -> None:
-    """Ask for air on behalf of households, beside a relay where their traffic enters the mesh. SIGTERM stops it."""
+    """Request bandwidth for households, at the relay where their traffic enters the mesh. SIGTERM stops it."""
     from airfare.daemon.config import ConfigError, load_config
     from airfare.daemon.gate import run_gate
     from airfare.radio.linux.shaping.programs import ProgramError

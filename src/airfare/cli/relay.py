@@ -8,8 +8,8 @@ from typing import Annotated
 import typer
 
 FRUGAL = {
-    "SSL_CERT_FILE": os.devnull,  # a relay speaks no TLS, and aiohttp would read 2 MB of certificates
-    "MALLOC_ARENA_MAX": "1",  # or each thread keeps a heap of its own
+    "SSL_CERT_FILE": os.devnull,  # a relay uses no TLS, and aiohttp would otherwise load 2 MB of certificates
+    "MALLOC_ARENA_MAX": "1",  # otherwise each thread keeps a heap of its own
     "MALLOC_MMAP_THRESHOLD_": "65536",  # so that the memory of a long answer goes back to the system
 }
 
@@ -26,6 +26,6 @@ def relay(
     ] = False,
 ) -> None:
     """Run one relay. SIGTERM stops it, and SIGHUP rereads its keys."""
-    # A fresh interpreter sheds the 10 MB that parsing a command line has loaded.
+    # Executing a fresh interpreter frees the 10 MB of modules that were loaded to parse the command line.
     command = [sys.executable, "-P", "-m", "airfare.daemon", str(config), *(["--trust-disk"] if trust_disk else [])]
     os.execve(sys.executable, command, os.environ | FRUGAL)

@@ -89,7 +89,7 @@ def setup(
 
 
 def _keys_to_install(given: Path | None, installed: Path) -> list[bytes]:
-    """Nothing, if the relay has the mesh key already."""
+    """Returns the keys to write, which are none if the relay already has the mesh key."""
     if not installed.exists():
         if given is None:
             raise UserError(

@@ -82,7 +82,7 @@ def stop(name: Name, relay: Home = HOME, token: Token = None, as_json: AsJson = 
 
 @app.command("list")
 def list_(relay: Home = HOME, token: Token = None, as_json: AsJson = False) -> None:
-    """List the streams that start at a relay, with those that ended lately."""
+    """List the streams that start at a relay, including those that ended recently."""
     from rich.console import Console
     from rich.table import Table
     from rich.text import Text

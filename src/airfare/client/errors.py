@@ -1,4 +1,4 @@
-"""What the library raises, and the pause before it tries again."""
+"""The exceptions that the library raises, and the pause between retries."""
 
 import asyncio
 from random import uniform
@@ -8,7 +8,7 @@ RETRY_S = 0.25
 
 
 class ClientError(Exception):
-    pass
+    """The base class of the library's exceptions."""
 
 
 class Unreachable(ClientError):
@@ -16,9 +16,9 @@ class Unreachable(ClientError):
 
 
 class Rejected(ClientError):
-    """The relay found fault with the request, which changed nothing."""
+    """The relay rejected the request, so nothing changed."""
 
 
 async def pause() -> None:
-    """Between two tries; jittered, so that the senders of a restarted relay do not come back as one."""
+    """Sleeps between two attempts, with jitter so that the senders of a restarted relay do not all retry at once."""
     await asyncio.sleep(RETRY_S * uniform(0.5, 1.5))

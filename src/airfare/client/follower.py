@@ -1,9 +1,9 @@
-"""The rules that a sender keeps, with no I/O. The simulator and the real client both run them.
+"""The rules by which a sender applies grants, with no I/O. The simulator and the real client both run them.
 
 - A grant is applied only if its version is higher than the last one's, and never after a final state.
 - When its home goes quiet or the connection drops, the sender stalls itself, under the version that it has.
-- From then on, an active grant may have waited in a buffer while the mesh gave its air away. So none is applied
-  until the home has answered a `Refresh`.
+- After that, it applies no active grant until the home has answered a `Refresh`, because the grant may have waited
+  in a buffer while the mesh gave its airtime to other streams.
 
 Each method that returns a grant returns the change to report, or None if there is none.
 """
@@ -12,10 +12,12 @@ from airfare.model.stream import Cause, Grant, Refresh, Reply, Result, State, Wh
 
 
 class Follower:
+    """Tracks which grant the sender of one stream should apply."""
+
     def __init__(self, stream: str) -> None:
         self.stream = stream
         self.grant: Grant | None = None
-        """What is being applied."""
+        """The grant that the sender is applying."""
         self._newest: Grant | None = None
         self._lost = False
         self._asking = False
@@ -26,7 +28,7 @@ class Follower:
 
     @property
     def request(self) -> Refresh:
-        """States the last version that was applied, from which a home can tell whether its disk is old."""
+        """A `Refresh` with the last version applied, from which a home can tell whether its disk is out of date."""
         return Refresh(self.stream, self.grant.version if self.grant else None)
 
     def apply(self, grant: Grant) -> Grant | None:
@@ -42,7 +44,7 @@ class Follower:
         return newest
 
     def lose(self) -> Grant | None:
-        """The home has gone quiet, or the connection has dropped. Give up any `Refresh` that is under way."""
+        """Stalls the stream because the home is silent or disconnected, and abandons any pending `Refresh`."""
         if self.grant is None or self.ended:
             return None
         self._lost, self._asking = True, False
@@ -52,7 +54,7 @@ class Follower:
         return self.grant
 
     def refresh(self) -> Refresh | None:
-        """The request to send once the home is heard again, unless none is needed or one is under way."""
+        """Returns the request to send once the home is back, or None if none is needed or one is pending."""
         if not self._lost or self._asking or self.ended:
             return None
         self._asking = True

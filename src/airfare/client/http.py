@@ -36,7 +36,7 @@ class Client:
             cookie_jar=aiohttp.DummyCookieJar(),
         )
         self.feed = GrantFeed(self._open_websocket)
-        """The one connection on which all its senders follow their streams."""
+        """The one connection on which all of this client's senders follow their streams."""
 
     async def __aenter__(self) -> Self:
         return self
@@ -49,7 +49,7 @@ class Client:
         await self._http.close()
 
     async def start(self, stream: Stream, *, unanswered: bool = False) -> Reply:
-        """`unanswered` tells a home that restarts meanwhile that it may still refuse this start."""
+        """Starts a stream. `unanswered` says that no `ok` has come yet, so a restarted home may still refuse it."""
         body = msgspec.structs.asdict(stream)
         body["unanswered"] = unanswered
         return await self._ask("PUT", _stream_path(body.pop("name")), Reply, body)
@@ -120,7 +120,7 @@ class Client:
 
 
 def _abrupt_socket(address: aiohttp.AddrInfoType) -> socket.socket:
-    """Closing it drops what is unsent, or TCP could deliver an attempt that was given up after a later request."""
+    """Returns a socket that discards unsent data on close, so an abandoned attempt cannot arrive after a later one."""
     tcp = socket.socket(*address[:3])
     tcp.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
     return tcp

@@ -1,4 +1,4 @@
-"""What `airfare relay` turns into, once it has read its command line. It takes FILE and perhaps --trust-disk."""
+"""The process that `airfare relay` executes after parsing its options. Its arguments are FILE [--trust-disk]."""
 
 import sys
 from pathlib import Path

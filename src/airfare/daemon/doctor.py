@@ -119,7 +119,7 @@ def _daemon(config: Config) -> list[Finding]:
 
 
 def _neighbours(status: RelayStatus, port: int) -> Iterator[Finding]:
-    """A silent neighbour is blamed on the firewall only if nothing else explains it."""
+    """Reports problems with neighbours. It blames the firewall for a silent one only if nothing else explains it."""
     radio = status.radio
     for name, hearer in radio.duplicate_names.items():
         fact = f"two relays are named {name}, and {'this one' if hearer == status.name else hearer} hears both"
@@ -164,7 +164,7 @@ def _readiness(config: Config, status: RelayStatus) -> Iterator[Finding]:
 
 
 def _hidden_senders(config: Config) -> Iterator[Finding]:
-    """Only a relay that is running, and carries streams, can have found them."""
+    """Reports hidden senders from the relay's metrics. Only a running relay that carries streams can detect them."""
     with contextlib.suppress(ConfigError, aiohttp.ClientError, TimeoutError, ValueError):
         yield from advise_rts(asyncio.run(_ask_relay(config, "/metrics")).decode())
 

@@ -1,4 +1,4 @@
-"""Prometheus metrics, worked out when they are asked for, so that they cost nothing in between."""
+"""Prometheus metrics. They are computed at each scrape, so they cost nothing in between."""
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -63,7 +63,7 @@ class _Metrics(Collector):
 
 
 def _delivery_metrics(sessions: Sequence[SessionStatus]) -> Iterable[Metric]:
-    """By destination, since streams' names come and go. Only streams whose delivery is measured count."""
+    """Returns the rates of measured streams. They are summed by destination, because stream names are short-lived."""
     granted: defaultdict[str, float] = defaultdict(float)
     delivered: defaultdict[str, float] = defaultdict(float)
     for session in sessions:

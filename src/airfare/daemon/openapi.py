@@ -1,4 +1,4 @@
-"""The API's OpenAPI document, made from the types that it really decodes and encodes."""
+"""Generates the API's OpenAPI document from the types that the handlers decode and encode."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -30,7 +30,7 @@ class Endpoint:
     failures: tuple[int, ...] = ()
     body: type | None = None
     media_type: str = "application/json"
-    upgrades: bool = False  # to a WebSocket, on which the client sends a `body` and gets an `answer`, many times over
+    upgrades: bool = False  # it is a WebSocket, with `body` and `answer` as the types of its messages
 
 
 def document(routes: Sequence[Endpoint]) -> dict[str, Any]:

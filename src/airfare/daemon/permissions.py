@@ -1,4 +1,4 @@
-"""Checks that the service can use the files that its configuration names. Root, who runs `doctor`, always can."""
+"""Checks that the service's user can access the configured files. `doctor` runs as root, so it must switch user."""
 
 import os
 import pwd

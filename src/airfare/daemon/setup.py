@@ -41,7 +41,7 @@ read_token_file = "read.token"
 
 
 def service_user() -> pwd.struct_passwd | None:
-    """The user that the package's services run as, if it exists and we are root, who can act for it."""
+    """Returns the user that the package's services run as, or None if it does not exist or we are not root."""
     try:
         return pwd.getpwnam(SERVICE_USER) if os.geteuid() == 0 else None
     except KeyError:
@@ -54,7 +54,7 @@ def write_key(path: Path, keys: Sequence[bytes] = ()) -> None:
 
 
 def write_secret(path: Path, text: str) -> None:
-    """Only its owner and the service can read it."""
+    """Writes a file that only its owner and the service can read."""
     path.parent.mkdir(parents=True, exist_ok=True)
     _create(path, text, 0o640)
     if user := service_user():
@@ -71,7 +71,7 @@ def draft_config(
     location: str | None,
     readable: bool,
 ) -> tuple[str, Config]:
-    """The text of a new configuration, and what it means. Raises ConfigError if a relay would refuse it."""
+    """Returns a new configuration as text and as parsed. Raises ConfigError if a relay would refuse it."""
     values = {"name": name, "data_dir": str(data_dir.absolute()), "observe_only": not enforce}
     text = TEMPLATE.format(
         example=EXAMPLE,
@@ -93,7 +93,7 @@ def check_unused(data_dir: Path) -> None:
 
 
 def prepare_disk(data_dir: Path, new: bool) -> None:
-    """An empty disk looks the same on a new relay as on one that has lost its data, so a file says which it is."""
+    """Creates the data directory, and marks a new relay with a file, since an empty disk could also mean lost data."""
     if not data_dir.exists():
         data_dir.parent.mkdir(parents=True, exist_ok=True)
         data_dir.mkdir(mode=0o700)
@@ -106,7 +106,7 @@ def prepare_disk(data_dir: Path, new: bool) -> None:
 
 
 def start_service() -> bool:
-    """Starts the relay now and at every boot. False on a machine that does not run systemd."""
+    """Starts the relay now and at every boot. Returns False on a machine that does not run systemd."""
     if not Path("/run/systemd/system").exists():
         return False
     for verb in "enable", "restart":
@@ -135,7 +135,7 @@ def _interface_table(interface: str) -> str:
 
 
 def _toml_value(text: str) -> str:
-    """Numbers, `true` and `false` stand as they are, and anything else is a string."""
+    """Returns a TOML value. Numbers, `true` and `false` are kept as they are, and anything else is quoted."""
     try:
         tomllib.loads(f"value = {text}")
     except tomllib.TOMLDecodeError:

@@ -1,1 +1,1 @@
-"""Plain values that every other part shares."""
+"""Plain data types that every other package shares."""

@@ -1,4 +1,4 @@
-"""A stream's quality curve."""
+"""A stream's ladder, which is the bitrate and quality of each of its layers, and the utilities that follow from it."""
 
 import math
 from itertools import pairwise
@@ -13,7 +13,7 @@ MAX_KBPS = 10_000_000
 
 
 def check_ladder(ladder: Ladder) -> None:
-    """Raises ValueError, saying what is wrong."""
+    """Raises ValueError, with the reason, if the ladder is not valid."""
     if not 1 <= len(ladder) <= MAX_LAYERS:
         raise ValueError(f"a ladder has 1 to {MAX_LAYERS} layers")
     if not all(0 < kbps <= MAX_KBPS and 0 < quality < math.inf for kbps, quality in ladder):
@@ -23,7 +23,7 @@ def check_ladder(ladder: Ladder) -> None:
 
 
 def layers_under(ladder: Ladder, cap: Kbps | None) -> int:
-    """How many layers a cap allows."""
+    """Returns how many layers a cap allows."""
     return sum(cap is None or kbps <= cap for kbps, _ in ladder)
 
 
@@ -32,9 +32,9 @@ def utilities(ladder: Ladder, weight: float) -> list[float]:
 
 
 def slopes(ladder: Ladder, weight: float) -> list[float]:
-    """For each layer above the base, the least utility per kbps that it adds to any layer below it.
+    """Returns, for each layer above the base, the least utility per kbps that it adds over any lower layer.
 
-    That is the price per kbps up to which a sender would rather have it than any of those.
+    That is the highest price per kbps at which a sender prefers the layer to all the lower ones.
     """
     return [
         min(weight * math.log(quality / low) / (kbps - low_kbps) for low_kbps, low in ladder[:layer])

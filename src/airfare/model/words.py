@@ -1,9 +1,9 @@
-"""Grants, causes and explanations in an operator's plain words."""
+"""Turns grants, causes and explanations into plain sentences for an operator."""
 
 from airfare.model.stream import MAX_HOPS, Cause, Explanation, Grant, GroupStatus, Reply, Result, State, Why
 
 MAX_LINKS_NAMED = 6
-SHORT_SHARE = 0.5  # of a grant: delivering less deserves a remark
+SHORT_SHARE = 0.5  # a stream that delivers less than this share of its grant gets a remark
 WHYS = {
     Why.FULL: "the base layers do not all fit",
     Why.LIMITED: "a group holds it to its layer",
@@ -51,7 +51,7 @@ def group_words(group: GroupStatus) -> str:
 
 
 def explanation_words(grant: Grant, explanation: Explanation | None) -> list[str]:
-    """A few sentences."""
+    """Returns the sentences that `airfare why` prints about a stream's state and what limits it."""
     sentences = [f"{grant.stream} is {grant_words(grant)}."]
     if grant.state is State.PREEMPTED:
         return [*sentences, "It is still admitted, and comes back by itself once its base layer fits."]
