@@ -1,9 +1,8 @@
-"""Our advertisement on one channel: the facts about our busy links there, and their way to the neighbours that
-subscribe.
+"""Sends our link-state advertisement on one channel, which has the facts about our busy links there.
 
-It is one feed for all of them. Nobody acknowledges it: a heartbeat tells where it stands, and a subscriber that has
-missed something asks for a repair. Wi-Fi loses so many broadcasts that those requests would swamp it, so there each
-datagram repeats the last few.
+It is a single feed for all subscribing neighbours. Nobody acknowledges it: heartbeats give its position, and a
+subscriber that has missed something asks for a repair. Wi-Fi loses so many broadcasts that those requests would swamp
+the channel, so on fast hops each datagram repeats the last few.
 """
 
 import math
@@ -15,7 +14,7 @@ from airfare.protocol.transport.message import Delta, Poll, Pong, Topic
 from airfare.protocol.transport.peer import Peer, mostly_fast
 from airfare.protocol.transport.peers import Peers
 
-REPAIR_GAP_S = 0.002  # between repairs, for each subscriber: at a hub, nearly every datagram is missed by somebody
+REPAIR_GAP_S = 0.002  # the pause between repairs, per subscriber; at a hub, somebody misses nearly every datagram
 
 
 class Advertisement:
@@ -25,8 +24,8 @@ class Advertisement:
         self.subscribers: dict[Peer, None] = {}
         self._peers = peers
         self._channel = channel
-        self._gaps: dict[Peer, int] = {}  # how far each has the advertisement, of those that wait for a repair
-        self._answers: dict[Peer, tuple[Pong, int]] = {}  # each with the broadcasts that it is still to ride on
+        self._gaps: dict[Peer, int] = {}  # the position reached by each subscriber that waits for a repair
+        self._answers: dict[Peer, tuple[Pong, int]] = {}  # each with how many more broadcasts will carry it
         self._next_repair_at = -math.inf
         self._repair_alarm = Alarm(peers.clock, self._repair)
         self._send_alarm = Alarm(peers.clock, lambda: peers.at_flush(self._send))
@@ -35,7 +34,10 @@ class Advertisement:
 
     @property
     def head(self) -> int:
-        """0 says that we are idle. It leaves out only news that is waiting for company, on which no raise depends."""
+        """The position that we announce, or 0 if we are idle.
+
+        It leaves out only the changes that are still being batched, and no raise depends on those.
+        """
         if not self.busy:
             return 0
         is_due = self.feed.urgency >= Urgency.PROMPT or self._send_alarm.at <= self._peers.clock.now
@@ -48,7 +50,7 @@ class Advertisement:
         self._send_alarm.within(0)
 
     def subscribe(self, peer: Peer, urgency: Urgency) -> None:
-        """A new subscriber gets the whole advertisement, once the changes of this instant are on it."""
+        """Adds a subscriber, and sends it the whole advertisement once the changes of this instant are in it."""
         if peer not in self.subscribers:
             self.subscribers[peer] = None
             peer.subscriptions += 1
@@ -70,8 +72,9 @@ class Advertisement:
             self.on_gap(peer, 0)
 
     def answer(self, peer: Peer, poll: Poll) -> bool:
-        """Answers a subscriber's poll in the next few broadcasts. A read by each of n neighbours then costs n polls,
-        and not n squared answers.
+        """Answers a subscriber's poll in the next few broadcasts. Returns False if it does not get them.
+
+        A read by each of n neighbours then costs n polls, and not n squared answers.
         """
         if not (self.busy and peer in self.subscribers):
             return False
@@ -83,7 +86,7 @@ class Advertisement:
         self._repair_alarm.by(max(self._peers.pace.turn_within(0), self._next_repair_at))
 
     def _repair(self) -> None:
-        """One datagram serves all who have asked since the last."""
+        """Sends one repair to all the subscribers that have asked since the last one."""
         peers = self._peers
         gaps, self._gaps = self._gaps, {}
         pause_s = min(REPAIR_GAP_S * len(self.subscribers), peers.timing.round_trip_s / 2)
@@ -92,7 +95,7 @@ class Advertisement:
         peers.send(gaps, ((self._channel, self.head),), deltas, Urgency.PROMPT)
 
     def _on_change(self, urgency: Urgency) -> None:
-        """In a crowd on fast hops, news that nobody waits for spends the time that the hops save."""
+        """Schedules a broadcast. With many subscribers on fast hops, there is time to batch `SOON` changes longer."""
         crowded = urgency is Urgency.SOON and len(self.subscribers) >= CROWD and mostly_fast(self.subscribers)
         pace = self._peers.pace
         self._send_alarm.by(pace.turn_within(CROWDED_DELAY_S) if crowded else pace.time_for(urgency))
@@ -113,7 +116,7 @@ class Advertisement:
             self._beat_alarm.within(BEAT_S)
 
     def _send_to_all(self, deltas: list[Delta], urgency: Urgency) -> None:
-        """A delta says by itself where the advertisement stands."""
+        """Broadcasts deltas and pending answers. The head is sent only if there is no delta to give the position."""
         heads = () if deltas else ((self._channel, self.head),)
         pongs = [pong for pong, _ in self._answers.values()]
         self._answers = {peer: (pong, rides - 1) for peer, (pong, rides) in self._answers.items() if rides > 1}

@@ -14,9 +14,10 @@ MAX_GROUPS = 2048  # around one link; their number can grow exponentially
 
 
 def groups_around(own: Collection[int], links: Collection[int], hears: Mapping[int, Collection[int]]) -> list[Members]:
-    """The groups among `links` that hold one of `own`. Either relay's word that two hear each other is enough.
+    """Returns the groups among `links` that contain a link of `own`.
 
-    A link with too many gets one group of all that conflict with it, which is stricter than any of them.
+    Two relays count as hearing each other if either says so. A link with more than `MAX_GROUPS` groups gets a single
+    group of all the links that conflict with it, which is stricter than any of them.
     """
     order = sorted(links)
     touching: dict[int, int] = {}  # sets of links are bit masks
@@ -42,12 +43,15 @@ def groups_around(own: Collection[int], links: Collection[int], hears: Mapping[i
 
 
 def digest(members: Members) -> int:
-    """A short name for a group, the same at every guard."""
+    """Returns a short name for a group, which is the same at every guard."""
     return crc32(encode(members))
 
 
 def _cliques(conflicts: list[int], clique: int, candidates: int, excluded: int) -> Iterator[int]:
-    """Bron and Kerbosch, with Tomita's pivot. Candidates that conflict with all others, as at a hub, join at once."""
+    """Yields the maximal cliques by the Bron-Kerbosch algorithm, with Tomita's choice of pivot.
+
+    Candidates that conflict with all the others, as they do at a hub, join the clique at once.
+    """
     stack = [(clique, candidates, excluded)]
     while stack:
         clique, candidates, excluded = stack.pop()
