@@ -1,6 +1,6 @@
 # Deals that survive a wobble, with one search and no limit of 82 groups
 
-**The problem.** The second edition of the contract asks for a strict 5% in a calm whose capacities wobble by up to 2%. Any change of
+**The problem.** [The promise about the optimum](../docs/promises.md#while-neighbours-can-talk) had been tightened to a strict 5% even in a calm whose capacities wobble by up to 2%. Any change of
 capacity ended a calm, so such a mesh never had a [deal](deals.md): the first lumpy valley that we tried ended at 0.92 of the
 optimum. Deals also reached into a dozen files, used three searches, and left a stream in over 82 groups to prices.
 

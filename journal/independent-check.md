@@ -1,6 +1,6 @@
 # An independent check of the promises
 
-This check was written by someone who had not written airfare and had not read its protocol or its audit: only the mission,
+This check was written by someone who had not written airfare and had not read its protocol or its audit: only the project's goals,
 the README, `docs/`, `--help` and the OpenAPI document. It is `tests/outside/`, and its clients and checks import nothing of airfare. In the second,
 fourth, sixth and seventh rounds the promises were listed afresh, and the check was made stricter.
 
@@ -89,7 +89,7 @@ acknowledged; and one in which a relay stays dead and a link stays faded.
 
 ## The seventh round
 
-A reviewer who wrote none of the code listed the promises again, added a case for each wrong answer and long wait that a study had found in `6a1825c`, and ran the new cases against that commit too.
+A reviewer who wrote none of the code listed the promises again, added a case for each wrong answer and long wait that an earlier review had found in `6a1825c`, and ran the new cases against that commit too.
 
 ### New cases
 
@@ -146,7 +146,7 @@ Each change since `6a1825c` was compared with what it replaced, up to `c5d52ec`.
 | Chaos loses the disk of a relay that nobody knows | **Restored.** The run is made longer, so that the answer is held to 315 s. |
 | `make players` | **Restored,** and stricter: a phase is excused only if the player fails that phase from nginx when it meets no other trouble. The twenty viewers stay while their village dies. |
 | The eight chaos runs that had failed | All are saved, and replay without a breach. Three later ones are not mended, and are expected to fail: their answers came after 10.3, 11.2 and 21.5 s. Chaos still reports such runs. |
-| The planted bugs | All of the study's are in the catalogue. One is listed as changing nothing, and one went with its line. |
+| The planted bugs | All that the earlier review had planted are in the catalogue. One is listed as changing nothing, and one went with its line. |
 | The audit, chaos and this check allow a start 20 s behind one that lost its path. The first two allow 315 s to a relay that nobody remembers. | As strict as the promises, which now name both cases. Each bound is tested from both sides. |
 | The audit excused a thinning to 0 if its path broke anywhere within 3 s. | **Too loose, and tightened.** Only a break between that relay and the home can lose the news. |
 | The audit ended a calm at any listing. | **Too loose, and tightened.** It ends only if a start or a stalled stream was waiting for that home. Our first rule forgot the stalled streams, and blamed chaos run 77002361, in which three came back 25 s into a calm. |
@@ -286,7 +286,7 @@ that it was watched. All 6,242 stalls came within 3 s, and all but one within wh
    meanwhile in 26 and 52 of them. Clients cannot see a preemption being withdrawn, so the record does not show that any was.
 3. **A restart also waits for witnesses that can write. The check's mistake, and a gap in promises.md, which now says so.** In a trial (`--seed 205`), a home's only
    neighbour lost the use of its disk 0.6 s after the home restarted, and a stream stayed stalled for 13 s. protocol.md requires that, or versions could go back.
-   `service` now excuses a home that has answered nothing since its restart, while its own disk or too many witnesses' fail (`16fdde8`). That made a failing check pass, so a second person compared it with the contract, and accepted it.
+   `service` now excuses a home that has answered nothing since its restart, while its own disk or too many witnesses' fail (`16fdde8`). That made a failing check pass, so a second person compared it with [the promises](../docs/promises.md), and accepted it.
 
 That was the only breach in nine trials (seeds 201 to 209) on earlier commits, whose 27 calms were all at the optimum too.
 

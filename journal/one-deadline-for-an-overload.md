@@ -1,11 +1,11 @@
 # One deadline for an overload
 
 **The problem.** A group must be back under 95% within 2 s. Our check gave each fall of capacity its own 2 s, and so did the [grace](a-planner-and-a-grace.md), which puts a cut off in the hope
-that the fall will pass. But an evening's links each change once a second, so falls come in a row. A study outside this repository measured the unbroken time for which a group stays over 95%, its *spell*. At
+that the fall will pass. But an evening's links each change once a second, so falls come in a row. So we measured the unbroken time for which a group stays over 95%, its *spell*. At
 `6a1825c` one spell in twenty outlasted 2 s, and the longest took 4.5 s.
 
-That study also showed what a grace is worth. Giving one to every fall, and to raises that are under way, gained 0.5 point of picture on `evening` and 3.3 on `gateway`. Counting it from the start of the overload
-and ending it at 1.5 s kept most of that gain, but still left spells of up to 3 s, which it had not traced. We began from there.
+A throwaway prototype, which was not kept, showed what a grace is worth. Giving one to every fall, and to raises that are under way, gained 0.5 point of picture on `evening` and 3.3 on `gateway`. Counting it from the start of the overload
+and ending it at 1.5 s kept most of that gain, but still left spells of up to 3 s, which had not been traced. We began from there.
 
 ## What the long spells were
 
@@ -39,7 +39,7 @@ Means of five small valleys of each kind (90 to 150 relays). Each cell has the p
 | design | `evening` | `rough` | `gateway` |
 | --- | --- | --- | --- |
 | no grace | 0.967, 2.30, 0.8 s | 0.920, 4.47, 1.2 s | 0.890, 2.21, 0.85 s |
-| one deadline at 1.5 s, as in the study | 0.970, 1.95, 2.55 s | 0.930, 3.79, 2.3 s | 0.921, 1.78, 2.5 s |
+| one deadline at 1.5 s, as in the prototype | 0.970, 1.95, 2.55 s | 0.930, 3.79, 2.3 s | 0.921, 1.78, 2.5 s |
 | the same, knowing when an overload has really ended | 0.969, 1.94, 1.7 s | 0.929, 3.88, 1.8 s | 0.918, 1.88, 1.75 s |
 | **and leaving time for a second cut** | 0.969, 2.14, 1.5 s | 0.923, 4.14, 1.5 s | 0.908, 1.92, 1.55 s |
 
@@ -58,7 +58,7 @@ With a short grace there are more cuts, so it matters more that guards whose vie
 | The margin for further cuts, from 1%; from 2% | −0.03; −0.08 | +0.02; +0.08 | 1%, which ended the one spell of 2.0 s |
 | The grace ignores the furthest third of the streams. | +0.17 | −0.15 | no: it gives up the argument |
 
-The study had guessed that the long spells came from groups that change their members, and from holds that are raised in a grace. Neither was among those that we traced.
+Our first guess had been that the long spells came from groups that change their members, and from holds that are raised in a grace. Neither was among those that we traced.
 
 ## The sender's own time
 
@@ -79,5 +79,5 @@ The reference valleys on seeds 1, 2 and 3, with all of the above and with the ba
 | `storm` | 0.943, 0.944, 0.932 | 3.16, 3.45, 3.56 | 1.4, 1.25, 1.4 |
 | `faults` | 0.956, 0.945, 0.956 | 3.78, 3.99, 4.06 | 1.3, 1.3, 1.25 |
 
-With a grace of 1.8 s for every fall, the study had 0.973 to 0.978 on `evening`, 0.95 on `thousand` and 0.94 on `gateway`, with spells of over 4 s. That difference is the price of the 2 s. What bounds the rest is
+With a grace of 1.8 s for every fall, the prototype had 0.973 to 0.978 on `evening`, 0.95 on `thousand` and 0.94 on `gateway`, with spells of over 4 s. That difference is the price of the 2 s. What bounds the rest is
 the time that a raise takes, and [shortening that did not pay](air-in-advance.md).

@@ -13,14 +13,14 @@ overload makes the work that sustains it.
 
 ## What we tried
 
-An earlier study patched the symptoms. It dropped waiting copies, backed off retransmissions, sent heartbeats first, and had a late relay put off its own lazy work.
+A first attempt patched the symptoms. It dropped waiting copies, backed off retransmissions, sent heartbeats first, and had a late relay put off its own lazy work.
 That moved the cliff by a third and no more, because a slow relay's load is mostly what *others* send it. Pacing starts at the home, shorter steps and
 process priorities gained nothing for the same reason. [The patch that put work off](experiments/put-off-lazy-work.patch) is kept.
 
 | design | served at 2 ms (broken promises) | at 4 ms | real, on one core |
 | --- | --- | --- | --- |
 | `6a1825c` | 0.08 (62) on seed 1, 0.86 (6) on seed 2 | collapses | 0.06 to 0.92 (1 to 78) |
-| the study's patches | 0.88 (2), 1.00 (0) | collapses | 0.80 (43), 0.98 (0) |
+| that first attempt | 0.88 (2), 1.00 (0) | collapses | 0.80 (43), 0.98 (0) |
 | turns | 0.998 or more on ten seeds (0) | 0.96 or more on ten seeds (0) | 0.63 to 0.97 on four seeds (31 on one) |
 | turns, and raises wait | 0.999 or more on five seeds (0) | 0.98 or more on five seeds (0) | 0.97 or more on five seeds (0) |
 

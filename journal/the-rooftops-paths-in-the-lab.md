@@ -29,7 +29,7 @@ A slow processor is delay, and the promises about time allow 180 ms a hop. Where
 cuts a poll off at 20 ms and lets a datagram fly for at most 140 ms. Longer polls are drawn only where time is not judged.
 
 **Neighbours that are found late** could have been a hazard in which the radio hides them. The audit would then have needed an excuse
-for it. Holding the links at capacity 0 until they are "found" gives the relay the same view, and stays inside the contract, so every
+for it. Holding the links at capacity 0 until they are "found" gives the relay the same view, and stays within the faults that [the promises](../docs/promises.md) cover, so every
 promise is still judged.
 
 ## The audit and the stricter promises

@@ -7,7 +7,7 @@ milliseconds wide (between a sync and an `ok`, between a hold and its echo), and
 runs: a saboteur sees each output of each relay before it takes effect, and strikes on a cue. The alternative was to run once, find
 the moments, add a fault and run again, which costs a run for each fault; we did not build it.
 
-Outside the contract's bounds some promises cannot be kept. Each hazard therefore excuses named promises, where possible only for
+Beyond the loss, delay and faults that [the promises](../docs/promises.md) assume, some of them cannot be kept. Each hazard therefore excuses named promises, where possible only for
 a span, and a `recovery` check catches whatever begins under an excuse and never ends. That check found the first deadlock.
 
 ## Does it find bugs?
@@ -75,13 +75,13 @@ then gave 2 failures: the last bug but two above, and a preemption that a crash 
 - The simulator gave no listing after a restart of a home whose first start was still to come.
 - That listing was demanded of a home whose witnesses could not save or be heard. It is now excused with `answer`.
 - Some faults were never mended. A stream that is silenced for preemption just before its home stops for good can never be
-  told, and the contract excuses that only by the later final state. Such faults now last as long as before, and are then mended.
+  told, and the audit excuses that only if the stream later reaches a final state. Such faults now last as long as before, and are then mended.
 - Both drivers logged each new version of a stall as a new stall. They now log it once.
 - The audit dated an overdue answer from before its neighbourhood had been sound for 10 s. It dropped a listed conflict while one
   of its relays was down. And it did not allow for a route that changes while a preemption is being saved; it now allows 0.5 s.
 
 A second person read the changes to the listing, to mended faults, to the logging of stalls and to the audit, and found them in
-keeping with the contract. [results.md](results.md) has the latest batches.
+keeping with [the promises](../docs/promises.md). [results.md](results.md) has the latest batches.
 
 Two more were found later, and each was replaced by a check that has tests on both sides of its line:
 
@@ -89,7 +89,7 @@ Two more were found later, and each was replaced by a check that has tests on bo
   were blamed on the audit, and one of them wrongly.
 - Chaos excused `prices` by the time of the restart, and for trouble with any relay's disk. In seed 712293 a relay's disk was full from 19.0 s until after its
   crash at 24.7 s, and all five tries to save newer prices failed. It restarted at 38 s, 1 s after the excuse had lapsed. No relay could do better, and a full disk
-  is not among the contract's faults. Now trouble with its own disk only lets it load the prices that it held before that began. Of four cases made by hand, the old check let two wrong ones pass.
+  is not among the faults that the promise about prices covers. Now trouble with its own disk only lets it load the prices that it held before that began. Of four cases made by hand, the old check let two wrong ones pass.
 
 A second reader found that both replacements, as first written, let through real breaches that the old checks had caught. They were narrowed, and those five cases are caught again.
 
@@ -115,7 +115,7 @@ have failed since, are kept in `tests/lab/chaos/trials/`. A saved run keeps its 
 
 - **Three crashes within 3 s, or a crash and a pause, can break `stale`** on a long path. Two crashes could, until
   [doubts](doubts-ahead-of-a-break.md): 5 of the first 10,000 runs broke it, and shorter timeouts had only made it rare. Chaos still judges it.
-- **A preemption that no witness can save in time, and that a lost disk then undoes, breaks `stall`.** The contract excuses such a stall only by
+- **A preemption that no witness can save in time, and that a lost disk then undoes, breaks `stall`.** The audit excuses such a stall only by
   a final state. [The cases that were seen](evicting-nobody-for-a-start.md#an-eviction-that-was-undone) are mended.
 - **A preemption on a detour can still be told after the detour has gone,** if its home restarts before it is saved, or if the detour lasted over 8.5 s.
   Seed 2006677 is the first of these, and still fails. Of 6,000 runs that were aimed at this, 101 do. [The other cases that were seen](verdicts-that-come-late.md) are mended.
