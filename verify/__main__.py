@@ -21,7 +21,7 @@ def main() -> int:
 
     cases = [case for model in options.models or MODELS for case in cases_of(model, options.quick)]
     states = failures = 0
-    # States hold no cycles, so the collector would only walk millions of them in vain.
+    # States contain no reference cycles, so the garbage collector would only waste time walking them.
     with ProcessPoolExecutor(options.jobs, initializer=gc.disable) as pool:
         for finished in as_completed([pool.submit(explore, case) for case in cases]):
             result = finished.result()

@@ -1,9 +1,9 @@
-"""Guards race for the same air, with the real steps of `kernel.budget` and `kernel.copies`, under any policy.
+"""Checks that racing guards never reserve the same airtime, with the real `kernel.budget` and `kernel.copies`.
 
-Link i has a guard, relay 2i, and a receiver, relay 2i + 1. Each shows the link's budget in its advertisement. A mirror
-of an advertisement may lag as far as it likes, except that a read brings it up to the moment at which the read began,
-which is what `verify.read` checks. Seeing more of a rival only makes a guard more careful, so a mirror is kept as the
-least that it could show. docs/verification.md lists what is left out.
+The guards may follow any policy. Link i has a guard, relay 2i, and a receiver, relay 2i + 1, and both advertise the
+link's budget. A mirror of an advertisement may be arbitrarily old, except that a read brings it up to the moment at
+which the read began (`verify.read` checks that). Seeing a higher budget for a rival only makes a guard more careful, so
+the model keeps the lowest budget that each mirror could show. docs/verification.md lists what is left out.
 """
 
 from collections.abc import Iterator
@@ -31,17 +31,17 @@ class Shown(NamedTuple):
 
 
 class Read(NamedTuple):
-    round: int  # which the receiver showed when it began
+    round: int  # the round that the receiver showed when the read began
     seen: Seen
 
 
 class Link(NamedTuple):
-    seen: Seen  # by the guard, in advertisements that it has read and in what its receiver has echoed
+    seen: Seen  # what the guard has seen, in advertisements that it has read and in its receiver's echoes
     budget: kernel.BudgetState = kernel.BudgetState()
     reserved: float = 0
     in_flight: tuple[Shown, ...] = ()  # announcements on their way to the receiver
     copy: Shown = Shown()  # in the receiver's advertisement
-    reads: tuple[Read, ...] = ()  # the guard's, under way
+    reads: tuple[Read, ...] = ()  # the guard's reads that are under way
     echoes: tuple[Read, ...] = ()  # the receiver's reads, under way or on their way to the guard
     echoed: int = 0  # the latest round whose echo the guard has
 
@@ -59,7 +59,7 @@ Moves: TypeAlias = Iterator[tuple[object, World]]
 class Race:
     links: int
     hearing: Hearing
-    most: int  # that a link may announce, in whole units
+    most: int  # the largest budget that a link may announce, in whole units
     announcements: int
     crashes: int
 
@@ -80,7 +80,7 @@ class Race:
 
     @cached_property
     def room(self) -> int:
-        """In a group. It is one unit too little for all to have the most."""
+        """The airtime of a group. It is one unit too little for every link to have the largest budget."""
         return self.most * max(map(len, self.groups)) - 1
 
     @cached_property
@@ -126,7 +126,7 @@ class Race:
                 yield (RELAYS[2 * index], "announces", kbps), _write(spent, index, after)
 
     def _copies(self, world: World, index: int) -> Moves:
-        """The receiver gets any announcement that is on its way, which voids older ones. It reads for a new round."""
+        """The receiver gets any announcement in flight, which supersedes older ones. A new round starts a read."""
         link = world.links[index]
         for position, shown in enumerate(link.in_flight):
             after = link._replace(in_flight=link.in_flight[position + 1 :], copy=shown)
@@ -164,7 +164,7 @@ class Race:
         capacity = (self.room + 0.5) / MAX_LOAD
 
         def airtime(rival: int) -> float:
-            stale = 0  # from the advertisement of a neighbour that is lost, and lingers
+            stale = 0  # what a lost neighbour's lingering advertisement may still show
             return cautious_budget([stale, link.seen[2 * rival], link.seen[2 * rival + 1]]) / capacity
 
         others = [sum(airtime(rival) for rival in group if rival != index) for group in self.groups if index in group]
@@ -174,7 +174,7 @@ class Race:
                 yield (RELAYS[2 * index], "reservations", kbps), _put(world, index, link._replace(reserved=kbps))
 
     def _crashes(self, world: World, index: int) -> Moves:
-        """Either breaks the link, which then carries nothing until its guard has noticed."""
+        """A crash of the guard or the receiver breaks the link, which carries nothing until its guard notices."""
         if not world.crashes:
             return
         link, spent = world.links[index], world._replace(crashes=world.crashes - 1)
@@ -204,7 +204,7 @@ def _advertisements(world: World) -> Seen:
 
 
 def _latest(seen: Seen, read: Seen) -> Seen:
-    """Both are lower bounds for the same mirrors."""
+    """Combines two sets of lower bounds for the same mirrors."""
     return tuple(map(max, seen, read))
 
 

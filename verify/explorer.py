@@ -1,6 +1,6 @@
 """A breadth-first explorer: it visits every state that a model can reach, and checks each one.
 
-Breadth first, so that the first failure that it meets has a shortest trace.
+The search is breadth first so that the first failure it finds has the shortest possible trace.
 """
 
 import time
@@ -21,7 +21,7 @@ class Model(Protocol[State]):
     def initial(self) -> Iterable[State]: ...
 
     def moves(self, state: State) -> Iterable[tuple[object, State]]:
-        """Everything that can happen next: a label for the trace, and the state that follows.
+        """Yields each possible next step, as a label for the trace and the state that follows.
 
         A label is a string, or a tuple of words, which is cheaper to make. An AssertionError from the code under
         test is a failure too.
@@ -77,7 +77,7 @@ class _Search(Generic[State]):
         return None
 
     def _trace_to(self, state: State) -> tuple[str, ...]:
-        """Labels are not kept during the search, to save memory. They are found again here."""
+        """Rebuilds the labels of the moves that lead to a state. The search does not keep them, to save memory."""
         labels = []
         while (parent := self.parents[state]) is not None:
             label = next(label for label, successor in self.model.moves(parent) if successor == state)

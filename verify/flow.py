@@ -1,11 +1,11 @@
-"""A cut is followed all the way to the sender, through the real `Flow` of each relay and the home's real `confirmed`.
+"""Checks that a rate cut reaches the sender, with the real `Flow` of each relay and the home's real `confirmed`.
 
-`verify.path` explores the reservations alone, and carries each cut home by itself. Here limits, preemptions and breaks
-travel in the real `Ask` and `Offer`. A relay's view of its neighbour may be as old as it likes, and then skips to the
-latest.
+`verify.path` explores reservations alone, and assumes that each cut gets back to the home. Here limits, preemptions and
+link failures travel in the real `Ask` and `Offer`. A relay's view of its neighbour may be arbitrarily old, and then
+skips to the latest.
 
-Safety is checked in every state, and so is recovery: once messages arrive, the sender is within what every guard allows
-and nothing is left thinned; and once the guards relent, the stream gets all its layers again.
+Every state is checked for safety and for recovery. Once messages arrive, the sender must be within what every guard
+allows, with nothing left thinned. Once the guards lift their limits, the stream must get all its layers back.
 """
 
 from collections.abc import Callable, Iterator
@@ -26,11 +26,11 @@ ROUNDS_TO_SETTLE = 30
 class Relay(NamedTuple):
     fields: tuple[tuple[str, object], ...]  # of its `Flow`
     offer: Offer | None = None  # the latest
-    broken: bool = False  # a link on either side
+    broken: bool = False  # whether the link on either side of it is down
 
     @property
     def flow(self) -> Flow:
-        """A new copy."""
+        """A new copy of the relay's `Flow`."""
         flow = Flow.__new__(Flow)
         vars(flow).update(self.fields)
         return flow
@@ -38,7 +38,7 @@ class Relay(NamedTuple):
 
 class World(NamedTuple):
     source: PathSource
-    offer: Offer | None  # as the home has it
+    offer: Offer | None  # the latest offer that the home has received
     want: int
     rate: int  # the most that the sender may still be sending
     relays: tuple[Relay, ...]  # the last has no link
@@ -54,7 +54,7 @@ class Stream:
     hops: int
     layers: int
     events: int
-    running: bool  # at first, with all its layers; otherwise it is yet to get any
+    running: bool  # whether it begins with all its layers, or with none
 
     @property
     def name(self) -> str:
@@ -106,7 +106,7 @@ def _ask(offer: Offer | None, source: PathSource, want: int) -> Ask:
 
 
 def _confirm(world: World) -> World:
-    """The time is always 0, so the wait for the sender is either under way or over."""
+    """Runs the home's step. The time is always 0, so the wait for the sender is either pending or over."""
     path = tuple(relay.flow.relay for relay in world.relays)
     source = confirmed(world.source, world.offer, path, world.want, now=0)
     return world._replace(source=source, rate=max(world.rate, source.confirmed))
@@ -171,7 +171,7 @@ def _check_recovery(world: World, layers: int) -> None:
 
 @cache
 def _settle(world: World, air: bool) -> World:
-    """Runs on with no delay or loss until nothing changes. With `air`, every hop is given what its flow asks for."""
+    """Runs with no delay or loss until nothing changes. With `air`, every hop reserves what its flow asks for."""
     last = len(world.relays) - 1
     for _ in range(ROUNDS_TO_SETTLE):
         before = world

@@ -9,5 +9,5 @@ MODELS = ("flow", "path", "reservations", "budget", "read", "ledger")
 
 
 def cases_of(model: str, quick: bool) -> list[Model[Any]]:
-    """Quick cases take a few seconds in all. Full ones come largest first, so that the cores finish together."""
+    """Returns a model's cases. Quick ones take seconds in all, and full ones come largest first to balance cores."""
     return list(import_module(f"verify.{model}").cases(quick))

@@ -1,10 +1,10 @@
-"""A home and the hops of one path run the real steps of `kernel.hop`, under any policy.
+"""Checks the reservations along one path, with the real steps of `kernel.hop` and under any policy.
 
-At any moment a hop may want any number of layers, be given air for any, or be cut to any. A feed may hold up or skip
-entries, but never goes back to an older one, whatever is lost, repeated or reordered beneath it.
+At any moment a hop may want any number of layers, be given airtime for any, or be cut to any. A feed may delay or skip
+entries, but it never goes back to an older one, whichever datagrams are lost, repeated or reordered.
 
-Safety is checked in every state: the sender is within every hop's promise and reservation. So is recovery: if from
-there on all messages arrive, then every cut reaches the sender, and the stream gets all its layers again.
+Every state is checked for safety: the sender is within every hop's promise and reservation. It is also checked for
+recovery: if all messages arrive from then on, every cut reaches the sender, and the stream gets all its layers back.
 """
 
 from collections.abc import Iterator
@@ -23,7 +23,7 @@ class Stage(NamedTuple):
     """A hop, and the feeds between it and the hop upstream."""
 
     hop: Hop
-    usage: Usage  # as it has heard it
+    usage: Usage  # the latest usage that this hop has received
     usages: tuple[Usage, ...] = ()  # on their way to it
     reports: tuple[HopReport, ...] = ()  # on their way from it
     seen: HopReport = NO_REPORT  # its report, as the hop upstream has heard it
@@ -43,10 +43,10 @@ Moves: TypeAlias = Iterator[tuple[object, World]]
 @dataclass(frozen=True)
 class Path:
     layers: int
-    in_flight: tuple[int, ...]  # for each hop, how many entries each of its feeds with the hop upstream may hold up
+    in_flight: tuple[int, ...]  # for each hop, how many entries each feed with its upstream hop may delay
     cuts: bool = True
     restarts: int = 0
-    versions: int = 3  # the highest, which needs a bound only if hops restart
+    versions: int = 3  # the highest report version; a bound is needed only if hops restart
 
     @property
     def hops(self) -> int:
@@ -94,7 +94,7 @@ class Path:
             yield (*label, "the home wants", wanted), World(source, rate, world.stages, world.restarts, world.intact)
 
     def _feed_moves(self, world: World, index: int) -> Moves:
-        """The latest entry may always arrive, and an earlier one if it was held up. Whoever hears it steps at once."""
+        """Delivers the latest entry, or an earlier one that was delayed. The receiver then steps at once."""
         stage, room = world.stages[index], self.in_flight[index]
         usage, report = _usage_for(world.source, world.stages, index), stage.hop.report
         if len(stage.usages) < room and usage != (stage.usage, *stage.usages)[-1]:
@@ -128,7 +128,7 @@ class Path:
             yield ("hop", index, *label, "and wants", wanted), _put(world, index, stage)
 
     def _restart(self, world: World, index: int) -> World:
-        """It opens the flow anew from the last usage, as do the hops after it. The hop upstream notices nothing."""
+        """Restarts a hop. It and the hops after it reopen the flow, and the hop upstream notices nothing."""
         old = world.stages[index]
         reopened = old._replace(hop=kernel.opened(old.usage))
         stages = (*world.stages[:index], reopened, *[_opened(Usage(0, 0))] * (self.hops - index - 1))
@@ -150,13 +150,13 @@ def _usage_for(source: PathSource, stages: tuple[Stage, ...], index: int) -> Usa
 
 
 def _report_for(stages: tuple[Stage, ...], index: int, layers: int) -> HopReport:
-    """The destination needs no air."""
+    """Returns the report from the next hop. The destination needs no airtime, so it reports every layer."""
     return stages[index + 1].seen if index + 1 < len(stages) else HopReport(0, layers)
 
 
 @cache
 def _stepped(path: Path, stage: Stage, hop: Hop, below: HopReport) -> list[tuple[int, Stage]]:
-    """What a step can lead to, each with something that policy may want for it. A hop may also suspect the next one."""
+    """Returns a step's possible outcomes, each with a wanted layer count. The hop may also suspect the next one."""
     outcomes: dict[Stage, int] = {}
     for report in (below, below._replace(reserved=0)):
         for wanted in range(path.layers + 1):
@@ -169,7 +169,7 @@ def _stepped(path: Path, stage: Stage, hop: Hop, below: HopReport) -> list[tuple
 
 
 def _renumbered(stage: Stage) -> Stage:
-    """Versions only rise, and are only tested for being the latest. So 1 can stand for that, and 0 for all others."""
+    """Renumbers the latest version as 1 and all others as 0, since a version is only tested for being the latest."""
     latest = stage.hop.report.version
 
     def report(old: HopReport) -> HopReport:
@@ -185,7 +185,7 @@ def _renumbered(stage: Stage) -> Stage:
 
 @cache
 def _check_recovery(source: PathSource, stages: tuple[Stage, ...], layers: int, intact: int) -> None:
-    """Runs on with no delay or loss, first with no more air, and then with air for all."""
+    """Runs with no delay or loss, first with no new airtime and then with enough for every layer."""
     lowest_cut = min([UNCUT, *[stage.hop.cut for stage in stages[:intact]]])
     source, stages, lowest_rate = _settle(source, stages, layers, air=False)
     assert lowest_rate <= lowest_cut, "a cut never reaches the sender"
@@ -201,7 +201,7 @@ def _check_recovery(source: PathSource, stages: tuple[Stage, ...], layers: int, 
 def _settle(
     source: PathSource, stages: tuple[Stage, ...], layers: int, air: bool
 ) -> tuple[PathSource, tuple[Stage, ...], int]:
-    """Everyone wants as much as the cuts leave, until nothing changes. Also returns the lowest rate on the way."""
+    """Runs until nothing changes, with each hop wanting all that the cuts allow. Also returns the lowest rate seen."""
     lowest_rate = source.confirmed
     for _ in range(ROUNDS_TO_SETTLE):
         before = source, stages

@@ -1,9 +1,8 @@
-"""A relay reads its neighbours' advertisements with the real steps of `kernel.read`, over a network that does its
-worst.
+"""Checks that the real steps of `kernel.read` give a relay fresh advertisements, even over a hostile network.
 
 A datagram that has been sent stays in the network for ever, so it may arrive late, in any order, many times or never.
-What must hold is what `verify.budget` takes for granted: when a read ends, the mirror of every neighbour's
-advertisement is at least as new as that advertisement was when the read began.
+The invariant is the one that `verify.budget` assumes: when a read ends, the mirror of every neighbour's advertisement
+is at least as new as that advertisement was when the read began.
 """
 
 from collections.abc import Iterator
@@ -14,27 +13,27 @@ from airfare.protocol.kernel import read as kernel
 
 
 class Neighbour(NamedTuple):
-    head: int = 0  # of its advertisement
-    solid: int = 0  # how far our mirror has come
+    head: int = 0  # the latest version of its advertisement
+    solid: int = 0  # the version up to which our mirror is complete
     in_network: frozenset[kernel.PollAnswer] = frozenset()
     answers: kernel.Answers = kernel.Answers()
 
 
 class Read(NamedTuple):
     poll: int
-    heads: tuple[int, ...]  # of the advertisements when it began, which the reader cannot know
+    heads: tuple[int, ...]  # the advertisements' versions when the read began, which the reader cannot know
 
 
 class World(NamedTuple):
     neighbours: tuple[Neighbour, ...]
-    polls: int = 0  # all those up to this number are in the network
+    polls: int = 0  # every poll up to this number is in the network
     reads: tuple[Read, ...] = ()
 
 
 @dataclass(frozen=True)
 class Reading:
     neighbours: int
-    changes: int  # of each advertisement
+    changes: int  # how many times each advertisement may change
     polls: int
 
     @property
@@ -76,7 +75,7 @@ class Reading:
 
 
 def _without_repeats(answers: kernel.Answers) -> kernel.Answers:
-    """The order of pending answers, and their repeats, change nothing, and would only multiply the states."""
+    """Sorts the pending answers and drops duplicates, which have no effect and would only multiply the states."""
     return answers._replace(pending=tuple(sorted(set(answers.pending))))
 
 

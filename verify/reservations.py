@@ -1,4 +1,4 @@
-"""A guard of two links raises reservations with the real `kernel.reservations.draw`, while rivals take and free air.
+"""Checks the real `kernel.reservations.draw`: a guard of two links raises reservations beside other links' load.
 
 Each link has a group of its own, and they share a third. Amounts are whole units, and the second link is twice as fast.
 """
@@ -11,21 +11,21 @@ from typing import NamedTuple
 from airfare.protocol.constants import MAX_LOAD
 from airfare.protocol.kernel.reservations import LinkAir, Request, draw
 
-GROUPS = (0, 2), (1, 2)  # of each link
+GROUPS = (0, 2), (1, 2)  # the groups of each link
 SPEEDS = 1, 2
 RATES = 2, 3, 5  # an upper layer is smaller than a base layer, so it could slip in ahead of one
-ROOM = 6  # in a group, in units of the slower link
+ROOM = 6  # the airtime of a group, in units of the slower link
 
 
 class World(NamedTuple):
     reservations: tuple[int, ...]  # of each flow, in layers
-    usable: tuple[int, ...]  # of each link
-    rivals: tuple[int, ...]  # in each group
+    usable: tuple[int, ...]  # the usable budget of each link
+    rivals: tuple[int, ...]  # the airtime that other links take in each group
 
 
 @dataclass(frozen=True)
 class Guard:
-    flows: tuple[int, ...]  # the link of each
+    flows: tuple[int, ...]  # the link of each flow
     layers: int
 
     @property
@@ -65,7 +65,7 @@ class Guard:
         return tuple(drawn.get(flow, reservation) for flow, reservation in enumerate(world.reservations))
 
     def _check_a_draw(self, world: World, asked: tuple[int, ...], reservations: tuple[int, ...]) -> None:
-        """As if every base layer that waits were reserved, each upper layer that was given fits, and no other would."""
+        """Checks that a draw gave exactly the upper layers that fit after every waiting base layer is counted."""
         with_bases = tuple(max(reservation, min(ask, 1)) for reservation, ask in zip(reservations, asked, strict=True))
         only_bases = tuple(min(new, max(old, 1)) for old, new in zip(world.reservations, reservations, strict=True))
         for flow, (old, new, ask) in enumerate(zip(world.reservations, reservations, asked, strict=True)):
@@ -85,7 +85,7 @@ class Guard:
         )
 
     def _fits(self, world: World, reservations: tuple[int, ...], *links: int) -> bool:
-        """On some links, or else on both."""
+        """Whether the reservations fit on the given links, or on both if none is given."""
 
         def load(group: int) -> float:
             return world.rivals[group] + sum(

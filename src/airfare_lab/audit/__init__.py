@@ -1,4 +1,4 @@
-"""Judges a record against its scenario. It shares no logic with the protocol, or with the worlds that run it."""
+"""Checks a record against its scenario. It shares no logic with the protocol, the simulator or the emulator."""
 
 from airfare_lab.audit.verdict import Audit, Verdict, audit, check
 

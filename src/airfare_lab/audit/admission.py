@@ -14,8 +14,8 @@ from airfare_lab.audit.streams import History
 
 MEMORY_S = 6.0  # how far back "at the worst" looks
 ROOMY = 0.90  # a start that would load its groups to this or less must be admitted
-SEAT_S = 10.0  # a stream keeps its air from new starts for this long after it was last active
-SEAT_KNOWN_S = 3.0  # on the links that worked from this long before then
+SEAT_S = 10.0  # a stream's airtime is kept from new starts for this long after it was last active
+SEAT_KNOWN_S = 3.0  # a seat is kept only on the links that worked from this long before then
 
 
 def refusal(run: Run, bases: BaseLoads) -> Iterator[Breach]:
@@ -46,7 +46,7 @@ class Admissions:
                 yield Breach(t, f"{stream.name} was admitted, and base layers load a group to {load:.3f}")
 
     def _load_on(self, stream: History, path: Path) -> float:
-        """At its admission. Its own base layer counts even if it is stalled or preempted again in that same instant."""
+        """Returns the load at a stream's admission. Its base layer counts even if it is paused in the same instant."""
         t = stream.admitted
         groups = [group for group in self._loads.groups_on(path) if group.present.at(t)]
         links = set().union(*(group.links for group in groups)) & self._taken.keys()
@@ -58,7 +58,7 @@ class Admissions:
         return max((sum(airtime.get(link, 0) for link in group.links) for group in groups), default=0.0)
 
     def _least_load_since_it_asked(self, stream: History) -> float:
-        """For a stream that is not active when it is admitted. Its room may have gone while it was being saved."""
+        """For a stream that is admitted inactive, returns the lowest load while its start was pending."""
         asking = Signal.during(stream.opening.sent, stream.admitted + INSTANT_S)
         least = inf
         for path, routed in stream.route.paths.items():
@@ -81,7 +81,7 @@ class Admissions:
 
     @cached_property
     def _taken(self) -> dict[int, Signal]:
-        """The airtime of those, and of the seats."""
+        """The airtime of active streams' base layers and of seats, on each link."""
         seats = (seat for flow in self._run.flows for seat in self._seats(flow))
         kbps = sum_by_link([*self._running.items(), *seats])
         return {link: self._loads.airtime(link, its) for link, its in kbps.items()}

@@ -1,4 +1,4 @@
-"""The air of a run as it really was: capacities, what worked, and which links conflicted. Links go by their index."""
+"""The true radio conditions of a run: capacities, what worked, and which links conflicted. Links are numbered."""
 
 from collections import defaultdict
 from collections.abc import Sequence
@@ -15,7 +15,7 @@ Path: TypeAlias = tuple[str, ...]
 
 class Air:
     def __init__(self, scenario: Scenario, faults: Sequence[tuple[float, Fault]]) -> None:
-        """`faults` says when each took effect."""
+        """`faults` lists each fault with the time at which it took effect."""
         self.scenario = scenario
         self.faults = faults
         self.links = scenario.links
@@ -85,7 +85,7 @@ class Air:
         )
 
     def _hearing(self) -> dict[tuple[str, int], list[tuple[str, Signal]]]:
-        """A radio cannot tell that a neighbour has crashed or is paused, so neither ends its hearing."""
+        """Returns who hears whom, and when. A crash or a pause does not end hearing, as a radio cannot detect it."""
         hears = defaultdict(list)
         pairs: list[Link | Hearing] = [*self.links, *self.scenario.hears]
         for pair, in_range in zip(pairs, [*(kbps > 0 for kbps in self.kbps), *self.listed], strict=True):

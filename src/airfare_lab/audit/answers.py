@@ -12,11 +12,11 @@ from airfare_lab.scenario import WARM_UP_S, Restart, Resume
 
 ANSWER_S = 10.0
 BEHIND_A_LOST_START_S = 20.0
-"""For a start, if another start through one of its groups lost its path while it was pending."""
+"""The time allowed for a start, if another start through one of its groups lost its path while it was pending."""
 LOST_SEAT_S = 15.0
-"""For so long after that, the relays beyond the break may keep a seat for the other start."""
+"""How long the relays beyond the break may then keep a seat for the other start."""
 UNREMEMBERED_S = 315.0
-"""For a relay that has lost its disk, and that no neighbour remembers."""
+"""The time allowed for a relay that has lost its disk, and that no neighbour remembers."""
 MEETING_S = 3.0
 """A neighbour remembers a relay once their link has worked for this long."""
 

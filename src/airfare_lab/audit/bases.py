@@ -20,7 +20,7 @@ class Claim(NamedTuple):
 
     stream: History
     kbps: float  # stretched, if it goes against a lopsided link
-    when: Signal  # it reserved that air, or may have been asking for it
+    when: Signal  # when the stream had reserved that airtime, or may have been asking for it
 
 
 class BaseLoads:
@@ -29,17 +29,17 @@ class BaseLoads:
         self._lately = cache(Signal.highest)
 
     def groups_of(self, stream: History, span: Span) -> set[Clique]:
-        """On every path that it used in the span, with every conflict."""
+        """Returns the stream's groups on every path that it used in the span, counting every conflict."""
         links = {link for path, when in _paths(stream) if when.ever(*span) for link in self._run.air.hops(path)}
         return self._run.conflicts.around(links, lambda when: when.ever(*span))
 
     def rivals(self, stream: History, span: Span) -> set[History]:
-        """The other streams that crossed one of those groups."""
+        """Returns the other streams that crossed one of this stream's groups in the span."""
         links = set().union(*self.groups_of(stream, span))
         return {claim.stream for link in links for claim in self._claims[link] if claim.when.ever(*span)} - {stream}
 
     def at_the_worst(self, stream: History, span: Span, rivals: Iterable[History]) -> float:
-        """The load of its fullest group, with each link at its lowest capacity above 0."""
+        """Returns the load of the stream's fullest group, with each link at its lowest capacity above 0."""
         counted = {stream, *rivals}
         groups = self.groups_of(stream, span)
         airtime = {}
@@ -52,7 +52,7 @@ class BaseLoads:
         return _fullest(groups, airtime)
 
     def at_the_best(self, stream: History, path: Path, span: Span) -> float:
-        """The load of its fullest group on a path, beside the streams above it that ran throughout the span.
+        """Returns the load of its fullest group on a path, with the higher-ranked streams that ran throughout.
 
         Each link has its highest capacity, and only the conflicts that lasted the span count.
         """
@@ -91,12 +91,12 @@ class BaseLoads:
 
     @cached_property
     def _kbps_if_up(self) -> list[Signal]:
-        """Infinite while a link is down, because a link that is down preempts nobody."""
+        """Each link's capacity. It is infinite while the link is down, because a link that is down preempts nobody."""
         return [combine(lambda kbps: np.where(kbps > 0, kbps, inf), capacity) for capacity in self._run.air.kbps]
 
     @cached_property
     def _claims(self) -> dict[int, list[Claim]]:
-        """By link."""
+        """The claims on each link."""
         found = defaultdict(list)
         for stream in self._run.streams.values():
             whens = defaultdict(list)
@@ -110,7 +110,7 @@ class BaseLoads:
 
 
 def _paths(stream: History) -> Iterator[tuple[Path, Signal]]:
-    """Where and when it reserved air, or may have been asking for it."""
+    """Yields the paths on which a stream reserved airtime or may have been asking for it, and when."""
     yield from stream.paths.items()
     yield from stream.wanted_routes.items()
 

@@ -13,7 +13,7 @@ from airfare_lab.audit.signal import Signal
 from airfare_lab.scenario import Crash, Fault, Restart
 
 LATE_S = 0.5
-PRICES_GAP_S = 3.0  # they are due each second
+PRICES_GAP_S = 3.0  # the longest gap allowed between `prices` lines, which are due each second
 
 
 def driver(run: Run) -> Iterator[Breach]:
@@ -56,7 +56,7 @@ def _prices(run: Run) -> Iterator[Breach]:
 
 
 def _listings(run: Run) -> Iterator[Breach]:
-    """A relay owes one once it has been asked for a stream, and only when it must be able to answer."""
+    """Finds missing listings. One is due only from a relay that has been asked for a stream and is able to answer."""
     listed = defaultdict(list)
     for line in run.each(record.Listing):
         listed[line.relay].append(line.t)

@@ -1,4 +1,4 @@
-"""The contract's figures."""
+"""The figures that measure a run. docs/audit.md defines them."""
 
 from collections import defaultdict
 from collections.abc import Iterator
@@ -25,7 +25,7 @@ STRANDED_S = 20.0
 
 
 class Figures(Struct, frozen=True, kw_only=True):
-    """None where a run has nothing to measure."""
+    """A run's figures. A figure is None if the run gives nothing to measure it by."""
 
     picture: float | None = None
     served: float | None = None
@@ -131,7 +131,7 @@ def _per_stream_minute(run: Run, count: int) -> float | None:
 
 
 def _layer_changes(run: Run) -> Iterator[tuple[History, Rate, Rate]]:
-    """Each with the rate before and after. Those of a stream's first seconds are left out."""
+    """Yields each layer change with the rates before and after it, except in a stream's first seconds."""
     for stream in run.streams.values():
         for last, rate in pairwise(stream.rates):
             changed = last.state is rate.state is State.ACTIVE and last.kbps != rate.kbps
@@ -144,7 +144,7 @@ def _switches(run: Run) -> float | None:
 
 
 def _seen_switches(run: Run) -> float | None:
-    """Of the layer that reaches the viewer, after thinning."""
+    """Returns how often the layer that reaches the viewer changes, after thinning."""
     arriving: dict[str, list[Signal]] = defaultdict(list)
     for flow in run.flows:
         arriving[flow.stream.name].append(flow.forwarded[-1])
@@ -157,7 +157,7 @@ def _seen_switches(run: Run) -> float | None:
 
 
 def _undone(run: Run) -> float | None:
-    """A raise that the sender's own cap or stop, or the run's end, may have cut short is not counted."""
+    """Returns the share of raises that are soon undone, except those that a cap, a stop or the run's end cuts short."""
     raises = undone = 0
     for stream, last, rate in _layer_changes(run):
         end = rate.t + UNDONE_S

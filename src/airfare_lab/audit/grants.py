@@ -11,8 +11,8 @@ from airfare_lab.audit.streams import History
 from airfare_lab.record import Thin
 from airfare_lab.scenario import Restart
 
-MOVE_S = 10.0  # to leave a path that is no longer the route
-NOTICE_S = 3.0  # for a sender to learn of a break
+MOVE_S = 10.0  # the time allowed to leave a path that is no longer the route
+NOTICE_S = 3.0  # the time allowed for a sender to learn of a break
 RESUME_S = 10.0
 ENDING_S = 2.0  # a stream may be silenced this long before it is told that it has stopped
 
@@ -37,7 +37,7 @@ def base(run: Run) -> Iterator[Breach]:
 
 
 def _is_silencing(run: Run, stream: History, thin: Thin) -> bool:
-    """Whether the stream is stalled or preempted, or is about to be unless a break loses that news on its way home."""
+    """Whether the stream is paused, or is about to be unless a break keeps the update from reaching its home."""
     end = thin.t + NOTICE_S
     paths = (path for path, on in stream.paths.items() if thin.relay in path and on.at(thin.t))
     ways_home = (path[: path.index(thin.relay) + 1] for path in paths)
@@ -72,7 +72,7 @@ def stall(run: Run) -> Iterator[Breach]:
 
 
 def could_run(run: Run, stream: History, since: float, until: float) -> Signal:
-    """When neither its route nor its home excuses a stream that has had no air between two times."""
+    """When neither its route nor its home excuses a stream that has had no airtime between two times."""
     home = stream.start.home
     routed = stream.route.settled(RESUME_S)
     restarts = (t for t, fault in run.air.faults if isinstance(fault, Restart) and fault.relay == home)

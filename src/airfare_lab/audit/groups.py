@@ -20,14 +20,14 @@ Pair: TypeAlias = tuple[int, int]
 @dataclass(frozen=True, eq=False)
 class Group:
     links: Clique
-    present: Signal  # when all its links conflict. While it is part of a larger one, it does no harm.
+    present: Signal  # when all its links conflict; it is harmless to count it while inside a larger group
 
     def load(self, airtime: Mapping[int, Signal]) -> Signal:
         return total(airtime[link] for link in self.links if link in airtime) * self.present
 
 
 class Conflicts:
-    """Among some links. A *cover* is a maximal clique of all conflicts ever, so every group lies within one."""
+    """The conflicts among some links. Each group lies in a *cover*, a maximal clique of all conflicts ever."""
 
     def __init__(self, air: Air, links: set[int]) -> None:
         when = air.conflicts(links)
@@ -45,7 +45,7 @@ class Conflicts:
     def groups(
         self, counted: Callable[[Signal], Signal] = lambda when: when, around: Iterable[int] | None = None
     ) -> list[Group]:
-        """All that ever exist, or those `around` some links. `counted` says when a conflict counts."""
+        """Returns all groups that ever exist, or those `around` some links. `counted` says when a conflict counts."""
         links = set(self._covers_of if around is None else around)
         counted = cache(counted)
         found: dict[Clique, Group] = {}
@@ -72,7 +72,7 @@ class Conflicts:
 
 
 def _arrangements(whens: dict[Pair, Signal]) -> Iterator[list[Pair]]:
-    """Each set of pairs that are, at some time, just those that do not conflict."""
+    """Yields each set of pairs that is, at some time, exactly the set of pairs that do not conflict."""
     signals = list(set(whens.values())) or [ALWAYS]
     times = instants(signals)
     for row in np.unique(np.array([signal.sample(times) for signal in signals]).T, axis=0):

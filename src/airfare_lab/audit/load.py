@@ -17,7 +17,7 @@ SLOWEST_REACTION_S = 10.0  # reported for any that is slower
 
 
 class Loads:
-    """Loads with the benefit of the grace: recent capacities, new conflicts and recent breaks are all forgiven."""
+    """Group loads as `overload` judges them: capacity drops, conflicts and breaks count only after the grace."""
 
     def __init__(self, run: Run) -> None:
         self._run = run
@@ -34,7 +34,7 @@ class Loads:
                 yield Breach(begin, f"load up to {peak:.3f} for {end - begin:.2f} s in {self._describe(group, begin)}")
 
     def reaction_s(self) -> float:
-        """The shortest grace for capacities that keeps `overload`."""
+        """Returns the shortest grace for changes of capacity with which `overload` would still pass."""
         steps = 0
         for group in self._groups:
             if self._overloaded(group, steps):

@@ -32,7 +32,7 @@ class Solution:
 
 
 def solve(problem: Problem, nodes: int = NODES) -> Solution:
-    """A group that base layers alone overload allows nothing above them."""
+    """Finds the best layers. In a group that base layers alone overload, no upper layer is allowed."""
     if not problem.kbps:
         return Solution([], 0.0)
     base, top = (np.array([kbps[end] for kbps in problem.kbps]) for end in (0, -1))

@@ -11,7 +11,7 @@ BASE, UPPER, EVERY = slice(1), slice(1, None), slice(None)  # layers
 
 
 def on_wifi(run: Run) -> bool:
-    """There, a scenario's capacities are only what drivers claim, so nothing can be judged by them."""
+    """Whether the run used the 802.11 model, where a scenario's capacities are only claims and cannot judge load."""
     return any(isinstance(line, Airtime | Packets) for line in run.lines)
 
 

@@ -26,7 +26,7 @@ class Route:
     whole: Signal  # there is a route, and all of it works
 
     def settled(self, last_s: float) -> Signal:
-        """When it has been whole and unchanged for so long."""
+        """When the route has worked and been unchanged for the last `last_s` seconds."""
         return self.whole.lowest(last_s) & self.number.steady(last_s)
 
 
@@ -42,7 +42,7 @@ def find_routes(air: Air, wanted: Iterable[Ends]) -> dict[Ends, Route]:
 
 
 def _epochs(air: Air) -> Iterable[tuple[float, NDArray[np.bool_]]]:
-    """From when the daemon uses which links."""
+    """Returns each time at which the routing daemon's set of usable links changes, with that set."""
     delay_s = air.scenario.reroute_s
     if delay_s is None or not air.links:
         return [(-inf, np.ones(len(air.links), dtype=bool))]
@@ -59,7 +59,7 @@ def _route(air: Air, steps: list[tuple[float, Path]]) -> Route:
 
 
 class _Finder:
-    """Relays are numbered in the order of their ids, so the first of the cheapest next hops is the right one."""
+    """Finds least-cost routes. Relays are numbered in id order, so a tie goes to the smallest id."""
 
     def __init__(self, air: Air, pairs: list[Ends]) -> None:
         self._names = sorted(air.neighbours)
@@ -75,7 +75,7 @@ class _Finder:
         self._targets = sorted({to for _, to in self._pairs})
 
     def paths(self, usable: NDArray[np.bool_]) -> list[Path]:
-        """One for each pair; empty where there is no route."""
+        """Returns a path for each pair of ends, which is empty if there is no route."""
         size = len(self._names)
         graph = csr_array((self._cost[usable], (self._a[usable], self._b[usable])), shape=(size, size))
         remaining = dict(zip(self._targets, dijkstra(graph, False, self._targets).tolist(), strict=True))

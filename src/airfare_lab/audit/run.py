@@ -1,4 +1,4 @@
-"""A scenario and its record, put together. Each part is worked out when a judge first needs it."""
+"""A scenario joined with its record. Each derived signal is computed when a check first needs it."""
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
@@ -66,7 +66,7 @@ class Run:
 
     @cached_property
     def mesh_changes(self) -> Array:
-        """Those times, and when any capacity changed."""
+        """When any hearing, relay, route or capacity changed."""
         return np.union1d(self.upsets, instants([NEVER, *self.air.kbps])[1:])
 
     @cached_property
@@ -93,7 +93,7 @@ class Run:
 
     @cached_property
     def loads(self) -> dict[Group, Signal]:
-        """Of what relays forward, at each instant's capacities."""
+        """Each group's load from what relays forward, at each instant's capacities."""
         airtime = {link: kbps / self.air.kbps[link] for link, kbps in self.carried.items()}
         return {group: group.load(airtime) for group in self.groups}
 

@@ -51,7 +51,7 @@ def _passes_its_cap(stream: History) -> Iterator[Breach]:
 
 
 def _disagreement(listing: Listing, stream: History) -> str | None:
-    """A request that is on its way may or may not have been saved."""
+    """Says how a listing disagrees with a stream's history. A pending request may or may not have been saved."""
     t = listing.t
     if stream.name not in listing.streams:
         live = stream.opening.acknowledged < t < min(stream.stop.sent, stream.ended)

@@ -1,4 +1,4 @@
-"""Step functions of time. The contract's sentences become arithmetic on them, so no instant goes unjudged."""
+"""Step functions of time. Each promise is written as arithmetic on them, so that it is checked at every instant."""
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
@@ -25,7 +25,7 @@ class Signal:
 
     @staticmethod
     def of(first: float, steps: Iterable[tuple[float, float]] = ()) -> "Signal":
-        """From steps sorted by time. Of those at one instant, the last counts."""
+        """Builds a signal from steps sorted by time. Of several steps at one instant, the last counts."""
         times, values = np.array([(-inf, first), *steps], dtype=np.float64).T
         times = times.round(DIGITS)
         last = np.append(times[1:] != times[:-1], True)
@@ -107,7 +107,7 @@ class Signal:
         return combine(np.multiply, self, other)
 
     def __truediv__(self, other: "Signal") -> "Signal":
-        """Zero where `other` is."""
+        """Divides the signals. The result is zero where `other` is zero."""
         return combine(lambda a, b: np.divide(a, b, out=np.zeros_like(a), where=b != 0), self, other)
 
     def _index(self, t: float) -> int:
@@ -155,10 +155,10 @@ def total(signals: Iterable[Signal]) -> Signal:
 
 
 def greatest(signals: Iterable[Signal]) -> Signal:
-    """Of truths: any."""
+    """Returns the pointwise maximum, which for boolean signals means "any of them"."""
     return _fold(np.maximum, signals, NEVER)
 
 
 def least(signals: Iterable[Signal]) -> Signal:
-    """Of truths: all."""
+    """Returns the pointwise minimum, which for boolean signals means "all of them"."""
     return _fold(np.minimum, signals, ALWAYS)

@@ -20,14 +20,14 @@ LATE_MOVE_S = 20.0  # a stream that is preempted or comes back later than this b
 class SteadyState:
     begin: float
     end: float
-    kbps: Array  # of each link, as the optimum gets it
+    kbps: Array  # the capacity of each link, as used for the optimum
 
 
 def find_steady_states(run: Run) -> list[SteadyState]:
-    """Those that last long enough to be judged.
+    """Returns the steady states that last long enough to be judged.
 
-    A small step in a still mesh is both a wobble and the start of a steady state with no wobble, which owes more. So
-    steady states are sought once with a wobble allowed, and once without.
+    A small step in an otherwise constant mesh is both a wobble and the start of a steady state with no wobble, which
+    has a higher optimum. So the search runs once with wobble allowed, and once without.
     """
     requests = [line.t for line in run.lines if isinstance(line, Request | Reply)]
     events = np.union1d(run.upsets, [0, *requests, run.duration_s]).clip(0, run.duration_s)

@@ -15,7 +15,7 @@ from airfare_lab.scenario import Cap, Crash, Start, Stop, StreamEvent
 
 RANK_TIE_S = 0.25
 UNHEARD_STOP_S = 9.0
-"""News of a stop does not cross a break, so a stream that is stopped while stalled counts for 15 s in place of 6."""
+"""A stop is not signalled past a break, so a stream that is stopped while stalled counts for 15 s instead of 6."""
 
 
 @dataclass
@@ -42,7 +42,7 @@ class History:
     route: Route
     exchanges: list[Exchange] = field(default_factory=list)  # the start comes first
     rates: list[record.Rate] = field(default_factory=list)
-    thins: list[record.Thin] = field(default_factory=list)  # with a lift for each crash
+    thins: list[record.Thin] = field(default_factory=list)  # each crash adds an entry that ends that relay's thinning
 
     @property
     def name(self) -> str:
@@ -67,12 +67,12 @@ class History:
 
     @cached_property
     def caps(self) -> list[tuple[Exchange, float]]:
-        """Each cap asked for. One that lifts the last is infinite."""
+        """Each cap that was asked for. A request that removes the cap counts as an infinite one."""
         return [(e, inf if e.event.kbps is None else e.event.kbps) for e in self.exchanges if isinstance(e.event, Cap)]
 
     @cached_property
     def cap(self) -> Signal:
-        """As last acknowledged."""
+        """The cap that was last acknowledged, over time."""
         return Signal.of(inf, ((exchange.answered, kbps) for exchange, kbps in self.caps if exchange.result == "ok"))
 
     @property
@@ -98,12 +98,12 @@ class History:
 
     @cached_property
     def waiting(self) -> Signal:
-        """When it was admitted, and had no air."""
+        """When the stream was admitted but had no airtime."""
         return self.stalled | self.preempted
 
     @cached_property
     def wanted_routes(self) -> dict[Path, Signal]:
-        """When relays may have thought that it wanted air on each of its routes."""
+        """When relays may have thought that the stream wanted airtime on each of its routes."""
         stopped_while_stalled = self.ended < inf and self.stalled.at(self.ended - INSTANT_S)
         lingers_s = UNHEARD_STOP_S if stopped_while_stalled else INSTANT_S  # a start may be refused as it is sent
         wanted = Signal.during(self.opening.sent, self.ended + lingers_s)
@@ -115,13 +115,13 @@ class History:
 
     @cached_property
     def paths(self) -> dict[Path, Signal]:
-        """When it was active on each."""
+        """When the stream was active on each of its paths."""
         held = [(rate.t, rate.path if rate.state is State.ACTIVE else None) for rate in self.rates]
         used = dict.fromkeys(path for _, path in held if path)
         return {path: Signal.of(0, ((t, then == path) for t, then in held)) for path in used}
 
     def may_outrank(self, other: "History") -> bool:
-        """By priority, and then by the earlier start. Two that started close together may rank either way."""
+        """Whether it may outrank `other`, by priority and then by earlier start. Close starts may rank either way."""
         if self.start.priority != other.start.priority:
             return self.start.priority > other.start.priority
         return self.opening.sent <= other.opening.sent + RANK_TIE_S

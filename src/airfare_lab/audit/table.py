@@ -1,4 +1,4 @@
-"""A verdict in words."""
+"""Formats a verdict for the terminal."""
 
 from msgspec.structs import asdict
 from rich import box

@@ -43,7 +43,7 @@ def path_load(run: Run, flow: Flow) -> Signal:
 
 
 def problem_at(run: Run, t: float, link_kbps: Array | None = None) -> Problem:
-    """With that instant's capacities, unless others are given."""
+    """Returns the allocation problem at time `t`, with that instant's capacities unless others are given."""
     air = run.air
     kbps = np.array([capacity.at(t) for capacity in air.kbps]) if link_kbps is None else link_kbps
     flows = [flow for flow in run.flows if flow.on.at(t) and air.whole(flow.path).at(t)]
@@ -80,7 +80,7 @@ class Utility:
 
     @cached_property
     def optimum(self) -> Signal:
-        """Solved once a second. One solution serves until something changes."""
+        """The optimum, sampled once a second. A solution is reused until something changes."""
         run = self._run
         shifts = instants([ALWAYS, *(flow.on for flow in run.flows), *(flow.stream.cap for flow in run.flows)])
         epochs = np.union1d(shifts, run.mesh_changes).searchsorted(self._samples, "right")
@@ -109,7 +109,7 @@ class Utility:
         )
 
     def settle_s(self, goal: float) -> float | None:
-        """The slowest of the steady states; None if one never settles."""
+        """Returns the longest time that a steady state takes to reach `goal`, or None if one never does."""
         waits = []
         for steady_state, share in self._shares.items():
             enough = (share > goal - ROUNDING).spans()
@@ -124,7 +124,7 @@ class Utility:
         return {steady_state: self._share(steady_state) for steady_state in find_steady_states(self._run)}
 
     def _share(self, steady_state: SteadyState) -> Signal:
-        """A quick bound may be loose, so it is tightened before it is held against a run."""
+        """Returns utility as a share of the optimum. A loose bound is tightened before it can fail a run."""
         problem = problem_at(self._run, steady_state.end - INSTANT_S, steady_state.kbps)
         bound = solve(problem).bound
         if _lowest_once_due(self.delivered, steady_state) < NEAR * bound:

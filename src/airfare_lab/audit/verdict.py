@@ -23,7 +23,7 @@ from airfare_lab.scenario import Scenario
 MAX_LOSS = 0.05
 MAX_HOP_MS = 180
 TIMELESS = {"base", "version", "durability", "prices", "driver"}
-"""Judged however bad the air is for control datagrams."""
+"""The promises that are checked however much control datagrams are lost or delayed."""
 
 
 class Verdict(Struct, frozen=True):
@@ -37,7 +37,7 @@ class Verdict(Struct, frozen=True):
 
 
 class Audit:
-    """For those who want the signals behind a verdict too."""
+    """An audit in progress, for callers that need the signals behind the verdict too."""
 
     def __init__(
         self, scenario: Scenario, lines: Sequence[Line], *, optimum: bool = True, cores: int | None = None
@@ -85,7 +85,7 @@ def audit(scenario: Scenario, lines: Sequence[Line], *, optimum: bool = True, co
 
 
 def check(scenario: Scenario, lines: Sequence[Line], *, all_promises: bool = False) -> dict[str, list[Breach]]:
-    """The broken promises, quickly: no optimum and no figures. `all_promises` judges even under heavy loss or delay."""
+    """Returns the broken promises, with no optimum or figures. `all_promises` ignores the limits on loss and delay."""
     audited = Audit(scenario, lines, optimum=False)
     breaches = audited.judge(all_promises=all_promises or _is_timely(audited.run))
     return {promise: cases for promise, cases in breaches.items() if cases}

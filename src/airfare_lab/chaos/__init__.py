@@ -1,4 +1,4 @@
-"""Small random meshes, with faults aimed at the worst moments, run in the simulator and audited. A seed is a run."""
+"""Simulates and audits small random meshes, with faults aimed at the worst moments. A seed determines a whole run."""
 
 from airfare_lab.chaos.batch import Outcome, Tally, replay, run, run_many, stage
 

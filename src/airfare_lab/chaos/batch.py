@@ -28,7 +28,7 @@ from airfare_lab.simulator import Simulation
 
 
 class Outcome(Struct, frozen=True):
-    trial: Trial  # with the faults that were dealt
+    trial: Trial  # including the faults that were injected
     broken: dict[str, list[Breach]]  # by promise; an exception is listed as `error`
     lines: list[Line]
 
@@ -41,14 +41,14 @@ class Outcome(Struct, frozen=True):
         return self.scenario.seed
 
     def describe(self) -> str:
-        """The first breach of each promise, and the command that replays the run."""
+        """Returns the first breach of each promise, and the command that replays the run."""
         firsts = (f"  {promise} at {cases[0].t:.2f} s: {cases[0].what}" for promise, cases in self.broken.items())
         option = "" if self.trial.policy == "airfare" else f" --policy {self.trial.policy}"
         replay = f"  replay: airfare chaos --seed {self.seed} --runs 1{option}"
         return "\n".join([f"FAILED {self.scenario.name}", *firsts, replay])
 
     def story(self) -> str:
-        """What happened around the first breach."""
+        """Describes what happened around the first breach."""
         hazards = self.trial.hazards
         troubles = (*hazards.losses, *hazards.disks, *hazards.processors, *(each for each in hazards.jumps if each.t))
         first = min(cases[0].t for cases in self.broken.values())
@@ -63,7 +63,7 @@ class Outcome(Struct, frozen=True):
 
 
 def stage(seed: int, policy: str = "airfare") -> Simulation:
-    """A seed's run, ready to be stepped through. Its faults fall as they do in `run`."""
+    """Returns a seed's simulation, ready to be stepped through. Its faults are the same as in `run`."""
     return _stage(replace(draw_trial(seed), policy=policy))
 
 
@@ -109,7 +109,7 @@ def _finish(trial: Trial, simulation: Simulation) -> Outcome:
 
 
 def _time_for_late_answers(simulation: Simulation) -> float:
-    """Two kinds of answer may be late, and a run must last long enough to hold them to their bounds."""
+    """Returns the extra time that a run needs to check the two kinds of answer that are allowed to be late."""
     if _awaits_abandonment(simulation):
         return UNREMEMBERED_S + LAST_WORD_S
     senders = (sender for host in simulation.hosts.values() if host.running for sender in host.senders.values())
@@ -131,7 +131,7 @@ def _awaits_abandonment(simulation: Simulation) -> bool:
 
 
 def run_many(seeds: Iterable[int], jobs: int, policy: str = "airfare") -> Iterator[Outcome]:
-    """In the order of the seeds."""
+    """Runs the seeds, and yields their outcomes in order."""
     run_one = partial(run, policy=policy)
     if jobs == 1:
         yield from map(run_one, seeds)
@@ -141,7 +141,7 @@ def run_many(seeds: Iterable[int], jobs: int, policy: str = "airfare") -> Iterat
 
 
 def _prepare_worker() -> None:
-    """A run makes many objects and little garbage, so the collector need seldom look."""
+    """Makes garbage collection rare, because a run creates many objects and little garbage."""
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     gc.freeze()
     gc.set_threshold(100_000)

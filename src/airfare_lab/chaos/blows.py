@@ -1,4 +1,4 @@
-"""The faults that chaos can deal out, and how long each lasts. They keep within the contract's bounds."""
+"""The faults that chaos can inject, and how long each lasts. They stay within the limits that the promises assume."""
 
 import math
 from collections import defaultdict
@@ -13,13 +13,13 @@ from airfare_lab.simulator import Simulation
 
 TIMEOUTS_S = (PROBE_S, SILENCE_S, SILENCE_S, QUIET_S, SILENCE_S + LINGER_S, ADMISSION_S)
 DISK_LOSS_HOPS = 4
-"""The contract lets two relays lose their disks together only if they are further apart than this."""
+"""The promises allow two relays to lose their disks together only if they are further apart than this."""
 INSTANT_S = 1e-5
 FOUND_LATE_S = 8.0  # the longest that a restarted relay's radio takes to find a neighbour
 
 
 class Blows:
-    """A blow that would fall outside the act, or on a relay that is already down, is not dealt."""
+    """Injects faults. It skips one that would fall outside the act, or on a relay that is already down."""
 
     def __init__(self, simulation: Simulation, rng: Random) -> None:
         self._simulation, self._rng = simulation, rng
@@ -32,11 +32,11 @@ class Blows:
         self._act_ends = self._repair_at = 0.0
 
     def begin_act(self, ends: float, repair_at: float) -> None:
-        """What would outlast the act is mended at `repair_at`, which may be never."""
+        """Begins an act. A fault that would outlast it is repaired at `repair_at`, which may be infinite."""
         self._act_ends, self._repair_at, self._lost_disks = ends, repair_at, []
 
     def hit(self, relay: str, t: float) -> None:
-        """With a crash, a pause or a partition."""
+        """Hits a relay with a crash, a pause or a partition."""
         blow = self._rng.random()
         if blow < 0.5:
             self.crash(relay, t, lose_disk=self._rng.random() < 0.5)
@@ -60,13 +60,13 @@ class Blows:
             self.hit(victim, back + INSTANT_S + 8 * self.hop_s * self._rng.random())
 
     def kill(self, relay: str, t: float) -> None:
-        """For the rest of the run."""
+        """Crashes a relay for the rest of the run."""
         if self._is_up(relay, t):
             self._back_at[relay] = math.inf
             self._simulation.add(Crash(t, relay))
 
     def squeeze(self, a: str, b: str, t: float) -> None:
-        """Leaves a link room for a few base layers or for none, for a blink or for long."""
+        """Cuts a link's capacity to a few base layers or to none, for a short or a long time."""
         rng = self._rng
         length_s = rng.choice([0.12, 0.5, 1, 2, 4, 12]) * rng.uniform(1, 1.5)
         self._limit(a, b, t, t + length_s, round(rng.choice([0.3, 0.7, 1.5, 3]) * rng.uniform(0.8, 1.25), 3))
@@ -86,7 +86,7 @@ class Blows:
             self._simulation.add(Partition(t, tuple(sorted(side))), *[Heal(healed)] * (healed < math.inf))
 
     def _find_neighbours_late(self, relay: str, crashed: float, restarted: float) -> None:
-        """Its links come up one by one, so that at first it may see only strangers."""
+        """Brings a restarted relay's links up one by one, so that at first it may see none of its replicas."""
         for link in self._simulation.scenario.links:
             if relay in (link.a, link.b) and self._rng.random() < 0.8:
                 self._limit(link.a, link.b, crashed, restarted + FOUND_LATE_S * self._rng.random(), 0)
@@ -97,7 +97,7 @@ class Blows:
             self._simulation.limit(a, b, begin, end, mbps)
 
     def _mended_at(self, t: float) -> float:
-        """In a blink, about as a timeout runs out, or long after."""
+        """Chooses when a fault ends: almost at once, about when a timeout expires, or much later."""
         rng = self._rng
         near_a_timeout = rng.choice(TIMEOUTS_S) + rng.uniform(-0.5, 0.3)
         long = (self._act_ends - t) * rng.uniform(0.1, 1.3)

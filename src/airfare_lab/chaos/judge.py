@@ -1,4 +1,4 @@
-"""The audit, less what a trial's hazards excuse."""
+"""Audits a chaos run, and leaves out the breaches that the trial's hazards excuse."""
 
 from collections.abc import Iterator, Sequence
 
@@ -16,7 +16,7 @@ REPLACING_S = 30.0
 
 
 def judge(trial: Trial, scenario: Scenario, lines: Sequence[Line]) -> dict[str, list[Breach]]:
-    """The broken promises."""
+    """Returns the breaches of each broken promise."""
     optimum = trial.policy == "airfare" and trial.climate not in (Climate.HARSH, Climate.HARSH_STEADY)
     audit = Audit(scenario, lines, optimum=optimum, cores=1)
     breaches = audit.judge(all_promises=True)
@@ -33,7 +33,7 @@ def judge(trial: Trial, scenario: Scenario, lines: Sequence[Line]) -> dict[str, 
 
 
 def _left_hanging(run: Run, end: float) -> Iterator[Breach]:
-    """A breach is excused by when it began, so this catches one that began with an excuse and never ended."""
+    """Finds breaches that were excused when they began, but outlasted the excuse and never ended."""
     begin = end - AFTERMATH_S
     for stream in run.streams.values():
         if able_to_answer(run, stream.start.home).always(begin, end):
@@ -46,9 +46,9 @@ def _left_hanging(run: Run, end: float) -> Iterator[Breach]:
 
 
 def _waits_for_the_dead(run: Run, end: float) -> Iterator[Breach]:
-    """Any fault nearby excuses a home from `answer`. But with a live neighbour it must go on without the dead.
+    """Finds homes that wait for dead neighbours although they have a live one, which the audit's `answer` excuses.
 
-    One that has kept running replaces its replicas. One that has restarted may have to wait for abandonment.
+    A home that has kept running replaces its replicas. A restarted home may have to wait for abandonment.
     """
     for stream in run.streams.values():
         home, air = stream.start.home, run.air

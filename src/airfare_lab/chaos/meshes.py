@@ -1,4 +1,4 @@
-"""Small meshes of odd shapes, and their air."""
+"""Generates small meshes of many shapes, with their capacities and interference."""
 
 import math
 from collections.abc import Callable
@@ -29,7 +29,7 @@ SHAPES: dict[str, Callable[[int, Random], nx.Graph]] = {
 
 
 def draw_mesh(rng: Random, crowded: bool) -> tuple[str, nx.Graph]:
-    """Relays are named at random, so that the order of their ids owes nothing to the shape."""
+    """Draws a topology. Relays are named at random, so that the order of their ids is unrelated to the shape."""
     shape = rng.choice(list(SHAPES))
     graph = SHAPES[shape](24 if crowded and shape == "star" else rng.randint(2, MAX_RELAYS), rng)
     names = rng.sample("abcdefghijklmnopqrstuvwxyz", len(graph))
@@ -44,7 +44,7 @@ def sites(graph: nx.Graph) -> tuple[Site, ...]:
 def draw_air(
     rng: Random, graph: nx.Graph, timetable: Timetable, steady: bool, crowded: bool
 ) -> tuple[tuple[Link, ...], tuple[Hearing, ...]]:
-    """From meshes with air to spare down to those where a few base layers fill a group."""
+    """Draws links and hearing, with capacities that range from ample to only a few base layers for each group."""
     channels = rng.choice([(1,), (1,), (1, 6), (1, 6, 11)])
     usual_mbps = rng.choice([3, 6, 12, 25, 50]) * (6 if crowded else 1)
     unrest = 0 if steady else rng.choice([0, 0.3, 0.3, 1])
@@ -56,7 +56,7 @@ def draw_air(
         factors = _weather(rng, timetable) if rng.random() < unrest else []
         if wobble and rng.random() < 0.6:
             factors += _wobble(rng, wobble, timetable.duration_s)
-        if not steady and rng.random() < 0.04:  # its ends are strangers until then
+        if not steady and rng.random() < 0.04:  # the link comes up late, so its ends have not met before then
             factors.append(((0, round(timetable.moment(rng), 3)), 0))
         back = round(rng.lognormvariate(0, lopsidedness), 2)
         links.append(Link(a, b, rng.choice(channels), rng.randint(1, 4), _steps(mbps, factors), back))
@@ -69,7 +69,7 @@ def draw_air(
 
 
 def _weather(rng: Random, timetable: Timetable) -> list[Factor]:
-    """Shadowing, deep fades and brief dips at any time, and outages in the acts."""
+    """Draws shadowing, deep fades and brief dips at any time, and outages during the acts."""
     factors: list[Factor] = []
     if rng.random() < 0.5:
         every_s = rng.choice([0.3, 1.0, 3.0])
@@ -88,7 +88,7 @@ def _weather(rng: Random, timetable: Timetable) -> list[Factor]:
 
 
 def _wobble(rng: Random, by: float, duration_s: float) -> list[Factor]:
-    """It goes on through a steady state, as a real radio's estimate does."""
+    """Draws small changes of capacity that continue through a steady state, as a real radio's estimate does."""
     starts = [0.0]
     while starts[-1] < duration_s:
         starts.append(round(starts[-1] + rng.uniform(0.5, 4), 3))

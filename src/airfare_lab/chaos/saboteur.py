@@ -1,4 +1,4 @@
-"""Watches a simulation, and strikes at the worst moments."""
+"""Watches a simulation, and injects faults at the worst moments."""
 
 import math
 from collections.abc import Callable
@@ -44,7 +44,7 @@ Strike = Callable[[Host], None]
 
 
 class Saboteur:
-    """A strike is armed at a random time, and waits for its cue: an output that is about to take effect."""
+    """Arms each fault at a random time, and injects it at its cue: a matching output that is about to take effect."""
 
     def __init__(self, simulation: Simulation, rng: Random) -> None:
         self._simulation, self._rng = simulation, rng
@@ -54,14 +54,14 @@ class Saboteur:
         simulation.watch(self._watch)
 
     def plan_act(self, act: Span, repair_at: float) -> None:
-        """What would outlast the act is mended at `repair_at`. If that is never, some replicas die for good too."""
+        """Plans an act. Faults that outlast it end at `repair_at`; if that is infinite, some replicas also die."""
         rng, simulation = self._rng, self._simulation
         simulation.at(act[0], partial(self._blows.begin_act, act[1], repair_at))
         for _ in range(rng.choice([1, 2, 4, 8])):
             simulation.at(rng.uniform(*act), partial(self._arm, self._faults))
         for _ in range(rng.choice([0, 0, 1, 3])):
             simulation.at(rng.uniform(*act), partial(self._arm, self._squeezes))
-        if rng.random() < 0.3:  # it seldom comes off, so it waits from the act's beginning
+        if rng.random() < 0.3:  # this cue is rare, so it is armed from the act's beginning
             simulation.at(act[0], partial(self._arm, lambda: [(_saves_its_own, self._lose_a_write_and_then_a_disk)]))
         if repair_at == math.inf:
             simulation.at(rng.uniform(*act), partial(self._arm, lambda: [(_is_ok, self._kill_replicas)]))
@@ -101,7 +101,7 @@ class Saboteur:
         ]
 
     def _aftershocks(self) -> list[tuple[Cue, Strike]]:
-        """What may follow a squeeze, as a stream is preempted or comes back."""
+        """Returns the faults that may follow a squeeze, just as a stream is preempted or resumes."""
         after, hop_s = self._hit_within, self._blows.hop_s
         strikes = [after(0, lambda host: host.name), after(4 * hop_s, self._on_a_path), self._squeeze]
         cues: list[Cue] = [partial(_grants, State.PREEMPTED), _brings_back]
@@ -115,7 +115,7 @@ class Saboteur:
     # Victims
 
     def _paths(self, host: Host) -> list[tuple[str, ...]]:
-        """Of the streams from that host, or else of all."""
+        """Returns the paths of that host's streams, or of all streams if it has none."""
         for hosts in ([host], self._simulation.hosts.values()):
             grants = [sender.follower.grant for each in hosts for sender in each.senders.values()]
             if paths := [grant.path for grant in grants if grant and grant.path]:
@@ -148,7 +148,7 @@ class Saboteur:
             self._blows.kill(relay, self._simulation.now + self._rng.random())
 
     def _hit_home_and_replicas(self, host: Host) -> None:
-        """Only what was synced before the `ok` can save the session."""
+        """Crashes a home and its replicas just after an `ok`, so only what was synced before it survives."""
         victims = [host.name, *self._replicas(host)]
         loser = self._rng.choice([host.name, self._rng.choice(victims)])
         for relay in victims:

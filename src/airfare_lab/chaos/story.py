@@ -1,4 +1,4 @@
-"""A run in words, for whoever must find out why it failed."""
+"""Describes a run in words, to help find out why it failed."""
 
 from collections.abc import Iterator, Sequence
 
@@ -13,7 +13,7 @@ STEPS_SHOWN = 8
 
 
 def story(scenario: Scenario, lines: Sequence[record.Line], t: float) -> Iterator[str]:
-    """The mesh, every start and fault so far, and everything else that happened around a moment."""
+    """Describes the mesh, every start and fault so far, and everything else that happened around time `t`."""
     begin, end = t - LOOK_BACK_S, t + LOOK_AHEAD_S
     yield f"{scenario.control}, reroute_s={scenario.reroute_s}"
     for link in scenario.links:

@@ -1,4 +1,4 @@
-"""When a run may meet faults."""
+"""The timetable of a run. Faults happen in acts, which are followed by quiet periods."""
 
 import math
 from random import Random
@@ -8,26 +8,26 @@ from msgspec import Struct
 Span = tuple[float, float]
 
 LONG_ACT_S = 60
-"""Lets a fault outlast the time after which a replica is dismissed."""
+"""An act this long lets a fault outlast the time after which a replica is dismissed."""
 RECOVERY_S = 16.0
-"""Between acts. The contract lets another disk be lost after 15 s in which everything has worked."""
+"""The time between acts. The promises allow another disk to be lost after 15 s in which everything has worked."""
 LAST_WORD_S = 13.0
-"""After the last act: long enough for the promises of an answer, and of an end to a stall, to fall due."""
+"""The quiet time after the last act. By its end, requests must be answered and stalls must be over."""
 STEADY_STATE_S = 36.0
-"""Or long enough for the promise about the optimum."""
+"""A longer quiet time, for runs that also check the promise about the optimum."""
 
 
 class Timetable(Struct, frozen=True):
     acts: tuple[Span, ...]  # faults begin and end within these
     steady_from: float  # no capacity, hearing or request changes after this
     duration_s: float
-    late_repair: float | None = None  # if set, what would outlast the last act is left broken until then, or for good
+    late_repair: float | None = None  # if set, when the faults that outlast the last act end; infinite for never
 
     def moment(self, rng: Random) -> float:
         return rng.uniform(*rng.choice(self.acts))
 
     def span(self, rng: Random, longest_s: float) -> Span:
-        """Within one act."""
+        """Draws an interval within one act."""
         first, last = rng.choice(self.acts)
         begin = rng.uniform(first, last)
         return round(begin, 3), round(min(last, begin + longest_s * rng.random() ** 2 + 0.05), 3)

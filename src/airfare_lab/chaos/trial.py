@@ -1,4 +1,4 @@
-"""What a seed stands for: a scenario, the hazards beyond it, and the promises that those hazards excuse."""
+"""A trial, which is drawn from a seed: a scenario, its hazards, and the promises that those hazards excuse."""
 
 import json
 import math
@@ -17,13 +17,13 @@ from airfare_lab.simulator.hazards import ClockJump, DiskState, DiskTrouble, Haz
 
 
 class Climate(StrEnum):
-    FAIR = "fair"  # within the contract
-    SLOW = "slow processors"  # within the contract too, since the air leaves room for their delay
+    FAIR = "fair"  # within the conditions that the promises assume
+    SLOW = "slow processors"  # also within them, since hop delays are short enough to leave room
     BAD_DISKS = "bad disks"  # full, failing and slow
     WILD_CLOCKS = "wild clocks"  # wall clocks jump
     ONE_WAY = "one-way loss"
-    HARSH = "harsh"  # loss, delay and slow processors beyond the contract's bounds
-    HARSH_STEADY = "harsh but steady"  # the same air with no faults or fades, so only a bad reservation can overload
+    HARSH = "harsh"  # more loss, delay and processing time than the promises assume
+    HARSH_STEADY = "harsh but steady"  # HARSH with no faults or fades, so only a bad reservation can overload
 
 
 _ODDS = {
@@ -40,7 +40,7 @@ _ABOUT_RESERVATIONS = frozenset({"overload", "queue", "squeezed"})
 _ABOUT_TIME = frozenset({"refusal", "preemption", "resume", "stale", "stall", "answer", "optimum"})
 _NEED_A_DISK = frozenset({"refusal", "stall", "answer"})
 _LISTING = frozenset({"driver"})
-"""A restarted home owes its listing within 10 s, which it cannot give while its replicas cannot save or be heard."""
+"""A restarted home must list its streams within 10 s, but cannot while its replicas cannot save or be heard."""
 AFTERMATH_S = 12.0
 """The promises about time look back 10 s, and a relay may take a little longer to find that its trouble is over."""
 LONGEST_POLL_S = 0.02
@@ -64,7 +64,7 @@ class Trial(Struct, frozen=True):
         return any(promise in excuse.promises and excuse.begin <= t <= excuse.end for excuse in self._excuses())
 
     def unable_to_save(self, relay: str, crash: float) -> float:
-        """Since when, if its own disk was troubled at the crash or until too short a time before it to catch up."""
+        """Returns when the relay's disk trouble began, if that kept it from saving before the crash; else `crash`."""
         troubles = [each for each in self.hazards.disks if each.relay == relay]
         return min((each.begin for each in troubles if each.begin <= crash <= each.end + SAVE_PERIOD_S), default=crash)
 

@@ -10,7 +10,7 @@ from airfare_lab.scenario import Cap, Start, Stop, StreamEvent
 
 
 def draw_ladders(rng: Random) -> dict[str, Ladder]:
-    """Any base rate, from one layer to ten, and seldom concave."""
+    """Draws ladders with varied base rates and 1 to 10 layers. Few of them are concave."""
     ladders: dict[str, Ladder] = {"usual": ((500, 55.0), (1000, 70.0), (2000, 82.0), (4000, 91.0), (8000, 96.0))}
     for name in ("odd", "odder"):
         above = range(rng.choice([0, 1, 3, 5, 9]))
@@ -39,7 +39,7 @@ def draw_requests(
 
 
 def _races(rng: Random, relays: Sequence[str], timetable: Timetable) -> list[StreamEvent]:
-    """Short streams on a few routes, so that reservations are always racing for air that has just been freed."""
+    """Draws short streams on a few routes, so that reservations keep racing for airtime that has just been freed."""
     routes = [rng.sample(relays, 2) for _ in range(rng.randint(2, 5))]
     events: list[StreamEvent] = []
     for number in range(30):

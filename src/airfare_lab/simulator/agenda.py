@@ -1,4 +1,4 @@
-"""Virtual time."""
+"""The event queue that drives virtual time."""
 
 from collections.abc import Callable
 from typing import TypeAlias
@@ -22,7 +22,7 @@ TIEBREAKS_PER_HOST = 1 << 40
 
 
 class Agenda:
-    """What is yet to happen to the hosts on one core."""
+    """The pending events of the hosts on one core."""
 
     __slots__ = ("heap", "now")
 

@@ -15,7 +15,7 @@ OLD_DISK_S = 10.0
 
 
 class Disk:
-    """One write at a time, which is atomic, and is not safe until it is finished."""
+    """A disk that takes one atomic write at a time. A write is not durable until it has finished."""
 
     def __init__(self, rng: Random, troubles: Sequence[DiskTrouble], unsynced_kept: float) -> None:
         self.syncs = 0
@@ -31,7 +31,7 @@ class Disk:
         return self._history[-1][1]
 
     def begin(self, now: float, write: Write) -> float:
-        """Returns how long it will take."""
+        """Begins a write, and returns how long it will take."""
         assert self._writing is None, "a relay began a write before its last one was finished"
         self._writing = write
         return self._rng.uniform(*(SLOW_SYNC_S if self._state(now) is DiskState.SLOW else SYNC_S))

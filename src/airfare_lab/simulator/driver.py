@@ -1,4 +1,4 @@
-"""A scenario's senders, as the contract's driver runs them. Each is a client of its home."""
+"""The simulated senders, which make a scenario's requests. Each is a client of its home."""
 
 from collections import deque
 from collections.abc import Callable
@@ -28,7 +28,7 @@ class Home(Protocol):
     def at(self, t: float, action: Action) -> None: ...
 
     def ask(self, request: Request, answered: Callable[[Reply], None]) -> None:
-        """If the relay has crashed, or crashes first, there is no answer."""
+        """Sends a request. It gets no answer if the relay has crashed, or crashes before answering."""
 
 
 class Sender:
@@ -42,11 +42,11 @@ class Sender:
         self._asking: tuple[int, Request] | None = None
         self._refused = False
         self._logged: Grant | None = None
-        self._connection = 0  # an answer on an earlier one is not heard
+        self._connection = 0  # counts connections, so that an answer on an earlier one is ignored
 
     @property
     def starting(self) -> bool:
-        """Its start has yet to be answered."""
+        """Whether the sender's start is still unanswered."""
         return self._asking is not None and isinstance(self._asking[1], Start)
 
     def play(self, index: int, event: scenario.StreamEvent) -> None:
@@ -54,7 +54,7 @@ class Sender:
         self._ask_next()
 
     def granted(self, grant: Grant) -> None:
-        """It follows its stream only once the start is answered."""
+        """Applies a pushed grant, but only once the start has been answered."""
         if self.follower.grant:
             self._log(self.follower.apply(grant))
 

@@ -1,4 +1,4 @@
-"""Trouble that a scenario has no words for."""
+"""Failures that the scenario format cannot express."""
 
 import math
 from enum import Enum, auto
@@ -38,7 +38,7 @@ class ClockJump(Struct, frozen=True):
 
 
 class SlowProcessor(Struct, frozen=True):
-    """For a while, computing takes time at `relay`. Meanwhile its outputs are held back and its inputs wait.
+    """For a while, computing takes time at `relay`. Meanwhile its outputs are delayed and its inputs wait.
 
     `event_s` is charged for each input, poll and output. `call_s` is charged for each function call that the relay
     makes, which shows work that grows faster than its inputs do. Counting calls makes a run several times slower, and
@@ -58,8 +58,8 @@ class Hazards(Struct, frozen=True):
     disks: tuple[DiskTrouble, ...] = ()
     jumps: tuple[ClockJump, ...] = ()
     power_cuts: bool = False  # a crash closes no connection, so senders learn of it only from the silence
-    overhearing: bool = False  # a datagram reaches all who hear its sender, not just those it is for
-    replayed: float = 0.0  # the share of datagrams that an eavesdropper plays again, up to half a minute later
+    overhearing: bool = False  # a datagram reaches every relay in range, not only its addressees
+    replayed: float = 0.0  # the share of datagrams that an eavesdropper replays, up to half a minute later
     processors: tuple[SlowProcessor, ...] = ()
     unsynced_kept: float = 0.5  # the chance that a write which is interrupted or fails is on the disk all the same
 

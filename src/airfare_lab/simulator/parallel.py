@@ -1,7 +1,7 @@
 """Runs a scenario on several cores, in lockstep.
 
 No datagram arrives sooner than the hop delay. So in a window of that length nothing that one shard does can reach
-another, and shards need only swap their mail between windows.
+another, and shards need only exchange datagrams between windows.
 """
 
 import gc
@@ -101,7 +101,7 @@ def _receive(pipe: Connection) -> Any:
 def _work(
     make_shard: Callable[[], Shard], ends: Sequence[float], pipe: Connection, inherited: Sequence[Connection]
 ) -> None:
-    """Ends when its parent does, since the pipe then closes."""
+    """Runs one shard in a worker process. It ends when its parent does, since the pipe then closes."""
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     for parents_end in inherited:
         parents_end.close()

@@ -33,7 +33,7 @@ class Processor:
             sys.setprofile(profiler)
 
     def charge(self, now: float, outputs: int) -> float:
-        """The seconds that the work since the last charge takes, with so many outputs."""
+        """Returns the seconds to charge for the work since the last charge, plus this many outputs."""
         if not self._hazards:
             return 0.0
         events, calls = self._steps + outputs, self._calls

@@ -18,7 +18,7 @@ from airfare_lab.simulator.transmitter import Address, Radio
 class Shard:
     """Runs the relays in `teams[number]`. What they send to other teams waits in `outboxes`.
 
-    Those with no entry in `radios` are in the fluid air.
+    A relay with no entry in `radios` uses the fluid model, which has capacities but no packets.
     """
 
     def __init__(
@@ -49,7 +49,7 @@ class Shard:
             self.schedule(index, event)
 
     def schedule(self, index: int, event: Event) -> None:
-        """An event comes before all else at its time. Partitions and heals are not played: they are in the scripts."""
+        """Schedules an event ahead of all else at its time. Partitions and heals are already in the radio scripts."""
         if isinstance(event, Partition | Heal):
             return
         if isinstance(event, Start):
@@ -81,7 +81,7 @@ class Shard:
 
 
 def merge(events: Iterable[Event], logs: Mapping[str, Sequence[record.Line]], end: float) -> list[record.Line]:
-    """One record from every host's lines."""
+    """Merges every host's lines into one record."""
     lines: list[record.Line] = [
         record.Fault(event.t, index)
         for index, event in enumerate(events)

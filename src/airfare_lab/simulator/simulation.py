@@ -1,4 +1,4 @@
-"""A simulation in this process, to step through, look into and meddle with."""
+"""A simulation in this process, which a caller can step through, inspect and add faults to."""
 
 from collections.abc import Callable
 
@@ -28,7 +28,7 @@ class Simulation:
         self, scenario: Scenario, hazards: Hazards = NO_HAZARDS, make_relay: Callable[..., Relay] = Relay
     ) -> None:
         self.scenario = scenario
-        """With the events that have been added, and the limits."""
+        """The scenario, including the events and capacity limits that have been added."""
         self._events = list(scenario.events)  # in the order that they were added, which numbers them until the end
         everyone = [site.id for site in scenario.relays]
         self._shard = Shard(scenario, hazards, air.scripts(scenario), [everyone], 0, make_relay)
@@ -61,7 +61,7 @@ class Simulation:
         next(iter(self.hosts.values())).at(t, action)
 
     def limit(self, a: str, b: str, begin: float, end: float, mbps: float) -> None:
-        """Holds a link's capacity to at most `mbps` for a span that is still to come."""
+        """Limits a link's capacity to at most `mbps` during a future interval."""
         assert self.now < begin < end
         links = (
             _limited(link, begin, end, mbps) if {link.a, link.b} == {a, b} else link for link in self.scenario.links
@@ -70,7 +70,7 @@ class Simulation:
         self._amend_air()
 
     def prolong(self, by_s: float) -> None:
-        """Makes the run longer. Hearing that lasted to its end still does."""
+        """Makes the run longer. Hearing that lasted to the old end lasts to the new one."""
         end = self.scenario.duration_s
         hears = tuple(_prolonged(hearing, end, by_s) for hearing in self.scenario.hears)
         self.scenario = replace(self.scenario, duration_s=end + by_s, hears=hears)

@@ -22,7 +22,7 @@ def share_out(scenario: Scenario, scripts: Mapping[str, Script], cores: int) -> 
 
 
 def expected_work(scenario: Scenario, scripts: Mapping[str, Script]) -> dict[str, float]:
-    """A relay works for the streams that cross it, and for each neighbour, the more so if that one carries streams."""
+    """Estimates each relay's work from the streams that cross it, its neighbours, and the streams that they carry."""
     paths_from = cache(lambda home: scripts[home].routes.paths_from(home, 0))
     starts = (event for event in scenario.events if isinstance(event, Start))
     streams = Counter(relay for start in starts for relay in paths_from(start.home).get(start.to, ()))

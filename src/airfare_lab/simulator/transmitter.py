@@ -1,4 +1,4 @@
-"""What the air does to one relay's datagrams."""
+"""Applies the scenario's loss, delay and duplication to one relay's datagrams."""
 
 from collections.abc import Callable, Iterator, Mapping
 from random import Random
@@ -24,22 +24,22 @@ class Address(Struct, frozen=True):
 
 
 class Instruments(Protocol):
-    """What one life of a relay reads its air with."""
+    """Gives a relay its radio readings and routes, from one start until the next crash."""
 
     due: float
     """When to read next."""
 
     def read(self, now: float) -> Survey | None:
-        """None if there is no news."""
+        """Returns a new survey, or None if nothing has changed."""
 
     def next_hop(self, to: str) -> str | None: ...
 
     def follow(self, script: Script) -> None:
-        """Goes on in amended air."""
+        """Switches to a script in which the radio conditions have been changed."""
 
 
 class Radio(Protocol):
-    """What a host needs of the air. `Transmitter` is the fluid world's."""
+    """The radio interface that a host uses. `Transmitter` implements it for the fluid model."""
 
     script: Script
     sent_bytes: int
