@@ -46,7 +46,7 @@ class Admissions:
                 yield Breach(t, f"{stream.name} was admitted, and base layers load a group to {load:.3f}")
 
     def _load_on(self, stream: History, path: Path) -> float:
-        """Returns the load at a stream's admission. Its base layer counts even if it is paused in the same instant."""
+        """Returns the load at a stream's admission. Its base layer counts even if it goes inactive in that instant."""
         t = stream.admitted
         groups = [group for group in self._loads.groups_on(path) if group.present.at(t)]
         links = set().union(*(group.links for group in groups)) & self._taken.keys()
@@ -58,7 +58,7 @@ class Admissions:
         return max((sum(airtime.get(link, 0) for link in group.links) for group in groups), default=0.0)
 
     def _least_load_since_it_asked(self, stream: History) -> float:
-        """For a stream that is admitted inactive, returns the lowest load while its start was pending."""
+        """Returns the lowest load while a start was pending, since its room may have gone while it was being saved."""
         asking = Signal.during(stream.opening.sent, stream.admitted + INSTANT_S)
         least = inf
         for path, routed in stream.route.paths.items():

@@ -37,7 +37,7 @@ def base(run: Run) -> Iterator[Breach]:
 
 
 def _is_silencing(run: Run, stream: History, thin: Thin) -> bool:
-    """Whether the stream is paused, or is about to be unless a break keeps the update from reaching its home."""
+    """Whether the stream is stalled or preempted, or is about to be unless a break keeps that from its home."""
     end = thin.t + NOTICE_S
     paths = (path for path, on in stream.paths.items() if thin.relay in path and on.at(thin.t))
     ways_home = (path[: path.index(thin.relay) + 1] for path in paths)
