@@ -43,8 +43,8 @@ stream on it, and every busy relay in earshot reads both. Halving the cost would
 
 - **Reading steps toward a better layer lazily too** saved another 5% and cost no picture that we could measure. But the rules for cuts assume that such news is prompt, so we left it.
 - **Planning late for news that only frees air** ([the patch](experiments/plan-only-for-air-taken.patch)) lost 0.001 of picture on average over four runs.
-- **Ticks of 25 ms** ([the patch](experiments/ticks-of-25-ms.patch)) saved 17% in an earlier study, but delay every cut by up to 25 ms a hop, which the promises have no room for.
-- **Compiling with mypyc** gained 1.13 on real processes in that study, and turned correct code into errors at run time. We did not take it.
+- **Ticks of 25 ms** ([the patch](experiments/ticks-of-25-ms.patch)) saved 17% in an earlier prototype, but delay every cut by up to 25 ms a hop, which the promises have no room for.
+- **Compiling with mypyc** gained 1.13 on real processes in that prototype, and turned correct code into errors at run time. We did not take it.
 - **Sending a fall of capacity less urgently** was not built. Four busy links in five are in a group that is nearly full, so almost every fall may be the one that overloads it.
 
 ## Claims

@@ -12,7 +12,7 @@ pairs = st.frozensets(st.sampled_from(NAMES), min_size=2, max_size=2).map(sorted
 
 
 def hop_by_hop(graph, source, to):
-    """The contract's rule, word for word."""
+    """Applies the rule for routes in docs/scenarios.md literally, one hop at a time."""
     left, path = nx.single_source_dijkstra_path_length(graph, to), [source]
     while path[-1] != to:
         path.append(min(graph[path[-1]], key=lambda hop: (graph[path[-1]][hop]["weight"] + left[hop], hop)))
