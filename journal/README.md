@@ -27,6 +27,9 @@ older ones use older names, and their figures are of the commits that they name.
 | --- | --- | --- | --- |
 | [learning-capacity](learning-capacity.md) | What does a link really carry on an 802.11 MAC? | What keeps its queue short; neighbours cut together, and hold still in between. | current |
 | [marks-and-wifi-queues](marks-and-wifi-queues.md) | Which Wi-Fi queue should each layer take? | Best effort, and background for upper layers while a queue backs up. | current |
+| [choosing-rts](choosing-rts.md) | When should a radio use RTS/CTS? | When its receiver hears a relay that it does not. | current |
+| [a-brake-for-fades](a-brake-for-fades.md) | Why did a fade cost seconds of base packets? | Capacity falls too slowly, so a link now sheds upper layers as its modulation slows. | current |
+| [neighbours-at-the-edge-of-reach](neighbours-at-the-edge-of-reach.md) | Must a start wait for a neighbour that is barely heard? | Not if its signal is weak, its beacons are lost and no route needs it. | current |
 
 ## Safety
 

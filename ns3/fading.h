@@ -44,12 +44,14 @@ class RicianFading : public ns3::PropagationLossModel
         std::vector<Ray>& rays = paths[std::minmax(a, b)];
         while (rays.size() < RAYS)
         {
-            rays.push_back({2 * M_PI * DOPPLER_HZ * std::cos(uniform->GetValue(0, M_PI)), uniform->GetValue(0, 2 * M_PI)});
+            double hertz = DOPPLER_HZ * std::cos(uniform->GetValue(0, M_PI));
+            rays.push_back({2 * M_PI * hertz, uniform->GetValue(0, 2 * M_PI)});
         }
         std::complex<double> sum = std::sqrt(steadyPower);
+        double now = ns3::Simulator::Now().GetSeconds();
         for (const Ray& ray : rays)
         {
-            sum += std::polar(1 / std::sqrt(RAYS), ray.radiansPerSecond * ns3::Simulator::Now().GetSeconds() + ray.phase);
+            sum += std::polar(1 / std::sqrt(RAYS), ray.radiansPerSecond * now + ray.phase);
         }
         return dbm + 10 * std::log10(std::norm(sum) / (steadyPower + 1));
     }

@@ -21,6 +21,9 @@ Designs that were built and measured, and lost. Each patch adds its design behin
 | `fixed-long-timeouts.patch` | `397edee` | none; see [control-in-bad-air.md](../control-in-bad-air.md) |
 | `air-in-advance.patch` | `c5de014` | `ADVANCE_KBPS`; it has a model, `verify/sponsor.py`; see [air-in-advance.md](../air-in-advance.md) |
 | `losers-in-turns.patch` | `007387e` | add `DEAL_TURNS = 3` and `DEAL_TURN_S = 1.8`; see [senders-decide.md](../senders-decide.md#the-dip-when-a-deal-comes) |
+| `brake-on-any-long-queue.patch` | `11b9c46` | none; see [a-brake-for-fades.md](../a-brake-for-fades.md) |
+| `faint-in-either-direction.patch` | `63177a7` | none; see [neighbours-at-the-edge-of-reach.md](../neighbours-at-the-edge-of-reach.md) |
+| `unicast-to-three-readers.patch` | `11b9c46` | none; the same entry |
 | `fewer-plans.patch` | `c55855e` | `PLAN_GAP_S`, `BASE_GAP_S`, `IDLE_GAP_S`; see [a-core-to-read.md](../a-core-to-read.md#processor-time) |
 
     git worktree add ../trial da2f611 && git -C ../trial apply "$PWD/journal/experiments/best-fit-and-prefetch.patch"

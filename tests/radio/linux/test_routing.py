@@ -42,3 +42,9 @@ def test_a_faint_relay_is_kept_if_a_route_leads_through_it_or_straight_to_it():
     interface = Mock(index=7, faint_relays=lambda _: faint, neighbourhood=SimpleNamespace(discovery=discovery))
     Routing("a", kernel, [interface]).release_faint_relays(0)
     assert discovery.unneeded == {"around", "unused"}
+
+
+def test_no_faint_relay_is_let_go_while_the_table_cannot_be_read():
+    interface = Mock(faint_relays=lambda _: [Self("faint", 36, bytes(6), ())])
+    Routing("a", Mock(routes=Mock(side_effect=TimeoutError)), [interface]).release_faint_relays(0)
+    assert interface.neighbourhood.discovery.unneeded == set()
