@@ -40,3 +40,20 @@ The brake halves the loss, and removes most of the seconds in which a stream los
   the first reading. On a trunk it spoils a second for two dozen streams, and base packets are two thirds of what it carries.
 - **Base layers that fill the air by themselves.** In village 2's worst fades, 28 base layers take about all that the faded trunk has. The queue from the first half second then takes seconds
   to drain, and only preempting a stream would hasten that. Under CoDel the driver drops packets for all of that time.
+
+## Results
+
+With RTS/CTS, the brake and the rule for faint neighbours together, at `051ddbd`. Bold figures miss our aims. [docs/wifi.md](../docs/wifi.md#what-was-measured) explains the columns, and has the
+settled runs and rougher air.
+
+| evening | % lost | % of base lost | % bad | % ruined | longest spell, s | picture | served | switches a minute | outages a minute | % control |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| *aim* | 0.2 | 0.15 | 3.5 | 0.5 | 4 | 58 and 55 | 0.94 | 8 | 0.05 | 9 |
+| village 1, seed 1 | 0.07 | 0.11 | 2.2 | 0.08 | 2 | 60.8 | 0.966 | 6.7 | 0.05 | 7.7 |
+| village 1, seed 2 | 0.06 | 0.06 | 1.5 | 0.00 | 3 | 62.2 | 0.983 | 5.7 | 0.00 | 7.5 |
+| village 1, seed 3 | 0.05 | 0.06 | 1.2 | 0.00 | 2 | 62.9 | 0.976 | 4.8 | 0.00 | 8.1 |
+| village 2, seed 1 | 0.07 | 0.08 | 2.2 | 0.00 | 2 | 56.6 | 0.978 | 5.7 | 0.00 | 5.3 |
+| village 2, seed 2 | 0.17 | **0.18** | 2.1 | 0.50 | 3 | 55.5 | 0.962 | 6.7 | 0.00 | 5.3 |
+| village 2, seed 3 | 0.15 | **0.16** | **3.6** | 0.08 | 2 | 56.3 | 0.967 | 6.2 | 0.00 | 5.3 |
+
+Letting links climb under a wait of 15 ms in place of 10 gained nothing on these evenings, so that threshold is as it was.

@@ -10,7 +10,7 @@ what is needed to see that. [docs/wifi.md](../docs/wifi.md#rtscts) has the rule.
 
 Settled runs on ns-3, seed 1, just before `406bb82`. The meshes are those of [learning-capacity](learning-capacity.md). Each cell is Mbps delivered and utility.
 
-| mesh | are senders hidden from each other? | off | on | what relays choose |
+| mesh | are senders hidden from each other? | off | on | what the rule gives |
 | --- | --- | --- | --- | --- |
 | cell | no | **40.3, 8.35** | 35.3, 7.97 | off |
 | middle | no | **81.2, 9.38** | 72.6, 9.27 | off |
