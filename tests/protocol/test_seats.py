@@ -22,6 +22,15 @@ def test_a_second_break_does_not_renew_the_seat_of_an_orphan():
     assert (last.result, last.t < 28) == (Result.OK, True)
 
 
+def test_a_restarted_home_frees_the_seats_of_a_stream_that_it_is_told_to_stop():
+    """The stop is saved just before the crash, so the stream never takes its path again."""
+    links = [link("ab", channel=2), link("bc", channel=3), link("cd", 0.8)]
+    events = start(0, "ad", "old"), Stop(4.8, "old"), Crash(5, "a"), Restart(6, "a"), start(9, "dc")
+    _, lines = kept_promises(mesh(links, *events, duration_s=20))
+    (*_, last) = replies(lines)
+    assert (last.result, last.t < 11) == (Result.OK, True)
+
+
 def beyond_a_break(crash_at, asked_at):
     """The relays beyond b keep a seat for the first start. The second needs that air, and is 3 hops from the fault."""
     links = [link(ends, channel=n) for n, ends in enumerate(["ab", "bc", "cd", "ef", "fg"], 2)]
