@@ -91,12 +91,35 @@ Each is now a saved trial in `tests/lab/chaos/trials/`.
 | 82003714 | `refusal` | A link came up while one of its ends was crashed, and a guard counted its conflicts. | The audit was wrong not to: a radio cannot tell. |
 | 204802810 | `answer` | With no fault, the last of 35 starts was admitted after 11.2 s. The streams that took its air stopped within 0.5 s of their admission, which is probably too soon for its guard to hear that they had seats. | **Open.** Sending the news of every admission at once might mend it, for more control traffic. We have not tried that. |
 | 304600116 | `answer` | A start waited 7 s in the backlog after its home's restart, and was admitted 10.3 s after the home was back. | **Open.** The wait for a turn does not allow for the time that catching up took. |
-| 301900776 | `answer` | A start was queued for 18 s and answered after 21.5 s, in a run with two crashes of one relay 10 s apart. Each probably left the seat of a pending start behind. | **Open.** |
+| 301900776 | `answer` | A start was queued for 18 s and answered after 21.5 s, in a run with two crashes of one relay 10 s apart. The second came just as a start ahead of it was admitted, and that home stayed down. | **Open.** See [below](#late-answers-after-refusals-had-to-stand). |
 | 301800599 | `refusal` | A relay was paused for 12 s during a deep fade. For a moment after it woke, its neighbour saw the faded capacity again, and refused a start. It had sent the datagrams that it had in hand, and they counted until its new epoch was verified. | A refusal must now stand for 0.6 s before it is given, which also covers 72003766. Dropping old datagrams at the sender would leave a window before each send, and asking every returning neighbour for proof would add a round trip to every outage. We built neither. |
 | 77001033 | `optimum` | Two links stopped wobbling, so 20 s later their firm capacities rose, and a new deal gained a little. Utility dipped to 93% while it took effect. | Once a deal has stood for 20 s, a new one must gain about 3% for the streams that it changes. One that gains more can still dip. |
 | 61800085 and three more | `recovery` | A start took over 12 s behind one that had lost its path. | Chaos had not been told of the bound of 20 s. It now runs on, and checks that. |
 
 At `869980b`, 30,100 fresh runs in a row kept every promise. Four of these seeds came in the next two batches, of about 58,000 runs on later commits.
+
+## Late answers after refusals had to stand
+
+With the rule that a refusal must stand for 0.6 s, about one chaos run in 3,000 had a late answer. We first blamed that rule for all of them, but the traces showed two causes.
+
+**A refusal that did not stand** (606800014, 607600315, 607601413 and 606600613). In a backlog of short streams, a guard refused a start for 0.04 to 0.5 s, and withdrew that when a stream stopped.
+The start went back into the queue, and got room so late that its turn of 2 to 3 s ended after the 10 s. Now a start that has been refused once has until 6.8 s after it applied to get its reservation, and is then refused
+for that cause. A start that met only a stale view is usually admitted long before. Refusing at the first word, as before, would bring back 301800599.
+
+**Seats of streams that had been stopped** (606700168, 606801285, 606902559 and probably 607701365). A home crashed as it admitted a start, came back within seconds, and stopped that stream. But a stopped stream never took
+its path again, so the relays beyond kept its seat for the whole 12 s, and the starts behind it could be neither admitted nor refused. Now the stop of a stream that is not running sends a flow that asks for no air
+down its path, and the orphans go when it passes. This needs no new message.
+
+On the same 15,400 fresh seeds, one run had a late answer before these changes and none after. That is too few to give a rate, so the better evidence is that nine of the eleven late runs that led us here now pass.
+Two other runs failed both before and after (717100627 and 717200792), for the reason given under 301800599.
+
+Three things are not mended.
+
+- In 607200210 and 301900776, a start had already waited 7 to 11 s for its turn when the one ahead of it was admitted, and that home crashed and stayed down. Nobody who is up can know whether the seat is owed, so either
+  answer could be wrong for 12 s more. Any start that goes first can be lost in this way, so no order of the queue keeps the 20 s in every case. We stay late.
+- In 606600613, another start is now 0.2 s late, as in 304600116. It got room just before its wait ended, at a home that had spent over a second catching up. It was never refused by a guard, and it did fit.
+- In 606700014, a home preempted a stream, thinned it to 0, and was paused before it had told the sender. It woke 0.8 s later, when there was room again, so the sender was `preempted` and `active` in one instant. The relay did right,
+  but the audit does not see a state that lasts no time, and reports `base`. Only the seed shows this, because a saved trial cannot place a pause between two outputs of one step.
 
 ## Planted bugs
 
