@@ -45,7 +45,11 @@ class Buyer:
     def choose(
         self, offer: Offer | None, outlook: Outlook | None, top: int, reserved: int, path: tuple[str, ...]
     ) -> None:
-        """Updates `want`. On a steady path the stream wants every layer in reach, and a deal makes the choice."""
+        """Updates `want`. `reserved` is the layers that the sender has been granted, which is `Lease.confirmed`.
+
+        On a steady path the choice of `Policy.choose` is ignored: the stream wants every layer that could fit, and a
+        deal decides how many it gets.
+        """
         if offer:
             if reserved and offer.price != self._path_price:
                 self._guide.note(path[1], offer.price)

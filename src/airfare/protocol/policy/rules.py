@@ -26,6 +26,7 @@ class Policy:
         """Returns the layers that a sender wants at its path's `price`, while it is sending `reserved` layers.
 
         It takes the highest layer that is worth its cost. A layer that it already sends has a lower threshold.
+        Slopes, prices and thresholds are logarithms (`wire.scaled`), so the subtraction divides a slope by the price.
         """
         for layers in range(len(terms.rates), 1, -1):
             worth = terms.slopes[layers - 2] - price
