@@ -68,3 +68,61 @@ No class name is now defined twice in the `airfare` package. Where a name is mis
 One script made the whole change, so that it could be run again while the protocol was still being edited. It had one table for identifiers and another
 for prose, and each applied only in the files where the word has the sense in question. Nothing on the wire or on disk changed, because both encode
 fields by position. `airfare simulate` wrote byte-identical records before and after, on an evening, on a scenario with faults, and on a lumpy mesh.
+
+## A new reader, afterwards
+
+An engineer who had never seen the project was given only the repository, after the renaming and the rewriting of the comments. They read the README,
+`ARCHITECTURE.md`, `docs/protocol.md` and about half of `protocol/`, and explained a start, a fade and a restart, function by function.
+
+They then made a sender wait 3 s before it steps up again after a step down. It took seven lines in `policy/buyer.py`. On two hops, with one link
+dipping from 10 to 3 Mbps between 15 s and 17 s, the sender fell to 2 Mbps at 16.4 s under both rules. It was back at 4 Mbps at 17.7 s under the old
+rule, and at 20.1 s under the new one. The audit passed both runs, and the change was then reverted.
+
+The aim was that such a reader would meet no word that they had to guess. **That aim was missed**, mostly in the names of methods.
+
+| what tripped them | what was mended |
+| --- | --- |
+| `ARCHITECTURE.md` followed a cut through the code, but not a start or a restart. | It now follows both. |
+| One stream is an `Account`, a `Session`, a `Lease`, a `Flow` and a `Competitor`, and no page related the five. | `ARCHITECTURE.md` does. |
+| The page on making a change points to `Policy`, which has no state and no clock, and is ignored on a steady path. | It now says which rules go in `Buyer`, and has a simulation of four lines to try one with. |
+| `Policy.choose` subtracts a price from a slope, where the docs divide. | It now says that both are logarithms. |
+| The glossary gave "worth" one meaning, but a cut's worth involves no price. | The glossary and `cuts.Layer` give the second meaning. |
+| `grace.py` said that thinning does not wait for the grace. That is true only above a load of 100%. | It and `docs/protocol.md` say so. |
+| "Ladder", "3 layers", "epoch", "pause", "plan" and a claim's "room" were used before they were explained. | Each is explained where this reader met it, or replaced. |
+| `rush`, `_rule`, `_catch_up`, `_on_news`, `_lay`, `_keep_up`, `live` and `scaled` had no docstrings, and their names did not say enough. | They have docstrings. |
+
+Only comments and docs were changed, so these names in the code are still unclear:
+
+- **Ask** is a message (`Flow.ask`) and a count of layers (`Flow.asked`, `FlowState.ask`). `Competitor.asked` is a different count.
+- **Reserved** is a hop's report, the layers that a sender is granted (in `Buyer`), and a rate in kbps (in `OwnLink`).
+- **Apply** is what a start does for admission (`Session._apply`), what a guard does with a ruling (`Guard._apply`), and what a sender does with a grant (`APPLY_S`).
+- **Hops** is the length of a path in `Flow`, and the distance from the home in `Own`.
+- **Patience** is a failure detector's extra wait, a home's wait for claims, and still the name of each variable that holds `RecoveryOptions`.
+- **Lease** suggests something that expires, and it does not. **Competitor** suggests a rival's stream, and includes a guard's own.
+- `sighted`, `whole`, `_vouch`, `_lay`, `rush`, `excuse` and `_is_our_own_word` cannot be understood from their names.
+
+## Sizes and measures
+
+**Every budget for size was missed.** The figures are lines of Python, with blanks and comments. At `6a1825c` the roof is `src/airfare` without `lab/` and `video/`.
+It then still included the commands of the lab and the origin, and the lab included the map.
+
+| lines | `6a1825c` | now | budget |
+| --- | --- | --- | --- |
+| on a roof (`src/airfare`) | 16,460 | 19,204 | 15,500 |
+| of which the protocol | 9,328 | 10,987 | 9,300 |
+| the lab | 9,864 | 10,711 | 9,700 |
+| the origin | 3,236 | 3,930 | |
+| the map | in the lab | 840 | |
+| all of `src` | 29,560 | 34,685 | 30,500 |
+
+| `protocol/` | `6a1825c` | now |
+| --- | --- | --- |
+| lines of code | 6,609 | 7,668 |
+| decisions in 100 lines of code | 28.8 | 28.9 |
+| assertions | 29 | 31 |
+| rows of the glossary | 45 | 23 |
+| class names that are defined twice or more | 10, or 14 with `model/` | 0, with `model/` too |
+
+Lines of code leave out blanks, comments and docstrings. Decisions are counted in the syntax tree: one for each `if`, `elif`, conditional expression, `for`, `while`,
+`except` and `case`, for each `for` and `if` of a comprehension, and for each `and` and `or`. At `6a1825c` that gives the same density as [the earlier count](a-core-to-read.md#the-measures).
+The vocabulary is smaller, but the code is about a sixth longer and no less dense. Some of the glossary's rows moved into the figure of the counts of layers, or into the text.
