@@ -5,8 +5,10 @@ import os
 import shutil
 import signal
 import tempfile
+import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
+from itertools import chain, repeat
 from pathlib import Path
 from statistics import fmean
 from typing import TypeAlias
@@ -22,6 +24,7 @@ from airfare_lab.wifi.ns3 import CannotPlay
 
 PROGRAMS = "ip", "tc", "nft", "setpriv", "unshare", "nginx", "curl", "openssl", "chromium"
 CORES_PER_RUN = 4
+STAGGER_S = 7.3  # between the starts of runs that are side by side, so that their browsers do not start together
 LEAST_OF_GRANT, LONGEST_FREEZE_S, LEVEL_VMAF = 0.9, 2.0, 0.5
 TITLES = {
     Sharing.NONE: "no allocator",
@@ -76,12 +79,15 @@ def play(script: Script, runs: Sequence[Run], tcp: str | None) -> Iterator[Run]:
     side_by_side = max(len(os.sched_getaffinity(0)) // CORES_PER_RUN, 1)
     with tempfile.TemporaryDirectory(prefix="airfare-site-") as folder:
         site = Site(Path(folder), film_s=2 * script.duration_s)
+        waits_s = chain((STAGGER_S * number for number in range(side_by_side)), repeat(0))
         mortal = partial(signal.signal, signal.SIGTERM, signal.SIG_DFL)  # A worker that caught it could hang the pool.
         with multiprocessing.Pool(side_by_side, mortal, maxtasksperchild=1) as pool:
-            yield from pool.imap_unordered(partial(_play, script, site, tcp), runs)
+            yield from pool.imap_unordered(partial(_play, script, site, tcp), zip(runs, waits_s, strict=False))
 
 
-def _play(script: Script, site: Site, tcp: str | None, run: Run) -> Run:
+def _play(script: Script, site: Site, tcp: str | None, turn: tuple[Run, float]) -> Run:
+    run, wait_s = turn
+    time.sleep(wait_s)
     run.folder.mkdir(parents=True)
     outcome = Evening(script, run.sharing, site, run.folder).play(run.seed, tcp)
     run.outcome_file.write_bytes(msgspec.json.encode(outcome))
