@@ -92,8 +92,9 @@ older ones use older names, and their figures are of the commits that they name.
 | [following-grants-over-http](following-grants-over-http.md) | How does a grant reach its sender in time? | On a connection that stays open, with signs of life; one for all of a sender's streams. | current |
 | [enforcing-grants-with-tc](enforcing-grants-with-tc.md) | How is a grant enforced on marked UDP? | With `tc`. | partly replaced |
 | [enforcing-any-stream](enforcing-any-stream.md) | How is TCP enforced, and beside CAKE? | nftables picks the class, and an IFB device makes room. | current |
-| [a-gate-for-households](a-gate-for-households.md) | What about apps that never ask? | A gate asks for them, with a token base layer, and hurries their calls. | current |
-| [a-mesh-that-carries-packets](a-mesh-that-carries-packets.md) | Is it better than equal shaping, on 802.11? | On a string with one gateway, no: about the same. | current |
+| [a-gate-for-households](a-gate-for-households.md) | What about apps that never ask? | A gate asks for them, with a token base layer, and hurries their calls. | its light share and flat grants are replaced |
+| [a-mesh-that-carries-packets](a-mesh-that-carries-packets.md) | Is it better than equal shaping, on 802.11? | On a string with one gateway, no: about the same. | replaced by the next |
+| [lending-airtime](lending-airtime.md) | How does it beat a tuned shaper at the viewer's screen? | A grant is a floor, and the rest is lent in airtime, to films before downloads. | current |
 | [steering-real-players](steering-real-players.md) | How does a stock player follow a grant? | By the pace of its segments. | current |
 | [serving-any-player](serving-any-player.md) | How do seven players survive fades and outages? | The origin holds their requests, and chooses for those that will not. | current |
 | [one-copy-of-a-channel](one-copy-of-a-channel.md) | How does a village watch one live channel? | From an origin of its own. | partly replaced by the next |
