@@ -74,7 +74,7 @@ fields by position. `airfare simulate` wrote byte-identical records before and a
 An engineer who had never seen the project was given only the repository, after the renaming and the rewriting of the comments. They read the README,
 `ARCHITECTURE.md`, `docs/protocol.md` and about half of `protocol/`, and explained a start, a fade and a restart, function by function.
 
-They then made a sender wait 3 s before it steps up again after a step down. It took seven lines in `policy/buyer.py`. On two hops, with one link
+They then made a sender wait 3 s before it steps up again after a step down. It took eight lines in `policy/buyer.py`. On two hops, with one link
 dipping from 10 to 3 Mbps between 15 s and 17 s, the sender fell to 2 Mbps at 16.4 s under both rules. It was back at 4 Mbps at 17.7 s under the old
 rule, and at 20.1 s under the new one. The audit passed both runs, and the change was then reverted.
 
