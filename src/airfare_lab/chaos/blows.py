@@ -8,12 +8,15 @@ import networkx as nx
 
 from airfare.model.stream import QUIET_S
 from airfare.protocol.constants import ADMISSION_S, LINGER_S, PROBE_S, SILENCE_S
-from airfare_lab.scenario import Crash, Disk, Heal, Partition, Pause, Restart, Resume
+from airfare_lab.audit.air import Air
+from airfare_lab.scenario import Crash, Disk, Fault, Heal, Partition, Pause, Restart, Resume
 from airfare_lab.simulator import Simulation
 
 TIMEOUTS_S = (PROBE_S, SILENCE_S, SILENCE_S, QUIET_S, SILENCE_S + LINGER_S, ADMISSION_S)
 DISK_LOSS_HOPS = 4
 """The promises allow two relays to lose their disks together only if they are further apart than this."""
+REPAIR_S = 15.0
+"""A nearer relay may lose its disk once everything within 2 hops of the first has worked for this long."""
 INSTANT_S = 1e-5
 FOUND_LATE_S = 8.0  # the longest that a restarted relay's radio takes to find a neighbour
 
@@ -28,12 +31,12 @@ class Blows:
         self.hop_s = (scenario.control.hop_delay_ms + scenario.control.jitter_ms) / 1000
         self._back_at: dict[str, float] = defaultdict(lambda: -math.inf)
         self._healed_at = -math.inf
-        self._lost_disks: list[str] = []
+        self._lost_disks: list[Restart] = []
         self._act_ends = self._repair_at = 0.0
 
     def begin_act(self, ends: float, repair_at: float) -> None:
         """Begins an act. A fault that would outlast it is repaired at `repair_at`, which may be infinite."""
-        self._act_ends, self._repair_at, self._lost_disks = ends, repair_at, []
+        self._act_ends, self._repair_at = ends, repair_at
 
     def hit(self, relay: str, t: float) -> None:
         """Hits a relay with a crash, a pause or a partition."""
@@ -52,7 +55,10 @@ class Blows:
         self._simulation.add(Crash(t, relay))
         if back == math.inf:
             return
-        self._simulation.add(Restart(back, relay, self._disk(relay, lose_disk)))
+        restart = Restart(back, relay, self._disk(relay, lose_disk))
+        self._simulation.add(restart)
+        if restart.disk != "kept":
+            self._lost_disks.append(restart)
         if self._rng.random() < 0.15:
             self._find_neighbours_late(relay, t, back)
         if self._rng.random() < 0.2:  # while it catches up
@@ -105,8 +111,13 @@ class Blows:
         return back if back <= self._act_ends else self._repair_at
 
     def _disk(self, relay: str, lose: bool) -> Disk:
-        near = nx.ego_graph(self.near, relay, DISK_LOSS_HOPS)
-        if not lose or any(other in near for other in self._lost_disks if other != relay):
+        near = nx.ego_graph(self.near, relay, DISK_LOSS_HOPS, center=False)
+        if not lose or not all(self._is_repaired(loss) for loss in self._lost_disks if loss.relay in near):
             return "kept"
-        self._lost_disks.append(relay)
         return "empty" if self._rng.random() < 0.5 else "old"
+
+    def _is_repaired(self, loss: Restart) -> bool:
+        """Whether everything within 2 hops has since worked for long enough. A link may be down between acts too."""
+        scenario, repaired_at, now = self._simulation.scenario, loss.t + REPAIR_S, self._simulation.now
+        air = Air(scenario, [(event.t, event) for event in scenario.events if isinstance(event, Fault)])
+        return repaired_at <= now and air.sound_around(loss.relay).lowest(REPAIR_S).ever(repaired_at, now)
