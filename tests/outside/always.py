@@ -81,7 +81,7 @@ def _disowned(history: History, story: Story, since: float, until: float) -> boo
     """Whether its home crashed in that time, and its sender then said that it had had no answer."""
     crashes = [f.began for f in history.faults(since, until) if f.harm == "crash" and story.stream.home in f.relays]
     asked = [start for start in story.asked("start") if start.sent < until and (start.body or {}).get("unanswered")]
-    return any(crash < start.ended for crash in crashes for start in asked)
+    return any(crash < start.sent for crash in crashes for start in asked)
 
 
 def _listed_rightly(history: History, story: Story, listing: Exchange, session: dict | None) -> Iterator[Case]:

@@ -333,7 +333,8 @@ async def start_asked_again_after_a_crash(stage: Stage) -> None:
         await asyncio.sleep(after_s)
         return await stage.ask_to_start(stream, errand)
 
-    for trial, (crash_after_s, late_s) in enumerate([(0.5, 0), (0.9, 0), (1.3, 0), (2.5, 0), (1.3, 0.6), (1.3, 2)]):
+    trials = [(0.5, 0), (0.9, 0), (1.3, 0), (2.5, 0), (1.3, 0.6), (1.3, 1), (1.3, 2)]
+    for trial, (crash_after_s, late_s) in enumerate(trials):
         first = stage.name(f"first{trial}", "a", "c", BASE_ONLY, priority=1)
         errand = await stage.clients.ask_and_hang_up(first, "start", first.terms)
         await asyncio.sleep(crash_after_s - 0.1)

@@ -139,6 +139,13 @@ def disowned(doctor: Callable[[Record], None], crash: bool) -> Callable[[Record]
     return both
 
 
+def unanswered_only_before_the_crash(record: Record) -> None:
+    """The crash ends the request, and the sender never tells the restarted home that it had no answer."""
+    shown_and_taken_back(record)
+    record.faults.append(Fault("crash", ["a"], 31, 32))
+    ask(record, 30.8, "start", "unavailable", status=503, body={"unanswered": True})
+
+
 def granted_from_an_unwritable_disk(record: Record) -> None:
     record.faults += [Fault("failing disk", ["a"], 33, 45), Fault("crash", ["a"], 34, 35)]
     record.exchanges.append(Exchange(-1, "a", "status", None, None, 36, 36.1, 200, {"price_total": 0}))
@@ -238,6 +245,7 @@ LIES = {
     "a refused start that was kept": (always.durability, refused_yet_listed),
     "a start that was shown and taken back": (always.durability, shown_and_taken_back),
     "a start that was disowned with no crash": (always.durability, disowned(shown_and_taken_back, crash=False)),
+    "a start that was disowned before the crash": (always.durability, unanswered_only_before_the_crash),
     "a start that was disowned after its ok": (always.durability, disowned(lambda r: listing(r).clear(), crash=True)),
     "an ok with no replica": (always.no_false_ok, lambda r: r.faults.append(Fault("failing disk", ["b"], 4, 8))),
     "a grant from an unwritable disk": (always.unwritable, granted_from_an_unwritable_disk),

@@ -7,6 +7,7 @@ from itertools import pairwise
 import numpy as np
 
 from airfare.model.stream import State
+from airfare_lab.audit.grants import RESUME_S
 from airfare_lab.audit.run import Run
 from airfare_lab.audit.signal import Array, instants
 from airfare_lab.record import Listing, Reply, Request
@@ -72,6 +73,10 @@ def _moves(run: Run) -> set[float]:
 
 
 def _was_awaited(run: Run, listing: Listing) -> bool:
-    """Whether a start, or a stalled stream, was waiting for the home that has now answered."""
+    """Whether a start was waiting for the home that has now answered, or a stalled stream that then comes back."""
     t, streams = listing.t, (stream for stream in run.streams.values() if stream.start.home == listing.relay)
-    return any(stream.opening.sent <= t <= stream.opening.answered or stream.stalled.at(t) for stream in streams)
+    return any(
+        stream.opening.sent <= t <= stream.opening.answered
+        or (stream.stalled.at(t) and not stream.stalled.always(t, t + RESUME_S))
+        for stream in streams
+    )

@@ -139,3 +139,13 @@ def test_a_listing_ends_a_steady_state_only_if_a_stream_was_waiting_for_that_hom
     story.start(1, "s", "ab")
     story.lines.append(record.Listing(25, "a", {"s": None}))
     assert story.broken() == {"optimum"}
+
+
+def test_nor_does_it_if_that_stream_stays_stalled(story):
+    story.duration_s = 45
+    story.link("bc", (2, 0), channel=1)
+    story.start(0, "cut off", "abc")
+    story.tell(2.5, "cut off", State.STALLED)
+    story.start(1, "s", "de")
+    story.lines.append(record.Listing(25, "a", {"cut off": None}))
+    assert story.broken() == {"optimum"}
