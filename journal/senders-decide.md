@@ -70,3 +70,8 @@ A deal now needs to gain 0.8% of the utility that it moves, where it needed 0.5%
 ## Presets
 
 Our own presets scored up to 0.04 above the reference valleys of the same names, because they had 8 channels to spread over. They now have 4. On seed 1 at full size, `evening` scores 0.974, `thousand` 0.944, `storm` 0.943 and `rough` 0.922, all within about 0.01 of the reference valleys. `gateway` scores 0.938, which is still about 0.02 too kind.
+
+## Which groups get deals
+
+A group whose largest stream had under 7% of its utility was left to prices. `drop` on seed 3 then settled at 0.987 of the optimum, and `lull` on seed 2 had a picture of 0.976. At 4% they have 0.995 and 0.979, and the busiest relay of `lull` sends 230 kbps
+where it sent 200, so we took 4%. More rent, tighter thresholds for senders and more friction in still air did not lift that `lull` to 0.98.
