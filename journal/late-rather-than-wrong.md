@@ -92,7 +92,7 @@ Each is now a saved trial in `tests/lab/chaos/trials/`.
 | 204802810 | `answer` | With no fault, the last of 35 starts was admitted after 11.2 s. The streams that took its air stopped within 0.5 s of their admission, which is probably too soon for its guard to hear that they had seats. | **Open.** Sending the news of every admission at once might mend it, for more control traffic. We have not tried that. |
 | 304600116 | `answer` | A start waited 7 s in the backlog after its home's restart, and was admitted 10.3 s after the home was back. | **Open.** The wait for a turn does not allow for the time that catching up took. |
 | 301900776 | `answer` | A start was queued for 18 s and answered after 21.5 s, in a run with two crashes of one relay 10 s apart. The second came just as a start ahead of it was admitted, and that home stayed down. | **Open.** See [below](#late-answers-after-refusals-had-to-stand). |
-| 301800599 | `refusal` | A relay was paused for 12 s during a deep fade. For a moment after it woke, its neighbour saw the faded capacity again, and refused a start. It had sent the datagrams that it had in hand, and they counted until its new epoch was verified. | A refusal must now stand for 0.6 s before it is given, which also covers 72003766. Dropping old datagrams at the sender would leave a window before each send, and asking every returning neighbour for proof would add a round trip to every outage. We built neither. |
+| 301800599 | `refusal` | A relay was paused for 12 s during a deep fade. For a moment after it woke, its neighbour saw the faded capacity again, and refused a start. It had sent the datagrams that it had in hand, and they counted until its new epoch was verified. | A refusal must now stand for 0.6 s before it is given, which also covers 72003766. That did not remove the cause; see 717100627 below. |
 | 77001033 | `optimum` | Two links stopped wobbling, so 20 s later their firm capacities rose, and a new deal gained a little. Utility dipped to 93% while it took effect. | Once a deal has stood for 20 s, a new one must gain about 3% for the streams that it changes. One that gains more can still dip. |
 | 61800085 and three more | `recovery` | A start took over 12 s behind one that had lost its path. | Chaos had not been told of the bound of 20 s. It now runs on, and checks that. |
 
@@ -111,7 +111,9 @@ its path again, so the relays beyond kept its seat for the whole 12 s, and the s
 down its path, and the orphans go when it passes. This needs no new message.
 
 On the same 15,400 fresh seeds, one run had a late answer before these changes and none after. That is too few to give a rate, so the better evidence is that nine of the eleven late runs that led us here now pass.
-Two other runs failed both before and after (717100627 and 717200792), for the reason given under 301800599.
+Two other runs failed both before and after (717100627 and 717200792), for the reason given under 301800599, and one of them was a false preemption. Dropping old datagrams at the sender would leave a window
+before each send, so we built two cures at the receiver. One holds back a long-silent neighbour's datagrams for a round trip, and drops them if a new epoch is heard ([the patch](experiments/quarantine.patch)). The other
+believes such a neighbour only once it has answered a new poll. Both pass those runs and `tests/protocol/transport/test_waking.py`. We kept the second, which is a third as long and does not depend on any datagram arriving in time.
 
 Three things are not mended.
 

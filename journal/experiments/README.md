@@ -20,6 +20,7 @@ Designs that were built and measured, and lost. Each patch adds its design behin
 | `a-pulse-from-end-to-end.patch` | `7ed8068` | none; see [faults-in-a-row.md](../faults-in-a-row.md) |
 | `fixed-long-timeouts.patch` | `397edee` | none; see [control-in-bad-air.md](../control-in-bad-air.md) |
 | `air-in-advance.patch` | `c5de014` | `ADVANCE_KBPS`; it has a model, `verify/sponsor.py`; see [air-in-advance.md](../air-in-advance.md) |
+| `quarantine.patch` | `7f3ac5e` | add `MAX_QUARANTINED = 64`; see [late-rather-than-wrong.md](../late-rather-than-wrong.md) |
 | `losers-in-turns.patch` | `007387e` | add `DEAL_TURNS = 3` and `DEAL_TURN_S = 1.8`; see [senders-decide.md](../senders-decide.md#the-dip-when-a-deal-comes) |
 | `brake-on-any-long-queue.patch` | `11b9c46` | none; see [a-brake-for-fades.md](../a-brake-for-fades.md) |
 | `faint-in-either-direction.patch` | `63177a7` | none; see [neighbours-at-the-edge-of-reach.md](../neighbours-at-the-edge-of-reach.md) |

@@ -1,0 +1,28 @@
+"""What a relay sends as it wakes from a long pause, before it has noticed the pause, must not be believed."""
+
+import pytest
+
+from airfare.model.stream import State
+from airfare.protocol.ports import Send
+from airfare_lab.audit import check
+from airfare_lab.scenario import Pause, Resume
+from airfare_lab.simulator import Simulation
+from tests.protocol.meshes import link, mesh, rates, start
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_fade_that_ended_while_a_relay_was_paused_preempts_nobody_when_it_wakes(seed):
+    links = [link("ab", ((0, 40), (10, 0.6), (12, 40))), link("bc", 40), link("cd", 1.5)]
+    starts = start(0, "ab", "first", priority=1), start(0, "cd", "second")
+    simulation = Simulation(mesh(links, *starts, duration_s=40, seed=seed))
+    paused = []
+
+    def pause_with_the_fade_in_hand(host, output):
+        if host.name == "a" and isinstance(output, Send) and simulation.now >= 10 and not paused:
+            paused.append(simulation.now)
+            simulation.add(Pause(simulation.now, "a"), Resume(30, "a"))
+
+    simulation.watch(pause_with_the_fade_in_hand)
+    lines = simulation.finish()
+    assert not check(simulation.scenario, lines)
+    assert {rate.state for rate in rates(lines, "second") if rate.t > 20} <= {State.ACTIVE}
