@@ -184,6 +184,7 @@ def test_a_rival_is_never_lost_from_sight_while_hearing_flickers(seed):
 @example(2079)
 @example(20547)
 @example(22564)
+@example(30573)
 @settings(max_examples=40, deadline=None, derandomize=True)
 def test_a_rival_is_never_lost_from_sight_while_a_conflict_is_handed_over(seed):
     handed_over_rivals(seed)

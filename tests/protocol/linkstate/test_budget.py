@@ -1,5 +1,9 @@
 """A budget becomes usable only when its guard has seen every rival's, whichever datagrams are lost."""
 
+from itertools import pairwise, permutations
+
+import pytest
+
 from airfare.protocol.wire import Budget, Capacity, tag_of
 from tests.protocol.linkstate.bench import HOP_S, Bench, entries
 
@@ -127,6 +131,43 @@ def test_a_rival_that_is_lost_from_hearing_during_a_read_is_seen_through_the_rec
 
     bench.wait(2.1, never_blind)
     assert ours.usable == 500
+
+
+PAIRS = "ab", "aB", "Ab", "AB"
+ONE_WAY = list(permutations(PAIRS, 2))
+THERE_AND_BACK = [(first, second, first) for first, second in ONE_WAY]
+
+
+@pytest.mark.parametrize("pairs", ONE_WAY + THERE_AND_BACK, ids="-".join)
+def test_no_budget_is_usable_unseen_while_a_conflict_changes_hands_and_the_rivals_news_is_lost(pairs):
+    """Heartbeats and answers get through, but the rival's budget does not, for longer than a read is patient."""
+    bench, ours, theirs = rivals(pairs[0])
+    bench.lost = lambda way, message: way[0] in "bB" and way[1] in "aA" and bool(entries(message))
+    theirs.announce(500)
+    bench.wait(0.1)
+    ours.announce(500)
+
+    def never_blind():
+        assert not ours.usable or bench.sees("a", "bB") == 500
+
+    for before, after in pairwise(pairs):
+        bench.wait(0.3, never_blind)
+        bench.toggle_hearing(before, after)
+    bench.wait(3, never_blind)
+    bench.lost = lambda way, message: False
+    bench.wait(1.5, never_blind)
+    assert ours.usable == 500
+
+
+def test_a_dead_neighbour_that_the_radio_keeps_losing_and_finding_does_not_hold_up_a_round_for_good():
+    bench, ours, _ = rivals("ab", "Ab")
+    del bench.relays["b"]
+    ours.announce(500)
+    usable = []
+    for _ in range(20):
+        bench.wait(0.25, lambda: usable.append(ours.usable))
+        bench.toggle_hearing("ab", "Ab")
+    assert 500 in usable
 
 
 def test_a_conflict_stays_in_view_while_it_passes_from_the_guards_to_the_receivers():

@@ -16,7 +16,7 @@ class Wait(Enum):
     """For how long a read waits for a neighbour."""
 
     NEVER = auto()  # the neighbour is silent, or has long been out of range
-    A_WHILE = auto()  # it has just come into range or left it. A flapping neighbour must not block a read for ever
+    A_WHILE = auto()  # it has just gone out of range. A flapping neighbour must not block a read for ever
     ALWAYS = auto()
 
 
