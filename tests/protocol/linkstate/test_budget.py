@@ -159,12 +159,35 @@ def test_no_budget_is_usable_unseen_while_a_conflict_changes_hands_and_the_rival
     assert ours.usable == 500
 
 
+def test_losing_a_rival_whose_advertisement_never_came_does_not_make_a_budget_usable_at_once():
+    """The receiver's read gives up on the rival, which by then only the guard hears. Then it passes back."""
+    bench, ours, theirs = rivals("AB")
+    bench.lost = lambda way, message: way[0] in "bB" and way[1] in "aA" and bool(entries(message))
+    theirs.announce(500)
+    bench.wait(0.1)
+    ours.announce(500)
+    bench.wait(0.3)
+    bench.toggle_hearing("AB", "ab")
+    bench.wait(2.5)
+    assert (ours.rounds, ours.usable) == (0, 0)
+    bench.toggle_hearing("ab", "AB")
+    bench.wait(0.5)
+    assert ours.usable == 0
+    bench.lost = lambda way, message: False
+    bench.wait(1.6)
+    assert (ours.usable, bench.sees("a", "bB")) == (500, 500)
+
+
 def test_a_dead_neighbour_that_the_radio_keeps_losing_and_finding_does_not_hold_up_a_round_for_good():
-    bench, ours, _ = rivals("ab", "Ab")
+    """It dies after saying that it is busy, and before its advertisement has come."""
+    bench, ours, _ = rivals()
+    bench.lost = lambda way, message: way in ("ba", "bA") and bool(entries(message))
+    bench.toggle_hearing("ab", "Ab")
+    bench.wait(0.5)
     del bench.relays["b"]
     ours.announce(500)
     usable = []
-    for _ in range(20):
+    for _ in range(24):
         bench.wait(0.25, lambda: usable.append(ours.usable))
         bench.toggle_hearing("ab", "Ab")
     assert 500 in usable
