@@ -37,6 +37,30 @@ The second and third designs are kept as planted bugs in `verify/mutants/catalog
 A read waited for a lost neighbour only if that neighbour was busy. But a read polls idle neighbours too, just because one may have turned busy, and the moment of a hand-over is no exception. When the conflict
 passed to other relays in the middle of two reads, both gave up at once, and both guards took the air. A read now waits three hops for a lost neighbour that was idle, which is as long as its news takes by the new way.
 
-Against an adversary that makes links deaf for up to 0.6 s at a time, 3 of 12,000 hand-overs overloaded a group before, and 1 does now, for 0.18 s (`handed_over_rivals(30573)`). In that one a rival's board was kept from
-both ends of a link for 2 s, after which a read gives up. That is the known limit above, and it is not mended.
+Against an adversary that makes links deaf for up to 0.6 s at a time, 3 of 12,000 hand-overs overloaded a group before, and 1 did afterwards, for 0.18 s (`handed_over_rivals(30573)`). In that one a rival's board was kept from
+both ends of a link for 2 s, after which a read gives up.
 We tried never giving up on a neighbour whose board is missing. That left 1 in 24,000, but a dead relay that the radio keeps losing and finding then held up every round for good, so we took it out.
+
+## Later again: the two reads of a round end at different times
+
+We had blamed seed 30573 on the read's patience, and that was only half of it. The receiver's read had ended at 2.04 s, when the conflict ran between the two guards. At 2.8 s the conflict passed to the two receivers.
+The guard's read gave up on its lost neighbour at 4.06 s, and took the old echo. The receiver knew all that time that it lacked a neighbour's advertisement, but nobody asked it again.
+
+A rate of 1 in 12,000 cannot tell two designs apart, so we first made sharper tests. On the bench, a conflict changes hands one to three times during a round, while every datagram with the rival's facts is lost and all others arrive.
+In the simulator, two starts race while the conflict changes hands, and the adversary also loses 70% of the datagrams that carry facts between the rivals.
+
+| design, each added to the one above | a budget is usable with a rival unseen, of 400 on the bench | overloads in the simulator |
+| --- | --- | --- |
+| as it was | 185 | 23 of 6,000 |
+| the guard has the receiver read again if it has lost a neighbour unread | 96 | 4 of 16,000 |
+| a read never gives up on a neighbour that is heard and alive | 2 | 3 of 8,000, the same ones |
+| **a missing advertisement blocks raises through the hold-down, if its neighbour said that it was busy** | **2** | **1 of 20,000** |
+
+None of the three can stall a round for good, as the earlier cure did. The second read is asked for once for each read of the guard's. A neighbour that is heard and dead is taken for silent after 1.05 s. A dead relay cannot say that it is busy.
+We also tried blocking raises until the advertisement of a neighbour that has come back is up to date. That mended one more run on the bench and none in the simulator, so we left it out.
+
+RESULTS
+
+**What is left.** The two runs on the bench have three hand-overs, with the rival's news lost throughout. The run in the simulator is of another kind, and needs no round at all. A rival that was known is forgotten when its hold-down ends, although the
+receiver, which hears it now, has not had its advertisement in those 2 s. The guard may then spend a budget that was already usable. `tests/protocol/linkstate/test_budget.py` keeps this as an expected failure.
+A cure would have the guard go through a round before it takes the air of a rival that it has lost, and the receiver keep such a rival in view while any advertisement is missing. We have not built that.

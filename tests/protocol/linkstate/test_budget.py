@@ -133,6 +133,18 @@ def test_a_rival_that_is_lost_from_hearing_during_a_read_is_seen_through_the_rec
     assert ours.usable == 500
 
 
+def test_a_read_waits_three_hops_for_an_idle_neighbour_that_it_has_just_lost():
+    bench = Bench(["aA", "bB"], ["ab"])
+    bench.lost = lambda way, message: way == "ba"
+    ours = bench.open("aA", 500)
+    bench.wait(0.1)
+    bench.toggle_hearing("ab")
+    bench.wait(0.4)
+    assert ours.usable == 0
+    bench.wait(1)
+    assert ours.usable == 500
+
+
 PAIRS = "ab", "aB", "Ab", "AB"
 ONE_WAY = list(permutations(PAIRS, 2))
 THERE_AND_BACK = [(first, second, first) for first, second in ONE_WAY]
@@ -176,6 +188,18 @@ def test_losing_a_rival_whose_advertisement_never_came_does_not_make_a_budget_us
     bench.lost = lambda way, message: False
     bench.wait(1.6)
     assert (ours.usable, bench.sees("a", "bB")) == (500, 500)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/conflicts-that-change-hands.md")
+def test_a_rival_stays_in_view_even_if_its_advertisement_does_not_reach_the_receiver_within_the_hold_down():
+    bench, ours, theirs = rivals("ab")
+    theirs.announce(500)
+    ours.announce(500)
+    bench.wait(1)
+    bench.lost = lambda way, message: way == "BA" and bool(entries(message))
+    bench.toggle_hearing("ab", "AB")
+    bench.wait(2.5)
+    assert not ours.usable or bench.sees("a", "bB") == 500
 
 
 def test_a_dead_neighbour_that_the_radio_keeps_losing_and_finding_does_not_hold_up_a_round_for_good():
