@@ -111,6 +111,9 @@ its path again, so the relays beyond kept its seat for the whole 12 s, and the s
 down its path, and the orphans go when it passes. This needs no new message.
 
 On the same 15,400 fresh seeds, one run had a late answer before these changes and none after. That is too few to give a rate, so the better evidence is that nine of the eleven late runs that led us here now pass.
+72102979 is late again, by 0.5 s, since [the last cure for reservations](conflicts-that-change-hands.md) shifted its timing: after a restart, its start waits through three turns of short streams. The code before that cure was as late on 2 of 64 reseedings
+of the same run. We kept the cure, since it removes a wrong answer, and list that run as not mended.
+
 Two other runs failed both before and after (717100627 and 717200792), for the reason given under 301800599, and one of them was a false preemption. Dropping old datagrams at the sender would leave a window
 before each send, so we built two cures at the receiver. One holds back a long-silent neighbour's datagrams for a round trip, and drops them if a new epoch is heard ([the patch](experiments/quarantine.patch)). The other
 believes such a neighbour only once it has answered a new poll. Both pass those runs and `tests/protocol/transport/test_waking.py`. We kept the second, which is a third as long and does not depend on any datagram arriving in time.

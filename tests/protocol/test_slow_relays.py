@@ -34,8 +34,11 @@ def test_relays_that_take_2_ms_for_every_event_keep_every_promise():
 
 def test_at_4_ms_they_keep_their_streams_say_what_they_lack_and_recover():
     simulation = crowded_villages(0.004, until_s=20)
-    simulation.run_until(20)
-    assert any(status.short_of_processor for status in statuses(simulation))
+    seconds_short = 0
+    for second in range(1, 21):
+        simulation.run_until(second)
+        seconds_short += any(status.short_of_processor for status in statuses(simulation))
+    assert seconds_short >= 5, "the burst of starts takes 10 s, and the busiest relay says so for much of that time"
     lines = simulation.finish()
     assert check(simulation.scenario, lines).keys() <= LATE_ANSWERS
     assert not any(line.state is State.STALLED for line in lines if isinstance(line, record.Rate))

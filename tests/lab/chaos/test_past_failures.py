@@ -8,7 +8,7 @@ from airfare_lab.chaos import replay
 from airfare_lab.chaos.trial import load_trial
 
 TRIALS = sorted(Path(__file__).with_name("trials").glob("*.trial.json"))
-NOT_MENDED = dict.fromkeys([204802810, 301900776, 304600116, 606600613, 607200210], "answer")
+NOT_MENDED = dict.fromkeys([72102979, 204802810, 301900776, 304600116, 606600613, 607200210], "answer")
 """The promise that each still breaks. Any change of timing may let one pass by luck, so passing is no error."""
 
 
