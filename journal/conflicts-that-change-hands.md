@@ -54,13 +54,19 @@ In the simulator, two starts race while the conflict changes hands, and the adve
 | as it was | 185 | 23 of 6,000 |
 | the guard has the receiver read again if it has lost a neighbour unread | 96 | 4 of 16,000 |
 | a read never gives up on a neighbour that is heard and alive | 2 | 3 of 8,000, the same ones |
-| **a missing advertisement blocks raises through the hold-down, if its neighbour said that it was busy** | **2** | **1 of 20,000** |
+| **a missing advertisement blocks raises through the hold-down, if its neighbour said that it was busy** | **2** | **2 of 20,000, on fresh seeds** |
 
 None of the three can stall a round for good, as the earlier cure did. The second read is asked for once for each read of the guard's. A neighbour that is heard and dead is taken for silent after 1.05 s. A dead relay cannot say that it is busy.
 We also tried blocking raises until the advertisement of a neighbour that has come back is up to date. That mended one more run on the bench and none in the simulator, so we left it out.
 
-RESULTS
+With all three rules, 24,000 fresh hand-overs against the first adversary, 8,000 other races and 5,200 chaos runs overloaded nothing. One of the races, `juggled_rivals(510112)`, answered a start after 10.6 s.
 
-**What is left.** The two runs on the bench have three hand-overs, with the rival's news lost throughout. The run in the simulator is of another kind, and needs no round at all. A rival that was known is forgotten when its hold-down ends, although the
+The rules cost time where neighbours come and go. On three evenings of 120 relays, starts took the same time as before. On `shifting`, the slowest 1% took 3.8 s instead of 3.3 s. In four villages on 802.11, the median did not rise,
+and the slowest 1% rose in one of them, from 1.9 to 4.4 s. The saved chaos run 72102979 now answers a start 0.5 s late. With other seeds, that run is late in 2 of 64 tries without the rules, and in 1 of 64 with them.
+
+**What is left.** The two runs on the bench have three hand-overs, with the rival's news lost throughout. In the two fresh runs in the simulator, it was the receiver's read that gave up, on a neighbour that was out of range just then.
+The conflict stayed with the receiver, so the guard saw nothing amiss. A second read by the receiver would make that rarer, but some read must give up in the end.
+
+One run of the earlier seeds is of another kind, and needs no round at all. A rival that was known is forgotten when its hold-down ends, although the
 receiver, which hears it now, has not had its advertisement in those 2 s. The guard may then spend a budget that was already usable. `tests/protocol/linkstate/test_budget.py` keeps this as an expected failure.
 A cure would have the guard go through a round before it takes the air of a rival that it has lost, and the receiver keep such a rival in view while any advertisement is missing. We have not built that.
