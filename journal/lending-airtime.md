@@ -75,7 +75,8 @@ cost 1.6 points on the mean.
 ## Tuning the rivals
 
 Each of the four shapers was played with four or five sets of totals on each evening, one to three times each, and the best set is in the evening's file. The optimum is flat. On `valley`, totals from 22 and 18 Mbps to 35 and 29 all gave 83 to 85.
-The tables use other seeds. Rivals that favour viewers do so by four to one, as in the study. A steeper ratio was not tried.
+The tables use other seeds. Rivals that favour viewers do so by four to one, as in the study. We also tried sixteen to one on `valley`, with downloads recognised in 10 s in place of 20.
+The fixed shaper then had 84.6 and 84.8, and autorate 83.4. Four more runs of autorate, in which ns-3 fell behind, averaged 84.8. So airfare's lead there is nearer 1 point than the table's 1.9.
 
 ## Other checks
 
