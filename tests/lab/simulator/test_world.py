@@ -138,7 +138,7 @@ def test_work_that_makes_no_output_is_charged_by_its_calls_and_stalls_the_sender
     assert [line.state for line in only(lines, record.Rate)][:3] == [State.ACTIVE, State.STALLED, State.ACTIVE]
 
 
-def test_the_record_has_listings_prices_and_costs_when_the_contract_wants_them():
+def test_the_record_has_listings_prices_and_costs_at_the_times_that_the_audit_expects():
     lines = run(start(1), Crash(3.5, "a"), Restart(5.5, "a"), until=0, duration_s=8).finish()
     assert [(line.t, line.relay) for line in only(lines, record.Listing)] == [(5.5, "a"), (8, "a")]
     assert [line.t for line in only(lines, record.Prices)] == [0, 1, 2, 3, 5.5, 6, 7]
