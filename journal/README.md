@@ -114,5 +114,5 @@ older ones use older names, and their figures are of the commits that they name.
 | [what-chaos-found](what-chaos-found.md) | What did faults at the worst moments find? | See its list. | history |
 | [reading-all-but-the-protocol](reading-all-but-the-protocol.md) | What did a reader of the daemon and the client find? | See its list. | history |
 | [independent-check](independent-check.md) | Do the promises hold for a real client? | See its rounds. | current |
-| [sixteen-machines](sixteen-machines.md) | Does it hold on real machines? | It did, with a power cut and a partition. | figures of an old commit |
+| [sixteen-machines](sixteen-machines.md) | Does it hold on real machines? | It did, with a power cut and a partition. A rehearsal answered two starts late. | current |
 | [results](results.md) | How does it score on the reference valleys? | See its tables. | current |
