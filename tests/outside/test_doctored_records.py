@@ -309,3 +309,9 @@ def test_a_start_may_take_20_s_behind_one_that_lost_its_path():
     record = honest()
     started_late(19.8, took_s=19.8)(record)
     assert all(case.kept for case in timely.answers(History(record)))
+
+
+def test_a_tie_between_routes_goes_to_the_neighbour_with_the_smallest_name():
+    links = [Link(*ends, 36, 10, cost) for ends, cost in {"ac": 1, "cd": 2, "ab": 2, "bd": 1}.items()]
+    valley = Valley([*"abcd"], links, [], reroutes=True)
+    assert (valley.routes["a"]["d"], valley.route_without(set(), "a", "d")) == ([*"abd"], (*"abd",))

@@ -59,7 +59,7 @@ class Valley(Struct, dict=True):
 
     @cached_property
     def routes(self) -> dict[str, dict[str, list[str]]]:
-        return dict(networkx.all_pairs_dijkstra_path(self.graph, weight="cost"))
+        return {home: _routes_from(self.graph, home) for home in self.graph}
 
     @cached_property
     def link_at(self) -> dict[Pair, Link]:
@@ -91,7 +91,7 @@ class Valley(Struct, dict=True):
     def route_without(self, links: set[Pair], home: str, to: str) -> tuple[str, ...]:
         """The cheapest, or () if there is none."""
         rest = networkx.restricted_view(self.graph, [], [tuple(link) for link in links])
-        route = networkx.single_source_dijkstra_path(rest, home, weight="cost").get(to, [])
+        route = _routes_from(rest, home).get(to, [])
         return tuple(route) if len(route) - 1 <= MOST_HOPS else ()
 
     def near(self, relay: str, reach: int) -> set[str]:
@@ -121,6 +121,11 @@ class Valley(Struct, dict=True):
             "ladders": {},
             "events": [],
         }
+
+
+def _routes_from(graph: networkx.Graph, home: str) -> dict[str, list[str]]:
+    """Returns the cheapest routes. On a tie, each hop goes to the neighbour with the smallest name."""
+    return {to: min(paths) for to, paths in networkx.single_source_all_shortest_paths(graph, home, weight="cost")}
 
 
 @cache
