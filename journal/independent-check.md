@@ -41,7 +41,7 @@ Ten more have runs of their own:
 
 Three calms of 48 s follow: one as the faults left the mesh; one after a power cut, when each home must still list all that it
 acknowledged; and one in which a relay stays dead and a link stays faded.
-`test_doctored_records.py` writes 55 lies into an honest record, at least one for each check, and each is caught.
+`test_doctored_records.py` writes 56 lies into an honest record, at least one for each check, and each is caught.
 
 ## The promises
 
@@ -86,6 +86,59 @@ acknowledged; and one in which a relay stays dead and a link stays faded.
 | The README's results, video playback and the map | not checked | left to the benchmarks and the other tests |
 | The library drops older grants | not checked | these clients are their own; what they are sent is checked |
 | Changes of hearing, jumping clocks, over 5% loss, 1,000 relays, bounded tables, 4,096 followers, forgetting after ten minutes or 512 sessions | not checked | left to chaos, the benchmarks and the other tests |
+
+## The eighth round
+
+A second reviewer, who had written none of the code and none of the checks, repeated the whole check once on `766372e`, after the last change to the protocol.
+The table above covers each of the project's goals and each promise in [promises.md](../docs/promises.md), or says that it is not checked here. The main gaps are changes of hearing, backlogs, and the library's
+own handling of older grants, which are left to chaos and the other tests.
+
+### What the run found
+
+It ran on five machines of 8 cores, with the fresh seeds 235493, 87202, 362721, 161072 and 174221: 39 runs, 79,472 requests, 626 faults and 39 lost disks.
+Nothing acknowledged was lost, no version went back, no group was overloaded, no start was squeezed in, and every steady state was within 5%.
+**Two of the 39 runs failed, both beside a relay that was short of processor time. Both are the system's fault, and neither is mended.** Their checks are unchanged.
+
+1. **Five streams were stalled for 0.97 s on a path that was whole** (`flood-across-a-slow-relay`, seed 161072). It happened 1.3 s after 600 starts began to cross a relay with a tenth of a core. The cause named the healthy hop
+   beyond that relay. Probably the slow relay passed on a suspicion of that hop, and was late with the news that cleared it. We did not confirm that.
+2. **Five of 1,993 starts were answered after 10.2 to 12.1 s** (`slow-processors`, seed 174221). Each waited while a relay had 15% of a core, and was told to ask again.
+
+To learn how often these happen and whether they are new, both cases were then run more times, on that commit and on the last one of the seventh round. The counts include the two runs above.
+
+| failure | `766372e` | `838f96a` |
+| --- | --- | --- |
+| A false stall in `flood-across-a-slow-relay` | 3 of 17 runs | 2 of 16 |
+| A cut up to 0.15 s later than the promised 2 s, in the same case | 0 of 17 | 1 of 16 |
+| A start that waits over 10 s in `slow-processors` | 3 of 5 | 0 of 4 |
+
+So the false stall is old, and the late starts may be new. Nothing was changed in order to mend the late cut, so it may still happen.
+
+One of those runs (`slow-processors`, seed 100) also showed a mistake in the check. Two routes had exactly the same cost. The relays rightly took the neighbour with the smaller name, and the check took the other, so it
+blamed their paths and causes. It now breaks ties as [scenarios.md](../docs/scenarios.md) says, and finds only the late start in that record.
+
+### Two chaos runs that lost too many disks
+
+Seeds 606701047 and 606502142 failed: the first lost an acknowledged start, and the second answered a start after 350 s. In each, a relay lost its disk while a link within two hops was down, and a home waited for the relay beyond that link.
+The home was still waiting when a second disk was lost in the next act. Chaos may lose a second disk only once everything within two hops of the first has worked for 15 s, but it took the rest between two acts for that time
+without looking at the links. It now measures that time, and `tests/lab/chaos/test_blows.py` tests each limit from both sides. Of seeds 1 to 300, this changes one.
+
+The first run also shows a weakness. The home could reach a full copy of its ledger for 30 s, but had saved none of it, since its recovery had not ended. So the second loss took the only copy.
+
+### Changes to fault tests
+
+These are the first reviewer's own changes, `a8e67b7`, and every change to a test or a checker after `c5d52ec`, apart from the renaming.
+
+| change | verdict |
+| --- | --- |
+| `durability` lets a sender disown a start by saying `unanswered` after a crash. | **Too loose, and tightened.** A request that was sent before the crash also counted. |
+| The audit ends a steady state when a home catches up while one of its streams is stalled. | **Too loose, and tightened.** The stream must now come back within 10 s. |
+| A start that is asked again 1 s or 2 s after a restart no longer has to be refused. | **Looser.** The promise was narrowed after the case had failed, so such a start can still preempt another stream. promises.md now says so. The trial at 1 s had been dropped, and is back, but may go either way. |
+| `stall_bound` adds one turn of a slow relay. | Looser, by at most 0.256 s of the 0.5 s that promises.md allows. The promised 3 s are unchanged. |
+| `answers` allows a start 20 s behind one that lost its path. | Looser, but on the promise's own terms, and tested from both sides. |
+| Three more saved chaos runs were listed as expected to answer late. One of them, 72102979, had passed before. | **Looser, and partly tightened.** The list excused any delay. It now excuses only the measured 0.5, 4.1 and 5.0 s, in three runs. Three others pass, and have left it. |
+| The test of relays that take 4 ms an event looks for a shortage in 5 of 20 seconds, and not at one instant. | As strict. It finds one in 6, and the workload and the later assertions are unchanged. |
+| A test that many small streams need no deal has eighty, and not forty. | It follows a change of design, and is not a fault test. |
+| The first reviewer's new cases, the narrower excuses for a thinning to 0 and for downloads with no grant, and all other changes | As strict or stricter. One new test is an expected failure: a rival can drop out of view when a conflict changes hands. |
 
 ## The seventh round
 
