@@ -75,3 +75,20 @@ Our own presets scored up to 0.04 above the reference valleys of the same names,
 
 A group whose largest stream had under 7% of its utility was left to prices. `drop` on seed 3 then settled at 0.987 of the optimum, and `lull` on seed 2 had a picture of 0.976. At 4% they have 0.995 and 0.979, and the busiest relay of `lull` sends 230 kbps
 where it sent 200, so we took 4%. More rent, tighter thresholds for senders and more friction in still air did not lift that `lull` to 0.98.
+
+## On whole valleys
+
+Each cell has the picture, and in brackets the switches that a viewer sees in a minute, from one run of a reference valley on seed 7 at `766372e`. Every policy kept every promise about safety.
+
+| policy | `evening` | `hubs` | `gateway` | small meshes with coarse layers that end under 95% |
+| --- | --- | --- | --- | --- |
+| prices alone: no planner and no deals | 0.973 (1.9) | 0.962 (2.5) | 0.880 (2.0) | 26 of 60 |
+| prices and the planner | 0.975 (1.7) | 0.964 (1.8) | 0.893 (2.0) | 5 of 60 |
+| **prices, the planner and deals** | 0.975 (1.7) | 0.964 (1.8) | 0.892 (2.0) | 0 of 60 |
+| the same, with senders that always ask for their top layer | 0.973 (1.5) | 0.965 (1.7) | 0.891 (1.9) | 0 of 60 |
+| the same, with every price at zero | 0.972 (1.8) | 0.965 (1.8) | 0.884 (1.9) | 0 of 60 |
+| prices alone, under the textbook's law | 0.971 (2.2) | 0.965 (2.9) | 0.881 (2.3) | 37 of 60 |
+| equal bitrates, with no prices | 0.954 (2.2) | 0.954 (2.7) | 0.817 (1.9) | 42 of 60 |
+
+Prices alone carry an evening. The planner adds 0.2 point there and 1.3 at a busy gateway, and saves switches on hubs. Deals matter only in a steady state with coarse layers, where the promise of 5% needs them.
+The reverse is also true: with the planner and deals in place, taking prices out costs only 0.3 point on an evening, nothing on hubs, and 0.8 at a gateway. On seeds 1, 2 and 3 of `evening`, prices alone reached 0.971, 0.969 and 0.967.
