@@ -74,6 +74,8 @@ Each was run once, on seed 1, on a machine of 32 cores whose host took under 1% 
 | `make verify` | 861 cases and 44 million states; none fails |
 | `make mutants` | of 942, 939 die and 3 change nothing |
 | `make deb`, `make deb-test` and `make hwsim`, at `ee97e16` | pass |
+| `make test`, then `make demo`, in a fresh clone on 32 cores | pass; the tests take 6 minutes |
+| The same tests on a machine of 2 cores, with a copied environment | **not confirmed**: the 1,876 untimed tests pass, but the tutorial and the gate's evening failed there, and the run was stopped before its end. Those two pass in the fresh clone, held to 2 cores. |
 
 ## The second core
 
