@@ -20,7 +20,9 @@ These are of `766372e`, unless another commit is named. The reference valleys we
 
 - **Faults.** [Nineteen chaos runs](../docs/promises.md#what-is-not-mended-yet) are untraced, and one of them is a false preemption. [The independent check](independent-check.md#the-eighth-round) failed 2 of its 39 runs, both beside a throttled relay:
   false stalls of a second, and starts that took up to 12 s, which may be a regression. Two guards [can still take the same air](conflicts-that-change-hands.md) when 70% of their advertisements are lost.
-- **One fault test is looser.** The saved run 72102979 is answered 0.5 s late, and is now an expected failure, because the cure for a wrong answer shifted its timing.
+- **Four fault checks are looser,** by [the independent review](independent-check.md#changes-to-fault-tests). The saved run 72102979 is answered 0.5 s late, and is now an expected failure, because the cure for a wrong answer shifted its timing.
+  A start that is asked again 1 or 2 s after a restart no longer has to be refused, and can preempt another stream; that promise was narrowed after the case had failed.
+  The bound on reporting a stall adds one turn of a slow relay, at most 0.256 s. A start behind one that lost its path may take 20 s.
 - **The picture in the simulator did not improve.** What policy gained was spent on ending every overload within 2 s. `lull` and `rough` gained about a point, and `faults`, `reroute`, `crowd` and `blackout` lost about half a point.
   Three of 42 runs miss a target: `thousand` on seed 3 (0.9285 against 0.93), `lull` on seed 2 (0.979 against 0.98), and the slowest starts of `evening` on seed 1 (4.02 s against 4). Most of the higher targets are missed.
 - **Processor time** fell to [0.83 to 0.86](what-a-relay-spends.md) of what it was, against aims of 0.5 and 0.6, and part of that gain exists only in the emulated radio. On real processes `thousand` has a picture of 0.916, where it had 0.935. We suspect the raises that now wait while a relay runs late.
