@@ -9,7 +9,7 @@ import pytest
 from typer.testing import CliRunner
 
 from airfare.cli import app
-from airfare_lab.packets.namespace import Namespace
+from airfare_lab.harness.namespace import Namespace
 from tests.daemon.rooftops import AIRFARE, airfare, wait_for
 from tests.radio.linux.namespaces import require
 

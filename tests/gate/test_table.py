@@ -12,7 +12,7 @@ from airfare.gate.table import VOICE_MARK, Counts, Table
 from airfare.radio.linux.enforcer import TcEnforcer
 from airfare.radio.linux.shaping.programs import succeeds
 from airfare.radio.settings import InterfaceSettings, LightSettings, LinuxSettings
-from airfare_lab.packets.namespace import Namespace
+from airfare_lab.harness.namespace import Namespace
 from tests.radio.linux.namespaces import require
 from tests.radio.linux.test_enforcer import PORT, V4, V6, Bench, comes_to_pass, session
 

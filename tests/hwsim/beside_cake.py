@@ -3,7 +3,7 @@
 import contextlib
 import json
 
-from airfare_lab.packets.namespace import Namespace
+from airfare_lab.harness.namespace import Namespace
 from tests.radio.linux.test_enforcer import Bench, comes_to_pass, matched, session
 from tests.radio.linux.traffic import until
 

@@ -24,7 +24,7 @@ from airfare.radio.linux.rts import RtsSwitch
 from airfare.radio.linux.shaping.demoter import Demoter
 from airfare.radio.neighbourhood import RTS_THRESHOLD_BYTES
 from airfare.radio.settings import InterfaceSettings
-from airfare_lab.packets.namespace import Namespace
+from airfare_lab.harness.namespace import Namespace
 from airfare_lab.wifi.physics import priority_of
 from tests.radio.linux.traffic import Traffic, until
 

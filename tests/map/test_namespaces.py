@@ -7,7 +7,7 @@ from itertools import pairwise
 
 import pytest
 
-from airfare_lab.packets.namespace import Namespace
+from airfare_lab.harness.namespace import Namespace
 from airfare_lab.packets.rooftop import AIRFARE, Rooftop, write_mesh_key
 from tests.daemon.rooftops import wait_for
 from tests.radio.linux.namespaces import require

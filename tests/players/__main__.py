@@ -10,7 +10,8 @@ import sys
 from dataclasses import replace
 from pathlib import Path
 
-from tests.players import footage, neighbours, trial, village, wire
+from airfare_lab.harness.namespace import Namespace, what_is_missing
+from tests.players import footage, neighbours, trial, village
 from tests.players.trial import PHASES, Case, Outcome
 
 FORMS = [
@@ -42,14 +43,17 @@ def main() -> int:
     parser.add_argument("--compare", action="store_true", help="also run every case from nginx")
     parser.add_argument("--logs", type=Path, default=Path("out/players"), help="a folder, which is emptied first")
     options = parser.parse_args()
-    if os.getuid():
-        parser.error("it needs root, for a network namespace")
-    wire.enter_own_network()
+    if missing := what_is_missing():
+        parser.error(missing)
     logs = options.logs.resolve()
     shutil.rmtree(logs, ignore_errors=True)
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the players end too.
     footage.prepare()
+    with Namespace().entered():
+        return 0 if _try_all(options, logs) else 1
 
+
+def _try_all(options: argparse.Namespace, logs: Path) -> bool:
     cases = [replace(case, round_trip_s=round_trip_s) for round_trip_s in ROUND_TRIPS_S for case in CASES]
     passed = _try_players([case for case in cases if re.search(options.only, str(case))], logs, options.compare)
     for round_trip_s in ROUND_TRIPS_S:
@@ -59,7 +63,7 @@ def main() -> int:
             passed &= outcome.passed
     if re.search(options.only, "neighbours"):
         passed &= neighbours.run(logs / "neighbours")
-    return 0 if passed else 1
+    return passed
 
 
 def _try_players(cases: list[Case], logs: Path, compare: bool) -> bool:

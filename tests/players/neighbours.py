@@ -17,7 +17,7 @@ from airfare.model.stream import Grant
 from airfare_lab.emulator import Mesh
 from tests.players import footage
 from tests.players.meshes import AMPLE_MBPS, TRUNK, valley
-from tests.players.processes import free_port, nginx, origin
+from tests.players.servers import free_port, nginx, origin
 from tests.players.trial import in_words, note_grants
 
 SHARED_MBPS = 8.8

@@ -7,7 +7,6 @@ import asyncio
 import mmap
 import os
 import subprocess
-import sys
 import tempfile
 import time
 from collections.abc import AsyncIterator
@@ -18,7 +17,8 @@ from pathlib import Path
 from aiohttp import web
 
 from airfare.serving import serving
-from tests.players.processes import running
+from airfare_lab.harness.browser import CHROMIUM, WEB_PLAYERS
+from airfare_lab.harness.processes import running
 
 WIDTH, HEIGHT = 320, 136
 LOOK_EVERY_S = 0.05
@@ -43,27 +43,9 @@ PROGRAMS = {
     "ffplay": ["ffplay", "-nostats", "-x", str(WIDTH), "-y", str(HEIGHT), "{url}"],
     "GStreamer": ["gst-play-1.0", "--no-interactive", "--videosink=ximagesink", "--audiosink=fakeaudiosink", "{url}"],
 }
-LIBRARIES = {
-    "hls.js": ("hls.js/dist/hls.min.js", "const hls = new Hls(); hls.loadSource(url); hls.attachMedia(video);"),
-    "dash.js": (
-        "dashjs/dist/modern/umd/dash.all.min.js",
-        "dashjs.MediaPlayer().create().initialize(video, url, true);",
-    ),
-    "Shaka": (
-        "shaka-player/dist/shaka-player.compiled.js",
-        "shaka.polyfill.installAll(); const it = new shaka.Player(); await it.attach(video); await it.load(url);",
-    ),
-}
-PAGE = """<!doctype html><body style="margin: 0; background: black; overflow: hidden">
-<video autoplay muted style="width: {width}px; height: {height}px"></video><script src="library.js"></script>
-<script type="module">
-const video = document.querySelector("video"), url = await (await fetch("url")).text();
-{script}
-</script>"""
-CHROMIUM = [
-    *("chromium", "--no-sandbox", "--test-type", "--disable-gpu", "--no-first-run", "--disable-background-networking"),
-    *("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE 10.1.*", "--enable-logging=stderr", "--kiosk"),
-    *("--window-position=0,0", f"--window-size={WIDTH},{HEIGHT}"),
+WINDOW = [
+    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE 10.1.*",
+    *("--test-type", "--kiosk", "--window-position=0,0", f"--window-size={WIDTH},{HEIGHT}"),
 ]
 ENVIRONMENT = {"SDL_AUDIODRIVER": "dummy", "SDL_RENDER_DRIVER": "software", "SDL_FRAMEBUFFER_ACCELERATION": "0"}
 
@@ -88,14 +70,14 @@ class Screen:
             server = running([*command, "-screen", "0", f"{WIDTH}x{HEIGHT}x24"], self._log, stdout=subprocess.PIPE)
             display = await asyncio.to_thread(self._stack.enter_context(server).stdout.readline)
             self._environment = os.environ | ENVIRONMENT | {"DISPLAY": f":{int(display)}"}
-            if self._player in LIBRARIES:
+            if self._player in WEB_PLAYERS:
                 await self._open_browser()
             yield
 
     def play(self, url: str) -> None:
         self.asked_at = time.monotonic()
         self._stack.callback(asyncio.create_task(self._watch()).cancel)
-        if self._player in LIBRARIES:
+        if self._player in WEB_PLAYERS:
             return self._url.set_result(url)
         command = [word.format(url=url) for word in PROGRAMS[self._player]]
         options = {"env": self._environment}
@@ -133,20 +115,21 @@ class Screen:
             await asyncio.sleep(LOOK_EVERY_S)
 
     async def _open_browser(self) -> None:
-        library, script = LIBRARIES[self._player]
+        player = WEB_PLAYERS[self._player]
+        page = player.page(f"width: {WIDTH}px; height: {HEIGHT}px", 'const url = await (await fetch("url")).text();')
         loaded = asyncio.Event()
 
         async def answer(request: web.Request) -> web.StreamResponse:
             if request.path == "/library.js":
-                return web.FileResponse(Path(sys.prefix, "node_modules", library))
+                return web.FileResponse(player.library)
             if request.path == "/url":
                 loaded.set()
                 return web.Response(text=await asyncio.shield(self._url))
-            return web.Response(text=PAGE.format(width=WIDTH, height=HEIGHT, script=script), content_type="text/html")
+            return web.Response(text=page, content_type="text/html")
 
         app = web.Application()
         app.router.add_get("/{path:.*}", answer)
         port = await self._stack.enter_async_context(serving(app, "127.0.0.1", 0))
-        command = [*CHROMIUM, f"--user-data-dir={self._folder}/profile", f"http://127.0.0.1:{port}/"]
+        command = [*CHROMIUM, *WINDOW, f"--user-data-dir={self._folder}/profile", f"http://127.0.0.1:{port}/"]
         self._stack.enter_context(running(command, self._log, env=self._environment))
         await asyncio.wait_for(loaded.wait(), 120)

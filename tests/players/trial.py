@@ -18,11 +18,12 @@ from pathlib import Path
 from airfare.client import Client
 from airfare.model.stream import Grant
 from airfare_lab.emulator import Mesh
+from airfare_lab.harness.processes import running
 from airfare_lab.scenario import Crash, Restart
 from tests.players import footage
 from tests.players.meshes import AMPLE_MBPS, PATH_MBPS, TRUNK, valley
-from tests.players.processes import free_port, nginx, origin, running
 from tests.players.screens import Screen
+from tests.players.servers import free_port, nginx, origin
 from tests.players.wire import Wire, connected
 
 FADE_AT, FADE_S, FADE_FACTOR = 30, 35, 0.4

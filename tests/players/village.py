@@ -14,10 +14,11 @@ from pathlib import Path
 
 from airfare.model.stream import Grant
 from airfare_lab.emulator import Mesh
+from airfare_lab.harness.processes import running
 from tests.players import footage
 from tests.players.meshes import AMPLE_MBPS, PATH_MBPS, TRUNK, valley
-from tests.players.processes import free_port, origin, running
 from tests.players.screens import Screen
+from tests.players.servers import free_port, origin
 from tests.players.trial import CHANNEL_AGE_S, in_words, note_grants
 from tests.players.wire import Wire, connected
 

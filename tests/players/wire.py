@@ -12,7 +12,6 @@ import re
 import socket
 import struct
 import subprocess
-import sys
 import time
 from collections import deque
 from collections.abc import AsyncIterator, Iterator
@@ -28,13 +27,6 @@ LONGEST_WAIT_S = 3.0
 """For a download to cut."""
 TICK_S = 0.002
 TUNSETIFF, IFF_TUN, IFF_NO_PI = 0x400454CA, 0x1, 0x1000
-
-
-def enter_own_network() -> None:
-    """Starts this program again in a network namespace of its own, unless it is in one already."""
-    if "AIRFARE_OWN_NETWORK" not in os.environ:
-        os.execvpe("unshare", ["unshare", "--net", *sys.orig_argv], os.environ | {"AIRFARE_OWN_NETWORK": "1"})
-    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
 
 class Wire:

@@ -5,7 +5,7 @@ from contextlib import ExitStack, closing
 
 import pytest
 
-from airfare_lab.packets.namespace import Namespace
+from airfare_lab.harness.namespace import Namespace
 from tests.daemon.rooftops import Rooftop, wait_for
 from tests.radio.linux.namespaces import require
 from tests.releases.next_version import FORMAT, NEXT_FORMAT, PROJECT, make_next_version

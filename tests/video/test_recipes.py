@@ -17,9 +17,11 @@ from aiohttp import ClientSession, web
 from aiohttp.test_utils import TestServer
 
 from airfare.model.stream import State
+from airfare_lab.harness.nginx import configure_nginx
+from airfare_lab.harness.processes import running
 from airfare_video.origin.asking import Places
 from airfare_video.packager import ffmpeg
-from tests.players.processes import free_port, running
+from tests.players.servers import free_port
 from tests.video.home import Home, fetch, in_a_loop, origin, root, until, until_told
 from tests.video.layouts import LAYOUTS
 
@@ -27,8 +29,6 @@ DOCS = Path(__file__).parents[2] / "docs/video.md"
 FILM = "/videos/4f2a"
 QUERY = "DeviceId=tv&VideoCodec=h264&VideoBitrate=7616000&AudioBitrate=384000&PlaySessionId=9c1e&ApiKey=secret"
 SEGMENTS = 6
-NGINX = """daemon off; master_process off; pid {folder}/pid; error_log stderr; events {{}}
-http {{ access_log off; server {{ listen {port}; {location} location / {{ return 200 "the server's own"; }} }} }}"""
 
 
 def documented_query() -> str:
@@ -106,9 +106,9 @@ async def documented_nginx(recipe: str, origin_url: str, folder: Path):
     )
     (folder / "airfare.conf").write_text(shared.replace("http://127.0.0.1:7480", origin_url))
     location, port = location.replace("/etc/nginx", str(folder)), free_port()
-    (folder / "nginx.conf").write_text(NGINX.format(folder=folder, port=f"127.0.0.1:{port}", location=location))
-    with running(["nginx", "-c", folder / "nginx.conf"], folder / "nginx.log"):
-        await until(lambda: (folder / "pid").exists())
+    server = f"""listen 127.0.0.1:{port}; {location} location / {{ return 200 "the server's own"; }}"""
+    with running(configure_nginx(folder, server), folder / "nginx.log"):
+        await until(lambda: (folder / "nginx.pid").exists())
         async with ClientSession(f"http://127.0.0.1:{port}") as player:
             yield player
 

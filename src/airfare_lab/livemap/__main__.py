@@ -14,7 +14,8 @@ from aiohttp import web
 
 from airfare.daemon.api import json_response
 from airfare_lab.emulator.control import admit
-from airfare_lab.livemap.brief import PLAYER, Brief
+from airfare_lab.harness.browser import SHAKA
+from airfare_lab.livemap.brief import Brief
 from airfare_map.positions import Positions
 from airfare_map.server import MapServer, Settings
 
@@ -30,7 +31,7 @@ async def main(brief: Brief) -> None:
         return json_response(brief.video)
 
     async def send_player(_: web.Request) -> web.FileResponse:
-        return web.FileResponse(PLAYER)
+        return web.FileResponse(SHAKA.library)
 
     server = MapServer(
         Settings(brief.urls, brief.token, BUDGET_KBPS, brief.title, Positions(), None, "/lab/controls.js")

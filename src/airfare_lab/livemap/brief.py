@@ -1,12 +1,6 @@
 """What the launcher tells the page's server, once."""
 
-import sys
-from pathlib import Path
-
 from msgspec import Struct
-
-PLAYER = Path(sys.prefix) / "node_modules/shaka-player/dist/shaka-player.dash.js"
-"""Where `make player` installs it."""
 
 
 class Video(Struct, frozen=True):

@@ -21,7 +21,8 @@ from airfare.serving import serving
 from airfare_lab.clip import cached_clip, channel
 from airfare_lab.emulator import EmulatorError, Mesh, control_app
 from airfare_lab.emulator.nursery import PR_SET_PDEATHSIG
-from airfare_lab.livemap.brief import PLAYER, Brief, Video
+from airfare_lab.harness.browser import SHAKA
+from airfare_lab.livemap.brief import Brief, Video
 from airfare_lab.livemap.places import Places
 from airfare_lab.livemap.viewers import Viewers
 from airfare_lab.scenario import Scenario
@@ -52,7 +53,7 @@ class LiveMap:
         self._places = Places(scenario)
         self._port = port
         self._clip: Path | None = None
-        self._missing = None if PLAYER.exists() else NO_PLAYER
+        self._missing = None if SHAKA.library.exists() else NO_PLAYER
         try:
             ffmpeg.executable()
             with progress_bar() as on_progress:

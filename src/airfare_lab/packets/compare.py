@@ -2,7 +2,6 @@
 
 import multiprocessing
 import os
-import shutil
 import signal
 import tempfile
 import time
@@ -16,13 +15,14 @@ from typing import TypeAlias
 import msgspec
 from msgspec import Struct
 
+from airfare_lab.harness.namespace import what_is_missing
 from airfare_lab.packets.evening import Evening
 from airfare_lab.packets.outcome import CALL_BOUND_S, Outcome
 from airfare_lab.packets.script import Habit, Script, Sharing
 from airfare_lab.packets.site import Site
 from airfare_lab.wifi.ns3 import CannotPlay
 
-PROGRAMS = "ip", "tc", "nft", "setpriv", "unshare", "nginx", "curl", "openssl", "chromium"
+PROGRAMS = "tc", "nft", "nginx", "curl", "openssl", "chromium"
 CORES_PER_RUN = 4
 STAGGER_S = 7.3  # between the starts of runs that are side by side, so that their browsers do not start together
 LEAST_OF_GRANT, LONGEST_FREEZE_S, LEVEL_VMAF = 0.9, 2.0, 0.5
@@ -69,10 +69,8 @@ def play(script: Script, runs: Sequence[Run], tcp: str | None) -> Iterator[Run]:
     """Yields each run as it ends. One whose folder already has an outcome is not played again."""
     if not (runs := [run for run in runs if not run.outcome_file.exists()]):
         return
-    if os.geteuid() != 0:
-        raise CannotPlay("this needs root, for network namespaces. It changes nothing outside them")
-    if missing := [program for program in PROGRAMS if not shutil.which(program)]:
-        raise CannotPlay(f"this needs {', '.join(missing)}, which `make packets` installs")
+    if missing := what_is_missing(*PROGRAMS):
+        raise CannotPlay(f"{missing}. Run `make packets` as root, which installs what it needs")
     allowed = Path("/proc/sys/net/ipv4/tcp_allowed_congestion_control").read_text().split()
     if tcp and tcp not in allowed:
         raise CannotPlay(f"in a namespace, this kernel allows only these kinds of TCP: {', '.join(allowed)}")

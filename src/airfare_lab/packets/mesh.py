@@ -15,7 +15,7 @@ from msgspec import Struct
 
 from airfare.client import Client
 from airfare.gate.gate import RENEW_S
-from airfare_lab.packets.namespace import Namespace
+from airfare_lab.harness.namespace import Namespace
 from airfare_lab.packets.rooftop import API, HOUSEHOLDS, INTERNET, Rooftop, attach, write_mesh_key
 from airfare_lab.packets.script import Plan, Script, paths_from
 from airfare_lab.packets.trunk import TrunkRadios

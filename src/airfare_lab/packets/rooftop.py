@@ -5,7 +5,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from airfare_lab.packets.namespace import Namespace
+from airfare_lab.harness.namespace import Namespace
 
 AIRFARE = Path(sys.executable).with_name("airfare")
 API = "http://127.0.0.1:7400"

@@ -8,7 +8,8 @@ import msgspec
 
 from airfare.model.ladder import Ladder
 from airfare_lab.clip import LAYERS, cached_clip
-from airfare_lab.packets.namespace import Namespace
+from airfare_lab.harness.namespace import Namespace
+from airfare_lab.harness.nginx import configure_nginx
 from airfare_video.manifests.title import LADDER, MANIFEST
 from airfare_video.packager import ffmpeg
 from airfare_video.packager.encode import SILENCE, dash_output
@@ -19,17 +20,7 @@ FILE_URL, PIECES_URL, PAGES_URL = (f"https://{ADDRESS}/{path}" for path in ("end
 SEGMENT_S = 2.0
 FILE_BYTES = {"endless": 10**11, "piece": 2**20, "page": 2**20}  # they are sparse
 
-NGINX_CONF = """
-daemon off;
-master_process off;
-pid {folder}/nginx.pid;
-events {{}}
-http {{
-    access_log off;
-    types {{ application/dash+xml mpd; video/mp4 m4s; }}
-    server {{ listen 443 ssl; ssl_certificate {folder}/cert.pem; ssl_certificate_key {folder}/key.pem; root {folder}; }}
-}}
-"""
+SERVER = "listen 443 ssl; ssl_certificate {folder}/cert.pem; ssl_certificate_key {folder}/key.pem; root {folder};"
 
 
 class Site:
@@ -49,9 +40,9 @@ class Site:
         for name, size in FILE_BYTES.items():
             with (folder / name).open("wb") as file:
                 file.truncate(size)
-        (folder / "nginx.conf").write_text(NGINX_CONF.format(folder=folder))
+        self._nginx = configure_nginx(folder, SERVER.format(folder=folder))
         request = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=site -keyout key.pem -out cert.pem"
         subprocess.run(request.split(), cwd=folder, check=True, capture_output=True)
 
     def serve(self, namespace: Namespace) -> None:
-        namespace.spawn(["nginx", "-e", "stderr", "-c", self._folder / "nginx.conf"], self._folder / "nginx.log")
+        namespace.spawn(self._nginx, self._folder / "nginx.log")

@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from airfare_lab.packets.namespace import Namespace
+from airfare_lab.harness.namespace import Namespace
 from airfare_lab.packets.rooftop import Rooftop
 
 FRAMING = 1.06  # a capacity counts payload, and `tc` counts frames

@@ -8,7 +8,7 @@ import pytest
 from playwright.sync_api import expect
 
 from airfare_lab import scenario
-from airfare_lab.livemap.brief import PLAYER
+from airfare_lab.harness.browser import SHAKA
 from airfare_lab.scenario import Control, Link, Scenario, Site
 from tests.daemon.rooftops import AIRFARE
 from tests.map.conftest import browser as browser
@@ -60,5 +60,5 @@ def page(browser, launcher):
 
 @pytest.fixture
 def player():
-    if not PLAYER.exists():
+    if not SHAKA.library.exists():
         pytest.skip("there is no player: `make player` installs it")

@@ -2,7 +2,7 @@ import contextlib
 
 import pytest
 
-from airfare_lab.packets.namespace import Namespace
+from airfare_lab.harness.namespace import Namespace
 from tests.radio.linux.namespaces import require
 
 

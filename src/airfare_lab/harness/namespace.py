@@ -3,9 +3,12 @@
 import contextlib
 import ctypes
 import os
+import shutil
 import subprocess
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
+
+from airfare_lab.harness.processes import Process, running
 
 CLONE_NEWNET = 0x40000000
 OWN = Path("/proc/thread-self/ns/net")
@@ -13,12 +16,23 @@ OWN = Path("/proc/thread-self/ns/net")
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
+def what_is_missing(*programs: str) -> str | None:
+    """Says why this machine cannot run these programs in namespaces, or returns None if it can."""
+    if os.geteuid() != 0:
+        return "network namespaces need root"
+    if missing := [program for program in ("ip", "setpriv", "unshare", *programs) if not shutil.which(program)]:
+        return f"these programs are not installed: {', '.join(missing)}"
+    if subprocess.run(["unshare", "--net", "true"], capture_output=True).returncode:
+        return "this system allows no network namespaces"
+    return None
+
+
 class Namespace:
     def __init__(self) -> None:
         with _coming_back():
             _check(_libc.unshare(CLONE_NEWNET))
             self._fd = os.open(OWN, os.O_RDONLY)
-        self._processes: list[subprocess.Popen[bytes]] = []
+        self._processes = contextlib.ExitStack()
         self.set("ipv6/conf/default/accept_dad", 0)
         self.run("ip link set lo up")
 
@@ -42,13 +56,11 @@ class Namespace:
         with self.entered():
             subprocess.run(command.split(), input="".join(f"{line}\n" for line in lines), text=True, check=True)
 
-    def spawn(self, arguments: Sequence[object], log: Path, *, piped: bool = False) -> "subprocess.Popen[bytes]":
+    def spawn(self, arguments: Sequence[object], log: Path, *, piped: bool = False) -> Process:
         """Its output goes to the log, but with `piped` its stdout is ours to read."""
-        with self.entered(), log.open("a") as output:
-            command = ["setpriv", "--pdeathsig", "KILL", *map(str, arguments)]
-            stdout = subprocess.PIPE if piped else output
-            self._processes.append(subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=stdout, stderr=output))
-        return self._processes[-1]
+        options = {"stdout": subprocess.PIPE} if piped else {}
+        with self.entered():
+            return self._processes.enter_context(running(arguments, log, own_session=False, **options))
 
     def join(self, interface: str, other: "Namespace", its_interface: str) -> None:
         there = f"/proc/{os.getpid()}/fd/{other._fd}"
@@ -57,9 +69,7 @@ class Namespace:
         other.run(f"ip link set {its_interface} up")
 
     def close(self) -> None:
-        for process in self._processes:
-            with process:
-                process.kill()
+        self._processes.close()
         os.close(self._fd)
 
 
