@@ -42,7 +42,9 @@ def _is_silencing(run: Run, stream: History, thin: Thin) -> bool:
     paths = (path for path, on in stream.paths.items() if thin.relay in path and on.at(thin.t))
     ways_home = (path[: path.index(thin.relay) + 1] for path in paths)
     news_is_lost = any(not run.air.whole(way).always(thin.t, end) for way in ways_home if len(way) > 1)
-    return end >= run.duration_s or news_is_lost or not stream.active.always(thin.t, end)
+    # A signal has no room for a state that ends in the instant in which it began.
+    is_told = any(thin.t <= rate.t <= end and rate.state is not State.ACTIVE for rate in stream.rates)
+    return end >= run.duration_s or news_is_lost or is_told or not stream.active.always(thin.t, end)
 
 
 def _left_dark(run: Run, stream: History) -> Iterator[Breach]:

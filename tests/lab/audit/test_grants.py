@@ -49,6 +49,17 @@ def test_a_relay_may_silence_a_stream_that_it_stalls(story):
     assert story.broken() == set()
 
 
+@pytest.mark.parametrize(("told", "broken"), [(5.05, {"base"}), (5.9, set()), (8.05, set()), (8.15, {"base"})])
+def test_a_relay_may_silence_a_stream_that_is_preempted_and_comes_back_in_one_instant(story, told, broken):
+    story.link("bc", (5, 0.4), (5.8, 10), channel=1)
+    story.start(1, "s", "abc")
+    story.thin(5.1, "s", "b", 0)
+    story.thin(5.9, "s", "b", None)
+    story.tell(told, "s", State.PREEMPTED)
+    story.rate(told, "s", 500)
+    assert story.broken() == broken
+
+
 @pytest.mark.parametrize(("thinner", "broken"), [("c", set()), ("b", {"base"}), ("e", {"base"})])
 def test_only_a_relay_beyond_a_break_may_silence_a_stream_that_moves_away_without_being_told(story, thinner, broken):
     story.reroute_s = 0
