@@ -122,3 +122,11 @@ def test_a_sender_does_not_stall_itself_in_the_past_for_a_suspicion_that_has_lon
 def test_a_home_that_is_paused_again_and_again_with_a_suspicion_in_hand_stalls_its_sender_within_3_s():
     pauses = [fault for t in (6.6, 7.2, 7.8, 8.4, 9) for fault in (Pause(t, "a"), Resume(t + 0.59, "a"))]
     kept_promises(path(2, Crash(6, "b"), *pauses))
+
+
+@pytest.mark.parametrize("control", [Control(180, 0), Control(0, 2)])
+@pytest.mark.parametrize("first_s", [0.2, 0.3, 0.4])
+def test_a_home_that_is_paused_before_and_after_it_suspects_its_next_hop_stalls_its_sender_in_time(first_s, control):
+    pauses = [fault for t in (6 + first_s, 7.4 + first_s) for fault in (Pause(t, "a"), Resume(t + 1.02, "a"))]
+    _, lines = kept_promises(path(2, Crash(6, "b"), *pauses, control=control))
+    assert max(rate.t for rate in rates(lines, "s")) < 6 + 2.9
