@@ -124,7 +124,7 @@ Three things are not mended.
   answer could be wrong for 12 s more. Any start that goes first can be lost in this way, so no order of the queue keeps the 20 s in every case. We stay late.
 - In 606600613, another start is now 0.2 s late, as in 304600116. It got room just before its wait ended, at a home that had spent over a second catching up. It was never refused by a guard, and it did fit.
 - In 606700014, a home preempted a stream, thinned it to 0, and was paused before it had told the sender. It woke 0.8 s later, when there was room again, so the sender was `preempted` and `active` in one instant. The relay did right,
-  but the audit does not see a state that lasts no time, and reports `base`. Only the seed shows this, because a saved trial cannot place a pause between two outputs of one step.
+  but the audit did not see a state that lasts no time, and reported `base`. [It does now](what-chaos-found.md#four-wrong-answers-in-194300-runs). Only the seed shows this, because a saved trial cannot place a pause between two outputs of one step.
 
 ## Planted bugs
 

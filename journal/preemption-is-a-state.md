@@ -45,6 +45,7 @@ A round trip there is 2.2 s. A home still needs 1.3 s more than that, to catch u
 | we thought | but | so |
 | --- | --- | --- |
 | A newcomer can rank last for its first seconds, and be stalled if a fade catches it. | A stream may never be stalled on a whole route. | It is always judged at its rank. It counts against *others* only once it has settled, or if the air has worsened. |
+| A running stream that a guard has never seen shows that the air has worsened. | Every relay that turns busy sees such streams, and a start across a partition need not be running yet. | [The relay that regains a neighbour says so.](what-chaos-found.md#a-stream-was-preempted-though-nothing-had-changed) |
 | A stream's old and new paths can be judged as two streams. | After a change of route the old one preempted the new (3 of 1,800 chaos runs). | Each path is judged alone, and the larger counts against lesser streams. |
 | Doubts need only be reported while a sender counts on the hop. | A stall cleared them, and the stream came back across a dead relay on its old report. | Nothing more is confirmed across a hop that is in doubt. |
 | The last relay can take its hold once. | After a short stall it kept a hold of one layer for good, and the stream with it (51% of the optimum). | It takes all layers whenever it is asked for any. |

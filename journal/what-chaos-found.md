@@ -111,6 +111,56 @@ Seeds from here on are of the chaos that also draws lopsided links, wobble, dips
 All five have since been mended: see [late-rather-than-wrong.md](late-rather-than-wrong.md) for the first two. 909389 was the audit's mistake. These runs, and those that
 have failed since, are kept in `tests/lab/chaos/trials/`. A saved run keeps its faults at fixed times, so a change of timing can let it pass by luck. Each fix therefore has a direct test too.
 
+## Four wrong answers in 194,300 runs
+
+A failure that comes once in 50,000 runs cannot tell two designs apart. So we traced each one, and then wrote a small generator that is aimed at its cause
+([the script](experiments/aimed_chaos.py)). Two of the four turned out to have a worse sibling that chaos had never drawn.
+
+### A stream was preempted though nothing had changed
+
+In 912902789, two streams stopped and two starts took their places. A guard heard of the starts first, and so saw an overload that existed only on paper. That is expected, and it is why a
+newcomer counts against others only after a probation, unless the air has worsened. But this guard believed that it had. It had turned busy 2.4 s earlier, and it took any running stream that it had not
+seen before for a sign of a new conflict.
+
+That rule was there for partitions. A radio goes on hearing a neighbour across one, so no `Hearing` changes when it heals, and the unseen streams were the only sign. We measured with two generators. In `rush`,
+streams replace each other in constant air while idle relays turn busy. In `heal`, both sides of a partition admit streams just before it heals.
+
+| what shows that a partition has healed | `rush`: wrong preemptions in 400 runs | `heal`: late overloads in 300 runs |
+| --- | --- | --- |
+| an unseen stream that is running, as before | 59 | 16 |
+| nothing | not run | 80 |
+| **the relay that regains a neighbour counts that in its `Hearing`** | 0 | 0 |
+
+So the old rule was wrong in both directions. A start that was still being saved at the heal was not yet running, and its overload lasted until its probation was over, for about 3 s. We also thought of ignoring unseen streams only while a guard's links are new. We did not
+build that, because one lost datagram makes any start look like an unseen running stream, and it would not have mended `heal`. Beside a relay of an older version, which does not count, an overload that a newcomer brings across a healed partition can wait for the probation.
+
+### A stream was stalled on a whole route
+
+In 910702488 a link faded to 0.98 kbps. Relays took anything under 1 kbps for a link that is down, because the wire has no smaller capacity, and so said `stalled` where `preempted` was right. Now only 0 is down, and a smaller capacity is announced as 1 kbps.
+Only a base layer of under 1 kbps could notice the difference.
+
+910605969 was a fault of the ledger, and the stall was its mildest form. A home lost its disk just after its first fence had reached a replica. The fence did not carry the ledger's id, so the home went on from its empty disk under the id 0.
+It then crashed again, and came back with the old disk, which had the first id. It took every copy for that of another ledger. Here a sender had seen a later version, so the home waited. With no sender present, it **lost an acknowledged start**, as the direct test shows.
+The fence now carries the id, and a replica keeps it.
+
+### A stall was reported late
+
+In 910502976 a home was cut off, and was then paused twice. A relay does not count its own pauses toward a neighbour's timeout, and there was no limit to that, so each pause put off the stall by its full length. The pauses in one silence are now excused
+for at most 1.05 s in all, so a single pause is treated as before. `stutter` loses a next hop, and pauses the relay before it one to five times.
+
+| | late stalls in 1,000 runs | the latest |
+| --- | --- | --- |
+| every pause is excused | 52 | 3.97 s |
+| **at most 1.05 s in each silence** | 4 | 3.51 s |
+
+Each of the four has three or more pauses, which is [a known limit](faults-in-a-row.md). A datagram that waited through a pause counts as a sign of life when it is read, and renews the allowance. We left that, since a relay that runs only in short bursts reads all its
+heartbeats in that way, and would otherwise give up on live neighbours.
+
+### A preemption that lasted no time
+
+In 606700014 a paused home told a sender `preempted` and `active` in one instant. The relay had thinned the stream to 0 for a real preemption, and the sender was told of it, so this was the audit's mistake: it looked for the state in a step function, where it left no trace.
+It now also looks at what the sender was told. The test has cases on both sides of the 3 s.
+
 ## What was still open in the first core
 
 - **Three crashes within 3 s, or a crash and a pause, can break `stale`** on a long path. Two crashes could, until
