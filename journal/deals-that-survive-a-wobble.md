@@ -28,6 +28,35 @@ Only the last was built. A new figure, or a cap, no longer ends a calm: the old 
 cut within 2 s, and the better layers to put in its place take longer than that. So a link whose wobbles are over 20 s apart can cost a dip of a
 few seconds, and so can a slow drift.
 
+## A wobble that stops
+
+Five of 194,300 chaos runs fell under 95% of the optimum more than 30 s into a steady state.
+
+One (912803997) was a plain mistake. A group is left to prices if its largest stream has a small share of its utility, and we compared the largest stream's utility *within its reach* with
+the utility of the layers *held*. One heavy stream held a layer that fitted only at the measured capacity, so a group of five streams looked fine-grained and never had a deal. Both sides now count only layers within reach.
+
+In the other four, the run had been prolonged to wait for a late answer, and its links had stopped wobbling. 20 s later they were counted on in full, the extra 2% allowed a better deal, and its losers stepped down before its winners could step up.
+Two steady states are judged then: the old one goes on, and a new one without wobble, which has a higher optimum, begins with the last wobble.
+
+| run | the old layers, as a share of the new deal | the dip |
+| --- | --- | --- |
+| 912302131 | 98% | 93% |
+| 910900352 | 96% | 94.7% |
+| 913205990 | 71% | 53% |
+| 910604872 | 54% | 0 |
+
+| design | result |
+| --- | --- |
+| A bonus of 2.5% for the layers of an old deal, as it was | It weighs the gain against the streams that move, and the promise weighs it against all. So it struck the first two deals, which no promise needed. |
+| Never count a link in full until something else has changed | Our first guess, since we had overlooked the second steady state. It has no dip, but 910604872 then stays at 54% for good, which is worse than a dip of half a second. |
+| A firm capacity that is the lowest reading less twice the spread of the readings | Not built. By our sums it would mend 910604872, whose links wobble by 0.4%, and not 913205990. But a wobble that grows within its 2% would then force a cut, and that is the more likely case on a real radio. |
+| **A cluster keeps its layers while they have 96% of the best deal, if all its new claims are late** | Chosen. It mends the first two, and a late deal is now struck only where the promise demands it. |
+
+**No design can mend the last two in general.** Take two streams of which only one can have its upper layer. The better layer fits in a link's present capacity, but not in 1% less.
+If the relays choose it, the next wobble may force a cut, and the other stream cannot step up until that sender has stepped down. If they choose the poorer one, the wobble may stop. The better layer is then due within 30 s, and
+again one sender must step down first, because a raise may never overload a group. Either way utility is zero for a moment, in a steady state that is over 30 s old. The relays cannot know which future comes, so we
+guard against the wobble that goes on. The two runs are kept in [experiments/wobbles-that-stop](experiments/wobbles-that-stop), and they still fail.
+
 ## One search
 
 The sets are drawn knapsacks, against an exact solver's bound. "Skewed" has 60 streams in 3 groups, with weights a hundredfold apart. The table has the

@@ -61,6 +61,7 @@ class Claim(Value, frozen=True):
     layers: Annotated[tuple[tuple[Extra, Extra], ...], Meta(max_length=MAX_LAYERS)]  # kbps and utility above the base
     stakes: Stakes
     reserved: Layers = 0  # the layers that were reserved when the claim was made
+    is_late: bool = False  # whether it was made so late in a steady state that the optimum is already due
 
     def __post_init__(self) -> None:
         rising = all(low <= high for (low, _), (high, _) in pairwise(self.layers))  # rounding may make two equal
