@@ -72,7 +72,7 @@ acknowledged; and one in which a relay stays dead and a link stays faded.
 | A second fall does not restart an overload's 2 s | `one-fall-after-another` | only in that case; in drawn runs each fall has its own 2 s |
 | A home with a live neighbour takes starts within 315 s of its restart; a sender that saw a lost commit is told `lost` | `follower-of-a-lost-commit`, `follower-with-no-version` | in real time, with the default `abandon_after_s` |
 | A relay that is short of processor time keeps its streams and its cuts | `slow-processors`, `flood-across-a-slow-relay` | a slow processor excuses nothing in the first, and only late starts in the second |
-| A start that is `unanswered` is judged afresh after a crash | `start-asked-again-after-a-crash`, `asked-again` | with retries that come at once and 0.6 s after the restart; one that comes after 2 s may go either way |
+| A start that is `unanswered` is judged afresh after a crash | `start-asked-again-after-a-crash`, `start-asked-again-much-later`, `asked-again` | with retries that come at once, from 0.6 to 60 s after the restart, and never |
 | Each version works beside the one before, and can be rolled back | `rolling-upgrade` | every other check, while 16 relays change versions |
 | The origin fetches only media from its server's folder, and one viewer cannot hold up another | `hostile-viewers` | by what reaches the server, and by a bystander's wait |
 | Status codes, names, limits on bodies, tokens, abandonment, a locked store, a really full disk, `--trust-disk`, the examples in api.md | by hand | first round only, on two relays configured from configuration.md |
@@ -132,7 +132,7 @@ These are the first reviewer's own changes, `a8e67b7`, and every change to a tes
 | --- | --- |
 | `durability` lets a sender disown a start by saying `unanswered` after a crash. | **Too loose, and tightened.** A request that was sent before the crash also counted. |
 | The audit ends a steady state when a home catches up while one of its streams is stalled. | **Too loose, and tightened.** The stream must now come back within 10 s. |
-| A start that is asked again 1 s or 2 s after a restart no longer has to be refused. | **Looser.** The promise was narrowed after the case had failed, so such a start can still preempt another stream. promises.md now says so. The trial at 1 s had been dropped, and is back, but may go either way. |
+| A start that is asked again 1 s or 2 s after a restart no longer has to be refused. | **Looser, and since restored.** The promise was narrowed after the case had failed. Both trials must be refused again, and [the system is mended](late-rather-than-wrong.md#a-start-that-was-saved-just-before-a-crash). |
 | `stall_bound` adds one turn of a slow relay. | Looser, by at most 0.256 s of the 0.5 s that promises.md allows. The promised 3 s are unchanged. |
 | `answers` allows a start 20 s behind one that lost its path. | Looser, but on the promise's own terms, and tested from both sides. |
 | Three more saved chaos runs were listed as expected to answer late. One of them, 72102979, had passed before. | **Looser, and partly tightened.** The list excused any delay. It now excuses only the measured 0.5, 4.1 and 5.0 s, in three runs. Three others pass, and have left it. |
@@ -159,7 +159,7 @@ A reviewer who wrote none of the code listed the promises again, added a case fo
 | `hostile-viewers` | 1,500 drawn paths reach only media in the server's folder. A bystander is served within 1 s beside a long playlist and one of spaces, and a playlist that drips holds up no later viewer. | fails: `notes.txt` is fetched |
 | `flood-across-a-slow-relay` | 600 starts cross a relay that has a tenth of a core. None is refused, no stream stalls, and a fade is cut in time. | fails: streams stall, and starts are refused |
 | `base-layer-behind-a-budget` | A preempted stream comes back within 10 s, although rivals at another relay have taken its air. | **passes, so it does not show that bug** |
-| `start-asked-again-after-a-crash` | A start that was never answered, and is asked again within 0.75 s of the restart, does not evict a stream that got its air meanwhile. | not run: that commit has no `unanswered` |
+| `start-asked-again-after-a-crash` | A start that was never answered, and is asked again after the restart, does not evict a stream that got its air meanwhile. | not run: that commit has no `unanswered` |
 
 The base layer that waited behind a budget is a narrow race. On the old code, its own saved scenario shows it with one of eight seeds for the network, and 2,400 small drawn scenarios with a fade
 or a pause never did. Only the replay of chaos run 42201091 guards that fix.
@@ -179,9 +179,9 @@ In the last batch one machine was lost. Its six directed cases had ended without
 1. **A busy home took over 10 s to resume after a pause. The system's fault, and mended in `2f77474`.** `busy-home-pauses` failed three times in three, and once no stream was back after 15 s. It also failed once in two
    on `6a1825c`, and it passed in the later batches, before the mend. In the simulator the wait was 19 s at one speed of processor and 7 s at a slower one, so it was no shortage of time. The home was sending its whole table
    of 330 datagrams every second, and each repetition could mend only one loss. After the mend it passed on four machines, with all streams back in 6 to 10 s. So it still has little slack on a slow processor.
-2. **A start that was never answered evicted another stream. A promise that was too wide, and is now narrower.** api.md said that an `unanswered` start is judged afresh after a crash. That held only if the retry came while the home
-   was catching up. A retry 2 s after the restart found the stream running again, at its rank. The home now waits 0.75 s for senders, and api.md says that a later retry counts as admitted when it was saved. The case was changed to
-   those terms, so such an eviction can still happen.
+2. **A start that was never answered evicted another stream. The system's fault.** api.md said that an `unanswered` start is judged afresh after a crash. That held only if the retry came while the home
+   was catching up. A retry 2 s after the restart found the stream running again, at its rank. At first the home was made to wait 0.75 s for senders, and the promise and the case were narrowed to match, which the rule for fault tests forbids.
+   Both are restored, and [the time of the retry no longer matters](late-rather-than-wrong.md#a-start-that-was-saved-just-before-a-crash).
 3. **One stall took 1.46 s, where `stall_bound` reckoned 1.35 s. The check's mistake.** Both relays were short of processor time, and reported turns of 0.256 s. promises.md allows 0.5 s more there. The check now adds the
    reported turn. The promised 3 s have no such allowance.
 4. **A settled calm fell to 92.7% for 0.7 s,** in one of 2,500 chaos runs that tried the stricter audit. A late deal was the cause, and `0f5296a` makes such a deal need a clear gain.

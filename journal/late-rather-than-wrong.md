@@ -70,6 +70,21 @@ The home cannot tell whether its `ok` got out, so it took the start for admitted
 | Save a second record after the `ok`. | It doubles the writes, and only moves the doubt to a crash between the `ok` and that write. On paper only. |
 | **The sender says that it has had no answer.** | Chosen. Only the sender knows. The library sets `unanswered`, and the home then judges the start afresh. |
 
+That worked only if the retry came before the home had caught up. A check from outside then showed a retry after 2 s that found its stream running, and another evicted.
+The mistake was the default: a home that had heard nothing assumed that its `ok` had arrived.
+
+| option | result |
+| --- | --- |
+| Wait 0.75 s after a restart for such senders. | We did this, and took it back. Any wait is too short for some sender, and one that has died never asks. |
+| Save "answered" lazily after the `ok`, and doubt only the sessions without it. | On paper only. An `ok` that was sent may not have arrived: in one trial of the outside case the sender hangs up, and the home dies a second after answering. So the mark would have to wait for a follower, and would cost a third write for each stream. It would help only streams that nobody follows. |
+| Keep every recovered stream stalled until it is followed. | On paper only. It is the simplest, but a stream that was started from the command line would never resume. |
+| **Until it is followed, a recovered stream takes only free air.** | Chosen. It needs no timer, no write and no new field. In the simulator, retries 0.6, 1, 2, 10 and 60 s after the restart are refused, and nobody is evicted by those or by a start that is never repeated. |
+
+A follower asks again while its home is still catching up, so an ordinary restart is unchanged. The gate stops the streams of its last run, and does not follow them.
+
+There are two costs. An acknowledged stream that nobody follows waits for room after its home's restart, where it used to preempt lower ranks, and meanwhile it has no seat.
+And a sender that repeats a start without `unanswered` looks exactly like one that has had its `ok`, so it is answered `ok`, and has its rank once it follows. The library and the command line always set the field.
+
 ## A full disk at one of two witnesses
 
 A test once required a home to serve within 10 s of a restart although one of its two witnesses had a full disk. It was later given 15 s, and no audit. We found no acceptable design that meets the 10 s.

@@ -18,7 +18,6 @@ SMALL = [(500, 50.0), (1000, 60.0)]
 LARGE = [(500, 30.0), (3500, 70.0)]
 BASE_ONLY = SMALL[:1]
 STEADY_STATE_S = 42
-ROLL_CALL_S = 0.75
 SERVES_WITHIN_S = 315
 SENDER_S = 0.15
 """A sender may take this long to slow down, so it must be told that much before an overload's 2 s are over."""
@@ -321,19 +320,19 @@ async def start_after_trust_disk(stage: Stage) -> None:
     await stage.expect_active([stream], after_s=RESUME_S, for_s=10)
 
 
-@on(mesh(*chain("wab"), link("bc", 0.8)))
-async def start_asked_again_after_a_crash(stage: Stage) -> None:
-    """Its home dies before, while or after saving it. It was never answered, so it loses its air to another.
-
-    If its sender says so only after the home's roll call, it may count as admitted, and then comes back at its rank.
-    """
+async def _lose_a_start_in_a_crash(stage: Stage, trials: list[tuple[float, float | None]]) -> None:
+    """Each trial says when the home dies, and how long after its restart the sender asks again, if it ever does."""
     stage.clients.say_unanswered = True
 
-    async def ask_again(stream: Stream, errand: int, after_s: float) -> Stream | None:
-        await asyncio.sleep(after_s)
-        return await stage.ask_to_start(stream, errand)
+    async def ask_again(stream: Stream, errand: int, late_s: float | None) -> None:
+        if late_s is None:
+            await asyncio.sleep(30)
+            return
+        await asyncio.sleep(1 + late_s if late_s else 0)
+        asked_at = stage.now()
+        stage.observe(await stage.ask_to_start(stream, errand) is None, f"{stream.name} was admitted to a full link")
+        stage.observe(stage.now() - asked_at <= timely.ANSWER_S, f"{stream.name} was answered late")
 
-    trials = [(0.5, 0), (0.9, 0), (1.3, 0), (2.5, 0), (1.3, 0.6), (1.3, 1), (1.3, 2)]
     for trial, (crash_after_s, late_s) in enumerate(trials):
         first = stage.name(f"first{trial}", "a", "c", BASE_ONLY, priority=1)
         errand = await stage.clients.ask_and_hang_up(first, "start", first.terms)
@@ -341,16 +340,25 @@ async def start_asked_again_after_a_crash(stage: Stage) -> None:
         async with stage.saboteur.dead(["a"]):
             await asyncio.sleep(18)
             other = await stage.admit(f"other{trial}", "b", "c", BASE_ONLY)
-            again = asyncio.create_task(ask_again(first, errand, 1 + late_s if late_s else 0))
+            again = asyncio.create_task(ask_again(first, errand, late_s))
             await asyncio.sleep(1)
-        if late_s < ROLL_CALL_S:
-            with stage.expecting([other], "active"):
-                stage.observe(await again is None, f"{first.name} was admitted to a full link")
-                await asyncio.sleep(RESUME_S)
-        else:
-            await stage.expect_active([await again or other], after_s=2, for_s=8)
+        with stage.expecting([other], "active"):
+            await again
+            await asyncio.sleep(RESUME_S)
         await asyncio.gather(stage.stop(other), stage.stop(first))
         await asyncio.sleep(5)
+
+
+@on(mesh(*chain("wab"), link("bc", 0.8)))
+async def start_asked_again_after_a_crash(stage: Stage) -> None:
+    """Its home dies before, while or after saving it. It was never answered, so it loses its air to another."""
+    await _lose_a_start_in_a_crash(stage, [(0.5, 0), (0.9, 0), (1.3, 0), (2.5, 0), (1.3, 0.6), (1.3, 1), (1.3, 2)])
+
+
+@on(mesh(*chain("wab"), link("bc", 0.8)), unjudged=(timely.answers,))
+async def start_asked_again_much_later(stage: Stage) -> None:
+    """The same, with a sender that stays away for longer than an answer may take. Its retry is timed instead."""
+    await _lose_a_start_in_a_crash(stage, [(1.3, 10), (2.5, 60), (1.3, None), (2.5, None)])
 
 
 async def _admit_after_a_long_recovery(stage: Stage, to: str, back_at: float) -> Stream:

@@ -4,14 +4,14 @@ import pytest
 from msgspec.structs import replace
 
 from airfare.model import stream
-from airfare.model.stream import Result, State, Stream
+from airfare.model.stream import Grant, Result, State, Stream, Why
 from airfare.protocol.constants import REFUSAL_STANDS_S
 from airfare.protocol.ports import Answer
 from airfare_lab import record
 from airfare_lab.audit import check
 from airfare_lab.scenario import Control, Crash, Heal, Hearing, Partition, Pause, Restart, Resume, Stop
 from airfare_lab.simulator import Simulation
-from tests.protocol.meshes import LADDERS, ask, chain, kept_promises, link, mesh, rates, replies, start
+from tests.protocol.meshes import LADDERS, ask, chain, kept_promises, link, mesh, rates, replies, start, wait
 
 
 def test_a_start_of_high_priority_evicts_nobody_while_only_its_first_hop_is_reserved():
@@ -226,11 +226,11 @@ def test_a_stream_that_is_leaving_a_long_path_is_not_thinned_to_nothing_without_
     assert simulation.grant("s").path == ("a", "i")
 
 
-def saved_but_not_answered(back_at, **more):
+def saved_but_not_answered(back_at, *later, **more):
     """Its home crashes with the `ok` in hand. Meanwhile a stream of a lower priority is given the only air."""
     links = [link("ab", channel=2), link("bc", 0.8), link("aw", channel=3), link("bx", channel=4)]
     events = start(1, "ac", priority=1), start(20, "bc", "other"), Restart(25, "a"), Restart(back_at, "w")
-    simulation = Simulation(mesh(links, *events, duration_s=back_at + 10, **more))
+    simulation = Simulation(mesh(links, *events, *later, **{"duration_s": back_at + 10} | more))
 
     def crash_before_the_ok(host, output):
         if isinstance(output, Answer) and (now := simulation.now) < 5:
@@ -269,3 +269,69 @@ def test_one_that_is_only_repeated_may_have_been_answered_and_so_is_not_taken_ba
     _, request = simulation.hosts["a"].senders.pop("s")._asking
     simulation.run_until(25.1)
     assert ask(simulation, "a", replace(request, unanswered=False)).result == "ok"
+
+
+def with_its_sender_away(*later, **more):
+    """Returns that simulation just before the restart, and the request that the sender has yet to repeat."""
+    simulation = saved_but_not_answered(25, *later, duration_s=100, **more)
+    simulation.run_until(24)
+    _, request = simulation.hosts["a"].senders.pop("s")._asking
+    return simulation, request
+
+
+def states(lines, name):
+    return [rate.state for rate in rates(lines, name)]
+
+
+@pytest.mark.parametrize("control", [Control(150, 20), Control(2, 1)], ids=["slow hops", "fast hops"])
+@pytest.mark.parametrize("late_s", [0.6, 1, 2, 10, 60])
+def test_such_a_start_is_refused_however_late_it_is_asked_again(late_s, control):
+    simulation, request = with_its_sender_away(control=control)
+    simulation.run_until(25 + late_s)
+    assert ask(simulation, "a", request).result == "refused"
+    assert states(simulation.finish(), "other") == [State.ACTIVE]
+    assert simulation.relay("a").sessions() == []
+
+
+@pytest.mark.parametrize(
+    "faults",
+    [(), (Pause(35, "a"), Resume(40, "a")), (Crash(35, "a"), Restart(36, "a"))],
+    ids=["no more faults", "a pause", "another crash"],
+)
+def test_one_that_is_never_asked_again_evicts_nobody(faults):
+    simulation, _ = with_its_sender_away(*faults)
+    assert states(simulation.finish(), "other") == [State.ACTIVE]
+    grant = simulation.relay("a").session("s").grant
+    assert (grant.state, grant.cause.why) == (State.STALLED, Why.FULL)
+
+
+def test_the_shaper_is_told_to_forget_a_start_that_is_taken_back():
+    simulation, request = with_its_sender_away()
+    told = []
+    simulation.watch(lambda host, output: host.name == "a" and isinstance(output, Grant) and told.append(output.state))
+    simulation.run_until(35)
+    ask(simulation, "a", request)
+    assert (told[0], told[-1]) == (State.STALLED, State.STOPPED)
+
+
+def test_a_recovered_stream_that_nobody_follows_runs_once_there_is_room_and_is_then_admitted():
+    simulation, request = with_its_sender_away(Stop(40, "other"))
+    simulation.run_until(45)
+    assert simulation.relay("a").session("s").grant.state is State.ACTIVE
+    assert ask(simulation, "a", request).result == "ok"
+
+
+def test_while_it_waits_for_room_it_takes_none_on_its_other_hops():
+    simulation, _ = with_its_sender_away(start(40, "ab", "wide", "wide"), ladders=LADDERS | {"wide": ((35_900, 50.0),)})
+    lines = simulation.finish()
+    assert (states(lines, "wide"), rates(lines, "wide")[0].t < 42) == ([State.ACTIVE], True)
+
+
+@pytest.mark.parametrize("late_s", [0.1, 2, 60])
+def test_a_recovered_stream_has_its_rank_again_as_soon_as_it_is_followed(late_s):
+    simulation, _ = with_its_sender_away()
+    simulation.run_until(25 + late_s)
+    assert ask(simulation, "a", stream.Refresh("s")).result == "ok"
+    wait(simulation, 5)
+    assert simulation.relay("a").session("s").grant.state is State.ACTIVE
+    assert simulation.grant("other").state is State.PREEMPTED

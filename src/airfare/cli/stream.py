@@ -53,7 +53,7 @@ def start(
         )
     except msgspec.ValidationError as error:
         _fail(str(error).replace("`$.", "`"))
-    reply = _call(relay, token, lambda client: client.start(stream))
+    reply = _call(relay, token, lambda client: client.start(stream, unanswered=True))
     _show(name, reply, as_json)
     if reply.grant is not None and reply.grant.state.final:
         typer.echo("airfare: a stream that has been stopped never runs again: choose a new name", err=True)
