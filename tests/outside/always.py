@@ -4,7 +4,7 @@ import math
 from collections.abc import Iterator
 from itertools import pairwise
 
-from .history import History, Story, breaks
+from .history import History, Sighting, Story, breaks
 from .record import Case, Exchange, Fault, Grant
 
 REMEMBERED_S = 600
@@ -77,8 +77,13 @@ def durability(history: History) -> Iterator[Case]:
             yield Case(following.closed, following.status != 404, f"{name} was unknown to its follower")
 
 
-def _disowned(history: History, story: Story, since: float, until: float) -> bool:
-    """Whether its home crashed in that time, and its sender then said that it had had no answer."""
+def _disowned(history: History, story: Story, shown: Sighting, until: float) -> bool:
+    """Whether its home crashed after showing the stream, and its sender then said that it had had no answer.
+
+    A restarted home must list as stalled every start that may have had its `ok`. So for a stream that was shown as
+    stalled, the crash may have come first.
+    """
+    since = story.requests[0].sent if shown.grant.state == "stalled" else shown.t
     crashes = [f.began for f in history.faults(since, until) if f.harm == "crash" and story.stream.home in f.relays]
     asked = [start for start in story.asked("start") if start.sent < until and (start.body or {}).get("unanswered")]
     return any(crash < start.sent for crash in crashes for start in asked)
@@ -88,7 +93,7 @@ def _listed_rightly(history: History, story: Story, listing: Exchange, session: 
     stream, t = story.stream, listing.ended
     if story.admitted < listing.sent:
         yield Case(t, session is not None, f"{stream.home} lost {stream.name}, acknowledged at {story.admitted:.2f}")
-    elif shown := [s.t for s in story.sightings if s.t < listing.sent and not _disowned(history, story, s.t, t)]:
+    elif shown := [s.t for s in story.sightings if s.t < listing.sent and not _disowned(history, story, s, t)]:
         yield Case(t, session is not None, f"{stream.home} lost {stream.name}, which it had shown at {shown[0]:.2f}")
     if session is None:
         return

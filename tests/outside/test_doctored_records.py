@@ -146,6 +146,20 @@ def unanswered_only_before_the_crash(record: Record) -> None:
     ask(record, 30.8, "start", "unavailable", status=503, body={"unanswered": True})
 
 
+def listed_after_a_crash(state: str, crash: bool = True, unanswered: bool = True) -> Callable[[Record], None]:
+    """A start with no answer is listed in that state at 35 s. It is asked again at 37 s, and is gone at 40 s."""
+
+    def doctor(record: Record) -> None:
+        shown = listing(record).pop() | {"cap": None, "grant": to_builtins(grant(1, state=state)) | {"stream": "news"}}
+        record.exchanges, record.followings = [record.exchanges[3]], []
+        record.faults = [Fault("crash", ["a"], 31, 32)] * crash
+        ask(record, 30, "start", "unavailable", status=503)
+        ask(record, 35, "list", "", stream=None, answer=[shown])
+        ask(record, 37, "start", "refused", status=409, body={"unanswered": unanswered})
+
+    return doctor
+
+
 def granted_from_an_unwritable_disk(record: Record) -> None:
     record.faults += [Fault("failing disk", ["a"], 33, 45), Fault("crash", ["a"], 34, 35)]
     record.exchanges.append(Exchange(-1, "a", "status", None, None, 36, 36.1, 200, {"price_total": 0}))
@@ -247,6 +261,9 @@ LIES = {
     "a start that was disowned with no crash": (always.durability, disowned(shown_and_taken_back, crash=False)),
     "a start that was disowned before the crash": (always.durability, unanswered_only_before_the_crash),
     "a start that was disowned after its ok": (always.durability, disowned(lambda r: listing(r).clear(), crash=True)),
+    "a start that ran after a crash and was taken back": (always.durability, listed_after_a_crash("active")),
+    "a stalled start that was taken back with no crash": (always.durability, listed_after_a_crash("stalled", False)),
+    "a stalled start that nobody disowned": (always.durability, listed_after_a_crash("stalled", unanswered=False)),
     "an ok with no replica": (always.no_false_ok, lambda r: r.faults.append(Fault("failing disk", ["b"], 4, 8))),
     "a grant from an unwritable disk": (always.unwritable, granted_from_an_unwritable_disk),
     "a home that falls silent": (timely.signs_of_life, lambda r: setattr(r.followings[0], "timed_out", True)),
@@ -309,6 +326,12 @@ def test_a_start_may_take_20_s_behind_one_that_lost_its_path():
     record = honest()
     started_late(19.8, took_s=19.8)(record)
     assert all(case.kept for case in timely.answers(History(record)))
+
+
+def test_a_start_that_a_restarted_home_has_listed_only_as_stalled_may_be_disowned():
+    record = honest()
+    listed_after_a_crash("stalled")(record)
+    assert all(case.kept for case in always.durability(History(record)))
 
 
 def test_a_tie_between_routes_goes_to_the_neighbour_with_the_smallest_name():
