@@ -5,7 +5,7 @@ import pytest
 from airfare.model.stream import State
 from airfare.protocol.ports import Send
 from airfare_lab.audit import check
-from airfare_lab.scenario import Pause, Resume
+from airfare_lab.scenario import Crash, Pause, Restart, Resume
 from airfare_lab.simulator import Simulation
 from tests.protocol.meshes import link, mesh, rates, start
 
@@ -26,3 +26,11 @@ def test_a_fade_that_ended_while_a_relay_was_paused_preempts_nobody_when_it_wake
     lines = simulation.finish()
     assert not check(simulation.scenario, lines)
     assert {rate.state for rate in rates(lines, "second") if rate.t > 20} <= {State.ACTIVE}
+
+
+@pytest.mark.parametrize("down_s", [2.6 + n / 10 for n in range(12)])
+def test_a_relay_that_restarts_just_as_it_is_being_forgotten_is_believed_at_once(down_s):
+    """Its neighbour then needs the answer to one more poll, and has no other reason to talk to it."""
+    simulation = Simulation(mesh(["ab"], start(1, "ab"), Crash(1.1, "a"), Restart(1.1 + down_s, "a")))
+    simulation.run_until(1.1 + down_s + 3)
+    assert simulation.relay("a").ready
