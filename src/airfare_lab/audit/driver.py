@@ -68,8 +68,9 @@ def _listings(run: Run) -> Iterator[Breach]:
     for t, fault in run.air.faults:
         if isinstance(fault, Restart) and home_since.get(fault.relay, inf) < t:
             answered = min([end, *(when for when in listed[fault.relay] if when >= fault.t)])
-            if _lasts(able_to_answer(run, fault.relay), ANSWER_S + LATE_S, t, answered):
-                yield Breach(t, f"no listing from {fault.relay} after its restart")
+            for since, until in able_to_answer(run, fault.relay).spans():
+                if min(until, answered) - max(since, t) > ANSWER_S + LATE_S:
+                    yield Breach(max(since, t), f"no listing from {fault.relay} after its restart")
 
 
 def _ending(run: Run) -> Iterator[Breach]:
