@@ -122,7 +122,7 @@ Seeds 606701047 and 606502142 failed: the first lost an acknowledged start, and 
 The home was still waiting when a second disk was lost in the next act. Chaos may lose a second disk only once everything within two hops of the first has worked for 15 s, but it took the rest between two acts for that time
 without looking at the links. It now measures that time, and `tests/lab/chaos/test_blows.py` tests each limit from both sides. Of seeds 1 to 300, this changes one.
 
-The first run also shows a weakness. The home could reach a full copy of its ledger for 30 s, but had saved none of it, since its recovery had not ended. So the second loss took the only copy.
+The first run also shows a weakness. The home could reach a full copy of its ledger for 30 s, but had saved none of it, since its recovery had not ended. So the second loss took the only copy. It now [saves a spare](late-rather-than-wrong.md#a-copy-within-reach-of-a-home-that-waits).
 
 ### Changes to fault tests
 

@@ -82,8 +82,23 @@ The mistake was the default: a home that had heard nothing assumed that its `ok`
 
 A follower asks again while its home is still catching up, so an ordinary restart is unchanged. The gate stops the streams of its last run, and does not follow them.
 
+A stream that waits for room is listed as `stalled`, with the cause `full`. We tried `preempted`, and the outside check rightly objected: the stream may outrank all that run, and a refusal does not tell its home whether it does.
+
 There are two costs. An acknowledged stream that nobody follows waits for room after its home's restart, where it used to preempt lower ranks, and meanwhile it has no seat.
 And a sender that repeats a start without `unanswered` looks exactly like one that has had its `ok`, so it is answered `ok`, and has its rank once it follows. The library and the command line always set the field.
+
+## A copy within reach of a home that waits
+
+A home with an empty disk may wait 300 s for a proof. It fetched the newest copy meanwhile, and saved none of it, so one more lost disk could take the only copy. A chaos run that broke its own limits showed this.
+
+| option | result |
+| --- | --- |
+| Store the copy as the home's own ledger at once. | Unsafe. After another restart its disk would not look empty, so it could use the proof by quorum, which replicas that have been replaced can satisfy. On paper only; `make mutants` plants the same bug. |
+| Keep the copy in memory. | On paper only. It does not survive a power cut, which is when disks are lost. |
+| **Save it as a spare, which counts like the report of a neighbour with no vote.** | Chosen. No proof changes. The transaction that stores the recovered ledger deletes the spare, and a recovery that does not wait never writes one. |
+
+In the simulator, a home now keeps its cap and its stop when its own disk and then those of both replicas are lost, even if it crashes again in between. The model in `verify/ledger.py` has the spare too.
+It does not crash a home during a recovery, so only the simulator covers that.
 
 ## A full disk at one of two witnesses
 

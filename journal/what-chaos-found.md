@@ -161,6 +161,17 @@ heartbeats in that way, and would otherwise give up on live neighbours.
 In 606700014 a paused home told a sender `preempted` and `active` in one instant. The relay had thinned the stream to 0 for a real preemption, and the sender was told of it, so this was the audit's mistake: it looked for the state in a step function, where it left no trace.
 It now also looks at what the sender was told. The test has cases on both sides of the 3 s.
 
+## Two homes that did not catch up
+
+Of 194,300 runs at `766372e`, two reported a restarted home that did not list its streams. Both homes did list them in the end, and we wrongly suspected the ledger in both.
+
+- **911302536 was a bug in the transport, and cost 13.5 s.** The home came back just as a replica was forgetting it. A forgotten neighbour is believed only once it answers a later poll, and the handshake's poll had left 0.08 s too early.
+  The replica's next challenge fell under the rate limit and was dropped. Neither relay had anything more to say, so the home waited for the replica's next idle probe. Sending that one challenge later would have mended this run, but
+  not one in which it is lost. So a datagram that is not yet believed now makes the failure detector poll its sender for a whole timeout. It takes an idle replica, a window of one round trip, and a round trip much shorter than usual:
+  one of the 24 cases of the test in `test_waking.py` fails without the fix.
+- **913102781 was the check's mistake.** The home waited while everything that it sent to one of its two replicas was lost, which chaos excuses, and it answered 0.8 s after that loss ended. But the audit dated the wait from an earlier
+  restart, outside the excuse. It now dates it from when the home became able to answer.
+
 ## What was still open in the first core
 
 - **Three crashes within 3 s, or a crash and a pause, can break `stale`** on a long path. Two crashes could, until
