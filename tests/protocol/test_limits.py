@@ -34,6 +34,8 @@ def test_the_longest_stream_on_the_longest_path_is_admitted_preempted_and_recall
     simulation.run_until(2)
     longest = Stream(long("s"), to, LONGEST, 1.5e9, -(2**31), 1.5, match=WIDEST)
     assert ask(simulation, home, stream.Start(longest), stream.Cap(longest.name, 999.5)).result is Result.OK
+    simulation.run_until(15.1)
+    simulation.hosts[home].ask(stream.Refresh(longest.name), lambda _: None)  # Its sender follows it again.
     simulation.run_until(19)
     assert [session.grant.state for session in simulation.relay(home).sessions()] == [State.PREEMPTED]
 
