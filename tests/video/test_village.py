@@ -116,6 +116,16 @@ async def test_a_village_fetches_one_copy_ahead_of_its_viewers_as_one_stream_wei
 
 
 @in_a_loop
+async def test_a_village_reads_ahead_of_a_viewer_who_begins_before_the_segments_that_it_has(channel):
+    async with valley(channel) as it:
+        list_segments(channel, 9)
+        await until_the_village_is(True, it)
+        await it.tune_in("10.1.0.1")
+        await until(lambda: {"/low-02.m4s", "/low-03.m4s", "/sound-01.m4s", "/sound-03.m4s"} <= set(OPENED))
+        assert "/low-04.m4s" not in OPENED
+
+
+@in_a_loop
 async def test_a_village_answers_for_a_manifest_without_waiting_for_the_town(channel, monkeypatch):
     @asynccontextmanager
     async def far_away(*_):
