@@ -21,6 +21,7 @@ from tests.video.home import Home, fetch, in_a_loop, origin, root, until, until_
 from tests.video.titles import box, init, segment
 
 ANN = {"CMCD": 'br=340,cid="a,sid=\\"not this\\"",sid="ann",su'}
+PLAYBIN = {"User-Agent": "GStreamer souphttpsrc 1.22.0 libsoup/3.2.3", "icy-metadata": "1"}
 
 
 @in_a_loop
@@ -184,11 +185,37 @@ async def test_a_title_whose_segments_the_origin_cannot_list_is_left_to_the_play
         assert await fetch(player, "/middle-01.m4s") == segment("middle", 1)
 
 
+@pytest.mark.parametrize("folder", ["title", "channel"])
 @in_a_loop
-async def test_gstreamer_is_sent_from_a_live_timeline_to_the_server_chosen_url(channel):
+async def test_gstreamer_is_sent_from_dash_to_the_server_chosen_url(title, channel, folder):
+    async with origin(title.parent, Home()) as player:
+        response = await player.get(f"/to/mill/{folder}/manifest.mpd", headers=PLAYBIN)
+        assert response.url.path == f"/to/mill/{folder}/manifest.auto.m3u8" and response.ok
+
+
+@in_a_loop
+async def test_gstreamer_skips_a_segment_that_timed_out_and_resets_its_parser_at_the_next(title, monkeypatch):
+    async with origin(title, Home()) as player:
+        picture, sound = "/manifest.mpd.track-auto.m3u8", "/manifest.mpd.track-3.m3u8"
+        assert (await fetch(player, picture, headers=PLAYBIN)).count(b"#EXT-X-DISCONTINUITY\n#EXTINF") == 9
+        assert b"DISCONTINUITY" not in await fetch(player, sound, headers=PLAYBIN) + await fetch(player, picture)
+
+        first, second = "/manifest.mpd.track-auto-1.m4s", "/manifest.mpd.track-auto-2.m4s"
+        assert [await fetch(player, first, headers=PLAYBIN) for _ in range(2)] == [segment("low", 1)] * 2
+        monkeypatch.setattr("airfare_video.viewers.chooser.TIMEOUT_S", 0)
+        assert await fetch(player, first, headers=PLAYBIN | {"Range": "bytes=9-"}) == segment("low", 1)[9:]
+        assert await fetch(player, first) == segment("low", 1)
+        assert await fetch(player, first, headers=PLAYBIN) == b""
+        assert await fetch(player, second, headers=PLAYBIN) == segment("high", 2)
+
+
+@in_a_loop
+async def test_gstreamer_cannot_reload_the_playlist_of_renditions_since_it_would_then_stop(channel):
     async with origin(channel, Home()) as player:
-        response = await player.get("/to/mill/manifest.mpd", headers={"User-Agent": "GStreamer souphttpsrc 1.22.0"})
-        assert response.url.path == "/to/mill/manifest.auto.m3u8" and response.ok
+        reload = {"Cache-Control": "max-age=0"}
+        assert (await player.get("/manifest.m3u8", headers=PLAYBIN | reload)).status == 503
+        assert await fetch(player, "/manifest.mpd.track-auto.m3u8", headers=PLAYBIN | reload)
+        assert await fetch(player, "/manifest.m3u8", headers=reload)
 
 
 @in_a_loop
