@@ -25,7 +25,8 @@ PLAYBIN = {"User-Agent": "GStreamer souphttpsrc 1.22.0 libsoup/3.2.3", "icy-meta
 
 
 @in_a_loop
-async def test_a_first_request_starts_a_stream_to_the_viewers_relay_with_the_measured_ladder(title):
+async def test_a_first_request_starts_a_stream_to_the_viewers_relay_with_the_measured_ladder(title, monkeypatch):
+    monkeypatch.setattr(playback, "NEAR_S", -1)
     (title / "ladder.json").write_text("[[500, 40], [1000, 75], [3950, 90]]")
     async with origin(title, home := Home(), terms=Terms(priority=2)) as player:
         response = await player.get("/to/mill/small.m4s")
@@ -218,6 +219,21 @@ async def test_gstreamer_cannot_reload_the_playlist_of_renditions_since_it_would
         assert await fetch(player, "/manifest.m3u8", headers=reload)
 
 
+@pytest.mark.parametrize(("near_s", "rates"), [(60, [500, 936, 1000, 3697, 3950]), (-1, [500, 1000, 3950])])
+@in_a_loop
+async def test_a_near_player_also_bids_a_little_for_each_rendition_with_less_headroom(
+    title, monkeypatch, near_s, rates
+):
+    monkeypatch.setattr(playback, "NEAR_S", near_s)
+    async with origin(title, home := Home()) as player:
+        home.kbps = 3697
+        response = await player.head("/small.m4s")
+    ladder = dict(home.starts[response.headers["Airfare-Stream"]]["ladder"])
+    assert list(ladder) == rates
+    assert response.headers["CMSD-Dynamic"].endswith("mb=3149" if 3697 in rates else "mb=789")
+    assert ladder.get(3697, 0) < (ladder[1000] + ladder[3950]) / 2
+
+
 @in_a_loop
 async def test_the_page_lists_the_titles_that_can_be_served(title, channel):
     (title.parent / "broken").mkdir()
@@ -332,7 +348,7 @@ async def test_far_away_ffmpeg_gets_each_track_of_a_live_channel_as_one_file_tha
     def padded(content):
         return content + box(b"free", bytes(2 * playback.LEAST_BYTES_PER_S - len(content) - 8))
 
-    monkeypatch.setattr(playback, "FAR_S", -1)
+    monkeypatch.setattr(playback, "NEAR_S", -1)
     async with origin(channel, Home()) as player:
         player.headers["User-Agent"] = "Lavf/59.27.100"
         (channel / "manifest.mpd").write_text((channel / "manifest.mpd").read_text().replace('d="5"', 'd="20"'))
