@@ -93,7 +93,6 @@ def quick(monkeypatch):
     monkeypatch.setattr("airfare_video.origin.villages.PROBE_S", 60)
     monkeypatch.setattr("airfare_video.sources.village.WANTED_S", 600)
     monkeypatch.setattr("airfare_video.viewers.chooser.STEADY_SEGMENTS", 0)
-    monkeypatch.setattr("airfare_video.viewers.reservation.OVERLAP_S", 0.1)
     monkeypatch.setattr("airfare_video.viewers.household.VILLAGE_REPLACE_EVERY_S", 0.1)
 
 

@@ -1,13 +1,13 @@
-"""Files that many viewers want at once. Each is fetched once, and can be read while it is still arriving."""
+"""Files that many viewers want at once. Each is fetched once."""
 
 import asyncio
 import time
-from collections.abc import AsyncIterator, Callable, Hashable, Mapping
+from collections.abc import Callable, Hashable, Mapping
 from contextlib import AbstractAsyncContextManager
 from typing import Any, TypeAlias, cast
 
 from airfare_video.errors import SourceError, VideoError
-from airfare_video.sources.source import CHUNK_BYTES, Body
+from airfare_video.sources.source import Body
 from airfare_video.tasks import Result, cancel, outlasting
 
 MAX_FILES = 2048
@@ -23,64 +23,33 @@ class Download:
 
     def __init__(self, opener: Opener, most_bytes: int) -> None:
         self.earlier: Download | None = None  # of the same file, whose content may serve until this one has ended
-        self.content: bytes | bytearray = bytearray()  # It becomes immutable once it is whole.
+        self.content = b""
+        self.headers: Mapping[str, str] = {}
         self.began_at = time.monotonic()
         self.error: VideoError | None = None
         self.ended_at: float | None = None
-        self._head: tuple[int | None, Mapping[str, str]] | None = None
-        self._progress = asyncio.Event()
         self.task = asyncio.create_task(self._run(opener, most_bytes))
-
-    async def body(self) -> Body:
-        while self._head is None or not (self.content or self.ended_at):
-            await self._wait()
-        return Body(self._chunks(), *self._head)
 
     async def whole(self) -> bytes:
         """Every caller gets the same object, so that many readers of a large file cost the memory of one."""
         if self.earlier:
-            return bytes(self.earlier.content)
+            return self.earlier.content
         await outlasting(self.task)
         if self.error:
             raise self.error
-        return bytes(self.content)
-
-    async def _chunks(self) -> AsyncIterator[bytes]:
-        offset = 0
-        while offset < len(self.content) or self.ended_at is None or self.error:
-            if chunk := bytes(self.content[offset : offset + CHUNK_BYTES]):
-                offset += len(chunk)
-                yield chunk
-            else:
-                await self._wait()
-
-    async def _wait(self) -> None:
-        if self.error:
-            raise self.error
-        await self._progress.wait()
+        return self.content
 
     async def _run(self, opener: Opener, most_bytes: int) -> None:
         error: VideoError | None = SourceError("The origin could not read the file.", 502)
         try:
             async with asyncio.timeout(DOWNLOAD_S), opener() as body:
-                self._head = body.size, body.headers
-                while count := await body.ready():
-                    self.content += body.take(count)
-                    if len(self.content) > most_bytes:
-                        raise SourceError(f"The file is too large: the most is {most_bytes} bytes.", 502)
-                    self._wake()
-            self.content, error = bytes(self.content), None
+                self.content, self.headers, error = await body.whole(most_bytes), body.headers, None
         except TimeoutError:
             error = SourceError("The video's server is too slow to answer.", 504)
         except VideoError as raised:
             error = raised
         finally:
             self.error, self.ended_at, self.earlier = error, time.monotonic(), None
-            self._wake()
-
-    def _wake(self) -> None:
-        self._progress.set()
-        self._progress = asyncio.Event()
 
 
 class Cache:
