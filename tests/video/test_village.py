@@ -12,9 +12,11 @@ import pytest
 from aiohttp import ClientSession
 
 from airfare_video.origin.asking import Places
+from airfare_video.origin.playback import Playback
 from airfare_video.sources.cache import Cache
 from airfare_video.sources.folder import Folder
 from airfare_video.sources.source import Body
+from airfare_video.sources.village import RENDITION
 from airfare_video.viewers.booking import Terms
 from tests.video.home import Home, fetch, in_a_loop, origin, root, until
 from tests.video.titles import MANIFEST, segment
@@ -122,6 +124,23 @@ async def test_a_village_reads_ahead_of_a_viewer_who_begins_before_the_segments_
         await it.tune_in("10.1.0.1")
         await until(lambda: {"/low-02.m4s", "/low-03.m4s", "/sound-01.m4s", "/sound-03.m4s"} <= set(OPENED))
         assert "/low-04.m4s" not in OPENED
+
+
+@in_a_loop
+async def test_a_village_fetches_the_better_copies_on_connections_that_carry_nothing_else(channel, monkeypatch):
+    def noted(playback, ask):
+        if ask.is_from_village:
+            ports[ask.request.headers.get(RENDITION, "0") != "0"].add(ask.request.get_extra_info("peername"))
+        return serve(playback, ask)
+
+    serve, ports = Playback.serve, {True: set(), False: set()}
+    monkeypatch.setattr(Playback, "serve", noted)
+    async with valley(channel) as it:
+        await until_the_village_is(True, it)
+        await it.tune_in("10.1.0.1")
+        for _ in range(3):
+            await it.publish()
+    assert ports[True] and ports[True].isdisjoint(ports[False])
 
 
 @in_a_loop
