@@ -13,7 +13,7 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer
 from yarl import URL
 
-from airfare_video.errors import SourceError
+from airfare_video.errors import VideoError
 from airfare_video.manifests.title import Part
 from airfare_video.sources.server import Server
 from tests.video.home import Home, fetch, in_a_loop, origin, root, until
@@ -77,7 +77,10 @@ async def server(title, asked):
 
 
 @in_a_loop
-async def test_an_hls_server_is_paced_by_the_ladder_in_its_manifest_and_every_url_leads_back_to_the_origin(title):
+async def test_an_hls_server_is_paced_by_the_ladder_in_its_manifest_and_every_url_leads_back_to_the_origin(
+    title, monkeypatch
+):
+    monkeypatch.setattr("airfare_video.origin.playback.NEAR_S", -1)  # A near player has more layers.
     async with server(title, asked := []) as url, origin(url, home := Home()) as player:
         master = (await fetch(player, "/to/mill/film/master.m3u8?key=k")).decode().split()
         assert (master[2], master[4]) == ("low.m3u8?key=k", "high.m3u8?key=k")
@@ -164,7 +167,7 @@ async def test_whatever_the_reference_the_server_is_asked_only_for_media_in_its_
     async with server(title, asked := []) as url, aclosing(Server(url)) as source:
         for _ in range(10_000):
             ref = "/" + "".join(draw.choices(PIECES, k=draw.randint(1, 6))) + draw.choice([".ts", ".m3u8", ""])
-            with suppress(SourceError):
+            with suppress(VideoError):
                 async with source.open(Part(ref), {}):
                     pass
     assert len(asked) > 200

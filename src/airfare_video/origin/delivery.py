@@ -16,7 +16,7 @@ from aiohttp import web
 
 from airfare.model.ladder import Kbps
 from airfare.model.stream import Cause, Why
-from airfare_video.errors import VideoError
+from airfare_video.errors import TooMany, VideoError
 from airfare_video.manifests import mp4
 from airfare_video.manifests.title import suffix_of
 from airfare_video.origin import cmcd
@@ -24,7 +24,7 @@ from airfare_video.origin.asking import Ask
 from airfare_video.sources.source import MANIFEST_TYPES, MEDIA_TYPES, Body
 from airfare_video.tasks import in_thread
 from airfare_video.viewers.booking import Status
-from airfare_video.viewers.household import HOLD_S, Household, NoVideo, TooMany
+from airfare_video.viewers.household import HOLD_S, Household, NoVideo
 from airfare_video.viewers.viewer import Viewer
 
 log = logging.getLogger(__name__)
@@ -155,7 +155,7 @@ class Answer:
         if error and self._request.transport:
             log.debug("%s was cut: %r", self._request.path, error)
             self._request.transport.abort()
-        return isinstance(error, OSError | VideoError | NoVideo | TooMany)
+        return isinstance(error, OSError | VideoError | NoVideo)
 
     async def pour(self, body: Body) -> int:
         """Gives the number of bytes that it has sent."""

@@ -6,7 +6,7 @@ from collections.abc import Callable, Hashable, Mapping
 from contextlib import AbstractAsyncContextManager
 from typing import Any, TypeAlias, cast
 
-from airfare_video.errors import SourceError, VideoError
+from airfare_video.errors import VideoError
 from airfare_video.sources.source import Body
 from airfare_video.tasks import Result, cancel, outlasting
 
@@ -40,12 +40,12 @@ class Download:
         return self.content
 
     async def _run(self, opener: Opener, most_bytes: int) -> None:
-        error: VideoError | None = SourceError("The origin could not read the file.", 502)
+        error: VideoError | None = VideoError("The origin could not read the file.")
         try:
             async with asyncio.timeout(DOWNLOAD_S), opener() as body:
                 self.content, self.headers, error = await body.whole(most_bytes), body.headers, None
         except TimeoutError:
-            error = SourceError("The video's server is too slow to answer.", 504)
+            error = VideoError("The video's server is too slow to answer.", 504)
         except VideoError as raised:
             error = raised
         finally:
