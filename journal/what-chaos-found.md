@@ -134,6 +134,9 @@ streams replace each other in constant air while idle relays turn busy. In `heal
 So the old rule was wrong in both directions. A start that was still being saved at the heal was not yet running, and its overload lasted until its probation was over, for about 3 s. We also thought of ignoring unseen streams only while a guard's links are new. We did not
 build that, because one lost datagram makes any start look like an unseen running stream, and it would not have mended `heal`. Beside a relay of an older version, which does not count, an overload that a newcomer brings across a healed partition can wait for the probation.
 
+The count costs 3% more control traffic, on one `shifting` and one `storm` of 100 relays and 80 s. An idle relay has no reservations and need not count, which would bring that to 1.4%
+([the patch](experiments/returns-only-when-busy.patch)). We have not applied it yet: it shifts the timing of the saved runs 606600613 and 607600315, which then fail. In the latter a start is answered 0.3 s late.
+
 ### A stream was stalled on a whole route
 
 In 910702488 a link faded to 0.98 kbps. Relays took anything under 1 kbps for a link that is down, because the wire has no smaller capacity, and so said `stalled` where `preempted` was right. Now only 0 is down, and a smaller capacity is announced as 1 kbps.

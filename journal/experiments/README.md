@@ -25,6 +25,7 @@ Designs that were built and measured, and lost. Each patch adds its design behin
 | `brake-on-any-long-queue.patch` | `11b9c46` | none; see [a-brake-for-fades.md](../a-brake-for-fades.md) |
 | `faint-in-either-direction.patch` | `63177a7` | none; see [neighbours-at-the-edge-of-reach.md](../neighbours-at-the-edge-of-reach.md) |
 | `unicast-to-three-readers.patch` | `11b9c46` | none; the same entry |
+| `returns-only-when-busy.patch` | `d25a214` | none; see [what-chaos-found.md](../what-chaos-found.md#a-stream-was-preempted-though-nothing-had-changed) |
 | `fewer-plans.patch` | `c55855e` | `PLAN_GAP_S`, `BASE_GAP_S`, `IDLE_GAP_S`; see [a-core-to-read.md](../a-core-to-read.md#processor-time) |
 
     git worktree add ../trial da2f611 && git -C ../trial apply "$PWD/journal/experiments/best-fit-and-prefetch.patch"
