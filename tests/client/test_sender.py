@@ -107,6 +107,24 @@ def test_a_request_is_repeated_until_its_answer_is_definite():
     assert asked == [("PUT", "news")] * 2
 
 
+def test_a_repeated_start_says_how_long_it_has_waited(monkeypatch):
+    bodies, clock = [], iter([100.0, 100.1, 107.9])
+
+    async def attempt(self, method, path, shape, body):
+        bodies.append(body)
+        if len(bodies) == 1:
+            raise Unreachable("the relay is restarting")
+
+    async def run():
+        async with Client("relay") as client:
+            await client.start(NEWS)
+
+    monkeypatch.setattr(Client, "_try", attempt)
+    monkeypatch.setattr("airfare.client.http.monotonic", lambda: next(clock))
+    asyncio.run(run())
+    assert [body.get("waited_s") for body in bodies] == [None, 7]
+
+
 def test_a_refusal_is_raised_with_its_cause():
     with pytest.raises(Refused, match="full"):
         seen([Reply(Result.REFUSED, cause=Cause(Why.FULL))], [])

@@ -106,6 +106,7 @@ def test_any_printable_name_will_do(home, name):
         ({"priority": 2**40}, "priority"),
         ({"weight": 0}, "weight"),
         ({"asked_at": 1e30}, "asked_at"),
+        ({"waited_s": -1}, "waited_s"),
         ({"port": 0}, "port"),
         ({"port": 5004, "match": {"protocol": "udp"}}, "match"),
         ({"match": {"source": "10.0.0.1/8"}}, "match"),

@@ -11,10 +11,10 @@ LINK = link_of(1, 2)
 
 
 def kept_waiting(**starts):
-    """Each start has the time at which it was asked for, and a priority."""
+    """Each start has the time at which it was asked for, a priority, and perhaps how long it waited for this path."""
     demand, facts = Demand(), [Capacity(LINK, 800)]
-    for slot, (name, (asked_at, priority)) in enumerate(starts.items()):
-        terms = Terms("a", name, "z", None, priority, asked_at, (500,), ())
+    for slot, (name, (asked_at, priority, *waited_s)) in enumerate(starts.items()):
+        terms = Terms("a", name, "z", None, priority, asked_at, (500,), (), waited_s=sum(waited_s))
         state = FlowState(LINK, slot, 1, Standing.APPLYING, True, 0, 1, 1, scaled(0))
         facts += [FlowSpec(LINK, slot, 1, terms), state]
     for fact in facts:
@@ -22,7 +22,7 @@ def kept_waiting(**starts):
     demand.settle()
     group = Group((LINK,), list(demand.links.values()))
     group.weigh()
-    obstacles = _admit(0, group)
+    obstacles = _admit(0, group, {})
     assert set(obstacles.values()) == {Obstacle.QUEUED}
     return {competitor.terms.name for competitor in obstacles}
 
@@ -35,3 +35,7 @@ def test_later_starts_cannot_starve_a_waiting_one_whatever_their_priority(count)
 
 def test_starts_that_are_asked_for_in_the_same_second_go_by_rank():
     assert kept_waiting(first=(10.1, 0), urgent=(10.9, 1)) == {"first"}
+
+
+def test_a_start_that_has_lost_its_path_does_not_overtake_one_that_waited_behind_its_seat():
+    assert kept_waiting(lost=(10.0, 0, 8), waited=(12.0, 0)) == {"lost"}

@@ -3,12 +3,15 @@
 from itertools import pairwise
 
 import pytest
+from msgspec.structs import replace
 
 from airfare.model.stream import Result, State
 from airfare.protocol.guarding import transit
+from airfare.protocol.guarding.flow import Flow
+from airfare.protocol.guarding.superseded import superseded
 from airfare.protocol.linkstate.demand import Demand
 from airfare.protocol.linkstate.loads import Group
-from airfare.protocol.wire import Capacity, FlowSpec, FlowState, Kind, Standing, Terms
+from airfare.protocol.wire import Ask, Capacity, FlowSpec, FlowState, Kind, Open, Standing, Terms, Wish, link_of, tag_of
 from airfare_lab.scenario import Control, Crash, Pause, Restart, Resume, Stop
 from tests.protocol.meshes import kept_promises, link, mesh, rates, replies, start
 
@@ -31,17 +34,53 @@ def test_a_restarted_home_frees_the_seats_of_a_stream_that_it_is_told_to_stop():
     assert (last.result, last.t < 11) == (Result.OK, True)
 
 
-def beyond_a_break(crash_at, asked_at):
+def beyond_a_break(crash_at, asked_at, *more):
     """The relays beyond b keep a seat for the first start. The second needs that air, and is 3 hops from the fault."""
     links = [link(ends, channel=n) for n, ends in enumerate(["ab", "bc", "cd", "ef", "fg"], 2)]
     events = start(0, "ae", "first"), Crash(crash_at, "b"), start(asked_at, "gd", "second")
-    _, lines = kept_promises(mesh([*links, link("de", 0.8)], *events, duration_s=30))
+    _, lines = kept_promises(mesh([*links, link("de", 0.8)], *events, *more, duration_s=30))
     return replies(lines)
 
 
 def test_a_start_behind_the_seat_of_one_that_was_never_admitted_is_late_and_is_not_refused():
     first, second = beyond_a_break(crash_at=1.1, asked_at=2)
     assert (first.result, second.result, second.t > 12) == (Result.REFUSED, Result.OK, True)
+
+
+def test_the_seat_of_a_start_that_was_refused_at_a_break_is_freed_once_the_break_is_mended():
+    first, second = beyond_a_break(1.1, 2, Restart(6.5, "b"))
+    assert (first.result, second.result, second.t < 11) == (Result.REFUSED, Result.OK, True)
+
+
+@pytest.mark.parametrize("broken_at", [1.0, 5], ids=["while it applies", "while it runs"])
+def test_a_seat_beyond_a_break_is_freed_when_its_stream_is_seen_on_another_route(broken_at):
+    links = [link("ab", ((0, 40), (broken_at, 0)), channel=2), link("bd", 0.8), link("ac", cost=2, channel=3), "cd"]
+    events = start(0, "ad", "old"), start(broken_at + 4.5, "db")
+    _, lines = kept_promises(mesh(links, *events, reroute_s=0, duration_s=20))
+    (second,) = (reply for reply in replies(lines) if reply.event == 1)
+    assert (second.result, second.t < broken_at + 7) == (Result.OK, True)
+
+
+@pytest.mark.parametrize(("waited_s", "is_void"), [(3, True), (None, False)], ids=["a start", "a recovered stream"])
+def test_a_later_lease_on_the_same_route_voids_a_seat_only_if_the_stream_was_not_admitted(waited_s, is_void):
+    """A recovered stream applies like a start until its sender follows it, but its seats are still owed."""
+    terms = Terms("a", "s", "d", None, 0, 0.0, (500,), (), lease=1)
+    orphan = Flow("c", "d", Open(0, 0, terms, ("a", "b")), Ask(0, 0, 0, 0, Wish(Standing.ORPHANED)))
+    ab, demand = link_of(tag_of("a"), tag_of("b")), Demand()
+    later = FlowSpec(ab, 0, 0, replace(terms, lease=2, waited_s=waited_s), hops=0)
+    for fact in later, FlowState(ab, 0, 0, Standing.APPLYING):
+        demand.file(fact.key, fact, 0)
+    demand.settle()
+    assert superseded([orphan], demand) == [orphan] * is_void
+
+
+def test_the_wait_for_a_seat_to_expire_counts_the_time_for_which_the_home_was_down():
+    """The start was sent while the other stream ran, so it may be refused even if that stream has been stopped."""
+    links = [link("ab", ((0, 40), (10, 0)), channel=2), link("bc", 0.8), link("cd", channel=3)]
+    events = start(0, "ac", "old"), Crash(4, "d"), start(5, "db"), Restart(14, "d")
+    _, lines = kept_promises(mesh(links, *events, duration_s=25))
+    (*_, last) = replies(lines)
+    assert (last.result, last.t < 18) == (Result.REFUSED, True)
 
 
 def test_a_start_behind_the_seat_of_a_stalled_stream_is_refused_in_time():
@@ -87,6 +126,16 @@ def seated(*bases):
         demand.file(fact.key, fact, 0)
     demand.settle()
     return demand, Group((1,), [demand.links[1]])
+
+
+@pytest.mark.parametrize(("left_at", "since", "load"), [(5, 4, 0.25), (5, 6, 0), (0.1, 0, 0)])
+def test_a_vacated_seat_counts_against_earlier_starts_unless_it_was_so_brief_that_it_may_have_been_stale(
+    left_at, since, load
+):
+    demand, group = seated(500)
+    demand.file((Kind.FLOW_SPEC, 1, 0), None, left_at)
+    demand.settle()
+    assert group.vacated_since(demand.vacated)(since) == load
 
 
 def test_a_stream_has_one_firm_seat_while_the_flow_of_its_old_path_lingers():

@@ -4,6 +4,8 @@ import asyncio
 import math
 import socket
 import struct
+from collections.abc import Awaitable, Callable
+from time import monotonic
 from typing import Self, TypeVar
 from urllib.parse import quote
 
@@ -52,7 +54,13 @@ class Client:
         """Starts a stream. `unanswered` says that no `ok` has come yet, so a restarted home may still refuse it."""
         body = msgspec.structs.asdict(stream)
         body["unanswered"] = unanswered
-        return await self._ask("PUT", _stream_path(body.pop("name")), Reply, body)
+        path, sent_at = _stream_path(body.pop("name")), monotonic()
+
+        def attempt() -> Awaitable[Reply]:
+            waited_s = int(monotonic() - sent_at)
+            return self._try("PUT", path, Reply, body | {"waited_s": waited_s} if waited_s else body)
+
+        return await self._retry(attempt)
 
     async def cap(self, name: str, kbps: Kbps | None) -> Reply:
         if kbps is not None and not math.isfinite(kbps):  # JSON would make it null, which lifts the cap
@@ -79,11 +87,14 @@ class Client:
             raise self._failure(error.status, b"") from error
 
     async def _ask(self, method: str, path: str, shape: type[Answer], body: object = None) -> Answer:
+        return await self._retry(lambda: self._try(method, path, shape, body))
+
+    async def _retry(self, attempt: Callable[[], Awaitable[Answer]]) -> Answer:
         loop = asyncio.get_running_loop()
         give_up_at = loop.time() + self._patience_s
         while True:
             try:
-                return await self._try(method, path, shape, body)
+                return await attempt()
             except Unreachable:
                 if loop.time() >= give_up_at:
                     raise

@@ -4,6 +4,8 @@ from collections import deque
 from collections.abc import Callable
 from typing import Protocol
 
+from msgspec.structs import replace
+
 from airfare.client.follower import Follower
 from airfare.model.ladder import Ladder
 from airfare.model.stream import Cap, Grant, Reply, Request, Result, Start, Stop, Stream
@@ -40,6 +42,7 @@ class Sender:
         self._ladder = ladder
         self._waiting: deque[tuple[int, scenario.StreamEvent]] = deque()
         self._asking: tuple[int, Request] | None = None
+        self._asked_at = 0.0  # when that request was first sent
         self._refused = False
         self._logged: Grant | None = None
         self._connection = 0  # counts connections, so that an answer on an earlier one is ignored
@@ -69,7 +72,7 @@ class Sender:
     def _ask_next(self) -> None:
         if self._waiting and self._asking is None and not self._refused:
             index, event = self._waiting.popleft()
-            self._asking = index, self._request(event)
+            self._asking, self._asked_at = (index, self._request(event)), self._home.t
             self._home.lines.append(record.Request(self._home.t, index))
             self._ask(self._connection)
 
@@ -82,7 +85,10 @@ class Sender:
 
     def _ask(self, connection: int) -> None:
         if (asking := self._asking) and connection == self._connection:
-            self._home.ask(asking[1], lambda reply: self._answered(connection, asking[0], reply))
+            index, request = asking
+            if isinstance(request, Start):
+                request = replace(request, waited_s=self._home.t - self._asked_at)
+            self._home.ask(request, lambda reply: self._answered(connection, index, reply))
 
     def _answered(self, connection: int, index: int, reply: Reply) -> None:
         if connection != self._connection or self._asking is None or self._asking[0] != index:
