@@ -40,7 +40,7 @@ older ones use older names, and their figures are of the commits that they name.
 | [checking-the-kernel](checking-the-kernel.md) | How do we know that the kernel is right? | An explorer of the real functions, and mutants. | current |
 | [the-hold-protocol](the-hold-protocol.md) | How do two guards not take the same air? | Budgets that are written, and then read. | current |
 | [reading-idle-neighbours](reading-idle-neighbours.md) | May a read skip idle neighbours? | No. | current |
-| [conflicts-that-change-hands](conflicts-that-change-hands.md) | What if hearing flickers? | Hold it down, and wait for the lost neighbour. | current |
+| [conflicts-that-change-hands](conflicts-that-change-hands.md) | What if hearing flickers? | Hold it down, and raise nothing while either end lacks a neighbour's advertisement. | current |
 | [one-author-for-a-capacity](one-author-for-a-capacity.md) | Whose figure counts on a lopsided link? | Its guard's. | current |
 | [finding-groups](finding-groups.md) | How does a guard learn its cliques? | From both ends' boards. | current |
 | [preemption-is-a-state](preemption-is-a-state.md) | Who runs when base layers do not fit? | Those that fit in rank order; the others wait, and nothing is saved. | current |

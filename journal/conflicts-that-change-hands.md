@@ -26,11 +26,9 @@ the neighbour. Such a trip is not timed, or it would lengthen every timeout.
 and the 30 s before a neighbour was steady again are gone, and a read no longer keeps a list of its own. The list of steady neighbours stays.
 Without it, a receiver would stay quiet for 2 s about a rival that its guard can no longer hear, and a fade there would be cut for too late.
 
-**What is left.** This is a measurement and not a proof. A read must give up in the end, or hearing that flickers would stop all starts. A
+**What was left.** This is a measurement and not a proof. A read must give up in the end, or hearing that flickers would stop all starts. A
 round next to a busy neighbour that has just been lost takes up to 2 s longer. The 2 s of a hold-down, with the time that news takes, are
 well within the 6 s that `refusal` and `preemption` look back.
-
-The second and third designs are kept as planted bugs in `verify/mutants/catalogue.toml`.
 
 ## Later: an idle neighbour that is lost
 
@@ -64,9 +62,63 @@ With all three rules, 24,000 fresh hand-overs against the first adversary, 8,000
 The rules cost time where neighbours come and go. On three evenings of 120 relays, starts took the same time as before. On `shifting`, the slowest 1% took 3.8 s instead of 3.3 s. In four villages on 802.11, the median did not rise,
 and the slowest 1% rose in one of them, from 1.9 to 4.4 s. The saved chaos run 72102979 now answers a start 0.5 s late. With other seeds, that run is late in 2 of 64 tries without the rules, and in 1 of 64 with them.
 
-**What is left.** The two runs on the bench have three hand-overs, with the rival's news lost throughout. In the two fresh runs in the simulator, it was the receiver's read that gave up, on a neighbour that was out of range just then.
+**What was left.** The two runs on the bench have three hand-overs, with the rival's news lost throughout. In the two fresh runs in the simulator, it was the receiver's read that gave up, on a neighbour that was out of range just then.
 The conflict stayed with the receiver, so the guard saw nothing amiss. A second read by the receiver would make that rarer, but some read must give up in the end.
 
 One run of the earlier seeds is of another kind, and needs no round at all. A rival that was known is forgotten when its hold-down ends, although the
-receiver, which hears it now, has not had its advertisement in those 2 s. The guard may then spend a budget that was already usable. `tests/protocol/linkstate/test_budget.py` keeps this as an expected failure.
-A cure would have the guard go through a round before it takes the air of a rival that it has lost, and the receiver keep such a rival in view while any advertisement is missing. We have not built that.
+receiver, which hears it now, has not had its advertisement in those 2 s. The guard may then spend a budget that was already usable. `tests/protocol/linkstate/test_budget.py` kept this as an expected failure.
+A cure would have the guard go through a round before it takes the air of a rival that it has lost, and the receiver keep such a rival in view while any advertisement is missing. The next section has the cure that we built instead.
+
+## One rule: a guard in doubt raises nothing
+
+Every patch above made a failure rarer, and none removed its cause. There were two causes. Reads gave up on live neighbours, because we could not tell those from a dead relay that the radio keeps finding.
+And only the guard could act on a missing advertisement, since the receiver had no way to take back its echo. [docs/budgets.md](../docs/budgets.md#a-guard-in-doubt-raises-nothing) has the rule that replaces them, and its argument.
+
+- **The failure detector adds up a neighbour's unanswered time over its contacts.** A dead relay is then known to be dead, so a read need never give up. This is what our earlier try at never giving up had lacked.
+- **A receiver withdraws its echo while it lacks an advertisement,** and the guard raises nothing without an echo.
+- **The echo counts only with no gap in its feed, and only if it repeats the guard's count of departures.**
+
+That deleted the three kinds of wait and a read's patience, the renewed echo with its three timestamps, the test of whether a lost neighbour had said that it was busy, and `Mirror.settled`. It added one field to `Hearing` and one to `Echo`.
+
+`experiments/hidden_news.py` is the aimed test. On its bench a conflict changes hands one to eight times, and the table counts the runs in which a budget was usable with the rival unseen.
+
+| design | all of the rival's facts lost, of 400 | 90% of them lost, and 70% of the facts between guard and receiver, of 600 |
+| --- | --- | --- |
+| as it was | 170 | 97 |
+| the first two rules | 0 | 8 |
+| **all three** | **0** | **0** |
+
+Where two starts race in the simulator and 95% of the facts between the rivals are lost, the old code overloaded a group or squeezed in a start in 4 of 400 runs. With 70% also lost within each link, it did so in 2 of 800. The new code did so in none of 1,200 fresh runs of the second kind.
+Nor did it go wrong in 400 fresh runs each of `handed_over_rivals` and `juggled_rivals`, or in 300 of `changing_hands.py`, whose rounds took 2.1 s at the median and at most 3.8 s.
+
+**What we thought of and did not build.** The guard could go through a whole round after each departure, which needs no new field. But the receiver's read may then wait 2 s for a lost neighbour of its own,
+so frequent departures could stop all raises. Repeating a count takes one round trip and no read.
+
+**Two mistakes on the way.** A relay that takes a neighbour for dead says so in its poll, or a neighbour on a one-way link would wait for its answer for good. But two relays that both said so would ignore each other for as long as their
+contacts were shorter than a round trip. So a relay does not say it if the neighbour said it last. The other mistake was that a copy of an advertisement expired after 2 s unless a datagram arrived *during* a contact. Beside six rivals with brief contacts,
+one copy was nearly always missing, and the slowest of 24 starts took 11.3 s. Now a datagram that arrives after the contact renews the copy too, and the slowest took 4.5 s, against 5.5 s with the old code.
+
+**What it costs.** On valleys of 120 relays, with about 70 starts each:
+
+| scenario | median start | slowest 1% | control kbps, mean |
+| --- | --- | --- | --- |
+| `evening`, seed 71 | 2.14 s → 2.13 s | 3.01 s → 3.02 s | 5.8 → 5.9 |
+| `shifting`, seed 71 | 2.23 s → 2.25 s | 4.08 s → 4.18 s | 16.9 → 17.7 |
+| `shifting`, seed 72 | 2.21 s → 2.14 s | 3.57 s → 3.22 s | 19.4 → 20.5 |
+
+The first two rows were measured before the two mistakes were mended.
+
+`experiments/flickering_starts.py` times a start of one hop beside six flickering pairs, at 5% loss. These are the slowest of four, with the neighbours dead since 3 s before the start:
+
+| contacts | gaps | as it was | now |
+| --- | --- | --- | --- |
+| 0.1 to 0.4 s | 0.1 to 0.4 s | 8.2 s | 1.4 s |
+| 0.3 to 2 s | 0.3 to 3 s | 6.6 s | 5.3 s |
+| 0.1 to 0.2 s | 1 to 1.9 s | 5.4 s | 10.9 s |
+| 0.1 to 0.3 s | 2 to 3 s | 5.3 s | 14.5 s |
+
+The first row is the usual case, and it mends the late answer of chaos run 910504773. But a relay that has just died, and that is heard only for moments, now costs more time, once. Until it has been in range for 1.05 s in all, it cannot be told from a live rival whose few datagrams were lost.
+
+**What is left.** The argument is not checked exhaustively, since the models keep hearing constant. It also does not cover a conflict between two of a guard's *rivals*, which the guard learns of from their lists of neighbours.
+If that conflict changes hands, and the updates from both links are lost for a whole hold-down, the guard would take one group for two. The `bystander` test saw that in none of 600 runs, with up to 70% of all facts lost.
+We have not measured the rule on 802.11.

@@ -44,9 +44,9 @@ class Reading:
         return [World((Neighbour(),) * self.neighbours)]
 
     def check(self, world: World) -> None:
-        neighbours = [(kernel.Wait.ALWAYS, each.answers) for each in world.neighbours]
+        neighbours = [each.answers for each in world.neighbours]
         for read in world.reads:
-            if kernel.has_ended(read.poll, False, neighbours):
+            if kernel.has_ended(read.poll, neighbours):
                 fresh = [each.solid >= head for each, head in zip(world.neighbours, read.heads, strict=True)]
                 assert all(fresh), "a read has ended on a stale mirror"
 

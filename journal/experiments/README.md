@@ -33,6 +33,7 @@ Designs that were built and measured, and lost. Each patch adds its design behin
 `frontier.py` is a model, not a patch, and runs at `6a1825c`: it shows what picture can be had for how many switches.
 `plain_annealing.py` is a search for deals that lost; see [deals-that-survive-a-wobble.md](../deals-that-survive-a-wobble.md).
 `neighbourhoods.py` is another: it shows how far a calm must look to find the best layers. Trades, which [deals](../deals.md) replaced, are whole at `e326bc1`.
+`hidden_news.py` loses the facts about a rival while a conflict changes hands, and `flickering_starts.py` times starts beside neighbours that flicker.
 `changing_hands.py` races two guards while their conflict passes between pairs of relays; see [conflicts-that-change-hands.md](../conflicts-that-change-hands.md).
 `power_cuts.py` counts the homes that a power cut leaves stuck, under either quorum for two witnesses; see [dead-witnesses.md](../dead-witnesses.md).
 `time_to_come_back.py` times a stream's return after each kind of fault; see [coming-back-in-time.md](../coming-back-in-time.md).

@@ -235,6 +235,18 @@ def test_hearing_that_flickers_faster_than_a_round_of_echoes_does_not_hold_up_a_
     assert [(reply.result, reply.t < 7) for reply in replies(lines)] == [("ok", True)] * 2
 
 
+@pytest.mark.parametrize("gap_s", [1.2, 1.5, 1.8])
+def test_rivals_that_are_heard_only_in_brief_contacts_do_not_leave_a_link_in_doubt_between_them(gap_s):
+    """Each contact ends before its datagrams arrive. If their advertisements expired, some would always be missing."""
+    hears = []
+    for n, pair in enumerate(("ax", "ay", "bx", "by", "au", "bv")):
+        begins = (n * gap_s / 6 + contact * gap_s for contact in range(20))
+        hears.append(Hearing(*pair, 1, tuple((t, t + 0.12) for t in begins)))
+    starts = start(0, "xy", "one"), start(0, "uv", "other"), start(8, "ab")
+    _, lines = kept_promises(mesh(["ab", "xy", "uv"], *starts, hears=tuple(hears), duration_s=20))
+    assert [(reply.result, reply.t < 14) for reply in replies(lines)] == [("ok", True)] * 3
+
+
 class Drowner(Adversary):
     """From 3 s on, loses the first eight polls from a to b, as Wi-Fi does when b is beside a busy sender."""
 

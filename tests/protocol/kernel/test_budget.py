@@ -91,10 +91,3 @@ def test_the_invariants_are_asserted():
 )
 def test_headroom_is_within_the_budget_and_beside_the_rivals(usable, reserved, others, room):
     assert kernel.headroom(usable, reserved, 1000, others) == pytest.approx(room, abs=1e-6)
-
-
-def test_once_the_echo_is_renewed_only_the_new_one_ends_the_rounds_under_way():
-    budget = kernel.renew_echo(read(raised(BudgetState(), 500), 1), 2)
-    assert kernel.take_echo(budget, 1) == budget
-    after = kernel.take_echo(budget, 2)
-    assert (after.number, after.echoed, after.rounds) == (2, 500, ())

@@ -1,9 +1,7 @@
 """The steps of a read, one by one. `verify.read` explores them together."""
 
-import pytest
-
 from airfare.protocol.kernel import read as kernel
-from airfare.protocol.kernel.read import Answers, PollAnswer, Wait
+from airfare.protocol.kernel.read import Answers, PollAnswer
 
 
 def test_an_answer_counts_once_the_mirror_has_reached_its_head():
@@ -24,11 +22,6 @@ def test_only_the_latest_answers_are_kept():
     assert [answer.poll for answer in answers.pending] == list(range(100 - kernel.MAX_PENDING, 100))
 
 
-@pytest.mark.parametrize(
-    ("wait", "ends_while_patient", "ends_later"),
-    [(Wait.NEVER, True, True), (Wait.A_WHILE, False, True), (Wait.ALWAYS, False, False)],
-)
-def test_how_long_a_read_waits_for_a_neighbour_that_has_not_answered(wait, ends_while_patient, ends_later):
-    neighbours = [(Wait.ALWAYS, Answers(read=4)), (wait, Answers(read=3))]
-    assert kernel.has_ended(4, True, neighbours) == ends_while_patient
-    assert kernel.has_ended(4, False, neighbours) == ends_later
+def test_a_read_ends_only_when_every_neighbour_has_answered_its_poll_or_a_later_one():
+    assert not kernel.has_ended(4, [Answers(read=4), Answers(read=3)])
+    assert kernel.has_ended(4, [Answers(read=4), Answers(read=5)])

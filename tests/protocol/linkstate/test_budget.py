@@ -4,7 +4,7 @@ from itertools import pairwise, permutations
 
 import pytest
 
-from airfare.protocol.wire import Budget, Capacity, tag_of
+from airfare.protocol.wire import Budget, Capacity, Echo, tag_of
 from tests.protocol.linkstate.bench import HOP_S, Bench, entries
 
 
@@ -190,7 +190,6 @@ def test_losing_a_rival_whose_advertisement_never_came_does_not_make_a_budget_us
     assert (ours.usable, bench.sees("a", "bB")) == (500, 500)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/conflicts-that-change-hands.md")
 def test_a_rival_stays_in_view_even_if_its_advertisement_does_not_reach_the_receiver_within_the_hold_down():
     bench, ours, theirs = rivals("ab")
     theirs.announce(500)
@@ -200,6 +199,115 @@ def test_a_rival_stays_in_view_even_if_its_advertisement_does_not_reach_the_rece
     bench.toggle_hearing("ab", "AB")
     bench.wait(2.5)
     assert not ours.usable or bench.sees("a", "bB") == 500
+
+
+def stay_sighted(bench, ours, seconds):
+    def never_blind():
+        assert not ours.usable or bench.sees("a", "bB") == 500
+
+    bench.wait(seconds, never_blind)
+
+
+def between_links(way, message):
+    return way[0] in "bB" and way[1] in "aA" and bool(entries(message))
+
+
+@pytest.mark.parametrize("pairs", ONE_WAY, ids="-".join)
+def test_a_read_does_not_give_up_on_a_rival_that_keeps_going_out_of_range(pairs):
+    bench, ours, theirs = rivals(pairs[0])
+    bench.lost = between_links
+    theirs.announce(500)
+    bench.wait(0.1)
+    ours.announce(500)
+    for _ in range(12):
+        stay_sighted(bench, ours, 0.4)
+        bench.toggle_hearing(*pairs)
+    bench.lost = lambda way, message: False
+    stay_sighted(bench, ours, 2.5)
+    assert ours.usable == 500
+
+
+@pytest.mark.parametrize("pairs", ONE_WAY, ids="-".join)
+@pytest.mark.parametrize("cut_off", ["aA", "Aa"])
+def test_a_rival_is_not_forgotten_while_the_two_ends_of_our_link_get_no_facts_across(pairs, cut_off):
+    bench, ours, theirs = rivals(pairs[0])
+    theirs.announce(500)
+    ours.announce(500)
+    bench.wait(3)
+    bench.lost = lambda way, message: way == cut_off and bool(entries(message))
+    bench.toggle_hearing(*pairs)
+    stay_sighted(bench, ours, 3)
+    bench.lost = lambda way, message: False
+    stay_sighted(bench, ours, 1)
+    assert ours.usable == 500
+
+
+def test_the_guards_doubt_about_a_lost_rival_lasts_until_the_receivers_doubt_has_arrived():
+    bench, ours, theirs = rivals("AB")
+    theirs.announce(500)
+    ours.announce(500)
+    bench.wait(1)
+    bench.lost = between_links
+    bench.toggle_hearing("AB", "ab")
+    stay_sighted(bench, ours, 2.5)
+    bench.lost = lambda way, message: way in ("BA", "Aa") and bool(entries(message))
+    bench.toggle_hearing("ab", "AB")
+    stay_sighted(bench, ours, 2.5)
+
+
+def test_the_receivers_news_that_it_has_lost_a_rival_does_not_overtake_its_doubt():
+    bench, ours, theirs = rivals("AB")
+    theirs.announce(500)
+    ours.announce(500)
+    bench.wait(1)
+
+    def hides_the_doubt(way, message):
+        return way == "Aa" and any(entry.key == Echo(0).key for entry in entries(message))
+
+    bench.lost = lambda way, message: between_links(way, message) or hides_the_doubt(way, message)
+    bench.toggle_hearing("AB", "Ab")
+    stay_sighted(bench, ours, 3)
+
+
+def test_a_dead_relay_that_one_end_or_the_other_always_hears_does_not_hold_up_a_round_for_good():
+    bench, ours, _ = rivals()
+    del bench.relays["b"]
+    bench.toggle_hearing("ab")
+    ours.announce(500)
+    for _ in range(24):
+        bench.wait(0.25)
+        bench.toggle_hearing("ab", "Ab")
+    bench.wait(0.1)
+    assert ours.usable == 500
+
+
+def flicker(bench, times, contact_s):
+    for _ in range(times):
+        bench.toggle_hearing("ab")
+        bench.wait(contact_s)
+        bench.toggle_hearing("ab")
+        bench.wait(0.3)
+
+
+def test_a_neighbour_that_flickers_and_never_hears_us_does_not_hold_up_a_round_for_good():
+    bench, ours, _ = rivals("ab")
+    bench.toggle_hearing("ab")
+    bench.lost = lambda way, message: way == "ab"
+    ours.announce(500)
+    flicker(bench, 12, 0.25)
+    assert ours.usable == 500
+
+
+def test_two_relays_that_took_each_other_for_dead_meet_again_in_contacts_shorter_than_a_round_trip():
+    bench, _, theirs = rivals("ab")
+    bench.lost = lambda way, message: way in ("ab", "ba")
+    bench.wait(6)
+    bench.toggle_hearing("ab")
+    theirs.announce(500)
+    bench.wait(3)
+    bench.lost = lambda way, message: False
+    flicker(bench, 8, HOP_S)
+    assert bench.sees("a", "bB") == 500
 
 
 def test_a_dead_neighbour_that_the_radio_keeps_losing_and_finding_does_not_hold_up_a_round_for_good():

@@ -87,15 +87,15 @@ def test_a_large_table_goes_in_deltas_that_each_fit_a_datagram(sizes):
     assert all(sum(len(encode(entry)) for entry in delta.entries) <= DELTA_ROOM for delta in deltas)
 
 
-def test_an_entry_is_settled_only_once_all_before_it_has_come():
+def test_a_mirror_is_not_exact_until_all_before_its_last_entry_has_come():
     table, mirror, deltas = new_feed(), Mirror(), []
     for relay in (1, 2):
         table.put(last := hearing(relay, 0), Urgency.LAZY)
         deltas += table.news()[0]
     mirror.apply(deltas[1])
-    assert (mirror.entries[last.key], mirror.settled(last.key)) == (last, None)
+    assert (mirror.entries[last.key], mirror.exact) == (last, False)
     mirror.apply(deltas[0])
-    assert mirror.settled(last.key) == last
+    assert mirror.exact
 
 
 def test_a_mirror_takes_no_more_keys_than_its_bound(monkeypatch):

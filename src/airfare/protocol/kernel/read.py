@@ -6,18 +6,9 @@ head.
 """
 
 from collections.abc import Iterable
-from enum import Enum, auto
 from typing import NamedTuple
 
 MAX_PENDING = 16  # answers kept for one neighbour. Dropping the oldest only makes a read wait for a later one
-
-
-class Wait(Enum):
-    """For how long a read waits for a neighbour."""
-
-    NEVER = auto()  # the neighbour is silent, or has long been out of range
-    A_WHILE = auto()  # it has just gone out of range. A flapping neighbour must not block a read for ever
-    ALWAYS = auto()
 
 
 class PollAnswer(NamedTuple):
@@ -43,12 +34,6 @@ def on_mirror(answers: Answers, solid: float) -> Answers:
     return Answers(max([answers.read, *complete]), pending)
 
 
-def holds_up(poll: int, patient: bool, wait: Wait, answers: Answers) -> bool:
-    """Whether the read that began with `poll` must still wait for this neighbour. A read is `patient` at first."""
-    awaited = wait is Wait.ALWAYS or (wait is Wait.A_WHILE and patient)
-    return awaited and answers.read < poll
-
-
-def has_ended(poll: int, patient: bool, neighbours: Iterable[tuple[Wait, Answers]]) -> bool:
-    """Whether a read has ended. It waits for idle neighbours too, because one may have just become busy."""
-    return not any(holds_up(poll, patient, wait, answers) for wait, answers in neighbours)
+def has_ended(poll: int, neighbours: Iterable[Answers]) -> bool:
+    """Whether the read that began with `poll` has ended. It waits for idle neighbours too: one may have turned busy."""
+    return all(answers.read >= poll for answers in neighbours)
