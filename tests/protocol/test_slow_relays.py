@@ -5,15 +5,17 @@ from itertools import pairwise
 import pytest
 
 from airfare.model.stream import State
+from airfare.protocol.constants import HOP_S, MAX_TURN_GAP_S, SILENCE_S
 from airfare_lab import record
 from airfare_lab.audit import check
 from airfare_lab.generate import generate
 from airfare_lab.scenario import Control, Crash, Pause, Resume
 from airfare_lab.simulator import Simulation
-from airfare_lab.simulator.hazards import Hazards, SlowProcessor
-from tests.protocol.meshes import kept_promises, link, mesh, rates, start
+from airfare_lab.simulator.hazards import Hazards, OneWayLoss, SlowProcessor
+from tests.protocol.meshes import LADDERS, kept_promises, link, mesh, rates, start
 
 LATE_ANSWERS = {"answer"}
+TINY = ((10, 50.0), (20, 60.0))
 
 
 def crowded_villages(event_s, until_s):
@@ -25,6 +27,10 @@ def crowded_villages(event_s, until_s):
 
 def statuses(simulation):
     return [host.relay.status() for host in simulation.hosts.values()]
+
+
+def states(lines):
+    return {line.state for line in lines if isinstance(line, record.Rate)}
 
 
 def test_relays_that_take_2_ms_for_every_event_keep_every_promise():
@@ -62,6 +68,45 @@ def test_a_flood_of_starts_across_a_slow_relay_stalls_none_of_the_streams_that_r
     """As 3,000 starts would be on a server. Its neighbours are fast, so they send it all of them in one go."""
     backbone = [link(ends, 1000, channel=n) for n, ends in enumerate(pairwise("abc"))]
     starts = [start(0 if n < 5 else 5, "ac", f"s{n}", "tiny") for n in range(305)]
-    scenario = mesh(backbone, *starts, duration_s=16, ladders={"tiny": ((10, 50.0), (20, 60.0))})
+    scenario = mesh(backbone, *starts, duration_s=16, ladders={"tiny": TINY})
     _, lines = kept_promises(scenario, hazards=Hazards(processors=(SlowProcessor("b", begin=4, call_s=1e-5),)))
-    assert {line.state for line in lines if isinstance(line, record.Rate)} == {State.ACTIVE}
+    assert states(lines) == {State.ACTIVE}
+
+
+@pytest.mark.parametrize("ends", ["ac", "ca"])
+def test_a_cut_overtakes_a_flood_of_starts_that_a_slow_relay_has_yet_to_read(ends):
+    """The flood comes from the home's side, or from the same neighbour as the cut."""
+    links = [link("ab", 1000, channel=1), link("bc", 1000, channel=2), link("cd", ((0, 20), (6, 6)), channel=3)]
+    running = [start(0, "ad", f"running{n}", "news") for n in range(5)]
+    flood = [start(5, ends, f"s{n}", "tiny") for n in range(600)]
+    scenario = mesh(links, *running, *flood, duration_s=9, ladders=LADDERS | {"tiny": TINY})
+    _, lines = kept_promises(scenario, hazards=Hazards(processors=(SlowProcessor("b", begin=4, call_s=6e-6),)))
+    assert states(lines) == {State.ACTIVE}
+
+
+def test_a_relay_that_is_slow_to_pass_on_the_end_of_a_suspicion_stalls_nothing():
+    """The last hop loses a heartbeat or two, and at some time after that, a step of `b` takes 0.6 s."""
+    links = [link(ends, channel=n) for n, ends in enumerate(pairwise("abcd"))]
+    for tenths in range(12):
+        long_step = SlowProcessor("b", begin=5 + tenths / 10, end=5.3 + tenths / 10, event_s=1, longest_s=0.6)
+        hazards = Hazards(losses=(OneWayLoss("d", "c", 5, 5.4, 1),), processors=(long_step,))
+        assert states(kept_promises(mesh(links, start(0, "ad"), duration_s=9), hazards=hazards)[1]) == {State.ACTIVE}
+
+
+def test_a_slow_relay_with_hundreds_of_streams_withdraws_a_suspicion_before_it_has_raised_it_for_all():
+    links = [link(ends, 1000, channel=n) for n, ends in enumerate(pairwise("abc"))]
+    starts = [start(0, "ac", f"s{n}", "tiny") for n in range(400)]
+    hazards = Hazards(losses=(OneWayLoss("c", "b", 6, 6.7, 1),), processors=(SlowProcessor("b", 6.3, call_s=8e-6),))
+    simulation = Simulation(mesh(links, *starts, duration_s=9, ladders={"tiny": TINY[:1]}), hazards)
+    assert states(simulation.finish()) == {State.ACTIVE}
+
+
+@pytest.mark.parametrize("crash_at", [8, 8.1, 8.2])
+def test_relays_that_take_the_longest_turns_report_a_break_within_the_usual_timeout(crash_at):
+    slow = tuple(SlowProcessor(name, begin=3, end=7.5, event_s=1, longest_s=0.2) for name in "ab")
+    simulation = Simulation(mesh(["ab"], start(0, "ab"), Crash(crash_at, "b"), duration_s=12), Hazards(processors=slow))
+    simulation.run_until(crash_at - 0.01)
+    assert {status.turn_gap_s for status in statuses(simulation)} == {MAX_TURN_GAP_S}
+    last = rates(simulation.finish(), "s")[-1]
+    assert last.state is State.STALLED
+    assert crash_at < last.t <= crash_at + SILENCE_S + HOP_S

@@ -8,7 +8,7 @@ the channel, so on fast hops each datagram repeats the last few.
 import math
 
 from airfare.protocol.clock import Alarm
-from airfare.protocol.constants import ADVERTISEMENT_OVERLAP, BEAT_S, CROWD, CROWDED_DELAY_S
+from airfare.protocol.constants import ADVERTISEMENT_OVERLAP, CROWD, CROWDED_DELAY_S
 from airfare.protocol.transport.feed import Feed, Urgency
 from airfare.protocol.transport.message import Delta, Poll, Pong, Topic
 from airfare.protocol.transport.peer import Peer, mostly_fast
@@ -113,7 +113,7 @@ class Advertisement:
             if self.busy and self.subscribers:
                 self._send_to_all(deltas, urgency)
         if self.busy:
-            self._beat_alarm.within(BEAT_S)
+            self._beat_alarm.within(self._peers.pace.beat_s)
 
     def _send_to_all(self, deltas: list[Delta], urgency: Urgency) -> None:
         """Broadcasts deltas and pending answers. The head is sent only if there is no delta to give the position."""

@@ -5,7 +5,8 @@
 An epoch is a random number that names one run of a relay. The sender's epoch, and the oldest and newest wire formats
 that it supports, are sent only to receivers that may not know them. The MAC always covers the epoch. This layout must
 stay the same in every format, so that any two versions can find a format that they share, and so that a relay can tell
-an incompatible member of the mesh from an outsider.
+an incompatible member of the mesh from an outsider. An odd counter marks a datagram as urgent, which affects only the
+order in which a receiver reads its backlog.
 """
 
 import struct
@@ -84,6 +85,17 @@ def header_of(datagram: bytes) -> Header:
     first, tag, counter = HEADER.unpack_from(datagram)
     epoch = EPOCH.unpack_from(datagram, HEADER.size)[0] if first & HAS_EPOCH else 0
     return Header(tag, epoch, counter)
+
+
+def next_counter(last: int, urgent: bool) -> int:
+    """Returns the counter of a sender's next datagram, which is odd if the datagram is urgent and even if it is not."""
+    return last + 1 if (last + 1) % 2 == urgent else last + 2
+
+
+def traffic_class(datagram: bytes) -> tuple[int, bool]:
+    """Returns who a datagram claims to be from, and whether it claims to be urgent. Neither is authenticated yet."""
+    _, tag, counter = HEADER.unpack_from(datagram.ljust(HEADER.size))
+    return tag, counter % 2 == 1
 
 
 def format_of(datagram: bytes) -> int:

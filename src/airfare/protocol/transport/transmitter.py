@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from airfare.protocol.clock import Alarm, Clock
 from airfare.protocol.constants import COPY_GAP_S
 from airfare.protocol.ports import Output, Send
-from airfare.protocol.transport.datagram import Header, Keyring
+from airfare.protocol.transport.datagram import Header, Keyring, next_counter
 
 COPY_AFTER = (1, 2, 3, 7, 13)  # when each copy follows, in units of COPY_GAP_S; the last two outlast a burst of loss
 
@@ -22,11 +22,19 @@ class Transmitter:
         return self.polls
 
     def send(
-        self, to: tuple[str, ...], bodies: Iterable[bytes], copies: int, with_epoch: bool, wire_format: int, lazy: bool
+        self,
+        to: tuple[str, ...],
+        bodies: Iterable[bytes],
+        copies: int,
+        with_epoch: bool,
+        wire_format: int,
+        *,
+        lazy: bool,
+        urgent: bool,
     ) -> None:
         sends = []
         for body in bodies:
-            self.counter += 1
+            self.counter = next_counter(self.counter, urgent)
             header = Header(self._tag, self._epoch, self.counter)
             sends.append(Send(self.keyring.seal(header, body, with_epoch, wire_format), to, lazy))
         self._outputs += sends
