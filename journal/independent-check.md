@@ -57,7 +57,7 @@ acknowledged; and one in which a relay stays dead and a link stays faded.
 | `full` and a preemption name a true group on the route; `busy` is never a refusal | `causes` | every refusal and preemption |
 | Preemption follows the rule, names the group, and is never caused by a start | `preemption` | every preemption; a stream that is shut out is no excuse; also while routes change, but with reroutes, neither this ranking nor `admission` is judged within seconds of a power cut |
 | A cut-off stream is reported stalled within 3 s, even if a second relay dies | `stalls` | every stream that a fault cuts, with no allowance for further faults |
-| A stall takes at most 1.07 s, 0.18 s a hop, and what further faults add | `stall_bound` | the same, with 0.1 s to do the harm and hear of it, and one turn of up to 0.256 s if a relay on the path says that it sends in turns |
+| A stall takes at most 1.07 s, 0.18 s a hop, and what further faults add | `stall_bound` | the same, with 0.1 s to do the harm and hear of it |
 | Answers come within 10 s; stops and caps work during a stall | `answers` | every request, across its retries; a start has 20 s if it is behind one that lost its path |
 | A running home says something within 10 s, whatever fails around it; a response ends at `stopped` | `replies` | every try, and every follower |
 | Utility is within 5% of the optimum after 30 s | `optimum` | an integer program of its own, twice a second, in all three calms; a link that wobbles gives it its lowest capacity over 1.02 |
@@ -133,7 +133,7 @@ These are the first reviewer's own changes, `a8e67b7`, and every change to a tes
 | `durability` lets a sender disown a start by saying `unanswered` after a crash. | **Too loose, and tightened.** A request that was sent before the crash also counted. |
 | The audit ends a steady state when a home catches up while one of its streams is stalled. | **Too loose, and tightened.** The stream must now come back within 10 s. |
 | A start that is asked again 1 s or 2 s after a restart no longer has to be refused. | **Looser, and since restored.** The promise was narrowed after the case had failed. Both trials must be refused again, and [the system is mended](late-rather-than-wrong.md#a-start-that-was-saved-just-before-a-crash). |
-| `stall_bound` adds one turn of a slow relay. | Looser, by at most 0.256 s of the 0.5 s that promises.md allows. The promised 3 s are unchanged. |
+| `stall_bound` adds one turn of a slow relay. | **Looser,** by at most 0.256 s. The first bound has since been restored, and [turns no longer lengthen the timeout](slow-down-do-not-collapse.md#beside-a-throttled-relay). |
 | `answers` allows a start 20 s behind one that lost its path. | Looser, but on the promise's own terms, and tested from both sides. |
 | Three more saved chaos runs were listed as expected to answer late. One of them, 72102979, had passed before. | **Looser, and partly tightened.** The list excused any delay. It now excuses only the measured 0.5, 4.1 and 5.0 s, in three runs. Three others pass, and have left it. |
 | The test of relays that take 4 ms an event looks for a shortage in 5 of 20 seconds, and not at one instant. | As strict. It finds one in 6, and the workload and the later assertions are unchanged. |

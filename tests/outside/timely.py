@@ -17,8 +17,6 @@ HOP_S = 0.18
 LOST_NEWS_S = 0.45
 FORGIVEN_S = 1.05
 FROZEN_HOME_S = 0.43
-LONGEST_TURN_S = 0.256
-STATUS_AGE_S = 1.5
 RESUME_S = 10
 ANSWER_S = 10
 BEHIND_A_LOST_START_S = 20
@@ -80,16 +78,8 @@ def stalls(history: History) -> Iterator[Case]:
 
 
 def stall_bound(history: History) -> Iterator[Case]:
-    """A stall takes 1.07 s, 0.18 s a hop, and what further faults add. Doing the harm and hearing of it get 0.1 s.
-
-    A relay that is short of processor time sends in turns, and its neighbours wait for it one turn longer.
-    """
-    in_turns = [status for status in history.looks("status") if status.answer.get("turn_gap_s")]
-    for outage in _outages(history):
-        since = outage.fault.began - STATUS_AGE_S
-        on_path = (status for status in in_turns if status.relay in outage.path and since < status.ended < outage.t)
-        turn_s = max((status.answer["turn_gap_s"] for status in on_path), default=0)
-        yield outage.within(outage.reckoned_s + LEVER_S + min(turn_s, LONGEST_TURN_S))
+    """A stall takes 1.07 s, 0.18 s a hop, and what further faults add. Doing the harm and hearing of it get 0.1 s."""
+    return (outage.within(outage.reckoned_s + LEVER_S) for outage in _outages(history))
 
 
 def service(history: History) -> Iterator[Case]:
