@@ -144,6 +144,15 @@ async def test_a_village_fetches_the_better_copies_on_connections_that_carry_not
 
 
 @in_a_loop
+async def test_a_village_serves_the_picture_of_a_channel_whose_sound_it_cannot_list(channel):
+    async with valley(channel) as it:
+        manifest = channel / "manifest.mpd"
+        manifest.write_text(manifest.read_text().replace('contentType="audio"', 'mimeType="audio/webm"'))
+        await until_the_village_is(True, it)
+        await it.tune_in("10.1.0.1")
+
+
+@in_a_loop
 async def test_a_village_answers_for_a_manifest_without_waiting_for_the_town(channel, monkeypatch):
     @asynccontextmanager
     async def far_away(*_):
