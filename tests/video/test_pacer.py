@@ -21,3 +21,17 @@ def test_idle_time_earns_back_a_requests_round_trip_and_no_more(monkeypatch, rou
     monkeypatch.setattr("airfare_video.viewers.pacer.time", type("Clock", (), {"monotonic": lambda: 100.0}))
     monkeypatch.setattr("airfare_video.viewers.pacer.asyncio.sleep", sleep)
     assert asyncio.run(send_until_it_must_wait()) / 125_000 == pytest.approx(burst_s, abs=0.002)
+
+
+@pytest.mark.parametrize(("kbps", "pause_s"), [(8000, 0), (3200, 0.25), (2000, 1), (500, 1)])
+def test_after_a_cut_it_pauses_while_what_it_sent_too_fast_drains(monkeypatch, kbps, pause_s):
+    async def sleep(seconds):
+        waits.append(seconds)
+
+    pacer, waits = Pacer(4000), []
+    monkeypatch.setattr("airfare_video.viewers.pacer.time", type("Clock", (), {"monotonic": lambda: 100.0}))
+    monkeypatch.setattr("airfare_video.viewers.pacer.asyncio.sleep", sleep)
+    pacer.charge(10_000)  # That uses up its credit for idle time.
+    pacer.set_rate(kbps)
+    asyncio.run(pacer.take(1))
+    assert waits == [pytest.approx(pause_s)]

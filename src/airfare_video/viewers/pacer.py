@@ -11,6 +11,8 @@ MOST_CREDIT_S = 0.7
 """Idle time also earns the round trip that each request costs, up to this much."""
 LATE_S = 0.25
 """In a busy origin a turn may come late, and then makes up for this much of the lost time."""
+DRAIN_S = 1.0
+"""News of a fade takes about this long to arrive. What was sent too fast meanwhile stands in a queue on the path."""
 
 
 class Pacer:
@@ -23,6 +25,12 @@ class Pacer:
     @property
     def _credit_s(self) -> float:
         return min(CREDIT_S + self.round_trip_s, MOST_CREDIT_S)
+
+    def set_rate(self, kbps: float) -> None:
+        """After a cut it pauses, so that the queue drains. Otherwise every later answer would wait behind it."""
+        if 0 < kbps < self.kbps:
+            self._free_at += DRAIN_S * min(1, self.kbps / kbps - 1)
+        self.kbps = kbps
 
     async def take(self, wanted: int) -> int:
         """Waits for a turn, and returns how many of the wanted bytes may go now: none while the rate is 0."""
