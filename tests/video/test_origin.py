@@ -25,8 +25,7 @@ PLAYBIN = {"User-Agent": "GStreamer souphttpsrc 1.22.0 libsoup/3.2.3", "icy-meta
 
 
 @in_a_loop
-async def test_a_first_request_starts_a_stream_to_the_viewers_relay_with_the_measured_ladder(title, monkeypatch):
-    monkeypatch.setattr(playback, "NEAR_S", -1)
+async def test_a_first_request_starts_a_stream_to_the_viewers_relay_with_the_measured_ladder(title):
     (title / "ladder.json").write_text("[[500, 40], [1000, 75], [3950, 90]]")
     async with origin(title, home := Home(), terms=Terms(priority=2)) as player:
         response = await player.get("/to/mill/small.m4s")
@@ -219,19 +218,18 @@ async def test_gstreamer_cannot_reload_the_playlist_of_renditions_since_it_would
         assert await fetch(player, "/manifest.m3u8", headers=reload)
 
 
-@pytest.mark.parametrize(("near_s", "rates"), [(60, [500, 936, 1000, 3697, 3950]), (-1, [500, 1000, 3950])])
+@pytest.mark.parametrize(
+    ("agent", "near_s", "rates"),
+    [("mpv", 60, [500, 501, 3697]), ("mpv", -1, [500, 520, 3950]), ("GStreamer", 60, [500, 520, 3950])],
+)
 @in_a_loop
-async def test_a_near_player_also_bids_a_little_for_each_rendition_with_less_headroom(
-    title, monkeypatch, near_s, rates
-):
+async def test_a_near_player_with_a_long_buffer_needs_less_headroom(title, monkeypatch, agent, near_s, rates):
     monkeypatch.setattr(playback, "NEAR_S", near_s)
+    monkeypatch.setattr(playback, "LONGEST_WAIT_S", 0)  # A busy machine has long round trips.
+    (title / "ladder.json").write_text("[[500, 40], [520, 75], [3950, 90]]")
     async with origin(title, home := Home()) as player:
-        home.kbps = 3697
-        response = await player.head("/small.m4s")
-    ladder = dict(home.starts[response.headers["Airfare-Stream"]]["ladder"])
-    assert list(ladder) == rates
-    assert response.headers["CMSD-Dynamic"].endswith("mb=3149" if 3697 in rates else "mb=789")
-    assert ladder.get(3697, 0) < (ladder[1000] + ladder[3950]) / 2
+        response = await player.head("/small.m4s", headers={"User-Agent": agent})
+    assert [kbps for kbps, _ in home.starts[response.headers["Airfare-Stream"]]["ladder"]] == rates
 
 
 @in_a_loop

@@ -71,10 +71,7 @@ def urls_in(playlist: bytes) -> list[str]:
 
 
 @in_a_loop
-async def test_a_film_of_8_mbps_is_admitted_at_a_low_base_layer_and_each_rendition_has_its_own_bitrate(
-    tmp_path, monkeypatch
-):
-    monkeypatch.setattr("airfare_video.origin.playback.NEAR_S", -1)  # A near player has more layers.
+async def test_a_film_of_8_mbps_is_admitted_at_a_low_base_layer_and_each_rendition_has_its_own_bitrate(tmp_path):
     async with jellyfin(tmp_path) as url, origin(url, home := Home(), other_bitrates=documented_query()) as player:
         renditions = urls_in(await fetch(player, f"{FILM}/master.m3u8?{QUERY}"))
         for playlist, kbps in zip(renditions, (400, 800, 1600), strict=False):

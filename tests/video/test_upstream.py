@@ -77,10 +77,7 @@ async def server(title, asked):
 
 
 @in_a_loop
-async def test_an_hls_server_is_paced_by_the_ladder_in_its_manifest_and_every_url_leads_back_to_the_origin(
-    title, monkeypatch
-):
-    monkeypatch.setattr("airfare_video.origin.playback.NEAR_S", -1)  # A near player has more layers.
+async def test_an_hls_server_is_paced_by_the_ladder_in_its_manifest_and_every_url_leads_back_to_the_origin(title):
     async with server(title, asked := []) as url, origin(url, home := Home()) as player:
         master = (await fetch(player, "/to/mill/film/master.m3u8?key=k")).decode().split()
         assert (master[2], master[4]) == ("low.m3u8?key=k", "high.m3u8?key=k")
