@@ -335,3 +335,36 @@ def test_a_recovered_stream_has_its_rank_again_as_soon_as_it_is_followed(late_s)
     wait(simulation, 5)
     assert simulation.relay("a").session("s").grant.state is State.ACTIVE
     assert simulation.grant("other").state is State.PREEMPTED
+
+
+def followed_late(simulation, late_s):
+    """From now on, the sender of s takes this long to find its home again. The library takes up to 0.375 s."""
+    sender = simulation.hosts["a"].senders["s"]
+    reconnect = sender.reconnect
+    sender.reconnect = lambda: simulation.at(simulation.now + late_s, reconnect)
+
+
+@pytest.mark.parametrize("control", [Control(150, 20), Control(2, 1)], ids=["slow hops", "fast hops"])
+@pytest.mark.parametrize("late_s", [0.375, 3, 5.5])
+@pytest.mark.parametrize(
+    ("bc", "cd"),
+    [(((0, 0.8), (5, 0.535)), 40), (0.8, ((0, 40), (12, 0.3), (19, 40)))],
+    ids=["it fits only as an admitted stream", "a fade elsewhere keeps it out"],
+)
+def test_no_start_takes_the_air_of_a_recovered_stream_whose_sender_is_late(bc, cd, late_s, control):
+    links = [link("ab", channel=2), link("bc", bc), link("cd", cd, channel=4), link("aw", channel=3)]
+    events = start(1, "ad"), Crash(10, "a"), start(13.5, "bc", "new", "small", priority=1), Restart(14, "a")
+    simulation = Simulation(mesh(links, *events, control=control, ladders=LADDERS | {"small": ((300, 50.0),)}))
+    simulation.run_until(13)
+    followed_late(simulation, late_s)
+    assert not check(simulation.scenario, simulation.finish())
+    assert (simulation.grant("s").state, simulation.grant("new")) == (State.ACTIVE, None)
+
+
+def test_a_recovered_stream_is_not_turned_away_like_a_start_by_a_table_that_its_own_seats_fill(monkeypatch):
+    monkeypatch.setattr("airfare.protocol.guarding.transit.MAX_FLOWS", 2)
+    simulation = Simulation(mesh(["ab", "bc"], start(1, "ac"), Crash(10, "a"), Restart(14, "a"), duration_s=30))
+    simulation.run_until(13)
+    followed_late(simulation, 3)
+    assert not check(simulation.scenario, simulation.finish())
+    assert simulation.grant("s").state is State.ACTIVE
