@@ -107,10 +107,12 @@ def test_a_request_is_repeated_until_its_answer_is_definite():
     assert asked == [("PUT", "news")] * 2
 
 
-def test_a_repeated_start_says_how_long_it_has_waited(monkeypatch):
-    bodies, clock = [], iter([100.0, 100.1, 107.9])
+def test_a_repeated_start_says_how_long_it_has_waited_in_a_way_that_an_older_relay_ignores(monkeypatch):
+    """Release 1.0.0 rejects a body with a field that it does not know."""
+    paths, bodies, clock = [], [], iter([100.0, 100.1, 107.9])
 
     async def attempt(self, method, path, shape, body):
+        paths.append(path)
         bodies.append(body)
         if len(bodies) == 1:
             raise Unreachable("the relay is restarting")
@@ -122,7 +124,8 @@ def test_a_repeated_start_says_how_long_it_has_waited(monkeypatch):
     monkeypatch.setattr(Client, "_try", attempt)
     monkeypatch.setattr("airfare.client.http.monotonic", lambda: next(clock))
     asyncio.run(run())
-    assert [body.get("waited_s") for body in bodies] == [None, 7]
+    assert bodies[1].keys() <= {"to", "ladder", "priority", "weight", "asked_at", "port", "match", "unanswered"}
+    assert paths == ["/v1/streams/news?waited_s=0", "/v1/streams/news?waited_s=7"]
 
 
 def test_a_refusal_is_raised_with_its_cause():

@@ -106,7 +106,6 @@ def test_any_printable_name_will_do(home, name):
         ({"priority": 2**40}, "priority"),
         ({"weight": 0}, "weight"),
         ({"asked_at": 1e30}, "asked_at"),
-        ({"waited_s": -1}, "waited_s"),
         ({"port": 0}, "port"),
         ({"port": 5004, "match": {"protocol": "udp"}}, "match"),
         ({"match": {"source": "10.0.0.1/8"}}, "match"),
@@ -118,6 +117,19 @@ def test_a_bad_start_names_the_field_and_changes_nothing(home, change, field):
     status, problem = home.start_stream("bad", **change)
     assert (status, problem["field"]) == (400, field)
     assert home.call("GET", "/v1/streams/bad")[0] == 404
+
+
+@pytest.mark.parametrize("waited_s", ["-1", "1e30", "nan", "long", ""])
+def test_so_does_a_start_with_a_bad_wait(home, waited_s):
+    status, problem = home.start_stream(f"bad?waited_s={waited_s}")
+    assert (status, problem["field"]) == (400, "waited_s")
+    assert home.call("GET", "/v1/streams/bad")[0] == 404
+
+
+@pytest.mark.parametrize("waited_s", ["7", "0.5", "1e9"])
+def test_a_start_is_admitted_however_long_it_has_waited(home, waited_s):
+    assert home.start_stream(f"late{waited_s}?waited_s={waited_s}")[1]["grant"]["stream"] == f"late{waited_s}"
+    assert home.call("DELETE", f"/v1/streams/late{waited_s}")[0] == 200
 
 
 @pytest.mark.parametrize(

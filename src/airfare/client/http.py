@@ -57,8 +57,7 @@ class Client:
         path, sent_at = _stream_path(body.pop("name")), monotonic()
 
         def attempt() -> Awaitable[Reply]:
-            waited_s = int(monotonic() - sent_at)
-            return self._try("PUT", path, Reply, body | {"waited_s": waited_s} if waited_s else body)
+            return self._try("PUT", f"{path}?waited_s={int(monotonic() - sent_at)}", Reply, body)
 
         return await self._retry(attempt)
 
