@@ -84,8 +84,18 @@ A follower asks again while its home is still catching up, so an ordinary restar
 
 A stream that waits for room is listed as `stalled`, with the cause `full`. We tried `preempted`, and the outside check rightly objected: the stream may outrank all that run, and a refusal does not tell its home whether it does.
 
-There are two costs. An acknowledged stream that nobody follows waits for room after its home's restart, where it used to preempt lower ranks, and meanwhile it has no seat.
+There are two costs. An acknowledged stream that nobody follows waits for room after its home's restart, where it used to preempt lower ranks.
 And a sender that repeats a start without `unanswered` looks exactly like one that has had its `ok`, so it is answered `ok`, and has its rank once it follows. The library and the command line always set the field.
+
+At first such a stream had no seat either. That looked harmless, because a simulated sender follows its stream in the instant of the restart. But the library takes up to 0.375 s,
+and on fast hops a home is ready sooner. The stream's application then swept away the seats of its own orphans. If it did not fit as a start, a waiting start was
+squeezed in, to a load of 1.3, and a start of a higher priority evicted it for good. A relay with a full table of flows also turned it away, as it would any start.
+
+| option | result |
+| --- | --- |
+| Let relays keep the orphans of a stream that is only applying. | On paper only. It needs a new field, which an older relay would drop, and a power cut leaves no orphans. |
+| Keep only the seats for 10.5 s, and apply afterwards. | On paper only. A stream that nobody follows would take over 10 s to resume, even in empty air. |
+| **One lease keeps the seats for 10.5 s, and a second applies, as in a move.** | Chosen. Of 12 runs with a sender that is 0.375 to 5.5 s late, 10 had squeezed a start in, and now none does. The seats are uncertain ones, so no start is refused for their sake. In a group with no room for both leases, a stream that nobody follows waits for its own seats to lapse. |
 
 ## A copy within reach of a home that waits
 
