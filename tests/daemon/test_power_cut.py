@@ -156,3 +156,21 @@ def test_the_log_that_a_killed_relay_left_is_synced_before_anything_in_it_is_bel
     with closing(Store(tmp_path / "killed")) as store:
         assert store.load() == {"key": b"value"}
         assert (store.folder / FILES[1]).stat().st_ino in inodes
+
+
+def test_the_shaper_forgets_a_saved_start_that_is_refused_after_a_restart(tmp_path, monkeypatch):
+    told = []
+
+    async def story():
+        async with home_with_a_replica(tmp_path) as (home, _):
+            await until_ok(home, Start(NEWS))
+        monkeypatch.setattr(Wire, "next_hop", lambda *_: None)
+        monkeypatch.setattr(Enforcer, "grant", lambda _, stream, grant: told.append((stream, grant.state)))
+        async with home_with_a_replica(tmp_path) as (home, _):
+            while not told:
+                await asyncio.sleep(0.1)
+            while (await home.ask(Start(NEWS, unanswered=True))).result is not Result.REFUSED:
+                await asyncio.sleep(0.1)
+
+    asyncio.run(story())
+    assert (told[0], told[-1]) == ((NEWS, State.STALLED), (NEWS, State.STOPPED))
