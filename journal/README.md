@@ -47,6 +47,7 @@ older ones use older names, and their figures are of the commits that they name.
 | [base-layers-at-the-edge](base-layers-at-the-edge.md) | Who makes room for a base layer, and what keeps one from flapping? | The kernel; and a hold-down within the promised 10 s. | current |
 | [seats](seats.md) | Who keeps a stalled stream's place? | Its flows, as orphans beyond the break. | current, but `busy` is no longer a refusal |
 | [starts-in-a-queue](starts-in-a-queue.md) | How do competing starts take turns? | In one order, and taking no room while they wait. | current, but for unsaved starts and missed turns |
+| [answers-in-time](answers-in-time.md) | Why were starts answered late after a fault? | They waited for seats that were not owed, and their waits began again at a restart. | current |
 | [evicting-nobody-for-a-start](evicting-nobody-for-a-start.md) | May a start that is then refused evict a stream? | Pledges made it rare. | replaced: preemption is a state |
 | [verdicts-that-come-late](verdicts-that-come-late.md) | What of a preemption that is saved too late? | A reprieve. | replaced: preemption is a state |
 | [protocol-review](protocol-review.md) | What did a second reader of the first core find? | See its list. | history |

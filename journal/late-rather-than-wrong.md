@@ -140,6 +140,8 @@ At `869980b`, 30,100 fresh runs in a row kept every promise. Four of these seeds
 
 ## Late answers after refusals had to stand
 
+The late runs that are open here and above have [since been mended](answers-in-time.md).
+
 With the rule that a refusal must stand for 0.6 s, about one chaos run in 3,000 had a late answer. We first blamed that rule for all of them, but the traces showed two causes.
 
 **A refusal that did not stand** (606800014, 607600315, 607601413 and 606600613). In a backlog of short streams, a guard refused a start for 0.04 to 0.5 s, and withdrew that when a stream stopped.

@@ -35,6 +35,7 @@ Designs that were built and measured, and lost. Each patch adds its design behin
 `neighbourhoods.py` is another: it shows how far a calm must look to find the best layers. Trades, which [deals](../deals.md) replaced, are whole at `e326bc1`.
 `hidden_news.py` loses the facts about a rival while a conflict changes hands, and `flickering_starts.py` times starts beside neighbours that flicker.
 `changing_hands.py` races two guards while their conflict passes between pairs of relays; see [conflicts-that-change-hands.md](../conflicts-that-change-hands.md).
+`late_answers.py` measures how close starts come to being answered late; see [answers-in-time.md](../answers-in-time.md).
 `power_cuts.py` counts the homes that a power cut leaves stuck, under either quorum for two witnesses; see [dead-witnesses.md](../dead-witnesses.md).
 `time_to_come_back.py` times a stream's return after each kind of fault; see [coming-back-in-time.md](../coming-back-in-time.md).
 `chain_of_ranks.py` finds how deep a chain of preempted streams comes back in time; see [a-second-reading.md](../a-second-reading.md).
