@@ -177,6 +177,14 @@ def test_after_an_outage_the_lowest_rendition_refills_the_buffer_however_often_t
 
 
 @in_a_loop
+async def test_far_away_a_player_begins_with_twice_as_many_low_segments(title, monkeypatch):
+    monkeypatch.setattr("airfare_video.viewers.chooser.SLOW_ROUND_TRIP_S", 0)
+    async with origin(title, Home()) as player:
+        segments = [await fetch(player, f"/manifest.mpd.track-auto-{number}.m4s") for number in range(1, 8)]
+    assert segments == [*(segment("low", number) for number in range(1, 7)), segment("high", 7)]
+
+
+@in_a_loop
 async def test_a_title_whose_segments_the_origin_cannot_list_is_left_to_the_player(title):
     (title / "manifest.mpd").write_text((title / "manifest.mpd").read_text().replace('r="7"', 'r="-1"'))
     async with origin(title, Home()) as player:

@@ -140,7 +140,6 @@ class Answer:
         self.response.content_length = size
         self._request, self._begun = ask.request, False
         self._household, self._viewer = ask.household, viewer
-        self._household.pacer.round_trip_s = 0 if ask.is_from_village else ask.round_trip_s  # It never idles.
 
     async def __aenter__(self) -> "Answer":
         if transport := self._request.transport:
