@@ -33,6 +33,15 @@ def test_a_slow_way_back_takes_no_air_from_a_rival():
     assert [reply.result for reply in replies(Simulation(scenario).finish())] == ["ok", "ok"]
 
 
+def test_a_rise_counts_after_one_hop_although_the_receivers_copy_takes_two():
+    links = [link("ab", ((0, 10), (10.001, 20))), link("cd")]
+    hears = Hearing("a", "c", 1), Hearing("b", "c", 1)
+    events = start(0, "ab", "near"), start(0, "cd", "rival")
+    simulation = Simulation(mesh(links, *events, hears=hears, control=Control(150, 0)))
+    simulation.run_until(10.32)
+    assert capacity_seen(simulation, "c", "ab") == 20_000
+
+
 def test_a_link_whose_receiver_is_dead_stays_in_view_of_its_guards_neighbours():
     events = start(0, "aA", "first"), start(0, "bB", "second"), Crash(8, "A")
     links = [link("aA", ((0, 10), (8.5, 6))), link("bB", 10)]
