@@ -13,6 +13,7 @@ older ones use older names, and their figures are of the commits that they name.
 | [a-planner-and-a-grace](a-planner-and-a-grace.md) | Which changes of layer are worth making in fading air? | Those that pay for a switch and a soft barrier; and a slight overload may wait. | current, but for its grace |
 | [one-deadline-for-an-overload](one-deadline-for-an-overload.md) | How long may a cut wait, if falls come in a row? | So long that a second cut still arrives within 2 s of the first fall. | current |
 | [air-in-advance](air-in-advance.md) | Does a raise that needs no echo pay? | No: 0.1 point, for many more switches. | an experiment that lost |
+| [what-bounds-the-picture](what-bounds-the-picture.md) | Where is the picture lost now, and what bounds the higher targets? | Guards heard of rises late, which is mended. The rest is the price of few switches and of the promises. | current |
 | [raising-from-hop-to-hop](raising-from-hop-to-hop.md) | Must a raise go by way of the home? | No: limits travel both ways. | current |
 | [coming-back-together](coming-back-together.md) | What happens to prices while streams are stalled? | They lie dormant. | current |
 | [calms](calms.md) | How does a calm reach the last 5%? | By trades. | replaced by deals |
