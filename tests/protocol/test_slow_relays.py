@@ -84,6 +84,13 @@ def test_a_cut_overtakes_a_flood_of_starts_that_a_slow_relay_has_yet_to_read(end
     assert states(lines) == {State.ACTIVE}
 
 
+def test_a_fall_gets_no_grace_beside_a_swamped_relay_which_may_hold_the_cut_for_two_long_steps():
+    links = [link("ab", channel=1), link("bc", channel=2), link("cd", ((0, 20), (8, 3)), channel=3)]
+    hazards = Hazards(processors=(SlowProcessor("b", begin=5, end=7.5, event_s=1, longest_s=0.2),))
+    _, lines = kept_promises(mesh(links, start(0, "ad", ladder="news"), duration_s=11), hazards=hazards)
+    assert next(rate.t for rate in rates(lines, "s") if rate.t > 8 and rate.kbps < 3000) < 8 + 3 * HOP_S
+
+
 def test_a_relay_that_is_slow_to_pass_on_the_end_of_a_suspicion_stalls_nothing():
     """The last hop loses a heartbeat or two, and at some time after that, a step of `b` takes 0.6 s."""
     links = [link(ends, channel=n) for n, ends in enumerate(pairwise("abcd"))]
