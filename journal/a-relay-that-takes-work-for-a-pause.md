@@ -22,6 +22,6 @@ the head includes news that is due.
 granted every stream took another of 2.0 s. Work that concerns every stream now goes in slices too (`protocol/worklist.py`). In the simulator all 3,500 are then active again 16 s after the pause.
 
 **Datagrams ahead of requests** looked better still, since the handshake waits 4 s behind the senders' requests. We built it. The neighbour's whole board then came while the requests were
-still being read, and the streams were back 2 s later, not sooner. One queue stays.
+still being read, and the streams were back 2 s later, not sooner. We kept one queue, until [a cut was late behind it](slow-down-do-not-collapse.md#beside-a-throttled-relay).
 
 **What is left.** The arithmetic of one plan is still one step, 0.5 s in that run. A processor on which it takes over 1.05 s would still loop.

@@ -12,7 +12,7 @@ was 0.2 s late. We had listed it as a limit.
 | **an early doubt, timed at the home** | chosen |
 
 A hop whose neighbour is 0.45 s late, which is when it asks for a sign of life anyway, sets a bit in its streams' offers. The home waits 0.62 s for the
-bit to clear. A single break is found no later than before, and a relay can now die with at most 0.45 s of waiting in hand.
+bit to clear. (It [now waits 1.05 s](slow-down-do-not-collapse.md#beside-a-throttled-relay), with the same worst cases.) A single break is found no later than before, and a relay can now die with at most 0.45 s of waiting in hand.
 
 Seconds to a stall at 180 ms a hop, each relay dying just after a last letter and at the worst moment (`tests/protocol/test_breaks.py`):
 

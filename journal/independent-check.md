@@ -97,7 +97,7 @@ own handling of older grants, which are left to chaos and the other tests.
 
 It ran on five machines of 8 cores, with the fresh seeds 235493, 87202, 362721, 161072 and 174221: 39 runs, 79,472 requests, 626 faults and 39 lost disks.
 Nothing acknowledged was lost, no version went back, no group was overloaded, no start was squeezed in, and every steady state was within 5%.
-**Two of the 39 runs failed, both beside a relay that was short of processor time. Both are the system's fault, and neither is mended.** Their checks are unchanged.
+**Two of the 39 runs failed, both beside a relay that was short of processor time. Both are the system's fault, and neither is mended.** Their checks are unchanged. [What was done about them later](slow-down-do-not-collapse.md#beside-a-throttled-relay) is in another entry.
 
 1. **Five streams were stalled for 0.97 s on a path that was whole** (`flood-across-a-slow-relay`, seed 161072). It happened 1.3 s after 600 starts began to cross a relay with a tenth of a core. The cause named the healthy hop
    beyond that relay. Probably the slow relay passed on a suspicion of that hop, and was late with the news that cleared it. We did not confirm that.
