@@ -28,7 +28,7 @@ class Viewer:
         self.fetched_at = self.seen_at
         """Likewise, of media."""
         self.began_at = self.seen_at
-        """When it last began to watch, or was last held."""
+        """When it last began to watch, or was last held or kept below its grant."""
         self.sent_bytes = 0
         """Since its use was last measured."""
         self.use_kbps = 0.0
@@ -52,7 +52,7 @@ class Viewer:
         if is_served:
             self.use_kbps *= math.exp((self._measured_at - now) / USE_MEMORY_S)
             self.use_kbps += self.sent_bytes / 125 / USE_MEMORY_S
-        else:
+        if not is_served or self.chooser.holds_back:  # Then its use says nothing of what it could use.
             self.began_at = now
         self.sent_bytes, self._measured_at = 0, now
 
