@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 from aiohttp import ClientSession
 
+from airfare_video.origin import villages
 from airfare_video.origin.asking import Places
 from airfare_video.origin.playback import Playback
 from airfare_video.sources.cache import Cache
@@ -69,9 +70,9 @@ async def valley(folder):
         placeholder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         placeholder.bind(("127.0.0.1", 0))
         port, town, village, terms = placeholder.getsockname()[1], Home(), Home(), Terms(idle_s=600)
-        villages = {ip_network("10.1.0.0/16"): f"http://127.0.0.1:{port}"}
+        urls = {ip_network("10.1.0.0/16"): f"http://127.0.0.1:{port}"}
         town.kbps = 5000
-        async with origin(folder, town, PLACES, terms, villages=villages) as player, AsyncExitStack() as stack:
+        async with origin(folder, town, PLACES, terms, villages=urls) as player, AsyncExitStack() as stack:
             its = origin(root(player), village, PLACES, terms, port, village_cache_bytes=32_000_000)
             villager = await stack.enter_async_context(its)
             yield Valley(player, villager, town, village, stack, folder)
@@ -88,7 +89,13 @@ def quick(monkeypatch):
         OPENED.append(part.ref)
         return open_file(folder, part, headers)
 
-    open_file = Folder.open
+    def on_one_connection(url):
+        """asyncio leaks a connection that arrives just as its server closes, so the town makes no more of them."""
+        monkeypatch.setattr(villages, "PROBE_EVERY_S", 600)
+        return stays_connected(url)
+
+    open_file, stays_connected = Folder.open, villages._stays_connected
+    monkeypatch.setattr(villages, "_stays_connected", on_one_connection)
     OPENED.clear()
     monkeypatch.setattr(Folder, "open", noted)
     monkeypatch.setattr("airfare_video.origin.villages.PROBE_EVERY_S", 0.05)
