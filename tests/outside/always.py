@@ -81,10 +81,11 @@ def _disowned(history: History, story: Story, shown: Sighting, until: float) -> 
     """Whether its home crashed after showing the stream, and its sender then said that it had had no answer.
 
     A restarted home must list as stalled every start that may have had its `ok`. So for a stream that was shown as
-    stalled, the crash may have come first.
+    stalled, the crash may have come first, though not before the start was sent.
     """
-    since = story.requests[0].sent if shown.grant.state == "stalled" else shown.t
-    crashes = [f.began for f in history.faults(since, until) if f.harm == "crash" and story.stream.home in f.relays]
+    sent = story.requests[0].sent
+    faults = history.faults(sent if shown.grant.state == "stalled" else shown.t, until)
+    crashes = [f.began for f in faults if f.harm == "crash" and story.stream.home in f.relays and sent < f.began]
     asked = [start for start in story.asked("start") if start.sent < until and (start.body or {}).get("unanswered")]
     return any(crash < start.sent for crash in crashes for start in asked)
 

@@ -146,13 +146,13 @@ def unanswered_only_before_the_crash(record: Record) -> None:
     ask(record, 30.8, "start", "unavailable", status=503, body={"unanswered": True})
 
 
-def listed_after_a_crash(state: str, crash: bool = True, unanswered: bool = True) -> Callable[[Record], None]:
+def listed_after_a_crash(state: str, crash_at: float = 31, unanswered: bool = True) -> Callable[[Record], None]:
     """A start with no answer is listed in that state at 35 s. It is asked again at 37 s, and is gone at 40 s."""
 
     def doctor(record: Record) -> None:
         shown = listing(record).pop() | {"cap": None, "grant": to_builtins(grant(1, state=state)) | {"stream": "news"}}
         record.exchanges, record.followings = [record.exchanges[3]], []
-        record.faults = [Fault("crash", ["a"], 31, 32)] * crash
+        record.faults = [Fault("crash", ["a"], crash_at, crash_at + 1)]
         ask(record, 30, "start", "unavailable", status=503)
         ask(record, 35, "list", "", stream=None, answer=[shown])
         ask(record, 37, "start", "refused", status=409, body={"unanswered": unanswered})
@@ -262,7 +262,8 @@ LIES = {
     "a start that was disowned before the crash": (always.durability, unanswered_only_before_the_crash),
     "a start that was disowned after its ok": (always.durability, disowned(lambda r: listing(r).clear(), crash=True)),
     "a start that ran after a crash and was taken back": (always.durability, listed_after_a_crash("active")),
-    "a stalled start that was taken back with no crash": (always.durability, listed_after_a_crash("stalled", False)),
+    "a stalled start that was taken back with no crash": (always.durability, listed_after_a_crash("stalled", 50)),
+    "a stalled start that was sent after the crash": (always.durability, listed_after_a_crash("stalled", 29.5)),
     "a stalled start that nobody disowned": (always.durability, listed_after_a_crash("stalled", unanswered=False)),
     "an ok with no replica": (always.no_false_ok, lambda r: r.faults.append(Fault("failing disk", ["b"], 4, 8))),
     "a grant from an unwritable disk": (always.unwritable, granted_from_an_unwritable_disk),
