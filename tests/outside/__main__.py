@@ -15,13 +15,13 @@ from pathlib import Path
 
 import msgspec
 
-from . import air, always, directed, drawn, steady_states, timely, upgrade
+from . import air, always, directed, drawn, races, steady_states, timely, upgrade
 from .history import History
 from .mesh import free_ports
 from .record import Record
 from .stage import Run, perform
 
-RUNS = {run.name: run for run in (*drawn.RUNS, *directed.RUNS, *upgrade.RUNS)}
+RUNS = {run.name: run for run in (*drawn.RUNS, *directed.RUNS, *races.RUNS, *upgrade.RUNS)}
 PROMISES = (*always.PROMISES, *air.PROMISES, *timely.PROMISES, *steady_states.PROMISES)
 PORTS_A_RUN = 64
 

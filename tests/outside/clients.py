@@ -39,6 +39,9 @@ class Clients:
         """The newest that each stream's sender has seen."""
         self.say_unanswered = False
         """Whether a start says so until it has had an `ok`, as the library's do."""
+        self.say_waited = False
+        """Whether a start that is asked again says for how long it has waited, as the library's do."""
+        self._first_sent: dict[int, float] = {}
         self._errands = itertools.count()
 
     async def ask_once(self, exchange: Exchange, patience_s: float) -> Exchange:
@@ -46,6 +49,8 @@ class Clients:
         method, path = ROUTES[exchange.verb]
         if exchange.verb == "start" and self.say_unanswered and exchange.stream not in self.versions:
             exchange.body = exchange.body | {"unanswered": True}
+        if exchange.verb == "start" and self.say_waited:
+            path += f"?waited_s={int(exchange.sent - self._first_sent.setdefault(exchange.errand, exchange.sent))}"
         with suppress(*web.BROKEN):
             async with asyncio.timeout(patience_s):
                 port = self.ports[exchange.relay]

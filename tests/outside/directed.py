@@ -26,13 +26,16 @@ RUNS: list[Run] = []
 Play = Callable[[Stage], Awaitable[None]]
 
 
-def on(valley: Valley | Callable[[random.Random], Valley], **options) -> Callable[[Play], Play]:
+def enter(runs: list[Run], valley: Valley | Callable[[random.Random], Valley], **options) -> Callable[[Play], Play]:
     def register(play: Play) -> Play:
         draw = valley if callable(valley) else lambda _: valley
-        RUNS.append(Run(play.__name__.replace("_", "-"), draw, play, **options))
+        runs.append(Run(play.__name__.replace("_", "-"), draw, play, **options))
         return play
 
     return register
+
+
+on = partial(enter, RUNS)
 
 
 def mesh(*links: Link, **control: float) -> Valley:
@@ -210,7 +213,7 @@ async def lopsided_links(stage: Stage) -> None:
 # Sessions
 
 
-async def _make_changes(stage: Stage) -> list[Stream]:
+async def make_changes(stage: Stage) -> list[Stream]:
     """A stop, a cap and a start, of which a disk from 10 s ago knows nothing. Returns the streams that go on."""
     stopped, capped = [await stage.admit(name, "h", "x", NEWS) for name in ("stopped", "capped")]
     await asyncio.sleep(14)
@@ -224,7 +227,7 @@ async def _make_changes(stage: Stage) -> list[Stream]:
 @on(mesh(link("hx"), link("hy"), link("hz")))
 async def old_disk_and_empty_witnesses(stage: Stage) -> None:
     """The only intact copy is at the replica that boots 6 s late."""
-    streams, crash = await _make_changes(stage), stage.saboteur.crash
+    streams, crash = await make_changes(stage), stage.saboteur.crash
     await asyncio.gather(crash(["h"], 1, "old"), crash(["x"], 1, "empty"), crash(["y"], 1, "empty"), crash(["z"], 7))
     await stage.expect_active(streams, after_s=RESUME_S)
 
@@ -235,7 +238,7 @@ async def empty_home_meets_a_stranger(stage: Stage) -> None:
 
     A relay of `airfare up` knows of its links that are down, as a real one would not. So this one is run by hand.
     """
-    streams, saboteur, ports = await _make_changes(stage), stage.saboteur, stage.mesh.ports
+    streams, saboteur, ports = await make_changes(stage), stage.saboteur, stage.mesh.ports
     stranger = f'{{host = "127.0.0.1", port = {ports["n"]}, channel = 36, mbps = 40}}'
     async with saboteur.faded("h", "x", 0), saboteur.faded("h", "y", 0):
         with saboteur.noted("crash", ["h"], disk="empty"):
@@ -466,9 +469,7 @@ async def crash_after_a_stutter(stage: Stage) -> None:
         await stage.saboteur.crash(["b"], 6)
 
 
-@on(mesh(*chain("abc", 1000), link("cd", 20)), watched=False, unjudged=(timely.answers, air.squeezed))
-async def flood_across_a_slow_relay(stage: Stage) -> None:
-    """It has a tenth of a processor, and 600 starts come at once. They may wait, but no stream and no cut may."""
+async def _flood_a_slow_relay(stage: Stage, ends: str) -> None:
     running = [await stage.admit(f"running{n}", "a", "d", NEWS) for n in range(5)]
     await asyncio.sleep(15)
 
@@ -479,12 +480,24 @@ async def flood_across_a_slow_relay(stage: Stage) -> None:
 
     with stage.expecting(running, "active"):
         async with stage.saboteur.slowed("b", 0.1):
-            flood = (stage.admit(f"s{n}", "a", "c", [(10, 50.0), (20, 60.0)]) for n in range(600))
+            flood = (stage.admit(f"s{n}", *ends, [(10, 50.0), (20, 60.0)]) for n in range(600))
             _, *newcomers = await asyncio.gather(fade(), *flood)
             await stage.expect_active(newcomers, after_s=1, for_s=20)
         await asyncio.sleep(15)
     async with web.opened(stage.mesh.ports["b"], "GET", "/healthz") as (status, body):
         stage.observe(status == 200, f"with its processor back, the relay says {await body.read()!r}")
+
+
+@on(mesh(*chain("abc", 1000), link("cd", 20)), watched=False, unjudged=(timely.answers, air.squeezed))
+async def flood_across_a_slow_relay(stage: Stage) -> None:
+    """It has a tenth of a processor, and 600 starts come at once. They may wait, but no stream and no cut may."""
+    await _flood_a_slow_relay(stage, "ac")
+
+
+@on(mesh(*chain("abc", 1000), link("cd", 20)), watched=False, unjudged=(timely.answers, air.squeezed))
+async def flood_ahead_of_a_cut(stage: Stage) -> None:
+    """The same, but the starts come from the same neighbour as the cut, which must overtake them."""
+    await _flood_a_slow_relay(stage, "ca")
 
 
 # Edges

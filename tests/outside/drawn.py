@@ -10,6 +10,7 @@ from .valley import draw_valley
 LOST_DISKS = ("empty-disk", "old-disk", "damaged-disk", "power-cut-empty-disk", "crash-loop", "failing-disk")
 UNWRITABLE = ("restart-unwritable", "unsaved", "unsaved-crash", "unsaved-empty-disk", "unsaved-old-disk")
 IN_A_ROW = ("two-in-a-row", "three-in-a-row", "frozen-home")
+LONG_WAITS = ("crash-while-starting", "crash", "pause", "island", "link-down")
 BAD_AIR = ("dips", "deep-fade", "fade", "storm", "link-down")
 
 
@@ -24,12 +25,13 @@ def drawn(
     seconds: float = 220,
     steady_state_s: float = 48,
     say_unanswered: bool = False,
+    say_waited: bool = False,
 ) -> Run:
     """The steady states are the mesh as the faults left it, after a power cut, and with lasting harm."""
 
     async def play(stage: Stage) -> None:
         saboteur, clients = stage.saboteur, stage.clients
-        clients.say_unanswered = say_unanswered
+        clients.say_unanswered, clients.say_waited = say_unanswered, say_waited
         for n in range(households):
             stage.meanwhile(clients.household(f"h{n}", random.Random(stage.rng.random())))
         clients.busy.set()
@@ -57,5 +59,6 @@ RUNS = (
     drawn("unwritable", 8, 80, UNWRITABLE),
     drawn("unwritable-rerouted", faults=(*UNWRITABLE, "frozen-home", "link-down", "partition"), reroutes=True),
     drawn("asked-again", 12, 80, ("crash-while-starting", "crash-after-ok", "crash-loop"), say_unanswered=True),
+    drawn("long-waits", 12, 80, LONG_WAITS, say_unanswered=True, say_waited=True),
     drawn("slow-processors", faults=("slow-processor",)),
 )

@@ -224,11 +224,16 @@ class Saboteur:
             await self._wait(least_s, most_s)
             await self.mesh.order("/faults", do="resume", relay=relay)
 
-    async def _split(self, side: list[str]) -> None:
+    @asynccontextmanager
+    async def partitioned(self, side: list[str]) -> AsyncIterator[None]:
         with self.noted("partition", side):
             await self.mesh.order("/faults", do="partition", side=side)
-            await self._wait(4, 12)
+            yield
             await self.mesh.order("/faults", do="heal")
+
+    async def _split(self, side: list[str]) -> None:
+        async with self.partitioned(side):
+            await self._wait(4, 12)
 
     async def partition(self) -> None:
         await self._split(self.valley.relays[: self.rng.randrange(2, len(self.valley.relays) - 1)])
