@@ -69,8 +69,11 @@ def _listings(run: Run) -> Iterator[Breach]:
         if isinstance(fault, Restart) and home_since.get(fault.relay, inf) < t:
             answered = min([end, *(when for when in listed[fault.relay] if when >= fault.t)])
             for since, until in able_to_answer(run, fault.relay).spans():
-                if min(until, answered) - max(since, t) > ANSWER_S + LATE_S:
-                    yield Breach(max(since, t), f"no listing from {fault.relay} after its restart")
+                # It is dated by its first and its last 10 s, so that an excuse for only one of them does not hide it.
+                first, last = max(since, t), min(until, answered) - ANSWER_S - LATE_S
+                if first < last:
+                    yield Breach(first, f"no listing from {fault.relay} after its restart")
+                    yield Breach(last, f"still no listing from {fault.relay} after its restart")
 
 
 def _ending(run: Run) -> Iterator[Breach]:

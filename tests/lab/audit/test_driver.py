@@ -20,10 +20,12 @@ def test_a_fault_may_be_half_a_second_late(story, late, broken):
     assert story.broken() == broken
 
 
-@pytest.mark.parametrize(("listed_at", "breaches"), [(20.4, []), (20.6, [10])])
-def test_a_late_listing_is_dated_from_when_its_home_became_able_to_answer(story, listed_at, breaches):
+@pytest.mark.parametrize(("listed_at", "breaches"), [(20.4, []), (20.6, [10, 10.1]), (24, [10, 13.5])])
+def test_a_late_listing_is_dated_from_when_its_home_became_able_to_answer_and_from_10_s_before_it_came(
+    story, listed_at, breaches
+):
     story.start(1, "s", "ab")
     story.bounce("a", 3, 4)
     story.bounce("b", 3, 10)
     story.lines.append(record.Listing(listed_at, "a", {"s": None}))
-    assert [breach.t for breach in check(*story.files()).get("driver", [])] == breaches
+    assert [breach.t for breach in check(*story.files()).get("driver", [])] == pytest.approx(breaches)
