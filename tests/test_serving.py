@@ -1,4 +1,6 @@
 import asyncio
+import subprocess
+import sys
 from contextlib import AsyncExitStack, asynccontextmanager, closing, suppress
 
 import pytest
@@ -64,3 +66,19 @@ def test_a_request_with_outsize_headers_is_turned_down_and_its_connection_no_lon
             return {await (await connect("127.0.0.2"))(headers) for _ in range(6)}, await kept()
 
     assert asyncio.run(run()) == ({400}, 204)
+
+
+def test_listening_on_an_ipv4_address_starts_no_threads():
+    script = """
+import os, uvloop
+from aiohttp import web
+from airfare.serving import serving
+
+async def run():
+    before = os.listdir("/proc/self/task")
+    async with serving(web.Application(), "127.0.0.1", 0):
+        assert os.listdir("/proc/self/task") == before
+
+uvloop.run(run())
+"""
+    subprocess.run([sys.executable, "-c", script], check=True)
