@@ -24,7 +24,7 @@ def check_ladder(ladder: Ladder) -> None:
 
 def layers_under(ladder: Ladder, cap: Kbps | None) -> int:
     """Returns how many layers a cap allows."""
-    return sum(cap is None or kbps <= cap for kbps, _ in ladder)
+    return len(ladder) if cap is None else sum(kbps <= cap for kbps, _ in ladder)
 
 
 def utilities(ladder: Ladder, weight: float) -> list[float]:

@@ -22,7 +22,7 @@ class Worklist(Generic[Item]):
     def add(self, items: Iterable[Item]) -> None:
         """Adds items. They are processed at once if the current slice has room and no others are waiting."""
         self._waiting.update(dict.fromkeys(items))
-        if not self._alarm.armed:
+        if self._waiting and not self._alarm.armed:
             self._do_a_slice()
 
     def discard(self, item: Item) -> None:

@@ -1,7 +1,7 @@
 """Reports spare airtime to the home of a stream that borrows, so that the home can lend it without causing overload."""
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from operator import attrgetter
 
 from airfare.protocol.constants import MAX_LENDING_GROUPS, MAX_LOAD, SHARED_STEP, SPARE_STEP
@@ -31,8 +31,10 @@ def spare_air(groups: Iterable[Group]) -> list[SpareAir]:
     return [SpareAir(group) for group in sorted(groups, key=lambda group: -group.load.kept)[:MAX_LENDING_GROUPS]]
 
 
-def fullest(groups: Iterable[GroupAir]) -> tuple[GroupAir, ...]:
+def fullest(groups: Sequence[GroupAir]) -> tuple[GroupAir, ...]:
     """Returns the fullest groups. Where several guards describe one group, the report with least to spare counts."""
+    if not groups:
+        return ()
     once = {each.group: each for each in sorted(groups, key=attrgetter("spare", "group", "cost"), reverse=True)}
     return tuple(sorted(once.values(), key=attrgetter("spare", "group"))[:MAX_LENDING_GROUPS])
 

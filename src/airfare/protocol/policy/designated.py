@@ -4,14 +4,15 @@ If every guard on the path limited the stream from its own view, the stream woul
 """
 
 from collections.abc import Mapping
-from typing import NamedTuple
+
+from msgspec import Struct
 
 from airfare.protocol.linkstate.demand import Competitor
 from airfare.protocol.policy.market import Market
 from airfare.protocol.wire import ends_of
 
 
-class Sending(NamedTuple):
+class Sending(Struct, frozen=True):
     """What a guard knows first hand of a stream that it transmits, in layers."""
 
     link: int

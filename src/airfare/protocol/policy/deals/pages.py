@@ -21,7 +21,8 @@ def outlook_pages(slot: int, serial: int, outlook: Outlook | None) -> list[Forec
 
 def read_outlook(entries: Mapping[Key, Entry], slot: int, serial: int) -> Outlook | None:
     """Joins the pages of an outlook. Its stakes are None while a page is missing."""
-    reach, stakes = 0, list[Stake]()
+    reach = 0
+    stakes: list[Stake] = []
     for page in range(MAX_PAGES):
         forecast = entries.get((Kind.FORECAST, page, slot))
         outlook = forecast.outlook if isinstance(forecast, Forecast) and forecast.serial == serial else None
