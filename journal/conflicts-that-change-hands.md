@@ -122,3 +122,29 @@ The first row is the usual case, and it mends the late answer of chaos run 91050
 **What is left.** The argument is not checked exhaustively, since the models keep hearing constant. It also does not cover a conflict between two of a guard's *rivals*, which the guard learns of from their lists of neighbours.
 If that conflict changes hands, and the updates from both links are lost for a whole hold-down, the guard would take one group for two. The `bystander` test saw that in none of 600 runs, with up to 70% of all facts lost.
 We have not measured the rule on 802.11.
+
+## A mute neighbour departs early
+
+The last two rows of that table broke the promise of an answer in 10 s. With the dead relays three hops from the home, where their death excuses nothing, 7 of 8 starts took 10.5 to 14.7 s. Before the rule, none had taken over 6.4 s.
+We first listed this as a case that costs time, which only narrowed the promise.
+
+The contacts were not what took the time. Each was followed by 2 s of doubt, and three such neighbours left no gap. But the argument for the rule never uses the length of the hold-down, except to rule out a datagram that is still in flight.
+So a neighbour that has sent nothing for 2 s, and whose advertisement we lack, now departs 0.28 s after the radio loses it. For the next 2 s we believe only its answer to a new poll. Without that, a delayed datagram made a budget usable with the rival unseen, which is now a test.
+
+These are the slowest starts of four hops, beside six pairs with dead relays:
+
+| a neighbour without an advertisement departs after | contacts of 0.1 to 0.3 s, gaps of 2 to 3 s | 0.1 to 0.2 s, gaps of 1 to 1.9 s | 0.1 s, gaps of 0.8 to 1.4 s |
+| --- | --- | --- | --- |
+| 2 s, as it was | 14.6 s, of 4 | | |
+| 0.54 s, as an idle one does | 10.4 s, of 12 | 10.2 s, of 12 | |
+| **0.28 s, if it is mute** | **4.3 s, of 24** | **8.3 s, of 24** | **10.9 s, of 40** |
+| 0.18 s, if it is mute | | | 9.7 s, of 40 |
+
+The last row is faster, but it leaves only 0.08 s for a late reading of the radio at the link's other end, and a mistake there is a wrong answer. We did not try declaring a relay dead sooner, since that would weaken what the argument assumes.
+Our first version took a neighbour for mute whenever we had believed nothing from it. Two live relays whose contacts were shorter than a round trip then never met, because every departure asked for a newer answer.
+
+The bench of `experiments/hidden_news.py` still finds no blind raise in its 400 and 600 runs, nor does its race in 300 fresh ones. Its new test `mute` loses every datagram between the rivals, and finds none in 800 runs.
+With the count of departures taken out, it finds 38 in 200. In `experiments/flickering_starts.py`, the slowest start beside dead relays fell from 14.7 s to 3.6 s, and beside busy ones from 7.9 s to 5.1 s.
+
+**What is left.** In the last column, 3 of 40 starts were still late, where the code before the rule took at most 6.5 s in 12. Each departure from the guard costs a round trip to the receiver, and there they come three times a second.
+A cure might let a guard that has once been free of doubt ignore mute neighbours, until it loses a rival that it knew. That needs a new argument, and we have not built it.

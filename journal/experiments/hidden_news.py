@@ -1,11 +1,12 @@
 """How often does a guard raise blindly while a conflict changes hands and the news of the rival is lost?
 
-    PYTHONPATH=. python journal/experiments/hidden_news.py bench|race|bystander RIVALS_LOSS OWN_LOSS FIRST_SEED RUNS
+    PYTHONPATH=. python journal/experiments/hidden_news.py bench|mute|race|bystander RIVALS_LOSS OWN_LOSS SEED RUNS
 
 The losses are the shares of the datagrams with facts that are lost between the two links, and between the two ends of
 one link. All other datagrams arrive. `bench` counts the runs in which a budget is usable while its guard does not see
 the rival's. `race` has two starts race in the simulator, and counts the runs with an overload or a squeezed start.
 `bystander` counts those in which the guard of a third link loses sight of the conflict between the other two.
+`mute` is like `bench`, but loses every datagram between the links, for less than it takes to be thought dead.
 """
 
 import sys
@@ -44,6 +45,24 @@ def on_the_bench(seed):
         before, pair = pair, rng.choice([each for each in PAIRS if each != pair])
         bench.toggle_hearing(before, pair)
     bench.wait(3, lambda: blind.append(is_blind(bench, ours)))
+    return any(blind)
+
+
+def while_mute(seed):
+    rng = Random(seed)
+    bench, ours, theirs = rivals()
+    bench.lost = lambda way, message: way[0].lower() != way[1].lower() or is_lost(rng, *way, message)
+    theirs.announce(500)
+    bench.wait(3)
+    left_s, blind, pair = dict.fromkeys(PAIRS, 1.0), [], None
+    while choices := [each for each in PAIRS if each != pair and left_s[each] > 0.1]:
+        before, pair = pair, rng.choice(choices)
+        bench.toggle_hearing(*filter(None, (before, pair)))
+        if before is None:
+            ours.announce(500)
+        contact_s = min(rng.choice([0.02, 0.1, 0.3, 0.4, 0.6]), round(left_s[pair], 2))
+        left_s[pair] -= contact_s
+        bench.wait(contact_s, lambda: blind.append(ours.usable == 500 and is_blind(bench, ours)))
     return any(blind)
 
 
@@ -95,6 +114,7 @@ def in_a_race(seed):
 if __name__ == "__main__":
     seeds = range(FIRST_SEED, FIRST_SEED + RUNS)
     with Pool(4) as pool:
-        wrong = pool.map({"bench": on_the_bench, "bystander": as_a_bystander, "race": in_a_race}[TEST], seeds)
+        tests = {"bench": on_the_bench, "mute": while_mute, "bystander": as_a_bystander, "race": in_a_race}
+        wrong = pool.map(tests[TEST], seeds)
     failed = [seed for seed, is_wrong in zip(seeds, wrong, strict=True) if is_wrong]
     print(f"{len(failed)} of {RUNS} went wrong: {failed[:10]}")

@@ -15,7 +15,7 @@ from airfare.protocol.ports import Send
 from airfare.protocol.transport.datagram import message_in
 from airfare.protocol.transport.message import Delta, Poll, Pong
 from airfare_lab.audit import check
-from airfare_lab.scenario import Control, Hearing, Stop
+from airfare_lab.scenario import Control, Crash, Hearing, Stop
 from airfare_lab.simulator import Simulation
 from tests.protocol.meshes import kept_promises, link, mesh, replies, start
 
@@ -245,6 +245,34 @@ def test_rivals_that_are_heard_only_in_brief_contacts_do_not_leave_a_link_in_dou
     starts = start(0, "xy", "one"), start(0, "uv", "other"), start(8, "ab")
     _, lines = kept_promises(mesh(["ab", "xy", "uv"], *starts, hears=tuple(hears), duration_s=20))
     assert [(reply.result, reply.t < 14) for reply in replies(lines)] == [("ok", True)] * 3
+
+
+SIX_PAIRS = "ax", "ay", "bx", "by", "au", "bv"
+
+
+def start_beside_dead_relays(seed, pairs, contact_s, gap_s):
+    """Returns how long the start took. The dead are over two hops from its home, so their deaths excuse nothing."""
+    rng, hears = Random(seed), []
+    for pair in pairs:
+        times = list(accumulate(rng.uniform(*(contact_s if n % 2 else gap_s)) for n in range(60)))
+        hears.append(Hearing(*pair, 1, tuple(zip(times[::2], times[1::2], strict=True))))
+    links = ["ab", "xy", "uv", link("hi", channel=2), link("ij", channel=3), link("ja", channel=4)]
+    events = start(0, "xy", "r1"), start(0, "uv", "r2"), *(Crash(3, relay) for relay in "xyuv"), start(6, "hb")
+    more = {"hears": tuple(hears), "duration_s": 22, "control": Control(160, 20, 0.01), "seed": seed}
+    _, lines = kept_promises(mesh(links, *events, **more))
+    assert [reply.result for reply in replies(lines)] == ["ok"] * 3
+    return replies(lines)[-1].t - 6
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("pairs", [("ax", "by", "au"), SIX_PAIRS], ids=len)
+def test_dead_relays_that_are_heard_only_in_brief_contacts_do_not_make_an_answer_late(pairs, seed):
+    assert start_beside_dead_relays(seed, pairs, contact_s=(0.1, 0.3), gap_s=(2, 3)) < 6
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/conflicts-that-change-hands.md")
+def test_dead_relays_that_are_heard_for_a_moment_in_every_second_do_not_make_an_answer_late():
+    assert start_beside_dead_relays(230, SIX_PAIRS, contact_s=(0.1, 0.12), gap_s=(0.8, 1.4)) < 10
 
 
 class Drowner(Adversary):

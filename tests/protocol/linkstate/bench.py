@@ -20,6 +20,8 @@ class Bench:
         self.kbps = dict.fromkeys(links, 10_000)
         self.hears = {frozenset(pair) for pair in (*links, *hears)}
         self.lost = lambda way, message: False  # `way` is "ab" for a datagram from a to b
+        self.delayed = lambda way: False  # such datagrams wait for `deliver_delayed`
+        self._in_flight = []
         self.relays = {}
         for name in sorted(set("".join(links))):
             self.boot(name)
@@ -49,8 +51,15 @@ class Bench:
                     self._deliver(name + to, output.datagram)
             watch()
 
+    def deliver_delayed(self):
+        while self._in_flight:
+            way, datagram = self._in_flight.pop(0)
+            self.relays[way[1]].receive(self.now, datagram)
+
     def _deliver(self, way, datagram):
-        if frozenset(way) in self.hears and way[1] in self.relays and not self.lost(way, message_in(datagram)):
+        if self.delayed(way):
+            self._in_flight.append((way, datagram))
+        elif frozenset(way) in self.hears and way[1] in self.relays and not self.lost(way, message_in(datagram)):
             self.relays[way[1]].receive(self.now, datagram)
 
     def linkstate(self, name):

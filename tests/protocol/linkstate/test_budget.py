@@ -281,6 +281,28 @@ def test_a_dead_relay_that_one_end_or_the_other_always_hears_does_not_hold_up_a_
     assert ours.usable == 500
 
 
+def test_a_datagram_from_before_a_mute_rivals_departure_is_not_believed_on_its_return():
+    bench, ours, theirs = rivals("ab")
+    bench.toggle_hearing("ab")
+    bench.wait(5)
+    bench.delayed = lambda way: way == "ba"
+    bench.toggle_hearing("ab")
+    bench.wait(0.3)
+    bench.delayed = lambda way: False
+    bench.lost = lambda way, message: way[0] in "bB" and way[1] in "aA"
+    bench.toggle_hearing("ab", "AB")
+    theirs.announce(500)
+    bench.wait(0.1)
+    ours.announce(500)
+    stay_sighted(bench, ours, 0.4)
+    bench.toggle_hearing("AB", "ab")
+    bench.deliver_delayed()
+    stay_sighted(bench, ours, 0.5)
+    bench.lost = lambda way, message: False
+    stay_sighted(bench, ours, 1)
+    assert ours.usable == 500
+
+
 def flicker(bench, times, contact_s):
     for _ in range(times):
         bench.toggle_hearing("ab")
