@@ -56,6 +56,7 @@ Two steady states are judged then: the old one goes on, and a new one without wo
 If the relays choose it, the next wobble may force a cut, and the other stream cannot step up until that sender has stepped down. If they choose the poorer one, the wobble may stop. The better layer is then due within 30 s, and
 again one sender must step down first, because a raise may never overload a group. Either way utility is zero for a moment, in a steady state that is over 30 s old. The relays cannot know which future comes, so we
 guard against the wobble that goes on. The two runs are kept in [experiments/wobbles-that-stop](experiments/wobbles-that-stop), and they still fail.
+A third run, 1550000493, has since dipped in the same way on a commit in between.
 
 ## One search
 
