@@ -15,7 +15,7 @@ from typing import NamedTuple, TypeAlias
 
 from airfare.protocol.guarding.flow import Block, Flow, Guidance
 from airfare.protocol.kernel.hop import UNCUT, PathSource, raise_reservation
-from airfare.protocol.sessions.lease import confirmed
+from airfare.protocol.sessions.head_end import confirmed
 from airfare.protocol.wire import Ask, Limit, Obstacle, Offer, Open, Standing, Terms, Wish
 
 TERMS = Terms("a", "s", "z", None, 0, 0, (1, 2, 3), (0, 0))
@@ -82,9 +82,9 @@ class Stream:
         for n in range(self.hops + 1):
             yield ("relay", n, "hears from upstream"), _hear_upstream(world, n)
         for n in range(self.hops):
-            yield ("relay", n, "hears from downstream"), _hear_downstream(world, n)
+            yield ("relay", n, "hears from downstream"), _read_downstream(world, n)
             flow = world.relays[n].flow
-            for layers in range(flow.hop.reservation + 1, flow.asked + 1):
+            for layers in range(flow.hop.reservation + 1, flow.requested + 1):
                 yield ("relay", n, "gets air for", layers), _given_air(world, n, layers)
         if world.events:
             yield from self._events(world._replace(events=world.events - 1))
@@ -138,7 +138,7 @@ def _hear_upstream(world: World, n: int) -> World:
     return _update(world, n, lambda flow: setattr(flow, "ask", ask))
 
 
-def _hear_downstream(world: World, n: int) -> World:
+def _read_downstream(world: World, n: int) -> World:
     downstream = world.relays[n].flow.downstream._replace(offer=world.relays[n + 1].offer)
     return _update(world, n, lambda flow: setattr(flow, "downstream", downstream))
 
@@ -148,7 +148,7 @@ def _given_air(world: World, n: int, layers: int) -> World:
 
 
 def _ruled(world: World, n: int, guidance: Guidance, cut_to: int = UNCUT) -> World:
-    return _update(world, n, lambda flow: flow.obey(guidance, cut_to))
+    return _update(world, n, lambda flow: flow.apply_ruling(guidance, cut_to))
 
 
 def _with_link(world: World, n: int, broken: bool) -> World:
@@ -178,10 +178,10 @@ def _settle(world: World, air: bool) -> World:
         for n in range(last + 1):
             world = _hear_upstream(world, n)
             flow = world.relays[n].flow
-            if air and n < last and flow.hop.reservation < flow.asked:
-                world = _given_air(world, n, flow.asked)
+            if air and n < last and flow.hop.reservation < flow.requested:
+                world = _given_air(world, n, flow.requested)
         for n in reversed(range(last)):
-            world = _hear_downstream(world, n)
+            world = _read_downstream(world, n)
         world = _slowed(_home_hears(world))
         if world == before:
             return world

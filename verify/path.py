@@ -15,7 +15,7 @@ from typing import NamedTuple, TypeAlias
 from airfare.protocol.kernel import hop as kernel
 from airfare.protocol.kernel.hop import NO_REPORT, UNCUT, Hop, HopPhase, HopReport, PathSource, Usage
 
-APPLY_S = 1.0  # the time is always 0, and a wait is either under way or over
+SLOW_DOWN_S = 1.0  # the time is always 0, and a wait is either under way or over
 ROUNDS_TO_SETTLE = 30
 
 
@@ -89,7 +89,7 @@ class Path:
 
     def _steer(self, world: World, label: tuple[object, ...]) -> Moves:
         for wanted in range(self.layers + 1):
-            source = kernel.steer(world.source, world.stages[0].seen, wanted, 0, APPLY_S)
+            source = kernel.steer(world.source, world.stages[0].seen, wanted, 0, SLOW_DOWN_S)
             rate = max(world.rate, source.confirmed)
             yield (*label, "the home wants", wanted), World(source, rate, world.stages, world.restarts, world.intact)
 

@@ -9,7 +9,7 @@ from itertools import product
 from typing import NamedTuple
 
 from airfare.protocol.constants import MAX_LOAD
-from airfare.protocol.kernel.reservations import LinkAir, Request, draw
+from airfare.protocol.kernel.reservations import LinkAir, ReservationRequest, draw
 
 GROUPS = (0, 2), (1, 2)  # the groups of each link
 SPEEDS = 1, 2
@@ -60,7 +60,9 @@ class Guard:
             LinkAir(SPEEDS[n] / unit, world.usable[n], self._reserved(world.reservations, n), GROUPS[n]) for n in (0, 1)
         ]
         waiting = [flow for flow, reservation in enumerate(world.reservations) if reservation < asked[flow]]
-        requests = [Request(self.flows[flow], RATES, world.reservations[flow], asked[flow]) for flow in waiting]
+        requests = [
+            ReservationRequest(self.flows[flow], RATES, world.reservations[flow], asked[flow]) for flow in waiting
+        ]
         drawn = dict(zip(waiting, draw(links, [each * unit for each in world.rivals], requests), strict=True))
         return tuple(drawn.get(flow, reservation) for flow, reservation in enumerate(world.reservations))
 

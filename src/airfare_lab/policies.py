@@ -14,7 +14,7 @@ from airfare.protocol.policy.draft import Draft, PlannerScene
 from airfare.protocol.policy.market import Market
 from airfare.protocol.policy.rules import Policy
 from airfare.protocol.relay import Relay
-from airfare.protocol.wire import Terms, scaled
+from airfare.protocol.wire import Terms, to_log_scale
 
 
 class WithoutDeals(Policy):
@@ -40,10 +40,10 @@ class WithoutChoice(Policy):
 class PricesAlone(WithoutDeals):
     """Senders choose by price. A guard only passes on the raises that fit, and never takes a layer for another."""
 
-    raise_worth = scaled(1.0)  # With no planner to choose among them, senders should ask for no more than fits.
-    keep_worth = scaled(0.83)
+    raise_worth = to_log_scale(1.0)  # With no planner to choose among them, senders should ask for no more than fits.
+    keep_worth = to_log_scale(0.83)
 
-    def offers(self, scene: PlannerScene) -> Mapping[Competitor, int]:
+    def limits(self, scene: PlannerScene) -> Mapping[Competitor, int]:
         """Layers go in order of worth. One that another hop is blocking is offered, but takes no room."""
         draft = Draft(scene)
         draft.make_room()
@@ -66,7 +66,7 @@ class DualGradient(PricesAlone):
     """The textbook's law (Low and Lapsley): a price follows the excess demand, and senders have no hysteresis."""
 
     STEP = 0.5  # of price, for each second and each unit of excess load. It is the best of those tried on evenings.
-    raise_worth = keep_worth = scaled(1.0)
+    raise_worth = keep_worth = to_log_scale(1.0)
 
     def next_price(self, market: Market) -> float:
         return max(0.0, market.price + self.STEP * PRICE_PERIOD_S * (market.group.load.wanted - MAX_LOAD))
@@ -75,9 +75,9 @@ class DualGradient(PricesAlone):
 class EqualShares(WithoutChoice, WithoutPrices, WithoutDeals):
     """No prices. Guards aim at equal bitrates, by planning as if every stream's utility were the log of its rate."""
 
-    def offers(self, scene: PlannerScene) -> Mapping[Competitor, int]:
+    def limits(self, scene: PlannerScene) -> Mapping[Competitor, int]:
         curves = {competitor: Curve(_with_log_utility(competitor.terms), 0) for competitor in scene.curves}
-        return super().offers(scene._replace(curves=curves))
+        return super().limits(scene._replace(curves=curves))
 
 
 class Silent(WithoutDeals):
@@ -86,7 +86,7 @@ class Silent(WithoutDeals):
     def choose(self, terms: Terms, price: int, reserved: int) -> int:
         return len(terms.rates)
 
-    def offers(self, scene: PlannerScene) -> Mapping[Competitor, int]:
+    def limits(self, scene: PlannerScene) -> Mapping[Competitor, int]:
         return {}
 
 
@@ -99,7 +99,7 @@ class Erratic(WithoutDeals):
     def choose(self, terms: Terms, price: int, reserved: int) -> int:
         return Random(f"{terms.name} {price}").randint(0, len(terms.rates))
 
-    def offers(self, scene: PlannerScene) -> Mapping[Competitor, int]:
+    def limits(self, scene: PlannerScene) -> Mapping[Competitor, int]:
         dice = Random(f"{scene.markets[0].group.name} {scene.now // 1}")
         return {own_stream: dice.randint(0, len(own_stream.terms.rates)) for own_stream in scene.own_streams}
 
@@ -111,7 +111,7 @@ def _worth(wanted: tuple[Competitor, int]) -> int:
 
 def _with_log_utility(terms: Terms) -> Terms:
     ladder = tuple((kbps, float(kbps)) for kbps in terms.rates)
-    return replace(terms, slopes=tuple(scaled(1000 * slope) for slope in slopes(ladder, 1)))
+    return replace(terms, slopes=tuple(to_log_scale(1000 * slope) for slope in slopes(ladder, 1)))
 
 
 RIVALS: dict[str, Callable[[], Policy]] = {

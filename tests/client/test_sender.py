@@ -161,7 +161,7 @@ def test_a_stream_that_its_home_does_not_know_is_stalled_and_reported():
     assert asyncio.run(run()) is State.STALLED
 
 
-def test_patience_runs_out():
+def test_loss_allowance_runs_out():
     async def run():
         async with scripted_home([Reply(Result.UNAVAILABLE)], patience_s=0) as (client, _):
             await client.stop("news")

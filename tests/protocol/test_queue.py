@@ -5,7 +5,7 @@ import pytest
 from airfare.protocol.guarding.plan import _admit
 from airfare.protocol.linkstate.demand import Demand
 from airfare.protocol.linkstate.loads import Group
-from airfare.protocol.wire import Capacity, FlowSpec, FlowState, Obstacle, Standing, Terms, link_of, scaled
+from airfare.protocol.wire import Capacity, FlowSpec, FlowState, Obstacle, Standing, Terms, link_of, to_log_scale
 
 LINK = link_of(1, 2)
 
@@ -15,13 +15,13 @@ def kept_waiting(**starts):
     demand, facts = Demand(), [Capacity(LINK, 800)]
     for slot, (name, (asked_at, priority, *waited_s)) in enumerate(starts.items()):
         terms = Terms("a", name, "z", None, priority, asked_at, (500,), (), waited_s=sum(waited_s))
-        state = FlowState(LINK, slot, 1, Standing.APPLYING, True, 0, 1, 1, scaled(0))
+        state = FlowState(LINK, slot, 1, Standing.APPLYING, True, 0, 1, 1, to_log_scale(0))
         facts += [FlowSpec(LINK, slot, 1, terms), state]
     for fact in facts:
-        demand.file(fact.key, fact, 0)
-    demand.settle()
+        demand.store(fact.key, fact, 0)
+    demand.sum_up()
     group = Group((LINK,), list(demand.links.values()))
-    group.weigh()
+    group.update_load()
     obstacles = _admit(0, group, {})
     assert set(obstacles.values()) == {Obstacle.QUEUED}
     return {competitor.terms.name for competitor in obstacles}

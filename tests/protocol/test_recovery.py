@@ -372,12 +372,12 @@ def test_a_recovered_stream_is_not_turned_away_like_a_start_by_a_table_that_its_
     assert simulation.grant("s").state is State.ACTIVE
 
 
-def test_a_home_that_has_opened_millions_of_leases_still_keeps_its_seats_after_a_restart():
+def test_a_home_that_has_opened_millions_of_paths_still_keeps_its_seats_after_a_restart():
     links = [link("ab", channel=2), link("bc", 0.8), link("cd", ((0, 40), (12, 0.3), (19, 40)), channel=4)]
     events = start(1, "ad"), Crash(10, "a"), start(13.5, "bc", "new", priority=1), Restart(14, "a")
     simulation = Simulation(mesh(links, *events))
     simulation.run_until(0.9)
-    next(islice(simulation.relay("a")._roles.home._leases, 3_000_000, None))
+    next(islice(simulation.relay("a")._roles.home._path_ids, 3_000_000, None))
     simulation.run_until(13)
     followed_late(simulation, 3)
     assert not check(simulation.scenario, simulation.finish())

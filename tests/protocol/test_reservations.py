@@ -75,7 +75,7 @@ class Hider(Adversary):
 
     def delays(self, now, writer, reader, datagram):
         message = message_in(datagram)
-        telling = dict(message.heads).get(1) and not any(isinstance(part, Pong) for part in message.parts)
+        telling = dict(message.positions).get(1) and not any(isinstance(part, Pong) for part in message.parts)
         return [] if (writer, reader) == ("n", "a") and 9 <= now < 9.8 and telling else [0.02]
 
 

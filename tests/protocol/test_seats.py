@@ -62,15 +62,15 @@ def test_a_seat_beyond_a_break_is_freed_when_its_stream_is_seen_on_another_route
 
 
 @pytest.mark.parametrize(("waited_s", "is_void"), [(3, True), (None, False)], ids=["a start", "a recovered stream"])
-def test_a_later_lease_on_the_same_route_voids_a_seat_only_if_the_stream_was_not_admitted(waited_s, is_void):
+def test_a_later_head_end_on_the_same_route_voids_a_seat_only_if_the_stream_was_not_admitted(waited_s, is_void):
     """A recovered stream applies like a start until its sender follows it, but its seats are still owed."""
-    terms = Terms("a", "s", "d", None, 0, 0.0, (500,), (), lease=1)
+    terms = Terms("a", "s", "d", None, 0, 0.0, (500,), (), path_id=1)
     orphan = Flow("c", "d", Open(0, 0, terms, ("a", "b")), Ask(0, 0, 0, 0, Wish(Standing.ORPHANED)))
     ab, demand = link_of(tag_of("a"), tag_of("b")), Demand()
-    later = FlowSpec(ab, 0, 0, replace(terms, lease=2, waited_s=waited_s), hops=0)
+    later = FlowSpec(ab, 0, 0, replace(terms, path_id=2, waited_s=waited_s), hops=0)
     for fact in later, FlowState(ab, 0, 0, Standing.APPLYING):
-        demand.file(fact.key, fact, 0)
-    demand.settle()
+        demand.store(fact.key, fact, 0)
+    demand.sum_up()
     assert superseded([orphan], demand) == [orphan] * is_void
 
 
@@ -120,11 +120,11 @@ def seated(*bases):
     demand = Demand()
     facts = [Capacity(1, 2000)]
     for slot, kbps in enumerate(bases):
-        terms = Terms("a", "s", "b", None, 0, 0.0, (kbps,), (), lease=slot)
+        terms = Terms("a", "s", "b", None, 0, 0.0, (kbps,), (), path_id=slot)
         facts += FlowSpec(1, slot, slot, terms), FlowState(1, slot, slot, Standing.SETTLED, False, 0)
     for fact in facts:
-        demand.file(fact.key, fact, 0)
-    demand.settle()
+        demand.store(fact.key, fact, 0)
+    demand.sum_up()
     return demand, Group((1,), [demand.links[1]])
 
 
@@ -133,12 +133,12 @@ def test_a_vacated_seat_counts_against_earlier_starts_unless_it_was_so_brief_tha
     left_at, since, load
 ):
     demand, group = seated(500)
-    demand.file((Kind.FLOW_SPEC, 1, 0), None, left_at)
-    demand.settle()
+    demand.store((Kind.FLOW_SPEC, 1, 0), None, left_at)
+    demand.sum_up()
     assert group.vacated_since(demand.vacated)(since) == load
 
 
-def test_a_stream_has_one_firm_seat_while_the_flow_of_its_old_path_lingers():
+def test_a_stream_has_one_certain_seat_while_the_flow_of_its_old_path_lingers():
     _, group = seated(500, 500)
     assert group.seats_from(Standing.NEW) == 0.25
 
@@ -148,9 +148,9 @@ def test_flows_of_one_stream_with_different_base_layers_leave_no_seat_behind(slo
     """The seat that is kept on the link back is scaled, and the stream itself may then be routed over that link."""
     demand, group = seated(1000, 500)
     for slot in slots:
-        demand.file((Kind.FLOW_STATE, 1, slot), None, 0)
-        demand.settle()
-    group.weigh()
+        demand.store((Kind.FLOW_STATE, 1, slot), None, 0)
+        demand.sum_up()
+    group.update_load()
     assert group.load.seats == 0
 
 

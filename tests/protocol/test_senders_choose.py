@@ -34,11 +34,11 @@ def long_stream_among_short_ones():
 def test_a_sender_steps_down_when_its_path_costs_too_much_and_up_when_the_price_falls():
     simulation = Simulation(long_stream_among_short_ones())
     simulation.run_until(10)
-    lease = simulation.relay("a")._roles.home._accounts["long"].session.lease
+    head_end = simulation.relay("a")._roles.home._accounts["long"].session.head_end
     while simulation.grant("long").kbps == 1000 and simulation.now < 50:
         wait(simulation, 0.01)
     assert simulation.grant("long").kbps == 500
-    assert lease.offer.limit.layers >= 2, "no guard has taken the layer away"
+    assert head_end.offer.limit.layers >= 2, "no guard has taken the layer away"
     simulation.run_until(50)
     assert simulation.grant("long").kbps == 500
     simulation.run_until(60)
@@ -54,7 +54,7 @@ def test_a_sender_keeps_a_layer_at_a_price_at_which_it_would_not_ask_for_it():
 
 def test_a_sender_steps_down_past_a_layer_that_is_worth_having_only_for_those_above_it():
     terms = terms_of("s", ((500, 40.0), (900, 40.5), (2000, 80.0)))
-    assert DEFAULT_POLICY.choose(terms, terms.slopes[1] - KEEP_WORTH + 1, reserved=3) == 1
+    assert DEFAULT_POLICY.choose(terms, terms.slopes[1] - KEEP_WORTH + 1, granted=3) == 1
 
 
 @pytest.mark.parametrize("policy", RIVALS)

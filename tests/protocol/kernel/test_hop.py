@@ -59,13 +59,13 @@ def test_a_hop_answers_the_version_that_it_has_seen_with_its_own_promise():
 
 
 def test_a_home_grants_what_is_wanted_and_has_been_reported():
-    assert kernel.steer(PathSource(), HopReport(1, 3), 2, now=10, apply_s=0.25) == PathSource(2, 2, 0)
-    assert kernel.steer(PathSource(2, 2), HopReport(2, 0), 3, now=10, apply_s=0.25) == PathSource(2, 2, 0)
+    assert kernel.steer(PathSource(), HopReport(1, 3), 2, now=10, slow_down_s=0.25) == PathSource(2, 2, 0)
+    assert kernel.steer(PathSource(2, 2), HopReport(2, 0), 3, now=10, slow_down_s=0.25) == PathSource(2, 2, 0)
 
 
 def test_a_home_frees_air_only_when_the_sender_has_had_time_to_slow_down():
     def steer(source, wanted, now):
-        return kernel.steer(source, ALL, wanted, now, apply_s=0.25)
+        return kernel.steer(source, ALL, wanted, now, slow_down_s=0.25)
 
     slowing = steer(PathSource(3, 3), 2, now=10)
     assert slowing == steer(slowing, 2, now=10.2) == PathSource(2, 3, 10.25)

@@ -78,19 +78,19 @@ def test_the_paths_of_one_stream_are_judged_alone_and_the_larger_counts_against_
 
 
 def test_a_stream_that_only_just_fits_must_fit_at_the_lowest_recent_capacities_too():
-    def waiting(airtime, surge):
-        return [Base(airtime, 0, preempted=True, surge=surge)]
+    def waiting(airtime, extra_at_lowest):
+        return [Base(airtime, 0, preempted=True, extra_at_lowest=extra_at_lowest)]
 
     assert runs([waiting(0.9, 0.04)]) == [True]
     assert runs([waiting(0.9, 0.05)]) == [False]
     assert runs([waiting(ROOMY_LIMIT, 5)]) == [True]
-    above = [Base(0.4, 0.4, preempted=False, surge=0.02)]
+    above = [Base(0.4, 0.4, preempted=False, extra_at_lowest=0.02)]
     assert runs([above, above, waiting(0.1, 0.005)])[-1]
     assert not runs([above, above, waiting(0.1, 0.007)])[-1]
 
 
 def test_a_stream_that_does_not_contend_adds_no_surge():
-    elsewhere = [Base(0.4, 0, preempted=False, surge=5)]
+    elsewhere = [Base(0.4, 0, preempted=False, extra_at_lowest=5)]
     assert runs([elsewhere, [Base(RESUME_LIMIT, 0, preempted=True)]]) == [True, True]
 
 

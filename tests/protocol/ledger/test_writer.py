@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from airfare.protocol.constants import ROLLBACK_S
 from airfare.protocol.ledger import versions
-from airfare.protocol.ledger.writer import DiskView, Writer, WriterPhase, advance, begin, offer, write
+from airfare.protocol.ledger.writer import DiskView, Writer, WriterPhase, advance, begin, manifest_for, write
 from airfare.protocol.wire import DiskState, LedgerReport, Manifest
 
 XYZ = ("x", "y", "z")
@@ -99,18 +99,18 @@ def test_or_once_it_has_been_on_the_homes_disk_for_longer_than_a_rollback():
 
 
 def test_replicas_are_offered_the_fence_and_then_copies():
-    assert offer(begin(RECOVERED), "x", None) == Manifest(4)
-    assert offer(JOINT, "x", None) == offer(JOINT, "v", None) == JOINT.manifest
+    assert manifest_for(begin(RECOVERED), "x", None) == Manifest(4)
+    assert manifest_for(JOINT, "x", None) == manifest_for(JOINT, "v", None) == JOINT.manifest
 
 
 def test_other_neighbours_are_offered_a_redirect_once_the_replicas_are_settled():
     redirect, stale = replace(FIRST, redirect=True), on_disk(RECOVERED)
-    assert offer(write(RUNNING)[0], "d", stale) == redirect
-    assert offer(RUNNING, "d", on_disk(Manifest(2, (2, 1), ("x",), redirect=True))) == redirect
-    assert offer(RUNNING, "d", on_disk(replace(RECOVERED, redirect=True))) is None
-    assert offer(RUNNING, "d", None) is None
+    assert manifest_for(write(RUNNING)[0], "d", stale) == redirect
+    assert manifest_for(RUNNING, "d", on_disk(Manifest(2, (2, 1), ("x",), redirect=True))) == redirect
+    assert manifest_for(RUNNING, "d", on_disk(replace(RECOVERED, redirect=True))) is None
+    assert manifest_for(RUNNING, "d", None) is None
     for unsettled in begin(RECOVERED), RUNNING._replace(committed=(0, 0)), JOINT._replace(committed=(4, 2)):
-        assert offer(unsettled, "d", stale) is None
+        assert manifest_for(unsettled, "d", stale) is None
 
 
 def test_grants_count_on_from_the_last_commit():

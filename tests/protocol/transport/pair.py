@@ -17,10 +17,10 @@ class Bare:
     def __init__(self):
         self.restarts = 0
 
-    def heads(self, peer, in_full):
+    def positions(self, peer, in_full):
         return ()
 
-    def needs(self, peer):
+    def is_waiting_for(self, peer):
         return True
 
     def on_restart(self, peer):
@@ -44,10 +44,10 @@ class Pair:
         self.outputs[name] = []
         self.ends[name] = Peers(name, next(self._serials), self.clock, Keyring([b"key"]), self.outputs[name])
         self.ends[name].listener = Bare()
-        self.peer_of(name).tune(CHANNEL)
+        self.peer_of(name).set_channels(CHANNEL)
 
     def peer_of(self, name):
-        return self.ends[name].meet(other(name))
+        return self.ends[name].peer_named(other(name))
 
     def run(self, seconds):
         end = self.clock.now + seconds

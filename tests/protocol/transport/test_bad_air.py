@@ -24,4 +24,4 @@ def test_air_that_loses_nothing_earns_no_patience(control):
     simulation = Simulation(mesh(["ab", link("aw", channel=2)], start(0, "ab"), *caps, control=control, duration_s=70))
     simulation.run_until(63)
     peers = simulation.relay("a")._roles.peers
-    assert all(peer.liveness.patience.lapses(peers.clock.now) < 1 for peer in peers)
+    assert all(peer.liveness.loss_allowance.lapses(peers.clock.now) < 1 for peer in peers)

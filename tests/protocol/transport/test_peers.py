@@ -55,9 +55,9 @@ def test_a_neighbour_that_owes_an_answer_is_late_then_silent_and_is_forgotten_on
 def test_a_neighbour_that_the_radio_finds_is_under_suspicion_until_it_speaks():
     pair = met()
     peer = pair.peer_of("a")
-    peer.tune(frozenset())
+    peer.set_channels(frozenset())
     assert peer.liveness.state is PeerState.SILENT
-    peer.tune(CHANNEL)
+    peer.set_channels(CHANNEL)
     assert peer.liveness.state is PeerState.LATE
     pair.run(0.31)
     assert peer.liveness.state is PeerState.ALIVE
@@ -76,8 +76,8 @@ def test_a_link_that_works_one_way_counts_as_down_at_both_ends_until_it_is_mende
 
 def test_an_overheard_probe_of_a_dead_relay_says_nothing_against_us():
     pair = met()
-    dead = pair.ends["a"].meet("c")
-    dead.tune(CHANNEL)
+    dead = pair.ends["a"].peer_named("c")
+    dead.set_channels(CHANNEL)
     pair.peer_of("b").expect()
     suspected = []
     for _ in range(100):
@@ -91,7 +91,7 @@ def test_a_dead_neighbour_is_forgotten_and_stays_so_although_the_radio_keeps_fin
     peer, forgotten = pair.peer_of("a"), []
     pair.delays = lambda sender: []
     for step in range(20):
-        peer.tune(CHANNEL if step % 2 else frozenset())
+        peer.set_channels(CHANNEL if step % 2 else frozenset())
         pair.run(0.6)
         forgotten.append(peer.forgotten)
     assert forgotten == [False] * 3 + [True] * 17

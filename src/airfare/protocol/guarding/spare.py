@@ -7,7 +7,7 @@ from operator import attrgetter
 from airfare.protocol.constants import MAX_LENDING_GROUPS, MAX_LOAD, SHARED_STEP, SPARE_STEP
 from airfare.protocol.linkstate.demand import Competitor
 from airfare.protocol.linkstate.loads import Group
-from airfare.protocol.wire import GroupAir, scaled
+from airfare.protocol.wire import GroupAir, to_log_scale
 
 
 class SpareAir:
@@ -23,7 +23,9 @@ class SpareAir:
     def of(self, competitor: Competitor) -> GroupAir:
         """Returns the share of the stream's home. Homes share in proportion to their numbers of borrowing streams."""
         spare = self._spare * self._borrowers[competitor.terms.home] / self._borrowers.total()
-        return GroupAir(_percent(spare, SPARE_STEP), self._name, scaled(1000 * self._costs[competitor]), self._shared)
+        return GroupAir(
+            _percent(spare, SPARE_STEP), self._name, to_log_scale(1000 * self._costs[competitor]), self._shared
+        )
 
 
 def spare_air(groups: Iterable[Group]) -> list[SpareAir]:

@@ -2,7 +2,7 @@
 
 A home's news cannot cross a break, and after a restart the home does not even know its old paths. But its next path
 usually passes nearby. A seat is owed only to a stream that was admitted and has kept its route, so it is void once a
-later lease of its stream has taken another route, or was opened while the stream was not admitted.
+later head-end of its stream has taken another route, or was opened while the stream was not admitted.
 """
 
 from collections import defaultdict
@@ -23,7 +23,7 @@ def superseded(flows: Iterable[Flow], demand: Demand) -> list[Flow]:
         flow
         for later in (demand.competitors.values() if unsure else ())
         for flow in unsure.get(later.terms.stream, ())
-        if later.terms.lease > flow.terms.lease and _supersedes(later, flow, demand)
+        if later.terms.path_id > flow.terms.path_id and _supersedes(later, flow, demand)
     ]
 
 

@@ -9,7 +9,7 @@ def offer_urgency(old: Offer | None, new: Offer, promised: int, sending: bool) -
         if old.suspicions & ~new.suspicions:
             return Urgency.SURE  # losing the withdrawal of a suspicion would stall a healthy stream
         is_cut = new.limit.layers < min(promised, old.limit.layers)
-        if is_cut or (new.obstacle.silences and not old.obstacle.silences) or new.suspicions > old.suspicions:
+        if is_cut or (new.obstacle.stops_stream and not old.obstacle.stops_stream) or new.suspicions > old.suspicions:
             return Urgency.URGENT
     if old is None or (new.obstacle, new.moved) != (old.obstacle, old.moved):
         return Urgency.PROMPT

@@ -78,8 +78,8 @@ def cut(hop: Hop, layers: int) -> Hop:
     return hop._replace(cut=min(hop.cut, layers))
 
 
-def step(hop: Hop, upstream: Usage, downstream: HopReport, wanted: int) -> Hop:
-    """Releases the layers that nobody counts on, and updates the report. It is safe for any value of `wanted`."""
+def step(hop: Hop, upstream: Usage, downstream: HopReport, requested: int) -> Hop:
+    """Releases the layers that nobody counts on, and updates the report. It is safe for any value of `requested`."""
     version, reported = hop.report
     promised = max(upstream.ceiling, reported) if upstream.version == version else hop.promised
 
@@ -90,9 +90,9 @@ def step(hop: Hop, upstream: Usage, downstream: HopReport, wanted: int) -> Hop:
     else:
         cut_to = UNCUT
 
-    wanted = min(wanted, cut_to)
-    reservation = min(hop.reservation, max(promised, wanted))
-    reserved = min(reservation, wanted, downstream.reserved)
+    requested = min(requested, cut_to)
+    reservation = min(hop.reservation, max(promised, requested))
+    reserved = min(reservation, requested, downstream.reserved)
     report = HopReport(version + 1 if reserved < reported else version, reserved)
     after = Hop(reservation, max(promised, reserved), cut_to, report)
     assert after.promised <= after.reservation or after.cut == 0
@@ -107,18 +107,18 @@ def usage(hop: Hop, downstream: HopReport) -> Usage:
 class PathSource(NamedTuple):
     """The home's end of a path."""
 
-    confirmed: int = 0  # the layers that are reserved on every hop, which the sender may be granted
+    confirmed: int = 0  # the layers that are wanted and reserved on every hop, which the sender may be granted
     ceiling: int = 0  # the most layers that the sender may be sending
     slowed_by: float = 0.0  # the time by which the sender will have applied its last cut
 
 
-def steer(source: PathSource, report: HopReport, wanted: int, now: float, apply_s: float) -> PathSource:
+def steer(source: PathSource, report: HopReport, requested: int, now: float, slow_down_s: float) -> PathSource:
     """Grants the layers that are both wanted and reserved.
 
-    Airtime is released only `apply_s` after the sender is told to slow down. Even an old report is valid, because it is
-    a promise that only a lower ceiling from here can release.
+    Airtime is released only `slow_down_s` after the sender is told to slow down. Even an old report is valid, because
+    it is a promise that only a lower ceiling from here can release.
     """
-    confirmed = min(max(source.confirmed, report.reserved), wanted)
-    slowed_by = now + apply_s if confirmed < source.confirmed else source.slowed_by
+    confirmed = min(max(source.confirmed, report.reserved), requested)
+    slowed_by = now + slow_down_s if confirmed < source.confirmed else source.slowed_by
     ceiling = max(confirmed, source.ceiling) if now < slowed_by else confirmed
     return PathSource(confirmed, ceiling, slowed_by)

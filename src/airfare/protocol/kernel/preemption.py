@@ -21,14 +21,14 @@ class Base(NamedTuple):
     airtime: float  # on all of the stream's links in the group
     contending: float  # the part of that airtime on links where the stream contends
     preempted: bool  # a preempted stream resumes only with a margin, to prevent flapping
-    surge: float = 0  # how much more airtime it would take at the lowest capacities of the hold-down
+    extra_at_lowest: float = 0  # how much more airtime it would take at the lowest capacities of the hold-down
 
-    def fits(self, load: float, surge: float) -> bool:
-        """Whether it fits beside the streams of higher rank, which add up to `load` and `surge`."""
+    def fits(self, load: float, extra_at_lowest: float) -> bool:
+        """Whether it fits beside the streams of higher rank, which add up to `load` and `extra_at_lowest`."""
         load += self.airtime
         if not self.preempted:
             return load <= MAX_LOAD
-        return load <= ROOMY_LIMIT or load + surge + self.surge <= RESUME_LIMIT
+        return load <= ROOMY_LIMIT or load + extra_at_lowest + self.extra_at_lowest <= RESUME_LIMIT
 
 
 def hold_down(preemptions: int, hops: int, hop_s: float) -> float:
@@ -42,12 +42,12 @@ def runs(ranked: Iterable[Sequence[Base]]) -> list[bool]:
     A stream that is changing paths has a base layer on each. Only one path carries it at a time, so each is judged
     alone, and the larger counts against the streams of lower rank.
     """
-    load, surge, verdicts = 0.0, 0.0, []
+    load, extra_at_lowest, verdicts = 0.0, 0.0, []
     for paths in ranked:
-        fitting = [base.fits(load, surge) for base in paths]
+        fitting = [base.fits(load, extra_at_lowest) for base in paths]
         running = [base for base, fits in zip(paths, fitting, strict=True) if fits and base.contending]
         load += max([base.contending for base in running], default=0)
-        surge += max([base.surge for base in running], default=0)
+        extra_at_lowest += max([base.extra_at_lowest for base in running], default=0)
         verdicts += fitting
     assert load <= MAX_LOAD + 1e-9
     return verdicts

@@ -21,14 +21,14 @@ class LinkAir(NamedTuple):
     groups: tuple[int, ...]
 
 
-class Request(NamedTuple):
+class ReservationRequest(NamedTuple):
     link: int
     rates: tuple[float, ...]  # the kbps of each number of layers, from 1
     reservation: int
-    asked: int
+    requested: int
 
 
-def draw(links: Sequence[LinkAir], rivals: Sequence[float], requests: Sequence[Request]) -> list[int]:
+def draw(links: Sequence[LinkAir], rivals: Sequence[float], requests: Sequence[ReservationRequest]) -> list[int]:
     """Returns the layers that each request may reserve.
 
     `rivals` is the airtime that other guards may take in each group. Base layers go first, in the order given. Airtime
@@ -40,7 +40,7 @@ def draw(links: Sequence[LinkAir], rivals: Sequence[float], requests: Sequence[R
         if not reservation:
             air.take(request.link, request.rates[0])
     return [
-        air.grant(request, reservation, request.asked) for request, reservation in zip(requests, bases, strict=True)
+        air.grant(request, reservation, request.requested) for request, reservation in zip(requests, bases, strict=True)
     ]
 
 
@@ -59,7 +59,7 @@ class _Air:
         for group in self._links[link].groups:
             self._taken[group] += kbps / self._links[link].capacity
 
-    def grant(self, request: Request, reservation: int, most: int) -> int:
+    def grant(self, request: ReservationRequest, reservation: int, most: int) -> int:
         """Raises a reservation as far as there is room, up to `most` layers, and returns it."""
         if reservation >= most:
             return reservation

@@ -117,7 +117,7 @@ class Advertisement:
 
     def _send_to_all(self, deltas: list[Delta], urgency: Urgency) -> None:
         """Broadcasts deltas and pending answers. The head is sent only if there is no delta to give the position."""
-        heads = () if deltas else ((self._channel, self.head),)
+        positions = () if deltas else ((self._channel, self.head),)
         pongs = [pong for pong, _ in self._answers.values()]
         self._answers = {peer: (pong, rides - 1) for peer, (pong, rides) in self._answers.items() if rides > 1}
-        self._peers.send(self.subscribers, heads, [*deltas, *pongs], urgency)
+        self._peers.send(self.subscribers, positions, [*deltas, *pongs], urgency)

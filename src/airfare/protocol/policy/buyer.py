@@ -43,19 +43,19 @@ class Buyer:
         self.want = policy.choose(terms, self._path_price, 0)
 
     def choose(
-        self, offer: Offer | None, outlook: Outlook | None, top: int, reserved: int, path: tuple[str, ...]
+        self, offer: Offer | None, outlook: Outlook | None, top: int, granted: int, path: tuple[str, ...]
     ) -> None:
-        """Updates `want`. `reserved` is the layers that the sender has been granted, which is `Lease.confirmed`.
+        """Updates `want`. `granted` is the layers that the sender may send, which is `HeadEnd.confirmed`.
 
         On a steady path the choice of `Policy.choose` is ignored: the stream wants every layer that could fit, and a
         deal decides how many it gets.
         """
         if offer:
-            if reserved and offer.price != self._path_price:
+            if granted and offer.price != self._path_price:
                 self._guide.note(path[1], offer.price)
             self._path_price = offer.price
-        deal = self._claimant.advise(outlook if offer and not offer.obstacle else None, top, reserved)
-        chosen = self._after_waiting(max(self._policy.choose(self._terms, self._path_price, reserved), 1), reserved)
+        deal = self._claimant.advise(outlook if offer and not offer.obstacle else None, top, granted)
+        chosen = self._delay_step_down(max(self._policy.choose(self._terms, self._path_price, granted), 1), granted)
         self.want = min(top, deal.want or chosen)
         self._dealt = deal.dealt
 
@@ -65,9 +65,9 @@ class Buyer:
     def close(self) -> None:
         self._claimant.close()
 
-    def _after_waiting(self, chosen: int, reserved: int) -> int:
+    def _delay_step_down(self, chosen: int, granted: int) -> int:
         """Delays a step down to see whether the price stays high, because prices spike briefly when groups change."""
-        if chosen >= reserved:
+        if chosen >= granted:
             self._step_down_at = math.inf
             return chosen
         now = self._wake.clock.now
@@ -75,4 +75,4 @@ class Buyer:
         if now >= self._step_down_at:
             return chosen
         self._wake.by(self._step_down_at)
-        return reserved
+        return granted

@@ -1,14 +1,14 @@
 """A stream's quality curve, as a guard reconstructs it from the stream's terms."""
 
 from airfare.protocol import constants as c
-from airfare.protocol.wire import Terms, unscaled
+from airfare.protocol.wire import Terms, from_log_scale
 
 
 class Curve:
     """A stream's rates and utilities. The lists are indexed by the number of layers, from 0."""
 
     def __init__(self, terms: Terms, now: float) -> None:
-        slopes = [unscaled(slope) / 1000 for slope in terms.slopes]
+        slopes = [from_log_scale(slope) / 1000 for slope in terms.slopes]
         self.running_since = now
         self.kbps = [0, *terms.rates]
         self.utility = [0.0, 0.0]

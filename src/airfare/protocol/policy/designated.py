@@ -16,7 +16,7 @@ class Sending(Struct, frozen=True):
     """What a guard knows first hand of a stream that it transmits, in layers."""
 
     link: int
-    asked: int
+    requested: int
     promised: int  # the most that its sender may have been granted
     offered_elsewhere: int  # the least that any other hop offers
 

@@ -22,21 +22,21 @@ class Policy:
         """Returns a group's price for the next period."""
         return prices.next_price(market, self.raise_worth)
 
-    def choose(self, terms: Terms, price: int, reserved: int) -> int:
-        """Returns the layers that a sender wants at its path's `price`, while it is sending `reserved` layers.
+    def choose(self, terms: Terms, price: int, granted: int) -> int:
+        """Returns the layers that a sender wants at its path's `price`, while it is sending `granted` layers.
 
         It takes the highest layer that is worth its cost. A layer that it already sends has a lower threshold.
-        Slopes, prices and thresholds are logarithms (`wire.scaled`), so the subtraction divides a slope by the price.
+        Slopes, prices and thresholds are logarithms, so the subtraction divides a slope by the price.
         """
         for layers in range(len(terms.rates), 1, -1):
             worth = terms.slopes[layers - 2] - price
-            if worth >= (self.keep_worth if layers <= reserved else self.raise_worth):
+            if worth >= (self.keep_worth if layers <= granted else self.raise_worth):
                 return layers
         return 1
 
-    def offers(self, scene: PlannerScene) -> Mapping[Competitor, int]:
+    def limits(self, scene: PlannerScene) -> Mapping[Competitor, int]:
         """Returns the most layers that a guard offers each of its own streams. An unlisted stream is not limited."""
-        return Planner(scene).offers()
+        return Planner(scene).limits()
 
 
 DEFAULT_POLICY = Policy()

@@ -1,6 +1,6 @@
-"""A lease is the home's end of one path for one stream. It requests layers, and says how many may be sent.
+"""A head-end is the home's end of one path for one stream. It requests layers, and says how many may be sent.
 
-Unlike a DHCP lease, it never expires: it lasts until its session closes it.
+The name is that of RSVP-TE. A head-end lasts until its session closes it.
 """
 
 import math
@@ -8,7 +8,7 @@ from itertools import pairwise
 
 from airfare.model.stream import Cause, Why
 from airfare.protocol.clock import Alarm
-from airfare.protocol.constants import APPLY_S, MAX_FLOWS, MENDING_S, ORPHAN_S, SUSPICION_S
+from airfare.protocol.constants import BREAK_CLEARS_S, MAX_FLOWS, ORPHAN_S, SLOW_DOWN_S, SUSPICION_S
 from airfare.protocol.guarding.flow import Block, route_digest
 from airfare.protocol.guarding.transit import Transit
 from airfare.protocol.kernel.hop import NO_REPORT, HopReport, PathSource, steer
@@ -26,11 +26,11 @@ def confirmed(source: PathSource, offer: Offer | None, path: tuple[str, ...], wa
     stream was not sending.
     """
     if offer is None:
-        return steer(source, NO_REPORT, 0, now, APPLY_S)
+        return steer(source, NO_REPORT, 0, now, SLOW_DOWN_S)
     is_useless = offer.route != route_digest(path) or (offer.moved and not source.confirmed)
     report = NO_REPORT if is_useless else HopReport(offer.version, offer.reserved)
-    allowed = 0 if offer.obstacle.silences else offer.limit.layers
-    return steer(source, report, min(want, allowed), now, APPLY_S)
+    allowed = 0 if offer.obstacle.stops_stream else offer.limit.layers
+    return steer(source, report, min(want, allowed), now, SLOW_DOWN_S)
 
 
 def release_seats(transit: Transit, terms: Terms) -> None:
@@ -58,26 +58,26 @@ class Suspicions:
 
     def __init__(self, peers: Peers) -> None:
         self._peers = peers
-        self._began: dict[tuple[str, str], tuple[float, float]] = {}  # when, and how much had been excused by then
+        self._began: dict[tuple[str, str], tuple[float, float]] = {}  # when, and `not_listening_s` by then
 
     def note(self, bits: int, path: tuple[str, ...]) -> None:
         if not (bits or self._began):
             return
         hops = [hop for n, hop in enumerate(pairwise(path)) if bits >> n & 1]
-        self._began = {hop: self._began.get(hop, (self._peers.clock.now, self._peers.excused_s)) for hop in hops}
+        self._began = {hop: self._began.get(hop, (self._peers.clock.now, self._peers.not_listening_s)) for hop in hops}
 
     @property
     def oldest(self) -> tuple[float, tuple[str, str]] | None:
         """The hop that has been under suspicion for longest, and the time from which that counts."""
         if not self._began:
             return None
-        (began_at, excused_s), hop = min((began, hop) for hop, began in self._began.items())
-        return began_at + min(self._peers.excused_s - excused_s, SUSPICION_S), hop
+        (began_at, not_listening_s), hop = min((began, hop) for hop, began in self._began.items())
+        return began_at + min(self._peers.not_listening_s - not_listening_s, SUSPICION_S), hop
 
 
-class Lease:
+class HeadEnd:
     def __init__(self, transit: Transit, terms: Terms, standing: Standing, buyer: Buyer, wake: Alarm) -> None:
-        """`wake` fires when `confirm` and `tell` need to be called again."""
+        """`wake` fires when `confirm` and `send_ask` need to be called again."""
         self.offer: Offer | None = None
         self.path: tuple[str, ...] = ()  # the path on which the confirmed layers are reserved
         self.block = Block()
@@ -95,7 +95,7 @@ class Lease:
 
     @property
     def confirmed(self) -> int:
-        """The layers that are reserved on every hop."""
+        """The layers that are wanted, allowed and reserved on every hop, and so are granted."""
         return self._source.confirmed
 
     @property
@@ -103,9 +103,9 @@ class Lease:
         return bool(self.offer and self.offer.moved)
 
     @property
-    def mended_by(self) -> float:
+    def break_clears_by(self) -> float:
         """When a transient break should have cleared. That takes one round trip to it, as its first report did."""
-        return self.blocked_at + (self.blocked_at - self.opened_at) + MENDING_S
+        return self.blocked_at + (self.blocked_at - self.opened_at) + BREAK_CLEARS_S
 
     @property
     def may_leave_a_seat(self) -> bool:
@@ -142,7 +142,7 @@ class Lease:
         if now < self._source.slowed_by:
             self._wake.by(self._source.slowed_by)
 
-    def tell(self, standing: Standing, sending: bool = False, explain: bool = False) -> None:
+    def send_ask(self, standing: Standing, sending: bool = False, explain: bool = False) -> None:
         """Tells the path what `confirm` has decided."""
         version = self.offer.version if self.offer else 0
         wish = self._buyer.wish(standing, sending, explain)
@@ -152,9 +152,9 @@ class Lease:
             self._transit.ask(self._flow, ask)
 
     def close(self) -> None:
-        """Closes the lease. Its airtime is freed once the sender has had time to stop."""
+        """Closes the head-end. Its airtime is freed once the sender has had time to stop."""
         self._buyer.close()
-        delay = APPLY_S if self._source.ceiling else 0
+        delay = SLOW_DOWN_S if self._source.ceiling else 0
         Alarm(self._peers.clock, lambda: self._transit.close(self._flow)).within(delay)
 
     @property

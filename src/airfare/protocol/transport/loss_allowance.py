@@ -7,10 +7,10 @@ import math
 from typing import NamedTuple
 
 from airfare.protocol.constants import (
+    ALLOWANCE_PER_LAPSE_S,
     LAPSE_MEMORY_S,
     LOST_PROBE_LAPSES,
-    MAX_PATIENCE_S,
-    PATIENCE_PER_LAPSE_S,
+    MAX_LOSS_ALLOWANCE_S,
     USUAL_LAPSES,
 )
 
@@ -22,7 +22,7 @@ class Probe(NamedTuple):
     lapses: int  # how many lapses its loss counts as
 
 
-class Patience:
+class LossAllowance:
     """Keeps a decaying count of lapses. A lapse is the loss of a datagram that was due from the neighbour."""
 
     def __init__(self) -> None:
@@ -33,7 +33,7 @@ class Patience:
 
     def seconds(self, now: float) -> float:
         unusual = max(0, self.lapses(now) - USUAL_LAPSES)
-        return min(unusual * PATIENCE_PER_LAPSE_S, MAX_PATIENCE_S)
+        return min(unusual * ALLOWANCE_PER_LAPSE_S, MAX_LOSS_ALLOWANCE_S)
 
     def on_overdue(self, lost_at: float) -> None:
         """Notes that a datagram is overdue. If it arrives before `lost_at`, it counts as delayed and not as lost."""
