@@ -146,5 +146,9 @@ Our first version took a neighbour for mute whenever we had believed nothing fro
 The bench of `experiments/hidden_news.py` still finds no blind raise in its 400 and 600 runs, nor does its race in 300 fresh ones. Its new test `mute` loses every datagram between the rivals, and finds none in 800 runs.
 With the count of departures taken out, it finds 38 in 200. In `experiments/flickering_starts.py`, the slowest start beside dead relays fell from 14.7 s to 3.6 s, and beside busy ones from 7.9 s to 5.1 s.
 
+**The early departure cost too much slack at first.** A reviewer passed a conflict through all four pairs, with every datagram between them lost for about 3 s, so that the last pair took each other for dead.
+45 of 300 such runs squeezed a start in, where none had before the early departure. Only brief contacts need it, since two contacts of over 0.5 s show that a relay is dead. So longer contacts keep their hold-down,
+and none of the 300 runs fails. Beside six pairs with contacts of 0.3 to 1 s, the slowest of 72 starts took 7.5 s. A chain of contacts that are all brief and all mute still has the smaller margin.
+
 **What is left.** In the last column, 3 of 40 starts were still late, where the code before the rule took at most 6.5 s in 12. Each departure from the guard costs a round trip to the receiver, and there they come three times a second.
 A cure might let a guard that has once been free of doubt ignore mute neighbours, until it loses a rival that it knew. That needs a new argument, and we have not built it.

@@ -17,6 +17,7 @@ from airfare.protocol.transport.message import Delta, Poll, Pong
 from airfare_lab.audit import check
 from airfare_lab.scenario import Control, Crash, Hearing, Stop
 from airfare_lab.simulator import Simulation
+from airfare_lab.simulator.hazards import Hazards, OneWayLoss
 from tests.protocol.meshes import kept_promises, link, mesh, replies, start
 
 LADDERS = {
@@ -298,3 +299,22 @@ def test_on_fast_hops_a_neighbour_that_misses_poll_after_poll_holds_a_start_up_o
     adversary = Drowner(simulation, seed=0)
     simulation.run_until(4.5)
     assert (adversary.polls_left, active(simulation, ["late"])) == (0, 1)
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_a_conflict_that_passes_through_four_mute_pairs_in_long_contacts_squeezes_no_start_in(seed):
+    """Every datagram between the rivals is lost for about 3 s, so that the last pair may take each other for dead."""
+    rng, pairs = Random(seed), ["ab", "aB", "Ab", "AB"]
+    third = rng.choice(pairs)
+    last = rng.choice([pair for pair in pairs if pair[0] != third[0]])
+    in_turn = [*(pair for pair in pairs if pair not in (third, last)), third, last]
+    third_at = 6 + rng.random() / 10
+    last_at = third_at + rng.uniform(0.2, 0.8)
+    mute_until = last_at + rng.uniform(0.6, 1.0)
+    spans = pairwise([third_at - 1.8, third_at - 0.9, third_at, last_at, 30])
+    hears = tuple(Hearing(*pair, 1, (span,)) for pair, span in zip(in_turn, spans, strict=True))
+    losses = tuple(OneWayLoss(*ends, 0, mute_until, 1) for pair in pairs for ends in (pair, pair[::-1]))
+    starts = start(0, "bB", "rival"), start(rng.uniform(third_at - 0.1, last_at), "aA", "ours")
+    control = rng.choice([Control(2, 1), Control(40, 10), Control(150, 20)])
+    scenario = mesh([link("aA", 0.9), link("bB", 0.9)], *starts, hears=hears, control=control, duration_s=13, seed=seed)
+    assert not check(scenario, Simulation(scenario, Hazards(losses=losses)).finish()).keys() & {"overload", "squeezed"}
