@@ -153,3 +153,35 @@ def test_a_lent_link_finds_its_capacity_within_ten_seconds_and_follows_a_fall_th
     hop.run(30)
     assert hop.lost == lost
     assert 0.75 * hop.true_kbps < hop.kbps < hop.true_kbps
+
+
+def lent_hop(true_kbps, **more):
+    hop = Hop(true_kbps, wanted_kbps=2 * CLAIM, **more)
+    hop.lent = True
+    return hop
+
+
+def test_a_lent_link_climbs_slowly_for_a_while_after_congestion():
+    hop = lent_hop(CLAIM)
+    hop.nearby = Strain.CONGESTED
+    hop.run(10)
+    hop.nearby, before = Strain.SLACK, hop.kbps
+    hop.run(10)
+    assert before < hop.kbps < 1.3 * before
+
+
+def test_a_lent_link_may_pass_its_guess_but_not_once_a_stream_needs_what_it_reserves():
+    hop = lent_hop(2 * CLAIM)
+    hop.run(20)
+    assert hop.estimator.kbps > CLAIM
+    hop.lent = False
+    hop.run(TICK_S)
+    assert hop.estimator.kbps <= CLAIM
+
+
+def test_no_base_layer_is_admitted_into_capacity_above_the_guess():
+    hop = lent_hop(2 * CLAIM)
+    hop.run(20)
+    hop.applying_kbps = 0.7 * CLAIM
+    hop.run(TICK_S)
+    assert hop.estimator.kbps <= CLAIM
