@@ -6,7 +6,9 @@ from hypothesis import strategies as st
 
 from airfare.model.stream import Borrowing
 from airfare.protocol.ports import GroupCost
-from airfare.radio.linux.shaping.lending import START_S, START_SHARE, Borrower, Lender, Use
+from airfare.radio.linux.shaping.classes import Classes, Shaper
+from airfare.radio.linux.shaping.lending import LONE_START_SHARE, START_S, START_SHARE, Borrower, Lender, Loans, Use
+from airfare.radio.settings import LightSettings
 
 HUNGRY, RESTING = Use(1000, queued=True), Use(0, queued=False)
 FIRST, LAST = Borrowing.FIRST, Borrowing.LAST
@@ -60,11 +62,18 @@ def test_airtime_is_not_lent_from_one_village_to_another():
 
 
 @pytest.mark.parametrize(("shared", "newcomers"), [(1.0, 1), (0.1, 1), (1.0, 4)])
-def test_newcomers_start_fast_on_the_airtime_of_borrowers_and_then_keep_to_their_grants(shared, newcomers):
+def test_newcomers_start_fast_on_the_airtime_of_other_relays_borrowers_and_then_keep_to_their_grants(shared, newcomers):
     lender, borrowers = Lender(), dict.fromkeys(range(newcomers), borrower(1, FIRST, shared=shared, g=20))
-    for now, kbps in (0, START_SHARE * shared * 20_000 / newcomers), (START_S / 2, None), (START_S, 1):
+    for now, kbps in (0, LONE_START_SHARE * shared * 20_000 / newcomers), (START_S / 2, None), (START_S, 1):
         lender.note(now, dict.fromkeys(borrowers, HUNGRY))
         assert kbps is None or lender.lend(now, borrowers).streams[0].ceiling_kbps == pytest.approx(kbps)
+
+
+def test_a_newcomer_starts_faster_where_its_own_relay_has_airtime_to_lend_it_afterwards():
+    lender, borrowers = Lender(), {0: borrower(1, FIRST, g=20), 1: borrower(18_000, LAST, g=20)}
+    for second in range(10):
+        lender.note(second, {1: HUNGRY})
+    assert lender.lend(10, borrowers).streams[0].ceiling_kbps == pytest.approx(START_SHARE * 20_000)
 
 
 def test_a_newcomer_to_a_crowd_starts_at_twice_an_equal_share():
@@ -72,6 +81,20 @@ def test_a_newcomer_to_a_crowd_starts_at_twice_an_equal_share():
     for second in range(10):
         lender.note(second, dict.fromkeys(range(1, 20), HUNGRY))
     assert lender.lend(10, borrowers).streams[0].ceiling_kbps == pytest.approx(2 * 20_000 / 20)
+
+
+def test_a_starved_film_gets_no_second_quick_start():
+    lender, borrowers = Lender(), {0: borrower(1, FIRST, g=20)}
+    for second in range(10):
+        lender.note(second, {0: Use(32, queued=True)})
+    assert lender.lend(10, borrowers).streams[0].ceiling_kbps == 1
+
+
+@pytest.mark.parametrize(("kbps", "least_s", "most_s"), [(125, 0.3, 0.6), (2000, 0.2, 0.3), (8000, 0.15, 0.3)])
+def test_a_slow_borrowers_queue_is_short_in_time(kbps, least_s, most_s):
+    commands = Classes("mesh0", LightSettings()).change(None, {0x4000: Shaper(kbps, False, FIRST, "next")}, Loans())
+    [limit] = (int(command.split()[-1]) for command in commands if "handle 4000:" in command)
+    assert least_s < limit / 125 / kbps < most_s
 
 
 RATES = st.floats(1, 20_000)
