@@ -12,7 +12,7 @@ ROWS = "none", "fixed", "fixed-viewers", "autorate", "autorate-viewers", "airfar
 
 
 def packets(
-    evenings: Annotated[list[str] | None, typer.Argument(help="Files, or valley, crowded, storm or string.")] = None,
+    evenings: Annotated[list[str] | None, typer.Argument(help="Files, or names such as valley and storm.")] = None,
     only: Annotated[list[str] | None, typer.Option(help=f"Play just these rows: {', '.join(ROWS)}.")] = None,
     seed: Annotated[int, typer.Option(min=1, help="Of the radios, in the first run.")] = 1,
     runs: Annotated[int, typer.Option(min=1, help="Of each row. The table has their means.")] = 1,

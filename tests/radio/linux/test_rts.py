@@ -24,7 +24,7 @@ def test_doctor_advises_rts_for_a_bridged_radio_only_while_it_is_needed():
 
 def test_the_choice_is_written_to_the_operators_file(tmp_path):
     switch = RtsSwitch(InterfaceSettings("tooled", rts_file=tmp_path / "rts"), observe_only=False)
-    for wanted, text in (True, "999\n"), (False, "off\n"):
+    for wanted, text in (True, "199\n"), (False, "off\n"):
         assert switch.due(0, wanted)
         switch.apply(0, LOOPBACK, wanted)
         assert (tmp_path / "rts").read_text() == text
