@@ -1,6 +1,6 @@
 # One copy of a live channel
 
-[A later design](the-origin-on-real-paths.md#a-village-with-its-own-manifests) keeps the two renditions, but lets the village serve manifests and fetch ahead.
+[A later design](the-origin-on-real-paths.md#a-village-with-its-own-manifests) keeps the two renditions, but lets the village serve manifests and fetch ahead. [Later still](gstreamer-and-the-last-freezes.md#dashjs-in-a-village), it came to fetch each segment whole, and to replace its stream with no overlap.
 
 **The problem.** Of 20 viewers of one channel behind one 6 Mbps path, 9 were refused and 11 got 500 kbps, because the path carried the same segments 11 times.
 

@@ -25,7 +25,7 @@ A player with no answer falls silent, so the idle timer stops during an outage. 
 
 Our first trial had one outage, of 30 s, in which nothing passed. GStreamer's result was then a matter of chance: it retries a broken download once, waits 15 s each time, and after that feeds
 its demuxer the segment from the start, which kills it. From nginx it only just beat that limit. From the origin its DASH on demand came through in two runs, and was lost in two.
-That hid two different faults. If a relay's daemon dies, or a stream is preempted, packets still pass, and what the origin does decides the result. If the path is dead, no server can help.
+That hid two different faults. If a relay's daemon dies, or a stream is preempted, packets still pass, and what the origin does decides the result. If the path is dead, no server can help. ([That was wrong.](gstreamer-and-the-last-freezes.md))
 The trial now has both: a 30 s outage, and then a 35 s blackout that begins in the middle of a download.
 
 ## The origin chooses for players that will not
