@@ -52,11 +52,14 @@ Two steady states are judged then: the old one goes on, and a new one without wo
 | A firm capacity that is the lowest reading less twice the spread of the readings | Not built. By our sums it would mend 910604872, whose links wobble by 0.4%, and not 913205990. But a wobble that grows within its 2% would then force a cut, and that is the more likely case on a real radio. |
 | **A cluster keeps its layers while they have 96% of the best deal, if all its new claims are late** | Chosen. It mends the first two, and a late deal is now struck only where the promise demands it. |
 
-**No design can mend the last two in general.** Take two streams of which only one can have its upper layer. The better layer fits in a link's present capacity, but not in 1% less.
+**No design can mend the class of 913205990.** Take two streams of which only one can have its upper layer. The better layer fits in a link's present capacity, but not in 1% less.
 If the relays choose it, the next wobble may force a cut, and the other stream cannot step up until that sender has stepped down. If they choose the poorer one, the wobble may stop. The better layer is then due within 30 s, and
 again one sender must step down first, because a raise may never overload a group. Either way utility is zero for a moment, in a steady state that is over 30 s old. The relays cannot know which future comes, so we
-guard against the wobble that goes on. The two runs are kept in [experiments/wobbles-that-stop](experiments/wobbles-that-stop), and they still fail.
+guard against the wobble that goes on. The two runs still fail, and `tests/lab/chaos/test_past_failures.py` keeps them as strict expected failures.
 A third run, 1550000493, has since dipped in the same way on a commit in between.
+
+We first said the same of 910604872, and a reviewer showed that to be wrong. Its better layers fitted all along, at 94.1% of the lowest reading, and only our margin of 2% kept them out.
+A smaller margin would mend that run, and would bring the same dip to a run whose wobble grows.
 
 ## One search
 

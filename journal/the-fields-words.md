@@ -101,6 +101,36 @@ Only comments and docs were changed, so these names in the code are still unclea
 - **Lease** suggests something that expires, and it does not. **Competitor** suggests a rival's stream, and includes a guard's own.
 - `sighted`, `whole`, `_vouch`, `_lay`, `rush`, `excuse` and `_is_our_own_word` cannot be understood from their names.
 
+## A second renaming
+
+Those names were then changed too, with the ones that two more new readers had to guess. The first of them listed 23 guesses, 16 names with two meanings and 4 mistakes in the docs. After those were mended, the second listed 9, 3 and 5.
+
+| old | new |
+| --- | --- |
+| `Lease`, `Terms.lease`, `Lease.tell` | `HeadEnd`, as in RSVP-TE; `Terms.path_id`; `send_ask` |
+| `Flow.asked`, `FlowState.ask`, `Load.asked`; `Competitor.asked` | `requested`, so that "ask" is only the message; `needed` |
+| `Patience`; variables called `patience`; `PATIENCE_S` | `LossAllowance`; `recovery_options`; `CLUSTER_WAIT_S` |
+| `APPLY_S`; `Session._apply`, `_keep_up`, `_move`; `Guard._apply` | `SLOW_DOWN_S`; `_step_start`, `_step_admitted`, `_step_move`; `_apply_rulings` |
+| `Flow.hops`, `Own.hops`; `OwnLink.reserved`, `reserved` in `Buyer` | `path_hops`, `hops_from_home`; `reserved_kbps`, `granted` |
+| `rush`, `obey`, `_vouch`, `_lay`, `sighted`, `silences`, `live` | `plan_soon`, `apply_ruling`, `_reserve_at_destination`, `_join_guard`, `can_quote`, `stops_stream`, `has_demand` |
+| `scaled`, `unscaled`; `worth` in a cut | `to_log_scale`, `from_log_scale`; `value` |
+| `excuse`, `meet`, `tune`, `heads`, `on_reach` | `extend_timeouts`, `peer_named`, `set_channels`, `positions`, `on_reachability_changed` |
+| `_believe`, `_is_hearsay`, `_take_in`, `_reshape`, `settle`, `weigh` | `_merge_copies`, `_is_redundant_copy`, `_store_facts`, `_update_exports`, `sum_up`, `update_load` |
+| "spare", of a budget; of a ledger | slack; interim copy. "Spare" is now only airtime that can be lent. |
+| `Policy.offers`, `writer.offer`; `Transit._follow`; `resume` and `abandon` after a pause | `limits`, `manifest_for`; `_sync_flow`; `take_over`, `fail_waiting_requests` |
+| `SessionPhase.UNSAVED`, `Seats.firm`, `TIGHT` | `RELEASED`, `certain`, `NEARLY_FULL_LOAD` |
+
+Three renamed fields keep their old names in `msgspec.field`, because the golden files of 1.0.0 record them, and those files must never change.
+
+**What went wrong.** The first version of the script renamed both `ask` and `asked` to `requested` in one function, so that a link budgeted for its last flow only. The type checker passed it, and the first reader found it.
+The script then checked that no two names of a function had merged. Records are the same before and after, on 48 chaos runs and two small valleys.
+
+## One harness
+
+`make packets`, `make players` and the tests in namespaces each had their own way to enter a namespace, to end a program with the run, to configure nginx, or to put a player in Chromium. They now share `airfare_lab/harness`.
+Two parts stay separate, because they measure different things. `make players` watches an X screen, which works for VLC and GStreamer too. `make packets` logs frames from the page, because it needs each frame's rendition.
+And `make players` delays packets on a plain wire, since its seven hops of 150 ms are emulated and not 802.11. The merge removed copies, but it did not make the code shorter.
+
 ## Sizes and measures
 
 **Every budget for size was missed.** The figures are lines of Python, with blanks and comments. At `6a1825c` the roof is `src/airfare` without `lab/` and `video/`.
