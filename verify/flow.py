@@ -126,7 +126,7 @@ def _update(world: World, n: int, change: Change) -> World:
     change(flow)
     cut, thinned = flow.hop.cut, flow.thinned
     flow.step(relay.broken)
-    if not flow.arrived:
+    if not flow.is_last_relay:
         assert flow.hop.cut <= cut or world.rate <= cut, "a cut ends before the sender is down to it"
         assert flow.thinned is not None or thinned is None or world.rate <= thinned, "thinning ends too soon"
     after = Relay(tuple(vars(flow).items()), flow.offer(relay.offer) or relay.offer, relay.broken)

@@ -28,7 +28,7 @@ def with_additions(part):
 
 def encode_old_format(message):
     parts = [[NEW_KIND, "new"], *map(with_additions, message.parts)]
-    body = encode([message.to, message.heads, parts, *astuple(message)[3:], "new"])
+    body = encode([message.to, message.positions, parts, *astuple(message)[3:], "new"])
     return body if len(body) <= ROOM else encode(message)
 
 

@@ -131,7 +131,7 @@ class HeadEnd:
         return max(oldest[0], self._now - SUSPICION_S) if oldest else math.inf
 
     def confirm(self, top: int) -> None:
-        """Takes in the latest offer. The sender may have at most `top` layers."""
+        """Takes in the latest offer. The sender may have at most `top` layers. With 0, only seats are kept."""
         offer, now = self.offer, self._now
         if not self.confirmed:
             self.path = self._route
