@@ -100,6 +100,7 @@ def test_or_once_it_has_been_on_the_homes_disk_for_longer_than_a_rollback():
 
 def test_replicas_are_offered_the_fence_and_then_copies():
     assert manifest_for(begin(RECOVERED), "x", None) == Manifest(4)
+    assert manifest_for(begin(replace(RECOVERED, ledger_id=7)), "x", None) == Manifest(4, ledger_id=7)
     assert manifest_for(JOINT, "x", None) == manifest_for(JOINT, "v", None) == JOINT.manifest
 
 

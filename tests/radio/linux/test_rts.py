@@ -3,6 +3,7 @@
 import pytest
 from prometheus_client import generate_latest
 
+from airfare.radio.linux import nl80211
 from airfare.radio.linux.checks import advise_rts
 from airfare.radio.linux.rts import RtsSwitch
 from airfare.radio.settings import InterfaceSettings
@@ -37,3 +38,12 @@ def test_nothing_is_changed_if_the_operator_says_no(tmp_path, choose_rts, observ
     RtsSwitch(settings, observe_only).apply(0, LOOPBACK, wanted=True)
     assert not list(tmp_path.iterdir())
     assert "untouched" in advised()
+
+
+@pytest.mark.parametrize(("found", "expected"), [(None, [199]), (999, [199]), (500, [])])
+def test_the_threshold_of_the_last_release_is_replaced_and_an_operators_is_not(monkeypatch, found, expected):
+    made = []
+    monkeypatch.setattr(nl80211, "rts_threshold", lambda index: found)
+    monkeypatch.setattr(nl80211, "set_rts_threshold", lambda index, threshold: made.append(threshold))
+    RtsSwitch(InterfaceSettings("card"), observe_only=False).apply(0, LOOPBACK, wanted=True)
+    assert made == expected

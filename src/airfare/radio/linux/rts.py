@@ -10,6 +10,7 @@ from airfare.radio.settings import InterfaceSettings
 log = logging.getLogger(__name__)
 
 RENEW_S = 30.0  # a driver that is reloaded forgets the setting, and an operator may make it by hand at any time
+OUR_THRESHOLDS = RTS_THRESHOLD_BYTES, 999  # release 1.0.0 set the second, which outlives an upgrade
 
 
 class RtsSwitch:
@@ -48,7 +49,7 @@ class RtsSwitch:
                 draft.replace(path)
             return self._allowed and threshold is not None
         current = nl80211.rts_threshold(index)
-        if self._allowed and current in (None, RTS_THRESHOLD_BYTES) and current != threshold:
+        if self._allowed and current in (None, *OUR_THRESHOLDS) and current != threshold:
             nl80211.set_rts_threshold(index, threshold)
             current = threshold
         return current is not None
