@@ -38,7 +38,8 @@ Who hears whom has none of those faults. Its own is that it misses hidden sender
 - **One fixed bit for each name.** A beacon lists whom its sender hears as a Bloom filter of 64 bits. In the first evening with real players, `church`
   and `farm` shared a bit, so one village never turned RTS/CTS on. The bit now depends on the beacon's random token, and a clash lasts for one beacon.
 - **Protecting every frame,** with a threshold of 0. In still air it was as good or a little better, since control datagrams are protected too. Under fast fading
-  one evening of village 2 collapsed, with 19.5% lost and a picture of 8. We did not find out why. The threshold stays just under a video packet's length.
+  one evening of village 2 collapsed, with 19.5% lost and a picture of 8. We did not find out why. The threshold stayed just under a video packet's length.
+  It has since come down to 199 bytes, which covers a call but few control datagrams: see [lending-airtime](lending-airtime.md#an-evening-that-we-had-not-seen).
 
 ## Not measured
 

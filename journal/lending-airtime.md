@@ -83,3 +83,84 @@ The fixed shaper then had 84.6 and 84.8, and autorate 83.4. Four more runs of au
 - **Layered video beside borrowers.** Two layered streams crossed `valley` for 108 s, through both fades. In three runs they lost 3 of 33,789 base packets, all at one fade.
 - **Size.** With `experiments/households.py`, 3,000 households and 500 streams took 12% of a core in the gate. The relay took 30% once the streams had started, where it had taken 13 to 21% before it lent.
 - **The harness misled us twice.** Without babeld's traffic, a rooftop's first ARP request could be lost to hidden senders, and one player in 70 never started. And Chromium will not start in a folder with a long name. Both looked like a row's failure.
+
+## A second look: margins, crowds and a jammed channel
+
+`experiments/crowds-and-margins.patch` has the variants of this section. The figures in the sections above are from before it.
+
+### An evening that we had not seen
+
+We wrote `hamlet` to check a small gain, and airfare scored **a VMAF of 7 on it, against 39 for an untuned shaper**. The code before this round did the same. One relay there has three neighbours that cannot hear each other, and a call crosses it.
+The radios' voice queues stood at their limit of 0.5 s while each radio sent only about 100 packets a second. The estimator then cut every link to 5%, which did not help.
+The voice queue hardly backs off, so the call's two directions collide again at each retry. The shapers just survive that, with a call p99 of over 100 ms. Our control datagrams use the same queue, and tipped it over.
+
+Each row is one run of the evening's first 30 s.
+
+| change | VMAF | call p99, ms |
+| --- | --- | --- |
+| none | 18 | 501 |
+| capacity never falls under 30% | 3 | 501 |
+| no TXOP for voice in ns-3, to see whether long reservations were the cause | 6 | 504 |
+| only the call's downward direction in the voice queue | 31 | 499 |
+| its upward direction in the video queue | 53 | 223 |
+| no call in the voice queue | 74 | 388 |
+| RTS/CTS from 119 bytes, or from 199, in place of 999 | 49, 43 | 495, 497 |
+| unicast control datagrams as best effort | 47 | 426 |
+| **both RTS/CTS from 199 bytes and best effort** | 66 | 69 |
+
+We kept the last, but only toward a neighbour that hears a hidden sender, and not from a radio that sends layered video, where a cut must not wait in the queue. So a mesh that carries both layered video and calls
+across such a relay may still jam, and we have not measured that. `hamlet` is no longer an unseen evening.
+
+The rivals get the same RTS/CTS, and it helps them too. The shaper went from 39 to 56 on `hamlet`, so airfare, at 51 to 53, **still loses there**. Its queues are a fifth as long, and we have not tried letting them grow.
+
+### Margins on `valley`
+
+In 29 runs, eight settings were varied at once. Standard errors are 0.3 for VMAF, 0.4 Mbps and 2.5 ms. ns-3 was late for 2 to 3% of the time in a third of these runs.
+
+| change | VMAF | downloads, Mbps | other delay, ms | kept? |
+| --- | --- | --- | --- | --- |
+| a lent link's capacity may reach 1.25 times the claim | -0.1 | +1.4 | -3 | yes, while base layers take under half |
+| a resting film may wake to 70% of the airtime on offer, in place of 30% | +0.1 | +0.5 | 0 | yes |
+| a short wait is 12 ms, in place of 8 | +0.3 | +1.5 | +32 | 11 ms |
+| a download's weight of 0.06, in place of 0.04 | -0.2 | +1.2 | 0 | 0.036 |
+| a starting stream may take 28%, in place of 18% | -0.1 | -0.3 | +3 | no: pages gained 0.2 s, but two players froze |
+| a film may burst to 1.3 times its grant | 0 | 0 | +7 | no |
+| no cut while the queue is draining | -0.3 | +0.5 | +8 | no |
+| small raises for 8 s after a long queue | -0.1 | -0.5 | -1 | only after congestion, and for 20 s |
+
+Letting films borrow only up to 5 Mbps before downloads cost 2.8 of VMAF for 4.7 Mbps, which is twice the usual price. With the rules above, a download's weight of 0.04 gave a VMAF of 85.6 and 15.3 Mbps in nine runs, as the rules took shape,
+and 0.03 gave 86.2 and 13.0 Mbps in three. We chose a value between them, and the tables have fresh seeds. **The aims on `valley` leave only about 0.5 of VMAF or 1 Mbps to spare, which is no more than the noise in a mean of three runs.**
+
+### An origin inside a village
+
+In about one run of ten, its viewer scored 68 in place of 81. The quick start showed it 3.3 Mbps, it chose a rendition to match, and its grant was 1.85. A gateway follows a quick start with loans, but this relay has nothing to lend.
+A stream whose relay holds little of the airtime now starts at 12% of it. The rest of the gap to autorate is fairness: a shaper never sees this traffic, so there it takes what it likes, and here it gets what its neighbours get.
+
+### What bounds `crowded`
+
+**The air carries about 60% of what the lowest renditions need.** The two viewers of the origin are admitted, and in nearly every run keep their base layers throughout. That leaves the six furthest about 160 kbps each, where a shaper gives everyone 190.
+
+**A starved Shaka Player asks for more.** When its buffer runs dry, the sound plays on and frames are dropped. Shaka takes that for a slow decoder, and bans the rendition for 30 s. The next one up is all that is left, and that is banned in turn.
+We saw players with 150 kbps fetch segments of 700 and then 1,400 kbps. That is why freezes last 20 to 30 s in every row. It is also why the VMAF of the frames that were shown *rises* with starvation: a player that never freezes at the lowest rendition
+scores 49, and one that is starved scores 55 to 64. To draw level on that measure we would have to starve the viewers that we now serve.
+As a check we turned the ban off, in one run each. That measure fell to 49.8 for airfare and 49.5 for autorate, and the longest freezes to 9 and 12 s. Our lead in the mean went as well, at 35.1 against 36.4, and our worst player had 19.8 against 27.6.
+So we lead on `crowded` only with a player that is hurt this much by starvation. We do not carry more video than a shaper there.
+
+| design | runs | VMAF | worst player | VMAF while not frozen | frozen, s | longest freeze, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| autorate, viewers first | 1 | 23.0 | 13.6 | 57.8 | 553 | 30 |
+| equal airtime, with a queue of 60 kB, as before | 2 | 25.6 | 10.9 | 56.5 | 462 | 34 |
+| **equal airtime, with a queue of at most 0.5 s,** under several settings of the estimator | 16 | 26.8 | 11.8 | 56.7 | 437 | 30 |
+| a curve that evens out rates | 2 | 26.2 | 12.9 | 56.6 | 462 | 30 |
+| 125 kbps for everyone, and then 500 for as many as fit | 3 | 25.1 | 12.0 | 57.0 | 496 | 29 |
+| 500 or 630 kbps for as many as fit, and the others share what is left | 3 | 29.5 | 6.6 | 54.7 | 336 | 36 |
+| the same, but the others take turns of 600 kB | 2 | 27.8 | 6.5 | 53.1 | 366 | 72 |
+
+Serving as many as fit is the mission's own idea, and it gives the best mean: in one run, eight of the fourteen scored 43 or more. But a gate cannot refuse a player, or make it wait. Shaka gives up for good after two timeouts, so a waiting household needs a trickle, and a
+trickle sets off the bans. Turns failed for the same reason. We kept equal airtime as the default, because the aim is also the worst player, and [an operator can choose the other](../docs/gate.md#when-more-want-to-watch-than-fit).
+
+Two smaller faults showed in the traces. A download that was priced out drew so little that the gate stopped its stream, and it came back as a film. And a slow page of 1 MB was taken for a download just before its end, and then took 30 s more.
+
+### The harness
+
+Giving ns-3 a real-time priority kept it on time, but it then hid a shortage of processor time: runs with a VMAF of 70 passed as valid. We took that back.

@@ -42,3 +42,17 @@ Each figure is one evening. Without fading, control takes about 8% and 5.5%.
 
 Our wrong guess was that lost beacons mean distance. On a busy channel they mostly mean collisions, and a relay's worst rivals are the very ones whose beacons it loses most. Only
 the signal's strength tells the two apart, and nl80211 gives it for every station.
+
+## Letting go sooner
+
+Village 1 still spends just over 5% of its air on control. Its relays go on dismissing and readmitting weak neighbours for the whole minute, about six changes a second, and each is announced to the relays around.
+We tried lower thresholds on `65364ff`, and kept none.
+
+| a relay is lossy from this many missed beacons for each one heard, and clear under | % control in village 1, settled | what went wrong |
+| --- | --- | --- |
+| **2 and 1** | 6.1 on seed 1 | |
+| 2 and 0.4 | 6.1 on seed 1 | It changes nothing. |
+| 1.25 and 0.25 | 4.1 on seed 1 | A link that has mended takes over 20 s to count again. |
+| 1.25 and 0.7 | 4.7, 5.2 and 4.5 | Three evenings that we played both ways all missed an aim, where one did before. In one, a fade preempted seven streams. |
+
+With the last, control under fast fading fell only from 14.7% and 10.8% to 13.3% and 8.7%. One evening's figures vary too much to prove the harm, but base layers matter more than half a point of control.
