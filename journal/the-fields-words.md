@@ -103,7 +103,8 @@ Only comments and docs were changed, so these names in the code are still unclea
 
 ## A second renaming
 
-Those names were then changed too, with the ones that two more new readers had to guess. The first of them listed 23 guesses, 16 names with two meanings and 4 mistakes in the docs. After those were mended, the second listed 9, 3 and 5.
+Those names were then changed too, with the ones that four more new readers had to guess. The first of them listed 23 guesses, 16 names with two meanings and 4 mistakes in the docs. After those were mended, the second listed 9, 3 and 5.
+A third then listed 5, 4 and 2, and a fourth 6, 4 and 3. Each explained a start, a fade and a restart, and changed a rule of policy. All that they listed is mended, but **no reader has yet got through without a guess**.
 
 | old | new |
 | --- | --- |
@@ -123,7 +124,7 @@ Those names were then changed too, with the ones that two more new readers had t
 Three renamed fields keep their old names in `msgspec.field`, because the golden files of 1.0.0 record them, and those files must never change.
 
 **What went wrong.** The first version of the script renamed both `ask` and `asked` to `requested` in one function, so that a link budgeted for its last flow only. The type checker passed it, and the first reader found it.
-The script then checked that no two names of a function had merged. Records are the same before and after, on 48 chaos runs and two small valleys.
+It also garbled two comments, which the fourth reader found. The script then checked that no two names of a function had merged. Records are the same before and after, on 48 chaos runs and two small valleys.
 
 ## One harness
 
