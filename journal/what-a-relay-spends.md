@@ -47,6 +47,79 @@ stream on it, and every busy relay in earshot reads both. Halving the cost would
 - **Compiling with mypyc** gained 1.13 on real processes in that prototype, and turned correct code into errors at run time. We did not take it.
 - **Sending a fall of capacity less urgently** was not built. Four busy links in five are in a group that is nearly full, so almost every fall may be the one that overloads it.
 
+## A second try, which missed too
+
+**We guessed that the shell would hold the gain, and it did not.** We sampled real relays on a 60-relay evening, where the mean relay woke 24 times a second and took 0.42 ms each time.
+
+| what wakes it | times a second |
+| --- | --- |
+| datagrams | 11.6 |
+| the copies of its own urgent datagrams | 4.4 |
+| surveys | 4.3 |
+| plans, heartbeats and other timers | 4.0 |
+
+Reading datagrams took 32% of the time, plans 11%, and the event loop with the emulated radio about 28%. The kernel's share, across all of these, was 14%. Garbage collection and SQLite took under 1% each.
+None of our functions took more than 5% by itself. The simulator does the same work several times faster, so we believe that most of the cost is cache misses after each wake-up. That machine had no hardware
+counters to confirm it. A gateway's home wakes often enough to stay warm. Its time goes to stepping sessions (27%), plans (23%) and reading (17%), and it has no hot spot either.
+
+**We kept two changes.** The commonest steps make fewer objects and calls, and the simulator's records stayed byte-identical on 20 chaos seeds and two small valleys. The API no longer looks up an IPv4 address,
+which had started four threads in every relay. Together they saved 4% of the time and 0.8 MB. A rooftop runs the same code, but part of that memory is pages that only forked relays share.
+
+**What does pay is waking less, and that changes the protocol.** Seven variants ran at the same time on 32 quiet cores, each on an evening of 150 relays for 55 s. None broke a promise.
+
+| mean relay, in percent of a core | seed 811 | 812 | 813 | 814 | over `6a1825c` | MB | mean `picture` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `6a1825c` | 1.41 | 1.44 | 1.52 | 1.52 | 1 | 13.4 | 0.974 |
+| `adc83cc`, before the two changes | 1.33 | 1.37 | 1.39 | 1.41 | 0.93 | 13.8 | 0.975 |
+| `c2d6b53`, with them | 1.26 | 1.33 | 1.35 | 1.34 | 0.90 | 13.0 | 0.976 |
+| that, with rises of capacity lazy again | 1.20 | 1.23 | 1.28 | 1.29 | 0.85 | 13.1 | 0.974 |
+| that, with `SOON` datagrams read lazily instead | 1.20 | 1.23 | 1.26 | 1.26 | 0.84 | 13.1 | 0.976 |
+| both, and no rise under 4% announced | 1.13 | 1.18 | 1.21 | 1.19 | 0.80 | 13.1 | 0.971 |
+| `c2d6b53` on Debian's optimised Python | 1.17 | 1.19 | 1.26 | 1.24 | 0.83 | 12.9 | 0.975 |
+
+[The patch](experiments/lazy-steps-and-fewer-rises.patch) has the three changes to the protocol. None has been through chaos. The rules for cuts assume that `SOON` news is prompt, and hiding small rises for ever
+would break the promise about the optimum. The last row is no gain, because the package already runs on that Python. It shows only that the emulator overstates a rooftop's cost by about 8% on an unoptimised one.
+
+Two other ideas gained nothing in one noisy trial each: making lookups of enum members cheaper, and filling the holes in the heap before forking. The Linux radio still wakes for every lazy datagram.
+Changing that needs a second socket, with a kernel filter and a mark on each datagram, and we did not build it.
+
+### The result
+
+These are real processes, on the first 60 s of each reference valley, one valley at a time on 32 cores. `6a1825c` and `8e5252d` ran alternately, and each cell has the old figure and then the new.
+The machine was virtual, and its host was shared: the cores waited for 11 to 36 core-seconds in each round of three valleys, and for 91 in the new code's round on seed 923.
+
+| | seed 921 | seed 922 | seed 923 | new over old | aim |
+| --- | --- | --- | --- | --- | --- |
+| `evening`, `cpu_percent` | 1.63, 1.29 | 1.23, 1.09 | 1.36, 1.32 | **0.88** | 0.6 |
+| `cpu_percent_max` | 14.8, 13.6 | 11.3, 10.9 | 11.0, 11.5 | 0.97 | |
+| `pss_mb` | 16.0, 15.7 | 15.5, 15.0 | 16.1, 15.6 | 0.97 | 1 |
+| `picture` | 0.970, 0.969 | 0.972, 0.972 | 0.972, 0.975 | | |
+| `start_p99_s` | 4.0, 3.5 | 3.8, 3.9 | 3.2, 3.3 | | |
+| broken promises | 0, 0 | 0, 0 | 0, 0 | | 0 |
+| `thousand`, `cpu_percent` | 2.79, 2.34 | 2.48, 2.24 | 2.65, 2.49 | **0.89** | 0.6 |
+| `cpu_percent_max` | 25.2, 20.8 | 21.4, 23.2 | 24.7, 22.2 | 0.93 | |
+| `pss_mb` | 18.8, 18.3 | 18.3, 18.0 | 18.7, 18.2 | 0.98 | 1 |
+| `picture` | 0.893, 0.893 | 0.926, 0.917 | 0.918, 0.887 | | |
+| `served` | 0.937, 0.967 | 0.957, 0.966 | 0.949, 0.962 | | |
+| `start_p99_s` | 14.5, 8.9 | 9.3, 6.1 | 10.4, 9.4 | | |
+| broken promises | 307, **4** | 113, 0 | 180, **12** | | 0 |
+| `gateway`, `cpu_percent` | 2.39, 2.14 | 2.24, 2.18 | 2.33, 2.23 | 0.94 | |
+| `cpu_percent_max` | 46.2, 37.4 | 44.0, 38.2 | 46.4, 40.2 | **0.85** | 0.5 |
+| `pss_mb` | 19.6, 19.2 | 19.5, 19.2 | 19.5, 19.1 | 0.98 | 1 |
+| `picture` | 0.911, 0.917 | 0.905, 0.909 | 0.907, 0.911 | | |
+| `served` | 0.796, 0.825 | 0.813, 0.838 | 0.796, 0.834 | | |
+| `start_p99_s` | 5.8, 4.4 | 5.6, 4.3 | 4.7, 4.8 | | |
+| broken promises | 505, 0 | 550, **44** | 567, 0 | | 0 |
+
+**Memory meets its aim, and processor time misses all three.** The mean relay is bounded by its wake-ups. Each fall of capacity must reach every rival at once, from both ends of its link and in four copies, and
+even all three changes above reach only 0.80. The gateway's home is bounded by its streams, each of which is stepped whenever its path's price moves.
+
+**The new code broke promises in three of its nine runs.** On `thousand`, 4 and 12 starts were answered late. On `gateway`, 44 streams stalled on whole routes during the opening burst.
+To trace the stalls we ran the first 22 s of that seed six more times. `8e5252d` had 3, 0 and 0 stalls, and `f16d866` had 122, 0 and 390; what differs between the two has no bearing on a mesh whose hearing never changes.
+The runs with stalls were among those in which the cores waited longest for the host: 23 to 52 core-seconds, against 5 to 23. In the largest groups of stalls, the sender stalled itself; its home had not said so. In the worst run
+no relay's timer was 0.25 s late. Our guess, which we have not tested, is that too little slack is left while a path is suspected. A sender then counts a sign of life as up to 0.62 s old, and gives up at 1.05 s.
+Signs of life come every 0.3 s, so a delay of 0.13 s in the home or the sender is enough. The emulator runs all 1,000 senders in one process. This is not mended.
+
 ## Claims
 
 On `lull`, a still mesh with large hubs, the busiest relay sent 1,700 to 2,400 kbps, of which 85% were the claims of deals.
