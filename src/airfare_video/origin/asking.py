@@ -14,7 +14,6 @@ from aiohttp import web
 
 from airfare.model.stream import Name, Port
 from airfare_video.manifests.title import Part
-from airfare_video.origin import cmcd
 from airfare_video.sources.village import AUDIENCE
 from airfare_video.viewers.audience import Audience
 from airfare_video.viewers.booking import Place
@@ -24,11 +23,13 @@ Subnet: TypeAlias = IPv4Network | IPv6Network
 Value = TypeVar("Value")
 
 HTTPS_PORT = 443
+MAX_SID = 64
 KEY_OF = "airfare-key-of"
 """In the URL of a key: the playlist that names it."""
 TCP_INFO_MIN_RTT = struct.Struct("148xI")
 """Where Linux's `tcp_info` has the shortest round trip, in microseconds."""
 _PATH = re.compile(r"(?P<prefix>(?:/to/(?P<relay>[^/]+))?(?:/screen/(?P<screen>[\w-]{1,64}))?)(?P<path>/.*)")
+_CMCD_MEMBER = re.compile(r'([a-z][\w.-]*)(?:=("(?:[^"\\]|\\.)*"|[^,]*))?')
 _OURS = ("CMCD=", "airfare-")
 """Query parameters that are for the origin, and not for its source."""
 
@@ -89,7 +90,7 @@ class Places:
         kept = "&".join(parameter for parameter in query.split("&") if not parameter.startswith(_OURS))
         ref = f"{found['path']}?{kept}" if kept else found["path"]
         credentials = {name: request.headers[name] for name in ["Authorization"] if name in request.headers}
-        screen = found["screen"] or cmcd.session_id(request.query, request.headers)
+        screen = found["screen"] or _session_id(request)
         return Ask(request, address, audience.household(place), screen, found["prefix"], ref, credentials)
 
     def _server_port(self, request: web.Request) -> int:
@@ -111,6 +112,12 @@ def narrowest_first(table: Mapping[Subnet, Value], address: str) -> list[Value]:
     """What the table has for the subnets that hold an address."""
     subnets = [subnet for subnet in table if ip_address(address) in subnet]
     return [table[subnet] for subnet in sorted(subnets, key=lambda subnet: -subnet.prefixlen)]
+
+
+def _session_id(request: web.Request) -> str:
+    """The `sid` of the player's CMCD (CTA-5004), sent either way; empty if it sends none."""
+    members = dict(_CMCD_MEMBER.findall(request.headers.get("CMCD-Session") or request.query.get("CMCD", "")))
+    return str(members.get("sid", "")).strip('"')[:MAX_SID]
 
 
 def _parse(address: str) -> IPv4Address | IPv6Address:

@@ -19,7 +19,6 @@ from airfare.model.stream import Cause, Why
 from airfare_video.errors import TooMany, VideoError
 from airfare_video.manifests import mp4
 from airfare_video.manifests.title import suffix_of
-from airfare_video.origin import cmcd
 from airfare_video.origin.asking import Ask
 from airfare_video.sources.source import MANIFEST_TYPES, MEDIA_TYPES, Body
 from airfare_video.tasks import in_thread
@@ -35,6 +34,9 @@ UNREAD_S = HOLD_S
 """A reader that takes nothing for this long loses its connection. A broken path looks the same, so it is long."""
 EARLY_BYTES = 256_000
 """A manifest that is larger is paced as media is."""
+BURST_GAIN = 1.3
+"""How much faster than the grant packets may leave, while the pacer makes up for idle time."""
+SO_MAX_PACING_RATE, UNLIMITED = 47, -1  # Linux's
 
 SENTENCES = {
     Status.STARTING: "Asking the mesh for room for your video.",
@@ -140,6 +142,7 @@ class Answer:
         self.response.content_length = size
         self._request, self._begun = ask.request, False
         self._household, self._viewer = ask.household, viewer
+        self._limited_for_kbps: float | None = None
 
     async def __aenter__(self) -> "Answer":
         if transport := self._request.transport:
@@ -166,16 +169,25 @@ class Answer:
                 raise VideoError("the file has ended early")
             # The first byte needs no grant. Until it comes a browser hides the headers, and hls.js soon gives up.
             chunk = body.take(await self._household.take(self._viewer, ready) if self._begun else 1)
+            self._limit_bursts()
             await self.response.write(chunk)
             sent, self._begun = sent + len(chunk), True
         return sent
 
+    def _limit_bursts(self) -> None:
+        """Otherwise TCP sends the pacer's credit at several times the grant, which overflows the path's queue."""
+        kbps = 0 if self._household.is_shaped else self._household.pacer.kbps
+        if kbps != self._limited_for_kbps and (tcp := self._request.get_extra_info("socket")):
+            tcp.setsockopt(socket.SOL_SOCKET, SO_MAX_PACING_RATE, round(BURST_GAIN * 125 * kbps) or UNLIMITED)
+            self._limited_for_kbps = kbps
+
 
 def _about(ask: Ask, viewer: Viewer) -> dict[str, str]:
-    """A viewer who can borrow air is given no advice on its bitrate, since its grant is only a floor."""
+    """A viewer who can borrow air is given no advice on its bitrate (CMSD, CTA-5006): its grant is only a floor."""
     household = ask.household
-    headers = {} if household.is_shaped else cmcd.advice(viewer.title.media_kbps[household.rendition(viewer)])
-    headers["Airfare-State"] = household.status(viewer).value
+    headers = {"Airfare-State": household.status(viewer).value}
+    if not household.is_shaped:  # dash.js ignores an entry that has no name.
+        headers["CMSD-Dynamic"] = f'"airfare";mb={viewer.title.media_kbps[household.rendition(viewer)]}'
     if booking := household.reservation.booking:
         headers["Airfare-Stream"] = booking.stream.name
     return headers
