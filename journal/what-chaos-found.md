@@ -187,3 +187,10 @@ Of 194,300 runs at `766372e`, two reported a restarted home that did not list it
 - **Chaos missed some overloads** that tests with an adversarial schedule of messages found: holds that race while hearing flickers, and
   cuts over 8 hops at 5% loss. In all these batches it found no `overload` and no `version` breach. Racing streams were added because
   of that. A clean batch bounds how common a bug is among these runs, and no more.
+
+## A neighbour that dies owing nothing
+
+Seed 1610020746 left a restarted home without answers for good. One of its three replicas verified the home's new epoch, and crashed before it had sent its report. Both relays were idle, so no heartbeat was due, and the replica counted as alive.
+A recovery waits for every live replica, even past abandonment. The same could happen to a commit, if a replica acknowledged a change and died before it reported the sync.
+
+A ledger that has waited for 3 s now polls each awaited neighbour from which nothing is due. That covers every such wait with one rule. We did not make the reports themselves due, because a slow disk may rightly take seconds.
