@@ -1,8 +1,9 @@
 import asyncio
+import math
 
 from airfare.daemon.followers import Followers
 from airfare.model.following import Bulletin
-from airfare.model.stream import Grant, Reply, Result, State
+from airfare.model.stream import KEEPALIVE_S, QUIET_S, Grant, Reply, Result, State
 
 
 def grant(counter, state=State.ACTIVE, stream="news"):
@@ -38,3 +39,25 @@ def test_a_sign_of_life_tells_of_every_suspicion_and_a_grant_only_of_its_own():
         assert followers.count == 0
 
     asyncio.run(story())
+
+
+def test_a_sender_hears_in_time_of_a_suspicion_that_is_withdrawn_late():
+    """The home stalls no stream for a suspicion of 0.95 s, so its sender must not stall itself either."""
+    withdrawn_at, now = 0.95, 0.0
+
+    async def play():
+        nonlocal now
+        followers = Followers(lambda stream: now if now < withdrawn_at else 0, lambda stream: None)
+        with followers.connected() as mailbox:
+            followers.join(mailbox, 1, "film")
+            now = 0.2
+            while True:
+                wait_s = followers.keep_alive()
+                if not (await mailbox.next()).suspicions:
+                    break
+                now += wait_s
+            assert followers.keep_alive() == KEEPALIVE_S
+        assert followers.keep_alive() == math.inf
+
+    asyncio.run(play())
+    assert withdrawn_at <= now < QUIET_S
