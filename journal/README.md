@@ -101,7 +101,7 @@ older ones use older names, and their figures are of the commits that they name.
 | [serving-any-player](serving-any-player.md) | How do seven players survive fades and outages? | The origin holds their requests, and chooses for those that will not. | current |
 | [one-copy-of-a-channel](one-copy-of-a-channel.md) | How does a village watch one live channel? | From an origin of its own. | partly replaced by the next |
 | [the-origin-on-real-paths](the-origin-on-real-paths.md) | What does the origin need on long paths, and in front of other servers? | It chooses renditions for more players, gives each household one stream, and lets a village serve its own manifests. | current |
-| [gstreamer-and-the-last-freezes](gstreamer-and-the-last-freezes.md) | Why did GStreamer give up in a blackout, and why did players still freeze? | It parsed a second copy of a segment as the rest of the first, so the origin makes it skip ahead. Villages read ahead, and the pacer pauses after a cut. | current |
+| [gstreamer-and-the-last-freezes](gstreamer-and-the-last-freezes.md) | Why did GStreamer give up in a blackout, and why did players still freeze? | It parsed a second copy of a segment as the rest of the first, so the origin makes it skip ahead. Villages read ahead, the pacer pauses after a cut, and the kernel may not send its credit in a burst. | current |
 
 ## The lab, and what it measured
 

@@ -76,18 +76,43 @@ Beyond 0.4 s a player now begins with six, as it does after an outage. Before, 6
 **That change made the next whole run fail.** VLC froze for 2.6 s in the fade, on live DASH at 0.6 s. With six low segments it seemed to use under half its grant, so the origin capped it, and lifted the cap again just before the fade. VLC stumbles for 1.3 s at each change of rendition.
 A viewer's use is now judged only from 20 s after the origin has stopped holding it below its grant.
 
-## What still fails
+## BBR's collapse in a fade
 
-There were three runs of `make players`, each on different code.
+There were four runs of `make players`, each on different code.
 
 | code | passed | excused | failed |
 | --- | --- | --- | --- |
 | with two layers for each rendition | 60 | 6 | none; the last row of the neighbours' trial was not run to its end |
 | `4b829e1` | 59 | 6 | VLC in the fade, as told above |
 | `3002453` | 60 | 5 | live hls.js at 0.6 s, which froze for 11.5 s in the fade |
+| `ba76896`, with the limit that is described below | 60 | 6 | none |
 
-In the last, one segment of 300 kB took 17 s, while playlists on other connections came on time. In 24 more fades of that case, one froze, for 6.9 s, and that time we had recorded the kernel's TCP state.
+In the third, one segment of 300 kB took 17 s, while playlists on other connections came on time. In 24 more fades of that case, one froze, for 6.9 s, and that time we had recorded the kernel's TCP state.
 As the fade began, the picture's connection retransmitted 37 packets, and BBR's estimate of the bandwidth fell from 3.6 Mbps to 49 kbps. BBR left its start-up phase with 369 kbps, and took 13 s to climb back to 2 Mbps. The other connections kept their estimates.
 
-nginx is not spared: in the same run, the same player froze for 14.9 s from it with no fade at all, though we have no TCP state from that. So the case fails about once in fourteen (2 of 27), and is excused only by chance. It is not mended.
-The next design to try is to close a connection whose delivery rate has fallen far below the grant, so that the player opens a fresh one. That would not help the segment which is under way.
+nginx is not spared: in the same run, the same player froze for 14.9 s from it with no fade at all, though we have no TCP state from that.
+
+**The cause.** On a long path the pacer earns 0.6 s of credit while it waits for a request, and hands it to the kernel at once. A paced connection never fills the path, so BBR stays in its start-up phase, and sends that credit at nearly three times its estimate.
+The path's queue holds the burst at 6 Mbps. In the fade it does not, and the end of the segment is lost. As we read BBR, it ignores low samples while the sender is the limit, so its estimate grows old, and the first sample that counts replaces it. During the recovery of a lost tail, that sample is a trickle.
+
+So one can prevent the loss, or the collapse that follows it. We built both, and played live hls.js at 0.6 s, 24 copies at a time, with the fades spread over a segment's length. The last column has a queue of 0.2 s in place of the trial's 0.5 s.
+
+| design | fades that froze it for over 2 s | connections that retransmitted 10 packets or more | fades that froze it, with a short queue |
+| --- | --- | --- | --- |
+| before | 4 of 72, for 6.5 to 11.2 s; a fifth froze for 2.0 s | 43 | 7 of 24 |
+| restart BBR for each segment, so that its estimate is fresh | 8 of 72, for up to 6.0 s | 40 | |
+| **limit the socket to 1.3 times the grant, with `SO_MAX_PACING_RATE`** | 0 of 72 | 1 | 0 of 48 |
+| both | 0 of 144 | 0 | 0 of 72 |
+
+The machines were shared, and two batches ran while theirs was starved of processor time: the one with seven of the restart's eight freezes, and the one from before with a short queue. Both figures may therefore be too high.
+Live dash.js and Shaka had the same trouble, in 2 of 24 fades before, and in none of 24 with both changes.
+
+The limit alone did as well as both, and cost no rate that we could measure in these batches, so the restart is only [a patch](experiments/restart-bbr.patch). We tried no gain but 1.3.
+Closing a slow connection was not built, since it would not help the segment which is under way.
+
+## What is not mended
+
+- Losses that the origin does not cause can still make BBR's estimate collapse. The trial has none. If real paths show it, try the patch first.
+- Behind a proxy the limit holds on the connection to the proxy, and the origin earns no credit for a long path there. That was not measured.
+- ffplay at 0.6 s still freezes before the cut arrives: for up to 1.5 s in 24 fades before, and up to 1.8 s in 24 with both changes. Its connections lose next to nothing.
+- The package has 3,925 lines, and the aim was under 3,800. We found only a few helpers to fold. Each larger part that we weighed is a feature that was asked for, or mends a freeze that this journal records.

@@ -48,3 +48,4 @@ Designs that were built and measured, and lost. Each patch adds its design behin
 `lending-by-bytes.patch` applies to `a161fcd`, and is the first prototype of lending. `lending-variants.patch` applies to `9f0b629`, and has the variants of the design that replaced it, each behind an environment variable such as `AF_KEEP`; see [lending-airtime.md](../lending-airtime.md).`newest-copies.patch` applies to `606eac6`, and has the variants behind the environment variables `FIRST`, `FIRSTB`, `SOON` and `CALM`; see [what-bounds-the-picture.md](../what-bounds-the-picture.md).
 `crowds-and-margins.patch` applies to `a5013a5`, and has that entry's later variants. It reads them from a dictionary `K`, in a module `knobs` that you write.
 `lazy-steps-and-fewer-rises.patch` applies to `c2d6b53`, and has three independent changes, one in each file; see [what-a-relay-spends.md](../what-a-relay-spends.md).
+`restart-bbr.patch` applies to `ba76896`; see [gstreamer-and-the-last-freezes.md](../gstreamer-and-the-last-freezes.md).
