@@ -9,7 +9,7 @@ Span = tuple[float, float]
 
 LONG_ACT_S = 60
 """An act this long lets a fault outlast the time after which a replica is dismissed."""
-TURN_GAP_HALVES_S = 16.0
+BETWEEN_ACTS_S = 16.0
 """The time between acts. The promises allow another disk to be lost after 15 s in which everything has worked."""
 LAST_WORD_S = 13.0
 """The quiet time after the last act. By its end, requests must be answered and stalls must be over."""
@@ -38,7 +38,7 @@ def draw_timetable(rng: Random) -> Timetable:
     begin = rng.choice([0.0, 4.0, 12.0])
     for _ in range(rng.choice([1, 1, 2])):
         acts.append((begin, begin + (LONG_ACT_S if rng.random() < 0.08 else rng.randint(8, 20))))
-        begin = acts[-1][1] + TURN_GAP_HALVES_S
+        begin = acts[-1][1] + BETWEEN_ACTS_S
     end = acts[-1][1]
     if rng.random() < 0.1:  # some relays stay dead, and the homes beside them have long to do without them
         return Timetable(tuple(acts), end + 2, end + 2 + STEADY_STATE_S, late_repair=math.inf)
