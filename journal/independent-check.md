@@ -5,11 +5,11 @@ the README, `docs/`, `--help` and the OpenAPI document. It is `tests/outside/`, 
 fourth, sixth and seventh rounds the promises were listed afresh, and the check was made stricter.
 
 ```sh
-make outside                                  # 10 drawn runs, 28 directed cases and an upgrade, with a fresh seed; exits 1 on a breach
+make outside                                  # 11 drawn runs, 39 directed cases and an upgrade, with a fresh seed; exits 1 on a breach
 make outside SEED=3 ARGS="bad-air brief-dips" # only these; --help lists them
 ```
 
-It takes 8 minutes on 32 quiet cores. Run it as root, or no disk is made to fail. A seed fixes the meshes and the
+It takes 18 minutes on 12 quiet cores. Run it as root, or no disk is made to fail. A seed fixes the meshes and the
 draws but not the timing, so each run keeps its record, and `--judge FOLDER` judges them again. `make test` has a short run.
 
 ## How it works
@@ -41,7 +41,7 @@ Ten more have runs of their own:
 
 Three calms of 48 s follow: one as the faults left the mesh; one after a power cut, when each home must still list all that it
 acknowledged; and one in which a relay stays dead and a link stays faded.
-`test_doctored_records.py` writes 56 lies into an honest record, at least one for each check, and each is caught.
+`test_doctored_records.py` writes 60 lies into an honest record, at least one for each check, and each is caught.
 
 ## The promises
 
@@ -73,6 +73,8 @@ acknowledged; and one in which a relay stays dead and a link stays faded.
 | A home with a live neighbour takes starts within 315 s of its restart; a sender that saw a lost commit is told `lost` | `follower-of-a-lost-commit`, `follower-with-no-version` | in real time, with the default `abandon_after_s` |
 | A relay that is short of processor time keeps its streams and its cuts | `slow-processors`, `flood-across-a-slow-relay` | a slow processor excuses nothing in the first, and only late starts in the second |
 | A start that is `unanswered` is judged afresh after a crash | `start-asked-again-after-a-crash`, `start-asked-again-much-later`, `asked-again` | with retries that come at once, from 0.6 to 60 s after the restart, and never |
+| A start that says how long it has waited is refused only for a reason | `long-waits` | every other check; in all other runs, senders do not give `waited_s` |
+| A recovered stream keeps its seats until its sender follows it | `sender-late-after-a-restart` | with a sender that is 0.4 to 5 s late |
 | Each version works beside the one before, and can be rolled back | `rolling-upgrade` | every other check, while 16 relays change versions |
 | The origin fetches only media from its server's folder, and one viewer cannot hold up another | `hostile-viewers` | by what reaches the server, and by a bystander's wait |
 | Status codes, names, limits on bodies, tokens, abandonment, a locked store, a really full disk, `--trust-disk`, the examples in api.md | by hand | first round only, on two relays configured from configuration.md |
@@ -86,6 +88,75 @@ acknowledged; and one in which a relay stays dead and a link stays faded.
 | The README's results, video playback and the map | not checked | left to the benchmarks and the other tests |
 | The library drops older grants | not checked | these clients are their own; what they are sent is checked |
 | Changes of hearing, jumping clocks, over 5% loss, 1,000 relays, bounded tables, 4,096 followers, forgetting after ten minutes or 512 sessions | not checked | left to chaos, the benchmarks and the other tests |
+
+## The ninth round
+
+A reviewer who had written none of the code compared the project's goals and documents with the table above, added cases for what was found after `a5013a5`, and read every change to a fault test since then.
+The main gaps are still changes of hearing, backlogs, and the library's own handling of older grants.
+
+### What the runs found
+
+| commit | seed | runs | requests | faults | lost disks | breaches |
+| --- | --- | --- | --- | --- | --- | --- |
+| `f16d866` | 311872 | all 51 | 89,506 | 672 | 47 | none |
+| `62d1653` | 145143 | 21 | 48,923 | 314 | 31 | **one late stall** |
+
+Each batch ran once, on 12 cores of its own. The second followed two late fixes, and has six drawn runs and the cases about lost disks, stalls and busy homes.
+Nothing acknowledged was lost, no version went back, no group was overloaded, and no start was squeezed in.
+
+**One stall came after 3.10 s, in `home-paused-twice-after-a-crash`. That is the system's fault, and it is not mended.** The next hop died, and the home was paused twice for 0.98 s. The stall came exactly one pause and one timeout after the
+home first woke. So the dead relay's last datagram must have waited through the first pause, and counted as a fresh sign of life, [which renews the allowance for pauses](what-chaos-found.md#a-stall-was-reported-late).
+We had thought that this needs three pauses. It is within the 4.3 s that promises.md gives for pauses in a row, but the case keeps the promised 3 s. It failed in 1 of its 12 trials on the new code.
+
+### New cases
+
+| case | on `a5013a5` |
+| --- | --- |
+| `empty-disk-and-then-an-old-one` | fails: an acknowledged start is lost |
+| `three-disks-lost-in-turn` | fails: the streams stay stalled |
+| `start-in-a-stopped-streams-place` | fails: a bystander is preempted, three times in three |
+| `start-as-a-partition-heals` | fails: a group stays at 125% for over 2 s |
+| `link-with-almost-no-capacity` | fails: the stream is stalled, and not preempted |
+| `seat-on-a-route-that-was-left` | fails: a start takes 5.6 s, where the case allows 4 s |
+| `wobble-that-stops` | fails: utility falls to nothing for a gain of 3% |
+| `sender-late-after-a-restart` | passes. It fails on `8e667c9`, which had that bug: a start is squeezed in |
+| `home-paused-twice-after-a-crash` | **passes, in one run.** Its slowest stall takes 2.93 s |
+| `flood-ahead-of-a-cut` | **passes, in one run** |
+| `long-waits`, a drawn run | not run: that commit has no `waited_s` |
+
+`seat-on-a-route-that-was-left` at first failed on the new code too. Its detour was on another channel, where no relay can see that the stream has moved. We mended its mesh and kept its limit.
+Three findings have no case: conflicts that change hands, a home that restarts just as an idle replica forgets it, and a home that waits for an idle replica that has died. Tests in the simulator cover them.
+
+### Changes to fault tests
+
+| change | verdict |
+| --- | --- |
+| The late retry of an unanswered start (`b87be80`) | **Restored,** and stricter. Retries after 0.6, 1 and 2 s must all be refused, and now those after 10 and 60 s too. |
+| The list of excused chaos runs, with 72102979 | **Restored.** The list is gone, and no saved trial was edited. Its three runs pass with and without `waited_s`. |
+| `stall_bound` (`8e667c9`) | **Restored** to exactly its first form. |
+| A stalled listing may be disowned after an earlier crash (`13823bc`). | Justified, but **too loose, and tightened.** A crash from before the start was sent also counted. |
+| A late listing is dated from when its home could answer (`3573b3c`). | Justified, but **too loose, and tightened.** An excuse for the beginning of a wait covered all of it, however long. Its last 10 s are now judged too. The saved trials pass, and so do 694 fresh runs that have such excuses. |
+| The audit sees a preemption that lasts no time (`4b73dea`). | As strict. The sender was told, and a stream that stays thinned to 0 is still caught. |
+| The longest stream is followed after its home's restart (`0213d50`). | Its assertion is unchanged, but it follows a narrower promise: a stream that nobody follows no longer preempts. Such a stream may not be sent anyway. |
+| The simulator's senders give `waited_s`. | It is what the library does. Without it, saved trial 911305654 takes 21.9 s. |
+| Reads and echoes (`6e4e066`), and slow relays (`f60e886`) | As strict or stricter. An expected failure now passes, tests went only with their code, and the 14 new or rewritten planted bugs are all caught. |
+| The shared harness (`05e0204`), the renamings, and all other changes | As strict. No limit, workload or seed of a fault test changed. |
+| Three new strict expected failures: two dips when a wobble stops, and a late start beside dead relays that flicker | Their limits are the promises' own, but **they are failing tests.** The last is a regression: 10.9 s, where `a5013a5` took 6.5 s. |
+
+### Changes to the promises
+
+| change in [promises.md](../docs/promises.md) | verdict |
+| --- | --- |
+| Starts may wait 15 s beside dead relays that are heard in brief contacts. | **A promise narrowed for a regression.** 7 of 8 aimed runs broke `answer`, and none had before. [It is mostly mended](conflicts-that-change-hands.md#a-mute-neighbour-departs-early), and the row is gone. |
+| A total loss of datagrams for 0.87 s can count as silence. | **A margin that the mend above gave up.** With every datagram between two links lost for 3 s, 40 of 300 aimed runs squeeze a start in, and none did just before it. That is far beyond the promised 5% of loss. |
+| An answer within 10 s needs `waited_s` after an outage. | A cost in time under a fault, but **a narrower promise** for senders that omit it. |
+| A stream that nobody follows waits for its own seats. | A cost in time under a fault. |
+| A slow relay reports a break up to 1.05 s later, and not 0.5 s. | A wider cost in time under a fault. No check allows for it. |
+| No bound is proved for dozens of competing starts. | No fault is needed, so it is a gap and not a cost. The checks still allow only 10 s. |
+| When a wobble stops, utility may dip to nothing, and not to 83%. | **Widened after a failure,** and no fault is needed. The check is unchanged, and it is listed as not mended. |
+
+[That no design can pass those two runs](deals-that-survive-a-wobble.md#a-wobble-that-stops) was half right. In 913205990 the better layers fit only after the last wobble, so a cut must come before a raise.
+In 910604872 they fitted all along, and only our margin kept them out.
 
 ## The eighth round
 
