@@ -194,3 +194,10 @@ Seed 1610020746 left a restarted home without answers for good. One of its three
 A recovery waits for every live replica, even past abandonment. The same could happen to a commit, if a replica acknowledged a change and died before it reported the sync.
 
 A ledger that has waited for 3 s now polls each awaited neighbour from which nothing is due. That covers every such wait with one rule. We did not make the reports themselves due, because a slow disk may rightly take seconds.
+
+## A route that changes to a relay that is only just back
+
+Seed 1610027681 refused a start on a whole route. The start was pending on a detour when a paused relay woke, and the route moved back to that relay at once. The start was refused as unreachable 1 s later, before that hop worked again; 5% of datagrams were being lost.
+A start whose route has changed now waits 2 s longer for a break to clear. A longer wait for every start would also delay each true refusal, such as that of a mistyped destination.
+
+Seed 1630001409, under the silent policy, reported a stall 0.25 s late. Its home was paused twice just after a crash on the path. That is [a known cost of pauses in a row](faults-in-a-row.md), and it is not mended.

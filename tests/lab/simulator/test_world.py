@@ -1,6 +1,7 @@
 """What the simulator does to a relay, seen by a stand-in."""
 
 import pytest
+from msgspec.structs import replace
 
 from airfare.model.stream import KEEPALIVE_S, QUIET_S, Refresh, State
 from airfare.protocol.ports import Answer, Write
@@ -90,7 +91,9 @@ def test_unavailable_is_retried_with_the_first_wall_time_and_never_logged():
     simulation = run(start(1), until=0.5, hazards=Hazards(jumps=(ClockJump("a", 1.05, 3600),)))
     simulation.relay("a").unavailable = 2
     assert [line.result for line in only(simulation.finish(), record.Reply)] == ["ok"]
-    assert simulation.relay("a").requests == [simulation.relay("a").requests[0]] * 3
+    requests = simulation.relay("a").requests
+    assert [replace(each, waited_s=0) for each in requests] == [requests[0]] * 3
+    assert [each.waited_s for each in requests] == pytest.approx([0, 0.1, 0.2])
 
 
 def test_requests_for_a_refused_stream_are_dropped():
