@@ -101,4 +101,5 @@ def pinch(page, factor):
     for kind, reach in ("touchStart", 30), ("touchMove", 15 * factor), ("touchMove", 30 * factor):
         fingers = [{"x": x - reach, "y": y, "id": 0}, {"x": x + reach, "y": y, "id": 1}]
         touches.send("Input.dispatchTouchEvent", {"type": kind, "touchPoints": fingers})
+    page.wait_for_timeout(200)  # Fingers that leave while moving begin a fling, which can swallow the next tap.
     touches.send("Input.dispatchTouchEvent", {"type": "touchEnd", "touchPoints": []})
