@@ -118,7 +118,17 @@ even all three changes above reach only 0.80. The gateway's home is bounded by i
 To trace the stalls we ran the first 22 s of that seed six more times. `8e5252d` had 3, 0 and 0 stalls, and `f16d866` had 122, 0 and 390; what differs between the two has no bearing on a mesh whose hearing never changes.
 The runs with stalls were among those in which the cores waited longest for the host: 23 to 52 core-seconds, against 5 to 23. In the largest groups of stalls, the sender stalled itself; its home had not said so. In the worst run
 no relay's timer was 0.25 s late. Our guess, which we have not tested, is that too little slack is left while a path is suspected. A sender then counts a sign of life as up to 0.62 s old, and gives up at 1.05 s.
-Signs of life come every 0.3 s, so a delay of 0.13 s in the home or the sender is enough. The emulator runs all 1,000 senders in one process. This is not mended.
+Signs of life come every 0.3 s, so a delay of 0.13 s in the home or the sender is enough. The emulator runs all 1,000 senders in one process.
+
+**That guess was not the main cause.** The gap is real, so a home now sends heartbeats every 0.05 s while a path is suspected. We ran those 22 s five times on each side of that change, alternately:
+
+| commit | false stalls | core-seconds for which the cores waited for the host |
+| --- | --- | --- |
+| `a97d26f` | 0, 202, 511, 367, 583 | 0.5, 214, 413, 344, 181 |
+| `62d1653`, with the faster heartbeats | 0, 358, 549, 663, 102 | 0.5, 458, 424, 270, 143 |
+
+Both broke nothing on a quiet host. Both had hundreds of stalls and up to 263 late answers when the host withheld the cores. We do not know whether those relays stood still for long enough to count as paused. This is not mended.
+The faster heartbeats go to every connection of that home, and we have not measured their cost with thousands of connections.
 
 ## Claims
 
