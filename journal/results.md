@@ -1,5 +1,60 @@
 # Results
 
+The reference valleys were written apart from this project, and an independent checker judged them. Tuning used some of their seeds. Each figure names its commit, since three small fixes came after the long runs.
+
+| figure | release 1.0.0 | now |
+| --- | --- | --- |
+| Fresh chaos runs that break a promise | 19 of 194,300 | 2 of 30,000 at `497be90`, both since mended; then none of 5,000 at `a2e0dd7` |
+| Runs of the independent check that fail | 2 of 39 | none of 51 at `f16d866`; then **1 of 21** at `62d1653` |
+| Fault checks that had been loosened: the late retry, the excused trials and the stall bound | 3 | all restored |
+| `make players` | fails | **passes** at `ba76896`: 60 cases pass, and 6 fail as they do from nginx |
+| Real players on `valley`: VMAF, against the best shaper's 84.4 | 86.3 | 86.0 at `89df4cf` |
+| The same: other delay, and downloads as a share of the fixed shaper's | 155 ms, 85% | **134 ms, 93%** |
+| Picture on `evening`, seeds 1 to 3 | 0.972, 0.971, 0.968 | 0.974, 0.972, 0.970 at `497be90` |
+| Picture on `thousand` | 0.932, 0.935, 0.928 | 0.935, 0.938, 0.933 |
+| The mean relay's processor time on `evening`, over that of `6a1825c` | 0.85 | **0.88** at `8e5252d` |
+
+## What is missed
+
+- **False stalls on a starved host.** Real processes on `gateway` stalled [100 to 660 streams](what-a-relay-spends.md#a-second-try-which-missed-too) whenever the host withheld much of their processors, and none on a quiet one. Our one attempt at a cure made no difference.
+  In two runs of three, `thousand` answered 4 and 12 starts late.
+- **No 30,000 chaos runs have passed in a row.** [Both failures](what-chaos-found.md#a-neighbour-that-dies-owing-nothing) were real: a home that waited for good, and a wrong refusal. One of 2,500 runs under the silent policy reported a stall late, and the random policy was not run to its end.
+- **The independent check can fail.** A home that was paused twice after a crash [reported the stall after 3.10 s](independent-check.md#the-ninth-round). The check was not repeated after `a2e0dd7`.
+- **Three new tests are expected failures, and count as failing.** Two are [dips when a wobble stops](deals-that-survive-a-wobble.md#a-wobble-that-stops). One is a regression: beside dead relays that flicker, [a start takes 10.9 s](conflicts-that-change-hands.md#a-mute-neighbour-departs-early), where it took 6.5 s.
+- **A start can still be squeezed in** when every datagram between two links is lost for 3 s, while their conflict passes through brief contacts: 40 of 300 aimed runs. The cure for most of that regression gave up this margin.
+- **Three promises are narrower.** After its home's restart, a stream has its rank only once it is followed. A start that was first sent in an outage needs `waited_s` for its 10 s. And the dip after a wobble may go to nothing, where we had said 83%.
+- **Shapers.** `valley` meets its aims with no more margin than the noise, and its pages are only level. On `crowded` we lose on the first measure, 56.6 against 58.7, and for the worst player. On `storm` we are only level with the one rival that was played again.
+  On a new evening, `hamlet`, [we lose by 4 points](../docs/packets.md#hamlet). One village's control traffic on 802.11 rose to 6.2% of the air, against an aim of 5%.
+- **Processor time** is 0.85 to 0.89 of that of `6a1825c`, against aims of 0.5 and 0.6. Memory meets its aim.
+- **Picture.** `lull` on seed 2 has 0.976 against a target of 0.98, and `reroute` on seed 2 has 0.944 against 0.945. Both are worse than before. [Most higher targets are missed](what-bounds-the-picture.md).
+- **Size and words.** There are about 35,500 lines against a budget of 30,500, and the origin has 3,925 against 3,800. Each of [four new readers](the-fields-words.md#a-second-renaming) had to guess some words.
+- **Not run since 1.0.0:** 200,000 chaos runs, 16 machines, `make hwsim`, `make deb`, `make bench`, `make demo`, prices alone, the whole of `lumpy`, and `make test` on 2 cores. The RTS threshold has changed, so `make hwsim` matters most.
+
+## Simulated, seeds 1, 2 and 3
+
+These are of `497be90`. No promise was broken.
+
+| scenario | picture | served | seen_switches | spell_max_s | start_p99_s | control_kbps_max |
+| --- | --- | --- | --- | --- | --- | --- |
+| hamlet | 0.999, 0.998, 0.998 | 1.000, 1.000, 1.000 | 0.3, 0.5, 0.5 | 0.00, 0.00, 0.00 | 2.3, 2.2, 2.3 | 22, 29, 28 |
+| calm | 0.992, 0.993, 0.994 | 1.000, 1.000, 1.000 | 0.4, 0.3, 0.3 | 0.00, 0.00, 0.00 | 3.0, 3.0, 3.0 | 67, 55, 73 |
+| drop | 0.991, 0.991, 0.992 | 1.000, 1.000, 1.000 | 0.5, 0.7, 0.6 | 0.50, 1.15, 0.80 | 3.0, 3.0, 3.0 | 70, 79, 97 |
+| lull | 0.992, 0.976, 0.993 | 1.000, 1.000, 1.000 | 0.8, 0.6, 0.8 | 1.30, 1.10, 1.30 | 2.9, 2.9, 3.0 | 240, 238, 206 |
+| evening | 0.974, 0.972, 0.970 | 1.000, 1.000, 1.000 | 1.8, 2.1, 1.9 | 1.50, 1.30, 1.30 | 3.8, 3.5, 3.8 | 92, 92, 131 |
+| storm | 0.945, 0.946, 0.935 | 0.981, 0.975, 0.957 | 3.1, 3.5, 3.5 | 1.40, 1.25, 1.40 | 3.5, 3.5, 3.6 | 135, 120, 166 |
+| crowd | 0.970, 0.971, 0.972 | 0.847, 0.853, 0.846 | 1.5, 1.7, 1.4 | 1.30, 1.40, 1.30 | 3.2, 3.4, 7.4 | 137, 139, 183 |
+| hubs | 0.971, 0.967, 0.971 | 0.996, 0.997, 1.000 | 1.9, 1.9, 1.8 | 1.35, 1.30, 1.25 | 2.9, 2.8, 2.9 | 262, 271, 314 |
+| rough | 0.923, 0.919, 0.929 | 0.992, 0.970, 0.984 | 4.1, 4.7, 4.2 | 1.55, 1.40, 1.30 | 4.0, 4.5, 3.7 | 181, 151, 194 |
+| thousand | 0.935, 0.938, 0.933 | 0.983, 0.961, 0.974 | 1.9, 1.9, 1.9 | 1.45, 1.40, 1.40 | 4.0, 3.9, 4.2 | 191, 164, 216 |
+| gateway | 0.918, 0.916, 0.907 | 0.835, 0.846, 0.857 | 2.0, 2.1, 2.1 | 1.40, 1.70, 1.55 | 3.7, 3.7, 4.3 | 318, 322, 313 |
+| faults | 0.958, 0.946, 0.957 | 0.917, 0.913, 0.919 | 3.7, 4.0, 4.0 | 1.50, 1.25, 1.30 | 3.1, 3.0, 3.3 | 155, 143, 162 |
+| reroute | 0.952, 0.944, 0.959 | 0.880, 0.885, 0.875 | 3.7, 4.4, 3.9 | 1.50, 1.30, 1.20 | 2.9, 3.0, 3.2 | 139, 130, 149 |
+| blackout | 0.970, 0.973, 0.966 | 0.980, 0.981, 0.981 | 2.5, 2.4, 2.6 | 1.10, 1.30, 1.20 | 3.0, 2.9, 3.1 | 120, 108, 147 |
+
+At `e33fa1c`, `make verify` passed 862 cases and 44 million states, in 9 minutes on 8 cores. At `f3c8c3a`, 962 of 965 mutants died and 3 changed nothing, in 3 minutes on 8 cores.
+
+## Release 1.0.0
+
 These are of `766372e`, unless another commit is named. The reference valleys were written apart from this project, and an independent checker judged them. Tuning used some of their seeds.
 
 | figure | before, at `6a1825c` | now |
@@ -16,7 +71,7 @@ These are of `766372e`, unless another commit is named. The reference valleys we
 | The mean relay's processor time on `evening` (at `0f44e5a`) | 1 | 0.85 |
 | Fresh chaos runs that break a promise | 3 of 10,000 | 19 of 194,300 |
 
-## What is missed
+### What is missed
 
 - **Faults.** [Nineteen chaos runs](../docs/promises.md#what-is-not-mended-yet) are untraced, and one of them is a false preemption. [The independent check](independent-check.md#the-eighth-round) failed 2 of its 39 runs, both beside a throttled relay:
   false stalls of a second, and starts that took up to 12 s, which may be a regression. Two guards [can still take the same air](conflicts-that-change-hands.md) when 70% of their advertisements are lost.
@@ -33,7 +88,7 @@ These are of `766372e`, unless another commit is named. The reference valleys we
 - **Outages** [end within a round trip and 0.5 s](coming-back-in-time.md) only on average, and only when a link or a partition mends.
 - **Size.** There are [about 34,800 lines](the-fields-words.md) against a budget of 30,500, and three harnesses of players and namespaces where there should be one.
 
-## Simulated, seeds 1, 2 and 3
+### Simulated, seeds 1, 2 and 3
 
 No promise was broken. In 200 small meshes with coarse ladders, the worst steady state had 0.998 of the optimum. [What each part of policy adds](senders-decide.md#on-whole-valleys) has a table of its own.
 
@@ -54,7 +109,7 @@ No promise was broken. In 200 small meshes with coarse ladders, the worst steady
 | reroute | 0.949, 0.946, 0.956 | 0.959, 0.953, 0.962 | 0.877, 0.885, 0.875 | 3.8, 4.2, 4.0 | 1.30, 1.25, 1.10 | 3.0, 3.3, 3.3 | 133, 127, 148 |
 | blackout | 0.968, 0.972, 0.969 | 0.973, 0.976, 0.972 | 0.981, 0.981, 0.981 | 2.5, 2.4, 2.5 | 1.10, 1.10, 1.10 | 3.0, 3.0, 3.0 | 116, 105, 149 |
 
-## On real processes
+### On real processes
 
 Each was run once, on seed 1, on a machine of 32 cores whose host took under 1% of the time.
 
@@ -66,7 +121,7 @@ Each was run once, on seed 1, on a machine of 32 cores whose host took under 1% 
 
 [On 16 machines](sixteen-machines.md), with a power cut and a partition, two runs of 1,000 relays broke no promise. A run on a slightly earlier commit answered two starts after 10.8 s, and nothing since has addressed that.
 
-## Checks
+### Checks
 
 | check | result |
 | --- | --- |

@@ -146,7 +146,7 @@ It then still included the commands of the lab and the origin, and the lab inclu
 | the map | in the lab | 840 | |
 | all of `src` | 29,560 | 34,685 | 30,500 |
 
-That column is of release 1.0.0. The fixes since then have added more: the roof has 19,945 lines, of which the protocol has 11,654; the lab has 10,840, the origin 3,925, and all of `src` 35,550.
+That column is of release 1.0.0. The fixes since then have added more: the roof has 19,944 lines, of which the protocol has 11,653; the lab has 10,840, the origin 3,925, and all of `src` 35,549.
 
 | `protocol/` | `6a1825c` | now |
 | --- | --- | --- |
