@@ -18,6 +18,8 @@ The reference valleys were written apart from this project, and an independent c
 
 - **False stalls on a starved host.** Real processes on `gateway` stalled [100 to 660 streams](what-a-relay-spends.md#a-second-try-which-missed-too) whenever the host withheld much of their processors, and none on a quiet one. Our one attempt at a cure made no difference.
   In two runs of three, `thousand` answered 4 and 12 starts late.
+- **The last `make test`, in a fresh clone at `4876c51`, failed one of its 2,283 tests.** In `tests/radio/linux/test_valley.py`, a receiver got 3,518 of its 4,000 kbps before any fault. That test passed at `62d1653`, and we have not found the cause or changed it.
+  Copies of it that run side by side fail often, on release 1.0.0 too.
 - **No 30,000 chaos runs have passed in a row.** [Both failures](what-chaos-found.md#a-neighbour-that-dies-owing-nothing) were real: a home that waited for good, and a wrong refusal. One of 2,500 runs under the silent policy reported a stall late, and the random policy was not run to its end.
 - **The independent check can fail.** A home that was paused twice after a crash [reported the stall after 3.10 s](independent-check.md#the-ninth-round). The check was not repeated after `a2e0dd7`.
 - **Three new tests are expected failures, and count as failing.** Two are [dips when a wobble stops](deals-that-survive-a-wobble.md#a-wobble-that-stops). One is a regression: beside dead relays that flicker, [a start takes 10.9 s](conflicts-that-change-hands.md#a-mute-neighbour-departs-early), where it took 6.5 s.
