@@ -32,6 +32,8 @@ class Home:
         self.decides.set()
         self.amnesic = False
         self.shapes = False
+        self.fails_stops = False
+        self.failed_stops = 0
         self.caps: list[float | None] = []
         self.starts: dict[str, dict] = {}
         self.grants: dict[str, Grant] = {}
@@ -40,7 +42,7 @@ class Home:
         stream = "/v1/streams/{name}"
         self.app.add_routes([web.put(stream, self._start), web.delete(stream, self._stop)])
         self.app.add_routes([web.get("/v1/grants", self._follow), web.get("/v1/status", self._status)])
-        self.app.add_routes([web.put(f"{stream}/cap", self._cap)])
+        self.app.add_routes([web.put(f"{stream}/cap", self._cap), web.get("/v1/streams", self._list)])
 
     def grant(self, state: State, kbps: float = 0, cause: Cause | None = None) -> None:
         for name in self.grants:
@@ -67,9 +69,17 @@ class Home:
 
     async def _stop(self, request: web.Request) -> web.Response:
         name = request.match_info["name"]
+        if self.fails_stops:
+            self.failed_stops += 1
+            return _reply(BUSY, 503)
         if name not in self.grants:
             return _reply(Reply(Result.UNKNOWN), 404)
         return _reply(Reply(Result.OK, self._set(name, State.STOPPED)))
+
+    async def _list(self, request: web.Request) -> web.Response:
+        streams = {name: start | {"name": name} for name, start in self.starts.items()}
+        listed = [{"stream": streams[name], "cap": None, "grant": grant} for name, grant in self.grants.items()]
+        return web.Response(body=msgspec.json.encode(listed))
 
     async def _cap(self, request: web.Request) -> web.Response:
         self.caps.append((await request.json())["kbps"])
@@ -120,6 +130,15 @@ async def origin(
             return response
 
         yield await stack.enter_async_context(ClientSession(f"http://127.0.0.1:{port}", middlewares=[close_at_the_end]))
+
+
+@asynccontextmanager
+async def server(answer) -> AsyncIterator[str]:
+    """Gives the URL of a server for an origin to stand in front of."""
+    app = web.Application()
+    app.router.add_get("/{name:.*}", answer)
+    async with TestServer(app) as upstream:
+        yield str(upstream.make_url("/"))
 
 
 def root(player: ClientSession) -> str:

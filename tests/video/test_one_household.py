@@ -1,0 +1,128 @@
+"""One household cannot slow the others, or fill the memory."""
+
+import asyncio
+import gc
+import socket
+import sys
+import tracemalloc
+from functools import partial
+from ipaddress import ip_network
+
+from yarl import URL
+
+from airfare.serving import Public
+from airfare_video.origin.asking import Places
+from airfare_video.viewers.booking import Terms
+from tests.video.home import Home, in_a_loop, origin, root
+
+PLACES = Places(proxies=[ip_network("127.0.0.1")])
+
+
+# The event loop
+
+
+MOST_CALLS = 7500
+"""For a request, on the event loop. aiohttp itself makes two for each name in a path."""
+
+
+async def calls_on_the_loop(player, targets) -> float:
+    def count(frame, event, argument):
+        nonlocal calls
+        calls += event in ("call", "c_call")
+
+    def ask_for_each():
+        for target in targets:
+            with socket.create_connection(("127.0.0.1", URL(root(player)).port)) as connection:
+                connection.sendall(f"HEAD {target} HTTP/1.1\r\nHost: x\r\n\r\n".encode())
+                assert connection.recv(100)
+
+    calls = 0
+    sys.setprofile(count)
+    try:
+        await asyncio.to_thread(ask_for_each)
+    finally:
+        sys.setprofile(None)
+    return calls / len(targets)
+
+
+@in_a_loop
+async def test_long_paths_do_not_stop_the_event_loop(title):
+    """A sender that misses its relay's heartbeats for 1.05 s stalls, and with it every viewer."""
+    async with origin(title, Home()) as player:
+        assert await calls_on_the_loop(player, ["/" + "a/" * 2000 + "x.ts"] * 120) < MOST_CALLS
+
+
+@in_a_loop
+async def test_new_screen_names_for_a_long_films_segment_do_not_stop_the_event_loop(tmp_path):
+    """Three hours in one plain playlist, as `ffmpeg -f hls` writes them."""
+    (tmp_path / "film").mkdir()
+    for number in range(5400):
+        (tmp_path / f"film/{number}.ts").touch()
+    (tmp_path / "film/film.m3u8").write_text("#EXTM3U\n#EXTINF:2,\n0.ts\n#EXT-X-ENDLIST\n")
+    async with origin(tmp_path, Home(), terms=Terms(idle_s=600)) as player:
+        assert await calls_on_the_loop(player, [f"/screen/{number}/film/0.ts" for number in range(120)]) < MOST_CALLS
+
+
+# Memory
+
+
+@in_a_loop
+async def test_other_names_for_one_films_manifest_do_not_fill_the_memory(title):
+    """The film is two hours long, in eight renditions. A million blocks of memory are some 65 MB."""
+    text = (title / "manifest.mpd").read_text().replace('r="7"', 'r="3598"')
+    more = "".join(f'<Representation id="r{n}" bandwidth="{n}000000" height="720" width="1280"/>' for n in range(4, 9))
+    (title / "manifest.mpd").write_text(text.replace('<Representation id="low"', more + '<Representation id="low"'))
+    async with origin(title, Home()) as player:
+        player.headers["User-Agent"] = "VLC"
+        blocks = sys.getallocatedblocks()
+        for number in range(32):
+            name = "".join(
+                f"%{ord(letter):02x}" if number >> at & 1 else letter for at, letter in enumerate("manifest")
+            )
+            await player.head(URL(f"{root(player)}/{name}.mpd?{number}", encoded=True))
+            await player.head("/sound-01.m4s")
+        gc.collect()
+        assert sys.getallocatedblocks() - blocks < 4_000_000
+
+
+@in_a_loop
+async def test_a_small_manifest_cannot_fill_the_memory_with_long_names(title):
+    """The bounds of 4 MB and 50,000 segments allow 200 GB. This one asks for 250 MB."""
+    text = (title / "manifest.mpd").read_text().replace('r="7"', 'r="49998"').replace('media="', 'media="' + "a" * 5000)
+    (title / "manifest.mpd").write_text(text)
+    async with origin(title, Home()) as player:
+        tracemalloc.start()
+        await player.head("/manifest.mpd.track-auto-1.m4s")
+        _, peak_bytes = tracemalloc.get_traced_memory()
+        tracemalloc.stop()
+    assert peak_bytes < 100_000_000
+
+
+# The limits of an address
+
+
+@in_a_loop
+async def test_behind_a_proxy_an_address_still_has_at_most_128_downloads(title, monkeypatch):
+    async def status():
+        reader, writer = await asyncio.open_connection("127.0.0.1", URL(root(player)).port)
+        writers.append(writer)
+        writer.write(b"GET /large.m4s HTTP/1.1\r\nHost: x\r\nX-Forwarded-For: 10.0.0.66\r\n\r\n")
+        return (await reader.readline())[9:12]
+
+    writers = []
+    monkeypatch.setattr("tests.video.home.Public", partial(Public, is_proxy=PLACES.is_proxy))  # as the command does
+    async with origin(title, Home(), PLACES) as player:
+        statuses = [await status() for _ in range(200)]
+        for writer in writers:
+            writer.transport.abort()
+    assert statuses.count(b"200") <= 128
+
+
+@in_a_loop
+async def test_one_ipv6_prefix_cannot_lock_new_viewers_out(title, monkeypatch):
+    """With the real bound it takes 20,000 requests a minute, and any host may use any address of its /64."""
+    monkeypatch.setattr("airfare_video.viewers.audience.MAX_HOUSEHOLDS", 200)
+    async with origin(title, Home(), PLACES) as player:
+        for number in range(200):
+            await player.head("/time", headers={"X-Forwarded-For": f"fd00:66::{number:x}"})
+        assert (await player.head("/small.m4s", headers={"X-Forwarded-For": "fd00:1::1"})).status == 200

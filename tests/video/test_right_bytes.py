@@ -1,0 +1,290 @@
+"""The origin must never answer with success and the wrong bytes."""
+
+import asyncio
+import re
+import shlex
+import subprocess
+from itertools import pairwise
+
+import pytest
+from aiohttp import ClientError, web
+
+from airfare.model.stream import State
+from airfare_video.errors import CannotAdapt
+from airfare_video.manifests import mp4
+from airfare_video.packager import ffmpeg
+from airfare_video.sources import catalogue
+from airfare_video.viewers.chooser import Chooser
+from tests.video.home import Home, fetch, in_a_loop, origin, root, server, until_told
+from tests.video.titles import box, segment
+
+VLC = {"User-Agent": "VLC/3.0.21 LibVLC/3.0.21"}
+MASTER = """#EXTM3U
+#EXT-X-STREAM-INF:BANDWIDTH=400000,RESOLUTION=480x270
+low.m3u8
+#EXT-X-STREAM-INF:BANDWIDTH=3000000,RESOLUTION=1280x720
+high.m3u8
+"""
+
+
+@pytest.fixture(autouse=True)
+def no_slow_start(monkeypatch):
+    monkeypatch.setattr("airfare_video.viewers.chooser.STEADY_SEGMENTS", 0)
+
+
+async def resumed(player, url, first_part, headers):
+    """What a player holds after it has asked for the rest of a download that was cut; None if it got an error."""
+    response = await player.get(url, headers=headers | {"Range": f"bytes={len(first_part)}-"})
+    if not response.ok:
+        return None
+    return (first_part if response.status == 206 else b"") + await response.read()
+
+
+def urls_in(playlist: bytes) -> list[str]:
+    return [line for line in playlist.decode().split() if not line.startswith("#")]
+
+
+async def server_chosen(player, manifest="/master.auto.m3u8"):
+    """The content of each segment that is served with success. A refusal is a right answer, and gives none."""
+    if not (response := await player.get(manifest)).ok:
+        return []
+    served = []
+    for url in urls_in(await fetch(player, "/" + urls_in(await response.read())[-1])):
+        try:
+            served.append(await fetch(player, f"/{url}"))
+        except ClientError:
+            break
+    return served
+
+
+# A resumed download
+
+
+@in_a_loop
+async def test_a_download_that_is_resumed_after_the_origins_restart_is_not_spliced_from_two_renditions(title):
+    async def files(request):
+        return web.FileResponse(title / request.match_info["name"])
+
+    async with server(files) as url:
+        async with origin(url, Home()) as player:
+            await fetch(player, "/manifest.mpd", headers=VLC)  # It lists only the lowest rendition.
+            first_part = (await fetch(player, "/low-02.m4s", headers=VLC))[:26]
+            assert first_part == segment("high", 2)[:26]
+        async with origin(url, Home()) as player:
+            held = await resumed(player, "/low-02.m4s", first_part, VLC)
+    assert held in (None, segment("low", 2), segment("middle", 2), segment("high", 2))
+
+
+@in_a_loop
+async def test_a_resumed_download_is_not_spliced_because_a_second_player_in_the_house_fetched_that_segment(title):
+    url = "/manifest.mpd.track-auto-2.m4s"
+    async with origin(title, home := Home()) as player:
+        first_part = (await fetch(player, url, headers=VLC))[:26]
+        assert first_part == segment("high", 2)[:26]
+        home.grant(State.ACTIVE, 500)  # A fade cuts the first player's download.
+        await until_told(player, "CMSD-Dynamic", "mb=389")
+        assert await fetch(player, url, headers={"User-Agent": "mpv"}) == segment("low", 2)
+        held = await resumed(player, url, first_part, VLC)
+    assert held in (None, segment("low", 2), segment("high", 2))
+
+
+# Renditions that do not line up
+
+
+def write_hls(folder, **renditions):
+    """Each rendition is its first number, and the lengths of its segments. A segment says which seconds it shows."""
+    (folder / "master.m3u8").write_text(MASTER)
+    for name, (first_number, lengths) in renditions.items():
+        lines, start = ["#EXTM3U", "#EXT-X-TARGETDURATION:4", f"#EXT-X-MEDIA-SEQUENCE:{first_number}"], 0
+        for length in lengths:
+            (folder / f"{name}-{start}.ts").write_text(f"{start} {start + length}")
+            lines += [f"#EXTINF:{length},", f"{name}-{start}.ts"]
+            start += length
+        (folder / f"{name}.m3u8").write_text("\n".join([*lines, "#EXT-X-ENDLIST", ""]))
+
+
+@pytest.mark.parametrize(
+    "high",
+    [(0, [2, 2, 4, 2, 2, 2, 2]), (1, [2] * 8)],
+    ids=["one cut is missing", "it counts from another number"],
+)
+@in_a_loop
+async def test_a_change_of_rendition_neither_skips_nor_repeats_any_of_the_film(tmp_path, monkeypatch, high):
+    choices = iter([0, 0, 0, 1, 1, 0, 0, 0])
+    monkeypatch.setattr(Chooser, "choose", lambda self, most: next(choices))
+    write_hls(tmp_path, low=(0, [2] * 8), high=high)
+    async with origin(tmp_path, Home()) as player:
+        shown = [tuple(map(int, each.split())) for each in await server_chosen(player)]
+    assert [start for start, _ in shown[1:]] == [end for _, end in shown[:-1]], shown
+
+
+async def sound_errors(url) -> list[str]:
+    command = ffmpeg.command("-v", "error", "-i", url, "-map", "0:a:0", "-f", "null", "-")
+    played = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
+    return [line for line in played.stderr.splitlines() if "aac" in line or played.returncode]
+
+
+@in_a_loop
+async def test_a_rendition_with_another_kind_of_sound_is_not_put_after_the_lowests_header(tmp_path):
+    """The lowest rendition has stereo sound, and the best has 5.1, in the same segments as the picture."""
+    sources = "-f lavfi -i testsrc2=s=128x72:r=10 -f lavfi -i sine=r=48000 -t 4 -map 0:v -map 1:a -map 0:v -map 1:a"
+    codecs = "-c:v libx264 -preset ultrafast -g 10 -b:v:0 100k -b:v:1 600k -c:a aac -ac:a:0 2 -ac:a:1 6"
+    packing = "-f hls -hls_time 1 -hls_playlist_type vod -hls_segment_type fmp4 -master_pl_name master.m3u8"
+    options = shlex.split(f"{sources} {codecs} {packing} -var_stream_map 'v:0,a:0 v:1,a:1' %v.m3u8")
+    await asyncio.to_thread(subprocess.run, ffmpeg.command("-v", "error", *options), cwd=tmp_path, check=True)
+    assert not await sound_errors(str(tmp_path / "master.m3u8"))
+    async with origin(tmp_path, Home()) as player:
+        assert not await sound_errors(f"{root(player)}/master.m3u8")  # the ordinary URL
+
+
+@in_a_loop
+async def test_a_live_channel_that_is_spliced_while_vlc_plays_its_ordinary_url_goes_on(tmp_path):
+    """ffmpeg's `append_list` puts such a tag into the playlist when it is started again."""
+    write_hls(tmp_path, low=(0, [2] * 4), high=(0, [2] * 4))
+    playlists = [tmp_path / "low.m3u8", tmp_path / "high.m3u8"]
+    for path in playlists:
+        path.write_text(path.read_text().replace("#EXT-X-ENDLIST\n", ""))
+    async with origin(tmp_path, Home()) as player:
+        url = "/" + urls_in(await fetch(player, "/master.m3u8", headers=VLC))[0]
+        await fetch(player, url, headers=VLC)
+        for path in playlists:
+            path.write_text(path.read_text() + f"#EXT-X-DISCONTINUITY\n#EXTINF:2,\n{path.stem}-0.ts\n")
+        await asyncio.sleep(1.2 * catalogue.FRESH_S)
+        assert (await player.get(url, headers=VLC)).ok
+
+
+# A live DASH channel whose segments are named by their time
+
+LIVE = """<MPD xmlns="urn:mpeg:dash:schema:mpd:2011" type="dynamic" availabilityStartTime="2020-01-01T00:00:00Z">
+<Period><AdaptationSet mimeType="video/mp4"><Representation id="v" bandwidth="400000" width="480" height="270">
+  <SegmentTemplate timescale="48000" media="v-$Time$.m4s"><SegmentTimeline>{picture}</SegmentTimeline></SegmentTemplate>
+</Representation></AdaptationSet><AdaptationSet mimeType="audio/mp4"><Representation id="a" bandwidth="48000">
+  <SegmentTemplate timescale="48000" media="a-$Time$.m4s"><SegmentTimeline>{sound}</SegmentTimeline></SegmentTemplate>
+</Representation></AdaptationSet></Period></MPD>"""
+
+
+def list_window(folder, first):
+    """Two seconds hold 93.75 frames of AAC, so every packager cuts the sound into 94, 94, 94 and 93 of them."""
+
+    def timeline(frame):
+        cuts = [-(-number * 96_000 // frame) * frame for number in range(first, first + 11)]
+        return "".join(f'<S t="{start}" d="{end - start}"/>' for start, end in pairwise(cuts))
+
+    (folder / "manifest.mpd").write_text(LIVE.format(picture=timeline(1920), sound=timeline(1024)))
+
+
+@in_a_loop
+async def test_a_live_segment_keeps_its_number_from_one_playlist_to_the_next(tmp_path):
+    numbers = {}
+    async with origin(tmp_path, Home()) as player:
+        for first in range(1800, 1805):  # an hour into the broadcast
+            list_window(tmp_path, first)
+            await asyncio.sleep(1.2 * catalogue.FRESH_S)
+            if (response := await player.get("/manifest.mpd.track-1.m3u8")).status == 501:
+                return
+            playlist = await response.read()
+            for number, url in enumerate(urls_in(playlist), int(re.search(rb"SEQUENCE:(\d+)", playlist)[1])):
+                numbers.setdefault(url, set()).add(number)
+    assert {url: its for url, its in numbers.items() if len(its) > 1} == {}
+
+
+# Redirects, ranges and boxes
+
+FILM = b"".join(f"<segment {number}>".encode() for number in range(4))
+RANGES = "#EXTM3U\n#EXT-X-TARGETDURATION:2\n" + "#EXTINF:2,\n#EXT-X-BYTERANGE:11\nfilm.ts\n" * 4 + "#EXT-X-ENDLIST\n"
+SEGMENTS = [FILM[start : start + 11] for start in range(0, 44, 11)]
+
+
+def write_ranges(folder, film=FILM):
+    (folder / "master.m3u8").write_text(MASTER)
+    (folder / "film.ts").write_bytes(film)
+    for name in ("low", "high"):
+        (folder / f"{name}.m3u8").write_text(RANGES)
+
+
+@in_a_loop
+async def test_a_segment_whose_file_has_moved_is_still_only_that_segment(tmp_path):
+    async def files(request):
+        if request.path == "/film.ts":
+            raise web.HTTPFound("/archive/film.ts")
+        return web.FileResponse(tmp_path / request.path.rpartition("/")[2])
+
+    write_ranges(tmp_path)
+    async with server(files) as url, origin(url, Home()) as player:
+        served = await server_chosen(player)
+    assert served == SEGMENTS[: len(served)]
+
+
+@in_a_loop
+async def test_a_request_for_a_segment_is_never_redirected_to_a_playlist(tmp_path):
+    async def files(request):
+        if request.path == "/high.m3u8" and has_moved:
+            raise web.HTTPFound("/archive/high.m3u8")
+        return web.FileResponse(tmp_path / request.path.rpartition("/")[2])
+
+    write_ranges(tmp_path)
+    has_moved = False
+    async with server(files) as url, origin(url, Home()) as player:
+        assert await server_chosen(player) == SEGMENTS
+        has_moved = True
+        await asyncio.sleep(1.2 * catalogue.FRESH_S)
+        response = await player.get("/master.m3u8.track-auto-1.ts")
+        assert not response.ok or await response.read() == SEGMENTS[1]
+
+
+@in_a_loop
+async def test_a_segment_that_its_file_ends_within_is_not_served_as_if_it_were_whole(tmp_path):
+    write_ranges(tmp_path, FILM[:27])  # as while the file is being copied
+    async with origin(tmp_path, Home()) as player:
+        served = await server_chosen(player)
+    assert served == SEGMENTS[: len(served)]
+
+
+@in_a_loop
+async def test_a_range_of_a_server_that_ignores_ranges_is_that_range_and_no_more(title):
+    """`python -m http.server` is such a server. The film is in one file, with a long index after its header."""
+    header = (title / "init-low.m4s").read_bytes()
+    (title / "film.mp4").write_bytes(header + box(b"sidx", bytes(40_000)) + segment("low", 1))
+
+    async def whole_files(request):
+        return web.Response(body=(title / request.match_info["name"]).read_bytes())
+
+    async with server(whole_files) as url, origin(url, Home()) as player:
+        try:
+            served = await fetch(player, "/film.mp4", headers={"Range": f"bytes=0-{len(header) - 1}"})
+        except ClientError as error:
+            served = repr(error)
+    assert served == header
+
+
+@in_a_loop
+async def test_an_answer_in_several_parts_is_not_passed_off_as_the_whole_file(title):
+    async def like_nginx(request):
+        parts = (
+            b"--x\r\nContent-Range: bytes 0-1/44\r\n\r\n<s\r\n--x\r\nContent-Range: bytes 4-5/44\r\n\r\nme\r\n--x--\r\n"
+        )
+        if "," in request.headers.get("Range", ""):
+            return web.Response(status=206, body=parts, headers={"Content-Type": "multipart/byteranges; boundary=x"})
+        return web.Response(body=FILM)
+
+    async with server(like_nginx) as url, origin(url, Home()) as player:
+        response = await player.get("/film.ts", headers={"Range": "bytes=0-1,4-5"})
+        assert response.status != 200 or await response.read() == FILM
+
+
+@pytest.mark.parametrize("form", ["64 bits", "to the end"])
+def test_the_size_of_a_box_of_media_is_right_after_parameters_are_put_in(form):
+    frame, setup = (9).to_bytes(4) + b"a picture", mp4.Setup("H.264", ((1, 10),), 1, (10).to_bytes(4) + b"parameters")
+    header = (1).to_bytes(4) + b"mdat" + (16 + len(frame)).to_bytes(8) if form == "64 bits" else bytes(4) + b"mdat"
+
+    def moof(offset):
+        run = (0x201).to_bytes(4) + (1).to_bytes(4) + offset.to_bytes(4) + len(frame).to_bytes(4)
+        return box(b"moof", box(b"traf", box(b"tfhd", (0x20000).to_bytes(4) + (1).to_bytes(4)) + box(b"trun", run)))
+
+    start = len(moof(0))
+    try:
+        mdat = mp4.with_parameters(moof(start + len(header)) + header + frame, setup)[start:]
+    except CannotAdapt:
+        return
+    size = int.from_bytes(mdat[:4])
+    assert {0: len(mdat), 1: int.from_bytes(mdat[8:16])}.get(size, size) == len(mdat)

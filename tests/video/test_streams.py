@@ -1,0 +1,245 @@
+"""The origin's streams at its relay: each is there when bytes flow, and gone when nobody watches."""
+
+import asyncio
+import os
+import time
+from contextlib import suppress
+from ipaddress import ip_network
+from pathlib import Path
+
+import pytest
+from aiohttp import ClientError, web
+from aiohttp.test_utils import TestClient, TestServer
+from yarl import URL
+
+from airfare.client import Client
+from airfare.model.stream import Cause, Reply, Result, State, Why
+from airfare_video.origin.app import Origin, Settings
+from airfare_video.origin.asking import Places
+from airfare_video.sources.folder import Folder
+from airfare_video.viewers.booking import Terms
+from tests.video.home import Home, _reply, fetch, in_a_loop, origin, root, server, until, until_told
+from tests.video.titles import MANIFEST, segment, write_title
+
+PLACES = Places(proxies=[ip_network("127.0.0.1")])
+"""The test speaks for viewers at many addresses."""
+
+
+def at(address: str) -> dict[str, str]:
+    return {"X-Forwarded-For": address}
+
+
+# The task that reviews all households
+
+
+@in_a_loop
+async def test_one_households_odd_ladder_does_not_keep_everybodys_streams_running_for_ever():
+    """The server lists the bitrate that the viewer asks for, as the stand-in for Jellyfin in test_recipes.py does."""
+
+    async def transcoder(request):
+        if request.path.endswith(".ts"):
+            return web.Response(text="a segment")
+        variant = f"#EXT-X-STREAM-INF:BANDWIDTH={request.query['VideoBitrate']},RESOLUTION=320x180"
+        return web.Response(text=f"#EXTM3U\n{variant}\nmain.m3u8?{request.query_string}\n")
+
+    home, terms = Home(), Terms(idle_s=1)
+    async with (
+        server(transcoder) as url,
+        origin(url, home, PLACES, terms, other_bitrates="VideoBitrate={bps}") as player,
+    ):
+        for screen in ("one", "two"):
+            browser = at("10.0.0.66") | {"User-Agent": "Mozilla/5.0"}
+            await player.get(f"/screen/{screen}/film/master.m3u8?VideoBitrate=900000000", headers=browser)
+        await asyncio.sleep(0.7)
+        await fetch(player, "/film/master.m3u8?VideoBitrate=3000000", headers=at("10.0.0.1"))
+        await fetch(player, "/film/0.ts", headers=at("10.0.0.1"))
+        await until(lambda: not home.running())
+
+
+# A change of title
+
+
+class NarrowPath(Home):
+    """Admits base layers while they fit, and gives each stream only that."""
+
+    room_kbps = 1500
+
+    async def _start(self, request):
+        name = request.match_info["name"]
+        self.starts[name] = await request.json()
+        base_kbps = self.starts[name]["ladder"][0][0]
+        if base_kbps + sum(start["ladder"][0][0] for start in self.running()) > self.room_kbps:
+            return _reply(Reply(Result.REFUSED, cause=Cause(Why.FULL, "a", "b")), 409)
+        return _reply(Reply(Result.OK, self._set(name, State.ACTIVE, base_kbps)))
+
+
+def write_one_rendition(folder: Path, bandwidth: int) -> None:
+    lines = MANIFEST.format(type="static").replace("340000", str(bandwidth)).splitlines()
+    (write_title(folder) / "manifest.mpd").write_text(
+        "".join(each for each in lines if "720" not in each and "360" not in each)
+    )
+
+
+@in_a_loop
+async def test_a_viewer_who_changes_to_a_title_that_fits_is_not_blocked_by_its_own_old_stream(tmp_path, monkeypatch):
+    monkeypatch.setattr("airfare_video.viewers.household.VILLAGE_REPLACE_EVERY_S", 0.5)
+    monkeypatch.setattr("airfare_video.viewers.household.LINGER_S", 600)
+    write_one_rendition(tmp_path / "first", 550_000)  # a base layer of 750 kbps
+    write_one_rendition(tmp_path / "second", 740_000)  # and one of 1,000, on a path with room for 1,500
+    async with origin(tmp_path, NarrowPath(), terms=Terms(idle_s=600)) as player:
+        await fetch(player, "/first/manifest.mpd")
+        await fetch(player, "/first/low-01.m4s")
+        await player.post("/first/manifest.mpd")  # as the origin's own page does when another title is chosen
+        await fetch(player, "/second/manifest.mpd")
+        assert await fetch(player, "/second/low-01.m4s") == segment("low", 1)
+
+
+@in_a_loop
+async def test_a_preempted_viewer_who_changes_to_a_title_that_fits_gets_it(tmp_path, monkeypatch):
+    monkeypatch.setattr("airfare_video.viewers.household.VILLAGE_REPLACE_EVERY_S", 0.5)
+    monkeypatch.setattr("airfare_video.viewers.household.LINGER_S", 600)
+    write_one_rendition(tmp_path / "first", 2_400_000)
+    write_one_rendition(tmp_path / "second", 340_000)
+    async with origin(tmp_path, home := Home(), terms=Terms(idle_s=600)) as player:
+        await fetch(player, "/first/manifest.mpd")
+        await fetch(player, "/first/low-01.m4s")
+        home.grant(State.PREEMPTED)  # The path no longer carries 3 Mbps. A new stream of 0.5 would be admitted.
+        await until_told(player, "Airfare-State", "preempted", "/first/manifest.mpd")
+        await player.post("/first/manifest.mpd")
+        await fetch(player, "/second/manifest.mpd")
+        assert await fetch(player, "/second/low-01.m4s") == segment("low", 1)
+
+
+# Bytes with no stream
+
+
+@in_a_loop
+async def test_while_a_relay_that_shapes_is_down_a_new_viewer_gets_no_video(title):
+    home = Home()
+    home.shapes = True
+    async with (
+        TestServer(home.app) as relay,
+        Client(str(relay.make_url("")), patience_s=60) as client,
+        TestClient(TestServer(Origin(Folder(title), client, Settings()).app())) as player,
+    ):
+        await relay.close()
+        client._patience_s = 0.1
+        while (await player.get("/health")).status == 200:
+            await asyncio.sleep(0.1)
+        client._patience_s = 4
+        received = 0
+        with suppress(TimeoutError, ClientError):
+            async with asyncio.timeout(3), player.get("/large.m4s", raise_for_status=True) as response:
+                async for chunk in response.content.iter_any():
+                    received += len(chunk)
+        assert received <= 1
+
+
+@in_a_loop
+async def test_a_household_that_watched_earlier_is_told_at_once_that_there_is_no_path(title):
+    async with origin(title, home := Home(), terms=Terms(idle_s=0.2)) as player:
+        await fetch(player, "/low-01.m4s")
+        await until(lambda: not home.running())
+        home.kbps, home.refusal = None, Why.UNREACHABLE
+        assert (await player.head("/low-01.m4s")).status == 503
+
+
+# Streams that nobody stops
+
+
+@in_a_loop
+async def test_the_stream_of_a_viewer_who_leaves_while_the_relay_is_down_is_stopped_when_it_is_back(title, monkeypatch):
+    monkeypatch.setattr("airfare.client.sender.PARTING_S", 0.1)
+    async with origin(title, home := Home()) as player:
+        await fetch(player, "/low-01.m4s")
+        home.fails_stops = True
+        await player.post("/manifest.mpd")
+        await until(lambda: home.failed_stops)
+        await asyncio.sleep(1)
+        home.fails_stops = False
+        await until(lambda: not home.running())
+
+
+# One screen of a house, and the others
+
+
+@in_a_loop
+async def test_the_first_screen_plays_on_while_the_playlists_of_later_screens_are_held(title):
+    """A film's playlist from Jellyfin has over a megabyte, and ffmpeg's players do not ask for it compressed."""
+    (title / "long.m3u8").write_text("#EXTM3U\n" + f"#EXTINF:2,\nlow-01.m4s?{'a' * 400}\n" * 2400 + "#EXT-X-ENDLIST\n")
+    async with origin(title, home := Home(), terms=Terms(idle_s=600)) as player:
+        home.kbps = 500
+        await fetch(player, "/screen/first/low-01.m4s")
+        for screen in ("second", "third"):
+            await player.get(f"/screen/{screen}/long.m3u8", headers={"Accept-Encoding": "identity"})
+        assert await fetch(player, "/screen/first/low-02.m4s") == segment("low", 2)
+
+
+# A name that is not UTF-8, and other things that a folder or a server may hold
+
+
+@in_a_loop
+async def test_a_folder_whose_name_is_not_utf_8_does_not_take_the_other_titles_with_it(title):
+    """`airfare origin` lists its titles as it starts, so this also ends the process."""
+    write_title(title.parent / os.fsdecode("Amélie".encode("latin-1")))
+    async with origin(title.parent, Home()) as player:
+        response = await player.get("/titles")
+        assert response.status == 200 and "title" in [each["name"] for each in await response.json()]
+
+
+ODD = {
+    "deep.mpd": MANIFEST.format(type="static").replace("<Period>", "<a>" * 5000 + "</a>" * 5000 + "<Period>"),
+    "bracket.m3u8": "#EXTM3U\n#EXTINF:2,\n//[/a.ts\n",
+    "nan.m3u8": "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=400000\nnan-media.m3u8\n",
+    "nan-media.m3u8": "#EXTM3U\n#EXTINF:nan,\na.ts\n#EXT-X-ENDLIST\n",
+}
+
+
+@pytest.mark.parametrize("name", ["deep.mpd", "bracket.m3u8", "nan.m3u8.track-auto.m3u8"])
+@in_a_loop
+async def test_a_damaged_manifest_is_a_clear_error(title, name):
+    for file, text in ODD.items():
+        (title / file).write_text(text)
+    async with origin(title, Home()) as player:
+        assert (await player.get(f"/{name}")).status != 500
+
+
+# What a viewer may see
+
+
+@in_a_loop
+async def test_a_video_that_belongs_to_no_title_is_not_served_by_way_of_a_titles_folder(title):
+    (title.parent / "private.mp4").write_text("secret")
+    async with origin(title.parent, Home()) as player:
+        assert (await player.get("/private.mp4")).status == 404
+        await fetch(player, "/title/manifest.mpd")
+        response = await player.get(URL(f"{root(player)}/title/../private.mp4", encoded=True))
+        assert response.status == 404
+
+
+@in_a_loop
+async def test_the_password_in_the_servers_url_is_not_shown_to_a_viewer():
+    async def files(request):
+        return web.Response(text="#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=400000\n../other/low.m3u8\n")
+
+    async with server(files) as url, origin(url.replace("//", "//admin:sesame@") + "videos/", Home()) as player:
+        assert "sesame" not in await (await player.get("/master.m3u8")).text()
+
+
+# The origin's end
+
+
+@in_a_loop
+async def test_the_origin_ends_and_stops_its_streams_even_if_its_relay_has_just_answered_a_check(title, monkeypatch):
+    """In Python 3.11, `wait_for` loses a cancellation that comes in the turn in which its work ends."""
+
+    async def run(turns):
+        async with origin(title, Home()) as player:
+            await player.head("/low-01.m4s")
+            time.sleep(0.06)  # The next check is now due.
+            for _ in range(turns):
+                await asyncio.sleep(0)
+
+    monkeypatch.setattr("airfare_video.viewers.booking.CHECK_RELAY_EVERY_S", 0.05)
+    for turns in range(14):
+        await until(asyncio.create_task(run(turns)).done)
