@@ -215,3 +215,38 @@ def test_an_attempt_that_is_given_up_is_reset_so_that_it_cannot_arrive_after_a_l
         with deaf.accept()[0] as connection, pytest.raises(ConnectionResetError):
             while connection.recv(4096):
                 pass
+
+
+def test_a_grant_lapses_in_time_although_an_earlier_attempt_to_follow_still_hangs(monkeypatch):
+    monkeypatch.setattr("airfare.client.sender.ATTEMPT_S", 3600)
+    monkeypatch.setattr("airfare.client.feed.ATTEMPT_S", 3600)
+
+    async def run():
+        connections = [[], [SILENCE], [SILENCE]]
+        async with scripted_home([ok(1)], connections) as (client, _), Sender(client, "news") as sender:
+            sender.follow()
+            await asyncio.sleep(1.5)
+            await sender.start(NEWS)
+            await asyncio.sleep(2)
+            return sender.grant.state
+
+    assert asyncio.run(run()) is State.STALLED
+
+
+def test_a_cap_is_repeated_under_the_number_that_its_home_gave_it(monkeypatch):
+    """It is in the query, which release 1.0.0 ignores."""
+    asked, replies = [], iter([Reply(Result.NUMBERED, number=(3, 41)), None, ok(1)])
+
+    async def attempt(self, method, path, shape, body):
+        asked.append((path.partition("?")[2], body))
+        if (reply := next(replies)) is None:
+            raise Unreachable("the connection broke")
+        return reply
+
+    async def run():
+        async with Client("relay") as client:
+            return await client.cap("news", 500)
+
+    monkeypatch.setattr(Client, "_try", attempt)
+    assert asyncio.run(run()) == ok(1)
+    assert asked == [(f"number={number}", {"kbps": 500}) for number in ("new", "3,41", "3,41")]

@@ -330,13 +330,52 @@ def test_while_it_waits_for_room_it_takes_none_on_its_other_hops():
 
 
 @pytest.mark.parametrize("late_s", [0.1, 2, 60])
-def test_a_recovered_stream_has_its_rank_again_as_soon_as_it_is_followed(late_s):
-    simulation, _ = with_its_sender_away()
+@pytest.mark.parametrize("repeats", [True, False], ids=["repeated without `unanswered`", "only followed"])
+def test_a_start_that_was_never_answered_evicts_nobody_however_its_sender_comes_back(repeats, late_s):
+    """Nor does the version that it then gets pass for a proof, even after another crash."""
+    simulation, request = with_its_sender_away()
     simulation.run_until(25 + late_s)
-    assert ask(simulation, "a", stream.Refresh("s")).result == "ok"
+    grant = ask(simulation, "a", replace(request, unanswered=False) if repeats else stream.Refresh("s")).grant
+    for crashes in (True, False, True):
+        if crashes:
+            simulation.add(Crash(simulation.now, "a"), Restart(simulation.now + 0.1, "a"))
+        wait(simulation, 2)
+        grant = ask(simulation, "a", stream.Refresh("s", grant.version)).grant
+    assert states(simulation.finish(), "other") == [State.ACTIVE]
+
+
+def answered_before_the_crash(followed):
+    """As `saved_but_not_answered`, but the `ok` has arrived. Returns the version that came with it, too."""
+    links = [link("ab", channel=2), link("bc", 0.8), link("aw", channel=3), link("bx", channel=4)]
+    simulation = Simulation(mesh(links, Crash(5, "a"), start(20, "bc", "other"), Restart(25, "a"), duration_s=100))
+    simulation.run_until(1)
+    grant = ask(simulation, "a", stream.Start(stream.Stream("s", "c", LADDERS["flat"], 1, priority=1))).grant
+    if followed:
+        ask(simulation, "a", stream.Refresh("s"))
+    return simulation, grant.version
+
+
+@pytest.mark.parametrize("late_s", [0.1, 2, 60])
+@pytest.mark.parametrize("proof", ["a version", "an earlier follower", "a version, after a follower with none"])
+def test_a_recovered_stream_has_its_rank_again_as_soon_as_it_is_followed(late_s, proof):
+    simulation, version = answered_before_the_crash(followed=proof == "an earlier follower")
+    simulation.run_until(25 + late_s)
+    if proof != "a version":
+        assert ask(simulation, "a", stream.Refresh("s")).result == "ok"
+    if proof != "an earlier follower":
+        assert ask(simulation, "a", stream.Refresh("s", version)).result == "ok"
     wait(simulation, 5)
     assert simulation.relay("a").session("s").grant.state is State.ACTIVE
     assert simulation.grant("other").state is State.PREEMPTED
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-an-unanswered-start-evicts.md")
+def test_it_has_its_rank_again_although_its_first_follower_comes_after_the_crash_and_shows_no_version():
+    simulation, _ = answered_before_the_crash(followed=False)
+    simulation.run_until(27)
+    ask(simulation, "a", stream.Refresh("s"))
+    wait(simulation, 30)
+    assert simulation.relay("a").session("s").grant.state is State.ACTIVE
 
 
 def followed_late(simulation, late_s):

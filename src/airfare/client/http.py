@@ -15,12 +15,13 @@ from yarl import URL
 
 from airfare.client.errors import ATTEMPT_S, ClientError, Rejected, Unreachable, pause
 from airfare.client.feed import GrantFeed
+from airfare.client.partings import Partings
 from airfare.model.ladder import Kbps
 from airfare.model.status import Problem, RelayStatus, SessionStatus
 from airfare.model.stream import Reply, Stream
 
 CLOSING_S = 0.1  # for a WebSocket's closing handshake, which a silent home never finishes
-REPLY_STATUSES = (200, 404, 409, 410, 422)
+REPLY_STATUSES = (200, 404, 409, 410, 422, 428)
 
 Answer = TypeVar("Answer")
 
@@ -37,6 +38,7 @@ class Client:
             timeout=aiohttp.ClientTimeout(),
             cookie_jar=aiohttp.DummyCookieJar(),
         )
+        self._partings = Partings()
         self.feed = GrantFeed(self._open_websocket)
         """The one connection on which all of this client's senders follow their streams."""
 
@@ -47,27 +49,41 @@ class Client:
         await self.close()
 
     async def close(self) -> None:
-        await self.feed.close()
-        await self._http.close()
+        try:
+            await self._partings.finish()
+        finally:
+            await self.feed.close()
+            await self._http.close()
 
-    async def start(self, stream: Stream, *, unanswered: bool = False) -> Reply:
-        """Starts a stream. `unanswered` says that no `ok` has come yet, so a restarted home may still refuse it."""
+    async def start(self, stream: Stream, *, unanswered: bool = False, asker: int | None = None) -> Reply:
+        """Starts a stream. `unanswered` says that no `ok` has come yet, so a restarted home may still refuse it.
+
+        With a random `asker`, that is said only of the starts that had the same one.
+        """
         body = msgspec.structs.asdict(stream)
         body["unanswered"] = unanswered
         path, sent_at = _stream_path(body.pop("name")), monotonic()
+        by_asker = "" if asker is None else f"&asker={asker}"
 
-        def attempt() -> Awaitable[Reply]:
-            return self._try("PUT", f"{path}?waited_s={int(monotonic() - sent_at)}", Reply, body)
+        def attempt(numbered: str = "") -> Awaitable[Reply]:
+            return self._try("PUT", f"{path}?waited_s={int(monotonic() - sent_at)}{by_asker}{numbered}", Reply, body)
 
+        if unanswered:
+            return await self._retry_numbered(lambda number: attempt(f"&number={number}"))
         return await self._retry(attempt)
 
     async def cap(self, name: str, kbps: Kbps | None) -> Reply:
         if kbps is not None and not math.isfinite(kbps):  # JSON would make it null, which lifts the cap
             raise Rejected("kbps: expected a finite number")
-        return await self._ask("PUT", f"{_stream_path(name)}/cap", Reply, {"kbps": kbps})
+        path, body = f"{_stream_path(name)}/cap", {"kbps": kbps}
+        return await self._retry_numbered(lambda number: self._try("PUT", f"{path}?number={number}", Reply, body))
 
     async def stop(self, name: str) -> Reply:
         return await self._ask("DELETE", _stream_path(name), Reply)
+
+    def stop_soon(self, name: str) -> "asyncio.Task[None]":
+        """Stops a stream in the background, however long that takes while the client is open."""
+        return self._partings.add(lambda: self.stop(name))
 
     async def why(self, name: str) -> Reply:
         return await self._ask("GET", f"{_stream_path(name)}/why", Reply)
@@ -87,6 +103,23 @@ class Client:
 
     async def _ask(self, method: str, path: str, shape: type[Answer], body: object = None) -> Answer:
         return await self._retry(lambda: self._try(method, path, shape, body))
+
+    async def _retry_numbered(self, attempt: Callable[[str], Awaitable[Reply]]) -> Reply:
+        """Makes a request under a number from its home, so that an attempt which arrives late undoes nothing.
+
+        A relay of release 1.0.0 ignores the number, and carries out the first attempt.
+        """
+        number = "new"
+
+        async def numbered_attempt() -> Reply:
+            nonlocal number
+            for _ in range(2):
+                if (reply := await attempt(number)).number is None:
+                    return reply
+                number = f"{reply.number[0]},{reply.number[1]}"
+            raise Unreachable(f"{self.url} has restarted")
+
+        return await self._retry(numbered_attempt)
 
     async def _retry(self, attempt: Callable[[], Awaitable[Answer]]) -> Answer:
         loop = asyncio.get_running_loop()

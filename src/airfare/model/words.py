@@ -21,6 +21,7 @@ RESULTS = {
     Result.INVALID: "cannot be capped below its base layer",
     Result.CONFLICT: "is already the name of a different stream",
     Result.UNAVAILABLE: "has no definite answer yet",
+    Result.NUMBERED: "must be asked for again, with a number",
 }
 
 

@@ -1,0 +1,51 @@
+"""The stops of streams whose senders have left. They go on in the background, a limited number at a time."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+
+from airfare.client.errors import Rejected, Unreachable, pause
+
+PARTING_S = 5.0  # how long a sender waits for its stop, and a client that is closing for any stop to be answered
+PERSIST_S = 600.0  # by then the relay itself has ended a stream that nobody follows
+AT_ONCE = 256  # each takes a connection, and a process may often have only 1,024
+
+
+class Partings:
+    def __init__(self) -> None:
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._turns = asyncio.Semaphore(AT_ONCE)
+        self._progress_at = 0.0  # when a stop was last added or answered
+
+    def add(self, stop: Callable[[], Awaitable[object]]) -> "asyncio.Task[None]":
+        task = asyncio.create_task(self._persist(stop))
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+        self._progress_at = asyncio.get_running_loop().time()
+        return task
+
+    async def finish(self) -> None:
+        """Waits for the stops for as long as the relay keeps answering them."""
+        loop = asyncio.get_running_loop()
+        try:
+            while self._tasks and (left_s := self._progress_at + PARTING_S - loop.time()) > 0:
+                await asyncio.wait(self._tasks, timeout=left_s)
+        finally:
+            for task in self._tasks:
+                task.cancel()
+            await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    async def _persist(self, stop: Callable[[], Awaitable[object]]) -> None:
+        with suppress(Rejected, TimeoutError):
+            async with asyncio.timeout(PERSIST_S), self._turns:
+                while not await _is_answered(stop):
+                    await pause()
+                self._progress_at = asyncio.get_running_loop().time()
+
+
+async def _is_answered(stop: Callable[[], Awaitable[object]]) -> bool:
+    try:
+        await stop()
+    except Unreachable:
+        return False
+    return True

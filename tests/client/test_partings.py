@@ -1,0 +1,60 @@
+"""Every stream that `send` is told to close is stopped, however many there are."""
+
+import asyncio
+from contextlib import aclosing
+
+import pytest
+
+from airfare.client import Client, send
+from airfare.model.stream import Grant, Reply, Result, State, Stream
+
+pytestmark = pytest.mark.realtime
+
+
+class SlowHome(Client):
+    """Answers a hundred stops at a time, and none for the first `away_s`."""
+
+    def __init__(self, away_s=0.0):
+        super().__init__("127.0.0.1:9")
+        self.stopped, self.asking, self.most_asking = set(), 0, 0
+        self._turns, self._back_at = asyncio.Semaphore(100), asyncio.get_running_loop().time() + away_s
+
+    async def start(self, stream, **_):
+        return Reply(Result.OK, Grant(stream.name, (1, 1), State.ACTIVE, 500))
+
+    async def stop(self, name):
+        self.asking += 1
+        self.most_asking = max(self.most_asking, self.asking)
+        await asyncio.sleep(self._back_at - asyncio.get_running_loop().time())
+        async with self._turns:
+            await asyncio.sleep(0.1)
+        self.asking -= 1
+        self.stopped.add(name)
+        return Reply(Result.OK)
+
+
+async def start_and_close(client, name):
+    async with aclosing(send(client, Stream(name, "b", ((500, 55),), 0))) as grants:
+        await anext(grants)
+
+
+def test_thousands_that_are_closed_at_once_are_stopped_before_their_client_closes(monkeypatch):
+    monkeypatch.setattr("airfare.client.sender.PARTING_S", 0.2)
+
+    async def run():
+        async with SlowHome() as client:
+            await asyncio.gather(*(start_and_close(client, str(n)) for n in range(3000)))
+        return len(client.stopped), client.most_asking < 1000
+
+    assert asyncio.run(run()) == (3000, True)
+
+
+def test_a_stop_goes_on_after_its_sender_has_left(monkeypatch):
+    monkeypatch.setattr("airfare.client.sender.PARTING_S", 0.01)
+
+    async def run():
+        async with SlowHome(away_s=0.5) as client:
+            await start_and_close(client, "news")
+        return client.stopped
+
+    assert asyncio.run(run()) == {"news"}

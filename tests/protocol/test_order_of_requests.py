@@ -1,0 +1,303 @@
+"""A stop or a cap that has had its answer is not undone by an earlier request, however that arrives."""
+
+import pytest
+from msgspec.structs import replace
+
+from airfare.model.stream import BUSY, NEW_NUMBER, Cap, Refresh, Result, Start, State, Stop, Stream, Why
+from airfare.protocol import constants
+from airfare.protocol.constants import REMEMBER_S
+from airfare.protocol.sessions.session import SessionPhase
+from airfare.protocol.wire import SenderNotes
+from airfare_lab import scenario
+from airfare_lab.scenario import Control, Crash, Pause, Restart, Resume
+from airfare_lab.simulator import Simulation
+from airfare_lab.simulator.hazards import DiskState, DiskTrouble, Hazards
+from tests.protocol.meshes import LADDERS, ask, link, mesh, start, wait
+
+NEWS = Stream("s", "c", LADDERS["news"], 1.0)
+FAULTS = {
+    "no fault": lambda t: (),
+    "a pause": lambda t: (Pause(t, "a"), Resume(t + 2, "a")),
+    "a crash": lambda t: (Crash(t, "a"), Restart(t + 0.1, "a")),
+    "a lost disk": lambda t: (Crash(t, "a"), Restart(t + 0.1, "a", "empty")),
+}
+across_faults = pytest.mark.parametrize("fault", FAULTS)
+
+
+def running(*events, links=("ab", "bc"), **more):
+    simulation = Simulation(mesh(links, *events, duration_s=2000, **more))
+    simulation.run_until(5)
+    return simulation
+
+
+def suffer(simulation, fault):
+    simulation.add(*FAULTS[fault](simulation.now))
+    wait(simulation, 5)
+
+
+def send(simulation, request):
+    """Sends a request without waiting. Its reply will be in the list that is returned."""
+    answers = []
+    simulation.hosts["a"].ask(request, answers.append)
+    return answers
+
+
+def insist(simulation, request):
+    for _ in range(5):
+        if (reply := ask(simulation, "a", request)).result is not Result.UNAVAILABLE:
+            break
+    return reply
+
+
+def live(simulation):
+    """The caps of the streams that have not ended, once everything has settled."""
+    wait(simulation, 15)
+    return {each.stream.name: each.cap for each in simulation.relay("a").sessions() if not each.grant.state.final}
+
+
+def tiny(name):
+    return Start(Stream(name, "b", ((10, 50.0),), asked_at=1))
+
+
+# Stops
+
+
+@across_faults
+@pytest.mark.parametrize("asked_at", [1.0, 1.3], ids=["unchanged", "asked_at left to the relay"])
+def test_a_stop_of_a_pending_start_is_not_undone_by_a_retry(fault, asked_at):
+    simulation = running()
+    send(simulation, Start(NEWS, unanswered=True))
+    wait(simulation, 0.2)
+    assert ask(simulation, "a", Stop("s")).result is Result.OK
+    suffer(simulation, fault)
+    reply = ask(simulation, "a", Start(replace(NEWS, asked_at=asked_at), unanswered=True))
+    assert (reply.result, reply.cause.why, live(simulation)) == (Result.REFUSED, Why.CANCELLED, {})
+
+
+@pytest.mark.parametrize("after_s", [n / 10 for n in range(0, 40, 2)])
+@pytest.mark.parametrize("fade_at", [5.5, 5.95, 100])
+def test_a_stop_holds_whatever_stage_the_start_has_reached(fade_at, after_s):
+    """With a fade, the start is refused, either before it is saved or after."""
+    simulation = running(links=[link("ab", channel=2), link("bc", ((0, 40), (fade_at, 0.1), (fade_at + 5, 40)))])
+    send(simulation, Start(NEWS))
+    wait(simulation, after_s)
+    assert ask(simulation, "a", Stop("s")).result in (Result.OK, Result.UNKNOWN)
+    wait(simulation, 8)
+    ask(simulation, "a", Start(NEWS))
+    assert live(simulation) == {}
+
+
+@across_faults
+def test_a_stop_that_overtakes_its_start_keeps_it_from_running(fault):
+    simulation = running()
+    assert ask(simulation, "a", Stop("s")).result is Result.UNKNOWN
+    suffer(simulation, fault)
+    reply = ask(simulation, "a", Start(NEWS))
+    assert (reply.result, reply.cause.why) == (Result.REFUSED, Why.CANCELLED)
+    assert {ask(simulation, "a", each).result for each in (Cap("s", 500), Refresh("s"), Stop("s"))} == {Result.UNKNOWN}
+    assert simulation.relay("a").sessions() == []
+
+
+def test_a_stop_reaches_a_start_that_waits_for_a_full_disk():
+    hazards = Hazards(disks=(DiskTrouble("b", 0.5, 9, DiskState.FULL),))
+    simulation = Simulation(mesh(["ab", "bc"], start(1, "ac", "first")), hazards)
+    simulation.run_until(8)
+    send(simulation, Start(NEWS, unanswered=True))
+    wait(simulation, 0.2)
+    assert ask(simulation, "a", Stop("s")).result in (Result.OK, Result.UNKNOWN)
+    assert live(simulation) == {"first": None}
+
+
+def test_a_stop_reaches_a_start_that_waits_for_a_dead_replica_to_be_replaced():
+    simulation = running(Crash(5, "c"), start(6, "ab", "first"), links=["ab", "ac"])
+    simulation.run_until(14)
+    answers = send(simulation, Start(replace(NEWS, to="b"), unanswered=True))
+    wait(simulation, 2)
+    assert not answers
+    insist(simulation, Stop("s"))
+    assert live(simulation) == {"first": None}
+
+
+@pytest.mark.parametrize("fault", ["no fault", "a pause", "a crash"])
+def test_a_stop_is_remembered_behind_hundreds_of_others(fault):
+    simulation = running(links=["ab"], control=Control(2, 1))
+    ask(simulation, "a", tiny("s"))
+    assert ask(simulation, "a", Stop("s")).result is Result.OK
+    for first in range(0, 600, 40):
+        names = [f"other{n}" for n in range(first, first + 40)]
+        ask(simulation, "a", *map(tiny, names))
+        ask(simulation, "a", *map(Stop, names))
+    suffer(simulation, fault)
+    assert ask(simulation, "a", tiny("another")).result is Result.OK
+    assert ask(simulation, "a", tiny("s")).grant.state is State.STOPPED
+
+
+def test_a_home_that_can_remember_no_more_makes_starts_wait(monkeypatch):
+    monkeypatch.setattr(constants, "MAX_REMEMBERED", 2)
+    simulation = running(start(0, "ac", "one"), start(0, "ac", "two"), scenario.Stop(3, "one"))
+    assert [ask(simulation, "a", each) for each in (Start(NEWS), Stop("unheard of"))] == [BUSY, BUSY]
+    assert ask(simulation, "a", Stop("two")).result is Result.OK
+    simulation.run_until(REMEMBER_S)
+    assert ask(simulation, "a", Start(NEWS)) == BUSY
+    wait(simulation, 5)
+    assert ask(simulation, "a", Start(NEWS)).result is Result.OK
+
+
+def test_a_stop_is_remembered_for_ten_minutes_from_its_last_answer():
+    simulation = running()
+    ask(simulation, "a", Start(NEWS))
+    for _ in range(2):
+        assert ask(simulation, "a", Stop("s")).result is Result.OK
+        wait(simulation, REMEMBER_S - 1)
+    assert ask(simulation, "a", Start(NEWS)).grant.state is State.STOPPED
+
+
+# Caps
+
+
+def numbered(simulation, kbps):
+    reply = ask(simulation, "a", Cap("s", kbps, NEW_NUMBER))
+    assert reply.result is Result.NUMBERED
+    return Cap("s", kbps, reply.number)
+
+
+def admitted(**more):
+    simulation = running(**more)
+    assert ask(simulation, "a", Start(NEWS, unanswered=True)).result is Result.OK
+    return simulation
+
+
+@across_faults
+@pytest.mark.parametrize("arrived_before", [True, False], ids=["a retry", "the only attempt"])
+@pytest.mark.parametrize("later_is_numbered", [True, False], ids=["numbered", "plain"])
+@pytest.mark.parametrize("later_kbps", [500, None])
+def test_a_late_cap_does_not_undo_a_later_one(fault, arrived_before, later_is_numbered, later_kbps):
+    simulation = admitted()
+    late = numbered(simulation, 2000)
+    if arrived_before:
+        assert ask(simulation, "a", late).grant.kbps <= 2000
+    later = numbered(simulation, later_kbps) if later_is_numbered else Cap("s", later_kbps)
+    assert ask(simulation, "a", later).result is Result.OK
+    suffer(simulation, fault)
+    assert ask(simulation, "a", late).result is Result.OK
+    assert live(simulation) == {"s": later_kbps}
+
+
+@across_faults
+def test_a_cap_that_nothing_has_overtaken_takes_effect_with_its_number_or_a_new_one(fault):
+    simulation = admitted()
+    cap = numbered(simulation, 1000)
+    assert live(simulation) == {"s": None}
+    suffer(simulation, fault)
+    if (reply := ask(simulation, "a", cap)).result is Result.NUMBERED:
+        reply = ask(simulation, "a", replace(cap, number=reply.number))
+    assert (reply.result, live(simulation)) == (Result.OK, {"s": 1000})
+
+
+def test_a_number_that_the_home_never_gave_blocks_no_later_cap():
+    simulation = admitted()
+    assert ask(simulation, "a", Cap("s", 500, (2**62, 0))).result is Result.NUMBERED
+    assert ask(simulation, "a", numbered(simulation, 1000)).result is Result.OK
+    assert live(simulation) == {"s": 1000}
+
+
+def test_a_late_cap_undoes_nothing_although_an_older_release_has_dropped_the_saved_number():
+    simulation = admitted()
+    late = numbered(simulation, 2000)
+    ask(simulation, "a", numbered(simulation, 500))
+    ledger = simulation.relay("a")._roles.home.ledger
+    (saved,) = ledger.sessions.values()
+    ledger.put(saved.slot, replace(saved, notes=SenderNotes()))
+    wait(simulation, 2)
+    suffer(simulation, "a crash")
+    assert ask(simulation, "a", late).result is Result.NUMBERED
+    assert live(simulation) == {"s": 500}
+
+
+def test_a_cap_is_answered_while_other_clients_keep_capping_the_same_stream():
+    simulation = admitted()
+    answers = []
+    for n in range(50):
+        answers.append(send(simulation, Cap("s", 2000 + n)))
+        wait(simulation, 0.2)
+    assert [reply.result for each in answers[:40] for reply in each] == [Result.OK] * 40
+    assert live(simulation) == {"s": 2049}
+
+
+# Starts
+
+
+def without_room_after_a_crash(simulation):
+    simulation.add(Crash(simulation.now, "a"), Crash(simulation.now, "c"), Restart(simulation.now + 1, "a"))
+    wait(simulation, 5)
+
+
+@pytest.mark.parametrize("since", [Refresh("s"), Cap("s", 500)], ids=["followed", "capped"])
+def test_a_late_attempt_does_not_disown_a_start_whose_stream_has_been_used(since):
+    simulation = admitted()
+    ask(simulation, "a", since)
+    wait(simulation, 1)
+    without_room_after_a_crash(simulation)
+    assert ask(simulation, "a", Start(NEWS, unanswered=True)).result is Result.OK
+
+
+def test_a_numbered_start_is_disowned_only_by_a_sender_that_is_still_asking():
+    simulation, attempt = running(), Start(NEWS, unanswered=True, number=NEW_NUMBER)
+    assert ask(simulation, "a", attempt).result is Result.OK
+    without_room_after_a_crash(simulation)
+    reply = ask(simulation, "a", attempt)
+    assert (reply.result, live(simulation)) == (Result.NUMBERED, {"s": None})
+    assert ask(simulation, "a", replace(attempt, number=reply.number)).result is Result.REFUSED
+
+
+def test_a_later_run_of_a_program_does_not_disown_the_start_of_an_earlier_one():
+    simulation = running()
+    assert ask(simulation, "a", Start(NEWS, unanswered=True, asker=1)).result is Result.OK
+    without_room_after_a_crash(simulation)
+    assert ask(simulation, "a", Start(NEWS, unanswered=True, asker=2)).result is Result.OK
+    assert live(simulation) == {"s": None}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a refusal is remembered for only a second")
+def test_an_attempt_that_arrives_after_its_retry_was_refused_does_not_run():
+    simulation = running(links=["ab", link("bc", ((0, 0.1), (10, 40)))])
+    attempt = Start(NEWS, unanswered=True, asker=1, number=NEW_NUMBER)
+    if ask(simulation, "a", attempt).result is not Result.REFUSED:
+        pytest.fail("there is no room yet")
+    simulation.run_until(15)
+    ask(simulation, "a", attempt)
+    assert live(simulation) == {}
+
+
+def pause_while_a_saved_start_is_being_removed(simulation, request):
+    answers, ledger = send(simulation, request), simulation.relay("a")._roles.home.ledger
+    for saved in (True, False):
+        while bool(ledger.sessions) is not saved:
+            assert simulation.now < 40
+            wait(simulation, 0.01)
+    simulation.add(Pause(simulation.now, "a"), Resume(simulation.now + 2, "a"))
+    wait(simulation, 2.05)
+    assert [answer.result for answer in answers] == [Result.UNAVAILABLE]
+
+
+def losing_its_room_while_it_is_saved():
+    return running(links=[link("ab", channel=2), link("bc", ((0, 40), (5.95, 0.1)))])
+
+
+def test_a_refusal_keeps_its_cause_across_a_pause_of_the_home():
+    simulation, request = losing_its_room_while_it_is_saved(), Start(NEWS, unanswered=True)
+    pause_while_a_saved_start_is_being_removed(simulation, request)
+    reply = insist(simulation, request)
+    assert (reply.result, reply.cause.why) == (Result.REFUSED, Why.FULL)
+
+
+def test_a_start_that_was_dropped_undecided_is_not_refused_after_a_pause_of_the_home(monkeypatch):
+    monkeypatch.setattr("airfare.protocol.sessions.session.Session._run_on_new_path", end_as_busy)
+    simulation, request = running(), Start(NEWS, unanswered=True)
+    pause_while_a_saved_start_is_being_removed(simulation, request)
+    monkeypatch.undo()
+    assert insist(simulation, request).result is Result.OK
+
+
+def end_as_busy(session):
+    session.end(SessionPhase.REFUSED, BUSY.cause)
