@@ -59,6 +59,7 @@ pack() { # PACKAGE ARCHITECTURE
     mkdir -p "$root/usr/share/doc/$1"
     gzip -9n < CHANGELOG.md > "$root/usr/share/doc/$1/changelog.gz"
     chmod -R u+w,go=rX "$root"
+    find "$root" -path "$root/etc/airfare/*.env" -exec chmod 600 {} + # They take tokens, and only systemd reads them.
     size=$(du -sk "$root" | cut -f1)
     cp -r "packaging/debian/$1" "$root/DEBIAN"
     chmod -R go=rX "$root/DEBIAN"

@@ -85,6 +85,7 @@ soon says gate nft list tables
 
 step "the origin and the map"
 install /mnt/this/airfare-{origin,map}_*.deb
+[ "$(stat -c %a /etc/airfare/{origin,map}.env | uniq)" = 600 ]
 mkdir /srv/airfare
 systemctl enable --quiet --now airfare-origin airfare-map
 soon says '<html' curl -s http://127.0.0.1:7480/
@@ -93,7 +94,9 @@ soon says '"mill"' cat /var/lib/airfare-map/relays.json
 says libvmaf "$(find /usr/lib/airfare -name 'ffmpeg-linux*')" -filters
 
 step "upgrade"
+chmod 644 /etc/airfare/{origin,map}.env # as release 1.0.0 left them
 install /mnt/next/*.deb
+[ -z "$(find /etc/airfare -name '*.env' -perm /004)" ]
 next=$(dpkg-query -Wf '${Version}' airfare)
 [ "$next" != "$version" ]
 soon says "\"version\":\"$next\"" curl -s $API/v1/status
