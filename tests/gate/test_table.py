@@ -111,3 +111,12 @@ def test_the_light_rate_and_the_voice_mark_last_only_as_long_as_the_lease(play, 
         assert bench.mark_on_arrival(PORT, 0) == 0
 
     play(Pool("10.0.0.0/8", 24), story)
+
+
+def test_the_gates_rules_come_back_after_its_table_is_flushed(play):
+    async def story(bench, enforcer, table):
+        bench.here.run("nft flush table inet airfare_gate")
+        await table.renew_lease()
+        assert bench.mark_on_arrival(PORT, 0) == VOICE_MARK
+
+    play(Pool("10.0.0.0/8", 24), story)

@@ -211,3 +211,21 @@ def test_neither_a_restart_nor_a_recording_nor_our_own_beacon_is_a_duplicate_nam
         for victim in a, b:
             victim.discovery.hear(now, a.address, recording)
         assert duplicates(now, a, b) == [{}, {}]
+
+
+@pytest.mark.parametrize("recordings", [1, 200])
+def test_recorded_beacons_do_not_keep_a_restarted_relay_from_its_neighbour(recordings):
+    """A stranger recorded beacons of each an hour ago, and plays them again after each of their new ones."""
+    a, b = Peer("a"), Peer("b")
+    old = [meet(second, a, b)[:2] for second in range(recordings)]
+    a, b = Peer("a"), Peer("b")
+    for second in range(3600, 4200):
+        a.tell(second, b)
+        for old_a, _ in old:
+            b.discovery.hear(second + 0.01, a.address, old_a)
+        b.tell(second + 0.5, a)
+        for _, old_b in old:
+            a.discovery.hear(second + 0.51, b.address, old_b)
+        if a.knows(second + 1) and b.knows(second + 1):
+            return
+    pytest.fail("they have not met in ten minutes")

@@ -154,3 +154,9 @@ def test_a_file_gives_figures_by_neighbour_or_for_all(tmp_path, text, kbps):
         InterfaceGauge(InterfaceSettings("eth0", channel=1, capacity_file=tmp_path / "mbps")).measure(0, 1, MACS)
         == kbps
     )
+
+
+def test_a_neighbours_zero_in_the_capacity_file_is_unknown_and_not_the_bare_figure(tmp_path):
+    (path := tmp_path / "mbps").write_text("ridge 0\n40\n")
+    gauge = InterfaceGauge(InterfaceSettings("eth1", channel=149, capacity_file=path, learn=False))
+    assert gauge.measure(0, 1, {"ridge": b"r", "farm": b"f"}) == {"farm": 40_000}

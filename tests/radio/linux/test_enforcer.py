@@ -14,12 +14,13 @@ from msgspec.structs import replace
 from airfare.model.marks import MARKS, traffic_class
 from airfare.model.status import SessionStatus
 from airfare.model.stream import Borrowing, Grant, Match, State, Stream
-from airfare.protocol.ports import GroupCost, PathCosts, Thin
+from airfare.protocol.ports import Crossing, GroupCost, PathCosts, Thin
 from airfare.radio.frames import Frame, FrameKind
 from airfare.radio.linux import enforcer as enforcer_module
 from airfare.radio.linux.enforcer import Observer, TcEnforcer
 from airfare.radio.linux.wire import Wire
 from airfare.radio.settings import InterfaceSettings, LinuxSettings
+from tests.radio.linux.roofs import wrap
 from tests.radio.linux.traffic import Download, Traffic, until
 
 pytestmark = pytest.mark.realtime
@@ -171,7 +172,9 @@ def test_control_datagrams_pass_a_full_queue_of_video(bench):
         traffic, wire = bench.traffic(), Wire(7401)
         enforcer.pace("mesh0", 100)
         enforcer.resume([])
-        await until(lambda: "htb" in bench.qdiscs(), "the rules")
+        await until(
+            lambda: re.search(r"rate 1\d\dKbit", bench.here.run("tc class show dev mesh0 classid af:1")), "the pace"
+        )
         await asyncio.sleep(0.2)
         for _ in range(500):
             traffic.send(0)
@@ -332,4 +335,53 @@ def test_a_download_borrows_the_airtime_of_a_resting_film_and_gives_it_back(benc
         await download.settles_at(1000 + 2 * 4000)
         await asyncio.gather(bench.download().settles_at(4000), download.settles_at(1000))
 
+    bench.run(story)
+
+
+def test_thinning_one_stream_leaves_the_layers_of_another_to_the_same_port(bench):
+    def crossing(name, layers):
+        return Crossing("far", name, V4, PORT, "previous", "next", layers, LADDER[layers - 1][0])
+
+    async def story(enforcer):
+        traffic = bench.traffic()
+        enforcer.cross([crossing("news", 4), crossing("camera", 3)], ())
+        enforcer.thin(thin(0))
+        await comes_to_pass(traffic, 3)
+        enforcer.cross([crossing("news", 4)], ())
+        await comes_to_pass(traffic, 0)
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("program", ["tc", "nft"])
+def test_a_rule_that_could_not_be_made_is_reported_and_made_later(bench, monkeypatch, tmp_path, caplog, program):
+    async def story(enforcer):
+        enforcer.resume([session(1000)])
+        await until(lambda: "not shaped" in caplog.text or "not enforced" in caplog.text, "the failure")
+        await until(lambda: not enforcer.shapes, "it to say so")
+        failing.unlink()
+        await until(lambda: enforcer.shapes, "the repair")
+        assert "rate 1060Kbit" in bench.here.run("tc class show dev mesh0 classid af:1000")
+        await comes_to_pass(bench.traffic(), 2)
+
+    (failing := tmp_path / "failing").touch()
+    wrap(program, f'case "$script" in *af:1000*) test -e {failing} && exit 1;; esac', tmp_path, monkeypatch)
+    monkeypatch.setattr(enforcer_module, "CHECK_S", 0.2)
+    bench.run(story)
+
+
+@pytest.mark.parametrize("table", ["inet airfare", "inet airfare_demotion", "inet airfare_border", "netdev af_mesh0"])
+def test_rules_come_back_after_their_table_is_flushed(bench, monkeypatch, table):
+    def rules():
+        return bench.here.run("nft list ruleset").partition(f"table {table} {{")[2].partition("\ntable")[0].strip()
+
+    async def story(enforcer):
+        enforcer.cross([], ())
+        await until(rules, "the rules")
+        before = rules()
+        bench.here.run(f"nft flush table {table}")
+        await until(lambda: rules() == before, "the rules to come back")
+
+    bench.here.run("tc qdisc add dev mesh0 root handle 1: tbf rate 50mbit burst 50000 limit 100000")
+    monkeypatch.setattr(enforcer_module, "CHECK_S", 0.2)
     bench.run(story)

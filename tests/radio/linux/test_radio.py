@@ -2,7 +2,10 @@
 
 import asyncio
 import contextlib
+import os
 import threading
+import time
+from ipaddress import ip_address
 
 import pytest
 import uvloop
@@ -10,6 +13,7 @@ import uvloop
 from airfare.protocol.ports import Link, LinkUse, Send
 from airfare.radio import discovery
 from airfare.radio.linux import radio as radio_module
+from airfare.radio.linux.netlink import Netlink
 from airfare.radio.linux.radio import LinuxRadio
 from airfare.radio.settings import InterfaceSettings, LinuxSettings
 from tests.radio.linux.traffic import Traffic, until
@@ -17,6 +21,13 @@ from tests.radio.linux.traffic import Traffic, until
 pytestmark = pytest.mark.realtime
 
 KEY = b"k" * 16
+GET_LINK = 18
+HOUSEHOLDS = {
+    "10.64.7.0/24": "10.64.7.2",
+    "44.1.7.0/24": "44.1.7.2",
+    "fd64::/56": "fd64::2",
+    "2a02:4::/56": "2a02:4::2",
+}
 
 
 class Station:
@@ -185,3 +196,94 @@ def test_behind_a_bridged_radio_a_queue_that_only_probes_can_see_lowers_the_capa
             playing.cancel()
 
     asyncio.run(overload())
+
+
+def test_the_event_loop_never_waits_for_the_kernels_network_lock(namespace, station, monkeypatch):
+    """RTM_GETLINK waits for that lock (RTNL). Holding the real one would stop the whole machine's networking tools."""
+    here, there = namespace(), namespace()
+    here.join("eth0", there, "eth0")
+    a = station("a", here, InterfaceSettings("eth0", mbps=100))
+    assert a.survey is not None
+    ask, waiting, released = Netlink._ask, threading.Event(), threading.Event()
+
+    def under_the_lock(self, kind, flags, question):
+        if kind == GET_LINK:
+            waiting.set()
+            if not released.wait(10):
+                timed_out.append(kind)
+        return ask(self, kind, flags, question)
+
+    timed_out = []
+    monkeypatch.setattr(Netlink, "_ask", under_the_lock)
+    assert waiting.wait(30)
+    a.call("next_hop", "10.0.0.1")
+    released.set()
+    assert not timed_out
+
+
+def test_a_route_through_an_interface_that_was_made_anew_still_leads_to_the_neighbour(namespace, station, monkeypatch):
+    """As when a driver is reloaded, and its static routes come back with it."""
+    monkeypatch.setattr("airfare.radio.discovery.BEACON_S", 1.0)
+    monkeypatch.setattr("airfare.radio.discovery.HEARING_S", 40.0)
+    here, there = namespace(), namespace()
+    far = f"/proc/{os.getpid()}/fd/{there._fd}"
+
+    def make():
+        here.run(
+            f"ip link add eth0 address 02:00:00:00:00:01 type veth peer eth0 address 02:00:00:00:00:02 netns {far}"
+        )
+        there.feed("ip -batch -", ["address add 10.0.0.2/24 dev eth0", "link set eth0 up"])
+        lines = "address add 10.0.0.1/24 dev eth0", "link set eth0 up", "route add 10.1.0.0/16 via 10.0.0.2"
+        here.feed("ip -batch -", lines)
+
+    make()
+    a, _ = station("a", here, InterfaceSettings("eth0", mbps=100)), station("b", there, InterfaceSettings("eth0"))
+    wait(lambda: a.call("next_hop", "10.1.0.7") == "b", "the neighbour")
+    hops = set()
+    for _ in range(3):
+        here.run("ip link del eth0")
+        make()
+        for _ in range(30):
+            hops.add(a.call("next_hop", "10.1.0.7"))
+            time.sleep(0.05)
+        wait(lambda: a.call("next_hop", "10.1.0.7") == "b", "the neighbour")
+    assert "a" not in hops, "it took the stream to have left the mesh here"
+
+
+@pytest.mark.parametrize("briefly", [False, True])
+def test_neighbours_are_heard_again_after_the_mtu_was_too_low_for_ipv6(namespace, station, briefly):
+    """Under 1,280 bytes the kernel drops the interface's IPv6 state, and with it the multicast membership."""
+    here, there = namespace(), namespace()
+    here.join("eth0", there, "eth0")
+    a, _ = station("a", here, InterfaceSettings("eth0", mbps=100)), station("b", there, InterfaceSettings("eth0"))
+    wait(lambda: a.survey.hears, "the neighbour")
+    here.feed("ip -batch -", ["link set eth0 mtu 1200", *["link set eth0 mtu 1500"] * briefly])
+    time.sleep(discovery.HEARING_S + 0.5)
+    here.run("ip link set eth0 mtu 1500")
+    asyncio.run(until(lambda: a.survey.hears, "its return"))
+
+
+@pytest.mark.parametrize(
+    "uplink",
+    [
+        ["default dev wan", "::/0 dev wan"],
+        ["default via 192.0.2.1 dev wan onlink", "::/0 via fe80::1 dev wan"],
+        ["0.0.0.0/1 dev wan", "128.0.0.0/1 dev wan", "2000::/3 dev wan", "::/0 dev wan"],
+    ],
+    ids=["point to point", "ethernet", "vpn"],
+)
+def test_a_household_that_has_lost_its_route_is_not_taken_to_be_on_the_internet(namespace, station, uplink):
+    here, there, outside = namespace(), namespace(), namespace()
+    here.join("mesh0", there, "mesh0")
+    for interface in "wan", "lan":
+        here.join(interface, outside, interface)
+    there.run("ip address add fe80::b/64 dev mesh0")
+    households = {f"{prefix} via inet6 fe80::b dev mesh0": to for prefix, to in HOUSEHOLDS.items()}
+    households |= {"44.2.0.0/24 dev lan": "44.2.0.2", "2a02:5::/64 dev lan": "2a02:5::2"}
+    here.run(*(f"ip route add {route}" for route in (*uplink, *households, "8.8.8.8 dev wan")))
+    a, _ = station("a", here, InterfaceSettings("mesh0")), station("b", there, InterfaceSettings("mesh0"))
+    wait(lambda: a.call("next_hop", "10.64.7.2") == "b", "the neighbour")
+    wait(lambda: ip_address("44.2.0.2") in a._radio._prefixes, "a reading of the whole table")
+    here.run(*(f"ip route del {route}" for route in (*households, "8.8.8.8 dev wan")))
+    wait(lambda: not any(a.call("next_hop", to) for to in households.values()), "them to be unreachable")
+    assert {a.call("next_hop", to) for to in ("8.8.8.8", "199.9.9.9", "2620:fe::9")} == {"a"}

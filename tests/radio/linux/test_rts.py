@@ -1,11 +1,14 @@
 """`make hwsim` checks the setting of a Wi-Fi card. Here the loopback interface stands for a bridged radio's cable."""
 
+import time
+
 import pytest
 from prometheus_client import generate_latest
 
 from airfare.radio.linux import nl80211
 from airfare.radio.linux.checks import advise_rts
 from airfare.radio.linux.rts import RtsSwitch
+from airfare.radio.neighbourhood import RTS_HOLD_S
 from airfare.radio.settings import InterfaceSettings
 
 LOOPBACK = 1
@@ -47,3 +50,13 @@ def test_the_threshold_of_the_last_release_is_replaced_and_an_operators_is_not(m
     monkeypatch.setattr(nl80211, "set_rts_threshold", lambda index, threshold: made.append(threshold))
     RtsSwitch(InterfaceSettings("card"), observe_only=False).apply(0, LOOPBACK, wanted=True)
     assert made == expected
+
+
+def test_rts_is_turned_off_again_after_a_restart(tmp_path):
+    settings = InterfaceSettings("tooled", rts_file=tmp_path / "rts")
+    RtsSwitch(settings, observe_only=False).apply(0, 1, wanted=True)
+    restarted, began = RtsSwitch(settings, observe_only=False), time.monotonic()
+    for now in range(round(began), round(began + 3 * RTS_HOLD_S)):
+        if restarted.due(now, wanted=False):
+            restarted.apply(now, 1, wanted=False)
+    assert (tmp_path / "rts").read_text() == "off\n"

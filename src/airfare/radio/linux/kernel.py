@@ -2,7 +2,7 @@
 
 import socket
 import struct
-from ipaddress import IPv4Address, IPv6Address, ip_address
+from ipaddress import IPv4Address, IPv4Network, IPv6Address, IPv6Network, ip_address, ip_network
 from typing import TypeAlias
 
 from msgspec import Struct
@@ -10,6 +10,7 @@ from msgspec import Struct
 from airfare.radio.linux.netlink import ROUTE, Netlink, attribute, attributes, number
 
 Address: TypeAlias = IPv4Address | IPv6Address
+Network: TypeAlias = IPv4Network | IPv6Network
 
 _GET_LINK, _GET_ADDRESS, _GET_ROUTE = 18, 22, 26
 _LINK = struct.Struct("=4xiI4x")  # index, flags
@@ -19,6 +20,7 @@ _ADDRESS = struct.Struct("=4xI")  # index
 _ADDRESS_ANY, _ADDRESS_LOCAL = 1, 2
 _ROUTE = struct.Struct("=BB5xBI")  # family, prefix length, type, flags
 _ROUTE_TO, _ROUTE_INTERFACE, _ROUTE_GATEWAY, _ROUTE_VIA = 1, 4, 5, 18
+_ADDRESS_BYTES = {socket.AF_INET: 4, socket.AF_INET6: 16}
 _UNICAST, _LOCAL = 1, 2
 _ROUTE_PROTOCOL_BYTE = 5
 _ROUTING_DAEMONS = 11, 12, 42, 188  # the protocols of routes from Quagga, BIRD, babeld and FRR's OSPF
@@ -60,9 +62,17 @@ class Kernel:
         reply = self._look_up(to)
         return _parse_route(reply) if reply else None
 
-    def takes_default_route(self, to: Address) -> bool:
+    def prefix(self, to: Address) -> Network | None:
+        """Of the route that a packet would take."""
         reply = self._look_up(to, _WHOLE_ENTRY)
-        return reply is not None and _ROUTE.unpack_from(reply)[1] == 0
+        return _parse_prefix(reply) if reply else None
+
+    def prefixes(self) -> list[tuple[Network, int]]:
+        """Of all the routes that lead out of one interface, each with that interface's index."""
+        found = (
+            (_parse_prefix(reply), _parse_route(reply)) for reply in self._netlink.dump(_GET_ROUTE, bytes(_ROUTE.size))
+        )
+        return [(prefix, route.interface) for prefix, route in found if prefix and route and route.interface]
 
     def routes(self) -> list[KernelRoute]:
         return [route for reply in self._netlink.dump(_GET_ROUTE, bytes(_ROUTE.size)) if (route := _parse_route(reply))]
@@ -98,6 +108,14 @@ def routing_news() -> socket.socket:
     news = socket.socket(socket.AF_NETLINK, socket.SOCK_RAW | socket.SOCK_NONBLOCK, ROUTE)
     news.bind((0, _ROUTING_NEWS))
     return news
+
+
+def _parse_prefix(reply: bytes) -> Network | None:
+    family, length, _, _ = _ROUTE.unpack_from(reply)
+    if family not in _ADDRESS_BYTES:
+        return None
+    packed = attributes(reply[_ROUTE.size :]).get(_ROUTE_TO) or bytes(_ADDRESS_BYTES[family])
+    return ip_network((packed, length), strict=False)
 
 
 def _parse_route(reply: bytes) -> KernelRoute | None:

@@ -1,9 +1,10 @@
 """One UDP socket for every interface. It speaks link-local IPv6 only, so nothing can come from beyond one hop."""
 
+import ctypes
 import logging
 import socket
 import struct
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 from msgspec import Struct
 
@@ -15,6 +16,12 @@ log = logging.getLogger(__name__)
 EVERYONE = socket.inet_pton(socket.AF_INET6, "ff02::a1f")
 LEAST_MTU = 1400 + 1 + 48  # a control datagram, its kind, and the headers
 BATCH = 256  # a flood must not keep the relay from its timers
+
+# Classic BPF. See socket(7), and the kernel's networking/filter.rst.
+_ATTACH_FILTER = 26
+_LOAD_WORD, _LOAD_HALF, _IF_EQUAL, _RETURN = 0x20, 0x28, 0x15, 0x06
+_SOURCE, _INTERFACE = -0x100000 + 8, -0x1000 + 8  # in the IPv6 header, and among the ancillary data
+_DROP, _KEEP = (_RETURN, 0, 0, 0), (_RETURN, 0, 0, -1)
 
 
 class Arrival(Struct, frozen=True):
@@ -42,13 +49,25 @@ class Wire:
             raise RadioError(f"radio.port: cannot listen on {port}: {error.strerror}") from error
 
     def move(self, old: int | None, new: int | None) -> None:
-        """Follows an interface that was made anew, under another index."""
+        """Follows an interface that was made anew, under another index. It can block."""
         for option, index in (socket.IPV6_LEAVE_GROUP, old), (socket.IPV6_JOIN_GROUP, new):
             try:
                 if index:
                     self.socket.setsockopt(socket.IPPROTO_IPV6, option, EVERYONE + struct.pack("=I", index))
             except OSError as error:
-                log.warning("cannot change multicast membership on interface %d: %s", index, error.strerror)
+                level = logging.DEBUG if old == new else logging.WARNING
+                log.log(level, "cannot change multicast membership on interface %d: %s", index, error.strerror)
+
+    def listen_to(self, interfaces: Sequence[int]) -> None:
+        """Has the kernel drop what is not link-local on one of these, so a household's flood never wakes the relay."""
+        program = [(_LOAD_HALF, 0, 0, _SOURCE), (_IF_EQUAL, 1, 0, 0xFE80), _DROP, (_LOAD_WORD, 0, 0, _INTERFACE)]
+        for index in interfaces:
+            program += [(_IF_EQUAL, 0, 1, index), _KEEP]
+        program.append(_DROP)
+        code = ctypes.create_string_buffer(b"".join(struct.pack("=HBBi", *step) for step in program))
+        self.socket.setsockopt(
+            socket.SOL_SOCKET, _ATTACH_FILTER, struct.pack("HP", len(program), ctypes.addressof(code))
+        )
 
     def send(self, interface: int, frame: Frame) -> None:
         address = socket.inet_ntop(socket.AF_INET6, frame.to or EVERYONE), self._port, 0, interface

@@ -8,7 +8,8 @@ from collections.abc import Collection, Iterator, Sequence
 
 from airfare.model.marks import DEMOTED_MARKS
 from airfare.radio.linux.shaping.classifier import HOOK_PRIORITY, either_header
-from airfare.radio.linux.shaping.programs import named, succeeds, without_table
+from airfare.radio.linux.shaping.programs import named
+from airfare.radio.linux.shaping.table import SmallTable
 
 TABLE = "inet airfare_demotion"
 
@@ -16,25 +17,19 @@ TABLE = "inet airfare_demotion"
 class Demoter:
     def __init__(self, interfaces: Sequence[str]) -> None:
         self._interfaces = interfaces
-        self._loaded: frozenset[str] | None = None
+        self._table = SmallTable(TABLE)
 
     async def apply(self, congested: Collection[str], *, check: bool) -> None:
-        """With `check`, puts back a table that has vanished. If `nft` fails, the classifier is the one to complain."""
-        if frozenset(congested) != self._loaded or (check and not await succeeds(f"nft list table {TABLE}")):
-            self._loaded = frozenset(congested)
-            await succeeds("nft -f -", self._script(sorted(self._loaded)))
+        await self._table.apply(self._chains(sorted(congested)), check=check)
 
     async def remove(self) -> None:
-        await succeeds("nft -f -", without_table(TABLE))
+        await self._table.remove()
 
-    def _script(self, congested: Sequence[str]) -> Iterator[str]:
+    def _chains(self, congested: Sequence[str]) -> Iterator[str]:
         restored = {demoted: mark for mark, demoted in DEMOTED_MARKS.items()}
-        yield from without_table(TABLE)
-        yield f"table {TABLE} {{"
         yield from _remarking("prerouting", f"iifname != {named(self._interfaces)}", restored)
         if congested:
             yield from _remarking("postrouting", f"oifname != {named(congested)}", DEMOTED_MARKS)
-        yield "}"
 
 
 def _remarking(hook: str, exempt: str, marks: dict[int, int]) -> Iterator[str]:

@@ -1,0 +1,68 @@
+"""The prefixes that belong to the mesh, even while no route leads to them.
+
+When a gateway loses its route to a household, the household's address matches only the default route, just as an
+address on the internet does. A private address gives that away. For a public one, only memory can.
+"""
+
+import asyncio
+import contextlib
+import logging
+import os
+from collections.abc import Iterable
+from ipaddress import ip_network
+from pathlib import Path
+
+from airfare.radio.linux.kernel import Address, Network
+
+log = logging.getLogger(__name__)
+
+MAX_PREFIXES = 16_384  # beyond this, those that have been without a route for longest are forgotten
+
+
+class MeshPrefixes:
+    def __init__(self, path: Path | None = None, configured: Iterable[str] = ()) -> None:
+        """They are saved at `path`, since a household may stay cut off while its gateway restarts."""
+        self._path = path
+        self._configured = [ip_network(each) for each in configured]
+        self._learned: dict[Network, None] = {}  # the most lately routed last
+        self._lengths: set[tuple[int, int]] = set()  # with their IP versions
+        self._unsaved = False
+        with contextlib.suppress(OSError):
+            for line in path.read_text(errors="replace").split() if path else ():
+                with contextlib.suppress(ValueError):
+                    self.learn([ip_network(line)])
+        self._unsaved = False
+
+    def __contains__(self, address: Address) -> bool:
+        around = (
+            ip_network((address, length), False) for version, length in self._lengths if version == address.version
+        )
+        return any(each in self._learned for each in around) or any(address in each for each in self._configured)
+
+    def learn(self, prefixes: Iterable[Network]) -> None:
+        for prefix in prefixes:
+            self._unsaved |= prefix not in self._learned
+            self._learned.pop(prefix, None)
+            self._learned[prefix] = None
+            self._lengths.add((prefix.version, prefix.prefixlen))
+        for prefix in list(self._learned)[:-MAX_PREFIXES] if len(self._learned) > MAX_PREFIXES else ():
+            del self._learned[prefix]
+
+    async def save(self) -> None:
+        """If any are new. After a failure, the next call tries again."""
+        if self._path and self._unsaved:
+            self._unsaved = False
+            try:
+                await asyncio.to_thread(_write, self._path, list(self._learned))
+            except OSError as error:
+                log.debug("cannot save the mesh's prefixes: %s", error)
+                self._unsaved = True
+
+
+def _write(path: Path, prefixes: Iterable[Network]) -> None:
+    draft = path.with_name(f"{path.name}.new")
+    with draft.open("w") as file:
+        file.writelines(f"{prefix}\n" for prefix in prefixes)
+        file.flush()
+        os.fsync(file.fileno())
+    draft.replace(path)

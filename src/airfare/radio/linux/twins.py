@@ -1,0 +1,62 @@
+"""Finds a link that has died, to a neighbour that is still heard on another.
+
+The relay's own failure detector misses these, since each control datagram goes out on every link to its reader. For
+the same reason, a link is known to be dead once the datagrams that arrive by the others keep failing to arrive by it.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Hashable, Mapping
+from dataclasses import dataclass
+from typing import Generic, TypeVar
+
+from airfare.radio.discovery import Neighbour
+
+SILENT_LINK_S = 1.5  # for which it has brought nothing, not even a beacon
+MISSED_S, MISSED = 0.9, 3  # the span and the number of the missed datagrams, so that one lost burst proves nothing
+
+_Link = TypeVar("_Link", bound=Hashable)
+
+
+@dataclass
+class _Silence:
+    heard_at: float
+    first_missed_at: float = 0.0
+    missed: int = 0
+    proven: bool = False
+
+
+class Twins(Generic[_Link]):
+    def __init__(self) -> None:
+        self._arrivals: Counter[tuple[_Link, bytes]] = Counter()  # since the last review
+        self._silences: dict[tuple[_Link, str], _Silence] = {}
+
+    def hear(self, link: _Link, source: bytes) -> None:
+        """Notes a control datagram."""
+        self._arrivals[link, source] += 1
+
+    def review(self, now: float, neighbours: Mapping[_Link, Mapping[str, Neighbour]]) -> set[tuple[_Link, str]]:
+        """Returns each link that brings nothing from a neighbour, with that neighbour's name."""
+        ways: defaultdict[str, dict[_Link, Neighbour]] = defaultdict(dict)
+        for link, reached in neighbours.items():
+            for name, neighbour in reached.items():
+                ways[name][link] = neighbour
+        before, self._silences = self._silences, {}
+        for name, links in ways.items():
+            counts = {link: self._arrivals[link, neighbour.source] for link, neighbour in links.items()}
+            for link, neighbour in links.items() if len(links) > 1 else ():
+                heard_at, silence = now if counts[link] else neighbour.heard_at, before.get((link, name))
+                if silence is None or heard_at > silence.heard_at:
+                    silence = _Silence(heard_at)
+                elif missed := max(counts.values()):
+                    _note_missed(silence, now, missed)
+                self._silences[link, name] = silence
+        self._arrivals.clear()
+        return {way for way, silence in self._silences.items() if silence.proven}
+
+
+def _note_missed(silence: _Silence, now: float, missed: int) -> None:
+    if not silence.missed:
+        silence.first_missed_at = now
+    silence.missed += missed
+    is_sustained = silence.missed >= MISSED and now - silence.first_missed_at >= MISSED_S
+    silence.proven = is_sustained and now - silence.heard_at > SILENT_LINK_S

@@ -1,0 +1,120 @@
+"""A real gate beside a real relay."""
+
+import contextlib
+import json
+import os
+import socket
+import struct
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from tests.radio.linux.namespaces import require
+from tests.radio.linux.roofs import PATIENCE_S, Roofs, wait
+from tests.radio.linux.traffic import Download, until
+
+pytestmark = pytest.mark.realtime
+
+GATE = '[[gate.households]]\nprefix = "10.64.0.0/16"\nlength = 24'
+
+
+@pytest.fixture
+def roofs(tmp_path):
+    require()
+    with contextlib.ExitStack() as stack:
+        yield Roofs(stack, tmp_path)
+
+
+def is_leased(rooftop):
+    return "expires" in rooftop.namespace.run("nft list ruleset").partition("set lease")[2].partition("}")[0]
+
+
+def test_households_are_not_held_to_the_light_rate_while_the_gateways_disk_is_full(roofs):
+    """The relay can then start no stream. If it were dead, traffic would flow again within 10 s."""
+    roofs.wire("a", "b")
+    host, viewer = roofs.household("b", "10.64.7.0/24")
+    roofs.route("ab", "10.64.7.0/24"), roofs.route("ba")
+    roofs["a"].configure(GATE)
+    (data := roofs["a"].folder / "data").mkdir()
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=2m", "tmpfs", data]).returncode:
+        pytest.skip("it cannot mount a small disk")
+    roofs.stack.callback(subprocess.run, ["umount", "--lazy", data], check=True)
+    roofs.start()
+    roofs["a"].start_gate()
+    wait(lambda: is_leased(roofs["a"]), "the gate")
+    with contextlib.suppress(OSError), (data / "filler").open("wb", buffering=0) as filler:
+        while True:
+            filler.write(bytes(4096))
+
+    async def story(client):
+        with contextlib.closing(Download(roofs["a"].namespace, host, viewer, 443)) as download:
+            await until(lambda: not is_leased(roofs["a"]), "the light rate to end", 25)
+            began = download.received
+            await until(lambda: download.received > began + 5_000_000, "what would take 200 s at the light rate")
+        (data / "filler").unlink()
+        await until(lambda: is_leased(roofs["a"]), "the gate to take up its work again", PATIENCE_S)
+
+    roofs.play("a", story)
+
+
+def forge_sources(host, to):
+    """One packet from each /56 of fd64::/40."""
+    with host.entered(), socket.socket(socket.AF_INET6, socket.SOCK_RAW, socket.IPPROTO_RAW) as out:
+        rest = socket.inet_pton(socket.AF_INET6, to) + struct.pack("!HHHH", 1, 9, 400, 1) + bytes(392)
+        for household in range(65536):
+            source = b"\xfd\x64\0\0\0" + household.to_bytes(2) + (2).to_bytes(9)
+            out.sendto(struct.pack("!IHBB", 6 << 28, 400, 17, 64) + source + rest, (to, 0))
+
+
+def megabytes_of(pid):
+    """With its children, as systemd counts them."""
+    try:
+        resident = int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGESIZE") / 2**20
+        children = " ".join(path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/children")).split()
+        return resident + sum(
+            megabytes_of(each) for each in children if "nft" in Path(f"/proc/{each}/comm").read_text()
+        )
+    except OSError:
+        return 0
+
+
+def behind_an_upload_gate(roofs):
+    """The pool is that of docs/gate.md."""
+    roofs.wire("a", "b")
+    a, b, (host, _) = roofs["a"], roofs["b"], roofs.household("a", "10.64.1.0/24")
+    a.namespace.set("ipv6/conf/all/forwarding", 1)
+    a.namespace.run("ip address add fd64:0:0:100::1/64 dev lan1", f"ip route add {b.v6} via fe80::b dev to-b")
+    b.namespace.run("ip address add fe80::b/64 dev to-a")
+    host.run("ip address add fd64:0:0:100::2/64 dev eth0", "ip route add default via fd64:0:0:100::1")
+    mac = json.loads(a.namespace.run("ip -json link show lan1"))[0]["address"]
+    host.run(f"ip neighbour replace fd64:0:0:100::1 lladdr {mac} dev eth0")
+    a.configure(f'[[gate.households]]\nprefix = "fd64::/40"\nlength = 56\nuploads_to = "{b.v6}"')
+    roofs.start()
+    a.start_gate()
+    wait(lambda: is_leased(a), "the gate")
+    return host
+
+
+def counted(rooftop):
+    return rooftop.namespace.run("nft list set inet airfare_gate drawn0").count("counter packets")
+
+
+def test_forged_sources_are_not_counted_as_households(roofs):
+    forge_sources(behind_an_upload_gate(roofs), roofs["b"].v6)
+    assert counted(roofs["a"]) == 1
+
+
+def test_a_household_that_may_use_the_whole_pool_cannot_take_the_gate_past_its_memory_limit(roofs):
+    """`MemoryMax` is 200M in packaging/airfare-gate.service."""
+    host = behind_an_upload_gate(roofs)
+    roofs["a"].namespace.run("ip route add fd64::/40 via fd64:0:0:100::2")
+    forge_sources(host, roofs["b"].v6)
+    most = 0
+    for _ in range(400):
+        time.sleep(0.02)
+        most = max(most, megabytes_of(roofs["a"].gate.pid))
+    print(f"{most:.0f} MB")
+    assert most < 200
+    assert 10_000 < counted(roofs["a"]) < 20_000

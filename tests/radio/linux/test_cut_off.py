@@ -1,0 +1,95 @@
+"""Real relays: a stream whose packets no longer arrive is reported as stalled."""
+
+import asyncio
+import time
+
+import pytest
+
+from airfare.model.stream import State
+from tests.radio.linux.roofs import (
+    at_the_top,
+)
+from tests.radio.linux.traffic import until
+
+pytestmark = pytest.mark.realtime
+
+
+async def stays_stalled(sender, within_s):
+    await until(lambda: sender.grant.state is State.STALLED, "the stall", within_s)
+    for _ in range(150):
+        await asyncio.sleep(0.02)
+        assert (sender.grant.state, sender.grant.kbps) == (State.STALLED, 0), sender.grant
+
+
+def behind_a_gateway(roofs, subnet, uplink):
+    roofs.wire("a", "g"), roofs.wire("g", "c")
+    _, viewer = roofs.household("c", subnet)
+    roofs.route("agc", subnet)
+    roofs.route("ag", "default")
+    roofs["g"].namespace.join("ppp0", roofs.namespace(), "provider")
+    roofs["g"].namespace.run(f"ip route add default {uplink}")
+    roofs.start()
+    return viewer
+
+
+def withdraw(roofs, subnet):
+    """As the routing daemon would."""
+    for name in "ag":
+        roofs[name].namespace.run(f"ip route del {subnet}")
+
+
+def test_a_stream_whose_route_is_lost_at_a_gateway_with_a_point_to_point_uplink_is_stalled(roofs):
+    """PPPoE, WireGuard and LTE uplinks have `default dev ppp0`, with no gateway's address."""
+    viewer = behind_a_gateway(roofs, "10.64.7.0/24", "dev ppp0")
+
+    async def story(client):
+        async with at_the_top(client, "news", viewer) as sender:
+            assert sender.grant.path == ("a", "g", "c")
+            withdraw(roofs, "10.64.7.0/24")
+            await stays_stalled(sender, 6)
+
+    roofs.play("a", story)
+
+
+def test_a_stream_to_a_public_address_that_is_cut_off_stays_stalled_while_its_gateway_restarts(roofs):
+    viewer = behind_a_gateway(roofs, "44.1.7.0/24", "via 192.0.2.1 dev ppp0 onlink")
+
+    async def story(client):
+        async with at_the_top(client, "news", viewer) as sender:
+            saved = roofs["g"].folder / "data/mesh-prefixes"
+            withdraw(roofs, "44.1.7.0/24")
+            await stays_stalled(sender, 6)
+            await until(saved.exists, "the prefix to be saved")
+            roofs.crash("g")
+            roofs["g"].start_relay()
+            async with at_the_top(client, "upload", "9.9.9.9") as upload:
+                assert upload.grant.path == ("a", "g")
+            await stays_stalled(sender, 0)
+            roofs.route("agc", "44.1.7.0/24")
+            await until(lambda: sender.grant.state is State.ACTIVE, "it to resume")
+
+    roofs.play("a", story)
+
+
+@pytest.mark.parametrize("deaf", ["ab", "b"], ids=["both ways", "one way"])
+def test_a_stream_is_stalled_when_the_one_of_two_links_that_it_uses_falls_silent(roofs, deaf):
+    """Two relays share a fast link and a spare one. The route stays on the fast one, as a static route would."""
+    roofs.wire("a", "b"), roofs.wire("a", "b", suffix="2")
+    roofs.route("ab")
+    roofs.start()
+
+    async def story(client):
+        async with at_the_top(client, "news", roofs["b"].v4) as sender:
+            for name in deaf:
+                hook = f'type filter hook ingress device "{roofs[name].interfaces[0]}" priority 0; policy drop;'
+                roofs[name].namespace.feed("nft -f -", [f"table netdev cut {{ chain cut {{ {hook} }}; }}"])
+            began = time.monotonic()
+            await until(lambda: sender.grant.state is State.STALLED, "the stall", 8)
+            print(f"it stalled after {time.monotonic() - began:.2f} s")
+            await asyncio.sleep(2)  # in case that was a busy machine's stall
+            await stays_stalled(sender, 3)
+            for name in deaf:
+                roofs[name].namespace.run("nft delete table netdev cut")
+            await until(lambda: sender.grant.state is State.ACTIVE, "it to resume")
+
+    roofs.play("a", story)

@@ -1,0 +1,111 @@
+"""Real relays: what a household cannot do to other people's streams."""
+
+import contextlib
+import socket
+import struct
+import time
+from pathlib import Path
+
+import pytest
+
+from airfare.model.marks import MARKS
+from airfare.radio.frames import NETWORK_CONTROL
+from tests.radio.linux.roofs import (
+    PATIENCE_S,
+    PORT,
+    Marks,
+    at_the_top,
+    udp_socket,
+    wait,
+)
+
+pytestmark = pytest.mark.realtime
+
+BASE, UPPER = MARKS[:2]
+
+
+def test_a_household_cannot_have_its_relay_send_packets_ahead_of_base_layers(roofs):
+    """Linux copies a ping's mark into the reply, and marks its own errors as control traffic. Both go to any source."""
+    roofs.wire("a", "b")
+    roofs.route("ab")
+    b, (host, _) = roofs["b"], roofs.household("a", "10.64.1.0/24")
+    roofs.start()
+    wait(lambda: roofs.status("a").get("shapes"), "its rules")
+    with b.namespace.entered():
+        sink = roofs.stack.enter_context(socket.socket(type=socket.SOCK_RAW, proto=socket.IPPROTO_ICMP))
+    with host.entered():
+        out = roofs.stack.enter_context(socket.socket(type=socket.SOCK_RAW, proto=socket.IPPROTO_RAW))
+    sink.settimeout(PATIENCE_S)
+    ping, to_a_closed_port = struct.pack("!BBHHH", 8, 0, 0xF7FF, 0, 0), struct.pack("!HHHH", 9, 9, 8, 0)
+    for protocol, payload in (socket.IPPROTO_ICMP, ping), (socket.IPPROTO_UDP, to_a_closed_port):
+        addresses = map(socket.inet_aton, (b.v4, "10.64.1.1"))
+        header = struct.pack("!BBHHHBBH4s4s", 0x45, NETWORK_CONTROL << 2, 0, 0, 0, 64, protocol, 0, *addresses)
+        out.sendto(header + payload, ("10.64.1.1", 0))
+        assert sink.recv(2048)[1] >> 2 == 0
+
+
+@pytest.mark.parametrize("version", ["v4", "v6"])
+def test_marks_from_a_relay_that_observes_count_only_for_the_streams_that_come_by_it(roofs, version):
+    """The relays a, which observes, and d, which shapes, share a channel with b. Beyond that is the viewer at c."""
+    air = roofs.namespace()
+    air.run("ip link add air type bridge mcast_snooping 0", "ip link set air up")
+    for name in "abd":
+        roofs[name].namespace.join("to-b", air, f"at-{name}")
+        roofs[name].add("to-b", "channel = 36\nmbps = 100\nlearn = false")
+        air.run(f"ip link set at-{name} master air")
+    roofs.wire("b", "c")
+    roofs.route("abc"), roofs.route("db", roofs["c"].v4)
+    roofs["b"].namespace.set("ipv6/conf/all/forwarding", 1)
+    for here, there in "ab", "db", "bc":
+        roofs[there].namespace.run(f"ip address replace fe80::{there}/64 dev to-b")
+        roofs[here].namespace.run(f"ip route add {roofs['c'].v6} via fe80::{there} dev to-{there}")
+    roofs.observe("a")
+    roofs.start()
+    viewer = getattr(roofs["c"], version)
+
+    def marks(stack, source, port):
+        return Marks(stack, roofs[source].namespace, roofs["c"].namespace, viewer, port)
+
+    async def from_the_shaper(client):
+        async with at_the_top(client, "news", viewer):
+            with contextlib.ExitStack() as stack:
+                await marks(stack, "d", PORT).comes_to_keep(BASE)
+            with contextlib.ExitStack() as stack:
+                forger = marks(stack, "a", PORT)
+                for mark in BASE, UPPER, NETWORK_CONTROL:
+                    assert set(await forger.arriving(mark, 20)) == {0}
+
+    async def from_the_observer(client):
+        async with at_the_top(client, "film", viewer):
+            with contextlib.ExitStack() as stack:
+                film, forger = marks(stack, "a", PORT), marks(stack, "a", PORT + 1)
+                await film.comes_to_keep(BASE)
+                await film.comes_to_keep(UPPER)
+                assert set(await forger.arriving(BASE, 20)) == {0}
+                deadline = time.monotonic() + PATIENCE_S
+                while 0 not in await film.arriving(BASE, 100):
+                    assert time.monotonic() < deadline, "it has priority far beyond its grant"
+
+    roofs.play("d", from_the_shaper)
+    roofs.play("a", from_the_observer)
+
+
+def test_a_households_datagrams_to_the_relays_port_never_reach_the_relay(roofs):
+    """A flood of them would take its processor, and crowd its neighbours' heartbeats out of its socket."""
+    roofs.wire("a", "b")
+    a, (host, _) = roofs["a"], roofs.household("a", "10.64.1.0/24")
+    a.namespace.run("ip address add fe80::1/64 dev lan1")
+    host.run("ip address add fd64::2/64 dev eth0", "ip route add fd99::/64 via fe80::1 dev eth0")
+    roofs.start()
+    with host.entered(), udp_socket(host, "::") as out:
+        out.setblocking(True)
+        for _ in range(50):
+            out.sendto(b"\1 junk", ("fe80::1", 7401, 0, socket.if_nametoindex("eth0")))
+            out.sendto(b"\1 junk", (a.v6, 7401))
+
+    def dropped_by_the_kernel():
+        with a.namespace.entered():
+            sockets = Path("/proc/thread-self/net/udp6").read_text().splitlines()
+        return sum(int(line.split()[-1]) for line in sockets if f":{7401:X} " in line)
+
+    wait(lambda: dropped_by_the_kernel() >= 100, "the kernel to drop them")
