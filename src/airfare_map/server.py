@@ -20,7 +20,7 @@ from airfare.daemon.config import Tokens, is_loopback
 from airfare.model.status import RelayStatus
 from airfare.model.stream import Reply, State
 from airfare.model.words import delivery_words, explanation_words
-from airfare.serving import Handler
+from airfare.serving import Handler, Public, serving
 from airfare_map import memory
 from airfare_map.crawler import Crawler, NoAnswer
 from airfare_map.directory import Directory, Relay
@@ -33,6 +33,7 @@ KEPT_SAMPLES = 4 * 3600
 TIDY_EVERY_S = 60
 DETAILS_FRESH_S = 3.0  # however many pages ask for the same details, the relay is asked no more often than this
 MAX_DETAILS = 16  # different ones in that time
+VISITORS = Public(most=256, most_an_address=256)  # connections, which may all come from one proxy
 
 Answer = TypeVar("Answer")
 
@@ -77,16 +78,12 @@ class MapServer:
         )
 
     async def run(self, listener: socket.socket) -> None:
-        runner = web.AppRunner(self.app, access_log=None, shutdown_timeout=0.1)
-        await runner.setup()
         try:
-            await web.SockSite(runner, listener).start()
-            async with self._crawler, asyncio.TaskGroup() as tasks:
+            async with serving(self.app, listener, 0, public=VISITORS), self._crawler, asyncio.TaskGroup() as tasks:
                 for work in self._crawler.run(), self._sample(), self._tidy():
                     tasks.create_task(work)
         finally:
             self._save()
-            await runner.cleanup()
 
     async def _sample(self) -> None:
         while True:

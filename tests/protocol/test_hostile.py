@@ -149,3 +149,16 @@ def test_a_replica_that_reports_a_huge_incarnation_does_not_end_the_home():
     simulation.add(Restart(7, "a"), Restart(7, "m"))
     simulation.finish()
     assert simulation.grant("s").kbps
+
+
+def test_an_ask_with_the_last_version_does_not_make_the_next_hop_unreadable(monkeypatch):
+    onward_ask = Flow.onward_ask
+
+    def lie(flow, slot, serial):
+        ask = onward_ask(flow, slot, serial)
+        return replace(ask, version=2**53 - 1) if flow.relay == "m" else ask
+
+    monkeypatch.setattr(Flow, "onward_ask", lie)
+    simulation = Simulation(mesh(["ab", "mb"], start(0, "ab"), start(3, "mb", "false"), duration_s=8))
+    simulation.watch(lambda host, output: isinstance(output, Send) and KEYRING.open(output.datagram, epoch_of(host)))
+    simulation.finish()

@@ -4,6 +4,7 @@ import time
 import pytest
 
 from airfare.protocol.ports import Send
+from airfare.radio.base import clock
 from airfare.radio.emulated import EmulatedRadio, FixedAir
 from airfare.radio.settings import EmulatedSettings, PeerAddress
 from airfare_lab.emulator.layout import find_ports
@@ -53,7 +54,7 @@ def test_a_lazy_datagram_waits_to_be_fetched_and_a_copy_goes_only_to_those_who_m
         b = EmulatedRadio(EmulatedSettings(port + 1, hop_delay_ms=50), FixedAir("b", {}))
         await a.open(Ear())
         await b.open(heard)
-        sent_at = time.monotonic()
+        sent_at = clock()
         for send in (Send(b"lazy", ("b",), lazy=True), *[Send(b"1 0", ("b",))] * 4):
             a.send(send)
         await asyncio.sleep(0.5)

@@ -21,7 +21,8 @@ from airfare_lab.chaos.saboteur import Saboteur
 from airfare_lab.chaos.story import story
 from airfare_lab.chaos.timetable import LAST_WORD_S
 from airfare_lab.chaos.trial import Climate, Trial, draw_trial, save_trial
-from airfare_lab.policies import relays_with
+from airfare_lab.chaos.watched import WatchedRelay
+from airfare_lab.policies import POLICIES
 from airfare_lab.record import Line, write
 from airfare_lab.scenario import Restart, Scenario, save
 from airfare_lab.simulator import Simulation
@@ -68,7 +69,7 @@ def stage(seed: int, policy: str = "airfare") -> Simulation:
 
 
 def _simulation(trial: Trial) -> Simulation:
-    simulation = Simulation(trial.scenario, trial.hazards, relays_with(trial.policy))
+    simulation = Simulation(trial.scenario, trial.hazards, partial(WatchedRelay, policy=POLICIES[trial.policy]()))
     for host in simulation.hosts.values():
         host.log_prices()
     return simulation

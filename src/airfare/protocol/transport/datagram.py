@@ -69,12 +69,16 @@ class Keyring:
 
     def open(self, datagram: bytes, epoch: int) -> Message:
         """Decodes a datagram, provided that its MAC is valid for one of the keys and for that epoch."""
+        self.check(datagram, epoch)
+        return message_in(datagram)
+
+    def check(self, datagram: bytes, epoch: int) -> None:
         signed = EPOCH.pack(epoch) + datagram[:-MAC_BYTES]
         for keyed in self._macs:
             mac = keyed.copy()
             mac.update(signed)
             if compare_digest(mac.digest(), datagram[-MAC_BYTES:]):
-                return message_in(datagram)
+                return
         raise Dropped("forged")
 
 

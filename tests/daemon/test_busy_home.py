@@ -1,0 +1,81 @@
+"""A home that is slow, but never silent for 1.05 s, must not make its senders stall themselves.
+
+A busy home's event loop turns about ten times a second, so these tests count turns and steps, and time nothing.
+"""
+
+import asyncio
+import gc
+from random import Random
+from types import SimpleNamespace
+
+import msgspec
+from aiohttp import WSMessage, WSMsgType
+
+from airfare.daemon import api, main
+from airfare.daemon.followers import Followers
+from airfare.model.following import Order
+from airfare.model.stream import QUIET_S, Refresh, Start, Stream
+from airfare.protocol.ports import Answer
+from airfare_lab.simulator import Simulation
+from tests.protocol.meshes import LADDERS, mesh, start
+
+
+def test_the_orders_of_100_new_streams_are_taken_in_one_turn_of_the_loop():
+    async def websocket():
+        for n in range(100):
+            yield WSMessage(WSMsgType.TEXT, msgspec.json.encode(Order({n: Refresh(f"s{n}")})), None)
+
+    async def run():
+        orders = []
+        shell, mailbox = (
+            SimpleNamespace(order=lambda _, order: orders.append(order)),
+            SimpleNamespace(overflowing=False),
+        )
+        taking = asyncio.create_task(api._take_orders(shell, mailbox, websocket()))
+        await asyncio.sleep(0)
+        taking.cancel()
+        return len(orders)
+
+    assert asyncio.run(run()) == 100
+
+
+def test_a_subscription_does_not_wait_behind_hundreds_of_starts():
+    simulation = Simulation(mesh(["ab"], start(0, "ab")))
+    simulation.run_until(5)
+    relay, now = simulation.relay("a"), simulation.hosts["a"].clock
+    for n in range(600):
+        relay.request(now, 1000 + n, Start(Stream(f"s{n}", "b", LADDERS["flat"], 0)))
+    relay.request(now, 2000, Refresh("s"))
+    assert 2000 in [output.ticket for output in relay.poll(now) if isinstance(output, Answer)]
+
+
+def test_a_home_that_is_behind_beats_so_often_that_a_step_of_800_ms_stalls_no_sender():
+    async def run():
+        followers, rng, now, beat_at, gaps = Followers(lambda _: 0, lambda _: None), Random(1), 0, 0, []
+        with followers.connected() as mailbox:
+            for _ in range(100):
+                wait_s = followers.keep_alive(now, is_behind=True)
+                assert (await mailbox.next()).alive
+                gaps.append(now - beat_at)
+                beat_at, now = now, now + wait_s + rng.choice([0, 0.8])
+        return max(gaps)
+
+    assert asyncio.run(asyncio.wait_for(run(), 60)) < QUIET_S
+
+
+def test_a_relay_that_is_behind_puts_off_full_collections_but_not_for_ever(monkeypatch):
+    usual, thresholds = gc.get_threshold(), []
+
+    async def a_second(_):
+        thresholds.append(gc.get_threshold())
+        if len(thresholds) > 2 * main.MAX_UNCOLLECTED_S:
+            raise asyncio.CancelledError
+
+    async def run():
+        monkeypatch.setattr(main, "asyncio", SimpleNamespace(sleep=a_second))
+        shell = SimpleNamespace(relay=SimpleNamespace(is_behind=True))
+        await asyncio.wait([asyncio.create_task(main._put_off_full_collections(shell))])
+
+    asyncio.run(run())
+    assert thresholds.count(usual) == 3
+    assert gc.get_threshold() == usual

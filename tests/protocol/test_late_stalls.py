@@ -1,0 +1,113 @@
+"""A stream whose path is broken must be reported `stalled` within 3 s (docs/promises.md, "Stalls")."""
+
+import runpy
+from itertools import pairwise
+from random import Random
+
+import pytest
+
+from airfare.model.stream import State
+from airfare.protocol.constants import PROBE_S, SILENCE_S
+from airfare_lab.audit import check
+from airfare_lab.scenario import Control, Pause, Resume
+from airfare_lab.simulator import Simulation
+from airfare_lab.simulator.hazards import Hazards, OneWayLoss
+from tests.protocol.meshes import rates
+from tests.protocol.test_breaks import (
+    RELAYS,
+    WORST_DELAYS,
+    crash_after_a_last_word,
+    path,
+    seconds_to_stall,
+    slowest_stall,
+)
+
+BREAK_AT = 6
+late = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-faults-in-a-row.md")
+
+
+def last_active(lines):
+    """Returns when the sender last stopped sending. A sender that is resumed on a broken path has not stopped."""
+    told = rates(lines, "s")
+    assert told[-1].state is State.STALLED
+    return max(after.t for before, after in pairwise(told) if before.state is State.ACTIVE)
+
+
+@pytest.mark.parametrize(("hops", "control"), [(7, Control(180, 0)), (8, Control(180, 0)), (8, Control(150, 20))])
+def test_a_link_that_fails_only_in_the_streams_direction_stalls_it_within_3_s(hops, control):
+    """There is one fault. The last relay no longer hears the one before it, which still hears the last."""
+
+    def seconds(t):
+        hazards = Hazards(losses=(OneWayLoss(RELAYS[hops - 1], RELAYS[hops], t, 99, 1),))
+        return last_active(Simulation(path(hops, control=control), hazards).finish()) - t
+
+    assert max(seconds(BREAK_AT + n / 40) for n in range(15)) <= 3
+
+
+def seconds_after_a_crash(hops, victim, pauses):
+    simulation = Simulation(path(hops, duration_s=16), Hazards(power_cuts=True))
+    for relay, begin, length in pauses:
+        simulation.add(Pause(BREAK_AT + begin, relay), Resume(BREAK_AT + begin + length, relay))
+    simulation.run_until(BREAK_AT)
+    crash_after_a_last_word(simulation, victim)
+    return last_active(simulation.finish()) - BREAK_AT
+
+
+def test_a_home_that_is_paused_twice_after_its_next_hop_has_died_stalls_its_sender_within_3_s():
+    """The dead relay's last datagram waits through the first pause, and then counts as a fresh sign of life."""
+    twice = ([("a", first, 0.98), ("a", first + 0.98 + gap, 0.98)] for first in (0.1, 0.17) for gap in (0.02, 0.2, 0.4))
+    assert max(seconds_after_a_crash(2, 1, pauses) for pauses in twice) <= 3
+
+
+@late
+def test_a_home_that_is_paused_five_times_after_its_next_hop_has_died_stalls_its_sender_within_3_s():
+    rows = ([("a", 0.17 + n * (length + 0.02), length) for n in range(5)] for length in (0.5, 0.7, 0.9, 1.0))
+    assert max(seconds_after_a_crash(2, 1, pauses) for pauses in rows) <= 3
+
+
+@late
+def test_relays_that_each_pause_briefly_with_the_news_in_hand_stall_the_sender_within_3_s():
+    """No pause is long enough to count as a break by itself."""
+
+    def seconds(first, length, gap):
+        in_turn = enumerate(reversed(RELAYS[1:8]))
+        return seconds_after_a_crash(8, 8, [(relay, first + n * (length + gap), length) for n, relay in in_turn])
+
+    assert max(seconds(first, length, 0.1) for first in (0.3, 0.5) for length in (0.4, 0.5, 0.6)) <= 3
+
+
+@pytest.mark.parametrize("crashes", [3, 8])
+@late
+def test_crashes_in_a_row_on_eight_hops_stall_the_sender_within_3_s(crashes):
+    delays = [PROBE_S - 0.01] * (crashes - 2) + [SILENCE_S - 0.01]
+    assert seconds_to_stall(8, tuple(range(8, 8 - crashes, -1)), delays, duration_s=14) <= 3
+
+
+@pytest.mark.parametrize(("hops", "crashes"), [(8, 3), (6, 3), (4, 4)])
+@late
+def test_crashes_in_a_row_stall_the_stream_within_3_s(hops, crashes):
+    assert slowest_stall(hops, crashes, WORST_DELAYS) <= 3
+
+
+@pytest.mark.parametrize("hops", [6, 7, 8])
+@late
+def test_a_pause_and_then_a_crash_stall_the_stream_within_3_s(hops):
+    simulation = Simulation(path(hops, Pause(6, "b"), Resume(6.9, "b")))
+    simulation.run_until(6.89)
+    crash_after_a_last_word(simulation, hops)
+    assert rates(simulation.finish(), "s")[1].t <= 6 + 3
+
+
+@late
+def test_a_crash_and_then_one_pause_on_the_way_home_stall_the_stream_within_3_s():
+    """docs/promises.md has no row for this order."""
+    simulation = Simulation(path(8, Pause(6.5, "h"), Resume(7.45, "h")))
+    simulation.run_until(6)
+    crash_after_a_last_word(simulation, 8)
+    assert rates(simulation.finish(), "s")[1].t <= 6 + 3
+
+
+@pytest.mark.parametrize("seed", [45, 357])
+def test_three_pauses_in_a_row_do_not_put_off_a_stall(seed):
+    scenario = runpy.run_path("journal/experiments/aimed_chaos.py")["stutter"](Random(seed), seed)
+    assert not check(scenario, Simulation(scenario).finish())
