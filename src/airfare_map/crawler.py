@@ -122,5 +122,5 @@ def _decode(response: aiohttp.ClientResponse, body: bytes, shape: type[Answer]) 
         if response.headers.get("Content-Encoding") == "deflate":
             body = zlib.decompressobj().decompress(body, MAX_BODY_BYTES)
         return msgspec.json.decode(body, type=shape)
-    except (zlib.error, msgspec.DecodeError, ValueError, RecursionError) as error:
+    except (zlib.error, msgspec.DecodeError, RecursionError) as error:
         raise NoAnswer("What answers at its address is not a relay that this map understands.") from error

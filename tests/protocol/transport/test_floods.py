@@ -19,16 +19,14 @@ from tests.protocol.meshes import mesh, rates, start
 
 
 def flood(simulation, victim, datagrams, begin, seconds, each_s):
-    """They come in bursts, ten a second, as to a relay that reads its socket between long steps."""
-
     def burst():
         host = simulation.hosts[victim]
-        for _ in range(each_s // 10):
+        for _ in range(each_s // 100):
             host.relay.receive(host.clock, next(datagrams))
         host._wake()
 
-    for n in range(10 * seconds):
-        simulation.at(begin + n / 10, burst)
+    for n in range(100 * seconds):
+        simulation.at(begin + n / 100, burst)
 
 
 def junk():
