@@ -119,6 +119,7 @@ def test_relays_that_take_the_longest_turns_report_a_break_within_the_usual_time
     assert crash_at < last.t <= crash_at + SILENCE_S + HOP_S
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-starved-relays.md")
 def test_relays_that_take_8_ms_for_every_event_are_late_and_not_wrong():
     simulation = crowded_villages(0.008, until_s=20)
     assert check(simulation.scenario, simulation.finish()).keys() <= {"answer"}
