@@ -1,10 +1,43 @@
-"""Ways to end and to wait for tasks."""
+"""Ways to end and to wait for tasks, and to share out the work that is done in threads."""
 
 import asyncio
-from collections.abc import Callable, Iterable
+import time
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable
+from contextlib import asynccontextmanager
+from contextvars import ContextVar
 from typing import Any, TypeVar
 
 Result = TypeVar("Result")
+
+
+class Budget:
+    """A token bucket for costs that are known only afterwards. It begins full, and may be overdrawn."""
+
+    def __init__(self, most: float, per_s: float) -> None:
+        self._most = most
+        self._per_s = per_s
+        self._full_at = 0.0
+
+    def charge(self, amount: float) -> None:
+        self._full_at = max(self._full_at, time.monotonic()) + amount / self._per_s
+
+    async def wait(self) -> None:
+        """Returns when it is not overdrawn."""
+        while (wait_s := self._full_at - self._most / self._per_s - time.monotonic()) > 0:
+            await asyncio.sleep(wait_s)
+
+
+payer: ContextVar[Budget | None] = ContextVar("payer", default=None)
+"""The processor time, in seconds, of the household whose request is being answered."""
+
+
+@asynccontextmanager
+async def beside(work: Coroutine[None, None, None]) -> AsyncIterator[None]:
+    task = asyncio.create_task(work)
+    try:
+        yield
+    finally:
+        await cancel([task])
 
 
 async def cancel(tasks: Iterable[asyncio.Task[Any]]) -> None:
@@ -20,5 +53,19 @@ async def outlasting(task: asyncio.Task[Result]) -> Result:
             await asyncio.wait([task])
 
 
+def start_in_thread(work: Callable[[], Result]) -> asyncio.Task[Result]:
+    """The processor time is charged to the payer."""
+
+    def timed() -> Result:
+        began_s = time.thread_time()
+        try:
+            return work()
+        finally:
+            if budget := payer.get():
+                budget.charge(time.thread_time() - began_s)
+
+    return asyncio.create_task(asyncio.to_thread(timed))
+
+
 async def in_thread(work: Callable[[], Result]) -> Result:
-    return await outlasting(asyncio.create_task(asyncio.to_thread(work)))
+    return await outlasting(start_in_thread(work))

@@ -4,16 +4,22 @@ import asyncio
 import gc
 import socket
 import sys
+import threading
+import time
 import tracemalloc
 from functools import partial
 from ipaddress import ip_network
 
+import pytest
+from aiohttp import web
 from yarl import URL
 
-from airfare.serving import Public
+from airfare.serving import Public, serving
 from airfare_video.origin.asking import Places
+from airfare_video.sources.folder import Folder
+from airfare_video.viewers import household
 from airfare_video.viewers.booking import Terms
-from tests.video.home import Home, in_a_loop, origin, root
+from tests.video.home import Home, fetch, in_a_loop, origin, root
 
 PLACES = Places(proxies=[ip_network("127.0.0.1")])
 
@@ -61,6 +67,51 @@ async def test_new_screen_names_for_a_long_films_segment_do_not_stop_the_event_l
     (tmp_path / "film/film.m3u8").write_text("#EXTM3U\n#EXTINF:2,\n0.ts\n#EXT-X-ENDLIST\n")
     async with origin(tmp_path, Home(), terms=Terms(idle_s=600)) as player:
         assert await calls_on_the_loop(player, [f"/screen/{number}/film/0.ts" for number in range(120)]) < MOST_CALLS
+
+
+# Work in threads
+
+
+@in_a_loop
+async def test_hanging_up_on_the_list_of_titles_starts_no_more_searches_of_the_folder(title, monkeypatch):
+    """They would take every thread, and each other viewer's playlist would wait behind them."""
+
+    def slow(folder, path):
+        searches.append(path)
+        may_end.wait()
+        return []
+
+    searches, may_end = [], threading.Event()
+    monkeypatch.setattr(Folder, "_manifests_in", slow)
+    async with origin(title, Home()) as player:
+        try:
+            for _ in range(4):
+                with socket.create_connection(("127.0.0.1", URL(root(player)).port)) as connection:
+                    connection.sendall(b"GET /titles HTTP/1.1\r\nHost: x\r\n\r\n")
+                    await asyncio.sleep(0.1)
+                await asyncio.sleep(0.1)
+            assert len(searches) <= 2
+        finally:
+            may_end.set()
+
+
+@in_a_loop
+async def test_a_household_that_has_had_its_processor_time_waits_and_its_neighbour_does_not(title, monkeypatch):
+    def costly(folder, ref):
+        began_s = time.thread_time()
+        while "greedy" in ref and time.thread_time() < began_s + 1.1:
+            pass
+        return "/manifest.mpd"
+
+    monkeypatch.setattr(Folder, "manifest_of", costly)
+    monkeypatch.setattr(household, "WORK_AT_ONCE_S", 1, raising=False)
+    monkeypatch.setattr(household, "WORK_SHARE", 0.0001, raising=False)
+    async with origin(title, Home(), PLACES) as player:
+        await player.head("/greedy.m4s", headers={"X-Forwarded-For": "10.0.0.66"})
+        more = asyncio.create_task(player.head("/manifest.mpd", headers={"X-Forwarded-For": "10.0.0.66"}))
+        assert await fetch(player, "/manifest.mpd", headers={"X-Forwarded-For": "10.0.0.1"})
+        assert not (await asyncio.wait([more], timeout=0.5))[0]
+        more.cancel()
 
 
 # Memory
@@ -125,4 +176,54 @@ async def test_one_ipv6_prefix_cannot_lock_new_viewers_out(title, monkeypatch):
     async with origin(title, Home(), PLACES) as player:
         for number in range(200):
             await player.head("/time", headers={"X-Forwarded-For": f"fd00:66::{number:x}"})
+            await player.head("/time", headers={"X-Forwarded-For": f"fd00:66:0:{number:x}::1"})
         assert (await player.head("/small.m4s", headers={"X-Forwarded-For": "fd00:1::1"})).status == 200
+
+
+# A household with many addresses
+
+
+@pytest.mark.parametrize(
+    ("lengths", "addresses", "prefixes"),
+    [
+        ({}, ["fd00:66::1", "fd00:66::2", "fd00:66::ab:cd", "fd00:1::1"], ["fd00:66::/64", "fd00:1::/64"]),
+        ({"10.64.0.0/12": 24}, ["10.64.1.7", "10.64.1.8", "10.0.0.1"], ["10.64.1.0/24", "10.0.0.1"]),
+        ({"fd64::/40": 56}, ["fd64:0:0:101::1", "fd64:0:0:102::1"], ["fd64:0:0:100::/56"]),
+        ({"fd99::/64": 128}, ["fd99::1", "fd99::2"], ["fd99::1", "fd99::2"]),
+    ],
+    ids=["a /64 unless told", "a /24 each", "a /56 each", "one /64 for many homes"],
+)
+@in_a_loop
+async def test_all_the_addresses_of_a_household_share_one_stream(title, lengths, addresses, prefixes):
+    told = {"lengths": {ip_network(subnet): length for subnet, length in lengths.items()}} if lengths else {}
+    async with origin(title, home := Home(), Places(proxies=PLACES.proxies, **told), Terms(idle_s=600)) as player:
+        for address in addresses:
+            await fetch(player, "/small.m4s", headers={"X-Forwarded-For": address})
+    assert [start["match"]["destination"] for start in home.starts.values()] == prefixes
+    assert next(iter(home.starts.values()))["to"] == addresses[0]
+
+
+@in_a_loop
+async def test_a_household_with_many_addresses_loses_its_own_connections_and_not_its_neighbours():
+    """A full server hangs up on the caller with the most connections, which must not be a browser with six."""
+
+    async def connect(address):
+        reader, writer = await asyncio.open_connection("127.0.0.1", port, local_addr=(address, 0))
+        writers.append(writer)
+        assert await is_answered(reader, writer)
+        return reader, writer
+
+    async def is_answered(reader, writer):
+        writer.write(b"HEAD / HTTP/1.1\r\nHost: x\r\n\r\n")
+        return await reader.readuntil(b"\r\n\r\n")
+
+    writers, places = [], Places(lengths={ip_network("127.0.0.0/8"): 24})
+    async with serving(web.Application(), "127.0.0.1", 0, public=Public(20, caller_of=places.caller_of)) as port:
+        try:
+            browser = [await connect("127.0.1.1") for _ in range(6)]
+            for number in range(1, 41):
+                await connect(f"127.0.66.{number}")
+            assert all([await is_answered(*connection) for connection in browser])
+        finally:
+            for writer in writers:
+                writer.transport.abort()

@@ -2,14 +2,22 @@
 
 import asyncio
 import json
+import sys
 from contextlib import suppress
 
 import pytest
 from aiohttp import ClientSession
+from aiohttp.test_utils import TestServer
 
+from airfare import serving
 from airfare_lab.harness.processes import running
+from airfare_video.origin.app import Settings
+from airfare_video.origin.main import serve
+from airfare_video.tasks import beside
+from airfare_video.viewers.booking import Terms
 from tests.daemon.rooftops import AIRFARE
 from tests.players.servers import free_port, origin
+from tests.video.home import Home, fetch, in_a_loop, until
 
 PATIENCE_S = 120
 """It takes a few seconds. The relay would keep an abandoned stream for over five minutes."""
@@ -56,3 +64,24 @@ def test_a_restarted_origins_viewers_are_not_refused_for_the_streams_that_it_lef
     with running([AIRFARE, "up", scenario, *options], log):
         asyncio.run(asyncio.wait_for(until_up(), 60))
         asyncio.run(play())
+
+
+@in_a_loop
+async def test_an_origin_that_is_started_twice_by_mistake_stops_none_of_the_first_ones_streams(title, monkeypatch):
+    async def slow_to_fail(*arguments):
+        await asyncio.sleep(1)
+        return await listen(*arguments)
+
+    def run():
+        return serve(str(title), str(relay.make_url("")), None, settings, ("127.0.0.1", port), said.append)
+
+    home, said, listen, port = Home(), [], serving._listen, free_port()
+    settings = Settings(terms=Terms(idle_s=600, origin="the same for both"))
+    monkeypatch.setattr(sys, "setswitchinterval", lambda _: None)
+    async with TestServer(home.app) as relay, beside(run()), ClientSession() as player:
+        await until(lambda: said)
+        await fetch(player, f"http://127.0.0.1:{port}/low-01.m4s")
+        monkeypatch.setattr(serving, "_listen", slow_to_fail)
+        with pytest.raises(serving.CannotListen):
+            await run()
+        assert home.running()

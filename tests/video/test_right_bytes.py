@@ -11,20 +11,14 @@ from aiohttp import ClientError, web
 
 from airfare.model.stream import State
 from airfare_video.errors import CannotAdapt
-from airfare_video.manifests import mp4
+from airfare_video.manifests import dash, mp4
 from airfare_video.packager import ffmpeg
 from airfare_video.sources import catalogue
 from airfare_video.viewers.chooser import Chooser
 from tests.video.home import Home, fetch, in_a_loop, origin, root, server, until_told
-from tests.video.titles import box, segment
+from tests.video.titles import MASTER, box, segment
 
 VLC = {"User-Agent": "VLC/3.0.21 LibVLC/3.0.21"}
-MASTER = """#EXTM3U
-#EXT-X-STREAM-INF:BANDWIDTH=400000,RESOLUTION=480x270
-low.m3u8
-#EXT-X-STREAM-INF:BANDWIDTH=3000000,RESOLUTION=1280x720
-high.m3u8
-"""
 
 
 @pytest.fixture(autouse=True)
@@ -105,8 +99,8 @@ def write_hls(folder, **renditions):
 
 @pytest.mark.parametrize(
     "high",
-    [(0, [2, 2, 4, 2, 2, 2, 2]), (1, [2] * 8)],
-    ids=["one cut is missing", "it counts from another number"],
+    [(0, [2, 2, 4, 2, 2, 2, 2]), (1, [2] * 8), (0, [2, 2, 2, 2, 8])],
+    ids=["one cut is missing", "it counts from another number", "its last segment is long"],
 )
 @in_a_loop
 async def test_a_change_of_rendition_neither_skips_nor_repeats_any_of_the_film(tmp_path, monkeypatch, high):
@@ -116,6 +110,34 @@ async def test_a_change_of_rendition_neither_skips_nor_repeats_any_of_the_film(t
     async with origin(tmp_path, Home()) as player:
         shown = [tuple(map(int, each.split())) for each in await server_chosen(player)]
     assert [start for start, _ in shown[1:]] == [end for _, end in shown[:-1]], shown
+
+
+@pytest.mark.parametrize("kind", ["mpegts", "fmp4"])
+@pytest.mark.parametrize("ahead", [0, 1])
+@in_a_loop
+async def test_live_hls_renditions_stand_in_for_each_other_only_if_they_count_alike(tmp_path, kind, ahead):
+    """The playlists look the same either way. Only the segments' timestamps differ."""
+    for name, first_s in (("low", 0), ("high", ahead)):
+        encoding = "-f lavfi -i testsrc2=s=64x36:r=10 -t 6 -c:v libx264 -preset ultrafast -g 10"
+        packing = f"-f hls -hls_time 1 -hls_list_size 0 -hls_segment_type {kind} -hls_fmp4_init_filename {name}.mp4"
+        await asyncio.to_thread(ffmpeg.run, [*f"{encoding} {packing}".split(), str(path := tmp_path / f"{name}.m3u8")])
+        header, *segments = path.read_text().split("#EXTINF")
+        path.write_text("#EXTINF".join([header, *segments[first_s : first_s + 4]]))
+    (tmp_path / "master.m3u8").write_text(MASTER)
+    async with origin(tmp_path, Home()) as player:
+        assert (await player.get("/master.auto.m3u8")).status == (501 if ahead else 200)
+        served, suffix = await fetch(player, "/master.m3u8.track-auto-2.ts"), ".ts" if kind == "mpegts" else ".m4s"
+        assert served.endswith((tmp_path / f"{'low' if ahead else 'high'}2{suffix}").read_bytes()[-1000:])
+        assert (await fetch(player, "/master.m3u8", headers=VLC)).count(b"STREAM-INF") == (2 if ahead else 1)
+
+
+@in_a_loop
+async def test_a_live_dash_rendition_that_counts_from_another_number_does_not_stand_in_for_the_lowest(channel):
+    text = (channel / "manifest.mpd").read_text().replace('<S d="5"/>', "")
+    own = '><SegmentTemplate startNumber="2"/></Representation>'
+    (channel / "manifest.mpd").write_text(text.replace('height="720"/>', f'height="720"{own}'))
+    async with origin(channel, Home()) as player:
+        assert await fetch(player, "/manifest.mpd.track-auto-4.m4s") == segment("middle", 4)
 
 
 async def sound_errors(url) -> list[str]:
@@ -188,6 +210,20 @@ async def test_a_live_segment_keeps_its_number_from_one_playlist_to_the_next(tmp
     assert {url: its for url, its in numbers.items() if len(its) > 1} == {}
 
 
+@pytest.mark.parametrize(("start", "length", "odd"), [(48_000, 96_000, None), (0, 96_096, 1806)])
+def test_live_numbers_last_if_the_cuts_are_at_odd_seconds_or_one_is_late(start, length, odd):
+    def timeline(first, frame):
+        cuts = [(start + n * length + 4800 * (n == odd)) // frame * frame for n in range(first, first + 31)]
+        return "".join(f'<S t="{start}" d="{end - start}"/>' for start, end in pairwise(cuts))
+
+    numbers = {}
+    for first in range(1770, 1810):
+        title = dash.read("/a.mpd", LIVE.format(picture=timeline(first, 1), sound=timeline(first, 1024)).encode())
+        for track in title.tracks:
+            for part, number in track.playlist(0).numbers.items():
+                assert numbers.setdefault(part, number) == number
+
+
 # Redirects, ranges and boxes
 
 FILM = b"".join(f"<segment {number}>".encode() for number in range(4))
@@ -255,6 +291,22 @@ async def test_a_range_of_a_server_that_ignores_ranges_is_that_range_and_no_more
         except ClientError as error:
             served = repr(error)
     assert served == header
+
+
+@in_a_loop
+async def test_a_range_that_the_server_sends_with_no_length_is_served(tmp_path):
+    async def files(request):
+        if "Range" not in request.headers:
+            return web.FileResponse(tmp_path / request.match_info["name"])
+        span = request.http_range
+        response = web.StreamResponse(status=206, headers={"Content-Range": f"bytes {span.start}-{span.stop - 1}/44"})
+        await response.prepare(request)
+        await response.write(FILM[span])
+        return response
+
+    write_ranges(tmp_path)
+    async with server(files) as url, origin(url, Home()) as player:
+        assert await server_chosen(player) == SEGMENTS
 
 
 @in_a_loop

@@ -7,6 +7,7 @@ from contextlib import suppress
 from ipaddress import ip_network
 from pathlib import Path
 
+import msgspec
 import pytest
 from aiohttp import ClientError, web
 from aiohttp.test_utils import TestClient, TestServer
@@ -16,8 +17,10 @@ from airfare.client import Client
 from airfare.model.stream import Cause, Reply, Result, State, Why
 from airfare_video.origin.app import Origin, Settings
 from airfare_video.origin.asking import Places
+from airfare_video.origin.main import lasting_name
 from airfare_video.sources.folder import Folder
-from airfare_video.viewers.booking import Terms
+from airfare_video.tasks import beside
+from airfare_video.viewers.booking import Bookings, Place, Terms
 from tests.video.home import Home, _reply, fetch, in_a_loop, origin, root, server, until, until_told
 from tests.video.titles import MANIFEST, segment, write_title
 
@@ -110,6 +113,20 @@ async def test_a_preempted_viewer_who_changes_to_a_title_that_fits_gets_it(tmp_p
         assert await fetch(player, "/second/low-01.m4s") == segment("low", 1)
 
 
+@in_a_loop
+async def test_a_screen_that_plays_is_not_cut_off_for_an_earlier_one_whose_title_does_not_fit(tmp_path, monkeypatch):
+    monkeypatch.setattr("airfare_video.viewers.household.VILLAGE_REPLACE_EVERY_S", 0.1)
+    write_one_rendition(tmp_path / "small", 340_000)
+    write_one_rendition(tmp_path / "large", 2_400_000)
+    async with origin(tmp_path, home := NarrowPath(), terms=Terms(idle_s=600)) as player:
+        await fetch(player, "/screen/first/small/low-01.m4s")
+        await fetch(player, "/screen/second/large/manifest.mpd")
+        await fetch(player, "/screen/third/small/manifest.mpd")
+        await player.post("/screen/first/small/manifest.mpd")
+        await until(lambda: any(start["ladder"][0][0] > home.room_kbps for start in home.starts.values()))
+        assert await fetch(player, "/screen/third/small/low-02.m4s") == segment("low", 2)
+
+
 # Bytes with no stream
 
 
@@ -158,6 +175,55 @@ async def test_the_stream_of_a_viewer_who_leaves_while_the_relay_is_down_is_stop
         await asyncio.sleep(1)
         home.fails_stops = False
         await until(lambda: not home.running())
+
+
+@in_a_loop
+async def test_an_origin_stops_the_streams_of_its_earlier_run_and_no_others(monkeypatch):
+    def book(bookings):
+        return bookings.make(Place("10.0.0.1", None, 80, "10.0.0.1"), ((500, 50),), 1, 0, lambda: None).stream
+
+    monkeypatch.setattr("airfare_video.viewers.booking.SWEEP_AFTER_S", (0, 0))
+    home = Home()
+    async with TestServer(home.app) as relay, Client(str(relay.make_url(""))) as client:
+        earlier, present, other, nameless = (Bookings(client, Terms(origin=name)) for name in ("a", "a", "b", ""))
+        left, *kept = book(earlier), book(present), book(other), book(nameless)
+        for name in (f"{left.name}-copy", f"my-{left.name}", left.name[:-12] + "news", "video-0123456789ab"):
+            kept.append(msgspec.structs.replace(left, name=name))
+            await client.start(kept[-1])
+        await until(lambda: len(home.running()) == 1 + len(kept))
+        async with beside(present.stop_strays()), beside(Bookings(client, Terms()).stop_strays()):
+            await until(lambda: home.grants[left.name].state is State.STOPPED)
+            await asyncio.sleep(0.2)
+        assert [home.grants[stream.name].state for stream in kept] == [State.ACTIVE] * len(kept)
+        for bookings in (earlier, present, other, nameless):
+            await bookings.close()
+
+
+@in_a_loop
+async def test_a_stream_is_stopped_even_after_an_outage_so_long_that_the_library_has_given_up(monkeypatch):
+    monkeypatch.setattr("airfare_video.viewers.booking.SWEEP_AFTER_S", (0,))
+    monkeypatch.setattr("airfare.client.partings.PERSIST_S", 0)
+    home = Home()
+    async with TestServer(home.app) as relay, Client(str(relay.make_url(""))) as client:
+        bookings = Bookings(client, Terms())
+        async with beside(bookings.stop_strays()):
+            booking = bookings.make(Place("10.0.0.1", None, 80, "10.0.0.1"), ((500, 50),), 1, 0, lambda: None)
+            await until(lambda: booking.kbps)
+            home.fails_stops = True
+            await bookings.close()
+            monkeypatch.setattr("airfare.client.partings.PERSIST_S", 600)
+            home.fails_stops, bookings.relay_trouble = False, "It has been down."
+            await bookings.check_relay()
+            await until(lambda: not home.running())
+
+
+def test_origins_that_could_run_at_once_have_different_names():
+    def name(relay="http://127.0.0.1:7400", host="0.0.0.0", port=7480):
+        return lasting_name(relay, host, port)
+
+    assert name() == name() and len({name(), name(port=7481), name(host="127.0.0.1"), ""}) == 4
+    assert "127.0.0.1" in name()  # Machines that share a host name and a relay differ in the address that they use.
+    assert name(port=0) == name(relay="http://[") == ""
 
 
 # One screen of a house, and the others

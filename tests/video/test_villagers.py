@@ -1,14 +1,20 @@
 """A village's one copy of a channel must be the present broadcast, and no villager may spoil it for the others."""
 
 import asyncio
+from types import SimpleNamespace
 from urllib.parse import unquote
 
+import pytest
 from aiohttp import ClientError
 from yarl import URL
 
-from tests.video.home import in_a_loop, root
-from tests.video.test_village import OPENED, quick, until_the_village_is, valley  # noqa: F401
-from tests.video.titles import segment
+from airfare_video.manifests.title import Part, Playlist, Segment
+from airfare_video.origin import delivery
+from airfare_video.sources.broadcasts import Broadcasts
+from airfare_video.viewers import household
+from tests.video.home import in_a_loop, root, until
+from tests.video.test_village import OPENED, list_segments, quick, until_the_village_is, valley  # noqa: F401
+from tests.video.titles import MASTER, box, segment, write_title
 
 ANN, MALLORY = "10.1.0.1", "10.1.0.66"
 
@@ -59,6 +65,83 @@ async def test_one_villager_cannot_take_the_villages_eight_channels_with_spellin
         assert (await it.player.get(url, headers={"X-Forwarded-For": ANN})).ok  # It is not sent back and forth.
 
 
+@in_a_loop
+async def test_a_channel_whose_files_have_spaces_and_brackets_in_their_names_is_served_by_the_village(channel):
+    async with valley(channel) as it:
+        for path in list(channel.glob("*-0?.m4s")):
+            path.rename(channel / f"the news (1) {path.name}")
+        manifest = channel / "manifest.mpd"
+        manifest.write_text(manifest.read_text().replace('media="', 'media="the news (1) '))
+        await until_the_village_is(True, it)
+        await it.watch(ANN, "manifest.mpd")
+        assert await ask(it, ANN, "/the%20news%20(1)%20sound-01.m4s") == segment("sound", 1)
+
+
+# What is not a channel
+
+
+@pytest.mark.parametrize(
+    "path",
+    [
+        "/film/manifest.mpd",
+        "/film/long.m3u8",
+        "/film/manifest.mpd.track-auto.m3u8",
+        "/film/manifest.mpd.track-1.m3u8.track-auto-1.m4s",
+        "/film/long.m3u8?airfare-status",
+        "/a.key?airfare-key-of=/film/long.m3u8",
+    ],
+)
+@in_a_loop
+async def test_a_villager_cannot_make_the_village_fetch_a_films_playlists(channel, monkeypatch, path):
+    """They would come out of the stream that carries the channel to everybody."""
+
+    def noted(ask, viewer, text):
+        sent.append(ask.ref)
+        return send_manifest(ask, viewer, text)
+
+    sent, send_manifest = [], delivery.send_manifest
+    monkeypatch.setattr(delivery, "send_manifest", noted)
+    (write_title(channel / "film") / "long.m3u8").write_text("#EXTM3U\n#EXTINF:2,\nlow-01.m4s\n#EXT-X-ENDLIST\n")
+    async with valley(channel) as it:
+        response = await it.villager.get(path, headers={"X-Forwarded-For": MALLORY}, allow_redirects=False)
+        assert (sent, response.headers.get("Location")) == ([], root(it.player) + path)
+
+
+@in_a_loop
+async def test_a_villager_cannot_keep_the_town_busy_with_names_that_are_no_channels(channel, monkeypatch):
+    monkeypatch.setattr(household, "INQUIRIES_PER_S", 0.0001, raising=False)
+    async with valley(channel) as it:
+        await until_the_village_is(True, it)
+        for number in range(100):
+            await ask(it, MALLORY, f"/{number}.mpd")
+        assert len([ref for ref in OPENED if ref[1].isdigit()]) <= 16
+        await it.tune_in(ANN)
+        await it.tune_in(MALLORY)
+
+
+@in_a_loop
+async def test_a_villager_cannot_fill_the_villages_stream_with_the_old_segments_of_a_long_channel(channel, monkeypatch):
+    monkeypatch.setattr(household, "REWIND_SPEED", 0.0001, raising=False)
+    for number in range(1, 201):
+        (channel / f"low-{number:02}.m4s").write_bytes(segment("low", number))
+
+    async def ask_for_each():
+        for number in range(1, 190, 3):
+            await ask(it, MALLORY, f"/manifest.mpd.track-auto-{number}.m4s")
+
+    def fetched():
+        return len({ref for ref in OPENED if ref.startswith("/low-")})
+
+    async with valley(channel) as it:
+        list_segments(channel, 200)
+        asking = asyncio.create_task(ask_for_each())
+        await until(lambda: fetched() > 20)
+        await asyncio.wait([asking], timeout=2)
+        assert fetched() <= 31
+        assert await it.watch(ANN, "manifest.mpd.track-auto-199.m4s") == segment("low", 199)
+        asking.cancel()
+
+
 # The broadcast before
 
 
@@ -80,3 +163,65 @@ async def test_after_the_packager_restarts_a_village_does_not_play_the_earlier_b
             await asyncio.sleep(0.1)
 
         assert (await it.watch(ANN, "second-low-02.m4s")).endswith(b"of the second broadcast")
+
+
+def replace_text(path, text):
+    path.with_name("new").write_text(text)
+    path.with_name("new").rename(path)
+
+
+@in_a_loop
+async def test_a_village_serves_the_new_headers_and_segments_of_a_dash_packager_that_uses_its_names_again(channel):
+    names = ["init-low.m4s", "init-sound.m4s", "sound-02.m4s", "low-02.m4s"]
+    async with valley(channel) as it:
+        await until_the_village_is(True, it)
+        await it.tune_in(ANN)
+        for name in names:
+            await it.watch(ANN, name)
+
+        for path in channel.glob("*.m4s"):
+            path.write_bytes(path.read_bytes() + box(b"free", b"second"))
+        replace_text(channel / "manifest.mpd", (channel / "manifest.mpd").read_text().replace("2020", "2021"))
+        while b"2021" not in await it.watch(ANN, "manifest.mpd"):
+            await asyncio.sleep(0.1)
+
+        assert [name for name in names if not (await it.watch(ANN, name)).endswith(b"second")] == []
+
+
+@in_a_loop
+async def test_a_village_serves_the_new_segments_of_an_hls_packager_that_counts_from_the_start_again(channel):
+    def broadcast(name, count):
+        for rendition in ("low", "high"):
+            for number in range(count):
+                (channel / f"{rendition}{number}.ts").write_text(name)
+            listed = "".join(f"#EXTINF:2,\n{rendition}{number}.ts\n" for number in range(count))
+            replace_text(channel / f"{rendition}.m3u8", f"#EXTM3U\n#EXT-X-TARGETDURATION:2\n{listed}")
+
+    (channel / "master.m3u8").write_text(MASTER)
+    broadcast("first", 20)
+    async with valley(channel) as it:
+        assert await it.watch(ANN, "master.m3u8.track-auto-1.ts") == b"first"
+        broadcast("second", 6)
+        while b"auto-10.ts" in await it.watch(ANN, "master.m3u8.track-auto.m3u8"):
+            await asyncio.sleep(0.1)
+        assert await it.watch(ANN, "master.m3u8.track-auto-1.ts") == b"second"
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "unseen_s", "is_same"),
+    [
+        (range(10), range(11), 0.1, True),
+        (range(100, 145), range(115, 160), 30, True),
+        (range(10), range(3), 0.1, False),
+        (range(10), range(15), 40, False),  # It may have begun again, and passed the old one.
+        (range(1000, 1010), range(1020, 1022), 0.1, False),  # It counts by the clock, but may have another header.
+    ],
+)
+def test_an_hls_broadcast_is_the_same_only_if_it_cannot_have_begun_again(monkeypatch, old, new, unseen_s, is_same):
+    def seen(numbers, at):
+        monkeypatch.setattr("airfare_video.sources.broadcasts.time", SimpleNamespace(monotonic=lambda: at))
+        segments = tuple(Segment(Part(f"/{number}.ts"), 2) for number in numbers)
+        return broadcasts.number("low", Playlist(None, numbers.start, segments, live=True))
+
+    broadcasts = Broadcasts(kept_s=120, stale_s=10)
+    assert (seen(old, 0) == seen(new, unseen_s)) == is_same

@@ -23,6 +23,12 @@ MANIFEST = """<MPD xmlns="urn:mpeg:dash:schema:mpd:2011" type="{type}" availabil
     <Representation id="sound" bandwidth="48000" codecs="mp4a.40.2"/>
   </AdaptationSet>
 </Period></MPD>"""
+MASTER = """#EXTM3U
+#EXT-X-STREAM-INF:BANDWIDTH=400000,RESOLUTION=480x270
+low.m3u8
+#EXT-X-STREAM-INF:BANDWIDTH=3000000,RESOLUTION=1280x720
+high.m3u8
+"""
 
 
 def write_title(folder: Path, live: bool = False) -> Path:

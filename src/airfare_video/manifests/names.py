@@ -11,11 +11,17 @@ For `film/manifest.mpd`, and likewise for `film/master.m3u8`:
 """
 
 import re
+import string
 from typing import NamedTuple
+from urllib.parse import quote, unquote_to_bytes
 
 from airfare_video.manifests.title import path_of
 
 _NAME = re.compile(r"(.+\.(?:mpd|m3u8))\.track-(auto|\d{1,3})(?:\.m3u8|(-from)?-(\d{1,18})\.(?:m4s|ts))")
+_ESCAPE = re.compile(r"%([\da-fA-F]{2})")
+_UNRESERVED = string.ascii_letters + string.digits + "-._~"
+_DELIMITERS = "!$&'()*+,;=:@"
+"""A server may read these otherwise if they are percent-encoded."""
 
 
 class Name(NamedTuple):
@@ -37,6 +43,28 @@ class Name(NamedTuple):
             return None
         track, number = (int(digits) if digits and digits != "auto" else None for digits in (found[2], found[4]))
         return cls(found[1] + _query(ref), track, number, bool(found[3]))
+
+
+def normalized(ref: str) -> str:
+    """The one spelling of all those that every server must take for the same (RFC 3986, section 6.2.2)."""
+
+    def unescaped(found: re.Match[str]) -> str:
+        character = chr(int(found[1], 16))
+        return character if character in _UNRESERVED else found[0].upper()
+
+    path = quote(path_of(ref), safe=_DELIMITERS + "/%", errors="surrogateescape")
+    return _ESCAPE.sub(unescaped, path) + _query(ref)
+
+
+def plain(ref: str, delimiters: str = "") -> str:
+    """The one spelling of all those that name the same file on a disk."""
+    path = unquote_to_bytes(path_of(ref).encode(errors="surrogateescape"))
+    return quote(re.sub(rb"//+", b"/", path), safe="/" + delimiters) + _query(ref)
+
+
+def is_plain(ref: str) -> bool:
+    """Whether it has no query, and escapes all of its delimiters or none. So a file has two such names at most."""
+    return not _query(ref) and ref in (plain(ref), plain(ref, _DELIMITERS))
 
 
 def with_suffix(ref: str, suffix: str) -> str:

@@ -3,9 +3,9 @@
 import re
 import socket
 import struct
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
-from ipaddress import IPv4Address, IPv4Network, IPv6Address, IPv6Network, ip_address
+from ipaddress import IPv4Address, IPv4Network, IPv6Address, IPv6Network, ip_address, ip_network
 from typing import TypeAlias, TypeVar
 from urllib.parse import unquote
 
@@ -13,7 +13,9 @@ import msgspec
 from aiohttp import web
 
 from airfare.model.stream import Name, Port
-from airfare_video.manifests.title import Part
+from airfare_video.errors import Missing
+from airfare_video.manifests.title import Part, path_of
+from airfare_video.sources.source import Source
 from airfare_video.sources.village import AUDIENCE
 from airfare_video.viewers.audience import Audience
 from airfare_video.viewers.booking import Place
@@ -24,6 +26,8 @@ Value = TypeVar("Value")
 
 HTTPS_PORT = 443
 MAX_SID = 64
+IPV6_HOUSEHOLD = 64
+"""The length of a household's prefix, unless the origin is told otherwise. A host may use any address of its /64."""
 KEY_OF = "airfare-key-of"
 """In the URL of a key: the playlist that names it."""
 TCP_INFO_MIN_RTT = struct.Struct("148xI")
@@ -50,6 +54,12 @@ class Ask:
         return Part(self.ref, None if byte_range == "bytes=0-" else byte_range)  # ffmpeg asks so for a whole file.
 
     @property
+    def target(self) -> str:
+        """What to ask another origin for in its place. It keeps the parameters that are for an origin."""
+        _, mark, query = self.request.raw_path.partition("?")
+        return self.prefix + path_of(self.ref) + mark + query
+
+    @property
     def is_from_village(self) -> bool:
         """So it claims. That earns it nothing unless it comes from a village's address."""
         return AUDIENCE in self.request.headers
@@ -70,25 +80,39 @@ class Places:
     relays: Mapping[Subnet, str] = field(default_factory=dict)
     any_relay: bool = False  # viewers may name their relay, in the address `/to/RELAY/...`
     proxies: Sequence[Subnet] = ()  # those whose X-Forwarded-For is believed
+    lengths: Mapping[Subnet, int] = field(default_factory=dict)  # of the prefix that each household of a subnet has
+
+    def household_of(self, address: str) -> str:
+        """The prefix of all its household's addresses, or the address itself if it is the only one."""
+        parsed = _parse(address.partition("%")[0])
+        usual = IPV6_HOUSEHOLD if parsed.version == 6 and not parsed.is_loopback else parsed.max_prefixlen
+        length = next(iter(narrowest_first(self.lengths, str(parsed))), usual)
+        return str(parsed if length == parsed.max_prefixlen else ip_network((parsed, length), strict=False))
+
+    def caller_of(self, address: str) -> str:
+        """Whose connection it is. A proxy is no part of any household."""
+        return self.household_of(address) if address and not self.is_proxy(address) else address
 
     def is_proxy(self, address: str) -> bool:
         return any(_parse(address) in subnet for subnet in self.proxies)
 
-    def read(self, request: web.Request, audience: Audience) -> Ask:
-        """Raises an HTTP error, or TooMany."""
+    def read(self, request: web.Request, audience: Audience, source: Source, is_village: Callable[[str], bool]) -> Ask:
+        """Raises an HTTP error or VideoError. A village's origin is a household of its own, wherever it stands."""
         path, _, query = request.raw_path.partition("?")
         found = _PATH.fullmatch(path)
         if not found or (found["relay"] and not self.any_relay):
             raise web.HTTPNotFound
         try:
             address = self._address(request)
-            # With no relay named, the address itself is the destination, which is how a real mesh names places.
-            to = unquote(found["relay"] or "") or next(iter(narrowest_first(self.relays, address)), address)
-            place = Place(address, msgspec.convert(to, Name), self._server_port(request))
+            relay = unquote(found["relay"] or "") or next(iter(narrowest_first(self.relays, address)), None)
+            household = address if is_village(address) else self.household_of(address)
+            place = Place(household, relay and msgspec.convert(relay, Name), self._server_port(request), address)
         except (ValueError, msgspec.ValidationError):
             raise web.HTTPBadRequest(text="The request names no relay or address that could exist.") from None
         kept = "&".join(parameter for parameter in query.split("&") if not parameter.startswith(_OURS))
-        ref = f"{found['path']}?{kept}" if kept else found["path"]
+        ref = source.canonical(f"{found['path']}?{kept}" if kept else found["path"])
+        if "/." in path_of(ref):  # It would seem to be in one title's folder, and lead out of it.
+            raise Missing
         credentials = {name: request.headers[name] for name in ["Authorization"] if name in request.headers}
         screen = found["screen"] or _session_id(request)
         return Ask(request, address, audience.household(place), screen, found["prefix"], ref, credentials)

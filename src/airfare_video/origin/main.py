@@ -2,9 +2,11 @@
 
 import asyncio
 import signal
+import socket
 import sys
 from collections.abc import AsyncIterator, Callable
-from contextlib import aclosing, asynccontextmanager
+from contextlib import aclosing, asynccontextmanager, suppress
+from dataclasses import replace
 from pathlib import Path
 
 from yarl import URL
@@ -16,7 +18,9 @@ from airfare_video.origin.app import Origin, Settings
 from airfare_video.sources.folder import Folder
 from airfare_video.sources.server import Server
 from airfare_video.sources.source import Source
+from airfare_video.tasks import beside
 
+MACHINE_ID = Path("/etc/machine-id")
 THREAD_SWITCH_S = 0.0005
 """How long a thread that works on a long manifest may keep the event loop waiting, at each of its system calls."""
 
@@ -30,8 +34,10 @@ async def serve(
     for number in (signal.SIGINT, signal.SIGTERM):
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
     async with _source(where, settings) as source, Client(relay, token) as client:
-        origin = Origin(source, client, settings)
-        async with serving(origin.app(), *address, public=Public(is_proxy=settings.places.is_proxy)) as port:
+        terms, places = replace(settings.terms, origin=lasting_name(client.url, *address)), settings.places
+        origin = Origin(source, client, replace(settings, terms=terms))
+        public = Public(is_proxy=places.is_proxy, caller_of=places.caller_of)
+        async with serving(origin.app(), *address, public=public) as port, beside(origin.stop_strays()):
             url = str(URL.build(scheme="http", host=address[0], port=port))
             say(f"Serving at {url}")
             root = f"{url}/to/RELAY" if settings.places.any_relay else url
@@ -39,6 +45,21 @@ async def serve(
                 say(f"  {title.name}: " + "  ".join(f"{root}/{url}" for url in sorted({title.manifest, title.hls})))
                 say(f"    for players that never adapt: {root}/{title.auto}")
             await stop.wait()
+
+
+def lasting_name(relay: str, host: str, port: int) -> str:
+    """Names the place that the origin listens at, where no two can run at once. It is empty if that is not known.
+
+    Machines and containers that share a relay may have one host name, or even one image, but not one address too.
+    """
+    with suppress(OSError, ValueError):
+        url = URL(relay)
+        family, *_, destination = socket.getaddrinfo(url.host, url.port, type=socket.SOCK_DGRAM)[0]
+        with socket.socket(family, socket.SOCK_DGRAM) as probe:
+            probe.connect(destination)  # This sends nothing.
+            machine = MACHINE_ID.read_text().strip() if MACHINE_ID.exists() else ""
+            return f"{machine} {socket.gethostname()} {probe.getsockname()[0]} {host} {port}" if port else ""
+    return ""
 
 
 @asynccontextmanager

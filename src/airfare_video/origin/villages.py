@@ -38,8 +38,11 @@ class Villages:
     def audience_of(self, ask: Ask) -> int | None:
         """For how many viewers a village speaks. From any other address the claim counts for nothing."""
         claimed = ask.request.headers.get(AUDIENCE, "")
-        is_village = any(ask.address in addresses for addresses in self._addresses.values())
-        return min(MAX_AUDIENCE, max(1, int(claimed))) if is_village and claimed.isdecimal() else None
+        is_believed = self.is_village(ask.address) and claimed.isdecimal()
+        return min(MAX_AUDIENCE, max(1, int(claimed))) if is_believed else None
+
+    def is_village(self, address: str) -> bool:
+        return any(address in addresses for addresses in self._addresses.values())
 
     async def run(self) -> None:
         async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(PROBE_S)) as http:

@@ -8,7 +8,7 @@ from typing import Any, TypeAlias, cast
 
 from airfare_video.errors import VideoError
 from airfare_video.sources.source import Body
-from airfare_video.tasks import Result, cancel, outlasting
+from airfare_video.tasks import Result, cancel, outlasting, start_in_thread
 
 MAX_FILES = 2048
 MAX_RESULTS = 256
@@ -112,7 +112,7 @@ class Memo:
 
     async def result(self, key: Hashable, size: int, work: Callable[[], Result]) -> Result:
         """`key` holds all that the work depends on. `size` is that of the manifest, and counts against the bound."""
-        job = self._jobs.pop((key, size), None) or asyncio.create_task(asyncio.to_thread(work))
+        job = self._jobs.pop((key, size), None) or start_in_thread(work)
         self._jobs[key, size] = job
         while len(self._jobs) > MAX_RESULTS or sum(size for _, size in self._jobs) > self._most_bytes:
             del self._jobs[next(iter(self._jobs))]
