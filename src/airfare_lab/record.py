@@ -62,6 +62,7 @@ class Fault(_Line, frozen=True):
 class Prices(_Line, frozen=True):
     relay: str
     total: float
+    channels: dict[int, float] = {}  # the same for each channel that has prices, where it is recorded
 
 
 class Listing(_Line, frozen=True):

@@ -9,10 +9,11 @@ from statistics import geometric_mean, mean
 import pytest
 
 from airfare.model.ladder import MAX_LAYERS
-from airfare.model.stream import Result, Start, Stream
+from airfare.model.stream import Result, Start, State, Stream
+from airfare_lab.record import Prices
 from airfare_lab.scenario import Crash, Restart, Stop
 from airfare_lab.simulator import Simulation
-from tests.protocol.meshes import ask, kept_promises, link, mesh, start
+from tests.protocol.meshes import ask, kept_promises, link, mesh, start, wait
 
 LADDERS = {"ln": tuple((kbps := round(90 * 1.08**n), kbps / 10) for n in range(MAX_LAYERS))}
 
@@ -76,3 +77,47 @@ def test_a_price_lies_dormant_while_all_its_streams_are_stalled():
     before = simulation.relay("b").price_total
     simulation.run_until(31)
     assert simulation.relay("b").price_total > before / 2
+
+
+def price_in_force(simulation, relay):
+    return max(group.price for guarded in simulation.relay(relay).status().links for group in guarded.groups)
+
+
+@pytest.mark.parametrize("late_s", [3, 12, 60])
+@pytest.mark.parametrize(
+    ("links", "routes", "late", "guard"),
+    [
+        pytest.param([link("ab", 6)], ["ab"] * 3, "b", "a", id="its neighbour"),
+        pytest.param([link("ab", 6), link("bc", 6)], ["ac"] * 3, "c", "a", id="a relay further on"),
+        pytest.param([link("ab", channel=2), link("bc", 6)], ["ac"] * 3, "a", "b", id="the home"),
+        pytest.param([link("ab", 6), link("ac")], ["ab"] * 3 + ["ac"], "b", "a", id="one neighbour of two"),
+    ],
+)
+def test_a_relay_resumes_from_its_saved_prices_however_late_another_boots(links, routes, late, guard, late_s):
+    starts = [start(0, ends, f"s{n}", "news") for n, ends in enumerate(routes)]
+    relays = sorted({end for each in links for end in (each.a, each.b)})
+    power_cut = [each for r in relays for each in (Crash(40, r), Restart(41 + late_s * (r == late), r))]
+    simulation = Simulation(mesh(links, *starts, *power_cut, duration_s=120))
+    simulation.run_until(39.9)
+    before = price_in_force(simulation, guard)
+    simulation.run_until(41 + late_s)
+    while simulation.grant("s0").state is not State.ACTIVE and simulation.now < 120:
+        wait(simulation, 0.05)
+    assert price_in_force(simulation, guard) > before / 2 > 0
+
+
+def test_saved_prices_outlast_a_second_power_cut_that_comes_before_they_are_used():
+    starts = (start(0, "ab", f"s{n}", "news") for n in range(3))
+    faults = Crash(30, "a"), Crash(30, "b"), Restart(31, "a"), Crash(60, "a"), Restart(61, "a")
+    simulation, lines = kept_promises(mesh([link("ab", 6)], *starts, *faults, duration_s=80))
+    before = next(line.total for line in lines if isinstance(line, Prices) and line.relay == "a" and line.t > 28)
+    assert simulation.relay("a").price_total > before / 2 > 0
+
+
+def test_a_small_price_is_saved_beside_a_large_one():
+    starts = [start(0, "ab", f"s{n}", "news", weight=100) for n in range(3)]
+    starts += [start(40, "ac", f"t{n}", "news") for n in range(3)]
+    links = [link("ab", 6, channel=1), link("ac", 6, channel=2)]
+    _, lines = kept_promises(mesh(links, *starts, Crash(100, "a"), Restart(101, "a"), duration_s=110))
+    loaded = next(line for line in lines if isinstance(line, Prices) and line.relay == "a" and line.t > 100)
+    assert loaded.channels.keys() == {1, 2}

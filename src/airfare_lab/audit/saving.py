@@ -67,16 +67,18 @@ def _disagreement(listing: Listing, stream: History) -> str | None:
 
 @dataclass(frozen=True)
 class Comeback:
-    """A restart, with the relay's price totals."""
+    """A restart, with the relay's prices."""
 
     restart: Restart
     t: float
-    before: list[float]  # in the 10 s before its crash; empty unless it ran for all of them
-    loaded: float | None
+    before: list[Prices]  # in its last 10 s of running; empty unless it has run for that long with this disk
+    loaded: Prices | None
+    waiting: list[Prices]  # from then until it crashes again, or a stream may have needed it
 
     @property
     def priced(self) -> bool:
-        return self.restart.disk == "kept" and self.loaded is not None and min(self.before, default=0) > 0
+        totals = [line.total for line in self.before]
+        return self.restart.disk == "kept" and self.loaded is not None and min(totals, default=0) > 0
 
 
 def comebacks(run: Run, unable: Callable[[str, float], float] = lambda relay, crash: crash) -> Iterator[Comeback]:
@@ -85,22 +87,47 @@ def comebacks(run: Run, unable: Callable[[str, float], float] = lambda relay, cr
     for line in run.each(Prices):
         totals[line.relay].append(line)
     crashed: dict[str, float] = {}
+    disk_since: dict[str, float] = defaultdict(float)
     for t, fault in run.air.faults:
         if isinstance(fault, Crash):
             crashed.setdefault(fault.relay, t)
         elif isinstance(fault, Restart):
-            crash = crashed.pop(fault.relay, t)
-            begin = unable(fault.relay, crash) - PRICED_S
-            ran = begin >= 0 and run.air.running[fault.relay].always(begin, crash - 1e-3)
-            before = [line.total for line in totals[fault.relay] if ran and begin <= line.t <= crash]
-            loaded = next(
-                (line.total for line in totals[fault.relay] if line.t >= min(t, fault.t) and line.t > crash), None
-            )
-            yield Comeback(fault, t, before, loaded)
+            relay, crash = fault.relay, crashed.pop(fault.relay, t)
+            begin = _last_long_run(run, relay, unable(relay, crash))
+            before = [line for line in totals[relay] if disk_since[relay] <= begin <= line.t <= crash]
+            after = [line for line in totals[relay] if line.t >= min(t, fault.t) and line.t > crash]
+            needed_at = _needed_at(run, relay, t)
+            waiting = [line for line in after[1:] if line.t < needed_at]
+            yield Comeback(fault, t, before, after[0] if after else None, waiting)
+            if fault.disk != "kept":
+                disk_since[relay] = t
+
+
+def _last_long_run(run: Run, relay: str, end: float) -> float:
+    """Returns when the last 10 s began for which a relay ran without a break. Shorter runs may have saved nothing."""
+    spans = ((max(since, 0), min(until, end)) for since, until in run.air.running[relay].spans())
+    return max((until - PRICED_S for since, until in spans if until - since >= PRICED_S), default=-inf)
+
+
+def _needed_at(run: Run, relay: str, restart: float) -> float:
+    """Returns when a restarted relay first has a neighbour to send to, or stops running."""
+    working = (run.air.working[link].spans() for link in run.air.neighbours[relay].values())
+    linked_at = min((since for spans in working for since, until in spans if until > restart), default=inf)
+    return min([linked_at, *(until for _, until in run.air.running[relay].spans() if until > restart)])
 
 
 def prices(restarts: Iterable[Comeback]) -> Iterator[Breach]:
     for back in restarts:
-        if back.priced and not min(back.before) / 2 <= (back.loaded or 0) <= max(back.before) * 2:
-            held = f"{min(back.before):.3g} to {max(back.before):.3g}"
-            yield Breach(back.t, f"{back.restart.relay} loaded prices of {back.loaded:.3g} after holding {held}")
+        if not (back.priced and back.loaded):
+            continue
+        relay = back.restart.relay
+        ranges = {"": ([line.total for line in back.before], back.loaded.total)}
+        for channel in back.before[-1].channels:
+            held = [line.channels.get(channel, 0) for line in back.before]
+            ranges[f" on channel {channel}"] = held, back.loaded.channels.get(channel, 0)
+        for where, (held, loaded) in ranges.items():
+            if min(held) and not min(held) / 2 <= loaded <= max(held) * 2:
+                span = f"{min(held):.3g} to {max(held):.3g}"
+                yield Breach(back.t, f"{relay} loaded prices of {loaded:.3g}{where} after holding {span}")
+        if dropped := next((line for line in back.waiting if line.total < back.loaded.total / 2), None):
+            yield Breach(dropped.t, f"{relay} dropped its saved prices before any neighbour was back")

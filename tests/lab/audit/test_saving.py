@@ -1,6 +1,8 @@
 import pytest
+from msgspec.structs import replace
 
 from airfare.model.stream import State
+from airfare_lab.record import Prices
 from airfare_lab.scenario import Pause, Resume
 
 
@@ -81,3 +83,12 @@ def test_only_a_fault_within_two_hops_excuses_a_slow_answer(story, paused, broke
     story.fault(Resume(8, paused))
     story.start(1, "s", "ab", wait=15)
     assert story.broken() == broken
+
+
+def test_each_channels_prices_are_judged_by_themselves(story):
+    story.start(1, "s", "ab")
+    story.bounce("f", 15, 17)
+    assert story.broken() == set()
+    channels = {True: {1: 0.99, 2: 0.01}, False: {1: 1.0}}
+    story.lines = [replace(x, channels=channels[x.t < 15]) if isinstance(x, Prices) else x for x in story.lines]
+    assert story.broken() == {"prices"}
