@@ -7,13 +7,14 @@ from pathlib import Path
 from random import Random
 
 from msgspec import Struct, convert, to_builtins
+from msgspec.structs import replace
 
 from airfare.protocol.constants import PROBE_S, SAVE_PERIOD_S
 from airfare_lab.chaos import meshes, workload
 from airfare_lab.chaos.timetable import Timetable, draw_timetable
 from airfare_lab.files import read_bytes, write_bytes
 from airfare_lab.scenario import Control, Scenario
-from airfare_lab.simulator.hazards import ClockJump, DiskState, DiskTrouble, Hazards, OneWayLoss, SlowProcessor
+from airfare_lab.simulator.hazards import ClockJump, DiskState, DiskTrouble, Habits, Hazards, OneWayLoss, SlowProcessor
 
 
 class Climate(StrEnum):
@@ -114,7 +115,20 @@ def draw_trial(seed: int) -> Trial:
         ladders=ladders,
         events=tuple(workload.draw_requests(rng, list(graph), ladders, timetable, crowded)),
     )
-    return Trial(climate, timetable, scenario, _draw_hazards(rng, climate, scenario, timetable))
+    hazards = replace(_draw_hazards(rng, climate, scenario, timetable), habits=_draw_habits(Random(f"{seed}/habits")))
+    return Trial(climate, timetable, scenario, hazards)
+
+
+def _draw_habits(rng: Random) -> Habits:
+    """Only requests that are numbered can safely arrive late."""
+    like_the_library = rng.random() < 0.7
+    return Habits(
+        like_the_library,
+        late_copies=rng.choice([0, 0.3, 1.0]) if like_the_library else 0,
+        second_client=rng.choice([0, 0.5]),
+        follow_within_s=rng.choice([0, 0.375, 2.0]),
+        show_versions=not like_the_library or rng.random() < 0.75,
+    )
 
 
 def _draw_control(rng: Random, climate: Climate) -> Control:

@@ -53,6 +53,16 @@ class SlowProcessor(Struct, frozen=True):
     longest_s: float = math.inf  # the most that is charged for one poll, with the inputs before it
 
 
+class Habits(Struct, frozen=True):
+    """How the senders make their requests, within what docs/api.md allows."""
+
+    like_the_library: bool = False  # they number their requests, and follow a stream as soon as it is admitted
+    late_copies: float = 0.0  # the share of attempts that arrive once more, up to half a minute later
+    second_client: float = 0.0  # the share of answers after which somebody else follows, asks why or repeats a request
+    follow_within_s: float = 0.0  # of finding their home again
+    show_versions: bool = True
+
+
 class Hazards(Struct, frozen=True):
     losses: tuple[OneWayLoss, ...] = ()
     disks: tuple[DiskTrouble, ...] = ()
@@ -62,6 +72,7 @@ class Hazards(Struct, frozen=True):
     replayed: float = 0.0  # the share of datagrams that an eavesdropper replays, up to half a minute later
     processors: tuple[SlowProcessor, ...] = ()
     unsynced_kept: float = 0.5  # the chance that a write which is interrupted or fails is on the disk all the same
+    habits: Habits = Habits()
 
 
 NO_HAZARDS = Hazards()
