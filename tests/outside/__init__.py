@@ -1,1 +1,4 @@
-"""A check of airfare's promises from outside. It imports nothing of airfare, and knows only what the documents say."""
+"""A check of airfare's promises from outside. It knows only what the documents say.
+
+Its clients and its checks import nothing of airfare. `library` runs the sender's library, as a thing to be checked.
+"""

@@ -1,10 +1,14 @@
-"""Runs real relays under load and faults, and checks what clients saw. Exits 1 if a promise is broken."""
+"""Runs real relays under load and faults, and checks what clients saw.
+
+Exits with 1 if an answer was wrong or a run could not be played, and with 3 if something was only late.
+"""
 
 import argparse
 import asyncio
 import gc
 import os
 import random
+import resource
 import signal
 import sys
 import tempfile
@@ -15,14 +19,16 @@ from pathlib import Path
 
 import msgspec
 
-from . import air, always, directed, drawn, races, steady_states, timely, upgrade
+from . import access, directed, disks, drawn, hard_air, library, order, races, upgrade
 from .history import History
 from .mesh import free_ports
+from .network import isolate
 from .record import Record
 from .stage import Run, perform
+from .verdict import breaches
 
-RUNS = {run.name: run for run in (*drawn.RUNS, *directed.RUNS, *races.RUNS, *upgrade.RUNS)}
-PROMISES = (*always.PROMISES, *air.PROMISES, *timely.PROMISES, *steady_states.PROMISES)
+MODULES = drawn, upgrade, directed, races, disks, order, hard_air, library, access
+RUNS = {run.name: run for module in MODULES for run in module.RUNS}
 PORTS_A_RUN = 64
 
 Outcome = tuple[str, Counter[str]]
@@ -48,34 +54,36 @@ def judge(run: Run, folder: Path) -> Outcome:
     tally = Counter(runs=1, requests=sum(bool(exchange.stream) for exchange in record.exchanges))
     tally["faults"] = len(record.faults)
     tally["lost disks"] = sum(fault.disk != "kept" for fault in record.faults)
-    tally["breaches"] = 0
     lines = []
-    for promise in (promise for promise in PROMISES if promise not in run.unjudged):
-        breaches = sorted((case for case in promise(history) if not case.kept), key=lambda case: case.t)
-        tally["breaches"] += len(breaches)
-        if breaches:
-            lines.append(f"  {promise.__name__} was BROKEN {len(breaches)} times")
-            lines += [f"    {case.t:7.2f}  {case.what[:600]}" for case in breaches[:: len(breaches) // 4 + 1]]
+    for (kind, promise), cases in sorted(breaches(history).items(), reverse=True):
+        tally[kind] = 1
+        lines.append(f"  {promise} was {kind.upper()} {len(cases)} times")
+        lines += [f"    {case.t:7.2f}  {case.what[:600]}" for case in cases[:: len(cases) // 4 + 1]]
     if record.lags:
         lines.append(
             f"  The clients ran late {len(record.lags)} times, by up to {max(s for _, s in record.lags):.2f} s."
         )
-    headline = f"{run.name:30} {'BROKEN' if tally['breaches'] else 'kept':6} {record.ended:4.0f} s"
+    verdict = "WRONG" if tally["wrong"] else "LATE" if tally["late"] else "kept"
+    tally["kept"] = int(verdict == "kept")
+    headline = f"{run.name:42} {verdict:6} {record.ended:4.0f} s"
     return "\n".join([f"{headline} {tally['requests']:6} requests {tally['faults']:4} faults", *lines]), tally
 
 
 def work(job: tuple[str, int, Path, int | None]) -> Outcome:
-    """Plays a run, unless it is given no ports, and judges it. One that cannot be played counts as a breach."""
+    """Plays a run, unless it is given no ports, and judges it. One that cannot be played is no pass."""
     name, seed, folder, first_port = job
     gc.disable()  # Going through a long record takes a second, in which followers would time out.
     try:
         if first_port:
             folder.mkdir(parents=True)
+            isolate()
+            _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+            resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
             record = asyncio.run(perform(RUNS[name], seed, folder, first_port))
             (folder / "record.json").write_bytes(msgspec.json.encode(record))
         return judge(RUNS[name], folder)
     except Exception:
-        return f"{name:30} FAILED\n{traceback.format_exc()}", Counter(runs=1, breaches=1)
+        return f"{name:42} NOT PLAYED\n{traceback.format_exc()}", Counter(runs=1, unplayed=1)
 
 
 def main(options: argparse.Namespace) -> int:
@@ -89,15 +97,31 @@ def main(options: argparse.Namespace) -> int:
         jobs = [(name, options.seed, folder / name, first_port + PORTS_A_RUN * n) for n, name in enumerate(names)]
         print(f"Seed {options.seed}, in {folder}", flush=True)
     total: Counter[str] = Counter()
+    before = _processor_time()
     with Pool(min(options.jobs, len(jobs)), maxtasksperchild=1) as pool:
         for text, tally in pool.imap_unordered(work, jobs):
             print(text, flush=True)
             total.update(tally)
         pool.close()
         pool.join()
-    print(f"The machine's load was {os.getloadavg()[1]:.0f}, on {os.cpu_count()} cores.")
-    print(", ".join(f"{total[key]} {key}" for key in ("runs", "requests", "faults", "lost disks", "breaches")))
-    return 1 if total["breaches"] else 0
+    spent = _processor_time() - before
+    busy, stolen = 1 - spent["idle"] / spent.total(), spent["stolen"] / spent.total()
+    print(f"Its {len(os.sched_getaffinity(0))} cores were {busy:.0%} busy, and the host stole {stolen:.2%}.")
+    print(", ".join(f"{total[key]} {key}" for key in ("runs", "requests", "faults", "lost disks")))
+    print("{kept} runs kept every promise, {wrong} had a wrong answer, {late} were late".format_map(total), end="")
+    print(f", and {total['unplayed']} could not be played.")
+    return 1 if total["wrong"] or total["unplayed"] else 3 if total["late"] else 0
+
+
+def _processor_time() -> Counter[str]:
+    """In ticks, on the cores that we may use."""
+    ours = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+    ticks: Counter[str] = Counter()
+    for name, *columns in map(str.split, Path("/proc/stat").read_text().splitlines()):
+        if name in ours:
+            user, nice, system, idle, waiting, interrupts, soft, stolen = map(int, columns[:8])
+            ticks.update(busy=user + nice + system + interrupts + soft, idle=idle + waiting, stolen=stolen)
+    return ticks
 
 
 if __name__ == "__main__":

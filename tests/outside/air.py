@@ -14,6 +14,8 @@ MAX_LOAD = 0.95
 MUST_ADMIT = 0.9
 MUST_RESUME = 0.945
 OVERLOAD_S = 2
+LATE_CUT_S = 6
+"""An overload that lasts for longer than this after the air has shrunk is reported as wrong, and not as late."""
 ADMISSION_S = 6
 SEAT_S = 10
 UNNAMED = "?"
@@ -42,13 +44,25 @@ def overload(history: History) -> Iterator[Case]:
         rates = [(history.before_break(path, t - OVERLOAD_S, t), kbps) for path, kbps in on_path.items()]
         for group, load in _loads_at(history, rates, t).items():
             if load > 0.5:
-                yield Case(t, load <= MAX_LOAD + 1e-6, f"{sorted(map(sorted, group))} is at {load:.1%}")
+                kept = load <= MAX_LOAD + 1e-6
+                late = not kept and _air_shrank(history, group, t)
+                yield Case(t, kept, f"{sorted(map(sorted, group))} is at {load:.1%}", late)
+
+
+def _air_shrank(history: History, group: frozenset[Pair], t: float) -> bool:
+    """Whether a link of the group has just faded, or hearing has just come back. The overload is then a late cut."""
+    since = t - LATE_CUT_S
+    return any(
+        (fault.harm == "fade" and since <= fault.began and frozenset(fault.relays) in group)
+        or (fault.harm in ("partition", "unheard") and fault.ended <= t)
+        for fault in history.faults(since, t)
+    )
 
 
 def _seats(history: History, story: Story, t: float) -> Rates:
     """Where a stream's base layer counts against a start.
 
-    One that has just stalled or been preempted keeps a seat on each link that has worked all along.
+    One that has just stalled or been preempted keeps a seat on each link that is not down, whatever relay has failed.
     """
     last = story.last_active(t) if story.admitted <= t < story.over else None
     if last is None:
@@ -60,7 +74,7 @@ def _seats(history: History, story: Story, t: float) -> Rates:
     if t - active_until > SEAT_S or story.stopping <= t or not history.route_steady(story.stream, since, t):
         return []
     pairs = zip(grant.path, grant.path[1:], strict=False)
-    return [(pair, story.stream.base) for pair in pairs if not history.broken(pair, since, t)]
+    return [(pair, story.stream.base) for pair in pairs if min(history.capacities(frozenset(pair), since, t)) > 0]
 
 
 def squeezed(history: History) -> Iterator[Case]:
@@ -68,14 +82,29 @@ def squeezed(history: History) -> Iterator[Case]:
 
     If its first try did not get an active grant, the client cannot tell when it was admitted, and any time will do.
     """
+    if _all_fit(history):
+        return
     for name, story in history.stories.items():
-        shown = next((sighting for sighting in story.sightings if sighting.grant.path), None)
+        shown = next((s for s in story.sightings if s.grant.path and not _cancelled(story, s)), None)
         if shown is None:
             continue
         first, t = story.requests[0], shown.t
-        times = [t] if first.result == "ok" and shown.grant.state == "active" else numpy.arange(t, first.sent, -0.1)
+        at_once = first.result == "ok" and not first.retried and shown.grant.state == "active"
+        times = [t] if at_once else numpy.arange(t, first.sent, -0.1)
         loads = (_load_with_seats(history, story, shown.grant.path, moment) for moment in times)
         yield Case(t, any(load <= MAX_LOAD + 1e-6 for load in loads), f"{name} was squeezed in on {shown.grant.path}")
+
+
+def _cancelled(story: Story, shown: Sighting) -> bool:
+    """Whether it is shown only as stopped, and so may never have been admitted."""
+    return shown.grant.state == "stopped" and story.stopping < shown.t
+
+
+def _all_fit(history: History) -> bool:
+    """Whether every base layer of the run fits at once, at the worst capacities. That saves minutes in a flood."""
+    stories, end = history.stories.values(), history.record.ended
+    rates = [(path, story.stream.base) for story in stories for path in {s.grant.path for s in story.sightings}]
+    return all(history.valley.load(rates, history.worst(group, 0, end)) <= MAX_LOAD for group in history.valley.groups)
 
 
 def _load_with_seats(history: History, story: Story, path: Sequence[str], t: float) -> float:
@@ -116,7 +145,7 @@ def admission(history: History) -> Iterator[Case]:
     """A refusal needs a broken route, or base layers above 90%. If it is for want of room, it names a group."""
     admitted = _admitted(history)
     for name, story in history.stories.items():
-        for refusal in (request for request in story.requests if request.result == "refused"):
+        for refusal in story.refusals:
             since, until, cause = story.requests[0].sent - ADMISSION_S, refusal.ended, refusal.answer["cause"]
             if history.routes_known(since, until) and history.whole_route(story.stream, since, until):
                 load = _base_load(history, story, admitted, since, until)
@@ -139,7 +168,7 @@ def causes(history: History) -> Iterator[Case]:
     """`full` and a preemption name links of one true group on the route. `busy` is never a refusal."""
     for name, story in history.stories.items():
         asked = story.requests[0].sent
-        told = [(request.ended, request.answer["cause"]) for request in story.requests if request.result == "refused"]
+        told = [(request.ended, request.answer["cause"]) for request in story.refusals]
         told += [(sighting.t, sighting.grant.cause) for _, sighting in _preemptions(story)]
         for t, cause in told:
             if cause["why"] == "busy":
@@ -207,7 +236,7 @@ def resume(history: History) -> Iterator[Case]:
                 rates = [(path, s.stream.base) for s in _betters(history, story) for path in _paths_run(s, since, t)]
                 load = _worst_load(history, [route], story.stream.base, rates, since, t)
                 cause = story.during(t, t)[0].cause
-                yield Case(t, load > MUST_RESUME, f"{name} stays preempted, yet fits at {load:.1%}: {cause}")
+                yield Case(t, load > MUST_RESUME, f"{name} stays preempted, yet fits at {load:.1%}: {cause}", late=True)
 
 
 def _paths_run(story: Story, since: float, until: float) -> set[tuple[str, ...]]:

@@ -46,18 +46,37 @@ def _newest_by(story: Story, t: float) -> tuple[int, int]:
 
 
 def finality(history: History) -> Iterator[Case]:
-    """A stream stops if and only if it was told to, and then never runs again."""
+    """A stream stops if and only if it was told to, or for a true reason, and then never runs again."""
     for name, story in history.stories.items():
-        acknowledged = min((r.ended for r in story.requests if r.result == "gone"), default=math.inf)
-        acknowledged = min(acknowledged, story.first_ok("stop"))
+        acknowledged = min((r.ended for r in story.requests if _ends_it(story, r)), default=math.inf)
         had_stopped = False
         for sighting in sorted(story.sightings, key=lambda sighting: sighting.grant.version):
             stopped = sighting.grant.state == "stopped"
             if had_stopped or sighting.asked > acknowledged:
                 yield Case(sighting.t, stopped, f"{name} had been stopped, and then got {sighting.grant}")
             if stopped:
-                yield Case(sighting.t, story.stopping < sighting.t, f"{name} stopped unasked: {sighting.grant.cause}")
+                kept = story.stopping < sighting.t or _stopped_for_a_reason(history, story, sighting)
+                yield Case(sighting.t, kept, f"{name} stopped unasked: {sighting.grant.cause}")
             had_stopped |= stopped
+        for request in (request for request in story.requests if request.cancelled):
+            yield Case(request.ended, story.stopping < request.ended, f"{name} was cancelled unasked")
+
+
+def _ends_it(story: Story, request: Exchange) -> bool:
+    """A stop that gets `unknown` ends a stream too, if its sender has given up every try of its start."""
+    if request.verb == "stop" and request.result == "unknown":
+        return all(start.ended < request.sent for start in story.asked("start"))
+    return request.result == "gone" or (request.verb == "stop" and request.result == "ok")
+
+
+def _stopped_for_a_reason(history: History, story: Story, stopped: Sighting) -> bool:
+    match (stopped.grant.cause or {}).get("why"):
+        case "abandoned":
+            return any(min(back, stopped.t) - left >= history.valley.abandon_after_s for left, back in story.absences)
+        case "lost":
+            lied_about = story.stream.name in history.record.false_versions
+            return lied_about or history.every_copy_lost(story.stream.home, stopped.t)
+    return False
 
 
 def durability(history: History) -> Iterator[Case]:
@@ -70,36 +89,26 @@ def durability(history: History) -> Iterator[Case]:
     for name, story in history.stories.items():
         for request in story.requests:
             if request.sent > story.admitted and request.definite:
-                caps_a_stopped_stream = request.verb == "cap" and story.stopping < request.ended
+                caps_a_stopped_stream = request.verb == "cap" and min(story.stopping, story.over) < request.ended
                 kept = request.result == "ok" or (request.result == "gone" and caps_a_stopped_stream)
                 yield Case(request.ended, kept, f"{name} was acknowledged, yet a {request.verb} got {request.answer}")
-        for following in story.followings:
+        for following in (following for following in story.followings if following.opened > story.admitted):
             yield Case(following.closed, following.status != 404, f"{name} was unknown to its follower")
-
-
-def _disowned(history: History, story: Story, shown: Sighting, until: float) -> bool:
-    """Whether its home crashed after showing the stream, and its sender then said that it had had no answer.
-
-    A restarted home must list as stalled every start that may have had its `ok`. So for a stream that was shown as
-    stalled, the crash may have come first, though not before the start was sent.
-    """
-    sent = story.requests[0].sent
-    faults = history.faults(sent if shown.grant.state == "stalled" else shown.t, until)
-    crashes = [f.began for f in faults if f.harm == "crash" and story.stream.home in f.relays and sent < f.began]
-    asked = [start for start in story.asked("start") if start.sent < until and (start.body or {}).get("unanswered")]
-    return any(crash < start.sent for crash in crashes for start in asked)
 
 
 def _listed_rightly(history: History, story: Story, listing: Exchange, session: dict | None) -> Iterator[Case]:
     stream, t = story.stream, listing.ended
     if story.admitted < listing.sent:
         yield Case(t, session is not None, f"{stream.home} lost {stream.name}, acknowledged at {story.admitted:.2f}")
-    elif shown := [s.t for s in story.sightings if s.t < listing.sent and not _disowned(history, story, s, t)]:
-        yield Case(t, session is not None, f"{stream.home} lost {stream.name}, which it had shown at {shown[0]:.2f}")
+    elif shown := [s.t for s in story.sightings if s.t < listing.sent]:
+        yield Case(
+            t, session is not None, f"{stream.home} withdrew {stream.name}, which it had shown at {shown[0]:.2f}"
+        )
     if session is None:
         return
-    refused = any(request.result == "refused" and request.ended < listing.sent for request in story.requests)
-    yield Case(t, not refused, f"{stream.name} was refused, yet is {session}")
+    for refusal in (r for r in story.requests if r.result == "refused" and r.ended < listing.sent):
+        kept = story.stopping < t and session["grant"]["state"] == "stopped"
+        yield Case(t, kept, f"{stream.name} was refused at {refusal.ended:.2f}, yet is {session}")
     saved = session["stream"] | {"ladder": [tuple(layer) for layer in session["stream"]["ladder"]]}
     same = all(saved[key] == value for key, value in stream.terms.items())
     yield Case(t, same, f"{stream} is listed as {saved}")
@@ -203,13 +212,18 @@ def soundness(history: History) -> Iterator[Case]:
 
 
 def expectations(history: History) -> Iterator[Case]:
-    """What a directed case asks for, beyond the promises that every run is held to."""
+    """What a directed case asks for, beyond the promises that every run is held to.
+
+    A stream that is still stalled, or still at its old rate, is late. `caps` and `overload` say if that rate is wrong.
+    """
     yield from history.record.observations
     for wish in history.record.expectations:
         for grant in history.stories[wish.stream].during(wish.since, wish.until):
             state, kbps = (grant.state, grant.kbps) if grant else ("stalled", 0)
             kept = state in wish.states and wish.least_kbps <= kbps <= (wish.most_kbps or math.inf)
-            yield Case(wish.since, kept, f"{wish}, yet it was {state} at {kbps} kbps: {grant and grant.cause}")
+            what = f"{wish}, yet it was {state} at {kbps} kbps: {grant and grant.cause}"
+            may_have_run = not {"active", "preempted"}.isdisjoint(wish.states)
+            yield Case(wish.since, kept, what, late=state == "stalled" or (state == "active" and may_have_run))
 
 
 PROMISES = (base, versions, finality, durability, caps, no_false_ok, unwritable, prices, soundness, expectations)

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import json
+import math
 import random
 import time
 from collections.abc import Callable
@@ -41,6 +42,8 @@ class Clients:
         """Whether a start says so until it has had an `ok`, as the library's do."""
         self.say_waited = False
         """Whether a start that is asked again says for how long it has waited, as the library's do."""
+        self.headers: dict[str, str] = {}
+        """For relays that ask for a token. Subscriptions carry none."""
         self._first_sent: dict[int, float] = {}
         self._errands = itertools.count()
 
@@ -55,7 +58,7 @@ class Clients:
             async with asyncio.timeout(patience_s):
                 port = self.ports[exchange.relay]
                 exchange.status, exchange.answer = await web.fetch(
-                    port, method, path.format(exchange.stream), exchange.body
+                    port, method, path.format(exchange.stream), exchange.body, self.headers.get(exchange.relay, "")
                 )
         exchange.ended = self.clock()
         if exchange.result == "ok":
@@ -63,6 +66,11 @@ class Clients:
             if grant := exchange.answer["grant"]:
                 self._saw(exchange.stream, tuple(grant["version"]))
         return exchange
+
+    def note(self, stream: Stream, verb: Verb, body: Any = None) -> Exchange:
+        """Enters a request that the caller sends in some other way."""
+        self.record.exchanges.append(Exchange(next(self._errands), stream.home, verb, stream.name, body, self.clock()))
+        return self.record.exchanges[-1]
 
     def _saw(self, stream: str, version: tuple[int, int]) -> None:
         self.versions[stream] = max(version, self.versions.get(stream, version))
@@ -124,7 +132,8 @@ class Clients:
     async def _listen(self, home: str, following: Following, version: tuple[int, int] | None) -> None:
         query = f"?version={version[0]},{version[1]}" if version else ""
         path = f"/v1/streams/{following.stream}/grants{query}"
-        async with asyncio.timeout(QUIET_S) as quiet, web.opened(self.ports[home], "GET", path) as response:
+        opening = web.opened(self.ports[home], "GET", path, headers=self.headers.get(home, ""))
+        async with asyncio.timeout(QUIET_S) as quiet, opening as response:
             following.status, reader = response
             while True:
                 field, colon, value = (await reader.readuntil(b"\n")).strip().partition(b":")
@@ -141,10 +150,23 @@ class Clients:
         for count in itertools.count():
             await asyncio.sleep(rng.uniform(0, 4))
             await self.busy.wait()
-            stream = self._draw_stream(f"{name}-{count}", rng)
+            stream = self.draw_stream(f"{name}-{count}", rng)
             self.record.streams[stream.name] = stream
             if (await self.ask(rng, stream, "start", stream.terms)).result == "ok":
                 await self._use(stream, rng)
+
+    async def operator(self, rng: random.Random) -> None:
+        """A second client. It stops starts that are still pending, and caps streams whose senders are capping them."""
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                await asyncio.sleep(rng.uniform(0, 0.6))
+                await self.busy.wait()
+                recent = (each for each in self.record.exchanges[-200:] if each.verb in ("start", "cap"))
+                if pending := [each for each in recent if each.ended == math.inf and each.sent < self.clock() - 0.05]:
+                    request = rng.choice(pending)
+                    stream = self.record.streams[request.stream]
+                    order = ("cap", {"kbps": stream.base + rng.randrange(4000)}) if request.verb == "cap" else ("stop",)
+                    tasks.create_task(self.ask(random.Random(rng.random()), stream, *order))
 
     async def _use(self, stream: Stream, rng: random.Random) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -167,7 +189,7 @@ class Clients:
             await self.busy.wait()
             await self.ask(rng, stream, *rng.choice([("start", stream.terms), ("cap", {"kbps": stream.base})]))
 
-    def _draw_stream(self, name: str, rng: random.Random) -> Stream:
+    def draw_stream(self, name: str, rng: random.Random) -> Stream:
         valley = self.record.valley
         home = rng.choice(valley.relays)
         to = rng.choice([to for to, route in sorted(valley.routes[home].items()) if 1 <= len(route) - 1 <= 7])

@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from itertools import pairwise
 
-from . import air, always, strangers, timely, viewers, web
+from . import strangers, timely, viewers, web
 from .history import LEVER_S
 from .record import Stream
 from .stage import Run, Stage
@@ -161,7 +161,7 @@ async def one_fall_after_another(stage: Stage) -> None:
                 await asyncio.sleep(4)
         fits = (t for t, grant in stage.grants(stream) if t > first and grant.kbps <= (2000 if t < second else 1000))
         took_s = next(fits, stage.now()) - first
-        stage.observe(took_s <= 2 - SENDER_S, f"with falls {after_s} s apart, {ends} was overloaded for {took_s:.2f} s")
+        stage.in_time(took_s, 2 - SENDER_S, f"with falls {after_s} s apart, the cut for {ends}")
 
     async def play(arm: list[str]) -> None:
         stream = await stage.admit(f"to-{arm[-1]}", "hub", arm[-1], NEWS)
@@ -271,7 +271,7 @@ async def two_of_five_neighbours_dead(stage: Stage) -> None:
         with stage.expecting([running], "active"):
             await stage.cap(running, 1000)
             took_s = stage.now() - died_at
-            stage.observe(took_s < 16, f"the cap took {took_s:.1f} s, and 13 s are promised")
+            stage.in_time(took_s, 16, "the cap")
             later = await stage.admit("later", "h", alive, NEWS)
         await stage.saboteur.crash(["h"], 1, "empty")
         with stage.expecting([running, later], "stalled"):
@@ -334,7 +334,7 @@ async def _lose_a_start_in_a_crash(stage: Stage, trials: list[tuple[float, float
         await asyncio.sleep(1 + late_s if late_s else 0)
         asked_at = stage.now()
         stage.observe(await stage.ask_to_start(stream, errand) is None, f"{stream.name} was admitted to a full link")
-        stage.observe(stage.now() - asked_at <= timely.ANSWER_S, f"{stream.name} was answered late")
+        stage.in_time(stage.now() - asked_at, timely.ANSWER_S, f"the answer to {stream.name}")
 
     for trial, (crash_after_s, late_s) in enumerate(trials):
         first = stage.name(f"first{trial}", "a", "c", BASE_ONLY, priority=1)
@@ -358,20 +358,20 @@ async def start_asked_again_after_a_crash(stage: Stage) -> None:
     await _lose_a_start_in_a_crash(stage, [(0.5, 0), (0.9, 0), (1.3, 0), (2.5, 0), (1.3, 0.6), (1.3, 1), (1.3, 2)])
 
 
-@on(mesh(*chain("wab"), link("bc", 0.8)), unjudged=(timely.answers,))
+@on(mesh(*chain("wab"), link("bc", 0.8)))
 async def start_asked_again_much_later(stage: Stage) -> None:
-    """The same, with a sender that stays away for longer than an answer may take. Its retry is timed instead."""
+    """The same, with a sender that stays away for longer than an answer may take."""
     await _lose_a_start_in_a_crash(stage, [(1.3, 10), (2.5, 60), (1.3, None), (2.5, None)])
 
 
 async def _admit_after_a_long_recovery(stage: Stage, to: str, back_at: float) -> Stream:
     stream = await stage.admit("new", "h", to, NEWS)
     took_s = stage.now() - back_at
-    stage.observe(took_s <= SERVES_WITHIN_S, f"the home took its first start after {took_s:.0f} s")
+    stage.in_time(took_s, SERVES_WITHIN_S, "the home's first start")
     return stream
 
 
-@on(mesh(link("hx"), link("hy")), unjudged=(always.finality, always.durability, timely.answers, timely.service))
+@on(mesh(link("hx"), link("hy")))
 async def follower_of_a_lost_commit(stage: Stage) -> None:
     """Every disk comes back old, which is more than the ledger allows. The sender is told so, and the home goes on."""
     stage.senders_show_versions = True
@@ -409,7 +409,7 @@ async def a_rooftop_stays_dark(stage: Stage) -> None:
 
     async def change(stream: Stream, kbps: int, back_at: float) -> None:
         await stage.cap(stream, kbps)
-        stage.observe(stage.now() - back_at < 30, f"{stream.home} was stuck for {stage.now() - back_at:.1f} s")
+        stage.in_time(stage.now() - back_at, 30, f"the first cap at {stream.home}")
         await stage.clients.look(stream.home, "list")
 
     for trial, dark in enumerate(stage.rng.sample([relay for relay in relays if graph.degree[relay] > 1], 3)):
@@ -439,9 +439,9 @@ async def crowd_at_a_gateway(stage: Stage) -> None:
     await asyncio.gather(*map(watch, range(400)))
 
 
-@on(mesh(link("ab", 1000)), watched=False, unjudged=(air.squeezed,))
+@on(mesh(link("ab", 1000)), watched=False)
 async def busy_home_pauses(stage: Stage) -> None:
-    """It has 3,500 streams, which take 7% of the air. Looking for one that was squeezed in would take minutes."""
+    """It has 3,500 streams, which take 7% of the air."""
 
     async def start_some(first: int) -> list[Stream]:
         return [await stage.admit(f"s{n}", "a", "b", [(10, 50.0), (20, 60.0)]) for n in range(first, first + 35)]
@@ -488,13 +488,13 @@ async def _flood_a_slow_relay(stage: Stage, ends: str) -> None:
         stage.observe(status == 200, f"with its processor back, the relay says {await body.read()!r}")
 
 
-@on(mesh(*chain("abc", 1000), link("cd", 20)), watched=False, unjudged=(timely.answers, air.squeezed))
+@on(mesh(*chain("abc", 1000), link("cd", 20)), watched=False)
 async def flood_across_a_slow_relay(stage: Stage) -> None:
-    """It has a tenth of a processor, and 600 starts come at once. They may wait, but no stream and no cut may."""
+    """It has a tenth of a processor, and 600 starts come at once. No stream and no cut may wait for them."""
     await _flood_a_slow_relay(stage, "ac")
 
 
-@on(mesh(*chain("abc", 1000), link("cd", 20)), watched=False, unjudged=(timely.answers, air.squeezed))
+@on(mesh(*chain("abc", 1000), link("cd", 20)), watched=False)
 async def flood_ahead_of_a_cut(stage: Stage) -> None:
     """The same, but the starts come from the same neighbour as the cut, which must overtake them."""
     await _flood_a_slow_relay(stage, "ca")
@@ -518,7 +518,7 @@ async def hostile_viewers(stage: Stage) -> None:
         await viewers.ask_for_a_playlist_of_spaces(stage, origin)
 
 
-@on(mesh(*chain("abcdefghi"), hop_delay_ms=500), unjudged=(*timely.PROMISES, *air.PROMISES))
+@on(mesh(*chain("abcdefghi"), hop_delay_ms=500))
 async def half_a_second_a_hop(stage: Stage) -> None:
     """No promise about time holds here, but starts over seven and eight hops are admitted, and run."""
     await asyncio.sleep(5)
@@ -528,7 +528,7 @@ async def half_a_second_a_hop(stage: Stage) -> None:
 
 @on(mesh(*chain("abcdefghi"), hop_delay_ms=180, jitter_ms=0, loss=0))
 async def fade_on_the_eighth_hop(stage: Stage) -> None:
-    """With no pause, the sender slows within 2 s. A relay that pauses with the news adds no more than its pause."""
+    """The sender slows within 2 s, even if a relay pauses with the news."""
     stream = await stage.admit("far", "a", "i", NEWS)
     for relay, after_s in [(None, 0), ("h", 0.1), ("h", 0.08), ("g", 0), ("g", 0.3), ("d", 0.8), ("b", 1.1)]:
         await stage.expect_active([stream], after_s=20, for_s=stage.rng.uniform(0.5, 1), least_kbps=2000)
@@ -536,8 +536,7 @@ async def fade_on_the_eighth_hop(stage: Stage) -> None:
             faded_at = stage.now() + 0.1
             if relay:
                 await asyncio.sleep(0.1 + after_s)
-                await stage.saboteur.pause(1, 1, relay)
-            # Measuring takes 0.1 s, and the way home 7 times 0.18 s. Real timers get 0.1 s.
-            await asyncio.sleep(faded_at + (0.1 + 1.26 + 1 + 0.1 if relay else 2) - stage.now())
+                stage.meanwhile(stage.saboteur.pause(1, 1, relay))
+            await asyncio.sleep(faded_at + 2 - stage.now())
             with stage.expecting([stream], "active", "stalled", most_kbps=1000):
-                await asyncio.sleep(2)
+                await asyncio.sleep(2.46 if relay else 2)

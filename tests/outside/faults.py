@@ -9,16 +9,22 @@ import subprocess
 import sys
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
-from contextlib import asynccontextmanager, contextmanager, suppress
+from contextlib import ExitStack, asynccontextmanager, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
 from .clients import Clients
 from .mesh import Mesh
+from .network import firewall
 from .record import Exchange, Fault, Harm
 from .valley import Pair, hops
 
 BETWEEN_LOST_DISKS_S = 16
+HUNG_SYNCS = "fsync,fdatasync:delay_enter=3600s"
+NO_SPACE = "pwrite64:error=ENOSPC"
+
+Backup = dict[str, bytes]
+"""The files of a store, by name."""
 
 
 class Saboteur:
@@ -29,6 +35,7 @@ class Saboteur:
         self.valley = clients.record.valley
         self.rng = rng
         self.overheard: list[tuple[str, bytes]] = []
+        self._backups: dict[str, list[Backup]] = {}
 
     def repertoire(self) -> dict[str, Callable[[], Awaitable[None]]]:
         return {
@@ -68,6 +75,11 @@ class Saboteur:
             "unsaved-old-disk": partial(self.crash_unsaved, "old"),
             "crash-while-starting": self.crash_while_starting,
             "slow-processor": self.slow_processor,
+            "lost-datagrams": self.lose_datagrams,
+            "short-crash": lambda: self.crash([self._busy_relay()], 0.5),
+            "hung-disk": self.hung_disk,
+            "backup": partial(self.lose_a_disk_before_late_neighbours, "old"),
+            "empty-disk-late-neighbours": partial(self.lose_a_disk_before_late_neighbours, "empty"),
         }
 
     async def run(self, names: list[str], until: float) -> None:
@@ -109,17 +121,19 @@ class Saboteur:
     async def _wait(self, least_s: float, most_s: float) -> None:
         await asyncio.sleep(self.rng.uniform(least_s, most_s))
 
-    async def crash(self, relays: list[str], down_s: float, disk: str = "kept") -> None:
-        """Only the first relay's disk may be lost."""
+    async def crash(self, relays: list[str], down_s: float, disk: str = "kept", backup: Backup | None = None) -> None:
+        """Only the first relay's disk may be lost. An old one is the `backup`, or else the launcher's of 10 s ago."""
         with self.noted("crash", relays, disk=disk) as fault:
             self.mesh.signal(relays, signal.SIGSTOP)
             for relay in relays:
                 await self.mesh.order("/faults", do="crash", relay=relay)
             await self._eavesdrop(relays[0], down_s)
-            if disk == "damaged":
+            if backup is not None:
+                self._restore(relays[0], backup)
+            elif disk == "damaged":
                 self._damage(relays[0])
             for relay in self.rng.sample(relays, len(relays)):
-                lost = {"disk": disk} if relay == relays[0] and disk in ("empty", "old") else {}
+                lost = {"disk": disk} if relay == relays[0] and disk in ("empty", "old") and backup is None else {}
                 await self.mesh.order("/faults", do="restart", relay=relay, **lost)
                 fault.restarted[relay] = self.clients.clock()
         await asyncio.gather(*map(self._first_status, relays))
@@ -142,6 +156,37 @@ class Saboteur:
             with suppress(BlockingIOError):
                 while True:
                     self.overheard.append((relay, ear.recv(2000)))
+
+    async def back_up(self, relay: str) -> Backup:
+        """The relay is held still for a few milliseconds, so the copy is what a crash would have left."""
+        await self.mesh.refresh()
+        self.mesh.signal([relay], signal.SIGSTOP)
+        await asyncio.sleep(0.005)
+        backup = self.files(relay)
+        self.mesh.signal([relay], signal.SIGCONT)
+        return backup
+
+    def files(self, relay: str) -> Backup:
+        return {path.name: path.read_bytes() for path in self.mesh.disk(relay).glob("airfare.db*")}
+
+    def _restore(self, relay: str, backup: Backup) -> None:
+        for path in self.mesh.disk(relay).glob("airfare.db*"):
+            path.unlink()
+        for name, content in backup.items():
+            (self.mesh.disk(relay) / name).write_bytes(content)
+
+    async def lose_a_disk_before_late_neighbours(self, disk: str) -> None:
+        """A home's disk is emptied, or put back to any age. All its neighbours but one boot late, or very late."""
+        for relay in self.valley.relays:
+            self._backups.setdefault(relay, []).append(await self.back_up(relay))
+        await self._wait(2, 6)
+        home, *neighbours = await self._freeze_after_ok(1)
+        prompt = self.rng.choice(neighbours)
+        late_s = self.rng.choice([10, min(self.valley.abandon_after_s + 18, 40)])
+        await asyncio.gather(
+            self.crash([home], 1, disk, self.rng.choice(self._backups[home]) if disk == "old" else {}),
+            *(self.crash([other], 1 if other == prompt else late_s) for other in neighbours),
+        )
 
     def _damage(self, relay: str) -> None:
         for path in sorted(self.mesh.disk(relay).glob("airfare.db*")):
@@ -265,10 +310,16 @@ class Saboteur:
             for relay in relays:
                 await self.mesh.order("/faults", do="restart", relay=relay)
 
-    async def kill(self, relay: str) -> None:
-        """It stays dead for the rest of the run."""
-        self.record.faults.append(Fault("crash", [relay], self.clients.clock()))
+    async def kill(self, relay: str) -> Fault:
+        """It stays dead for the rest of the run, unless it is brought back."""
+        fault = Fault("crash", [relay], self.clients.clock())
+        self.record.faults.append(fault)
         await self.mesh.order("/faults", do="crash", relay=relay)
+        return fault
+
+    async def bring_back(self, death: Fault) -> None:
+        await self.mesh.order("/faults", do="restart", relay=death.relays[0])
+        death.ended = self.clients.clock()
 
     async def fade(self, least: float, most: float) -> None:
         """Up to three links, one soon after another."""
@@ -291,17 +342,56 @@ class Saboteur:
 
     @contextmanager
     def _unwritable(self, relays: list[str]) -> Iterator[None]:
-        """The stores' files turn immutable."""
+        """The stores' files turn immutable. That needs root, and a file system such as ext4."""
         files = [file for relay in relays for file in self.mesh.disk(relay).glob("airfare.db*")]
-        if subprocess.run(["chattr", "+i", *files]).returncode:
-            print("No disk was made to fail. That needs root, and a file system such as ext4.")
-            yield
-            return
+        subprocess.run(["chattr", "+i", *files], check=True)
         with self.noted("failing disk", relays):
             try:
                 yield
             finally:
                 subprocess.run(["chattr", "-i", *files], check=True)
+
+    @asynccontextmanager
+    async def disk_calls_fail(self, relay: str, how: str) -> AsyncIterator[None]:
+        """strace makes the relay's calls to its disk hang or fail. They go on as soon as it lets go."""
+        await self.mesh.refresh()
+        options = "-e", f"trace={how.partition(':')[0]}", "-e", f"inject={how}", "-o", "/dev/null"
+        tracer = await asyncio.create_subprocess_exec(
+            "strace", "-f", "-p", str(self.mesh.pids[relay]), *options, stderr=subprocess.PIPE
+        )
+        try:
+            greeting = await tracer.stderr.readline()
+            assert b"attached" in greeting, greeting
+            await asyncio.sleep(0.1)
+            with self.noted("failing disk", [relay]):
+                yield
+        finally:
+            tracer.kill()
+            await tracer.wait()
+
+    async def hung_disk(self) -> None:
+        async with self.disk_calls_fail(self._busy_relay(), HUNG_SYNCS):
+            await self._wait(2, 14)
+            await self.fade(0.3, 0.6)
+
+    @asynccontextmanager
+    async def losing(self, *directions: tuple[str, str]) -> AsyncIterator[None]:
+        """Every datagram from each of these senders to its receiver is lost, while their radios hear each other."""
+        table, ports = f"loss{len(self.record.faults)}", self.mesh.ports
+        rules = "".join(f"udp sport {ports[sender]} udp dport {ports[to]} drop; " for sender, to in directions)
+        with ExitStack() as notes:
+            for direction in directions:
+                notes.enter_context(self.noted("loss", list(direction)))
+            await firewall(f"table ip {table} {{ chain input {{ type filter hook input priority 0; {rules}}}; }}")
+            yield
+            await firewall(f"delete table ip {table}")
+
+    async def lose_datagrams(self) -> None:
+        """Between two relays that hear each other, in one direction or both, for 1 to 30 s."""
+        heard = [(a, b) for a, b, _ in self.valley.hears]
+        a, b = self.rng.choice([sorted(self._busy_link()), *self.rng.sample(heard, min(2, len(heard)))])
+        async with self.losing(*self.rng.choice([[(a, b)], [(b, a)], [(a, b), (b, a)]])):
+            await asyncio.sleep(self.rng.choice([1, 1.5, 3, 6, 12, 30]))
 
     async def failing_disk(self) -> None:
         """Links fade meanwhile, since cuts must not wait for any disk."""

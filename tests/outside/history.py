@@ -16,6 +16,8 @@ LEVER_S = 0.1
 """docs/emulator.md: a fade, a partition or a heal takes effect this much later."""
 SKEW_S = 0.02
 """Between our clock and the scenario's."""
+AWAY_S = 1
+"""A client that lets this long pass between two tries was not waiting meanwhile."""
 MOST_OUTAGES = 6
 """With more at once, as in a power cut, routes are not worked out."""
 
@@ -41,6 +43,11 @@ class Story:
 
     def first_ok(self, verb: str) -> float:
         return min((request.ended for request in self.asked(verb) if request.result == "ok"), default=math.inf)
+
+    @property
+    def refusals(self) -> list[Exchange]:
+        """But for those that a stop asked for."""
+        return [request for request in self.requests if request.result == "refused" and not request.cancelled]
 
     @cached_property
     def admitted(self) -> float:
@@ -94,15 +101,39 @@ class Story:
             t = min(t, since)
         return None
 
-    def caps_between(self, since: float, until: float) -> list[float | None]:
-        """The cap that was last acknowledged by `since`, and any that may have replaced it by `until`."""
-        caps: list[float | None] = [None]
+    @cached_property
+    def _caps(self) -> list[tuple[float, float, float, float | None]]:
+        """For each cap, across its retries: when it was sent, first acknowledged, and done with, and its rate."""
+        errands: dict[int, list[Exchange]] = {}
         for request in self.asked("cap"):
-            if request.result == "ok" and request.ended <= since:
-                caps = [request.body["kbps"]]
-            elif request.sent <= until:
-                caps.append(request.body["kbps"])
-        return caps
+            errands.setdefault(request.errand, []).append(request)
+        return [
+            (
+                tries[0].sent,
+                min((each.ended for each in tries if each.result == "ok"), default=math.inf),
+                tries[-1].ended if tries[-1].definite else math.inf,
+                tries[0].body["kbps"],
+            )
+            for tries in errands.values()
+        ]
+
+    def caps_between(self, since: float, until: float) -> list[float | None]:
+        """The caps that may be in force: all sent by `until`, but those that a later one had replaced by `since`.
+
+        Caps that overlap, from two clients, may take effect in either order.
+        """
+        newest = max((sent for sent, acknowledged, _, _ in self._caps if acknowledged <= since), default=None)
+        caps = [kbps for sent, _, done, kbps in self._caps if sent <= until and (newest is None or done > newest)]
+        return [None, *caps] if newest is None else caps
+
+    @cached_property
+    def absences(self) -> list[tuple[float, float]]:
+        """The spans in which nobody followed the stream, or tried to."""
+        spans, last = [], self.requests[0].sent
+        for following in self.followings:
+            spans.append((last, following.opened))
+            last = max(last, following.closed)
+        return [(since, until) for since, until in (*spans, (last, math.inf)) if until - since > AWAY_S]
 
 
 class History:
@@ -190,6 +221,13 @@ class History:
     def disk_failed(self, relays: set[str], since: float, until: float) -> bool:
         return any(f.harm == "failing disk" and relays & set(f.relays) for f in self.faults(since, until))
 
+    def datagrams_lost(self, relays: set[str], since: float, until: float) -> bool:
+        return any(f.harm == "loss" and relays & set(f.relays) for f in self.faults(since, until))
+
+    def every_copy_lost(self, home: str, until: float) -> bool:
+        """Whether the home and all its neighbours had lost their disks by then."""
+        return self.valley.near(home, 1) <= {f.relays[0] for f in self.faults(0, until) if f.disk != "kept"}
+
     def capacities(self, link: Pair, since: float, until: float) -> list[float]:
         """Every capacity that the link may have had in that time."""
         fades = [f for f in self.faults(since, until) if f.harm == "fade" and link == set(f.relays)]
@@ -206,10 +244,12 @@ class History:
 
     def lasting_groups(self, since: float, until: float) -> list[frozenset[Pair]]:
         """The groups of the conflicts that lasted. Hearing ends at a partition, and over a link that is down."""
-        faults = [fault for fault in self.faults(since, until) if fault.harm not in ("crash", "pause")]
+        faults = [fault for fault in self.faults(since, until) if fault.harm not in ("crash", "pause", "loss")]
+        unheard = [set(fault.relays) for fault in faults if fault.harm == "unheard"]
         splits = [fault for fault in faults if fault.harm != "fade"]
         heard = {(link.ends, link.channel) for link in self.valley.links if not cuts(faults, link.ends)}
-        heard |= {(pair, channel) for pair, channel in self.valley.overheard if not cuts(splits, pair)}
+        overheard = (hearing for hearing in self.valley.overheard if hearing[0] not in unheard)
+        heard |= {(pair, channel) for pair, channel in overheard if not cuts(splits, pair)}
         return self.valley.groups_given(frozenset(heard))
 
     def before_break(self, path: Sequence[str], since: float, until: float) -> Sequence[str]:
@@ -230,6 +270,8 @@ def breaks(fault: Fault, relays: set[str]) -> bool:
             return bool(relays & victims and relays - victims)
         case "fade":
             return fault.factor == 0 and victims <= relays
+        case "loss":
+            return victims <= relays
     return False
 
 

@@ -136,7 +136,7 @@ async def seat_on_a_route_that_was_left(stage: Stage) -> None:
         await asyncio.sleep(6.5)
         asked_at = stage.now()
         new = await stage.admit("new", "d", "b", BASE_ONLY)
-        stage.observe(stage.now() - asked_at < 4, f"the start took {stage.now() - asked_at:.1f} s")
+        stage.in_time(stage.now() - asked_at, 4, "the start")
         await stage.expect_active([moved, new], after_s=2)
 
 

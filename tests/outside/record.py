@@ -9,7 +9,9 @@ from msgspec import Struct, field
 from .valley import Valley
 
 Verb = Literal["start", "cap", "stop", "why", "list", "status"]
-Harm = Literal["crash", "pause", "partition", "wrong key", "fade", "failing disk", "noise", "new key", "slow"]
+Harm = Literal[
+    "crash", "pause", "partition", "wrong key", "fade", "failing disk", "noise", "new key", "slow", "loss", "unheard"
+]
 
 
 class Grant(Struct, frozen=True):
@@ -61,10 +63,16 @@ class Exchange(Struct):
     ended: float = math.inf
     status: int = 0
     answer: Any = None
+    retried: bool = False
+    """Whether it stands for a call to the library, with all its tries."""
 
     @property
     def result(self) -> str | None:
         return self.answer.get("result") if isinstance(self.answer, dict) else None
+
+    @property
+    def cancelled(self) -> bool:
+        return self.result == "refused" and self.answer["cause"]["why"] == "cancelled"
 
     @property
     def definite(self) -> bool:
@@ -90,7 +98,10 @@ class Following(Struct):
 
 
 class Fault(Struct):
-    """`relays` are the victims, one side of a partition, or the ends of a faded link."""
+    """`relays` are the victims, one side of a partition, the ends of a faded link, or two that stop hearing each other.
+
+    In a loss they are a sender and a receiver, whose radios still hear each other.
+    """
 
     harm: Harm
     relays: list[str]
@@ -119,6 +130,8 @@ class Case(Struct, frozen=True):
     t: float
     kept: bool
     what: str
+    late: bool = False
+    """Whether a breach of it costs only time. Any other is a wrong answer."""
 
 
 class Record(Struct):
@@ -131,6 +144,8 @@ class Record(Struct):
     expectations: list[Expectation] = field(default_factory=list)
     observations: list[Case] = field(default_factory=list)
     """What a directed case judged on the spot."""
+    false_versions: list[str] = field(default_factory=list)
+    """Streams for which a client has shown a version that it never had. Their home must take it at its word."""
     ended: float = 0
     tracebacks: list[str] = field(default_factory=list)
     deaths: list[tuple[float, str]] = field(default_factory=list)

@@ -71,6 +71,12 @@ class Stage:
         followings = (following for following in self.record.followings if following.stream == stream.name)
         return [told for following in followings for told in following.grants]
 
+    def listed_at(self, stream: Stream, state: str) -> list[float]:
+        """When its home has listed it in that state so far."""
+        listings = (each for each in self.record.exchanges if each.verb == "list" and each.status == 200)
+        sessions = ((listing.ended, session["grant"]) for listing in listings for session in listing.answer)
+        return [t for t, grant in sessions if (grant["stream"], grant["state"]) == (stream.name, state)]
+
     async def steady_state(self, seconds: float) -> None:
         began = self.now()
         await asyncio.sleep(seconds)
@@ -78,6 +84,16 @@ class Stage:
 
     def observe(self, kept: bool, what: str) -> None:
         self.record.observations.append(Case(self.now(), kept, what))
+
+    def in_time(self, took_s: float, limit_s: float, what: str) -> None:
+        what = f"{what} took {took_s:.2f} s, and {limit_s:g} s are promised"
+        self.record.observations.append(Case(self.now(), took_s <= limit_s, what, late=True))
+
+    @contextmanager
+    def within(self, limit_s: float, what: str) -> Iterator[None]:
+        since = self.now()
+        yield
+        self.in_time(self.now() - since, limit_s, what)
 
     @contextmanager
     def expecting(self, streams: list[Stream], *states: str, **rates: float) -> Iterator[None]:
@@ -97,8 +113,6 @@ class Run:
     name: str
     draw_valley: Callable[[random.Random], Valley]
     play: Callable[[Stage], Awaitable[None]]
-    unjudged: tuple[Callable, ...] = ()
-    """Checks that do not apply."""
     watched: bool = True
     """Whether every relay's listing and status are read each second."""
     launch: Callable[[Valley, int, Path, int], AbstractAsyncContextManager[Mesh]] = up
@@ -111,6 +125,7 @@ async def perform(run: Run, seed: int, folder: Path, first_port: int) -> Record:
     for link in record.valley.links:
         if link.found_at:
             record.faults.append(Fault("fade", [link.a, link.b], -60, link.found_at, factor=0))
+    record.faults += [Fault("unheard", [a, b], since, until) for a, b, since, until in record.valley.unheard]
     async with run.launch(record.valley, seed, folder, first_port) as mesh, asyncio.TaskGroup() as tasks:
         clients = Clients(record, mesh.ports, Clock(await mesh.now()))
         stage = Stage(mesh, clients, tasks, rng)
@@ -123,7 +138,7 @@ async def perform(run: Run, seed: int, folder: Path, first_port: int) -> Record:
             async with asyncio.timeout(LONGEST_PLAY_S):
                 await run.play(stage)
         except TimeoutError:
-            stage.observe(False, "the run waited in vain for an answer")
+            stage.observe(False, "the run waited in vain for an answer, and its later steps were not played")
         stage.close()
     return record
 

@@ -235,6 +235,33 @@ def wobbling_and_a_layer_short(record: Record) -> None:
     retold(6, 29, grant(8, 1000))(record)
 
 
+def runs_after_unknown(record: Record) -> None:
+    record.exchanges[0].status, record.exchanges[0].answer = 0, None
+    ask(record, 0.55, "stop", "unknown", status=404, ended=0.58)
+
+
+def stopped_as(why: str) -> Callable[[Record], None]:
+    return retold(6, 29, grant(8, state="stopped", cause={"why": why}))
+
+
+def capped_again(t: float) -> Callable[[Record], None]:
+    """The listing goes on showing the cap that was sent at 5 s."""
+    return lambda record: ask(record, t, "cap", "ok", grant(4, 2000), body={"kbps": 3000})
+
+
+def admitted_after_a_short_crash(record: Record) -> None:
+    record.faults[1].ended = 20.6
+    rival(record, "film", 24, 9000, ("a", "b"))
+
+
+def overloaded_behind_a_loss(record: Record) -> None:
+    """The two links conflict only because b hears d, whose datagrams it is not getting."""
+    links = [Link("a", "b", 40, 10, 1), Link("b", "c", 36, 10, 1), Link("d", "e", 36, 10, 1)]
+    record.valley = Valley([*"abcde"], links, [("b", "d", 36)], False)
+    record.faults.append(Fault("loss", ["d", "b"], 45, 80))
+    rival(record, "film", 50, 9000, ("d", "e"))
+
+
 def expecting(expectation: Expectation) -> Callable[[Record], None]:
     return lambda record: record.expectations.append(expectation)
 
@@ -287,7 +314,15 @@ LIES = {
     "a late resumption": (timely.service, retold(6, 36.6, grant(8, 2000))),
     "a late answer": (timely.answers, lambda r: ask(r, 50, "why", "ok", ended=60.2)),
     "a late start behind none that lost its path": (timely.answers, started_late(18, took_s=10.2)),
-    "a start that is too late even behind one": (timely.answers, started_late(19.8, took_s=20.2)),
+    "a late start behind one that lost its path": (timely.answers, started_late(19.8, took_s=10.2)),
+    "a start that was listed as stalled and taken back": (always.durability, listed_after_a_crash("stalled")),
+    "a start that runs after its stop got unknown": (always.finality, runs_after_unknown),
+    "a start that is cancelled with no stop": (always.finality, refused_for({"why": "cancelled", "group": None})),
+    "a followed stream that is abandoned": (always.finality, stopped_as("abandoned")),
+    "a stream that is lost while a disk has it": (always.finality, stopped_as("lost")),
+    "an old cap that undoes a newer one": (always.durability, capped_again(20)),
+    "a start in a seat whose relay had crashed": (air.squeezed, admitted_after_a_short_crash),
+    "an overload behind lost datagrams": (air.overload, overloaded_behind_a_loss),
     "a poor picture": (steady_states.optimum, retold(6, 29, grant(8, 1000))),
     "a poor picture on wobbling links": (steady_states.optimum, wobbling_and_a_layer_short),
     "an overload in the weak direction": (air.overload, lopsided),
@@ -323,16 +358,17 @@ def test_a_lie_is_caught(lie):
     assert not all(case.kept for case in promise(History(record)))
 
 
-def test_a_start_may_take_20_s_behind_one_that_lost_its_path():
+def test_caps_that_overlap_may_take_effect_in_either_order():
     record = honest()
-    started_late(19.8, took_s=19.8)(record)
-    assert all(case.kept for case in timely.answers(History(record)))
-
-
-def test_a_start_that_a_restarted_home_has_listed_only_as_stalled_may_be_disowned():
-    record = honest()
-    listed_after_a_crash("stalled")(record)
+    capped_again(5.1)(record)
     assert all(case.kept for case in always.durability(History(record)))
+
+
+def test_a_slow_cut_is_late_and_an_overload_with_no_fade_is_wrong():
+    for lie, late in ("a late cut", True), ("an overload behind lost datagrams", False):
+        record = honest()
+        LIES[lie][1](record)
+        assert {case.late for case in air.overload(History(record)) if not case.kept} == {late}
 
 
 def test_a_tie_between_routes_goes_to_the_neighbour_with_the_smallest_name():

@@ -7,7 +7,7 @@ from itertools import pairwise
 
 import numpy
 
-from .history import LEVER_S, History, Story, breaks
+from .history import AWAY_S, LEVER_S, History, Story, breaks
 from .record import Case, Exchange, Fault
 from .valley import hops
 
@@ -19,8 +19,6 @@ FORGIVEN_S = 1.05
 FROZEN_HOME_S = 0.43
 RESUME_S = 10
 ANSWER_S = 10
-BEHIND_A_LOST_START_S = 20
-LOST_SEAT_S = 15
 
 
 def _cuts(fault: Fault, path: Sequence[str]) -> bool:
@@ -78,19 +76,26 @@ def stalls(history: History) -> Iterator[Case]:
 
 
 def stall_bound(history: History) -> Iterator[Case]:
-    """A stall takes 1.07 s, 0.18 s a hop, and what further faults add. Doing the harm and hearing of it get 0.1 s."""
-    return (outage.within(outage.reckoned_s + LEVER_S) for outage in _outages(history))
+    """A stall takes 1.07 s, 0.18 s a hop, and what further faults add. Doing the harm and hearing of it get 0.1 s.
+
+    Those are the timers for a relay that falls silent. A loss in one direction has only the 3 s of `stalls`.
+    """
+    silences = (outage for outage in _outages(history) if outage.fault.harm != "loss")
+    return (outage.within(outage.reckoned_s + LEVER_S) for outage in silences)
 
 
 def service(history: History) -> Iterator[Case]:
     """No stream is stalled once its route has been whole for 10 s. Only a restart waits for replicas."""
     for name, story in history.stories.items():
+        if name in history.record.false_versions:
+            continue
         stream, route = story.stream, history.route(story.stream)
         end = min(story.stopping, story.over, history.record.ended)
         # A sender that ignores an `ok`, as if it were lost, does not follow yet.
         followed = min((following.opened for following in story.followings), default=end)
-        for t in numpy.arange(min(followed + 1, end), end, 0.25):
-            if story.states(t, t) != {"stalled"}:
+        for t in numpy.arange(min(max(followed, story.admitted) + 1, end), end, 0.25):
+            away = any(left <= t < back + 1 for left, back in story.absences) and not _hung_up_on(story, t)
+            if away or story.states(t, t) != {"stalled"}:
                 yield Case(t, True, "")
                 continue
             since = t - RESUME_S
@@ -102,6 +107,10 @@ def service(history: History) -> Iterator[Case]:
                 excused |= history.broken({*route, *history.valley.near(stream.home, 1)}, since, t)
             if not excused:
                 yield Case(t, False, f"{name} is stalled on {route}: {story.during(t, t)[0]}")
+
+
+def _hung_up_on(story: Story, t: float) -> bool:
+    return any(following.status == 404 and following.closed <= t for following in story.followings)
 
 
 def _catching_up(history: History, story: Story, t: float) -> bool:
@@ -136,7 +145,7 @@ def signs_of_life(history: History) -> Iterator[Case]:
 def replies(history: History) -> Iterator[Case]:
     """Whatever fails around it, a running home says something within 10 s, and hangs up after a final grant."""
     for name, story in history.stories.items():
-        spans = [(request.verb, request.sent, request.ended, ANSWER_S) for request in story.requests]
+        spans = [(each.verb, each.sent, each.ended, ANSWER_S) for each in story.requests if not each.retried]
         for following in story.followings:
             spans += [
                 ("final grant", t, following.closed, 1) for t, grant in following.grants if grant.state == "stopped"
@@ -146,44 +155,31 @@ def replies(history: History) -> Iterator[Case]:
                 yield Case(until, until - since <= limit_s, f"{until - since:.2f} s of waiting at a {what} of {name}")
 
 
-def _behind_a_lost_start(history: History, start: Exchange, answered: float) -> bool:
-    """Whether another start through one of its groups lost its path while pending, lately enough to keep a seat."""
-    story = history.stories[start.stream]
-    groups = history.groups_on(history.route(story.stream))
-    for other in history.stories.values():
-        route = history.route(other.stream)
-        if other is not story and other.requests and any(group.intersection(hops(route)) for group in groups):
-            since = max(other.requests[0].sent, start.sent - LOST_SEAT_S)
-            until = min(other.admitted, other.over, answered)
-            new_faults = (fault for fault in history.faults(since, until) if since <= fault.began + LEVER_S)
-            if since <= until and any(_cuts(fault, route) for fault in new_faults):
-                return True
-    return False
+def _waits(tries: list[Exchange], end: float) -> Iterator[tuple[float, float]]:
+    """The spans in which a client kept asking, up to its first definite answer."""
+    since = tries[0].sent
+    for this, following in zip(tries, [*tries[1:], None], strict=True):
+        if this.definite or following is None or following.sent - this.ended > AWAY_S:
+            yield since, min(this.ended, end)
+            if this.definite or following is None:
+                return
+            since = following.sent
 
 
 def answers(history: History) -> Iterator[Case]:
-    """No request goes without a definite answer for 10 s in which all within two hops of its home works.
-
-    A start has 20 s if it is behind another that lost its path.
-    """
+    """No request goes without a definite answer for 10 s in which all within two hops of its home works."""
     errands: dict[int, list[Exchange]] = defaultdict(list)
     for story in history.stories.values():
         for request in story.requests:
             errands[request.errand].append(request)
-    for first, *retries in errands.values():
-        answered = next((r.ended for r in (first, *retries) if r.definite), history.record.ended)
-        near = history.valley.near(first.relay, 2)
-        due = first.sent + ANSWER_S
-        if first.verb == "start" and answered > due and _behind_a_lost_start(history, first, answered):
-            due = first.sent + BEHIND_A_LOST_START_S
-        ignored = [
-            t
-            for t in numpy.arange(due, answered, 0.1)
-            if not history.broken(near, t - ANSWER_S, t) and not history.disk_failed(near, t - ANSWER_S, t)
-        ]
-        yield Case(
-            answered, not ignored, f"a {first.verb} of {first.stream} at {first.relay} waited from {first.sent:.2f}"
-        )
+    troubles = history.broken, history.disk_failed, history.datagrams_lost
+    for tries in errands.values():
+        first, near = tries[0], history.valley.near(tries[0].relay, 2)
+        for since, until in _waits(tries, history.record.ended):
+            overdue = numpy.arange(since + ANSWER_S, until, 0.1)
+            kept = all(any(trouble(near, t - ANSWER_S, t) for trouble in troubles) for t in overdue)
+            yield Case(until, kept, f"a {first.verb} of {first.stream} at {first.relay} waited from {since:.2f}")
 
 
-PROMISES = (stalls, stall_bound, service, paths, signs_of_life, replies, answers)
+TIMES = (stalls, stall_bound, service, signs_of_life, replies, answers)
+PROMISES = (*TIMES, paths)

@@ -1,136 +1,86 @@
 """A mesh is upgraded to the next release one relay at a time, and then rolled back, while households use it."""
 
 import asyncio
-import json
 import os
 import random
-import shutil
-import signal
-import sys
-import time
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, suppress
+import re
+import subprocess
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
 from functools import partial
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 from airfare import __version__
-from tests.releases.next_version import FORMAT, NEXT_FORMAT, NEXT_VERSION, PROJECT, make_next_version
+from tests.releases.next_version import NEXT_VERSION, PROJECT, make_next_version
 
 from . import web
 from .faults import BETWEEN_LOST_DISKS_S
-from .mesh import Mesh, listens
+from .mesh import Mesh
+from .rooftops import Rooftops
 from .stage import Run, Stage
 from .valley import Valley, draw_valley
 
-FORMAT_OF = {__version__: FORMAT, NEXT_VERSION: NEXT_FORMAT}
+LAST_VERSION, LAST_COMMIT = "1.0.0", "a5013a5"
 
 
-class Rooftops(Mesh):
-    """Each relay is an `airfare relay` of its own, so that each can run another version. Links and routes are fixed."""
+class Releases(Rooftops):
+    """Each relay runs one of two releases, and all begin with the older."""
 
-    def __init__(self, valley: Valley, folder: Path, first_port: int) -> None:
-        super().__init__(folder / "disks", control_port=0)
-        self.ports = {relay: first_port + n for n, relay in enumerate(valley.relays)}
-        self.installed = dict.fromkeys(valley.relays, __version__)
+    def __init__(self, valley: Valley, folder: Path, first_port: int, sources: dict[str, Path]) -> None:
+        super().__init__(valley, folder, first_port)
+        self.sources = sources
+        self.older, self.newer = sources
+        self.installed = dict.fromkeys(valley.relays, self.older)
         """The version that each relay runs from its next start."""
-        self._valley = valley
-        self._sources = {__version__: PROJECT / "src", NEXT_VERSION: make_next_version(folder / "next")}
-        self._processes: dict[str, asyncio.subprocess.Process] = {}
-        self._began = time.monotonic()
 
-    async def refresh(self) -> None:
-        self.pids = {relay: process.pid for relay, process in self._processes.items()}
+    def environment(self, relay: str) -> dict[str, str]:
+        return os.environ | {"PYTHONPATH": str(self.sources[self.installed[relay]])}
 
-    async def now(self) -> float:
-        return time.monotonic() - self._began
+    def format_at(self, relay: str) -> int:
+        code = (self.sources[self.installed[relay]] / "airfare/protocol/transport/message.py").read_text()
+        return int(re.findall(r"^FORMAT = (\d+)", code, re.MULTILINE)[0])
 
-    async def order(self, path: str, **body: object) -> None:
-        match body:
-            case {"do": "crash", "relay": str(relay)}:
-                await self._kill(relay)
-            case {"do": "restart", "relay": str(relay)}:
-                if body.get("disk") == "empty":
-                    for file in self.disk(relay).glob("airfare.db*"):
-                        file.unlink()
-                await self._start(relay)
-            case {"do": "pause" | "resume" as do, "relay": str(relay)}:
-                self.signal([relay], signal.SIGSTOP if do == "pause" else signal.SIGCONT)
-            case _:
-                raise NotImplementedError(body)
 
-    async def open(self) -> None:
-        self.folder.mkdir()
-        self.key_file.write_text(os.urandom(32).hex())
-        for relay in self.ports:
-            self.disk(relay).mkdir()
-            (self.disk(relay) / "relay.toml").write_text(self._config(relay))
-        await asyncio.gather(*(self._start(relay, "--trust-disk") for relay in self.ports))
-        await asyncio.sleep(5)
-        await self.refresh()
-        self._began = time.monotonic()
+def this_and_the_next(scratch: Path) -> dict[str, Path]:
+    return {__version__: PROJECT / "src", NEXT_VERSION: make_next_version(scratch)}
 
-    async def close(self) -> None:
-        await asyncio.gather(*map(self._kill, self._processes))
-        shutil.rmtree(self._sources[NEXT_VERSION].parent)
 
-    async def _start(self, relay: str, *flags: str) -> None:
-        command = sys.executable, "-m", "airfare", "relay", "--config", self.disk(relay) / "relay.toml", *flags
-        environment = os.environ | {"PYTHONPATH": str(self._sources[self.installed[relay]])}
-        with (self.disk(relay) / "relay.log").open("a") as log:
-            process = await asyncio.create_subprocess_exec(*command, stdout=log, stderr=log, env=environment)
-        self._processes[relay] = process
-        while not await listens(self.ports[relay]):
-            assert process.returncode is None, (self.disk(relay) / "relay.log").read_text()
-            await asyncio.sleep(0.02)
-
-    async def _kill(self, relay: str) -> None:
-        with suppress(ProcessLookupError):
-            self._processes[relay].kill()
-        await self._processes[relay].wait()
-
-    def _config(self, relay: str) -> str:
-        valley, port = self._valley, self.ports[relay]
-        lines = [f'name = "{relay}"', 'key_file = "../mesh.key"', 'data_dir = "."', "[api]", f"port = {port}"]
-        lines += ["[radio]", 'kind = "emulated"', f"port = {port}"]
-        lines += [f"{key} = {value}" for key, value in valley.scenario(0)["control"].items()]
-        for ends, channel in valley.overheard | {(link.ends, link.channel) for link in valley.links}:
-            for peer in ends - {relay} if relay in ends else ():
-                lines += [f"[radio.peers.{peer}]", 'host = "127.0.0.1"', f"port = {self.ports[peer]}"]
-                lines.append(f"channel = {channel}")
-                if link := valley.link_at.get(ends):
-                    beyond = [to for to, route in valley.routes[relay].items() if route[1:2] == [peer]]
-                    lines.append(f"mbps = {link.mbps * (1 if link.a == relay else link.back)}")
-                    lines.append(f"reaches = {json.dumps(beyond)}")
-        return "\n".join(lines)
+def the_last_and_this(scratch: Path) -> dict[str, Path]:
+    """It needs the project's history."""
+    archive = subprocess.run(["git", "archive", LAST_COMMIT, "src"], cwd=PROJECT, capture_output=True, check=True)
+    subprocess.run(["tar", "-x", "-C", scratch], input=archive.stdout, check=True)
+    return {LAST_VERSION: scratch / "src", __version__: PROJECT / "src"}
 
 
 @asynccontextmanager
-async def rooftops(valley: Valley, seed: int, folder: Path, first_port: int) -> AsyncIterator[Mesh]:
-    mesh = Rooftops(valley, folder, first_port)
-    try:
-        await mesh.open()
-        yield mesh
-    finally:
-        await mesh.close()
+async def releases(
+    sources: Callable[[Path], dict[str, Path]], valley: Valley, seed: int, folder: Path, first_port: int
+) -> AsyncIterator[Mesh]:
+    with TemporaryDirectory(dir=folder) as scratch:
+        async with Releases(valley, folder, first_port, sources(Path(scratch))) as mesh:
+            yield mesh
 
 
-async def check_versions(stage: Stage, mesh: Rooftops) -> None:
+async def check_versions(stage: Stage, mesh: Releases) -> None:
     """Each relay runs the version that is installed on it, in the newest format that each neighbour shares with it."""
     for relay, version in mesh.installed.items():
         _, status = await web.fetch(mesh.ports[relay], "GET", "/v1/status")
-        formats = {peer: min(FORMAT_OF[version], FORMAT_OF[mesh.installed[peer]]) for peer in status["neighbours"]}
+        formats = {peer: min(mesh.format_at(relay), mesh.format_at(peer)) for peer in status["neighbours"]}
         expected = {"version": version, "formats": formats, "unreadable": []}
         found = {key: status[key] for key in expected}
         stage.observe(found == expected, f"{relay} says {found}, and should say {expected}")
         stage.observe("malformed" not in status["dropped"], f"{relay} has dropped {status['dropped']}")
 
 
-def rolling_upgrade(name: str, relays: int, households: int, gap_s: float, steady_state_s: float) -> Run:
+def rolling_upgrade(
+    name: str, relays: int, households: int, gap_s: float, steady_state_s: float, sources: Callable = this_and_the_next
+) -> Run:
     """Halfway through each pass, a relay of each version loses its disk, and then the mixed mesh is left alone."""
 
     async def install(stage: Stage, version: str, batch: list[str]) -> None:
         mesh = stage.mesh
-        assert isinstance(mesh, Rooftops)
+        assert isinstance(mesh, Releases)
         stage.clients.busy.set()
         for relay in batch:
             mesh.installed[relay] = version
@@ -144,7 +94,8 @@ def rolling_upgrade(name: str, relays: int, households: int, gap_s: float, stead
             stage.meanwhile(stage.clients.household(f"h{n}", random.Random(stage.rng.random())))
         stage.clients.busy.set()
         await asyncio.sleep(10)
-        for version in NEXT_VERSION, __version__:
+        assert isinstance(stage.mesh, Releases)
+        for version in stage.mesh.newer, stage.mesh.older:
             order = stage.rng.sample(stage.valley.relays, relays)
             await install(stage, version, order[: relays // 2])
             if steady_state_s:
@@ -155,7 +106,11 @@ def rolling_upgrade(name: str, relays: int, households: int, gap_s: float, stead
                 await stage.steady_state(steady_state_s)
             await install(stage, version, order[relays // 2 :])
 
-    return Run(name, partial(draw_valley, size=relays), play, launch=rooftops)
+    return Run(name, partial(draw_valley, size=relays), play, launch=partial(releases, sources))
 
 
-RUNS = (rolling_upgrade("rolling-upgrade", relays=16, households=80, gap_s=5, steady_state_s=48),)
+_SIZE = {"relays": 16, "households": 80, "gap_s": 5, "steady_state_s": 48}
+RUNS = (
+    rolling_upgrade("rolling-upgrade", **_SIZE),
+    rolling_upgrade("upgrade-from-the-last-release", **_SIZE, sources=the_last_and_this),
+)

@@ -52,6 +52,15 @@ class Valley(Struct, dict=True):
     hop_delay_ms: int = 150
     jitter_ms: int = 20
     loss: float = 0.02
+    abandon_after_s: int = 300
+    """Only relays that are run as `Rooftops` can be given another."""
+    unheard: tuple[tuple[str, str, float, float], ...] = ()
+    """Spans in which two relays of `hears` do not hear each other, in order."""
+
+    @property
+    def harsh(self) -> bool:
+        """Whether the air is worse than any for which times are promised."""
+        return self.hop_delay_ms > 180 or self.loss > 0.05
 
     @cached_property
     def graph(self) -> networkx.Graph:
@@ -117,10 +126,14 @@ class Valley(Struct, dict=True):
             },
             "relays": [{"id": name, "x_m": n % 6 * 300, "y_m": n // 6 * 300} for n, name in enumerate(self.relays)],
             "links": [link.scenario() for link in self.links],
-            "hears": [{"a": a, "b": b, "channel": channel} for a, b, channel in self.hears],
+            "hears": [{"a": a, "b": b, "channel": channel} | self._spans(a, b) for a, b, channel in self.hears],
             "ladders": {},
             "events": [],
         }
+
+    def _spans(self, a: str, b: str) -> dict:
+        edges = [t for *pair, since, until in self.unheard if pair == [a, b] for t in (since, until)]
+        return {"spans": list(zip([0, *edges[1::2]], [*edges[::2], LONGEST_RUN_S], strict=True))} if edges else {}
 
 
 def _routes_from(graph: networkx.Graph, home: str) -> dict[str, list[str]]:

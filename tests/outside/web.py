@@ -5,8 +5,11 @@ import base64
 import itertools
 import json
 import os
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+import re
+import socket
+import struct
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from contextlib import asynccontextmanager, contextmanager
 from typing import Any
 
 BROKEN = (OSError, EOFError, TimeoutError)
@@ -14,12 +17,12 @@ BROKEN = (OSError, EOFError, TimeoutError)
 
 @asynccontextmanager
 async def opened(
-    port: int, method: str, path: str, body: Any = None
+    port: int, method: str, path: str, body: Any = None, headers: str = ""
 ) -> AsyncIterator[tuple[int, asyncio.StreamReader]]:
     content = b"" if body is None else json.dumps(body).encode()
     reader, writer = await asyncio.open_connection("127.0.0.1", port)
     try:
-        head = f"{method} {path} HTTP/1.0\r\nHost: 127.0.0.1:{port}\r\nContent-Length: {len(content)}\r\n\r\n"
+        head = f"{method} {path} HTTP/1.0\r\nHost: 127.0.0.1:{port}\r\n{headers}Content-Length: {len(content)}\r\n\r\n"
         writer.write(head.encode() + content)
         response = await reader.readuntil(b"\r\n\r\n")
         if not response.startswith(b"HTTP/"):
@@ -29,12 +32,51 @@ async def opened(
         writer.close()
 
 
-async def fetch(port: int, method: str, path: str, body: Any = None) -> tuple[int, Any]:
-    async with opened(port, method, path, body) as (status, reader):
+async def fetch(port: int, method: str, path: str, body: Any = None, headers: str = "") -> tuple[int, Any]:
+    async with opened(port, method, path, body, headers) as (status, reader):
         content = await reader.read()
     if not content.endswith(b"\n") and not content.endswith((b"}", b"]")):
         raise EOFError(f"a {status} was cut short: {content!r}")
     return status, json.loads(content)
+
+
+def request(method: str, path: str, body: Any, headers: str) -> bytes:
+    """In HTTP/1.1, which leaves the connection open."""
+    content = "" if body is None else json.dumps(body)
+    return (
+        f"{method} {path} HTTP/1.1\r\nHost: relay\r\n{headers}Content-Length: {len(content)}\r\n\r\n{content}".encode()
+    )
+
+
+@asynccontextmanager
+async def kept_alive(port: int, headers: str) -> AsyncIterator[Callable[..., Awaitable[tuple[int, bytes]]]]:
+    """Gives a function that sends one request after another on the same connection."""
+
+    async def ask(method: str, path: str, body: Any = None) -> tuple[int, bytes]:
+        writer.write(request(method, path, body, headers))
+        head = await reader.readuntil(b"\r\n\r\n")
+        return int(head.split()[1]), await reader.readexactly(int(re.findall(rb"Content-Length: (\d+)", head)[0]))
+
+    reader, writer = await asyncio.open_connection("127.0.0.1", port)
+    with closing_abruptly(writer):
+        yield ask
+
+
+def abrupt(port: int) -> socket.socket:
+    """A connection that is reset when it is closed."""
+    connection = socket.create_connection(("127.0.0.1", port), timeout=5)
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    return connection
+
+
+@contextmanager
+def closing_abruptly(writer: asyncio.StreamWriter) -> Iterator[None]:
+    """Whatever has not been sent by the end of the block is dropped."""
+    try:
+        yield
+    finally:
+        writer.transport.abort()
 
 
 class WebSocket:
