@@ -4,8 +4,8 @@ import asyncio
 import os
 import subprocess
 import sys
-from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from collections.abc import AsyncIterator
+from contextlib import ExitStack, asynccontextmanager, suppress
 from functools import partial
 from pathlib import Path
 from socket import socket
@@ -100,10 +100,14 @@ async def wrong_requests(stage: Stage) -> None:
         await _only_the_stream_is_listed(stage)
 
 
-@contextmanager
-def _connections(stage: Stage, count: int) -> Iterator[list[socket]]:
-    with ExitStack() as stack:
-        yield [stack.enter_context(web.abrupt(stage.mesh.ports["a"])) for _ in range(count)]
+@asynccontextmanager
+async def _connections(stage: Stage, count: int) -> AsyncIterator[list[socket]]:
+    """They are made and closed in a thread, so that our own followers are not held up."""
+    stack, port = ExitStack(), stage.mesh.ports["a"]
+    try:
+        yield await asyncio.to_thread(lambda: [stack.enter_context(web.abrupt(port)) for _ in range(count)])
+    finally:
+        await asyncio.to_thread(stack.close)
 
 
 async def _send(connections: list[socket], data: bytes) -> None:
@@ -121,7 +125,7 @@ async def greedy_reader(stage: Stage) -> None:
     """The read-only token parks huge headers on 250 connections, and then scrapes on 4,000."""
     await lock(stage, "a")
     with stage.expecting([await _running_stream(stage)], "active"):
-        with _connections(stage, 250) as readers:
+        async with _connections(stage, 250) as readers:
             await _send(readers, web.request("GET", "/v1/status", None, READ))
             await asyncio.sleep(1)
             for first in range(0, len(HUGE_HEAD), 100_000):
@@ -129,7 +133,7 @@ async def greedy_reader(stage: Stage) -> None:
                 await asyncio.sleep(0.2)
             used_mb = resident_mb(stage.mesh.pids["a"])
             stage.observe(used_mb < MEMORY_MB, f"the relay has {used_mb:.0f} MB, and its service allows {MEMORY_MB}")
-        with _connections(stage, 4000) as readers:
+        async with _connections(stage, 4000) as readers:
             for _ in range(2):
                 await _send(readers, 3 * web.request("GET", "/metrics", None, READ))
                 await asyncio.sleep(4)
@@ -141,13 +145,13 @@ async def stranger_who_drips(stage: Stage) -> None:
     await lock(stage, "a")
     with stage.expecting([await _running_stream(stage)], "active"):
         async with stage.saboteur.slowed("a", 0.25):
-            with _connections(stage, 500) as strangers:
+            async with _connections(stage, 500) as strangers:
                 await asyncio.sleep(1)
                 await _send(strangers, b"x\n" * 7500)
                 for _ in range(50):
                     await _send(strangers, b"x")
                     await asyncio.sleep(0.12)
-        with _connections(stage, 20) as strangers:
+        async with _connections(stage, 20) as strangers:
             await _send(strangers, b"GET / HTTP/1.1\r\nHost: a\r\nExpect: \xff\r\n\r\n")
             await asyncio.sleep(3)
 

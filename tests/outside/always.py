@@ -81,6 +81,9 @@ def _stopped_for_a_reason(history: History, story: Story, stopped: Sighting) -> 
 
 def durability(history: History) -> Iterator[Case]:
     """A home knows every stream that it acknowledged, with its terms and its cap, and none that it refused."""
+    for name, shown in history.phantoms:
+        kept = name in history.record.false_versions and shown.grant.state == "stopped"
+        yield Case(shown.t, kept, f"{name} was never started, yet is listed with {shown.grant}")
     for listing in history.looks("list"):
         listed = {session["stream"]["name"]: session for session in listing.answer}
         for name, story in history.stories.items():
@@ -170,7 +173,7 @@ def _changes(story: Story) -> Iterator[Exchange]:
     """The first try of each request that asks for something new."""
     errands = set()
     for request in story.requests:
-        new = request.verb in ("cap", "stop") or request is story.requests[0]
+        new = request.verb == "cap" or request.sent == story.stopping or request is story.requests[0]
         if new and request.errand not in errands and request.sent < story.over:
             yield request
         errands.add(request.errand)

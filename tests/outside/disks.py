@@ -136,7 +136,7 @@ async def flipped_bit_and_a_late_replica(stage: Stage) -> None:
     await changes.check()
 
 
-@on(mesh(link("hn"), link("ho"), link("hp"), link("hx", 20), abandon_after_s=ABANDON_S), launch=rooftops)
+@around_h("nopx")
 async def empty_disk_and_an_undiscovered_replica(stage: Stage) -> None:
     """As on a real rooftop, the home's radio knows nothing of x while x is off.
 
@@ -144,6 +144,7 @@ async def empty_disk_and_an_undiscovered_replica(stage: Stage) -> None:
     """
     changes, mesh = Changes(stage), stage.mesh
     assert isinstance(mesh, Rooftops)
+    await stage.saboteur.crash(["x"], 4)  # so that the others are the replicas
     await changes.make(absent="nop")
     mesh.undiscovered.add(frozenset("hx"))
     with stage.saboteur.noted("fade", ["h", "x"], factor=0):

@@ -387,10 +387,14 @@ class Saboteur:
             await firewall(f"delete table ip {table}")
 
     async def lose_datagrams(self) -> None:
-        """Between two relays that hear each other, in one direction or both, for 1 to 30 s."""
-        heard = [(a, b) for a, b, _ in self.valley.hears]
-        a, b = self.rng.choice([sorted(self._busy_link()), *self.rng.sample(heard, min(2, len(heard)))])
-        async with self.losing(*self.rng.choice([[(a, b)], [(b, a)], [(a, b), (b, a)]])):
+        """For 1 to 30 s, in one direction or both: on a busy link, between all who only overhear, or across a line."""
+        overheard = [(a, b) for a, b, _ in self.valley.hears]
+        side = self.valley.relays[: self.rng.randrange(2, len(self.valley.relays) - 1)]
+        pairs = [*overheard, *((link.a, link.b) for link in self.valley.links)]
+        across = [(a, b) for a, b in pairs if a in side and b not in side]
+        there = self.rng.choice([[tuple(sorted(self._busy_link()))], overheard or across, across])
+        back = [(b, a) for a, b in there]
+        async with self.losing(*self.rng.choice([there, back, there + back])):
             await asyncio.sleep(self.rng.choice([1, 1.5, 3, 6, 12, 30]))
 
     async def failing_disk(self) -> None:

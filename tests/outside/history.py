@@ -141,12 +141,17 @@ class History:
         self.record = record
         self.valley = record.valley
         self.stories = {name: Story(stream) for name, stream in record.streams.items()}
+        self.phantoms: list[tuple[str, Sighting]] = []
+        """Grants for streams that no client has asked for."""
         for exchange in record.exchanges:
             if exchange.stream:
                 self.stories[exchange.stream].requests.append(exchange)
             for grant in _grants_in(exchange):
                 sighting = Sighting(exchange.sent, exchange.ended, msgspec.convert(grant, Grant))
-                self.stories[grant["stream"]].sightings.append(sighting)
+                if story := self.stories.get(grant["stream"]):
+                    story.sightings.append(sighting)
+                else:
+                    self.phantoms.append((grant["stream"], sighting))
         for following in record.followings:
             story = self.stories[following.stream]
             story.followings.append(following)
@@ -163,7 +168,11 @@ class History:
     def broken(self, relays: Iterable[str], since: float, until: float) -> bool:
         """Whether any of these relays, or a link among them, was out of order at some moment."""
         relays = set(relays)
-        return any(breaks(fault, relays) for fault in self.faults(since, until))
+        return any(breaks(fault, relays) for fault in self.faults(since, until) if not self._between_rivals(fault))
+
+    def _between_rivals(self, fault: Fault) -> bool:
+        """A loss between two relays that only overhear each other breaks no link."""
+        return fault.harm == "loss" and frozenset(fault.relays) not in self.valley.link_at
 
     def route(self, stream: Stream) -> list[str]:
         return self.valley.routes[stream.home][stream.to]

@@ -106,6 +106,7 @@ class Program:
         self.sender = Sender(client, stream.name, self._applied)
         self._following: Following | None = None
         self._version = (0, 0)
+        self._called_at = 0.0
 
     async def __aenter__(self) -> "Program":
         return self
@@ -125,12 +126,14 @@ class Program:
 
     async def _call(self, verb: Verb, body: Any, reply: Awaitable) -> Exchange:
         exchange = self._stage.clients.note(self._stream, verb, body)
-        exchange.retried = True
+        exchange.retried, self._called_at = True, exchange.sent
         try:
             exchange.answer = {"grant": None, "cause": None} | _plain(await reply)
             exchange.status = STATUSES[exchange.result]
         finally:
             exchange.ended = self._stage.now()
+        if exchange.result == "ok":
+            self._stage.clients.on_ok(exchange)
         return exchange
 
     def _applied(self, applied: Any) -> None:
@@ -139,7 +142,9 @@ class Program:
         by_itself = grant.state == "stalled" and grant.version == self._version
         if by_itself or self._following is None:
             self._close()
-            self._following = Following(self._stream.name, self._stage.now(), status=200)
+            self._following = Following(
+                self._stream.name, self._stage.now() if by_itself else self._called_at, status=200
+            )
             self._stage.record.followings.append(self._following)
         if not by_itself:
             self._stage.observe(grant.version > self._version, f"the library applied {grant} after {self._version}")

@@ -276,6 +276,7 @@ LIES = {
     "a stream back from a stop": (always.finality, lambda r: ask(r, 78, "start", "ok", grant(10, 1000))),
     "a stop that nobody asked for": (always.finality, retold(6, 29, grant(8, state="stopped"))),
     "a lost start": (always.durability, lambda r: listing(r).clear()),
+    "a stream that nobody started": (always.durability, lambda r: listing(r)[0]["grant"].update(stream="other")),
     "a lost cap": (always.durability, lambda r: listing(r)[0].update(cap=None)),
     "a forgotten stream": (always.durability, lambda r: ask(r, 50, "why", "unknown", status=404)),
     "a rate over the cap": (always.caps, retold(4, 17, grant(6, 4000))),
