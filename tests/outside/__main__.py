@@ -54,18 +54,17 @@ def judge(run: Run, folder: Path) -> Outcome:
     tally = Counter(runs=1, requests=sum(bool(exchange.stream) for exchange in record.exchanges))
     tally["faults"] = len(record.faults)
     tally["lost disks"] = sum(fault.disk != "kept" for fault in record.faults)
-    lines = []
-    for (kind, promise), cases in sorted(breaches(history).items(), reverse=True):
-        tally[kind] = 1
+    found, lines = breaches(history), []
+    for (kind, promise), cases in sorted(found.items(), reverse=True):
         lines.append(f"  {promise} was {kind.upper()} {len(cases)} times")
         lines += [f"    {case.t:7.2f}  {case.what[:600]}" for case in cases[:: len(cases) // 4 + 1]]
     if record.lags:
         lines.append(
             f"  The clients ran late {len(record.lags)} times, by up to {max(s for _, s in record.lags):.2f} s."
         )
-    verdict = "WRONG" if tally["wrong"] else "LATE" if tally["late"] else "kept"
-    tally["kept"] = int(verdict == "kept")
-    headline = f"{run.name:42} {verdict:6} {record.ended:4.0f} s"
+    verdict = max((kind for kind, _ in found), default="kept")
+    tally[verdict] = 1
+    headline = f"{run.name:42} {verdict.upper() if found else verdict:6} {record.ended:4.0f} s"
     return "\n".join([f"{headline} {tally['requests']:6} requests {tally['faults']:4} faults", *lines]), tally
 
 
@@ -108,7 +107,7 @@ def main(options: argparse.Namespace) -> int:
     busy, stolen = 1 - spent["idle"] / spent.total(), spent["stolen"] / spent.total()
     print(f"Its {len(os.sched_getaffinity(0))} cores were {busy:.0%} busy, and the host stole {stolen:.2%}.")
     print(", ".join(f"{total[key]} {key}" for key in ("runs", "requests", "faults", "lost disks")))
-    print("{kept} runs kept every promise, {wrong} had a wrong answer, {late} were late".format_map(total), end="")
+    print("{kept} runs kept every promise, {wrong} had a wrong answer, {late} were only late".format_map(total), end="")
     print(f", and {total['unplayed']} could not be played.")
     return 1 if total["wrong"] or total["unplayed"] else 3 if total["late"] else 0
 

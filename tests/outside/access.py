@@ -144,13 +144,12 @@ async def stranger_who_drips(stage: Stage) -> None:
     """The relay has a quarter of a processor. A stranger adds single bytes to 500 long heads, and sends odd headers."""
     await lock(stage, "a")
     with stage.expecting([await _running_stream(stage)], "active"):
-        async with stage.saboteur.slowed("a", 0.25):
-            async with _connections(stage, 500) as strangers:
-                await asyncio.sleep(1)
-                await _send(strangers, b"x\n" * 7500)
-                for _ in range(50):
-                    await _send(strangers, b"x")
-                    await asyncio.sleep(0.12)
+        async with stage.saboteur.slowed("a", 0.25), _connections(stage, 500) as strangers:
+            await asyncio.sleep(1)
+            await _send(strangers, b"x\n" * 7500)
+            for _ in range(50):
+                await _send(strangers, b"x")
+                await asyncio.sleep(0.12)
         async with _connections(stage, 20) as strangers:
             await _send(strangers, b"GET / HTTP/1.1\r\nHost: a\r\nExpect: \xff\r\n\r\n")
             await asyncio.sleep(3)

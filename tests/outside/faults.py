@@ -176,16 +176,19 @@ class Saboteur:
             (self.mesh.disk(relay) / name).write_bytes(content)
 
     async def lose_a_disk_before_late_neighbours(self, disk: str) -> None:
-        """A home's disk is emptied, or put back to any age. All its neighbours but one boot late, or very late."""
+        """A home's disk is emptied, or put back to any age. One neighbour has been off, and the others boot late."""
         for relay in self.valley.relays:
             self._backups.setdefault(relay, []).append(await self.back_up(relay))
-        await self._wait(2, 6)
-        home, *neighbours = await self._freeze_after_ok(1)
-        prompt = self.rng.choice(neighbours)
-        late_s = self.rng.choice([10, min(self.valley.abandon_after_s + 18, 40)])
+        graph = self.valley.graph
+        home = self.rng.choice([relay for relay in self.valley.relays if graph.degree[relay] > 1])
+        stale, *others = self.rng.sample(sorted(graph[home]), graph.degree[home])
+        death = await self.kill(stale)
+        await self._wait(3, 20)
+        late_s = self.rng.choice([10, self.valley.abandon_after_s + 18])
         await asyncio.gather(
             self.crash([home], 1, disk, self.rng.choice(self._backups[home]) if disk == "old" else {}),
-            *(self.crash([other], 1 if other == prompt else late_s) for other in neighbours),
+            self.crash(others, late_s),
+            self.bring_back(death),
         )
 
     def _damage(self, relay: str) -> None:
