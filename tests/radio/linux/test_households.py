@@ -1,6 +1,7 @@
 """Real relays: what a household cannot do to other people's streams."""
 
 import contextlib
+import re
 import socket
 import struct
 import time
@@ -18,6 +19,7 @@ from tests.radio.linux.roofs import (
     udp_socket,
     wait,
 )
+from tests.radio.linux.traffic import until
 
 pytestmark = pytest.mark.realtime
 
@@ -109,3 +111,20 @@ def test_a_households_datagrams_to_the_relays_port_never_reach_the_relay(roofs):
         return sum(int(line.split()[-1]) for line in sockets if f":{7401:X} " in line)
 
     wait(lambda: dropped_by_the_kernel() >= 100, "the kernel to drop them")
+    wait(lambda: re.search(r"stray_datagrams_total 1\d\d", roofs.get("a", "/metrics")), "them to be counted")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a layered stream does not name its source")
+def test_a_household_cannot_pass_for_the_sender_of_a_layered_stream(roofs):
+    roofs.wire("a", "b")
+    roofs.route("ab")
+    b, (host, _) = roofs["b"], roofs.household("a", "10.64.1.0/24")
+    roofs.start()
+
+    async def story(client):
+        async with at_the_top(client, "news", b.v4):
+            forger = Marks(roofs.stack, host, b.namespace, b.v4, PORT)
+            await until(lambda: str(PORT) in roofs["a"].namespace.run("nft list table inet airfare"), "its rule")
+            assert await forger.arriving(BASE, 20) == [0] * 20
+
+    roofs.play("a", story)

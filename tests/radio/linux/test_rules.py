@@ -71,11 +71,18 @@ def test_a_relay_that_is_still_catching_up_does_not_keep_the_rules_from_before_i
 
 def test_a_relay_whose_nft_fails_does_not_tell_senders_that_it_shapes(roofs, tmp_path, monkeypatch):
     """As on a kernel that lacks a module of nftables. The origin stops pacing when it reads `shapes`."""
-    wrap("nft", "echo 'Error: Could not process rule: Operation not supported' >&2; exit 1", tmp_path, monkeypatch)
+    wrap(
+        "nft", "ip link show to-b > /dev/null 2>&1 && echo 'Error: Not supported' >&2 && exit 1", tmp_path, monkeypatch
+    )
     roofs.wire("a", "b")
     roofs.start()
     wait(lambda: "grants are not enforced" in (roofs["a"].folder / "relay.log").read_text(), "its complaint")
     wait(lambda: roofs.status("a").get("shapes") is False, "it to say so")
+    wait(lambda: not trusts(roofs["b"]), "its neighbour to check its marks")
+
+
+def trusts(rooftop):
+    return "ether saddr" in rooftop.namespace.run("nft list table inet airfare_border")
 
 
 def test_a_crashed_relay_that_is_restarted_to_observe_touches_no_packet(roofs):

@@ -16,6 +16,7 @@ log = logging.getLogger(__name__)
 EVERYONE = socket.inet_pton(socket.AF_INET6, "ff02::a1f")
 LEAST_MTU = 1400 + 1 + 48  # a control datagram, its kind, and the headers
 BATCH = 256  # a flood must not keep the relay from its timers
+_MEMINFO, _DROPS = 55, struct.Struct("=32xI")  # SO_MEMINFO, and its last counter
 
 # Classic BPF. See socket(7), and the kernel's networking/filter.rst.
 _ATTACH_FILTER = 26
@@ -34,6 +35,7 @@ class Arrival(Struct, frozen=True):
 class Wire:
     def __init__(self, port: int) -> None:
         self._port = port
+        self._dropped = 0
         try:
             self.socket = socket.socket(socket.AF_INET6, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
         except OSError as error:
@@ -68,6 +70,14 @@ class Wire:
         self.socket.setsockopt(
             socket.SOL_SOCKET, _ATTACH_FILTER, struct.pack("HP", len(program), ctypes.addressof(code))
         )
+
+    def newly_dropped(self) -> int:
+        """The datagrams that the kernel has dropped since the last call, by that filter or for want of room."""
+        before, (self._dropped,) = (
+            self._dropped,
+            _DROPS.unpack(self.socket.getsockopt(socket.SOL_SOCKET, _MEMINFO, _DROPS.size)),
+        )
+        return (self._dropped - before) % 2**32
 
     def send(self, interface: int, frame: Frame) -> None:
         address = socket.inet_ntop(socket.AF_INET6, frame.to or EVERYONE), self._port, 0, interface

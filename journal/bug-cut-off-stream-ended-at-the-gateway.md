@@ -1,0 +1,13 @@
+# A stream that was cut off stayed active, and ended at the gateway
+
+**How it showed.** When the gateway lost its route to a household, the stream stayed `active`. That happened behind a PPPoE, WireGuard or LTE uplink, and behind any uplink if the household's address was public.
+
+**The cause.** The address then matched the default route, which looks like the end of the mesh. The rule against that covered only private addresses, and only default routes with a gateway's address.
+
+**The fix.** The rule covers any default route, and the halves that VPNs use for one. A relay also remembers the public prefixes that it has routed into the mesh or to a LAN, and saves them, since it may restart while the household is away.
+Remembering only the destinations of running streams would have admitted a new stream to a household that is already cut off.
+
+It reads the whole routing table at most every 10 s. A prefix that really moves to the internet stays unreachable until the operator deletes its line. A public address for which a relay has never had a route, or whose record was lost with the disk, cannot be
+told from the internet, unless it is in one of the gate's pools or has an `unreachable` route.
+
+**The test.** The first two in `tests/radio/linux/test_cut_off.py`, and `test_a_household_that_has_lost_its_route_is_not_taken_to_be_on_the_internet` in `tests/radio/linux/test_radio.py`.

@@ -1,0 +1,14 @@
+# A household behind an observing relay forged the base layer's mark
+
+**How it showed.** It marked an upload as a base layer, and a viewer further on lost 71% of its own base packets. Observing is what `airfare setup` chooses by default.
+
+**The cause.** Marks are cleared where traffic enters the mesh, and trusted from then on. A relay that observes clears nothing.
+
+**The fix.** Beacons say whether their sender shapes, and is managing to. A relay trusts the marks of those neighbours alone, by their MAC addresses. From anyone else, a mark counts only towards the destination of a stream that comes that way, and only up to the reserved rate
+(`shaping/border.py`).
+
+Two other ways were rejected. If the observer cleared marks, it would touch packets, which it promises not to do. If every relay checked every mark against its streams, a household could still aim at the port of any stream, and each start would rewrite a table at every hop.
+
+Relays beyond a home do not know a `match`, so a gate's streams and calls lose their priority beyond an observer, or a relay of 1.0.0. A new stream from there waits up to 0.4 s for its priority. A relay that is stopped is trusted for the 40 s until it is out of reach.
+
+**The test.** `test_marks_from_a_relay_that_observes_count_only_for_the_streams_that_come_by_it` in `tests/radio/linux/test_households.py`.

@@ -1,0 +1,11 @@
+# The valley test failed now and then
+
+**How it showed.** `test_valley.py` failed in about one run of four, and in 14 of 30 as six copies on four cores. Receivers got too little, or a greedy sender too much.
+
+**The cause.** There were three. The relay built its queues only as it began to grant, which took over 3 s on a busy machine. Its event loop read each interface under the kernel's network lock, and stood still while another program held that.
+And the test's own process is the senders: a full garbage collection silenced them for a tenth of a window, they stopped while it ran `tc`, and they started before the relays on their routes were up.
+
+**The fix.** The relay builds its queues before it starts, adopts those that a crash has left, and reads interfaces from a thread. The test turns the collector off, runs `tc` in a thread, and waits for every relay. None of its limits, windows or rates changed,
+and the clock of the fade still starts before `tc` does. Mending only the test left 7 failures in 18, and mending only the relay left 13 in 30. A relay now starts later by the time that its queues take.
+
+**The test.** `test_the_first_grants_of_a_relay_that_has_just_started_are_enforced_at_once` in `tests/radio/linux/test_rules.py`, and `test_the_event_loop_never_waits_for_the_kernels_network_lock` in `tests/radio/linux/test_radio.py`.
