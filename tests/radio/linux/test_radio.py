@@ -151,7 +151,9 @@ def test_next_hops_follow_the_kernels_table(namespace, station):
         "fd09::7": None,
         "rooftop": None,
     }
+    unasked = a.survey.routing
     assert {to: a.call("next_hop", to) for to in expected} == expected
+    wait(lambda: a.survey.routing != unasked, "its first review of the destinations, which counts as a change")
 
     routing = a.survey.routing
     here.run("ip route replace 10.1.0.0/16 via 10.0.2.2")

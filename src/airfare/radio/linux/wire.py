@@ -73,10 +73,8 @@ class Wire:
 
     def newly_dropped(self) -> int:
         """The datagrams that the kernel has dropped since the last call, by that filter or for want of room."""
-        before, (self._dropped,) = (
-            self._dropped,
-            _DROPS.unpack(self.socket.getsockopt(socket.SOL_SOCKET, _MEMINFO, _DROPS.size)),
-        )
+        before = self._dropped
+        self._dropped = int(_DROPS.unpack(self.socket.getsockopt(socket.SOL_SOCKET, _MEMINFO, _DROPS.size))[0])
         return (self._dropped - before) % 2**32
 
     def send(self, interface: int, frame: Frame) -> None:
