@@ -378,6 +378,30 @@ def test_it_has_its_rank_again_although_its_first_follower_comes_after_the_crash
     assert simulation.relay("a").session("s").grant.state is State.ACTIVE
 
 
+def test_a_stream_that_was_followed_before_the_crash_has_its_rank_again_with_no_follower():
+    simulation, _ = answered_before_the_crash(followed=True)
+    simulation.run_until(25 + 10)
+    assert simulation.relay("a").session("s").grant.state is State.ACTIVE
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-an-unanswered-start-evicts.md")
+def test_a_start_that_was_never_answered_gets_no_ok_without_room_although_it_does_not_say_unanswered():
+    simulation, request = with_its_sender_away()
+    simulation.run_until(27)
+    assert ask(simulation, "a", replace(request, unanswered=False)).result != "ok"
+
+
+def test_an_admitted_stream_that_only_just_fits_resumes_after_its_homes_restart_although_nobody_follows_it():
+    """Its base layer loads the link to 93.5%, at which no new start is admitted."""
+    faults = Crash(10, "a"), Restart(11, "a")
+    simulation = Simulation(mesh([link("ab", ((0, 0.8), (5, 0.535)))], start(0, "ab"), *faults))
+    simulation.run_until(9.9)
+    assert simulation.grant("s").state is State.ACTIVE
+    simulation.hosts["a"].senders.pop("s").lose()
+    simulation.run_until(11 + 15)
+    assert simulation.relay("a").sessions()[0].grant.state is State.ACTIVE
+
+
 def followed_late(simulation, late_s):
     """From now on, the sender of s takes this long to find its home again. The library takes up to 0.375 s."""
     sender = simulation.hosts["a"].senders["s"]

@@ -1,0 +1,49 @@
+"""Starts that are answered after more than 10 s, although everything near their home works."""
+
+from itertools import pairwise
+from pathlib import Path
+
+import pytest
+
+from airfare_lab.chaos import replay
+from airfare_lab.chaos.trial import load_trial
+from airfare_lab.scenario import Crash, Restart
+from airfare_lab.simulator import Simulation
+from airfare_lab.simulator.hazards import Habits, Hazards
+from tests.protocol.meshes import link, mesh, replies, start
+
+late = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-late-answers-to-starts.md")
+
+
+def backbone(relays):
+    """Each link is a group of its own."""
+    return [link(ends, channel=n + 1) for n, ends in enumerate(pairwise(relays))]
+
+
+@late
+def test_a_start_is_answered_in_time_while_its_route_flaps_five_hops_away():
+    """The link e-f comes and goes every 2 s for half a minute, and the detour through x is always whole."""
+    flapping = link("ef", ((0, 40), *((7 + 2 * n, 40 * (n % 2)) for n in range(14))), channel=6)
+    rest = link("fg", channel=7), link("gh", channel=8), link("ex", cost=2, channel=9), link("xg", channel=10)
+    plan = mesh([*backbone("abcde"), flapping, *rest], start(5.3, "ah"), reroute_s=0, duration_s=45)
+    assert replies(Simulation(plan).finish())[0].t <= 5.3 + 10
+
+
+@pytest.mark.parametrize("were_followed", [True, pytest.param(False, marks=late)], ids=["once followed", "never"])
+def test_a_start_beside_unfollowed_streams_is_answered_in_time(were_followed):
+    """The home of the streams that fill a link has restarted, and their senders are not back yet."""
+    links = [*backbone("abcd"), link("de", 2.3, channel=9)]
+    seated = [start(0, "ae", f"s{n}", priority=1) for n in range(4)]
+    events = *seated, Crash(15, "a"), Restart(15.2, "a"), start(17, "de", "newcomer")
+    simulation = Simulation(mesh(links, *events, duration_s=40), Hazards(habits=Habits(were_followed)))
+    simulation.run_until(14.9)
+    for each in seated:
+        simulation.hosts["a"].senders.pop(each.stream).lose()
+    answers = replies(simulation.finish())
+    assert len(answers) == 5 and answers[-1].t <= 17 + 10
+
+
+@late
+def test_a_start_is_answered_in_time_although_its_sender_does_not_say_how_long_it_has_waited(monkeypatch):
+    monkeypatch.setattr("airfare_lab.simulator.driver.replace", lambda request, **_: request)
+    assert not replay(load_trial(Path(__file__).parents[1] / "lab/chaos/trials/911305654.trial.json")).broken
