@@ -183,6 +183,14 @@ def test_a_late_cap_does_not_undo_a_later_one(fault, arrived_before, later_is_nu
     assert live(simulation) == {"s": later_kbps}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a new cap; see journal/bug-late-caps.md")
+def test_a_late_cap_without_a_number_does_not_undo_a_later_one():
+    simulation, late = admitted(), Cap("s", 2000)
+    for cap in (late, Cap("s", 500), late):
+        ask(simulation, "a", cap)
+    assert live(simulation) == {"s": 500}
+
+
 @across_faults
 def test_a_cap_that_nothing_has_overtaken_takes_effect_with_its_number_or_a_new_one(fault):
     simulation = admitted()
@@ -241,8 +249,14 @@ def test_a_late_attempt_does_not_disown_a_start_whose_stream_has_been_used(since
     assert ask(simulation, "a", Start(NEWS, unanswered=True)).result is Result.OK
 
 
+def numbered_start(simulation):
+    first = Start(NEWS, unanswered=True, number=NEW_NUMBER)
+    return replace(first, number=ask(simulation, "a", first).number)
+
+
 def test_a_numbered_start_is_disowned_only_by_a_sender_that_is_still_asking():
-    simulation, attempt = running(), Start(NEWS, unanswered=True, number=NEW_NUMBER)
+    simulation = running()
+    attempt = numbered_start(simulation)
     assert ask(simulation, "a", attempt).result is Result.OK
     without_room_after_a_crash(simulation)
     reply = ask(simulation, "a", attempt)
@@ -258,15 +272,16 @@ def test_a_later_run_of_a_program_does_not_disown_the_start_of_an_earlier_one():
     assert live(simulation) == {"s": None}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a refusal is remembered for only a second")
-def test_an_attempt_that_arrives_after_its_retry_was_refused_does_not_run():
+@across_faults
+def test_an_attempt_that_arrives_after_its_retry_was_refused_does_not_run(fault):
     simulation = running(links=["ab", link("bc", ((0, 0.1), (10, 40)))])
-    attempt = Start(NEWS, unanswered=True, asker=1, number=NEW_NUMBER)
-    if ask(simulation, "a", attempt).result is not Result.REFUSED:
-        pytest.fail("there is no room yet")
-    simulation.run_until(15)
-    ask(simulation, "a", attempt)
+    attempt = numbered_start(simulation)
+    assert ask(simulation, "a", attempt).result is Result.REFUSED
+    suffer(simulation, fault)
+    for late in (attempt, replace(attempt, number=NEW_NUMBER)):
+        assert ask(simulation, "a", late).result is Result.NUMBERED
     assert live(simulation) == {}
+    assert ask(simulation, "a", numbered_start(simulation)).result is Result.OK
 
 
 def pause_while_a_saved_start_is_being_removed(simulation, request):

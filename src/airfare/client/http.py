@@ -117,7 +117,7 @@ class Client:
                 if (reply := await attempt(number)).number is None:
                     return reply
                 number = f"{reply.number[0]},{reply.number[1]}"
-            raise Unreachable(f"{self.url} has restarted")
+            raise Unreachable(f"{self.url} has forgotten the request's number")
 
         return await self._retry(numbered_attempt)
 

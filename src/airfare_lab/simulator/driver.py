@@ -103,13 +103,8 @@ class Sender:
                 self._send_later(request)
 
     def _send_later(self, request: Request) -> None:
-        """Nobody reads the answer. A start that was refused is left out, because a home would judge it afresh."""
-
-        def send() -> None:
-            if not self._refused:
-                self._home.ask(request, lambda _: None)
-
-        self._home.at(self._home.t + LATEST_S * self._rng.random() ** 2, send)
+        at = self._home.t + LATEST_S * self._rng.random() ** 2
+        self._home.at(at, lambda: self._home.ask(request, lambda _: None))
 
     def _answered(self, connection: int, index: int, reply: Reply) -> None:
         if connection != self._connection or self._asking is None or self._asking[0] != index:

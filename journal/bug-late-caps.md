@@ -1,0 +1,21 @@
+# An attempt that was given up undid a later cap
+
+**How it showed.** A sender capped at 2000, retried, got `ok`, capped at 500 and got `ok`. The saved cap ended as 2000. In the same way, a start could be admitted after its retry was refused, or could disown its own acknowledged stream after a restart.
+
+**The cause.** Requests took effect in the order of their arrival. Linux delivers what a reset connection had sent, and a reset can be lost.
+
+| design | outcome |
+| --- | --- |
+| Drop a request whose connection has closed. | Kept, for senders that number nothing. It does not help if the reset is lost. |
+| Each client counts its own requests. | On paper. It cannot order two clients, or two runs of one program, and the record grows with their number. |
+| A cap names the version that it replaces. | On paper. A retry of a cap that had taken effect would undo another client's. |
+| **The home gives each request a number, and applies a cap only above the saved one.** | Chosen. It is a register with timestamps, and the home's versions already rise across restarts. |
+
+An overtaken cap gets `ok`: the newer one drew its number while the older was under way, so the older counts as having come just before. A start's number is good for one judgement, and is kept only in memory.
+The number is in the query, which release 1.0.0 ignores. If such a relay has dropped the saved number, the home takes none from an earlier incarnation.
+
+**The cost.** One more round trip to the home for each cap and each start of the library's.
+
+**What is left.** A late cap with no number is byte for byte a new cap, so no home can refuse it. That test is an expected failure.
+
+**The tests.** The parts on caps and starts in `tests/protocol/test_order_of_requests.py`, and two in `tests/client/test_with_real_relays.py`. Chaos's senders now send late copies.

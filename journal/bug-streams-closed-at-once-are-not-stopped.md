@@ -1,0 +1,11 @@
+# Of 3,000 streams that were closed at once, half were never stopped
+
+**How it showed.** They held their air until they were abandoned, five minutes later.
+
+**The cause.** Each `send` opened a connection for its stop at the same moment, and gave up after 5 s.
+
+**The fix.** The stops belong to the `Client`, which sends 256 at a time and repeats each until it is answered. `send` still waits only 5 s. Closing the client waits until no stop has been answered for 5 s.
+
+**The cost.** Closing a client can take longer. If it is closed while its relay answers nothing for 5 s, the remaining streams are still left to be abandoned.
+
+**The tests.** `tests/client/test_partings.py`.
