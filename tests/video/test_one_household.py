@@ -17,9 +17,9 @@ from yarl import URL
 from airfare.serving import Public, serving
 from airfare_video.origin.asking import Places
 from airfare_video.sources.folder import Folder
-from airfare_video.viewers import household
+from airfare_video.viewers import requests
 from airfare_video.viewers.booking import Terms
-from tests.video.home import Home, fetch, in_a_loop, origin, root
+from tests.video.home import Home, fetch, in_a_loop, origin, root, until
 
 PLACES = Places(proxies=[ip_network("127.0.0.1")])
 
@@ -59,8 +59,9 @@ async def test_long_paths_do_not_stop_the_event_loop(title):
 
 
 @in_a_loop
-async def test_new_screen_names_for_a_long_films_segment_do_not_stop_the_event_loop(tmp_path):
+async def test_new_screen_names_for_a_long_films_segment_do_not_stop_the_event_loop(tmp_path, monkeypatch):
     """Three hours in one plain playlist, as `ffmpeg -f hls` writes them."""
+    monkeypatch.setattr(requests, "WORK_AT_ONCE_S", 600)
     (tmp_path / "film").mkdir()
     for number in range(5400):
         (tmp_path / f"film/{number}.ts").touch()
@@ -69,7 +70,7 @@ async def test_new_screen_names_for_a_long_films_segment_do_not_stop_the_event_l
         assert await calls_on_the_loop(player, [f"/screen/{number}/film/0.ts" for number in range(120)]) < MOST_CALLS
 
 
-# Work in threads
+# Processor time
 
 
 @in_a_loop
@@ -104,8 +105,8 @@ async def test_a_household_that_has_had_its_processor_time_waits_and_its_neighbo
         return "/manifest.mpd"
 
     monkeypatch.setattr(Folder, "manifest_of", costly)
-    monkeypatch.setattr(household, "WORK_AT_ONCE_S", 1, raising=False)
-    monkeypatch.setattr(household, "WORK_SHARE", 0.0001, raising=False)
+    monkeypatch.setattr(requests, "WORK_AT_ONCE_S", 1)
+    monkeypatch.setattr(requests, "WORK_SHARE", 0.0001)
     async with origin(title, Home(), PLACES) as player:
         await player.head("/greedy.m4s", headers={"X-Forwarded-For": "10.0.0.66"})
         more = asyncio.create_task(player.head("/manifest.mpd", headers={"X-Forwarded-For": "10.0.0.66"}))
@@ -114,12 +115,33 @@ async def test_a_household_that_has_had_its_processor_time_waits_and_its_neighbo
         more.cancel()
 
 
+@in_a_loop
+async def test_cheap_requests_without_end_wait_too_and_a_neighbours_do_not(title, monkeypatch):
+    async def ask_without_end():
+        nonlocal answered
+        while True:
+            await player.head("/time", headers={"X-Forwarded-For": "10.0.0.66"})
+            answered += 1
+
+    answered = 0
+    monkeypatch.setattr(requests, "WORK_AT_ONCE_S", 20.5 * requests.REQUEST_S)
+    monkeypatch.setattr(requests, "WORK_SHARE", 1e-9)
+    async with origin(title, Home(), PLACES) as player:
+        asking = [asyncio.create_task(ask_without_end()) for _ in range(10)]
+        await until(lambda: answered > 20)
+        await asyncio.sleep(0.3)
+        assert await fetch(player, "/time", headers={"X-Forwarded-For": "10.0.0.1"}) and answered == 21
+        for task in asking:
+            task.cancel()
+
+
 # Memory
 
 
 @in_a_loop
-async def test_other_names_for_one_films_manifest_do_not_fill_the_memory(title):
+async def test_other_names_for_one_films_manifest_do_not_fill_the_memory(title, monkeypatch):
     """The film is two hours long, in eight renditions. A million blocks of memory are some 65 MB."""
+    monkeypatch.setattr(requests, "WORK_AT_ONCE_S", 600)
     text = (title / "manifest.mpd").read_text().replace('r="7"', 'r="3598"')
     more = "".join(f'<Representation id="r{n}" bandwidth="{n}000000" height="720" width="1280"/>' for n in range(4, 9))
     (title / "manifest.mpd").write_text(text.replace('<Representation id="low"', more + '<Representation id="low"'))

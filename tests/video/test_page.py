@@ -1,12 +1,15 @@
 """The page to watch on, in a real browser with a phone's screen."""
 
+import asyncio
 import itertools
 import shutil
+from contextlib import suppress
 
 import pytest
 from playwright.async_api import async_playwright, expect
 
 from airfare.model.stream import State
+from airfare_lab.harness.browser import SHAKA
 from airfare_video.origin.app import PAGE_FILES
 from airfare_video.packager import ffmpeg
 from airfare_video.packager.encode import Encoder
@@ -73,3 +76,40 @@ async def test_hls_js_plays_a_foreign_title_to_its_end_while_the_origin_changes_
         height = await page.evaluate(PLAY_TO_THE_END, "film/master.auto.m3u8")
         await browser.close()
     assert height == HEIGHTS[-1]
+
+
+PLAY_WITH_SHAKA = """async url => {
+  const video = Object.assign(document.createElement("video"), {muted: true, autoplay: true});
+  document.body.prepend(video);
+  const player = new shaka.Player();
+  player.addEventListener("error", error => { window.gaveUp ||= error.detail.severity === 2; });
+  await player.attach(video);
+  await player.load(url);
+  window.film = video;
+}"""
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Shaka Player gives a film up after 10 to 20 s with no progress."
+)
+def test_shaka_player_with_its_defaults_waits_through_a_long_outage(television):
+    async def gives_up():
+        async with origin(television, home := Home()) as player, async_playwright() as playwright:
+            browser = await playwright.chromium.launch(executable_path=shutil.which("chromium"))
+            await (page := await browser.new_page()).goto(f"{root(player)}/time")
+            await page.add_script_tag(path=SHAKA.library)
+            await page.evaluate(PLAY_WITH_SHAKA, "/long/manifest.mpd")
+            await page.wait_for_function("film.currentTime > 0.5", timeout=PATIENCE_MS)
+            home.grant(State.STALLED)
+            with suppress(TimeoutError):
+                async with asyncio.timeout(300):
+                    while not await page.evaluate("window.gaveUp"):
+                        await asyncio.sleep(0.2)
+            has_given_up = await page.evaluate("window.gaveUp")
+            await browser.close()
+            return has_given_up
+
+    (television / "long").mkdir()
+    sources = ["-f", "lavfi", "-i", "testsrc2=s=64x36:r=2", "-t", "600", "-g", "4", "-pix_fmt", "yuv420p"]
+    ffmpeg.run([*sources, "-f", "dash", "-seg_duration", "2", str(television / "long/manifest.mpd")])
+    assert not asyncio.run(gives_up())

@@ -11,7 +11,8 @@ from yarl import URL
 from airfare_video.manifests.title import Part, Playlist, Segment
 from airfare_video.origin import delivery
 from airfare_video.sources.broadcasts import Broadcasts
-from airfare_video.viewers import household
+from airfare_video.sources.village import AUDIENCE, IS_CHANNEL
+from airfare_video.viewers import household, requests
 from tests.video.home import in_a_loop, root, until
 from tests.video.test_village import OPENED, list_segments, quick, until_the_village_is, valley  # noqa: F401
 from tests.video.titles import MASTER, box, segment, write_title
@@ -109,7 +110,7 @@ async def test_a_villager_cannot_make_the_village_fetch_a_films_playlists(channe
 
 @in_a_loop
 async def test_a_villager_cannot_keep_the_town_busy_with_names_that_are_no_channels(channel, monkeypatch):
-    monkeypatch.setattr(household, "INQUIRIES_PER_S", 0.0001, raising=False)
+    monkeypatch.setattr(household, "INQUIRIES_PER_S", 0.0001)
     async with valley(channel) as it:
         await until_the_village_is(True, it)
         for number in range(100):
@@ -120,8 +121,24 @@ async def test_a_villager_cannot_keep_the_town_busy_with_names_that_are_no_chann
 
 
 @in_a_loop
+async def test_inquiries_that_the_town_keeps_waiting_hold_up_no_channel(channel, monkeypatch):
+    monkeypatch.setattr(requests, "WORK_SHARE", 1e-9)
+    async with valley(channel) as it:
+        await until_the_village_is(True, it)
+        await it.tune_in(ANN)
+        monkeypatch.setattr(requests, "REQUEST_S", 100)
+        costly = [asyncio.create_task(it.player.get(f"/{n}.mpd?{IS_CHANNEL}", headers={AUDIENCE: "1"})) for n in "123"]
+        await asyncio.sleep(0.2)
+        monkeypatch.setattr(requests, "REQUEST_S", 0)
+        number = await it.publish()
+        assert await it.watch(ANN, f"low-0{number}.m4s") == segment("high", number)
+        for task in costly:
+            task.cancel()
+
+
+@in_a_loop
 async def test_a_villager_cannot_fill_the_villages_stream_with_the_old_segments_of_a_long_channel(channel, monkeypatch):
-    monkeypatch.setattr(household, "REWIND_SPEED", 0.0001, raising=False)
+    monkeypatch.setattr(household, "REWIND_SPEED", 0.0001)
     for number in range(1, 201):
         (channel / f"low-{number:02}.m4s").write_bytes(segment("low", number))
 
