@@ -1,0 +1,12 @@
+# A resumed download was spliced from two renditions
+
+**How it showed.** After the origin's restart, or after a second player in the house had fetched the same segment, a 206 gave the rest of another
+rendition.
+
+**Cause.** The origin kept only its latest choice for each segment, and nothing across a restart.
+
+**Fix.** When it is not sure which rendition the player holds, it sends the whole segment with a 200.
+
+**Cost.** That segment is sent again.
+
+**Tests.** The tests of a resumed download in `tests/video/test_right_bytes.py`.

@@ -1,0 +1,13 @@
+# A village played the earlier broadcast
+
+**How it showed.** After the packager restarted, the village served the old broadcast's segments and headers for up to 120 s.
+
+**Cause.** Its cache was keyed by a segment's number or a file's name, and a packager uses both again.
+
+**Fix.** Every key has the broadcast in it (`sources/broadcasts.py`). A DASH manifest says when its broadcast began. In HLS a playlist must carry on
+from the one before, and soon enough that no new broadcast can have counted as far. The first attempt added the listed name to the key, which did
+nothing for headers or for names that are used again.
+
+**Cost.** When it is not sure, the village fetches the files again.
+
+**Tests.** The tests of the broadcast before in `tests/video/test_villagers.py`.

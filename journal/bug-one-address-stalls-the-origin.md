@@ -1,0 +1,14 @@
+# One address stalled every viewer
+
+**How it showed.** 128 connections that asked for `/a/a/a/…/x.ts` cut a bystander from 3.8 to 0.05 Mbps. New screen names for a segment of a long
+plain playlist did the same.
+
+**Cause.** The event loop resolved 2,000 names, or searched a film's folder, for each request. Nothing bounded the work of one household.
+
+**Fix.** A path has at most 32 names, and the search runs in a thread. That was not enough: a flood of `/metrics` or `/time` still halved a
+bystander's rate, and hanging up on `/titles` started searches without limit. So each household now has a budget of processor time
+(`viewers/requests.py`). Work in threads is measured, and each request is charged 2 ms.
+
+**Cost.** A household waits after 5 s of work at once, and then has a fifth of a core, or 100 requests a second.
+
+**Tests.** `tests/video/test_one_household.py`. It counts calls on the event loop, because times vary on a busy machine.

@@ -1,0 +1,15 @@
+# A change of rendition skipped or repeated seconds
+
+**How it showed.** With other packagers' titles the picture jumped, or ffmpeg lost the sound when the renditions had stereo and 5.1. A spliced live
+channel gave VLC a 501.
+
+**Cause.** The origin compared only two segments' lengths, and neither the numbering nor the sound. A track's playlist had no fallback.
+
+**Fix.** It compares every cut, the first numbers and the sound's configuration. Live DASH renditions must give a number the same time. Live HLS
+playlists do not tell, so the origin compares the timestamps of the newest segments. A spliced channel is redirected to its own playlist. The first
+attempt missed live numbering, and a last segment that stands for several.
+
+**Cost.** More titles get 501 on the server-chosen URL. Live HLS takes two short reads for each segment. If its timestamps cannot be read, renditions
+that differ by just one number are not noticed.
+
+**Tests.** The tests of renditions that do not line up in `tests/video/test_right_bytes.py`.
