@@ -12,7 +12,8 @@ from airfare.protocol.constants import MAX_CLAIMS, MAX_PAGES, STAKES_PER_PAGE
 from airfare.protocol.policy.deals.pages import claim_pages, read_claim
 from airfare.protocol.policy.deals.search import search
 from airfare.protocol.transport.feed import DELTA_ROOM
-from airfare.protocol.wire import MAX_STAKE_BPS, ROLLS, Claim, Stake, encode
+from airfare.protocol.wire import MAX_STAKE_BPS, ROLLS, Claim, Filed, Stake, encode
+from airfare.protocol.wire.deals import MAX_DOUBLINGS
 from airfare_lab.audit.optimum import Problem, solve
 
 
@@ -64,6 +65,12 @@ def test_the_largest_claim_travels_in_pages_that_each_fit_in_a_datagram():
     assert read_claim(pages, MAX_CLAIMS) == claim
     del pages[max(pages)]
     assert read_claim(pages, MAX_CLAIMS) is None
+
+
+def test_a_page_of_doubled_stakes_fits_in_a_datagram_too():
+    stakes = tuple(Stake(2**32 - n, ROLLS - 1, MAX_STAKE_BPS, MAX_DOUBLINGS) for n in range(STAKES_PER_PAGE, 0, -1))
+    claim = Claim(2**32 - 1, (2**52, 2**52), tuple((n / 10, n / 10) for n in range(MAX_LAYERS)), stakes, MAX_LAYERS)
+    assert len(encode(Filed(MAX_CLAIMS, claim, MAX_PAGES - 1, more=True))) <= DELTA_ROOM
 
 
 @pytest.mark.parametrize(

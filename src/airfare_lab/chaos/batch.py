@@ -77,7 +77,7 @@ def _simulation(trial: Trial) -> Simulation:
 
 def _stage(trial: Trial) -> Simulation:
     simulation = _simulation(trial)
-    if trial.climate is not Climate.HARSH_STEADY:
+    if trial.timetable.acts and trial.climate is not Climate.HARSH_STEADY:
         saboteur = Saboteur(simulation, Random(f"{trial.scenario.seed}/saboteur"))
         *earlier, last = trial.timetable.acts
         for act in earlier:

@@ -10,7 +10,7 @@ from msgspec import Struct, convert, to_builtins
 from msgspec.structs import replace
 
 from airfare.protocol.constants import PROBE_S, SAVE_PERIOD_S
-from airfare_lab.chaos import meshes, workload
+from airfare_lab.chaos import meshes, trunks, workload
 from airfare_lab.chaos.timetable import Timetable, draw_timetable
 from airfare_lab.files import read_bytes, write_bytes
 from airfare_lab.scenario import Control, Scenario
@@ -96,6 +96,9 @@ def load_trial(path: Path) -> Trial:
 
 
 def draw_trial(seed: int) -> Trial:
+    if seed >= trunks.FIRST_SEED:
+        trunk = trunks.draw_trunk(seed)
+        return Trial(Climate.FAIR, Timetable((), trunks.STARTS_S, trunk.duration_s), trunk, Hazards())
     rng = Random(f"{seed}/trial")
     (climate,) = rng.choices(list(_ODDS), list(_ODDS.values()))
     timetable = draw_timetable(rng)

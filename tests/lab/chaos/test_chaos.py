@@ -5,7 +5,7 @@ import sys
 import pytest
 
 from airfare_lab import record, scenario
-from airfare_lab.chaos import replay, run, stage
+from airfare_lab.chaos import replay, run, stage, trunks
 from airfare_lab.chaos.timetable import Timetable
 from airfare_lab.chaos.trial import Climate, Trial, draw_trial
 from airfare_lab.simulator.hazards import Hazards
@@ -19,6 +19,13 @@ def first_failure(promise):
 
 @pytest.mark.parametrize("seed", range(1, 121))
 def test_a_fixed_batch_keeps_its_promises(seed):
+    outcome = run(seed)
+    scenario.check(outcome.scenario)
+    assert not outcome.broken, outcome.describe()
+
+
+@pytest.mark.parametrize("seed", range(trunks.FIRST_SEED, trunks.FIRST_SEED + 8))
+def test_a_fixed_batch_of_busy_trunks_keeps_its_promises(seed):
     outcome = run(seed)
     scenario.check(outcome.scenario)
     assert not outcome.broken, outcome.describe()

@@ -13,14 +13,20 @@ Extra: TypeAlias = Annotated[int, Meta(ge=0, le=MAX_KBPS)] | Annotated[float, Me
 
 ROLLS = 2**16
 MAX_STAKE_BPS = 2**32 - 1
+MAX_DOUBLINGS = 64  # more than any capacity needs
 
 
-class Stake(Value, frozen=True):
+class Stake(Value, frozen=True, omit_defaults=True):
     """A stream's stake in a group that is in steady state, and whose streams want more than fits."""
 
     group: Annotated[int, Meta(ge=0, lt=2**32)]
     roll: Annotated[int, Meta(ge=0, lt=ROLLS)]  # the sum of the tags of the group's streams
     bps: Annotated[int, Meta(gt=0, le=MAX_STAKE_BPS)]  # the rate above its base that would fill the group
+    doublings: Annotated[int, Meta(ge=0, le=MAX_DOUBLINGS)] = 0  # how often to double `bps`, where that is too narrow
+
+    @property
+    def kbps(self) -> float:
+        return (self.bps << self.doublings) / 1000
 
     @property
     def key(self) -> tuple[int, int]:

@@ -69,7 +69,7 @@ def read_claim(entries: Mapping[Key, Entry], slot: int) -> Claim | None:
 def distinct(stakes: Sequence[Stake]) -> tuple[Stake, ...]:
     """Returns one stake per group, as all hops in a group report the same. Of too many, the tightest are kept."""
     by_group = {stake.group: stake for stake in stakes}
-    return tuple(sorted(by_group.values(), key=lambda stake: (stake.bps, stake.group))[: MAX_PAGES * STAKES_PER_PAGE])
+    return tuple(sorted(by_group.values(), key=lambda stake: (stake.kbps, stake.group))[: MAX_PAGES * STAKES_PER_PAGE])
 
 
 def _split(stakes: tuple[Stake, ...]) -> Iterator[tuple[int, tuple[Stake, ...], bool]]:

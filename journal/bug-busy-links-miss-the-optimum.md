@@ -1,0 +1,16 @@
+# Busy links stayed far under the optimum
+
+**How it showed.** With 48 streams of three kinds on one constant link, utility stayed at 87% of the optimum for good. Of 240 random busy trunks, 10 were under 95%, and the worst was at 67%.
+
+**The cause.** A group of many small streams was called fine-grained, and left to prices. But senders keep a layer down to a worth of 0.7, and the planner tries only the ten cheapest cuts, one at a time. So nothing
+ever replaced two large poor layers by six small good ones. One stream that crossed such a group also took the deal from its other groups.
+
+**The fix.** Every contested group gets a deal.
+
+That alone was not enough. With 450 streams of three homes on one trunk, utility still stayed at 86%. A relay stored only 320 claims besides its own, so each home dealt all the group's airtime among a part of its streams,
+and found that nobody had to give anything up. A relay now always stores the claims of its own streams' groups, up to 4,096. Its guards know those streams already. With 900 streams the deal is then exact.
+
+**The tests** are in `tests/protocol/test_busy_links.py`. A test of eighty streams used to assert that a contested link has no deal, which was the bug. It now asserts that this link comes within 5%, and its twin, in which everything fits, still asserts that no claim is filed.
+`airfare chaos --seed 1000000000000` draws busy trunks, with long ladders and unequal weights. The other seeds draw what they did before.
+
+**What it cost.** More control traffic on a steady network.
