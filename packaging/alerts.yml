@@ -118,7 +118,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "Two relays near {{ $labels.instance }} are both named {{ $labels.name }}"
+          summary: "Two relays near {{ $labels.instance }} are both named {{ $labels.name }}, or have names with its hash"
           description: Run `airfare doctor` on that instance, which says how to rename one of them.
 
       - alert: WrongKey

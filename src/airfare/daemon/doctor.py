@@ -127,6 +127,10 @@ def _neighbours(status: RelayStatus, port: int) -> Iterator[Finding]:
             fact = f"a neighbour is also named {name}"
         mend = "On the newer of the two: stop airfare, change `name`, empty data_dir, and run `airfare setup --new`."
         yield Finding(Level.FAIL, "relay", fact, mend)
+    for name, other in status.same_hash.items():
+        fact = f"the names {name} and {other} have the same hash, so relays cannot tell the two apart"
+        mend = f"On {name}: stop airfare, change `name`, empty data_dir, and run `airfare setup --new`."
+        yield Finding(Level.FAIL, "relay", fact, mend)
     for interface, refusal in radio.refused.items():
         mend = "If that is a relay of this mesh, give both the same key file, and run `systemctl reload airfare`."
         level = Level.WARN if status.neighbours else Level.FAIL
@@ -137,7 +141,7 @@ def _neighbours(status: RelayStatus, port: int) -> Iterator[Finding]:
         mend = "Upgrade whichever of the two runs the older version. Until then, each takes only half of the air."
         yield Finding(Level.FAIL, "relay", fact, mend)
 
-    explained = {*status.unreadable, *radio.duplicate_names}
+    explained = {*status.unreadable, *radio.duplicate_names, *status.same_hash.values()}
     silent = sorted(name for name, alive in status.neighbours.items() if not alive and name not in explained)
     if status.name in explained:
         return

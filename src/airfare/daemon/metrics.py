@@ -51,8 +51,8 @@ class _Metrics(Collector):
         yield GaugeMetricFamily(
             "airfare_turn_gap_seconds", "For which it holds back news that can wait", status.turn_gap_s
         )
-        duplicates = dict.fromkeys(status.radio.duplicate_names, 1)
-        yield _gauge("duplicate_name", "1 for each name that two relays are using", "name", duplicates)
+        duplicates = dict.fromkeys([*status.radio.duplicate_names, *status.same_hash], 1)
+        yield _gauge("duplicate_name", "1 for each name, or its hash, that two relays use", "name", duplicates)
         yield from _delivery_metrics(sessions)
         yield from _link_metrics(status.links)
         for name, meaning in TALLIES.items():
