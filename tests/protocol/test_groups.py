@@ -2,17 +2,21 @@
 
 from itertools import combinations
 from random import Random
+from unittest.mock import patch
 
 import networkx
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from airfare.protocol.constants import LINGER_S
-from airfare.protocol.linkstate.groups import digest, groups_around
+from airfare.model.stream import State
+from airfare.protocol.constants import LINGER_S, RESUME_LIMIT
+from airfare.protocol.linkstate.groups import Cover, digest, groups_around
 from airfare.protocol.wire import ends_of, link_of
+from airfare_lab.audit import check
 from airfare_lab.scenario import Control, Hearing
 from airfare_lab.simulator import Simulation
-from tests.protocol.meshes import link, mesh, start
+from tests.protocol.meshes import kept_promises, link, mesh, start
 
 PAIRS = st.lists(st.integers(1, 12), min_size=2, max_size=2, unique=True).map(tuple)
 EPOCH_S = LINGER_S + 3
@@ -97,3 +101,46 @@ def test_every_guard_finds_its_true_groups_as_hearing_comes_and_goes(seed):
 
 def test_groups_with_the_same_ends_in_other_pairs_have_other_names():
     assert digest((link_of(1, 2), link_of(3, 4))) != digest((link_of(1, 4), link_of(3, 2)))
+
+
+def trios(rivals, *events, ours=10, **more):
+    """Each of the link xX's groups has one link of every trio of rivals. The last start comes after the others."""
+    ends = [(f"a{n}", f"b{n}") for n in range(rivals)]
+    hears = [Hearing("x", guard, 1) for guard, _ in ends]
+    hears += [Hearing(f"a{m}", f"a{n}", 1) for m, n in combinations(range(rivals), 2) if m // 3 != n // 3]
+    starts = [start(2 + (n / 10 if n < rivals - 1 else 7), each, f"s{n}", priority=1) for n, each in enumerate(ends)]
+    links = [link("xX", ours), *(link(each, 10) for each in ends)]
+    return mesh(links, start(0, "xX", "ours"), *starts, *events, hears=tuple(hears), **more)
+
+
+def test_a_link_with_more_than_2048_groups_keeps_a_stream_that_fits():
+    """The last start takes the link xX from 1,458 groups to 2,187. None of them is over 40%."""
+    scenario = trios(21, duration_s=11)
+    assert "preemption" not in check(scenario, Simulation(scenario).finish())
+
+
+@pytest.mark.parametrize(("mbps", "state"), [(0.7, State.ACTIVE), (0.6, State.PREEMPTED)])
+def test_a_link_with_too_many_groups_preempts_just_when_one_of_them_is_full(mbps, state, monkeypatch):
+    """Three trios take 15% of each of the 27 groups, and 45% between them."""
+    monkeypatch.setattr("airfare.protocol.linkstate.groups.MAX_GROUPS", 26)
+    simulation, _ = kept_promises(trios(9, ours=((0, 10), (12, mbps)), duration_s=18))
+    assert simulation.grant("ours").state is state
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-too-many-groups.md")
+def test_a_link_with_too_many_groups_admits_a_start_that_fits(monkeypatch):
+    monkeypatch.setattr("airfare.protocol.linkstate.groups.MAX_GROUPS", 26)
+    kept_promises(trios(9, start(12, "xX", "late"), ours=1.5, duration_s=23))
+
+
+@given(st.sets(PAIRS, min_size=8, max_size=20), st.sets(PAIRS, max_size=30), st.randoms(use_true_random=False))
+@settings(max_examples=200, deadline=None, derandomize=True)
+def test_beside_a_cover_every_group_that_base_layers_fill_is_found(links, hearing, rng):
+    seats, own = {link_of(*ends): rng.random() / 4 for ends in sorted(links)}, link_of(*min(links))
+    hears = {a: [b for other, b in [*hearing, *links] if other == a] for a, _ in [*hearing, *links]}
+    groups = groups_around({own}, seats, hears)
+    with patch("airfare.protocol.linkstate.groups.MAX_GROUPS", len(groups) - 1):
+        cover, *found = groups_around({own}, seats, hears, seats.get)
+    assert set(cover) == set().union(*groups)
+    if isinstance(cover, Cover):
+        assert set(found) == {group for group in groups if sum(map(seats.get, group)) > RESUME_LIMIT}

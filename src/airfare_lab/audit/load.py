@@ -29,9 +29,12 @@ class Loads:
     def overload(self) -> Iterator[Breach]:
         for group in self._groups:
             load = self._load(group, GRACE_S)
-            for begin, end in self._run.spans(load > CEILING + ROUNDING):
+            spans = list(self._run.spans(load > CEILING + ROUNDING))
+            for begin, end in spans:
                 peak = load.between(begin, end).max()
                 yield Breach(begin, f"load up to {peak:.3f} for {end - begin:.2f} s in {self._describe(group, begin)}")
+            if not spans:
+                yield from self._long_spells(group)
 
     def reaction_s(self) -> float:
         """Returns the shortest grace for changes of capacity with which `overload` would still pass."""
@@ -63,6 +66,13 @@ class Loads:
 
     def airtime(self, link: int, kbps: Signal, grace_s: float = GRACE_S) -> Signal:
         return kbps / self._run.air.kbps[link].highest(grace_s)
+
+    def _long_spells(self, group: Group) -> Iterator[Breach]:
+        """Finds overloads that outlast the grace because capacity kept falling, although each fall was met in time."""
+        for begin, end in self._run.spans(self._load(group, 0) > CEILING + ROUNDING):
+            if end - begin > GRACE_S + ROUNDING:
+                what = f"over the limit for {end - begin:.2f} s without a break in {self._describe(group, begin)}"
+                yield Breach(begin + GRACE_S, what)
 
     def _overloaded(self, group: Group, steps: int) -> bool:
         return any(self._run.spans(self._load(group, steps * REACTION_STEP_S) > CEILING + ROUNDING))

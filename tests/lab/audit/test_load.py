@@ -18,7 +18,8 @@ def test_falls_in_a_row_make_one_long_spell_although_each_is_cut_in_time(story):
     story.start(1, "s", "ab", 4000)
     story.rate(11.5, "s", 2000)
     story.rate(12.9, "s", 1000)
-    assert not story.broken()
+    assert story.broken() == {"overload"}
+    assert story.verdict().figures.reaction_s == pytest.approx(1.5)
     assert story.verdict().figures.spell_max_s == pytest.approx(2.9)
 
 

@@ -67,6 +67,26 @@ def test_a_fade_that_the_driver_hides_costs_upper_layers_for_a_moment_and_spares
     assert seconds[9].sent[3] == 0 < seconds[9].sent[1]
 
 
+def a_fade_to_a_tenth(bridged):
+    """Returns each second's packets. The fade comes at 4 s, and leaves room for the base layer alone."""
+    link = Link("a", "b", 36, 10, ((0, 59.4),), mcs=7, fades=(Fade(4, mcs=0),))
+    ladder = ((3000, 55.0), (8000, 70.0), (16000, 82.0), (30000, 91.0))
+    scenario = replace(chain(7, bridged=bridged), links=(link,), ladders={"news": ladder})
+    return packets(wifi.simulate(replace(scenario, events=(Start(0, "s", "a", "b", "news"),))))
+
+
+@needs_ns3
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-sudden-fade-on-wifi.md")
+def test_a_sudden_deep_fade_costs_no_base_packets():
+    assert all(second.got[0] == second.sent[0] for second in a_fade_to_a_tenth(bridged=False).values())
+
+
+@needs_ns3
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-sudden-fade-on-wifi.md")
+def test_behind_a_bridged_radio_the_sender_has_slowed_down_2_s_after_a_deep_fade():
+    assert not any(a_fade_to_a_tenth(bridged=True)[7].sent[1:])
+
+
 @needs_ns3
 def test_why_and_the_status_show_the_guess_beside_what_was_learned():
     link = Link("a", "b", 36, 10, ((0, 2.0),), mcs=0)

@@ -1,0 +1,11 @@
+# A long chain of preempted streams resumes late
+
+**This is not mended.** `test_a_chain_of_preempted_streams_comes_back_within_10_s` is an expected failure. Six streams are late, and so are twelve.
+
+**How it shows.** Each stream of eight hops shares one link with the stream above it in rank, and one with the stream below. All those links recover at once, with room for one stream each. The first, third and fifth streams resume after 3.1, 7.1 and 10.2 s.
+
+**Why no design can mend every chain.** By the rule of preemption, a stream runs just if the one above it does not. So the fate of the last depends on whether the first one's far link has recovered, and nothing near the last shows that. With twelve streams that link
+is 77 hops away, which news crosses in 13 s at 170 ms a hop. Until then the last stream is either kept waiting although it should run, or runs although it should not.
+
+**Six streams are not covered by that argument.** The news needs about 6 s, and we take about 1.8 s for each stream, of which 1.2 s is travel. Sending it faster would move the limit by a stream or two. Letting a lesser stream run until the news comes would
+use the air sooner, but would not bring back the right stream any sooner. Neither was built.

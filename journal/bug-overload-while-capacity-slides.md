@@ -1,0 +1,25 @@
+# A group stayed overloaded while its capacity slid
+
+**How it showed.** On five hops of 150 ms, a capacity that fell by a fifth each second kept its group over 95% for 4.9 s. The audit passed that, because it gave every fall its own 2 s.
+
+**The cause.** A cut takes almost a second to reach the sender, and left at most 7% of the airtime free. The slide took more than that while each cut travelled.
+
+**The fix.** From the second cut of an overload on, the margin is three times the airtime that has been lost since the overload began, if that is more. So it grows with the speed of the slide, and stays small for ordinary fading.
+The audit's `overload` now also fails any unbroken 2 s over the limit. Its test of falls in a row used to expect a pass for 2.9 s, and now expects that breach.
+
+The longest spell in 24 slides on each path, of 1% to 50% a second in steps of 0.1 to 1 s:
+
+| hops | 3 | 5 | 6 | 7 | 8 |
+| --- | --- | --- | --- | --- | --- |
+| seconds | 1.43 | 1.62 | 1.88 | 2.23 | 2.40 |
+
+**The tests** are in `tests/protocol/test_grace.py`, from `test_a_group_is_under_95_percent_within_2_s_while_its_capacity_slides` on.
+
+**What it cost.** A little picture while links fade.
+
+**Still open.** On seven hops, two cuts in a row take over 2 s. So if a second fall comes just before the first cut arrives, only a first cut to the base layer is in time.
+`test_a_group_is_under_95_percent_within_2_s_of_a_fall_although_a_second_one_follows` is an expected failure, at 2.05 s. The stricter audit also finds 2.29 s in an older test of two rivals on eight hops.
+That test still gives each fall its own 2 s, and has a twin that asks for 2 s in all, as an expected failure.
+We tried cutting every stream that is six hops from its home to its base layer at the first overload. That test then took 1.06 s. But with 30 such streams on a constant link, a step of 0.5% took utility from 100% of the optimum to nothing.
+The guard cannot know whether a large fall will follow that step, so on such a path the unbroken 2 s and the 5% exclude each other. Going to the base layer only for falls over 2% would pass both tests, and would still be late after a smaller
+first fall. It would also cost far viewers their picture at every ordinary fade, so we did not build it.
