@@ -1,11 +1,12 @@
 """The layout of a ledger in a feed, to or from a replica: an entry for each session, and one for the manifest."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
+from airfare.protocol.ledger.recovery import incredible
 from airfare.protocol.transport.feed import Feed, Mirror, Urgency
 from airfare.protocol.transport.message import Topic
 from airfare.protocol.transport.peer import Peer
-from airfare.protocol.wire import Kind, LedgerReport, Saved
+from airfare.protocol.wire import DiskState, Kind, LedgerReport, Manifest, Saved
 
 MANIFEST = (Kind.MANIFEST, 0, 0)
 RECALL = (Kind.RECALL, 0, 0)
@@ -16,6 +17,13 @@ def report_of(neighbour: Peer) -> LedgerReport | None:
     lane = neighbour.lanes.get((Topic.COPY, 0))
     report = lane.mirror.entries.get(REPORT) if lane else None
     return report if isinstance(report, LedgerReport) else None
+
+
+def reports_of(neighbours: Iterable[Peer], own: Manifest) -> dict[str, LedgerReport]:
+    """Returns the reports by name. One that cannot be true counts as that of an empty disk which takes no writes."""
+    reports = {peer.name: report for peer in neighbours if (report := report_of(peer))}
+    faulty = incredible(own, {name: report.manifest for name, report in reports.items()})
+    return reports | dict.fromkeys(faulty, LedgerReport(Manifest(), DiskState.FAILING))
 
 
 def sessions_in(mirror: Mirror) -> dict[int, Saved]:
