@@ -162,6 +162,15 @@ def _readiness(config: Config, status: RelayStatus) -> Iterator[Finding]:
     if not status.ready and any(status.neighbours.values()):
         mend = "Bring the relays around it back up, or wait for abandon_after_s. It carries others' streams."
         yield Finding(Level.WARN, "relay", "it is still catching up from its replicas", mend)
+    if status.missing_voters:
+        fact = f"it can save no start, cap or stop without {', '.join(status.missing_voters)}"
+        yield Finding(Level.WARN, "relay", fact, "Bring them back up. If they are gone for good, see --trust-disk.")
+    if status.in_doubt:
+        fact = f"{len(status.in_doubt)} streams wait for a neighbour that may know of a later stop or cap"
+        yield Finding(Level.WARN, "relay", fact, "Bring it back up, or start them anew under other names.")
+    if status.salvaged:
+        fact = f"a returning neighbour had stops or caps that it lacked, and has applied: {', '.join(status.salvaged)}"
+        yield Finding(Level.WARN, "relay", fact, "Check whether this disk and a neighbour's have lost writes.")
     if status.short_of_processor:
         mend = "Stop other work on this machine, or use a faster one."
         yield Finding(Level.WARN, "relay", "it is short of processor time, and reacts more slowly", mend)

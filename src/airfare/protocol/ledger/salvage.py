@@ -1,0 +1,45 @@
+"""Takes the stops and caps from a copy that a recovery has overlooked, before that copy is overwritten.
+
+Two old disks can outvote the only right one while it is down, and nothing shows that they have. When it is back, its
+stops take effect, and so do its caps, unless a later one has been saved. They are saved again under new versions.
+Its starts do not return: a sender that followed one would have shown its version and kept the recovery waiting, or has
+been told since that the stream is unknown.
+
+The copy may also have a change that was never committed. That is harmless, since a request that has had no answer
+may take effect at any time.
+"""
+
+from msgspec.structs import replace
+
+from airfare.model.stream import NEVER_SAVED, Version, Why
+from airfare.protocol.wire import Manifest, Saved
+
+
+def may_hold_more(copy: Manifest, recovered: Manifest) -> bool:
+    """Whether a copy has sessions that are neither of this run, nor a plain ancestor of those that were recovered."""
+    if copy.redirect or copy.version == NEVER_SAVED:
+        return False
+    incarnation = copy.version[0]
+    is_ancestor = incarnation == recovered.version[0] and copy.version <= recovered.version
+    return copy.ledger_id != recovered.ledger_id or not (is_ancestor or incarnation == recovered.fence)
+
+
+def mended(ours: Saved, theirs: Saved, copy: Manifest, recovered: Manifest) -> Saved:
+    """Returns our record of a session, with a stop or a later cap that only the copy has."""
+    if ours.end or ours.doubt or theirs.doubt or ours.stream != theirs.stream:
+        return ours
+    if theirs.end:
+        why = theirs.cause.why if theirs.cause else None
+        cause = None if why is Why.CANCELLED else theirs.cause  # The stream may have had its `ok` since.
+        return ours if why in (Why.ABANDONED, Why.LOST) else replace(ours, end=theirs.end, cause=cause)
+    if copy.ledger_id == recovered.ledger_id and _has_later_cap(ours, theirs, copy.version > recovered.version):
+        return replace(ours, cap=theirs.cap, notes=replace(ours.notes, cap_number=theirs.notes.cap_number))
+    return ours
+
+
+def _has_later_cap(ours: Saved, theirs: Saved, copy_is_later: bool) -> bool:
+    """Release 1.0.0 drops a cap's number. A record without one has at least had no cap since it was recovered."""
+    if ours.notes.cap_number is None:
+        return copy_is_later and theirs.cap != ours.cap
+    number: Version = theirs.notes.cap_number or NEVER_SAVED
+    return number > ours.notes.cap_number
