@@ -17,11 +17,14 @@ OLD_DISK_S = 10.0
 class Disk:
     """A disk that takes one atomic write at a time. A write is not durable until it has finished."""
 
-    def __init__(self, rng: Random, troubles: Sequence[DiskTrouble], unsynced_kept: float) -> None:
+    def __init__(
+        self, rng: Random, troubles: Sequence[DiskTrouble], unsynced_kept: float, backups: bool = False
+    ) -> None:
         self.syncs = 0
         self._rng = rng
         self._troubles = troubles
         self._unsynced_kept = unsynced_kept
+        self._backups = backups
         self._history: deque[tuple[float, dict[str, bytes]]] = deque([(-math.inf, {})])
         self._writing: Write | None = None
         self._crashed_at = -math.inf
@@ -51,6 +54,8 @@ class Disk:
     def recover(self, now: float, fate: Fate) -> None:
         if fate == "empty":
             self._keep(now, {})
+        elif fate == "old" and self._backups:
+            self._keep(now, self._rng.choice(self._history)[1])
         elif fate == "old":
             then = self._crashed_at - OLD_DISK_S
             self._keep(now, next(saved for since, saved in reversed(self._history) if since <= then))
@@ -68,5 +73,5 @@ class Disk:
 
     def _keep(self, now: float, saved: dict[str, bytes]) -> None:
         self._history.append((now, saved))
-        while self._history[1][0] <= now - OLD_DISK_S:
+        while not self._backups and self._history[1][0] <= now - OLD_DISK_S:
             self._history.popleft()

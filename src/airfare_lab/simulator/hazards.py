@@ -73,6 +73,7 @@ class Hazards(Struct, frozen=True):
     processors: tuple[SlowProcessor, ...] = ()
     unsynced_kept: float = 0.5  # the chance that a write which is interrupted or fails is on the disk all the same
     habits: Habits = Habits()
+    backups: bool = False  # an old disk is as it was at any earlier time, and not 10 s before the crash
 
 
 NO_HAZARDS = Hazards()

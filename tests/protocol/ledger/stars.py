@@ -2,14 +2,20 @@
 
 from msgspec.structs import replace
 
+from airfare.model import stream
+from airfare.model.stream import Result
+from airfare.protocol.constants import ROLLBACK_S
 from airfare.protocol.relay import Relay
 from airfare_lab.scenario import Cap, Crash, Restart, Stop
 from airfare_lab.simulator import Simulation
-from tests.protocol.meshes import link, mesh, start
+from tests.protocol.meshes import ask, link, mesh, rates, replies, start
 
 ABANDON_AFTER_S = 40
 SERVES_WITHIN_S = ABANDON_AFTER_S + 15
 """Of its restart, for any home that has a live neighbour."""
+NOTICING_S = 3
+"""To find that a replica is dead, and afterwards to fill another."""
+SERVING_AT = 17 + ABANDON_AFTER_S + ROLLBACK_S + NOTICING_S
 MBPS = {"x": 90, "y": 80, "z": 70, "v": 60, "w": 50, "d": 20}
 STARTS = start(1, "hd", "capped", "news"), start(1, "hd", "stopped", "news")
 CHANGED = {"capped": 1000}
@@ -58,9 +64,9 @@ def play(scenario, undiscovered="", **options):
     return Simulation(scenario, make_relay=Each, **options)
 
 
-def discover(simulation):
+def discover(simulation, but=""):
     host = simulation.hosts["h"]
-    host.relay.undiscovered = frozenset()
+    host.relay.undiscovered = frozenset(but)
     host.relay.survey(host.clock, host.relay.whole_survey)
     host._poll(host.relay)
 
@@ -79,5 +85,47 @@ def replicas(simulation, t):
 
 def lose_senders(simulation, *streams):
     """They go away without a word, as a computer does that has lost its power."""
-    for stream in streams:
-        simulation.hosts["h"].senders.pop(stream).lose()
+    for name in streams:
+        simulation.hosts["h"].senders.pop(name).lose()
+
+
+def without_a_quorum(*events, disk="kept"):
+    """After a power cut, x and y stay dead. The home is back at 17 s."""
+    faults = *crash(16, "hxyzd"), Restart(17, "h", disk), *restart(17, "zd")
+    return play(star("xyzd", *STARTS, *faults, *events, duration_s=200))
+
+
+def in_doubt(simulation, t):
+    simulation.run_until(t)
+    return set(simulation.relay("h").in_doubt)
+
+
+def confirmed(simulation, request):
+    """Repeats a request until it has its `ok`, as a sender would."""
+    give_up_at = simulation.now + 30
+    while ask(simulation, "h", request).result is not Result.OK:
+        assert simulation.now < give_up_at
+
+
+def change_behind_the_followers(simulation, t):
+    """An operator caps one stream and stops the other while their senders are disconnected. Returns the senders."""
+    simulation.run_until(t)
+    away = {name: simulation.hosts["h"].senders.pop(name) for name in ("capped", "stopped")}
+    for sender in away.values():
+        sender.lose()
+    confirmed(simulation, stream.Cap("capped", 1000))
+    confirmed(simulation, stream.Stop("stopped"))
+    return away
+
+
+def highest_rates(simulation, since):
+    lines = simulation.hosts["h"].lines
+    return {
+        name: max([rate.kbps for rate in rates(lines, name) if rate.t > since], default=0)
+        for name in ("capped", "stopped")
+    }
+
+
+def both_were_confirmed(simulation, t):
+    simulation.run_until(t)
+    return len(replies(simulation.hosts["h"].lines)) == len(STARTS) + 2

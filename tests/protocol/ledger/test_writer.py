@@ -30,7 +30,7 @@ def test_a_fence_needs_the_homes_disk_and_a_write_quorum():
     assert advance(fencing, view(RECOVERED, x=fenced, y=Manifest(3))) is fencing
     assert advance(fencing, view(Manifest(3), x=fenced, y=fenced)) is fencing
     assert advance(fencing, view(RECOVERED, x=fenced, y=fenced)) == Writer(
-        WriterPhase.WRITING, FIRST, configured=(4, 1)
+        WriterPhase.WRITING, replace(FIRST, voters=XYZ), configured=(4, 1)
     )
 
 
@@ -72,7 +72,8 @@ def test_the_first_replicas_are_the_best_three_that_have_reported():
 
 
 def test_replicas_stay_while_they_work_and_are_not_all_dropped():
-    assert advance(RUNNING, view(FIRST, "vxyz", v=Manifest())) is RUNNING
+    settled = RUNNING._replace(manifest=replace(FIRST, voters=("v", *XYZ)))
+    assert advance(settled, view(FIRST, "vxyz", v=Manifest())) is settled
     assert advance(RUNNING, view(FIRST, "")) is RUNNING
 
 

@@ -2,11 +2,11 @@
 
 from collections.abc import Iterable, Mapping
 
-from airfare.protocol.ledger.recovery import incredible
+from airfare.protocol.ledger.recovery import credible
 from airfare.protocol.transport.feed import Feed, Mirror, Urgency
 from airfare.protocol.transport.message import Topic
 from airfare.protocol.transport.peer import Peer
-from airfare.protocol.wire import DiskState, Kind, LedgerReport, Manifest, Saved
+from airfare.protocol.wire import Kind, LedgerReport, Manifest, Saved
 
 MANIFEST = (Kind.MANIFEST, 0, 0)
 RECALL = (Kind.RECALL, 0, 0)
@@ -20,10 +20,7 @@ def report_of(neighbour: Peer) -> LedgerReport | None:
 
 
 def reports_of(neighbours: Iterable[Peer], own: Manifest) -> dict[str, LedgerReport]:
-    """Returns the reports by name. One that cannot be true counts as that of an empty disk which takes no writes."""
-    reports = {peer.name: report for peer in neighbours if (report := report_of(peer))}
-    faulty = incredible(own, {name: report.manifest for name, report in reports.items()})
-    return reports | dict.fromkeys(faulty, LedgerReport(Manifest(), DiskState.FAILING))
+    return credible(own, {peer.name: report for peer in neighbours if (report := report_of(peer))})
 
 
 def sessions_in(mirror: Mirror) -> dict[int, Saved]:

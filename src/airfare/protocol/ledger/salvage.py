@@ -11,8 +11,8 @@ may take effect at any time.
 
 from msgspec.structs import replace
 
-from airfare.model.stream import NEVER_SAVED, Version, Why
-from airfare.protocol.wire import Manifest, Saved
+from airfare.model.stream import NEVER_SAVED, Why
+from airfare.protocol.wire import Manifest, Saved, SenderNotes
 
 
 def may_hold_more(copy: Manifest, recovered: Manifest) -> bool:
@@ -24,7 +24,7 @@ def may_hold_more(copy: Manifest, recovered: Manifest) -> bool:
     return copy.ledger_id != recovered.ledger_id or not (is_ancestor or incarnation == recovered.fence)
 
 
-def mended(ours: Saved, theirs: Saved, copy: Manifest, recovered: Manifest) -> Saved:
+def mended(ours: Saved, theirs: Saved, is_same_ledger: bool) -> Saved:
     """Returns our record of a session, with a stop or a later cap that only the copy has."""
     if ours.end or ours.doubt or theirs.doubt or ours.stream != theirs.stream:
         return ours
@@ -32,14 +32,12 @@ def mended(ours: Saved, theirs: Saved, copy: Manifest, recovered: Manifest) -> S
         why = theirs.cause.why if theirs.cause else None
         cause = None if why is Why.CANCELLED else theirs.cause  # The stream may have had its `ok` since.
         return ours if why in (Why.ABANDONED, Why.LOST) else replace(ours, end=theirs.end, cause=cause)
-    if copy.ledger_id == recovered.ledger_id and _has_later_cap(ours, theirs, copy.version > recovered.version):
+    if is_same_ledger and _has_later_cap(ours.notes, theirs.notes):
         return replace(ours, cap=theirs.cap, notes=replace(ours.notes, cap_number=theirs.notes.cap_number))
     return ours
 
 
-def _has_later_cap(ours: Saved, theirs: Saved, copy_is_later: bool) -> bool:
-    """Release 1.0.0 drops a cap's number. A record without one has at least had no cap since it was recovered."""
-    if ours.notes.cap_number is None:
-        return copy_is_later and theirs.cap != ours.cap
-    number: Version = theirs.notes.cap_number or NEVER_SAVED
-    return number > ours.notes.cap_number
+def _has_later_cap(ours: SenderNotes, theirs: SenderNotes) -> bool:
+    """Notes that release 1.0.0 has dropped do not say whether there has been a cap."""
+    is_known = ours.complete or ours.cap_number is not None
+    return is_known and (theirs.cap_number or NEVER_SAVED) > (ours.cap_number or NEVER_SAVED)

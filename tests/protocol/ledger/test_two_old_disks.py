@@ -1,0 +1,89 @@
+"""Two old disks can outvote the right one only if that stays down, and its stops and caps return with it."""
+
+import pytest
+
+from airfare.model import stream
+from airfare.model.stream import State
+from airfare_lab.scenario import Cap, Crash, Pause, Restart, Resume, Stop
+from tests.protocol.ledger.stars import (
+    CHANGED,
+    STARTS,
+    both_were_confirmed,
+    change_behind_the_followers,
+    changes,
+    confirmed,
+    crash,
+    highest_rates,
+    listing,
+    lose_senders,
+    play,
+    restart,
+    star,
+)
+from tests.protocol.meshes import kept_promises, start
+
+
+def test_two_old_disks_do_not_outvote_a_replica_that_boots_late():
+    """A power cut takes the last writes of two cards. z, which has them, boots 10 s after the others."""
+    events = *STARTS, Crash(13.9, "y"), *changes(14), *crash(14.9, "hxzd")
+    back = *restart(17, "hx", "old"), *restart(17, "yd"), Restart(27, "z")
+    simulation = play(star("xyzd", *events, *back))
+    assert both_were_confirmed(simulation, 14.8)
+    lose_senders(simulation, "capped", "stopped")
+    assert listing(simulation, 40) == CHANGED
+
+
+def test_two_old_disks_do_not_outvote_the_other_of_two_replicas():
+    power_cut = *crash(24, "hxy"), *restart(25, "hx", "old"), Restart(31, "y")
+    simulation = play(star("xy", start(1, "hx", "s", "news"), Stop(21, "s"), *power_cut))
+    simulation.run_until(23)
+    assert simulation.grant("s").state is State.STOPPED
+    assert listing(simulation, 55) == {}
+
+
+def outvoted(*events, back_at):
+    """h, x and y have the changes, and z has missed them. h and x come back 10 s old, and y comes back late."""
+    simulation = play(star("xyzd", *STARTS, *crash(13.9, "zd"), duration_s=200))
+    away = change_behind_the_followers(simulation, 14)
+    simulation.add(*crash(16, "hxy"), *restart(17, "hx", "old"), *restart(17, "zd"), Restart(back_at, "y"), *events)
+    simulation.run_until(16.5)
+    simulation.hosts["h"].senders.update(away)
+    return simulation
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks just like a power cut that leaves y dead")
+def test_two_old_disks_do_not_outvote_a_replica_that_is_down():
+    simulation = outvoted(back_at=40)
+    simulation.run_until(60)
+    assert highest_rates(simulation, 16) == {"capped": 1000, "stopped": 0}
+
+
+@pytest.mark.parametrize("meanwhile", [(), (Pause(45, "h"), Resume(48, "h"))], ids=["running", "paused"])
+def test_the_stop_and_the_cap_take_effect_when_the_right_disk_is_back(meanwhile):
+    simulation = outvoted(*meanwhile, back_at=60)
+    assert listing(simulation, 60) == {"capped": None, "stopped": None}
+    assert listing(simulation, 64) == CHANGED
+    assert (simulation.grant("capped").kbps, simulation.grant("stopped").state) == (1000, State.STOPPED)
+    assert set(simulation.relay("h").status().salvaged) == {"capped", "stopped"}
+    simulation.add(Crash(70, "h"), Restart(71, "h", "empty"))
+    assert listing(simulation, 75) == CHANGED
+
+
+@pytest.mark.parametrize("back_at", [46, 60], ids=["as the home restarts", "later"])
+def test_they_do_although_the_home_has_restarted_meanwhile(back_at):
+    assert listing(outvoted(Crash(45, "h"), Restart(46, "h"), back_at=back_at), 64) == CHANGED
+
+
+@pytest.mark.parametrize("kbps", [2000, None])
+def test_a_cap_that_was_confirmed_since_stays(kbps):
+    simulation = outvoted(back_at=60)
+    simulation.run_until(45)
+    confirmed(simulation, stream.Cap("capped", kbps))
+    assert listing(simulation, 64) == {"capped": kbps}
+
+
+def test_a_copy_that_is_only_stale_changes_nothing():
+    away = Crash(9, "x"), Crash(20, "h"), Restart(21, "h"), Crash(25, "h"), Restart(26, "h"), Restart(35, "x")
+    simulation, _ = kept_promises(star("xyzd", *STARTS, Cap(7, "capped", 500), Cap(12, "capped", None), *away))
+    assert listing(simulation, 60) == {"capped": None, "stopped": None}
+    assert simulation.relay("h").status().salvaged == ()

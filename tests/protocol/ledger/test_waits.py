@@ -1,0 +1,92 @@
+"""No hung disk, false report or false follower holds up a home for longer than docs/promises.md says."""
+
+import math
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from airfare.model import stream
+from airfare.model.stream import State
+from airfare.protocol.wire import Manifest, encode
+from airfare_lab.scenario import Cap, Crash, Pause, Restart, Resume
+from airfare_lab.simulator import Simulation
+from airfare_lab.simulator.hazards import DiskState, DiskTrouble, Hazards
+from tests.protocol.ledger.stars import (
+    ABANDON_AFTER_S,
+    SERVES_WITHIN_S,
+    crash,
+    listing,
+    play,
+    restart,
+    star,
+)
+from tests.protocol.meshes import mesh, replies, start
+
+
+def hung(monkeypatch, relays, since):
+    """A write that begins after this time never finishes, as on a memory card that has locked up."""
+    monkeypatch.setattr("airfare_lab.simulator.disk.SLOW_SYNC_S", (1e6, 1e6))
+    return Hazards(disks=tuple(DiskTrouble(relay, since, math.inf, DiskState.SLOW) for relay in relays))
+
+
+@pytest.mark.parametrize(("neighbours", "stuck"), [("xd", "x"), ("xyzd", "xy")])
+def test_a_replica_whose_disk_hangs_is_replaced(monkeypatch, neighbours, stuck):
+    scenario = star(neighbours, start(1, "hd", "s", "news"), Cap(10, "s", 1000), duration_s=1000)
+    simulation = play(scenario, hazards=hung(monkeypatch, stuck, 9))
+    waited_s = [reply.t - 10 for reply in replies(simulation.finish()) if reply.t > 10]
+    assert waited_s, "the cap was never saved, although the home and d are healthy"
+    assert waited_s[0] <= 15
+
+
+def test_a_home_restarts_although_a_replicas_disk_hangs(monkeypatch):
+    scenario = star("xd", start(1, "hd"), Crash(16, "h"), Restart(17, "h"), duration_s=1000)
+    simulation = play(scenario, hazards=hung(monkeypatch, "x", 9))
+    assert listing(simulation, 17 + 315) == {"s": None}
+    assert simulation.grant("s").state is State.ACTIVE
+
+
+@pytest.mark.parametrize(("neighbours", "dead"), [("xyzd", "xy"), ("xyzvd", "xyz")])
+def test_replicas_that_die_together_cost_15_s_even_if_one_is_noticed_first(neighbours, dead):
+    """x carries a stream, so its death is noticed first. The others are idle."""
+    scenario = star(neighbours, start(1, "hx", "s", "news"), *crash(9, dead), Cap(10, "s", 1000))
+    assert 0 < replies(play(scenario).finish())[-1].t - 10 <= 15
+
+
+def test_a_short_pause_does_not_begin_the_wait_for_abandonment_again():
+    paused_at = 17 + ABANDON_AFTER_S - 5
+    faults = *crash(16, "hx"), Restart(17, "h", "empty"), Pause(paused_at, "h"), Resume(paused_at + 2, "h")
+    simulation = play(star("xyzd", *faults, start(20, "hd", "new"), duration_s=200))
+    simulation.run_until(17 + SERVES_WITHIN_S + 2)
+    assert simulation.grant("new") is not None
+
+
+def test_a_power_cut_during_a_change_of_replicas_does_not_cost_its_wait_twice():
+    power_cut = *crash(10, "hx"), *restart(11, "hd")
+    simulation = play(star("xd", Crash(0, "d"), start(1, "hx"), *power_cut, duration_s=100))
+    assert listing(simulation, 11 + SERVES_WITHIN_S) is not None
+
+
+@pytest.mark.parametrize("version", [(7, 0), (2**31, 0), (1, 2**63 - 1), (2**63 - 1, 2**63 - 1)])
+@pytest.mark.parametrize("name", ["never-heard-of", "other"])
+def test_a_follower_with_a_false_version_holds_up_its_own_stream_at_most(name, version):
+    starts = start(1, "hd", "bystander"), start(1, "hd", "other")
+    simulation = play(star("xyzd", *starts, Crash(10, "h"), Restart(11, "h"), Crash(22, "h"), Restart(23, "h")))
+    simulation.run_until(11.05)
+    simulation.hosts["h"].ask(stream.Refresh(name, version), lambda _: None)
+    for t in 21, 33:
+        simulation.run_until(t)
+        assert simulation.grant("bystander").state is State.ACTIVE
+
+
+def test_a_replica_that_reports_a_huge_incarnation_does_not_disable_its_home():
+    """The next number is the largest that can be decoded, so the home must not take it."""
+    faults = Crash(5, "a"), Crash(5, "m"), Restart(7, "m"), Restart(7.5, "a"), Crash(20, "m")
+    later = Crash(25, "a"), Restart(26, "a")
+    simulation = Simulation(mesh(["am", "ab", "ac"], start(0, "ab"), *faults, *later, duration_s=400))
+    simulation.run_until(6)
+    disk, key = simulation.hosts["m"].disk.saved, "ledger/a/manifest"
+    disk[key] = encode(replace(msgspec.msgpack.decode(disk[key], type=Manifest), fence=2**53 - 2))
+    simulation.finish()
+    assert not simulation.relay("b").status().unreadable, "its honest neighbours cannot decode the home"
+    assert simulation.grant("s").state is State.ACTIVE
