@@ -5,7 +5,7 @@ import multiprocessing
 import signal
 import traceback
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from airfare_lab.audit.answers import BEHIND_A_LOST_START_S, UNREMEMBERED_S
 from airfare_lab.audit.run import Breach
+from airfare_lab.chaos.dead import WAITING, is_waiting, revive
 from airfare_lab.chaos.judge import judge
 from airfare_lab.chaos.saboteur import Saboteur
 from airfare_lab.chaos.story import story
@@ -24,7 +25,7 @@ from airfare_lab.chaos.trial import Climate, Trial, draw_trial, save_trial
 from airfare_lab.chaos.watched import WatchedRelay
 from airfare_lab.policies import POLICIES
 from airfare_lab.record import Line, write
-from airfare_lab.scenario import Restart, Scenario, save
+from airfare_lab.scenario import Scenario, save
 from airfare_lab.simulator import Simulation
 
 
@@ -32,6 +33,7 @@ class Outcome(Struct, frozen=True):
     trial: Trial  # including the faults that were injected
     broken: dict[str, list[Breach]]  # by promise; an exception is listed as `error`
     lines: list[Line]
+    waiting: Sequence[Breach] = ()  # the requests that waited for dead neighbours, which is a known issue
 
     @property
     def scenario(self) -> Scenario:
@@ -101,34 +103,24 @@ def _finish(trial: Trial, simulation: Simulation) -> Outcome:
     try:
         simulation.run_until(trial.scenario.duration_s)
         if trial.scenario.duration_s == trial.timetable.duration_s:  # A saved trial may have been prolonged already.
-            simulation.prolong(_time_for_late_answers(simulation))
+            _wait_for_late_answers(simulation)
         lines = simulation.finish()
         broken = judge(trial, simulation.scenario, lines)
     except Exception:
         broken = {"error": [Breach(simulation.now, traceback.format_exc())]}
-    return Outcome(replace(trial, scenario=simulation.scenario), broken, lines)
+    waiting = broken.pop(WAITING, [])
+    return Outcome(replace(trial, scenario=simulation.scenario), broken, lines, waiting=waiting)
 
 
-def _time_for_late_answers(simulation: Simulation) -> float:
-    """Returns the extra time that a run needs to check the two kinds of answer that are allowed to be late."""
-    if _awaits_abandonment(simulation):
-        return UNREMEMBERED_S + LAST_WORD_S
-    senders = (sender for host in simulation.hosts.values() if host.running for sender in host.senders.values())
-    return BEHIND_A_LOST_START_S if any(sender.starting for sender in senders) else 0
-
-
-def _awaits_abandonment(simulation: Simulation) -> bool:
-    """Whether some homes are still recovering, and all of them must come out of it with nothing lost, given the time.
-
-    That is not so for one that has lost its disk and whose ledger is on others, since those may be dead for good.
-    """
-    hosts, events = simulation.hosts.values(), simulation.scenario.events
-    lost_disks = {event.relay for event in events if isinstance(event, Restart) and event.disk != "kept"}
-    waiting = [host.name for host in hosts if host.senders and host.relay and not host.relay.ready]
-    return bool(waiting) and all(
-        home not in lost_disks or not any(f"ledger/{home}/manifest" in host.disk.saved for host in hosts)
-        for home in waiting
-    )
+def _wait_for_late_answers(simulation: Simulation) -> None:
+    """Prolongs a run past abandonment if a home waits for the dead, and then brings them back."""
+    if is_waiting(simulation):
+        simulation.prolong(UNREMEMBERED_S + LAST_WORD_S)
+        simulation.run_until(simulation.scenario.duration_s)
+        revive(simulation)
+    else:
+        senders = (sender for host in simulation.hosts.values() if host.running for sender in host.senders.values())
+        simulation.prolong(BEHIND_A_LOST_START_S if any(sender.starting for sender in senders) else 0)
 
 
 def run_many(seeds: Iterable[int], jobs: int, policy: str = "airfare") -> Iterator[Outcome]:
@@ -152,15 +144,23 @@ class Tally:
     def __init__(self) -> None:
         self.runs = 0
         self.failed = 0
+        self.waiting = 0
         self._climates: dict[str, Counter[Climate]] = defaultdict(Counter)  # by broken promise
 
     def add(self, outcome: Outcome) -> None:
         self.runs += 1
         self.failed += bool(outcome.broken)
+        self.waiting += bool(outcome.waiting)
         for promise in outcome.broken:
             self._climates[promise][outcome.trial.climate] += 1
 
     def __str__(self) -> str:
+        waiting = f"In {self.waiting} of {self.runs} runs a request had no answer until dead relays were back."
+        if self.waiting:
+            return f"{waiting} {self._failures() if self.failed else 'Every other promise was kept.'}"
+        return self._failures()
+
+    def _failures(self) -> str:
         if not self.failed:
             return f"All {self.runs} runs kept their promises."
         parts = []

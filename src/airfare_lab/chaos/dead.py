@@ -8,6 +8,8 @@ from airfare_lab.simulator import Simulation
 
 WAITING = "waiting"
 """Listed like a promise: the requests that wait for dead neighbours, because those may know of a later change."""
+REVIVED_AFTER_S = 0.001
+CATCHING_UP_S = 35.0
 MOST_VOTERS = 5
 JOINING_S = 5.0
 """A neighbour is a voter, if there is room for it, once its link has worked for this long."""
@@ -35,13 +37,19 @@ def is_waiting(simulation: Simulation) -> bool:
     return any(not relay.ready or relay.in_doubt or relay.status().missing_voters for relay in relays)
 
 
-def revive(simulation: Simulation) -> bool:
-    """Ends every fault that is still in force. Returns whether there was any."""
+def revive(simulation: Simulation) -> None:
+    """Ends every fault that is still in force, and gives the homes time to catch up."""
     faults = [event for event in simulation.scenario.events if isinstance(event, Fault)]
     latest = {"" if isinstance(fault, Partition | Heal) else fault.relay: fault for fault in faults}
-    t = simulation.now + 0.001
+    t = simulation.now + REVIVED_AFTER_S
     repairs: list[Fault] = [Heal(t)] if isinstance(latest.get(""), Partition) else []
     repairs += [Restart(t, relay) for relay, fault in latest.items() if isinstance(fault, Crash)]
     repairs += [Resume(t, relay) for relay, fault in latest.items() if isinstance(fault, Pause)]
-    simulation.add(*repairs)
-    return bool(repairs)
+    if repairs:
+        simulation.prolong(CATCHING_UP_S)
+        simulation.add(*repairs)
+
+
+def ends_of_outages(run: Run, planned_end: float) -> set[float]:
+    """The time just before the dead were brought back, if they were."""
+    return {t - REVIVED_AFTER_S for t, _ in run.air.faults if t > planned_end + 1}

@@ -8,6 +8,7 @@ from airfare_lab.audit.bases import BaseLoads
 from airfare_lab.audit.preemption import Preemptions
 from airfare_lab.audit.run import Breach, Run
 from airfare_lab.audit.saving import comebacks, prices
+from airfare_lab.chaos.dead import WAITING, ends_of_outages, may_wait
 from airfare_lab.chaos.trial import AFTERMATH_S, Climate, Trial
 from airfare_lab.record import Line
 from airfare_lab.scenario import Scenario
@@ -22,11 +23,12 @@ def judge(trial: Trial, scenario: Scenario, lines: Sequence[Line]) -> dict[str, 
     breaches = audit.judge(all_promises=True)
     broken = {name: [each for each in cases if not trial.excuses(name, each.t)] for name, cases in breaches.items()}
     broken["prices"] = list(prices(comebacks(audit.run, trial.unable_to_save)))
-    broken["recovery"] = []
-    for end in sorted({trial.timetable.duration_s, scenario.duration_s}):  # they differ if the run was prolonged
+    broken["recovery"], broken[WAITING], planned_end = [], [], trial.timetable.duration_s
+    for end in sorted({planned_end, scenario.duration_s, *ends_of_outages(audit.run, planned_end)}):
         if not trial.excuses("stall", end):
             broken["recovery"] += _left_hanging(audit.run, end)
-            broken["recovery"] += _waits_for_the_dead(audit.run, end)
+            for promise, breach in _waits_for_the_dead(audit.run, end):
+                broken[promise].append(breach)
         if not trial.excuses("resume", end):
             broken["recovery"] += Preemptions(audit.run, BaseLoads(audit.run)).resume(not_before=end - 1)
     return {promise: cases for promise, cases in broken.items() if cases}
@@ -45,7 +47,7 @@ def _left_hanging(run: Run, end: float) -> Iterator[Breach]:
                 yield Breach(end, f"{stream.name} still waits for an answer")
 
 
-def _waits_for_the_dead(run: Run, end: float) -> Iterator[Breach]:
+def _waits_for_the_dead(run: Run, end: float) -> Iterator[tuple[str, Breach]]:
     """Finds homes that wait for dead neighbours although they have a live one, which the audit's `answer` excuses.
 
     A home that has kept running replaces its replicas. A restarted home may have to wait for abandonment.
@@ -56,4 +58,5 @@ def _waits_for_the_dead(run: Run, end: float) -> Iterator[Breach]:
         if any(air.working[link].always(begin, end) for link in air.neighbours[home].values()):
             for exchange in stream.exchanges:
                 if exchange.sent < begin and exchange.answered > end:
-                    yield Breach(end, f"{exchange} has no answer, though {home} runs and has a live neighbour")
+                    promise = WAITING if may_wait(run, stream, exchange, begin, end) else "recovery"
+                    yield promise, Breach(end, f"{exchange} has no answer, though {home} runs and has a live neighbour")

@@ -171,10 +171,8 @@ def _draw_hazards(rng: Random, climate: Climate, scenario: Scenario, timetable: 
     power_cuts, overhearing, replayed = rng.random() < 0.3, rng.random() < 0.3, rng.choice([0, 0, 0.2])
     processors = _draw_processors(rng, climate, relays, timetable)
     kept = rng.choice([0, 0.5])  # a missing sync shows only if every copy of the write is lost
-    backups = rng.random() < 0.5
-    return Hazards(
-        tuple(losses), tuple(disks), tuple(jumps), power_cuts, overhearing, replayed, processors, kept, backups
-    )
+    hazards = Hazards(tuple(losses), tuple(disks), tuple(jumps), power_cuts, overhearing, replayed, processors, kept)
+    return replace(hazards, backups=Random(f"{scenario.seed}/backups").random() < 0.5)
 
 
 def _draw_processors(
