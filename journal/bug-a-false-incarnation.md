@@ -1,0 +1,9 @@
+# One false report disabled a home for good
+
+**How it showed.** A replica reported the incarnation 2^53 - 2. Two restarts later, no neighbour could decode the home.
+
+**The cause.** A home took the next incarnation above any report.
+
+**The fix.** A report that is over 2^32 past the home's own disk and every other neighbour counts as that of an empty disk which takes no writes. It would take two million smaller lies to use up the numbers. Two neighbours that lie together still can.
+
+**Tests.** `tests/protocol/ledger/test_waits.py`.

@@ -1,0 +1,11 @@
+# One follower stalled all of a restarted home's streams
+
+**How it showed.** A request with a version above the ledger's, even for a stream that never existed, kept a restarted home from answering for 300 s.
+
+**The cause.** Such a version shows that a commit may be missing, so it blocked every exact proof.
+
+**The fix.** It now blocks only the quorum. Once every neighbour has reported, only that stream is in doubt. A version that no home could have issued is ignored, since it would overflow the ledger's numbers.
+
+**What is left.** While a neighbour is down, a false version still holds up the home until abandonment, since the version may be true. `GET /v1/streams` gives 503 while any stream is in doubt.
+
+**Tests.** `tests/protocol/ledger/test_waits.py`. The old test, in which every disk is old and the whole home waits, is kept in `test_lost_disks.py` as an expected failure: the home cannot tell it from a false version.

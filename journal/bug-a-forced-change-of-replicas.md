@@ -1,0 +1,23 @@
+# A home believed the replicas that it had replaced
+
+**How it showed.** A stopped stream ran again, and a cap was lifted, after one disk was restored from a backup or wiped. The neighbours that knew better had only to boot 10 s late.
+
+**The cause.** A home replaced dead replicas without their consent. They then agreed with any disk of the home's from before the change. The only defence was a wait of 12 s, on the assumption that no disk is older.
+
+**The fix.** Each manifest names up to five voters. A commit needs two of them, and a restart must hear all but one. With under three, a commit needs one, and a restart all.
+Voters change by joint consensus, and never by force. Take any manifest, however old. The first commit that left its voters behind was stored by two of them, and a restart that finds
+that manifest hears one of the two, unless that one's disk is empty, in which case it has no vote. So it finds a later manifest, and by induction the last. Replicas still decide who
+gets the sessions, and keep their majority and their 12 s, so that a rollback to 1.0.0 is as safe as 1.0.0 was.
+
+**What was tried first.** Naming up to nine other neighbours in the manifest, for a census only. That mended the empty disk, and not the old one.
+
+**What it cost.** Two things cannot be had, since each looks just like a harmless history.
+
+- A home with three or more voters cannot go on with one. Its old disk, the others back and that one dead, is a plain power cut with one dead rooftop, after which it must resume.
+- A home with two voters cannot both go on without one, and restart without the other. It goes on, since that needs no restart, and the dead one is dropped as a voter 13 s after it is missed.
+
+**What is left.** A restart can only wait for a neighbour that its radio lists or some manifest names. If the home is taken for new and goes on with a neighbour that no other
+knows of, and then loses its disk again while that one is off, it looks just as if it had lost its disk once. Never taking a relay for new without its operator would close most of this. It was not tried, because every
+relay that is set up without `--new` would then never serve.
+
+**Tests.** `tests/protocol/ledger/test_one_bad_disk.py`, and `verify/ledger.py`, which no longer skips the wait for an old disk or an undiscovered replica.

@@ -1,0 +1,17 @@
+# After 300 s a home went on without its replicas, and overwrote them
+
+**How it showed.** A home came back with an old or empty disk while its replicas were off for over five minutes. A stopped stream ran, a cap was lifted, or a confirmed start was `unknown`. The good copies were overwritten when they returned.
+
+**The cause.** The proof by abandonment resumed every followed stream from the newest copy within reach, which nothing had shown to be the last.
+
+**The fix.** Streams that nobody has followed for 300 s are void in any history. The followed ones are saved in doubt, even those that only a sender knows of, and neither run nor are denied until the copies that
+have come back complete a quorum or a census. No copy is overwritten before it is read. The home goes on only if it has enough voters to commit, so its new streams are as safe as any.
+
+**What was rejected.** Stopping every followed stream as `lost` ends confirmed starts after a plain power cut. Waiting for as long as any sender follows lets one sender keep a home from taking new streams.
+
+**What it cost.** Such streams stay stalled until the neighbours are back, even if no disk was lost, because the home cannot know that. `test_late_rather_than_wrong.py` keeps the old tests as expected failures. Chaos reports
+such waits apart. Four of 2,000 runs had one, and in each the request was for a stream that had been saved before the restart. No new start was held up.
+
+**What is left.** A start that had no answer is not put in doubt if no copy within reach has it. If it was saved and then stopped by someone else, both only on the absent disks, its retry runs until they are back and the stop is salvaged.
+
+**Tests.** `tests/protocol/ledger/test_one_bad_disk.py` and `test_dead_replicas.py`. `verify/ledger.py` follows a stream through its doubt, with a sender that shows no version.
