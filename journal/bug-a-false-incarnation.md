@@ -4,6 +4,6 @@
 
 **The cause.** A home took the next incarnation above any report.
 
-**The fix.** A report that is over 2^32 past the home's own disk and every other neighbour counts as that of an empty disk which takes no writes. It would take two million smaller lies to use up the numbers. Two neighbours that lie together still can.
+**The fix.** A fence that is over 2^32 past the home's own disk and every other neighbour is ignored. A disk with such a version counts as failed, since it cannot be overwritten. It would take two million smaller lies to use up the numbers. Two neighbours that lie together still can.
 
 **Tests.** `tests/protocol/ledger/test_waits.py`.
