@@ -20,7 +20,7 @@ from tests.protocol.ledger.stars import (
     restart,
     star,
 )
-from tests.protocol.meshes import kept_promises, start
+from tests.protocol.meshes import LADDERS, kept_promises, start
 
 
 def test_two_old_disks_do_not_outvote_a_replica_that_boots_late():
@@ -87,3 +87,16 @@ def test_a_copy_that_is_only_stale_changes_nothing():
     simulation, _ = kept_promises(star("xyzd", *STARTS, Cap(7, "capped", 500), Cap(12, "capped", None), *away))
     assert listing(simulation, 60) == {"capped": None, "stopped": None}
     assert simulation.relay("h").status().salvaged == ()
+
+
+def test_an_old_stop_does_not_end_a_later_stream_with_the_same_request(monkeypatch):
+    monkeypatch.setattr("airfare.protocol.constants.REMEMBER_S", 5)
+    request = stream.Start(stream.Stream("cam", "d", LADDERS["flat"], 0))
+    faults = Crash(9, "x"), Crash(30, "h"), Restart(31, "h"), Crash(35, "h"), Restart(36, "h"), Restart(45, "x")
+    simulation = play(star("xyzd", *faults))
+    simulation.run_until(5)
+    confirmed(simulation, request)
+    confirmed(simulation, stream.Stop("cam"))
+    simulation.run_until(20)
+    confirmed(simulation, request)
+    assert listing(simulation, 55) == {"cam": None}

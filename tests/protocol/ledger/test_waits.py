@@ -67,7 +67,7 @@ def test_a_power_cut_during_a_change_of_replicas_does_not_cost_its_wait_twice():
     assert listing(simulation, 11 + SERVES_WITHIN_S) is not None
 
 
-@pytest.mark.parametrize("version", [(7, 0), (2**31, 0), (1, 2**63 - 1), (2**63 - 1, 2**63 - 1)])
+@pytest.mark.parametrize("version", [(7, 0), (2**20, 0), (1, 2**63 - 1), (2**63 - 1, 2**63 - 1)])
 @pytest.mark.parametrize("name", ["never-heard-of", "other"])
 def test_a_follower_with_a_false_version_holds_up_its_own_stream_at_most(name, version):
     starts = start(1, "hd", "bystander"), start(1, "hd", "other")

@@ -121,3 +121,90 @@ def test_grants_count_on_from_the_last_commit():
     assert (first, second) == ((3, 41_000_000), (3, 41_000_001))
     assert versions.ledger_version_of(second) == (3, 41)
     assert [versions.running_out((3, counter), (3, 41)) for counter in (41_499_999, 41_500_000)] == [False, True]
+
+
+def running(replicas, voters, former="", former_voters=""):
+    manifest = Manifest(4, (4, 1), tuple(replicas), tuple(former), voters=tuple(voters))
+    return RUNNING._replace(manifest=replace(manifest, former_voters=tuple(former_voters)))
+
+
+def after_finding(state, reachable, long_gone="", unreported=""):
+    """The manifest when no more steps are due, if no disk has synced anything."""
+    reports = {name: Manifest() for name in reachable if name not in unreported}
+    seen = view(Manifest(), reachable, **reports)._replace(long_gone=long_gone)
+    while (after := advance(state, seen)) is not state:
+        state = after
+    return state.manifest
+
+
+@pytest.mark.parametrize(
+    ("voters", "former_voters", "holders", "is_enough"),
+    [
+        ("vwx", "", "xy", False),
+        ("vxy", "", "xy", True),
+        ("vx", "", "xy", True),
+        ("vw", "", "xy", False),
+        ("xyz", "vwx", "xy", False),
+        ("xyz", "vxy", "xy", True),
+    ],
+)
+def test_a_fence_and_a_commit_need_enough_of_each_set_of_voters(voters, former_voters, holders, is_enough):
+    state = running("xyz", voters, "", former_voters)._replace(committed=(0, 0))
+    synced = view(FIRST, **dict.fromkeys(holders, FIRST))
+    assert (advance(state, synced).committed == (4, 1)) is is_enough
+    fencing = begin(replace(state.manifest, version=(3, 41)))
+    after = advance(fencing, view(RECOVERED, **dict.fromkeys(holders, Manifest(4))))
+    assert (after.phase is WriterPhase.WRITING, after.manifest.voters) == (is_enough, tuple(voters))
+
+
+@pytest.mark.parametrize(
+    ("replicas", "voters", "reachable", "new_replicas", "new_voters"),
+    [
+        pytest.param("xyz", "xyz", "abcxyz", "xyz", "abxyz", id="the next best join"),
+        pytest.param("xyz", "cxyz", "abcxyz", "xyz", "acxyz", id="a voter stays"),
+        pytest.param("xyz", "vwxyz", "xyz", "xyz", "xyz", id="the dead are dropped"),
+        pytest.param("xyz", "vwxyz", "avyz", "vyz", "avyz", id="a voter is the first to become a replica"),
+        pytest.param("xyz", "vwxyz", "az", "xyz", "vwxyz", id="one voter is too few"),
+        pytest.param("xyz", "xyz", "yz", "yz", "xyz", id="one of three stays"),
+        pytest.param("xyz", "vwxyz", "yz", "yz", "vyz", id="and only one"),
+        pytest.param("xy", "xy", "y", "y", "xy", id="one of two stays while it is being replaced"),
+        pytest.param("y", "xy", "y", "y", "y", id="and no longer"),
+        pytest.param("xy", "xy", "ay", "ay", "ay", id="or gives way to another"),
+        pytest.param("x", "x", "a", "x", "x", id="the only voter is never replaced"),
+        pytest.param("abx", "xyz", "abxy", "axy", "abxy", id="a replica gives way to a voter that is needed"),
+    ],
+)
+def test_voters_follow_the_neighbours_that_work(replicas, voters, reachable, new_replicas, new_voters):
+    after = after_finding(running(replicas, voters), reachable)
+    assert (after.replicas, after.voters) == (tuple(new_replicas), tuple(new_voters))
+    assert after.former_voters == (() if new_voters == voters else tuple(voters))
+
+
+def test_one_of_three_voters_is_dropped_when_it_is_long_gone():
+    assert after_finding(running("yz", "xyz"), "yz", long_gone="x").voters == ("y", "z")
+
+
+def test_only_a_neighbour_that_has_reported_becomes_a_voter_or_a_replica():
+    assert after_finding(running("xy", "xy"), "axy", unreported="a") == running("xy", "xy").manifest
+
+
+def test_voters_do_not_change_during_a_fence_or_another_change_or_to_a_set_that_could_not_commit():
+    fencing = begin(replace(RECOVERED, voters=XYZ))
+    assert after_finding(fencing, "axyz") == fencing.manifest
+    assert after_finding(running("xyz", "xyz", "", "xy")._replace(committed=(0, 0)), "axyz").voters == XYZ
+    assert after_finding(running("x", "xy", "xy")._replace(committed=(0, 0)), "abx").voters == ("x", "y")
+
+
+def test_a_change_of_voters_ends_once_it_is_committed_and_no_redirect_is_offered_before():
+    changing = running("xyz", "vxyz", "xy", "xy")
+    assert advance(changing, view(FIRST)).manifest == replace(running("xyz", "vxyz").manifest, version=(4, 2))
+    assert manifest_for(running("xyz", "vxyz", "", "xy"), "v", on_disk(RECOVERED)) is None
+    settled = running("xyz", "vxyz")
+    assert manifest_for(settled, "v", on_disk(replace(RECOVERED, redirect=True))).voters == ("v", *XYZ)
+
+
+def test_a_new_set_of_replicas_is_chosen_again_if_it_is_dead_unless_an_earlier_run_chose_it():
+    joint = running("vw", "vwxyz", "xyz")._replace(committed=(0, 0))
+    assert (after_finding(joint, "vz").replicas, after_finding(joint, "vz").former) == (("v", "z"), XYZ)
+    assert after_finding(joint, "vwz").replicas == ("v", "w")
+    assert after_finding(begin(joint.manifest), "vz").replicas == ("v", "w")

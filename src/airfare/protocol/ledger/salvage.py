@@ -24,20 +24,21 @@ def may_hold_more(copy: Manifest, recovered: Manifest) -> bool:
     return copy.ledger_id != recovered.ledger_id or not (is_ancestor or incarnation == recovered.fence)
 
 
-def mended(ours: Saved, theirs: Saved, is_same_ledger: bool) -> Saved:
+def mended(ours: Saved, theirs: Saved, copy: Manifest, ledger_id: int) -> Saved:
     """Returns our record of a session, with a stop or a later cap that only the copy has."""
-    if ours.end or ours.doubt or theirs.doubt or ours.stream != theirs.stream:
+    is_the_same_stream = ours.stream == theirs.stream and copy.version > (ours.notes.begun or NEVER_SAVED)
+    if ours.end or ours.doubt or theirs.doubt or not is_the_same_stream:
         return ours
     if theirs.end:
         why = theirs.cause.why if theirs.cause else None
         cause = None if why is Why.CANCELLED else theirs.cause  # The stream may have had its `ok` since.
         return ours if why in (Why.ABANDONED, Why.LOST) else replace(ours, end=theirs.end, cause=cause)
-    if is_same_ledger and _has_later_cap(ours.notes, theirs.notes):
+    if copy.ledger_id == ledger_id and _has_later_cap(ours.notes, theirs.notes):
         return replace(ours, cap=theirs.cap, notes=replace(ours.notes, cap_number=theirs.notes.cap_number))
     return ours
 
 
 def _has_later_cap(ours: SenderNotes, theirs: SenderNotes) -> bool:
     """Notes that release 1.0.0 has dropped do not say whether there has been a cap."""
-    is_known = ours.complete or ours.cap_number is not None
+    is_known = ours.begun is not None or ours.cap_number is not None
     return is_known and (theirs.cap_number or NEVER_SAVED) > (ours.cap_number or NEVER_SAVED)
