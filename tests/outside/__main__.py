@@ -19,7 +19,7 @@ from pathlib import Path
 
 import msgspec
 
-from . import access, directed, disks, drawn, hard_air, library, order, races, upgrade
+from . import access, directed, disks, drawn, hard_air, library, order, programs, races, upgrade
 from .history import History
 from .mesh import free_ports
 from .network import isolate
@@ -27,7 +27,7 @@ from .record import Record
 from .stage import Run, perform
 from .verdict import breaches
 
-MODULES = drawn, upgrade, directed, races, disks, order, hard_air, library, access
+MODULES = drawn, upgrade, directed, races, disks, order, hard_air, library, access, programs
 RUNS = {run.name: run for module in MODULES for run in module.RUNS}
 PORTS_A_RUN = 64
 

@@ -204,3 +204,17 @@ async def exit_statuses(stage: Stage) -> None:
             config.write_text(good.replace("abandon_after_s = 300", bad))
             status, output = await _airfare("relay", "--config", config)
             stage.observe(status == 2 and name in output, f"with `{bad}`, the relay exits with {status}: {output}")
+
+
+@on(mesh(*chain("abc")))
+async def bad_files(stage: Stage) -> None:
+    """A key file turns invalid while the relay runs. Then its database is overwritten, and it recovers its stream."""
+    stream, key = await _running_stream(stage), stage.mesh.key_file.read_text()
+    await stage.cap(stream, 1000)
+    with stage.expecting([stream], "active"):
+        await stage.mesh.give_keys(["a"], "not a key")
+        await asyncio.sleep(4)
+    await stage.mesh.give_keys(["a"], key.strip())
+    await stage.saboteur.crash(["a"], 0, "damaged", {"airfare.db": stage.rng.randbytes(20_000)})
+    await stage.expect_active([stream], after_s=RESUME_S)
+    stage.observe((stage.mesh.disk("a") / "damaged-airfare.db").exists(), "the damaged database was not kept")

@@ -5,6 +5,7 @@ import itertools
 import math
 import signal
 from collections.abc import Awaitable
+from contextlib import ExitStack
 from functools import partial
 
 from msgspec.structs import replace
@@ -135,7 +136,39 @@ async def names_with_one_hash(stage: Stage) -> None:
     await asyncio.sleep(5)
 
 
+_STRIDE = 7
+_CHAIN_OF_RANKS = (link((f"r{n:02}", f"r{n + 1:02}"), 40 if n % _STRIDE else 10) for n in range(6 * _STRIDE + 1))
+
+
+@on(mesh(*_CHAIN_OF_RANKS, hop_delay_ms=170, jitter_ms=10), watched=False)
+async def chain_of_preempted_streams(stage: Stage) -> None:
+    """Each of six shares a link with the next. Those links fade, and come back with room for one stream each."""
+    names = stage.valley.relays
+    ends = ((names[n * _STRIDE + 8], names[n * _STRIDE]) for n in range(6))
+    await asyncio.gather(*(stage.admit(f"s{n}", *each, BASE_ONLY, priority=-n) for n, each in enumerate(ends)))
+    for factor, seconds in (0.03, 13), (0.08, 20):
+        with ExitStack() as notes:
+            for a, b in zip(names[::_STRIDE], names[1::_STRIDE], strict=True):
+                notes.enter_context(stage.saboteur.noted("fade", [a, b], factor=factor))
+                await stage.mesh.order("/fades", a=a, b=b, factor=factor)
+            await asyncio.sleep(seconds)
+
+
 # Stalls
+
+
+@on(mesh(*chain("gab", 1000), link("gc", 1000)), watched=False)
+async def crowd_at_a_slow_home(stage: Stage) -> None:
+    """It has a fifth of a processor, and takes 800 starts in 4 s. They may wait, but no stream that runs may stall."""
+
+    async def watch(n: int) -> None:
+        await asyncio.sleep(n / 200)
+        stream = await stage.admit(f"s{n}", "g", "abc"[n % 3], NEWS)
+        await stage.expect_active([stream], after_s=2, for_s=15)
+
+    async with stage.saboteur.slowed("g", 0.2):
+        await asyncio.gather(*map(watch, range(800)))
+
 
 _EIGHT_HOPS = mesh(*chain("abcdefghi"), hop_delay_ms=180, jitter_ms=0, loss=0)
 
