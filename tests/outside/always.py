@@ -103,10 +103,6 @@ def _listed_rightly(history: History, story: Story, listing: Exchange, session: 
     stream, t = story.stream, listing.ended
     if story.admitted < listing.sent:
         yield Case(t, session is not None, f"{stream.home} lost {stream.name}, acknowledged at {story.admitted:.2f}")
-    elif shown := [s.t for s in story.sightings if s.t < listing.sent]:
-        yield Case(
-            t, session is not None, f"{stream.home} withdrew {stream.name}, which it had shown at {shown[0]:.2f}"
-        )
     if session is None:
         return
     for refusal in (r for r in story.requests if r.result == "refused" and r.ended < listing.sent):
@@ -118,6 +114,17 @@ def _listed_rightly(history: History, story: Story, listing: Exchange, session: 
     if session["grant"]["state"] != "stopped":
         caps = story.caps_between(listing.sent, t)
         yield Case(t, session["cap"] in caps, f"{stream.name} has the cap {session['cap']}, not one of {caps}")
+
+
+def listings(history: History) -> Iterator[Case]:
+    """A home does not withdraw a start that it has shown to anyone, even if its sender has had no answer."""
+    for listing in history.looks("list"):
+        listed = {session["stream"]["name"] for session in listing.answer}
+        for name, story in history.stories.items():
+            if story.stream.home == listing.relay and story.sightings and listing.sent <= story.admitted:
+                shown_at = story.sightings[0].t
+                if shown_at < listing.sent and listing.ended < story.over + REMEMBERED_S - 60:
+                    yield Case(listing.ended, name in listed, f"{name} was shown at {shown_at:.2f}, and is withdrawn")
 
 
 def caps(history: History) -> Iterator[Case]:
@@ -229,4 +236,16 @@ def expectations(history: History) -> Iterator[Case]:
             yield Case(wish.since, kept, what, late=state == "stalled" or (state == "active" and may_have_run))
 
 
-PROMISES = (base, versions, finality, durability, caps, no_false_ok, unwritable, prices, soundness, expectations)
+PROMISES = (
+    base,
+    versions,
+    finality,
+    durability,
+    listings,
+    caps,
+    no_false_ok,
+    unwritable,
+    prices,
+    soundness,
+    expectations,
+)

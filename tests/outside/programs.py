@@ -164,6 +164,7 @@ async def map_of_a_troubled_mesh(stage: Stage) -> None:
         shown = {relay["id"]: relay["health"] for relay in view["mesh"]["relays"]}
         stage.observe(shown == dict.fromkeys("abcde", "up") | healths, f"the map shows {shown}, and not {healths}")
 
+    await asyncio.sleep(1)
     with stage.expecting([stream], "active"):
         async with _program(stage, *arguments):
             await expect()
