@@ -8,6 +8,8 @@ plain playlist did the same.
 **Fix.** A path has at most 32 names, and the search runs in a thread. That was not enough: a flood of `/metrics` or `/time` still halved a
 bystander's rate, and hanging up on `/titles` started searches without limit. So each household now has a budget of processor time
 (`viewers/requests.py`). Work in threads is measured, and each request is charged 2 ms.
+That still let through requests that were abandoned, or refused before they were charged, and a flood of those left a bystander 1.3 of 4.6 Mbps.
+So `serving.py` also closes the connections of a household that sends over 200 kB of requests a second.
 
 **Cost.** A household waits after 5 s of work at once, and then has a fifth of a core, or 100 requests a second.
 

@@ -51,6 +51,8 @@ async def outlasting(task: asyncio.Task[Result]) -> Result:
     finally:
         if not task.done():
             await asyncio.wait([task])
+        if not task.cancelled():
+            task.exception()  # It would be logged as forgotten if the caller has hung up.
 
 
 def start_in_thread(work: Callable[[], Result]) -> asyncio.Task[Result]:

@@ -7,6 +7,7 @@ import sys
 import threading
 import time
 import tracemalloc
+from contextlib import closing, suppress
 from functools import partial
 from ipaddress import ip_network
 
@@ -14,7 +15,9 @@ import pytest
 from aiohttp import web
 from yarl import URL
 
+from airfare.client import Client
 from airfare.serving import Public, serving
+from airfare_video.origin.app import Origin, Settings
 from airfare_video.origin.asking import Places
 from airfare_video.sources.folder import Folder
 from airfare_video.viewers import requests
@@ -240,7 +243,7 @@ async def test_a_household_with_many_addresses_loses_its_own_connections_and_not
         return await reader.readuntil(b"\r\n\r\n")
 
     writers, places = [], Places(lengths={ip_network("127.0.0.0/8"): 24})
-    async with serving(web.Application(), "127.0.0.1", 0, public=Public(20, caller_of=places.caller_of)) as port:
+    async with serving(web.Application(), "127.0.0.1", 0, public=Public(20, caller_of=places.household_of)) as port:
         try:
             browser = [await connect("127.0.1.1") for _ in range(6)]
             for number in range(1, 41):
@@ -249,3 +252,25 @@ async def test_a_household_with_many_addresses_loses_its_own_connections_and_not
         finally:
             for writer in writers:
                 writer.transport.abort()
+
+
+@pytest.mark.parametrize("pipelined", [True, False], ids=["sent together", "a connection each"])
+@in_a_loop
+async def test_requests_that_are_refused_at_once_are_limited_too_but_not_a_neighbours(title, monkeypatch, pipelined):
+    async def answers(address, count):
+        with suppress(ConnectionError):
+            reader, writer = await asyncio.open_connection("127.0.0.1", port, local_addr=(address, 0))
+            with closing(writer):
+                head = b"HEAD /to/nowhere/a HTTP/1.1\r\nHost: x\r\n"
+                writer.write((head + b"\r\n") * (count - 1) + head + b"Connection: close\r\n\r\n")
+                return (await reader.read()).count(b"HTTP/1.1 404")
+        return 0
+
+    monkeypatch.setattr("airfare_video.origin.app.REQUEST_BYTES_PER_S", 1)
+    monkeypatch.setattr("airfare.serving.BURST_S", 20_000)
+    async with Client("http://127.0.0.1:1", patience_s=0) as client:
+        its = Origin(Folder(title), client, Settings())
+        async with serving(its.app(), "127.0.0.1", 0, public=its.public) as port:
+            counts = [10] * 10 if pipelined else [1] * 100
+            assert 10 <= sum([await answers("127.0.0.66", count) for count in counts]) <= 40
+            assert await answers("127.0.0.2", 10) == 10

@@ -89,12 +89,8 @@ class Places:
         length = next(iter(narrowest_first(self.lengths, str(parsed))), usual)
         return str(parsed if length == parsed.max_prefixlen else ip_network((parsed, length), strict=False))
 
-    def caller_of(self, address: str) -> str:
-        """Whose connection it is. A proxy is no part of any household."""
-        return self.household_of(address) if address and not self.is_proxy(address) else address
-
     def is_proxy(self, address: str) -> bool:
-        return any(_parse(address) in subnet for subnet in self.proxies)
+        return bool(address) and any(_parse(address) in subnet for subnet in self.proxies)
 
     def read(self, request: web.Request, audience: Audience, source: Source, is_village: Callable[[str], bool]) -> Ask:
         """Raises an HTTP error or VideoError. A village's origin is a household of its own, wherever it stands."""

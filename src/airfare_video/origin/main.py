@@ -12,7 +12,7 @@ from pathlib import Path
 from yarl import URL
 
 from airfare.client import Client
-from airfare.serving import Public, serving
+from airfare.serving import serving
 from airfare_video.errors import VideoError
 from airfare_video.origin.app import Origin, Settings
 from airfare_video.sources.folder import Folder
@@ -34,10 +34,9 @@ async def serve(
     for number in (signal.SIGINT, signal.SIGTERM):
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
     async with _source(where, settings) as source, Client(relay, token) as client:
-        terms, places = replace(settings.terms, origin=lasting_name(client.url, *address)), settings.places
+        terms = replace(settings.terms, origin=lasting_name(client.url, *address))
         origin = Origin(source, client, replace(settings, terms=terms))
-        public = Public(is_proxy=places.is_proxy, caller_of=places.caller_of)
-        async with serving(origin.app(), *address, public=public) as port, beside(origin.stop_strays()):
+        async with serving(origin.app(), *address, public=origin.public) as port, beside(origin.stop_strays()):
             url = str(URL.build(scheme="http", host=address[0], port=port))
             say(f"Serving at {url}")
             root = f"{url}/to/RELAY" if settings.places.any_relay else url
