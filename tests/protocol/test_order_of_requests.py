@@ -284,6 +284,14 @@ def test_an_attempt_that_arrives_after_its_retry_was_refused_does_not_run(fault)
     assert ask(simulation, "a", numbered_start(simulation)).result is Result.OK
 
 
+def test_nor_does_one_that_was_refused_together_with_another_clients():
+    simulation = running(links=["ab", link("bc", ((0, 0.1), (10, 40)))])
+    attempt = numbered_start(simulation)
+    assert ask(simulation, "a", Start(NEWS), attempt).result is Result.REFUSED
+    wait(simulation, 5)
+    assert (ask(simulation, "a", attempt).result, live(simulation)) == (Result.NUMBERED, {})
+
+
 def pause_while_a_saved_start_is_being_removed(simulation, request):
     answers, ledger = send(simulation, request), simulation.relay("a")._roles.home.ledger
     for saved in (True, False):
