@@ -4,8 +4,9 @@
 
 **The cause.** Each `send` opened a connection for its stop at the same moment, and gave up after 5 s.
 
-**The fix.** The stops belong to the `Client`, which sends 256 at a time and repeats each until it is answered. `send` still waits only 5 s. Closing the client waits until no stop has been answered for 5 s.
+**The fix.** The stops belong to the `Client`, which sends 256 at a time and repeats each until it is answered. `send` still waits only 5 s. Closing the client waits until no stop has been answered for 5 s, or for 20 s while some have yet to be sent.
 
-**The cost.** Closing a client can take longer. If it is closed while its relay answers nothing for 5 s, the remaining streams are still left to be abandoned.
+**The cost.** Closing a client can take longer. If it is closed while its relay is down, the streams are still left to be abandoned.
+On real relays, 3,000 and then 4,000 streams that were closed at once were all stopped, in 7 and 10 s.
 
 **The tests.** `tests/client/test_partings.py`.

@@ -58,3 +58,15 @@ def test_a_stop_goes_on_after_its_sender_has_left(monkeypatch):
         return client.stopped
 
     assert asyncio.run(run()) == {"news"}
+
+
+def test_a_closing_client_waits_longer_for_a_silent_home_while_some_stops_have_yet_to_be_sent(monkeypatch):
+    monkeypatch.setattr("airfare.client.sender.PARTING_S", 0.01)
+    monkeypatch.setattr("airfare.client.partings.PARTING_S", 1.5)
+
+    async def run():
+        async with SlowHome(away_s=2.5) as client:
+            await asyncio.gather(*(start_and_close(client, str(n)) for n in range(300)))
+        return len(client.stopped)
+
+    assert asyncio.run(run()) == 300

@@ -391,14 +391,18 @@ def test_a_start_that_was_never_answered_gets_no_ok_without_room_although_it_doe
     assert ask(simulation, "a", replace(request, unanswered=False)).result != "ok"
 
 
-def test_an_admitted_stream_that_only_just_fits_resumes_after_its_homes_restart_although_nobody_follows_it():
+WAITS_FOR_ITS_SEATS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its own seats must lapse first")
+
+
+@pytest.mark.parametrize("within_s", [15, pytest.param(10, marks=WAITS_FOR_ITS_SEATS)])
+def test_an_admitted_stream_that_only_just_fits_resumes_after_its_homes_restart_although_nobody_follows_it(within_s):
     """Its base layer loads the link to 93.5%, at which no new start is admitted."""
     faults = Crash(10, "a"), Restart(11, "a")
     simulation = Simulation(mesh([link("ab", ((0, 0.8), (5, 0.535)))], start(0, "ab"), *faults))
     simulation.run_until(9.9)
     assert simulation.grant("s").state is State.ACTIVE
     simulation.hosts["a"].senders.pop("s").lose()
-    simulation.run_until(11 + 15)
+    simulation.run_until(11 + within_s)
     assert simulation.relay("a").sessions()[0].grant.state is State.ACTIVE
 
 

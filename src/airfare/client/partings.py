@@ -7,6 +7,7 @@ from contextlib import suppress
 from airfare.client.errors import Rejected, Unreachable, pause
 
 PARTING_S = 5.0  # how long a sender waits for its stop, and a client that is closing for any stop to be answered
+QUEUED_S = 20.0  # or this long, if some stops have yet to be sent. A home may take 15 s to replace a replica
 PERSIST_S = 600.0  # by then the relay itself has ended a stream that nobody follows
 AT_ONCE = 256  # each takes a connection, and a process may often have only 1,024
 
@@ -28,12 +29,16 @@ class Partings:
         """Waits for the stops for as long as the relay keeps answering them."""
         loop = asyncio.get_running_loop()
         try:
-            while self._tasks and (left_s := self._progress_at + PARTING_S - loop.time()) > 0:
+            while self._tasks and (left_s := self._give_up_at - loop.time()) > 0:
                 await asyncio.wait(self._tasks, timeout=left_s)
         finally:
             for task in self._tasks:
                 task.cancel()
             await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    @property
+    def _give_up_at(self) -> float:
+        return self._progress_at + (QUEUED_S if len(self._tasks) > AT_ONCE else PARTING_S)
 
     async def _persist(self, stop: Callable[[], Awaitable[object]]) -> None:
         with suppress(Rejected, TimeoutError):
