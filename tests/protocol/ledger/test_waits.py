@@ -90,3 +90,11 @@ def test_a_replica_that_reports_a_huge_incarnation_does_not_disable_its_home():
     simulation.finish()
     assert not simulation.relay("b").status().unreadable, "its honest neighbours cannot decode the home"
     assert simulation.grant("s").state is State.ACTIVE
+
+
+def test_a_stream_that_only_a_false_follower_has_spoken_of_is_never_listed():
+    simulation = play(star("xd", Crash(10, "h"), Restart(11, "h"), duration_s=80))
+    simulation.run_until(11.05)
+    simulation.hosts["h"].ask(stream.Refresh("nothing", (7000, 0)), lambda _: None)
+    simulation.run_until(11 + SERVES_WITHIN_S)
+    assert (simulation.relay("h").sessions(), list(simulation.relay("h").in_doubt)) == ([], [])
