@@ -208,3 +208,9 @@ def test_a_new_set_of_replicas_is_chosen_again_if_it_is_dead_unless_an_earlier_r
     assert (after_finding(joint, "vz").replicas, after_finding(joint, "vz").former) == (("v", "z"), XYZ)
     assert after_finding(joint, "vwz").replicas == ("v", "w")
     assert after_finding(begin(joint.manifest), "vz").replicas == ("v", "w")
+
+
+def test_a_change_that_an_earlier_run_began_counts_its_wait_from_when_it_was_on_the_disk():
+    inherited = begin(JOINT.manifest, joint_since=1)
+    alone = advance(inherited, view(Manifest(), now=1 + ROLLBACK_S))
+    assert (alone.manifest.former, alone.inherited) == ((), False)
