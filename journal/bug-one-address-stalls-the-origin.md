@@ -10,6 +10,9 @@ bystander's rate, and hanging up on `/titles` started searches without limit. So
 (`viewers/requests.py`). Work in threads is measured, and each request is charged 2 ms.
 That still let through requests that were abandoned, or refused before they were charged, and a flood of those left a bystander 1.3 of 4.6 Mbps.
 So `serving.py` also closes the connections of a household that sends over 200 kB of requests a second.
+Behind a proxy the origin must read a request to learn whose it is, and the same flood left 1.3 Mbps again. So the documented nginx settings now limit each address.
+
+**Still open.** Behind a proxy, a household with many addresses gets those limits for each of them.
 
 **Cost.** A household waits after 5 s of work at once, and then has a fifth of a core, or 100 requests a second.
 

@@ -13,7 +13,7 @@ from ipaddress import ip_network
 from pathlib import Path
 
 import pytest
-from aiohttp import ClientSession, web
+from aiohttp import ClientSession, TCPConnector, web
 from aiohttp.test_utils import TestServer
 
 from airfare.model.stream import State
@@ -23,6 +23,7 @@ from airfare_video.origin.asking import Places
 from airfare_video.packager import ffmpeg
 from tests.players.servers import free_port
 from tests.video.home import Home, fetch, in_a_loop, origin, root, until, until_told
+from tests.video.home import server as plain_server
 from tests.video.layouts import LAYOUTS
 
 DOCS = Path(__file__).parents[2] / "docs/video.md"
@@ -100,14 +101,14 @@ async def documented_nginx(recipe: str, origin_url: str, folder: Path):
     """Gives a session with an nginx that has the recipe's settings."""
     if not shutil.which("nginx"):
         pytest.skip("there is no nginx: `make players` installs it")
-    shared, location = (
+    shared, zones, location = (
         re.search(f"{heading}.*?```nginx\n(.*?)```", DOCS.read_text(), re.DOTALL)[1]
-        for heading in ("## In front of another server", f"### {recipe}")
+        for heading in ("## In front of another server", "airfare-limits.conf", f"### {recipe}")
     )
     (folder / "airfare.conf").write_text(shared.replace("http://127.0.0.1:7480", origin_url))
     location, port = location.replace("/etc/nginx", str(folder)), free_port()
     server = f"""listen 127.0.0.1:{port}; {location} location / {{ return 200 "the server's own"; }}"""
-    with running(configure_nginx(folder, server), folder / "nginx.log"):
+    with running(configure_nginx(folder, server, zones), folder / "nginx.log"):
         await until(lambda: (folder / "nginx.pid").exists())
         async with ClientSession(f"http://127.0.0.1:{port}") as player:
             yield player
@@ -147,3 +148,31 @@ async def test_peertubes_byte_ranges_pass_through_nginx_and_the_origin_unchanged
         assert response.headers["Airfare-State"] == "active"
         assert await response.read() == (folder / name).read_bytes()[span]
         assert await fetch(player, f"{film}/segments-sha256.json") == b"the server's own"
+
+
+COUNTED_APART = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nginx limits each address by itself.")
+
+
+@pytest.mark.parametrize(
+    "addresses", [pytest.param(1, id="one address"), pytest.param(100, id="many addresses", marks=COUNTED_APART)]
+)
+@in_a_loop
+async def test_nginx_keeps_a_flood_of_requests_from_the_origin(tmp_path, monkeypatch, addresses):
+    """The household has 127.0.66.0/24. The rate is made tiny, so that the count does not depend on the clock."""
+
+    async def count(request):
+        passed.append(request.headers["X-Forwarded-For"])
+        return web.Response()
+
+    async def ask(address):
+        async with ClientSession(connector=TCPConnector(local_addr=(address, 0))) as caller:
+            await caller.head(f"{root(player)}{FILM}/master.m3u8")
+
+    (docs := tmp_path / "video.md").write_text(DOCS.read_text().replace("rate=100r/s", "rate=1r/m"))
+    monkeypatch.setitem(globals(), "DOCS", docs)
+    passed = []
+    async with plain_server(count) as url, documented_nginx("Jellyfin", url.rstrip("/"), tmp_path) as player:
+        for number in range(300):
+            await ask(f"127.0.66.{1 + number % addresses}")
+        await ask("127.0.0.2")
+    assert passed[-1] == "127.0.0.2" and len(passed) < 210
