@@ -8,6 +8,7 @@ eight channels. Asking for films' playlists halved everybody's picture.
 **Fix.** Names are canonical. The village asks the town whether a title is a channel before it fetches it, and fetches only what a channel lists. Each
 household has a budget of such inquiries, and one of old segments. The first attempt compared spellings only at the village's guard, so it sent files
 with a space in their names to the town. It also left open films' playlists, the URLs of keys, and a long channel's old segments.
+It sent a channel's subtitles to the town too, where each household needed a stream for them.
 
 **Cost.** One or two round trips for a channel's first viewer. A household that rewinds without end can still add 1.5 times the lowest rendition to
 the village's stream, and any villager may tune in to another real channel. A town of 1.0.0 calls every title a channel.

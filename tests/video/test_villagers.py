@@ -78,6 +78,17 @@ async def test_a_channel_whose_files_have_spaces_and_brackets_in_their_names_is_
         assert await ask(it, ANN, "/the%20news%20(1)%20sound-01.m4s") == segment("sound", 1)
 
 
+@in_a_loop
+async def test_a_channels_subtitles_come_from_the_village_and_need_no_stream_from_the_town(channel):
+    subtitles = '<AdaptationSet contentType="text"><Representation id="words" bandwidth="100"/></AdaptationSet>'
+    (channel / "words-01.m4s").write_text("Good evening.")
+    async with valley(channel) as it:
+        manifest = channel / "manifest.mpd"
+        manifest.write_text(manifest.read_text().replace("</Period>", f"{subtitles}</Period>"))
+        await it.watch(ANN, "manifest.mpd")
+        assert await ask(it, ANN, "/words-01.m4s") == b"Good evening."
+
+
 # What is not a channel
 
 
