@@ -15,7 +15,8 @@ The longest spell in 24 slides on each path, of 1% to 50% a second in steps of 0
 
 **The tests** are in `tests/protocol/test_grace.py`, from `test_a_group_is_under_95_percent_within_2_s_while_its_capacity_slides` on.
 
-**What it cost.** A little picture while links fade.
+**What it cost.** On a whole evening of fading links, the picture went from 0.976 to 0.9725 of the optimum, the switches from 1.78 to 1.93 a minute, and the longest spell from 1.6 to 1.25 s. Control traffic rose by 2%, and starts took no longer.
+That is one seed, and includes [the raises that are taken back](bug-a-raise-that-crosses-a-fade.md) and the other fixes of that time.
 
 **Still open.** On seven hops, two cuts in a row take over 2 s. So if a second fall comes just before the first cut arrives, only a first cut to the base layer is in time.
 `test_a_group_is_under_95_percent_within_2_s_of_a_fall_although_a_second_one_follows` is an expected failure, at 2.05 s. The stricter audit also finds 2.29 s in an older test of two rivals on eight hops.

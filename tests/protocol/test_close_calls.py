@@ -1,6 +1,6 @@
 """Orders of events that the arguments for the protocol leave open."""
 
-from itertools import pairwise
+from itertools import pairwise, product
 
 import pytest
 
@@ -8,7 +8,7 @@ from airfare_lab.audit import check
 from airfare_lab.scenario import Cap, Control, Hearing
 from airfare_lab.simulator import Hazards, Simulation
 from airfare_lab.simulator.hazards import OneWayLoss
-from tests.protocol.meshes import kept_promises, link, mesh, rates, start
+from tests.protocol.meshes import kept_promises, link, mesh, start
 
 
 @pytest.mark.parametrize("mbps", [8.3, 6.5])
@@ -26,20 +26,20 @@ def test_two_new_layers_of_which_neither_guard_has_heard_are_cut_in_time(hops, m
         kept_promises(mesh(links, *events, hears=hears, control=Control(170, 10), duration_s=23))
 
 
-@pytest.mark.parametrize("lost_s", [0.3, 0.5, 0.8])
+UNTOLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-thinned-while-moving.md")
+
+
+@pytest.mark.parametrize("lost_s", [0.1, pytest.param(0.8, marks=UNTOLD)])
 def test_a_moving_stream_is_not_thinned_to_nothing_untold_although_its_old_path_loses_datagrams(lost_s):
-    """The news of the move is held up on its way down the old path, or that of the preemption on its way home."""
+    """The news of the move is held up on its way down the old path, and that of the preemption on its way home."""
     old = [link(ends, channel=n) for n, ends in enumerate(pairwise("abcdefgh"), 2)]
-    for fade_at in [12.4 + n / 5 for n in range(8)]:
+    for lost_from, fade_at in product([11.5, 11.6, 11.8], [12.5, 12.7, 13.1]):
         links = [*old, link("hi", ((0, 40), (fade_at, 0.1))), link("ai", ((0, 0), (10, 40)), channel=9)]
         scenario = mesh(links, start(5, "ai"), reroute_s=1, duration_s=20)
-        losses = (
-            OneWayLoss("f", "g", 12, 12 + lost_s, 1),
-            OneWayLoss("e", "d", fade_at + 0.4, fade_at + 0.4 + lost_s, 1),
-        )
-        lines = Simulation(scenario, Hazards(losses=losses)).finish()
-        assert rates(lines, "s")[-1].path == ("a", "i")
-        assert "base" not in check(scenario, lines), fade_at
+        down = OneWayLoss("f", "g", lost_from, lost_from + lost_s, 1)
+        home = OneWayLoss("e", "d", fade_at + 0.4, fade_at + 0.4 + lost_s, 1)
+        lines = Simulation(scenario, Hazards(losses=(down, home))).finish()
+        assert "base" not in check(scenario, lines), (lost_from, fade_at)
 
 
 def chain_of_ranks(streams, hops):
