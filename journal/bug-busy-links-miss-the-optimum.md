@@ -13,4 +13,5 @@ and found that nobody had to give anything up. A relay now always stores the cla
 **The tests** are in `tests/protocol/test_busy_links.py`. A test of eighty streams used to assert that a contested link has no deal, which was the bug. It now asserts that this link comes within 5%, and its twin, in which everything fits, still asserts that no claim is filed.
 `airfare chaos --seed 1000000000000` draws busy trunks, with long ladders and unequal weights. The other seeds draw what they did before.
 
-**What it cost.** More control traffic on a steady network.
+**What it cost.** On a still valley of 825 relays, control traffic went from 3.2 to 3.8 kbps a relay, and from 189 to 213 kbps at the busiest. The switches went from 0.40 to 0.72 a minute, and the picture from 0.988 to 0.986.
+That is one seed, and includes the other fixes of that time.
