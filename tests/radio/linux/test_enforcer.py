@@ -385,3 +385,22 @@ def test_rules_come_back_after_their_table_is_flushed(bench, monkeypatch, table)
     bench.here.run("tc qdisc add dev mesh0 root handle 1: tbf rate 50mbit burst 50000 limit 100000")
     monkeypatch.setattr(enforcer_module, "CHECK_S", 0.2)
     bench.run(story)
+
+
+def test_a_thin_does_not_wait_for_tc(bench, monkeypatch, tmp_path):
+    """`tc` needs the kernel's network lock, which any driver or program may hold."""
+
+    async def story(enforcer):
+        locked.touch()
+        try:
+            enforcer.pace("mesh0", 50_000)
+            await until(waiting.exists, "tc to wait")
+            enforcer.thin(thin(1))
+            await comes_to_pass(bench.traffic(), 1)
+        finally:
+            locked.unlink()
+
+    locked, waiting = tmp_path / "locked", tmp_path / "waiting"
+    wrap("tc", f"while test -e {locked}; do touch {waiting}; sleep 0.1; done", tmp_path, monkeypatch)
+    monkeypatch.setattr("airfare.radio.linux.shaping.programs.PATIENCE_S", 600)
+    bench.run(story)
