@@ -15,7 +15,7 @@ from airfare_lab.audit.streams import History
 MEMORY_S = 6.0  # how far back "at the worst" looks
 ROOMY = 0.90  # a start that would load its groups to this or less must be admitted
 SEAT_S = 10.0  # a stream's airtime is kept from new starts for this long after it was last active
-SEAT_KNOWN_S = 3.0  # a seat is kept only on the links that worked from this long before then
+SEAT_KNOWN_S = 3.0  # a seat is kept on the links that were up from this long before then, even if a relay was not
 
 
 def refusal(run: Run, bases: BaseLoads) -> Iterator[Breach]:
@@ -97,5 +97,5 @@ class Admissions:
             back = (~stream.active).true_until(left)
             end = min(left + SEAT_S, back, stream.stop.sent, routed.true_until(known_from))
             for link, stretch in air.crossings(flow.path):
-                kept = Signal.during(left, min(end, air.working[link].true_until(known_from)))
+                kept = Signal.during(left, min(end, air.up[link].true_until(known_from)))
                 yield link, kept.scaled(stream.base_kbps * stretch)

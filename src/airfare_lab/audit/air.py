@@ -1,7 +1,7 @@
 """The true radio conditions of a run: capacities, what worked, and which links conflicted. Links are numbered."""
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from functools import cache
 from itertools import pairwise, product
 from math import inf
@@ -28,7 +28,10 @@ class Air:
             (t, set(getattr(fault, "side", ()))) for t, fault in faults if isinstance(fault, Partition | Heal)
         ]
         self.working = [
-            (kbps > 0) & self._in_touch(link.a, link.b) for link, kbps in zip(self.links, self.kbps, strict=True)
+            (kbps > 0) & self.in_touch(link.a, link.b) for link, kbps in zip(self.links, self.kbps, strict=True)
+        ]
+        self.up = [  # when each link would work, if both its relays were running
+            (kbps > 0) & self._on_one_side(link.a, link.b) for link, kbps in zip(self.links, self.kbps, strict=True)
         ]
         self.listed = [self._listed(hearing) for hearing in scenario.hears]
         self._hears = self._hearing()
@@ -61,6 +64,19 @@ class Air:
         either = cache(greatest)
         return {pair: ALWAYS if ALWAYS in whens else either(frozenset(whens)) for pair, whens in reasons.items()}
 
+    def in_touch(self, a: str, b: str) -> Signal:
+        return least((self.running[a], self.running[b], self._on_one_side(a, b)))
+
+    def in_range(self, relay: str, channel: int) -> Iterator[tuple[str, Signal]]:
+        """Yields the relays that its radio counts as heard, and when. It cannot detect a partition."""
+        for pair, when in self._pairs():
+            if pair.channel == channel and relay in (pair.a, pair.b):
+                yield (pair.b if pair.a == relay else pair.a), when
+
+    def _pairs(self) -> Iterator[tuple[Link | Hearing, Signal]]:
+        yield from ((link, kbps > 0) for link, kbps in zip(self.links, self.kbps, strict=True))
+        yield from zip(self.scenario.hears, self.listed, strict=True)
+
     def _whole(self, path: Path) -> Signal:
         """When every link and relay of a path works."""
         return least([self.running[path[0]], *(self.working[link] for link in self.hops(path))])
@@ -69,9 +85,6 @@ class Air:
         """When everything within 2 hops of a relay works."""
         links = {link for near in (relay, *self.neighbours[relay]) for link in self.neighbours[near].values()}
         return least([self.running[relay], *(self.working[link] for link in links)])
-
-    def _in_touch(self, a: str, b: str) -> Signal:
-        return least((self.running[a], self.running[b], self._on_one_side(a, b)))
 
     def _on_one_side(self, a: str, b: str) -> Signal:
         return Signal.of(1, ((t, (a in side) == (b in side)) for t, side in self._sides))
@@ -87,8 +100,7 @@ class Air:
     def _hearing(self) -> dict[tuple[str, int], list[tuple[str, Signal]]]:
         """Returns who hears whom, and when. A crash or a pause does not end hearing, as a radio cannot detect it."""
         hears = defaultdict(list)
-        pairs: list[Link | Hearing] = [*self.links, *self.scenario.hears]
-        for pair, in_range in zip(pairs, [*(kbps > 0 for kbps in self.kbps), *self.listed], strict=True):
+        for pair, in_range in self._pairs():
             if (when := in_range & self._on_one_side(pair.a, pair.b)).ever():
                 when = ALWAYS if when.values.all() else when
                 hears[pair.a, pair.channel].append((pair.b, when))

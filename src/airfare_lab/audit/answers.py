@@ -5,8 +5,9 @@ from math import inf
 
 from airfare_lab.audit.bases import BaseLoads
 from airfare_lab.audit.run import Breach, Run
-from airfare_lab.audit.signal import INSTANT_S, Signal, greatest
+from airfare_lab.audit.signal import INSTANT_S, NEVER, Signal, greatest
 from airfare_lab.audit.streams import Exchange, History
+from airfare_lab.audit.unseen import lacks_room_beside_the_unseen
 from airfare_lab.record import Listing
 from airfare_lab.scenario import WARM_UP_S, Restart, Resume
 
@@ -21,11 +22,17 @@ MEETING_S = 3.0
 """A neighbour remembers a relay once their link has worked for this long."""
 
 
-def answer(run: Run, bases: BaseLoads) -> Iterator[Breach]:
+def answer(run: Run, bases: BaseLoads, but_for_the_unseen: bool = False) -> Iterator[Breach]:
+    """With `but_for_the_unseen`, a start's time runs only while it has room beside the seats that are unseen."""
     for stream in run.streams.values():
         for exchange in stream.exchanges:
             is_slow = exchange.answered > exchange.sent + ANSWER_S
-            if is_slow and (t := _overdue_at(run, stream, exchange, allowed_s(bases, stream, exchange))) < inf:
+            if not is_slow:
+                continue
+            able = able_to_answer(run, stream.start.home)
+            if but_for_the_unseen:
+                able &= ~kept_waiting(run, bases, stream, exchange)
+            if (t := _overdue_at(run, able, exchange, allowed_s(bases, stream, exchange))) < inf:
                 waited_s = min(exchange.answered, run.duration_s) - exchange.sent
                 yield Breach(t, f"{exchange} had no answer for {waited_s:.1f} s")
 
@@ -35,17 +42,21 @@ def allowed_s(bases: BaseLoads, stream: History, exchange: Exchange) -> float:
     return BEHIND_A_LOST_START_S if may_be_late else ANSWER_S
 
 
+def kept_waiting(run: Run, bases: BaseLoads, stream: History, exchange: Exchange) -> Signal:
+    return lacks_room_beside_the_unseen(run, bases, stream) if exchange is stream.opening else NEVER
+
+
 def able_to_answer(run: Run, home: str) -> Signal:
     """When everything within 2 hops of a relay works, and it is not waiting because nobody remembers it."""
     waits = [_wait_from(run, home, t) for t in _disk_losses(run, home) if not _is_remembered(run, home, t)]
     return run.air.sound_around(home) & ~greatest(waits)
 
 
-def _overdue_at(run: Run, stream: History, exchange: Exchange, within_s: float) -> float:
+def _overdue_at(run: Run, able: Signal, exchange: Exchange, within_s: float) -> float:
     due, end = exchange.sent + within_s, min(exchange.answered, run.duration_s)
     if due >= end:
         return inf
-    overdue = able_to_answer(run, stream.start.home).lowest(ANSWER_S) & Signal.during(due, end)
+    overdue = able.lowest(ANSWER_S) & Signal.during(due, end)
     return next((t for t, _ in overdue.spans()), inf)
 
 

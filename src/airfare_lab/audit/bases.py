@@ -14,6 +14,8 @@ from airfare_lab.audit.run import Run
 from airfare_lab.audit.signal import Signal, Span, combine, greatest, total
 from airfare_lab.audit.streams import History
 
+BUDGET_SLACK = 0.04, 1.25  # a link's base budget is at most this much airtime, plus this factor times its base layers
+
 
 class Claim(NamedTuple):
     """A stream's base layer on one link, in one direction."""
@@ -50,6 +52,15 @@ class BaseLoads:
                     kbps[claim.stream] = max(kbps[claim.stream], claim.kbps)
             airtime[link] = sum(kbps.values()) / self._kbps_if_up[link].between(*span).min()
         return _fullest(groups, airtime)
+
+    def most_budgeted_at(self, relay: str, channel: int, span: Span) -> float:
+        """Returns the most airtime that a relay's links on a channel can have budgeted for base layers in the span."""
+        air, (slack, factor), load = self._run.air, BUDGET_SLACK, 0.0
+        for link in air.neighbours[relay].values():
+            kbps = sum(claim.kbps for claim in self._claims[link] if claim.when.ever(*span))
+            if kbps and air.links[link].channel == channel:
+                load += slack + factor * kbps / self._kbps_if_up[link].between(*span).min()
+        return load
 
     def at_the_best(self, stream: History, path: Path, span: Span) -> float:
         """Returns the load of its fullest group on a path, with the higher-ranked streams that ran throughout.

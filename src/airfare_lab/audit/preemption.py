@@ -5,16 +5,17 @@ from functools import partial
 
 import numpy as np
 
-from airfare_lab.audit.admission import MEMORY_S
+from airfare_lab.audit.admission import MEMORY_S, SEAT_S
 from airfare_lab.audit.bases import BaseLoads
 from airfare_lab.audit.grants import RESUME_S, could_run
 from airfare_lab.audit.run import CEILING, ROUNDING, Breach, Run
 from airfare_lab.audit.signal import INSTANT_S, Signal, Span
 from airfare_lab.audit.streams import History
 
-CAUSE_S = 15.0  # the mesh must have changed within this time before a stream is preempted
+CAUSE_S = 15.0  # a stream's own groups must have changed within this time before it is preempted
 SHUT_OUT_S = 10.0  # a stream that has had no room for this long is no excuse for preempting another
 ROOM_TO_RESUME = 0.945
+NO_CAUSE = "nothing had changed in its groups"
 
 
 class Preemptions:
@@ -35,22 +36,45 @@ class Preemptions:
                 if due.ever():
                     yield from self._needless_wait(stream, due & could_run(self._run, stream, since, until))
 
+    def evictions(self) -> Iterator[Breach]:
+        """The breaches of `preemption` that late news cannot explain, since there was no news."""
+        for stream in self._run.streams.values():
+            for t, _ in stream.preempted.spans():
+                if not self._had_a_cause(stream, t):
+                    yield Breach(t, f"{stream.name} was preempted, though {NO_CAUSE}")
+
     def _why_needless(self, stream: History, t: float) -> str | None:
-        last_active = max((end for _, end in stream.active.spans() if end <= t), default=min(t, stream.opening.sent))
-        span = last_active - MEMORY_S, t
-        above = [
+        if not self._had_a_cause(stream, t):
+            return NO_CAUSE
+        load = self._bases.at_the_worst(stream, (_last_active(stream, t) - MEMORY_S, t), self._above(stream, t))
+        return f"it fits beside those that outrank it, at {load:.3f}" if load <= CEILING - ROUNDING else None
+
+    def _above(self, stream: History, t: float) -> list[History]:
+        last_active = _last_active(stream, t)
+        return [
             rival
-            for rival in self._bases.rivals(stream, span)
+            for rival in self._bases.rivals(stream, (last_active - MEMORY_S, t))
             if rival.may_outrank(stream) and not self._is_shut_out(rival, (last_active - SHUT_OUT_S, t))
         ]
-        load = self._bases.at_the_worst(stream, span, above)
-        if load <= CEILING - ROUNDING:
-            return f"it fits beside those that outrank it, at {load:.3f}"
-        changes = self._run.mesh_changes
-        mesh_changed = np.any((changes >= last_active - CAUSE_S) & (changes <= t))
-        lately = last_active - CAUSE_S, last_active - INSTANT_S
-        one_is_coming_back = any((rival.waiting & rival.route.whole).ever(*lately) for rival in above)
-        return None if mesh_changed or one_is_coming_back else "the mesh had not changed"
+
+    def _had_a_cause(self, stream: History, t: float) -> bool:
+        """Whether anything but a start can have taken its air. A relay that was away for a moment is no cause."""
+        last_active, above = _last_active(stream, t), self._above(stream, t)
+        span, lately = (last_active - CAUSE_S, t), (last_active - CAUSE_S, last_active - INSTANT_S)
+        return (
+            t >= last_active + SEAT_S
+            or any((rival.waiting & rival.route.whole).ever(*lately) for rival in above)
+            or any((rival.stalled & rival.route.whole).ever(*span) for rival in above)
+            or any(len(each.route.number.between(*span)) > 1 for each in (stream, *above))
+            or self._groups_have_shrunk(stream, span)
+        )
+
+    def _groups_have_shrunk(self, stream: History, span: Span) -> bool:
+        """Whether a link of its groups has faded or come up, or two of them have begun to conflict."""
+        air, links = self._run.air, set().union(*self._bases.groups_of(stream, span))
+        began = [*(air.up[link] for link in links), *air.conflicts(links).values()]
+        has_faded = any(np.any(np.diff(air.kbps[link].between(*span)) < 0) for link in links)
+        return has_faded or any(np.any(np.diff(when.between(*span).astype(float)) > 0) for when in began)
 
     def _is_shut_out(self, stream: History, span: Span) -> bool:
         if not (stream.preempted.always(*span) and stream.route.whole.always(*span)):
@@ -65,3 +89,7 @@ class Preemptions:
             load = self._bases.at_the_worst_lately(stream, path, RESUME_S, partial(History.may_outrank, other=stream))
             for t, _ in (due & routed & ~(load > ROOM_TO_RESUME)).spans():
                 yield Breach(t, f"{stream.name} is still preempted, though it would fit, at {load.at(t):.3f}")
+
+
+def _last_active(stream: History, t: float) -> float:
+    return max((end for _, end in stream.active.spans() if end <= t), default=min(t, stream.opening.sent))

@@ -24,6 +24,8 @@ MAX_LOSS = 0.05
 MAX_HOP_MS = 180
 TIMELESS = {"base", "version", "durability", "prices", "driver"}
 """The promises that are checked however much control datagrams are lost or delayed."""
+ABOUT_STARTS = {"squeezed", "preemption"}
+"""So are these, if capacities are known: bad air excuses no squeezed start and no eviction."""
 
 
 class Verdict(Struct, frozen=True):
@@ -72,7 +74,11 @@ class Audit:
             **({"optimum": self.utility.promise()} if self.utility else {}),
             "driver": driver(run),
         }
-        return {name: sorted(set(cases)) for name, cases in judges.items() if all_promises or name in TIMELESS}
+        if not all_promises:
+            judged = TIMELESS if on_wifi(run) else TIMELESS | ABOUT_STARTS
+            judges["preemption"] = preemptions.evictions()
+            judges = {name: cases for name, cases in judges.items() if name in judged}
+        return {name: sorted(set(cases)) for name, cases in judges.items()}
 
 
 def _is_timely(run: Run) -> bool:

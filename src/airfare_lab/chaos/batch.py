@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from airfare_lab.audit.answers import BEHIND_A_LOST_START_S, UNREMEMBERED_S
 from airfare_lab.audit.run import Breach
 from airfare_lab.chaos.dead import WAITING, is_waiting, revive
-from airfare_lab.chaos.judge import judge
+from airfare_lab.chaos.judge import LATE, judge
 from airfare_lab.chaos.saboteur import Saboteur
 from airfare_lab.chaos.story import story
 from airfare_lab.chaos.timetable import LAST_WORD_S
@@ -34,6 +34,7 @@ class Outcome(Struct, frozen=True):
     broken: dict[str, list[Breach]]  # by promise; an exception is listed as `error`
     lines: list[Line]
     waiting: Sequence[Breach] = ()  # the requests that waited for dead neighbours, which is a known issue
+    late: Sequence[Breach] = ()  # the starts that waited too long beside unseen seats, which is a known issue
 
     @property
     def scenario(self) -> Scenario:
@@ -108,8 +109,8 @@ def _finish(trial: Trial, simulation: Simulation) -> Outcome:
         broken = judge(trial, simulation.scenario, lines)
     except Exception:
         broken = {"error": [Breach(simulation.now, traceback.format_exc())]}
-    waiting = broken.pop(WAITING, [])
-    return Outcome(replace(trial, scenario=simulation.scenario), broken, lines, waiting=waiting)
+    waiting, late = broken.pop(WAITING, []), broken.pop(LATE, [])
+    return Outcome(replace(trial, scenario=simulation.scenario), broken, lines, waiting, late)
 
 
 def _wait_for_late_answers(simulation: Simulation) -> None:
@@ -145,20 +146,27 @@ class Tally:
         self.runs = 0
         self.failed = 0
         self.waiting = 0
+        self.late = 0
         self._climates: dict[str, Counter[Climate]] = defaultdict(Counter)  # by broken promise
 
     def add(self, outcome: Outcome) -> None:
         self.runs += 1
         self.failed += bool(outcome.broken)
         self.waiting += bool(outcome.waiting)
+        self.late += bool(outcome.late)
         for promise in outcome.broken:
             self._climates[promise][outcome.trial.climate] += 1
 
     def __str__(self) -> str:
-        waiting = f"In {self.waiting} of {self.runs} runs a request had no answer until dead relays were back."
-        if self.waiting:
-            return f"{waiting} {self._failures() if self.failed else 'Every other promise was kept.'}"
-        return self._failures()
+        known = [
+            f"In {count} of {self.runs} runs {what}."
+            for count, what in (
+                (self.waiting, "a request had no answer until dead relays were back"),
+                (self.late, "a start was answered late, beside a silent or restarted relay"),
+            )
+            if count
+        ]
+        return " ".join([*known, "Every other promise was kept." if known and not self.failed else self._failures()])
 
     def _failures(self) -> str:
         if not self.failed:

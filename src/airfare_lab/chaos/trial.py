@@ -37,8 +37,9 @@ _ODDS = {
     Climate.HARSH_STEADY: 3,
 }
 
-_ABOUT_RESERVATIONS = frozenset({"overload", "queue", "squeezed"})
+_ABOUT_RESERVATIONS = frozenset({"overload", "queue"})
 _ABOUT_TIME = frozenset({"refusal", "preemption", "resume", "stale", "stall", "answer", "optimum"})
+_ABOUT_RANK = frozenset({"preemption", "eviction", "resume"})
 _NEED_A_DISK = frozenset({"refusal", "stall", "answer"})
 _LISTING = frozenset({"driver"})
 """A restarted home must list its streams within 10 s, but cannot while its replicas cannot save or be heard."""
@@ -70,7 +71,7 @@ class Trial(Struct, frozen=True):
         return min((each.begin for each in troubles if each.begin <= crash <= each.end + SAVE_PERIOD_S), default=crash)
 
     def _excuses(self) -> list[Excuse]:
-        """Nothing excuses `base`, `version` or `durability`."""
+        """Nothing excuses `base`, `version`, `durability` or `squeezed`, and only a clock's jump an `eviction`."""
         hazards = self.hazards
         overworked = [Excuse(_LISTING, slow.begin - AFTERMATH_S, slow.end) for slow in hazards.processors]
         if self.climate is Climate.HARSH:
@@ -82,7 +83,7 @@ class Trial(Struct, frozen=True):
             *(Excuse(_ABOUT_TIME | _ABOUT_RESERVATIONS, loss.begin, loss.end + AFTERMATH_S) for loss in hazards.losses),
             *(Excuse(_NEED_A_DISK, trouble.begin, trouble.end + AFTERMATH_S) for trouble in hazards.disks),
             *(Excuse(_LISTING, begin - AFTERMATH_S, end) for begin, end in spans),
-            *(Excuse(frozenset({"preemption", "resume"}), jump.t) for jump in hazards.jumps if abs(jump.by_s) > 0.1),
+            *(Excuse(_ABOUT_RANK, jump.t) for jump in hazards.jumps if abs(jump.by_s) > 0.1),
         ]
 
 

@@ -1,7 +1,7 @@
 import pytest
 
 from airfare.model.stream import State
-from airfare_lab.scenario import Pause, Resume
+from airfare_lab.scenario import Control, Pause, Resume
 
 
 @pytest.mark.parametrize(("mbps", "broken"), [(1.1, set()), (1.12, {"refusal"})])
@@ -96,10 +96,26 @@ def test_a_stream_that_has_lost_its_route_keeps_no_seat(story):
 @pytest.mark.parametrize(("resumed", "broken"), [(2.9, {"squeezed"}), (3.1, set())])
 def test_no_seat_is_kept_on_a_link_that_failed_just_before_the_stream_did(story, resumed, broken):
     stall_at_a_break_before_a_narrow_link(story)
+    story.link("bc", (2.5, 0), (resumed, 1), channel=1, mbps=1)
+    story.start(10, "t", "bc")
+    assert story.broken() == broken
+
+
+@pytest.mark.parametrize("resumed", [2.9, 3.1, 5.4])
+def test_a_seat_is_kept_on_a_link_whose_relay_was_away(story, resumed):
+    stall_at_a_break_before_a_narrow_link(story)
     story.fault(Pause(2.5, "c"))
     story.fault(Resume(resumed, "c"))
     story.start(10, "t", "bc")
-    assert story.broken() == broken
+    assert story.broken() == {"squeezed"}
+
+
+def test_bad_air_excuses_no_squeezed_start(story):
+    story.control = Control(loss=0.3)
+    story.link("ab", mbps=0.9)
+    story.start(1, "s", "ab")
+    story.start(10, "t", "ab")
+    assert story.broken() == {"squeezed"}
 
 
 def test_a_preempted_stream_keeps_its_seat_too(story):

@@ -1,7 +1,7 @@
 import pytest
 
 from airfare.model.stream import State
-from airfare_lab.scenario import Hearing, Pause
+from airfare_lab.scenario import Control, Hearing, Pause, Resume
 
 
 @pytest.mark.parametrize(
@@ -24,6 +24,21 @@ def test_preemption_goes_by_rank(story, victim, late_start, late_priority, broke
 
 def test_no_start_may_evict(story):
     story.link("ab", mbps=0.9)
+    story.start(1, "humble", "ab")
+    story.tell(20.2, "humble", State.PREEMPTED)
+    story.start(20, "grand", "ab", priority=5)
+    assert story.broken() == {"preemption", "squeezed"}
+
+
+@pytest.mark.parametrize("loss", [0, 0.3])
+@pytest.mark.parametrize("change", ["a fade elsewhere", "a rise on its link", "a pause of its receiver"])
+def test_only_a_change_that_takes_air_from_its_own_groups_explains_an_eviction(story, change, loss):
+    story.control = Control(loss=loss)
+    story.link("ab", (15, 0.91 if change == "a rise on its link" else 0.9), mbps=0.9)
+    story.link("ef", (15, 5 if change == "a fade elsewhere" else 10), channel=4)
+    if change == "a pause of its receiver":
+        story.fault(Pause(15, "b"))
+        story.fault(Resume(16, "b"))
     story.start(1, "humble", "ab")
     story.tell(20.2, "humble", State.PREEMPTED)
     story.start(20, "grand", "ab", priority=5)

@@ -1,10 +1,12 @@
 import pytest
 
-from airfare_lab.chaos.judge import judge
+from airfare.model.stream import State
+from airfare_lab.chaos.judge import LATE, judge
 from airfare_lab.chaos.timetable import Timetable
 from airfare_lab.chaos.trial import Climate, Trial
 from airfare_lab.record import Prices
-from airfare_lab.simulator.hazards import DiskState, DiskTrouble, Hazards
+from airfare_lab.scenario import Pause, Resume
+from airfare_lab.simulator.hazards import DiskState, DiskTrouble, Hazards, OneWayLoss
 from tests.lab.audit.story import Story
 
 
@@ -27,3 +29,37 @@ def test_old_prices_are_excused_only_by_the_disk_that_could_not_save_newer_ones(
     hazards = Hazards(disks=(DiskTrouble(relay, begin, end, DiskState.FULL),))
     trial = Trial(Climate.BAD_DISKS, Timetable(((0, 45),), 60, 60), scenario, hazards)
     assert judge(trial, scenario, lines).keys() == broken
+
+
+def judged(story, climate=Climate.FAIR, hazards=None):
+    scenario, lines = story.files()
+    return judge(Trial(climate, Timetable(((0, 45),), 60, 60), scenario, hazards or Hazards()), scenario, lines).keys()
+
+
+@pytest.mark.parametrize("climate", [Climate.ONE_WAY, Climate.HARSH, Climate.HARSH_STEADY])
+def test_bad_air_excuses_no_squeezed_start_and_no_eviction(climate):
+    story = Story(duration_s=60)
+    story.link("ab", mbps=0.9)
+    story.start(1, "humble", "ab")
+    story.tell(20.2, "humble", State.PREEMPTED)
+    story.start(20, "grand", "ab", priority=5)
+    assert judged(story, climate, Hazards(losses=(OneWayLoss("a", "b", 15, 25, 1),))) >= {"squeezed", "eviction"}
+
+
+@pytest.mark.parametrize(
+    ("mbps", "channel", "back_at", "verdict"),
+    [
+        pytest.param(0.9, 3, 25, LATE, id="needs more than its share"),
+        pytest.param(10, 3, 25, "answer", id="fits in its share"),
+        pytest.param(0.9, 4, 25, "answer", id="the silent relay is on another channel"),
+        pytest.param(0.9, 3, 11, "answer", id="the relay has long been back"),
+    ],
+)
+def test_a_late_start_is_listed_apart_only_if_it_lacked_room_beside_a_silent_relay(mbps, channel, back_at, verdict):
+    story = Story(duration_s=60)
+    story.link("de", mbps=mbps, channel=3)
+    story.link("ef", channel=channel)
+    story.fault(Pause(5, "f"))
+    story.fault(Resume(back_at, "f"))
+    story.start(10, "s", "abcde", wait=20)
+    assert judged(story) & {LATE, "answer"} == {verdict}

@@ -17,6 +17,7 @@ class Bench:
 
     def __init__(self, links, hears):
         self.now = 0.0
+        self.proves_life = False
         self.kbps = dict.fromkeys(links, 10_000)
         self.hears = {frozenset(pair) for pair in (*links, *hears)}
         self.lost = lambda way, message: False  # `way` is "ab" for a datagram from a to b
@@ -36,7 +37,7 @@ class Bench:
         for name, relay in self.relays.items():
             links = {ends.replace(name, ""): Link(1, kbps) for ends, kbps in self.kbps.items() if name in ends}
             hears = frozenset((other, 1) for pair in self.hears if name in pair for other in pair - {name})
-            relay.survey(self.now, Survey(links, hears))
+            relay.survey(self.now, Survey(links, hears, proves_life=self.proves_life))
 
     def toggle_hearing(self, *pairs):
         self.hears ^= set(map(frozenset, pairs))

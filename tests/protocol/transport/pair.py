@@ -20,6 +20,9 @@ class Bare:
     def positions(self, peer, in_full):
         return ()
 
+    def base_loads(self):
+        return ()
+
     def is_waiting_for(self, peer):
         return True
 

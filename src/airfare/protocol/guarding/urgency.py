@@ -5,7 +5,7 @@ from airfare.protocol.wire import NO_LIMIT, Ask, Offer
 
 
 def offer_urgency(old: Offer | None, new: Offer, promised: int, sending: bool) -> Urgency:
-    if promised and old:
+    if old and (promised or old.suspicions != new.suspicions):
         if old.suspicions & ~new.suspicions:
             return Urgency.SURE  # losing the withdrawal of a suspicion would stall a healthy stream
         is_cut = new.limit.layers < min(promised, old.limit.layers)

@@ -8,7 +8,7 @@ from itertools import pairwise
 
 from airfare.model.stream import Cause, Why
 from airfare.protocol.clock import Alarm
-from airfare.protocol.constants import BREAK_CLEARS_S, MAX_FLOWS, ORPHAN_S, SLOW_DOWN_S, SUSPICION_S
+from airfare.protocol.constants import BREAK_CLEARS_S, BREAK_STANDS_S, MAX_FLOWS, ORPHAN_S, SLOW_DOWN_S, SUSPICION_S
 from airfare.protocol.guarding.flow import Block, route_digest
 from airfare.protocol.guarding.transit import Transit
 from airfare.protocol.kernel.hop import NO_REPORT, HopReport, PathSource, steer
@@ -106,6 +106,13 @@ class HeadEnd:
     def break_clears_by(self) -> float:
         """When a transient break should have cleared. That takes one round trip to it, as its first report did."""
         return self.blocked_at + (self.blocked_at - self.opened_at) + BREAK_CLEARS_S
+
+    @property
+    def break_is_certain_at(self) -> float:
+        """When a break has lasted too long to be a starved relay or a burst of loss. A missing route is neither."""
+        cause = self.block.cause
+        may_be_silence = cause is not None and cause.why is Why.UNREACHABLE and cause.next_hop is not None
+        return self.blocked_at + (BREAK_STANDS_S if may_be_silence else 0)
 
     @property
     def may_leave_a_seat(self) -> bool:

@@ -1,0 +1,134 @@
+"""Remembers how much airtime base layers may take at each neighbour, for when its advertisement cannot tell.
+
+A relay's *base load* on a channel is the sum of the base budgets of its links, in both directions. Every poll gives it,
+so even an idle neighbour has it before a start may count on a higher one. It is needed in two cases:
+
+- While a neighbour is silent, its streams may still be running.
+- A relay that has restarted has forgotten its seats, so it *owes* its old base load until their streams are back.
+
+The figures are saved, because a power cut restarts all the relays that knew them.
+"""
+
+import math
+from collections.abc import Callable
+from typing import NamedTuple, TypeAlias
+
+from msgspec import DecodeError, msgpack
+
+from airfare.protocol.clock import Alarm
+from airfare.protocol.constants import BASE_LOAD_STEP, OWED_S, SAVE_PERIOD_S
+from airfare.protocol.disk import Disk
+from airfare.protocol.transport.message import ChannelLoads
+from airfare.protocol.transport.peer import Peer
+from airfare.protocol.transport.peers import Peers
+
+DISK_KEY = "base loads"
+
+
+class BaseLoad(NamedTuple):
+    epoch: int  # of the relay that gave it, or 0 if that relay is known to have restarted since
+    permille: int
+
+
+class Debt(NamedTuple):
+    load: BaseLoad
+    until: float
+
+
+Place: TypeAlias = tuple[int, int]
+"""A relay's tag, and a channel."""
+
+_decode = msgpack.Decoder(list[tuple[Place, BaseLoad]]).decode
+
+
+class BaseLoads:
+    def __init__(self, peers: Peers, disk: Disk, on_debts: Callable[[], None]) -> None:
+        """`on_debts` is called when what is owed has changed. A saved figure is owed until its relay is verified."""
+        self.ours: ChannelLoads = ()
+        self._peers, self._disk, self._on_debts = peers, disk, on_debts
+        try:
+            self._saved = dict(_decode(disk.image.get(DISK_KEY, b"\x90")))
+        except DecodeError as error:
+            raise ValueError(f"the base loads are damaged: {error}") from None
+        self._told: dict[int, dict[int, BaseLoad]] = {}  # by relay, and then by channel
+        self._debts: dict[Place, Debt] = {}
+        self._expiry = Alarm(peers.clock, self._expire)
+        self._save_alarm = Alarm(peers.clock, self._save)
+        for (tag, channel), load in self._saved.items():
+            self._owe((tag, channel), load)
+            if tag != peers.tag and load.epoch:
+                self._told.setdefault(tag, {})[channel] = load
+
+    def last_told(self, tag: int, channel: int) -> int:
+        load = self._told.get(tag, {}).get(channel)
+        return load.permille if load else 0
+
+    def owed(self, channel: int) -> dict[int, int]:
+        """Returns the thousandths of a channel's airtime that each relay owes."""
+        return {tag: debt.load.permille for (tag, its), debt in self._debts.items() if its == channel}
+
+    def set_ours(self, channel: int, permille: int) -> None:
+        loads = dict(self.ours) | {channel: permille}
+        self.ours = tuple([each for each in loads.items() if each[1]])
+        self._note(self._peers.tag, self._peers.epoch, self.ours)
+
+    def on_poll(self, peer: Peer, loads: ChannelLoads) -> None:
+        shared = tuple([each for each in loads if each[0] in peer.channels or not peer.channels])
+        self._note(peer.tag, peer.epoch, shared)
+
+    def on_verified(self, peer: Peer) -> None:
+        """A neighbour in the same epoch still advertises its seats. In a new one, it owes them."""
+        for channel, load in list(self._told.get(peer.tag, {}).items()):
+            if load.epoch == peer.epoch:
+                self._debts.pop((peer.tag, channel), None)
+            else:
+                self._owe((peer.tag, channel), self._told[peer.tag].pop(channel)._replace(epoch=0))
+            self._on_debts()
+
+    def _note(self, tag: int, epoch: int, loads: ChannelLoads) -> None:
+        """Notes a relay's figures. A rise is saved at once, and a fall can wait."""
+        told = {channel: BaseLoad(epoch, permille) for channel, permille in loads}
+        if told != self._told.get(tag, {}):
+            self._told[tag] = told
+            if any(self._is_unsaved((tag, channel), load) for channel, load in told.items()):
+                self._save_alarm.within(0)
+            elif self._saved:
+                self._save_alarm.within(SAVE_PERIOD_S)
+
+    def _owe(self, place: Place, load: BaseLoad) -> None:
+        earlier = self._debts[place].load.permille if place in self._debts else 0
+        until = self._peers.clock.now + OWED_S
+        self._debts[place] = Debt(load._replace(permille=max(load.permille, earlier)), until)
+        self._expiry.by(until)
+
+    def _expire(self) -> None:
+        """Ends the debts that are due, and forgets the saved figures of relays that the radio has not found again."""
+        now = self._peers.clock.now
+        self._debts = {place: debt for place, debt in self._debts.items() if debt.until > now}
+        for tag in self._told.keys() - self._peers.by_tag.keys() - {self._peers.tag}:
+            del self._told[tag]
+        self._expiry.by(min([debt.until for debt in self._debts.values()], default=math.inf))
+        self._save()
+        self._on_debts()
+
+    def _is_unsaved(self, place: Place, load: BaseLoad) -> bool:
+        """Whether the disk has too low a figure. The smallest are not worth the wear of a write."""
+        saved = self._saved.get(place)
+        return load.permille > (saved.permille if saved else BASE_LOAD_STEP)
+
+    def _save(self) -> None:
+        """Saves the figures, rounded up. One that has fallen only a little stays as it is."""
+        loads = {(tag, channel): load for tag, told in self._told.items() for channel, load in told.items()}
+        for place, debt in self._debts.items():
+            told = loads.get(place, debt.load)
+            loads[place] = debt.load._replace(permille=max(debt.load.permille, told.permille))
+        saved = {}
+        for place, load in sorted(loads.items()):
+            permille = BASE_LOAD_STEP * math.ceil(load.permille / BASE_LOAD_STEP)
+            if place in self._saved and self._saved[place].permille == permille + BASE_LOAD_STEP:
+                permille += BASE_LOAD_STEP
+            if permille > BASE_LOAD_STEP:
+                saved[place] = BaseLoad(load.epoch, permille)
+        if saved != self._saved:
+            self._saved = saved
+            self._disk.put(DISK_KEY, list(saved.items()) or None)

@@ -1,0 +1,66 @@
+"""A relay that was away has forgotten its seats. No start may take them while their streams are on their way back."""
+
+import pytest
+
+from airfare.model.stream import State
+from airfare_lab.audit import check
+from airfare_lab.scenario import Crash, Hearing, Pause, Restart, Resume
+from airfare_lab.simulator import Simulation
+from tests.protocol.meshes import LADDERS, kept_promises, link, mesh, rates, replies, start
+
+SIZES = LADDERS | {"large": ((700, 50.0),), "small": ((300, 50.0),)}
+LADDER_PAIRS = pytest.mark.parametrize(("old", "new"), [("flat", "flat"), ("large", "small")])
+AWAY = {
+    "crash": (Crash(6, "b"), Restart(7, "b")),
+    "crash of 0.6 s": (Crash(6, "b"), Restart(6.6, "b")),
+    "lost disk": (Crash(6, "b"), Restart(7, "b", "empty")),
+    "pause": (Pause(6, "b"), Resume(7.5, "b")),
+    "with its home": (Crash(6, "b"), Crash(6, "h"), Restart(7, "b"), Restart(12, "h")),
+    "twice": (Crash(6, "b"), Crash(6, "h"), Restart(7, "b"), Crash(9, "b"), Restart(9.5, "b"), Restart(13, "h")),
+}
+
+
+def assert_nobody_is_evicted(scenario):
+    lines = Simulation(scenario).finish()
+    assert State.PREEMPTED not in [rate.state for rate in rates(lines, "admitted")]
+    assert replies(lines)[-1].result == "refused"
+    assert not check(scenario, lines).keys() - {"answer"}
+
+
+@LADDER_PAIRS
+@pytest.mark.parametrize("pair", ["ab", "Ab"])
+@pytest.mark.parametrize("faults", AWAY.values(), ids=AWAY)
+def test_a_start_does_not_evict_a_stream_whose_guard_was_away_for_a_moment(faults, pair, old, new):
+    links = [link("aA", 0.9), link("bB", 0.9), link("hb", channel=2)]
+    starts = start(0, "hB", "admitted", old), start(6, "aA", "newcomer", new, priority=5)
+    assert_nobody_is_evicted(mesh(links, *starts, *faults, hears=(Hearing(*pair, 1),), ladders=SIZES))
+
+
+@LADDER_PAIRS
+@pytest.mark.parametrize("boots_at", [13, 18])
+def test_a_start_does_not_evict_a_stream_whose_home_boots_later_after_a_power_cut(boots_at, old, new):
+    cut = *(Crash(10, relay) for relay in "abc"), Restart(10.5, "b"), Restart(10.5, "c"), Restart(boots_at, "a")
+    starts = start(0, "ab", "admitted", old), start(10.6, "cb", "newcomer", new, priority=1)
+    links = [link("ab", 0.9), link("cb", 0.9), link("aw", channel=2)]
+    assert_nobody_is_evicted(mesh(links, *starts, *cut, ladders=SIZES))
+
+
+def test_after_a_power_cut_seats_are_kept_for_a_home_that_nobody_near_them_hears():
+    links = [link("hx", channel=2), link("xb", channel=3), link("bB", 0.9), link("aA", 0.9)]
+    cut = *(Crash(10, relay) for relay in "hxbBaA"), *(Restart(10.5, relay) for relay in "xbBaA"), Restart(17, "h")
+    starts = start(0, "hB", "admitted"), start(10.6, "aA", "newcomer", priority=1)
+    assert_nobody_is_evicted(mesh(links, *starts, *cut, hears=(Hearing("A", "B", 1),)))
+
+
+def test_a_start_that_fits_beside_the_forgotten_seats_does_not_wait_for_them():
+    links = [link("aA", 2), link("bB", 2), link("hb", channel=2)]
+    events = start(0, "hB", "admitted"), Crash(6, "b"), Crash(6, "h"), Restart(7, "b"), start(8, "aA", "newcomer")
+    _, lines = kept_promises(mesh(links, *events, hears=(Hearing("a", "b", 1),)))
+    assert rates(lines, "newcomer")[0].t < 10
+
+
+def test_forgotten_seats_lapse_if_their_streams_do_not_come_back():
+    links = [link("aA", 0.9), link("bB", 0.9), link("hb", channel=2)]
+    events = start(0, "hB", "admitted"), Crash(6, "b"), Crash(6, "h"), Restart(7, "b"), start(12, "aA", "newcomer")
+    _, lines = kept_promises(mesh(links, *events, hears=(Hearing("a", "b", 1),)))
+    assert 17 < rates(lines, "newcomer")[0].t < 22

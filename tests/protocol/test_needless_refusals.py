@@ -1,0 +1,30 @@
+"""A neighbour that is silent for a few seconds may only be starved, or in bad air. That refuses no start."""
+
+import pytest
+
+from airfare_lab.audit import check
+from airfare_lab.scenario import Control, Crash
+from airfare_lab.simulator import Simulation
+from airfare_lab.simulator.hazards import Hazards, OneWayLoss
+from tests.protocol.meshes import chain, kept_promises, mesh, replies, start
+from tests.protocol.test_slow_relays import crowded_villages
+
+
+@pytest.mark.parametrize("lost", ["bc", "cb"])
+def test_a_start_that_fits_outlasts_a_burst_of_loss_on_its_path(lost):
+    scenario = mesh(chain("abc"), start(5, "ac"), duration_s=20)
+    lines = Simulation(scenario, Hazards(losses=(OneWayLoss(*lost, 5, 8.8, 1),))).finish()
+    assert [reply.result for reply in replies(lines)] == ["ok"]
+
+
+@pytest.mark.parametrize("hops", [1, 4, 8])
+def test_a_start_toward_a_dead_relay_is_still_refused_within_10_s(hops):
+    path = "abcdefghi"[: hops + 1]
+    events = Crash(5, path[-1]), start(5, ("a", path[-1]))
+    _, lines = kept_promises(mesh([*chain(path), "aw", "ax"], *events, control=Control(180, 0), duration_s=20))
+    assert [(reply.result, reply.t < 15) for reply in replies(lines)] == [("refused", True)]
+
+
+def test_relays_that_take_8_ms_for_every_event_refuse_no_start_that_fits_and_admit_none_that_does_not():
+    simulation = crowded_villages(0.008, until_s=20)
+    assert not check(simulation.scenario, simulation.finish()).keys() & {"refusal", "squeezed", "preemption"}

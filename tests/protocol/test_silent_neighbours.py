@@ -1,0 +1,181 @@
+"""Two links conflict. Control datagrams are lost, but the radios still hear each other, and the rival goes on."""
+
+from itertools import pairwise
+from random import Random
+
+import pytest
+
+from airfare.model.stream import State
+from airfare_lab.audit import check
+from airfare_lab.scenario import Control, Crash, Heal, Hearing, Partition, Restart
+from airfare_lab.simulator import Simulation
+from airfare_lab.simulator.hazards import Hazards, OneWayLoss
+from tests.protocol.meshes import LADDERS, link, mesh, rates, replies, start
+
+WRONG = {"squeezed", "overload", "preemption", "refusal"}
+SIZES = LADDERS | {str(kbps): ((kbps, 50.0),) for kbps in range(50, 1000, 50)}
+BOTH_WAYS = "ab", "ba"
+WAYS = pytest.mark.parametrize("lost", [BOTH_WAYS, ("ba",), ("ab",)], ids=" and ".join)
+
+
+def play(hears, lost, span, *events, mbps=0.9, links=("aA", "bB"), **more):
+    """Returns the broken promises, and the record."""
+    hearing = tuple(Hearing(*pair, 1) if isinstance(pair, str) else pair for pair in hears)
+    more = {"hears": hearing, "ladders": SIZES, "duration_s": max(40, span[1] + 15)} | more
+    scenario = mesh([link(each, mbps) if isinstance(each, str) else each for each in links], *events, **more)
+    lines = Simulation(scenario, Hazards(losses=tuple(OneWayLoss(*way, *span, 1) for way in lost))).finish()
+    return check(scenario, lines).keys(), lines
+
+
+def admitted_at(lines, name):
+    return next((rate.t for rate in rates(lines, name)), None)
+
+
+@pytest.mark.parametrize("seconds", [1, 1.5, 3])
+@WAYS
+def test_a_short_loss_squeezes_no_start_in_and_makes_no_answer_late(lost, seconds):
+    broken, _ = play(["ab"], lost, (10, 10 + seconds), start(0, "bB", "rival"), start(10.1, "aA", "ours"))
+    assert not broken & {*WRONG, "answer"}
+
+
+@pytest.mark.parametrize("seconds", [4, 30, 90])
+@pytest.mark.parametrize("pair", ["ab", "aB", "Ab", "AB"])
+@pytest.mark.parametrize("ways", [(1, -1), (1,), (-1,)], ids=["both ways", "from us", "to us"])
+def test_a_long_loss_squeezes_no_start_in_and_it_is_refused_once_the_loss_ends(pair, ways, seconds):
+    starts = start(0, "bB", "rival"), start(10.1, "aA", "ours", priority=5)
+    broken, lines = play([pair], [pair[::way] for way in ways], (10, 10 + seconds), *starts)
+    assert not broken & WRONG
+    assert replies(lines)[-1].result == "refused"
+    assert replies(lines)[-1].t < 20 + seconds
+
+
+@WAYS
+def test_a_start_within_its_share_is_not_squeezed_in_beside_a_rival_that_had_more_than_its_own(lost):
+    broken, _ = play(["ab"], lost, (10, 40), start(0, "bB", "rival", "700"), start(11, "aA", "ours", "300"), mbps=1)
+    assert not broken & WRONG
+
+
+@WAYS
+def test_a_start_that_fits_in_its_share_is_admitted_in_time(lost):
+    broken, lines = play(["ab"], lost, (10, 40), start(0, "bB", "rival", "400"), start(11, "aA", "ours", "450"), mbps=1)
+    assert not broken
+    assert admitted_at(lines, "ours") < 21
+
+
+@pytest.mark.parametrize("pair", ["ab", "AB"])
+def test_both_sides_admit_starts_and_each_keeps_to_its_share(pair):
+    starts = [start(12 + 2 * n, ends, f"{ends}{n}", "200") for n in range(4) for ends in ("aA", "bB")]
+    broken, lines = play([pair], [pair, pair[::-1]], (10, 40), *starts, mbps=1)
+    assert not broken & WRONG
+    assert {each.stream for each in starts if admitted_at(lines, each.stream)} == {"aA0", "aA1", "bB0", "bB1"}
+
+
+def test_three_sides_that_are_all_silent_to_each_other_take_a_third_each():
+    links, pairs = ("aA", "bB", "cC"), ["ab", "bc", "ac"]
+    starts = [start(12 + 2 * n, ends, f"{ends}{n}", "300") for n in range(2) for ends in links]
+    broken, lines = play(pairs, [*pairs, *(pair[::-1] for pair in pairs)], (10, 40), *starts, mbps=1, links=links)
+    assert not broken & WRONG
+    assert {each.stream for each in starts if admitted_at(lines, each.stream)} == {"aA0", "bB0", "cC0"}
+
+
+@pytest.mark.parametrize("after_s", [0.1, 0.6, 8])
+def test_a_guard_that_has_not_noticed_the_silence_admits_no_large_start_within_the_budget_of_upper_layers(after_s):
+    ladders = SIZES | {"steep": ((50, 20.0), (900, 90.0))}
+    starts = start(0, "bB", "small", "steep"), start(10 + after_s, "bB", "large", "600"), start(12, "aA", "ours", "450")
+    broken, _ = play(["ab"], BOTH_WAYS, (10, 40), *starts, mbps=1, ladders=ladders)
+    assert "squeezed" not in broken
+
+
+def test_a_neighbour_that_is_silent_from_the_moment_that_it_comes_into_range_may_have_all_the_air():
+    starts = start(0, "bB", "rival", "800"), start(14, "aA", "ours", "300")
+    broken, _ = play([Hearing("a", "b", 1, ((10, 55),))], BOTH_WAYS, (9, 40), *starts, mbps=1)
+    assert not broken & WRONG
+
+
+def restarted_in_the_silence(disk):
+    starts = start(0, "bB", "rival", "800"), start(16, "aA", "ours", "300")
+    return play(["ab"], BOTH_WAYS, (10, 50), *starts, Crash(11, "a"), Restart(12, "a", disk), mbps=1)[0]
+
+
+def test_a_relay_that_restarts_in_the_silence_has_its_neighbours_base_load_on_its_disk():
+    assert not restarted_in_the_silence("kept") & WRONG
+
+
+@pytest.mark.parametrize("other_pair", ["AB", "Ab"])
+def test_a_long_loss_between_the_guards_makes_no_answer_late_while_our_receiver_hears_the_rival(other_pair):
+    broken, _ = play(["ab", other_pair], BOTH_WAYS, (10, 35), start(0, "bB", "rival"), start(16, "aA", "ours"))
+    assert not broken & {*WRONG, "answer"}
+
+
+def test_a_long_loss_between_the_guards_overloads_no_group_while_the_receivers_hear_each_other():
+    starts = start(0, "bB", "rival", "news"), start(1, "aA", "ours", "news")
+    assert not play(["ab", "AB"], BOTH_WAYS, (10, 35), *starts, mbps=5)[0] & WRONG
+
+
+@pytest.mark.parametrize("seed", [13, 17, 19, 30, 36])
+def test_a_conflict_that_passes_through_four_mute_pairs_in_brief_contacts_squeezes_no_start_in(seed):
+    rng, pairs = Random(seed), ["ab", "aB", "Ab", "AB"]
+    third = rng.choice(pairs)
+    last = rng.choice([pair for pair in pairs if pair[0] != third[0]])
+    in_turn = [*(pair for pair in pairs if pair not in (third, last)), third, last]
+    third_at = 6 + rng.random() / 10
+    contact_s, latest_s = (0.45, 0.5) if seed in (13, 17) else (0.4, 0.45)
+    last_at = third_at + rng.uniform(0.2, latest_s)
+    mute_until = last_at + rng.uniform(0.6, 1.0)
+    spans = pairwise([third_at - 2 * contact_s, third_at - contact_s, third_at, last_at, 30])
+    hears = [Hearing(*pair, 1, (span,)) for pair, span in zip(in_turn, spans, strict=True)]
+    starts = start(0, "bB", "rival"), start(rng.uniform(third_at - 0.1, last_at), "aA", "ours")
+    control = rng.choice([Control(2, 1), Control(40, 10), Control(150, 20)])
+    lost = [*pairs, *(pair[::-1] for pair in pairs)]
+    broken, _ = play(hears, lost, (0, mute_until), *starts, control=control, duration_s=20, seed=seed)
+    assert not broken & {*WRONG, "answer"}
+
+
+@pytest.mark.parametrize("hearing", ["ac", "bd"], ids=["between the guards", "between their receivers"])
+def test_a_start_beside_a_partition_waits_and_is_refused_when_that_heals(hearing):
+    events = start(0, "ab", "old"), start(7, "cd", priority=1), Partition(5, ("a", "b")), Heal(14)
+    broken, lines = play([hearing], (), (0, 0), *events, mbps=0.8, links=("ab", "cd"), control=Control(180, 0))
+    assert not broken - {"refusal"}  # to the audit, a partition ends the conflict
+    assert [reply.result for reply in replies(lines)] == ["ok", "refused"]
+    assert [rate.state for rate in rates(lines, "old")] == [State.ACTIVE]
+
+
+def beside_a_dead_relay(*faults):
+    links = link("hx", channel=2), link("xy", channel=3), link("ya", channel=4), "aA", "bB"
+    return play(["ab"], (), (0, 25), Crash(5, "b"), *faults, start(6, "hA"), links=links)
+
+
+def test_a_start_that_needs_more_than_its_share_is_admitted_within_10_s_of_a_dead_neighbours_return():
+    broken, lines = beside_a_dead_relay(Restart(25, "b"))
+    assert broken == {"answer"}
+    assert 25 < admitted_at(lines, "s") < 35
+
+
+# Known issues
+
+
+def known(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"{reason}: journal/bug-silent-neighbours.md")
+
+
+@known("a dead neighbour cannot be told from one whose datagrams are lost")
+def test_a_start_that_needs_more_than_its_share_is_answered_within_10_s_beside_a_dead_neighbour():
+    assert "answer" not in beside_a_dead_relay()[0]
+
+
+@known("upper layers take a silent neighbour's air after 4 s")
+def test_upper_layers_overload_no_group_in_a_long_loss():
+    starts = start(0, "bB", "rival", "news"), start(1, "aA", "ours", "news")
+    assert "overload" not in play(["ab"], BOTH_WAYS, (10, 35), *starts, mbps=5)[0]
+
+
+@known("no news of the fade can come")
+def test_no_start_is_squeezed_in_beside_a_rival_whose_link_fades_in_the_silence():
+    links = "aA", link("bB", ((0, 2), (12, 0.6)))
+    starts = start(0, "bB", "rival"), start(16, "aA", "ours", "400")
+    assert "squeezed" not in play(["ab"], BOTH_WAYS, (10, 35), *starts, mbps=1, links=links)[0]
+
+
+@known("an emulated radio hears dead relays too, so one that is silent from the start is taken to need only its share")
+def test_no_start_is_squeezed_in_at_a_relay_that_loses_its_disk_in_the_silence():
+    assert "squeezed" not in restarted_in_the_silence("empty")
