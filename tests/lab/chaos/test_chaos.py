@@ -76,6 +76,4 @@ def test_a_run_does_not_depend_on_the_hash_seed():
 
 def test_the_command_runs_a_batch_on_several_cores():
     command = [sys.executable, "-m", "airfare", "chaos", "--runs", "4", "--jobs", "2"]
-    assert subprocess.check_output(command, text=True) == (
-        "In 1 of 4 runs a start was answered late, beside a silent or restarted relay. All else was kept.\n"
-    )
+    assert subprocess.check_output(command, text=True) == "All 4 runs kept their promises.\n"

@@ -1,0 +1,13 @@
+# The audit and chaos excused squeezed starts and evictions
+
+**How it showed.** Runs in which a start took another stream's air were passed.
+
+**Cause.** There were three allowances. A seat counted only on links whose relays kept running. Any change anywhere in the mesh explained a preemption. And bad air waived `squeezed` and `preemption` altogether.
+
+**Fix.** All three are gone ([audit.md](../docs/audit.md#promises)). Bad air still excuses a preemption on stale news, but not one with no cause. Starts that wait beside a silent relay are counted apart by chaos, and only if the scenario shows that they lacked room.
+
+**Tests.** `test_a_seat_is_kept_on_a_link_whose_relay_was_away`, `test_only_a_change_that_takes_air_from_its_own_groups_explains_an_eviction`, and `tests/lab/chaos/test_judge.py`.
+
+CAUGHT
+
+**Still excused.** In bad air chaos does not judge `overload` or `refusal`: see [bug-silent-neighbours.md](bug-silent-neighbours.md#what-is-still-open) and [bug-refused-for-a-short-silence.md](bug-refused-for-a-short-silence.md).

@@ -1,0 +1,16 @@
+# A start evicted a stream whose guard was away for a moment
+
+**How it showed.** A guard crashed for 0.6 s or was paused for 1.5 s, or a home booted 2.5 s after its neighbours. A start took the stalled stream's air, and the stream was preempted for good when it came back.
+The audit passed it, because it counted a seat only on links whose relays had kept running.
+
+**Cause.** Seats lived only in advertisements. A relay that restarts has none, and an idle neighbour never had its advertisement.
+
+**Fix.** [A restarted relay owes its last base load](../docs/budgets.md#beside-a-relay-that-has-restarted) for 11.8 s, less the seats that have come back. Its neighbours know the figure from its polls, and all save it.
+Holding every start for 10 s after a restart would have been simpler, but would make every such answer late.
+
+**Tests.** `tests/protocol/test_forgotten_seats.py`.
+
+**Cost.** A start that does not fit beside what is owed waits up to 12 s. The figures are in [bug-silent-neighbours.md](bug-silent-neighbours.md#what-it-cost).
+
+**Limits.** A base load of 5% or less is not saved, so it is lost if the relay and its neighbour restart together. So is any figure if both lose their disks.
+A stream that is away for longer than its seat's 10 s can still be preempted by a start of higher priority when it returns, as promised.

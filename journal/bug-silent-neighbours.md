@@ -1,0 +1,36 @@
+# Lost datagrams squeezed a start in
+
+**How it showed.** Two links conflict, and have room for one base layer. Their control datagrams are lost for 1.5 s, even one way. A start on one is answered `ok` beside the stream on the other,
+the group runs at 111%, and a stream is preempted when the loss ends.
+
+**Cause.** A guard took a neighbour for dead after 1.05 s of silence, and its air for free. The neighbour's own routes were whole, so it went on sending.
+
+**Fix.** [Starts take only a share of the air beside a silent neighbour](../docs/budgets.md#beside-a-silent-neighbour), for as long as the radio hears it. Polls carry each relay's base load, so that an idle neighbour knows it too.
+Raises also wait 3 s more for a silent neighbour, and receivers forward its links.
+
+**Tests.** `tests/protocol/test_silent_neighbours.py` and `tests/protocol/linkstate/test_base_loads.py`.
+
+## What was tried, or weighed
+
+- The wait of 3 s alone. It only moves the bound to 3.5 s.
+- Counting the neighbour's last advertisement. An idle relay has none, and the first stream on a link is the usual case.
+- Half of the air that was *free* when the silence began, which would admit more. Guards notice at different times, and a later one takes the earlier one's starts for old load, so the halves add up to too much. The rule is of the whole air, and needs no memory.
+- Telling neighbours the base load without a round. A guard does not watch idle neighbours, so it could admit a large start within the budget of its upper layers, and never notice that nobody had heard.
+
+## What it cost
+
+COSTS
+
+## What is still open
+
+Each has an expected failure in `test_silent_neighbours.py`.
+
+- **Late answers.** A start that needs more than its share waits beside a dead relay. A guard gets the same inputs, which are none, from a dead neighbour and from one that has just admitted half the air. So it cannot both answer in 10 s and be right:
+  `ok` is wrong in the second case, and `refused` in the first.
+- **Upper layers.** After 4 s they take a silent neighbour's air. From 30 s on, that cannot be helped: beside a dead relay the 5% demands that air, beside a live one the 95% forbids it, and the guard cannot tell which it has.
+  UPPER
+- **A fade or a reroute on the silent side** raises its base layers above what is left for it, and no news of that can come. Only admitting nothing at all beside a silent relay would be safe, and then one dead relay would stop every start near it.
+- **A relay that boots with no disk** while a neighbour is silent does not know that neighbour's base load. On a rooftop it then admits nothing, since beacons show that the neighbour lives. An emulated radio hears dead relays for good, so there the
+  same rule would stop all starts after a power cut that one relay does not survive. It leaves that neighbour only its share.
+
+Two older tests started a stream of 62% beside silent relays, and expected it to be admitted. Each is kept as an expected failure, beside a twin that shows the same thing with a start that need not wait.
