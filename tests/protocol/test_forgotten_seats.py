@@ -64,3 +64,10 @@ def test_forgotten_seats_lapse_if_their_streams_do_not_come_back():
     events = start(0, "hB", "admitted"), Crash(6, "b"), Crash(6, "h"), Restart(7, "b"), start(12, "aA", "newcomer")
     _, lines = kept_promises(mesh(links, *events, hears=(Hearing("a", "b", 1),)))
     assert 17 < rates(lines, "newcomer")[0].t < 22
+
+
+def test_a_restart_that_is_long_past_keeps_no_start_waiting_at_a_relay_that_only_now_hears_of_it():
+    links = [link("aA", 0.9), link("bB", 0.9), link("hb", channel=2)]
+    events = start(0, "hB", "admitted"), Crash(8, "b"), Crash(8, "h"), Restart(9, "b"), start(30, "aA", "newcomer")
+    _, lines = kept_promises(mesh(links, *events, hears=(Hearing("a", "b", 1, ((0, 7), (29, 40))),)))
+    assert rates(lines, "newcomer")[0].t < 33

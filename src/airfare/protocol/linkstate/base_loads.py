@@ -18,7 +18,7 @@ from msgspec import DecodeError, msgpack
 from airfare.protocol.clock import Alarm
 from airfare.protocol.constants import BASE_LOAD_STEP, OWED_S, SAVE_PERIOD_S
 from airfare.protocol.disk import Disk
-from airfare.protocol.transport.message import ChannelLoads
+from airfare.protocol.transport.message import ChannelLoads, Poll
 from airfare.protocol.transport.peer import Peer
 from airfare.protocol.transport.peers import Peers
 
@@ -72,9 +72,15 @@ class BaseLoads:
         self.ours = tuple([each for each in loads.items() if each[1]])
         self._note(self._peers.tag, self._peers.epoch, self.ours)
 
-    def on_poll(self, peer: Peer, loads: ChannelLoads) -> None:
-        shared = tuple([each for each in loads if each[0] in peer.channels or not peer.channels])
+    def on_poll(self, peer: Peer, poll: Poll) -> None:
+        """Its debts run from its restart, which may be long before we could verify it."""
+        shared = tuple([each for each in poll.base_loads if each[0] in peer.channels or not peer.channels])
         self._note(peer.tag, peer.epoch, shared)
+        until = self._peers.clock.now + OWED_S - poll.age_s
+        for place, debt in self._debts.items():
+            if place[0] == peer.tag and until < debt.until:
+                self._debts[place] = debt._replace(until=until)
+                self._expiry.by(max(until, self._peers.clock.now))
 
     def on_verified(self, peer: Peer) -> None:
         """A neighbour in the same epoch still advertises its seats. In a new one, it owes them."""
