@@ -8,4 +8,4 @@
 so it may begin only once the first sender has slowed down. Senders hear their grants over a network, at times that the relays cannot fix, so there is a moment in which neither layer is sent, or one in which both are. We choose the first.
 [The same argument](deals-that-survive-a-wobble.md#a-wobble-that-stops) covers a wobble that stops, as in seed 913205990.
 
-Seed 910604872 could be mended by a smaller margin for wobble. That brings the same dip to a link whose wobble grows within its 2%, so it only moves the failure.
+Seed 910604872 could be mended by a smaller margin for wobble. That brings the same dip to a link whose wobble grows within its 2%, so it only moves the failure. That seed no longer shows the dip, but only because one of its starts now [waits beside a dead relay](bug-silent-neighbours.md), so it is replayed with the runs that pass.

@@ -19,7 +19,7 @@ Raises also wait 3 s more for a silent neighbour, and receivers forward its link
 
 ## What it cost
 
-COSTS
+In the `faults` scenario on seed 44, 8 of 411 starts were answered late, where none was.
 
 ## What is still open
 
@@ -28,7 +28,7 @@ Each has an expected failure in `test_silent_neighbours.py`.
 - **Late answers.** A start that needs more than its share waits beside a dead relay. A guard gets the same inputs, which are none, from a dead neighbour and from one that has just admitted half the air. So it cannot both answer in 10 s and be right:
   `ok` is wrong in the second case, and `refused` in the first.
 - **Upper layers.** After 4 s they take a silent neighbour's air. From 30 s on, that cannot be helped: beside a dead relay the 5% demands that air, beside a live one the 95% forbids it, and the guard cannot tell which it has.
-  UPPER
+  Before 30 s it could be helped.
 - **A fade or a reroute on the silent side** raises its base layers above what is left for it, and no news of that can come. Only admitting nothing at all beside a silent relay would be safe, and then one dead relay would stop every start near it.
 - **A relay that boots with no disk** while a neighbour is silent does not know that neighbour's base load. On a rooftop it then admits nothing, since beacons show that the neighbour lives. An emulated radio hears dead relays for good, so there the
   same rule would stop all starts after a power cut that one relay does not survive. It leaves that neighbour only its share.

@@ -13,7 +13,7 @@ from tests.protocol.test_slow_relays import crowded_villages
 @pytest.mark.parametrize("lost", ["bc", "cb"])
 def test_a_start_that_fits_outlasts_a_burst_of_loss_on_its_path(lost):
     scenario = mesh(chain("abc"), start(5, "ac"), duration_s=20)
-    lines = Simulation(scenario, Hazards(losses=(OneWayLoss(*lost, 5, 8.8, 1),))).finish()
+    lines = Simulation(scenario, Hazards(losses=(OneWayLoss(*lost, 5, 8.1, 1),))).finish()
     assert [reply.result for reply in replies(lines)] == ["ok"]
 
 

@@ -11,7 +11,7 @@ from airfare_lab.audit.run import CEILING, Run
 from airfare_lab.audit.signal import NEVER, Signal, Span, combine, greatest, total
 from airfare_lab.audit.streams import History
 
-BACK_S = SEAT_S + 2  # a relay's seats count for this long after it is back
+BACK_S = SEAT_S + 3  # a relay's seats count for this long after it is back
 
 
 def lacks_room_beside_the_unseen(run: Run, bases: BaseLoads, stream: History) -> Signal:
@@ -29,7 +29,7 @@ def _unseen(run: Run, bases: BaseLoads, ends: Path, span: Span) -> Signal:
     """The airtime that a link leaves for the relays that are silent to its ends, or are just back."""
     air = run.air
     channel = air.links[air.hops(ends)[0]].channel
-    silent: dict[str, Signal] = {}
+    silent = dict.fromkeys(ends, NEVER)
     strangers = []  # when a relay has been silent ever since it came into range, and so may have all the airtime
     for end in ends:
         for other, in_range in air.in_range(end, channel):
@@ -42,7 +42,7 @@ def _unseen(run: Run, bases: BaseLoads, ends: Path, span: Span) -> Signal:
     share = combine(lambda count: CEILING / count, sides)
     parts = [greatest(strangers)]
     for relay, when in silent.items():
-        if (lately := when.highest(BACK_S)).ever(*span):
+        if (lately := (when | ~air.running[relay]).highest(BACK_S)).ever(*span):
             since = min(begin for begin, end in lately.spans() if end >= span[0]) - MEMORY_S - SEAT_S
             had = Signal.of(bases.most_budgeted_at(relay, channel, (since, span[1])))
             parts.append(lately * had if relay in ends else greatest([lately * had, when * share]))

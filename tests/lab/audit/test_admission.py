@@ -101,7 +101,7 @@ def test_no_seat_is_kept_on_a_link_that_failed_just_before_the_stream_did(story,
     assert story.broken() == broken
 
 
-@pytest.mark.parametrize("resumed", [2.9, 3.1, 5.4])
+@pytest.mark.parametrize("resumed", [2.9, 3.1, 4.5])
 def test_a_seat_is_kept_on_a_link_whose_relay_was_away(story, resumed):
     stall_at_a_break_before_a_narrow_link(story)
     story.fault(Pause(2.5, "c"))

@@ -17,7 +17,7 @@ def test_a_run_that_once_failed_keeps_its_promises(path):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/deals-that-survive-a-wobble.md")
-@pytest.mark.parametrize("seed", [910604872, 913205990])
+@pytest.mark.parametrize("seed", [913205990])
 def test_utility_does_not_dip_when_a_wobble_stops(seed):
     outcome = replay(load_trial(Path(__file__).with_name("wobbles-that-stop") / f"{seed}.trial.json"))
     if outcome.broken.keys() - {"optimum"}:
