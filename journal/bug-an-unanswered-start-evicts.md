@@ -13,6 +13,9 @@ A note that the `ok` was *sent* would not do: the sender may have hung up, and i
 The first stream is owed its rank and an `ok`, and the second must be refused and evict nobody. The home must do the same in both, so it never takes back a start and never evicts: it answers `ok`, and the stream is `stalled` until it has room.
 Each half of that is an expected failure in `tests/protocol/test_recovery.py`.
 
+A stream is also listed as soon as its `ok` is sent. If that `ok` is lost and the home crashes, a retry with `unanswered` can have it refused after it was listed. To list it only once it is in use would hide acknowledged streams,
+and to keep it would give an `ok` to a start that does not fit. That is an expected failure in `test_order_of_requests.py`.
+
 **The cost.** One more write for each stream, for which no follower waits.
 
 **The tests.** `test_a_start_that_was_never_answered_evicts_nobody_however_its_sender_comes_back`. The old `test_a_recovered_stream_has_its_rank_again_as_soon_as_it_is_followed` required this very eviction. It now uses a start that had its `ok`, with the same times and assertions.

@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+import time
 from contextlib import aclosing, asynccontextmanager
 
 import msgspec
@@ -250,3 +251,18 @@ def test_a_cap_is_repeated_under_the_number_that_its_home_gave_it(monkeypatch):
     monkeypatch.setattr(Client, "_try", attempt)
     assert asyncio.run(run()) == ok(1)
     assert asked == [(f"number={number}", {"kbps": 500}) for number in ("new", "3,41", "3,41")]
+
+
+def test_a_sender_stalls_itself_when_its_machine_wakes_from_a_suspend(monkeypatch):
+    """The loop's clock has stood still, so its deadline is as far off as before."""
+    monkeypatch.setattr("airfare.client.feed.QUIET_S", 3600)
+
+    async def run():
+        async with scripted_home([ok(1)], [[grant(2), SILENCE]]) as (client, _), aclosing(send(client, NEWS)) as grants:
+            await anext(grants), await anext(grants)
+            await asyncio.sleep(0.05)
+            monkeypatch.setattr("time.clock_gettime", lambda _: time.monotonic() + 1e9)
+            monkeypatch.setattr(client, "stop_soon", lambda _: asyncio.create_task(asyncio.sleep(0)))
+            return (await asyncio.wait_for(anext(grants), 20)).state
+
+    assert asyncio.run(run()) is State.STALLED

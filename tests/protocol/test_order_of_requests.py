@@ -264,6 +264,15 @@ def test_a_numbered_start_is_disowned_only_by_a_sender_that_is_still_asking():
     assert ask(simulation, "a", replace(attempt, number=reply.number)).result is Result.REFUSED
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-an-unanswered-start-evicts.md")
+def test_a_stream_that_was_listed_as_active_is_not_refused_although_its_ok_was_lost():
+    simulation = admitted()
+    if simulation.relay("a").session("s").grant.state is not State.ACTIVE:
+        pytest.fail("it is listed as soon as its `ok` is sent")
+    without_room_after_a_crash(simulation)
+    assert ask(simulation, "a", Start(NEWS, unanswered=True)).result is not Result.REFUSED
+
+
 def test_a_later_run_of_a_program_does_not_disown_the_start_of_an_earlier_one():
     simulation = running()
     assert ask(simulation, "a", Start(NEWS, unanswered=True, asker=1)).result is Result.OK
