@@ -12,6 +12,7 @@
 | **The home gives each request a number, and applies a cap only above the saved one.** | Chosen. It is a register with timestamps, and the home's versions already rise across restarts. |
 
 An overtaken cap gets `ok`: the newer one drew its number while the older was under way, so the older counts as having come just before. A start's number is good for one judgement, and is kept only in memory.
+At first each attempt got a number of its own, and chaos found a start that ran on its second one after a refusal. Now a name has only one.
 The number is in the query, which release 1.0.0 ignores. If such a relay has dropped the saved number, the home takes none from an earlier incarnation.
 
 **The cost.** One more round trip to the home for each cap and each start of the library's.

@@ -301,6 +301,14 @@ def test_nor_does_one_that_was_refused_together_with_another_clients():
     assert (ask(simulation, "a", attempt).result, live(simulation)) == (Result.NUMBERED, {})
 
 
+def test_nor_does_one_that_asked_for_its_number_twice():
+    simulation = running(links=["ab", link("bc", ((0, 0.1), (10, 40)))])
+    late, retry = numbered_start(simulation), numbered_start(simulation)
+    assert ask(simulation, "a", retry).result is Result.REFUSED
+    wait(simulation, 5)
+    assert (ask(simulation, "a", late).result, live(simulation)) == (Result.NUMBERED, {})
+
+
 def pause_while_a_saved_start_is_being_removed(simulation, request):
     answers, ledger = send(simulation, request), simulation.relay("a")._roles.home.ledger
     for saved in (True, False):
