@@ -70,11 +70,12 @@ class Listing(_Line, frozen=True):
 
     relay: str
     streams: dict[str, Kbps | None]
+    in_doubt: tuple[str, ...] = ()  # of these it says nothing
 
     @classmethod
-    def of(cls, t: float, relay: str, sessions: Iterable[SessionStatus]) -> "Listing":
+    def of(cls, t: float, relay: str, sessions: Iterable[SessionStatus], in_doubt: Iterable[str] = ()) -> "Listing":
         caps = {session.stream.name: session.cap for session in sessions if session.grant.state is not State.STOPPED}
-        return cls(t, relay, dict(sorted(caps.items())))
+        return cls(t, relay, dict(sorted(caps.items())), tuple(sorted(in_doubt)))
 
 
 class Cost(_Line, frozen=True):

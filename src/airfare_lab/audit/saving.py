@@ -55,7 +55,7 @@ def _disagreement(listing: Listing, stream: History) -> str | None:
     t = listing.t
     if stream.name not in listing.streams:
         live = stream.opening.acknowledged < t < min(stream.stop.sent, stream.ended)
-        return f"does not list {stream.name}" if live else None
+        return f"does not list {stream.name}" if live and stream.name not in listing.in_doubt else None
     if not stream.opening.sent <= t <= min(stream.stop.acknowledged, stream.ended):
         return f"lists {stream.name}, which has ended or has not begun"
     saved = [inf, *(kbps for exchange, kbps in stream.caps if exchange.acknowledged < t)][-1]

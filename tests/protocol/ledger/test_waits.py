@@ -8,7 +8,8 @@ from msgspec.structs import replace
 
 from airfare.model import stream
 from airfare.model.stream import State
-from airfare.protocol.wire import Manifest, encode
+from airfare.protocol.constants import MAX_REMEMBERED
+from airfare.protocol.wire import Manifest, Saved, encode
 from airfare_lab.scenario import Cap, Crash, Pause, Restart, Resume
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.hazards import DiskState, DiskTrouble, Hazards
@@ -98,3 +99,13 @@ def test_a_stream_that_only_a_false_follower_has_spoken_of_is_never_listed():
     simulation.hosts["h"].ask(stream.Refresh("nothing", (7000, 0)), lambda _: None)
     simulation.run_until(11 + SERVES_WITHIN_S)
     assert (simulation.relay("h").sessions(), list(simulation.relay("h").in_doubt)) == ([], [])
+
+
+def test_an_empty_home_recovers_a_ledger_that_takes_more_datagrams_than_it_can_queue():
+    simulation = play(star("d", *crash(5, "hd"), Restart(6, "d"), Restart(7, "h", "empty")))
+    simulation.run_until(5.5)
+    for slot in range(MAX_REMEMBERED):
+        ladder = tuple((1 + 1000 * layer, 1 + 10 * layer**0.5 + slot / 7919) for layer in range(32))
+        saved = Saved(slot, stream.Stream(f"{slot:064}", "d", ladder, 0), end=State.STOPPED)
+        simulation.hosts["d"].disk.saved[f"ledger/h/{slot}"] = encode(saved)
+    assert listing(simulation, 7 + 10) == {}
