@@ -12,6 +12,9 @@ have come back complete a quorum or a census. No copy is overwritten before it i
 **What it cost.** Such streams stay stalled until the neighbours are back, even if no disk was lost, because the home cannot know that. `test_late_rather_than_wrong.py` keeps the old tests as expected failures. Chaos reports
 such waits apart. Four of 2,000 runs had one, and in each the request was for a stream that had been saved before the restart. No new start was held up.
 
-**What is left.** A start that had no answer is not put in doubt if no copy within reach has it. If it was saved and then stopped by someone else, both only on the absent disks, its retry runs until they are back and the stop is salvaged.
+A start that was first sent before the restart may have been saved and stopped on the absent disks alone. It waits in doubt too, but only for the ten minutes for which a stop is remembered.
+
+**What is left.** A home knows such a start by its `waited_s`. One that does not say, or that first arrives after the home has gone on, is taken for new, and runs although it was stopped.
+To close that, every new start would have to wait ten minutes.
 
 **Tests.** `tests/protocol/ledger/test_one_bad_disk.py` and `test_dead_replicas.py`. `verify/ledger.py` follows a stream through its doubt, with a sender that shows no version.

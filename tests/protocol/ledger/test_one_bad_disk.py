@@ -204,6 +204,37 @@ def test_a_backup_does_not_take_a_later_stream_for_an_earlier_one_of_the_same_na
     assert not any(grant.state.final for grant in told if grant)
 
 
+@pytest.mark.parametrize("is_back", [True, False], ids=["its replica returns", "it never does"])
+def test_a_retried_start_waits_for_the_replica_that_may_have_its_stop(is_back):
+    """The start's `ok` was lost, and an operator stopped the stream. A stop is remembered for ten minutes."""
+    simulation = play(star("xd", Crash(0, "d"), start(1, "hx", "first"), duration_s=700))
+    request, told = stream.Start(stream.Stream("cam", "x", LADDERS["news"], 30)), []
+    simulation.run_until(41)
+    confirmed(simulation, request)
+    confirmed(simulation, stream.Stop("cam"))
+    simulation.add(*crash(45, "hx"), Restart(46, "h", "empty"), Restart(46, "d"), *restart(130, "x" * is_back))
+    end = 140 if is_back else int(46 + constants.REMEMBER_S + 30)
+    for t in range(47, end, 5):
+        retry = stream.Start(request.stream, waited_s=t - 41)
+        simulation.at(t, lambda retry=retry: simulation.hosts["h"].ask(retry, told.append))
+    simulation.run_until(min(end, 46 + constants.REMEMBER_S))
+    assert {reply.grant and reply.grant.state for reply in told} == ({None, State.STOPPED} if is_back else {None})
+    assert all(reply.grant or reply.result is Result.UNAVAILABLE for reply in told)
+    assert "cam" not in in_doubt(simulation, end)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the home cannot tell it from a new start")
+def test_a_retry_that_does_not_say_how_long_it_has_waited_does_not_undo_a_stop_on_an_absent_disk():
+    simulation = play(star("xd", Crash(0, "d"), start(1, "hx", "first"), duration_s=200))
+    request = stream.Start(stream.Stream("cam", "x", LADDERS["news"], 30))
+    simulation.run_until(41)
+    confirmed(simulation, request)
+    confirmed(simulation, stream.Stop("cam"))
+    simulation.add(*crash(45, "hx"), Restart(46, "h", "empty"), Restart(46, "d"))
+    simulation.run_until(46 + LONG_AFTER_S)
+    assert ask(simulation, "h", request).result is Result.UNAVAILABLE
+
+
 # The home has replaced its replicas, and forgets that it has
 
 
