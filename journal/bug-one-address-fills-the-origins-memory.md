@@ -9,4 +9,4 @@ track's names may take 10 MB.
 
 **Cost.** Beyond about 15 long films in use, playlists are worked out again.
 
-**Tests.** `test_other_names_for_one_films_manifest_do_not_fill_the_memory` and the test after it, in `tests/video/test_one_household.py`.
+**Tests.** `test_other_names_for_one_films_manifest_do_not_fill_the_memory` and the two after it, in `tests/video/test_one_household.py`.

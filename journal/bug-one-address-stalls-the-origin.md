@@ -17,3 +17,4 @@ Behind a proxy the origin must read a request to learn whose it is, and the same
 **Cost.** A household waits after 5 s of work at once, and then has a fifth of a core, or 100 requests a second.
 
 **Tests.** `tests/video/test_one_household.py`. It counts calls on the event loop, because times vary on a busy machine.
+`test_nginx_keeps_a_flood_of_requests_from_the_origin` in `tests/video/test_recipes.py` runs the documented settings, and its case of many addresses is expected to fail.

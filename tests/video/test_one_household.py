@@ -7,6 +7,7 @@ import sys
 import threading
 import time
 import tracemalloc
+import weakref
 from contextlib import closing, suppress
 from functools import partial
 from ipaddress import ip_network
@@ -19,10 +20,12 @@ from airfare.client import Client
 from airfare.serving import Public, serving
 from airfare_video.origin.app import Origin, Settings
 from airfare_video.origin.asking import Places
+from airfare_video.sources.catalogue import Catalogue
 from airfare_video.sources.folder import Folder
 from airfare_video.viewers import requests
 from airfare_video.viewers.booking import Terms
 from tests.video.home import Home, fetch, in_a_loop, origin, root, until
+from tests.video.titles import write_title
 
 PLACES = Places(proxies=[ip_network("127.0.0.1")])
 
@@ -159,6 +162,20 @@ async def test_other_names_for_one_films_manifest_do_not_fill_the_memory(title, 
             await player.head("/sound-01.m4s")
         gc.collect()
         assert sys.getallocatedblocks() - blocks < 4_000_000
+
+
+@in_a_loop
+async def test_only_the_playlists_of_the_films_that_were_used_last_are_kept(tmp_path, monkeypatch):
+    monkeypatch.setattr("airfare_video.sources.catalogue.KEPT_SEGMENTS", 3 * 9)
+    catalogue, playlists = Catalogue(Folder(tmp_path)), []
+    for number in range(10):
+        write_title(tmp_path / str(number))
+        film = await catalogue.title(f"/{number}/manifest.mpd", {})
+        playlists.append(weakref.ref(await catalogue.playlist(film.renditions[0], {})))
+    while any(playlist() for playlist in playlists[:7]):  # A thread may hold its result for a moment.
+        gc.collect()
+        await asyncio.sleep(0.1)
+    assert all(playlist() for playlist in playlists[7:])
 
 
 @in_a_loop
