@@ -381,8 +381,11 @@ async def follower_of_a_lost_commit(stage: Stage) -> None:
     await asyncio.sleep(1)
     await asyncio.gather(*(stage.saboteur.crash([relay], 1, "old") for relay in "hxy"))
     with stage.expecting([capped], "stalled", "stopped"):
-        new = await _admit_after_a_long_recovery(stage, "x", back_at=stage.now())
+        back_at = stage.now()
+        new = await _admit_after_a_long_recovery(stage, "x", back_at)
         await stage.expect_active([new], after_s=1, for_s=5)
+        while stage.grants(capped)[-1][1].state != "stopped" and stage.now() < back_at + SERVES_WITHIN_S:
+            await asyncio.sleep(0.1)
     _, last = stage.grants(capped)[-1]
     stage.observe(last.state == "stopped" and last.cause["why"] == "lost", f"the sender's last grant is {last}")
 
