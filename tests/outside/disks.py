@@ -136,21 +136,21 @@ async def flipped_bit_and_a_late_replica(stage: Stage) -> None:
     await changes.check()
 
 
-@around_h("nopx")
+@around_h("nopxy")
 async def empty_disk_and_an_undiscovered_replica(stage: Stage) -> None:
-    """As on a real rooftop, the home's radio knows nothing of x while x is off.
+    """As on a real rooftop, the home's radio knows nothing of x and y while they are off.
 
-    The three replicas that x took over from are back, and were never told.
+    The three replicas that they took over from are back, and were never told.
     """
     changes, mesh = Changes(stage), stage.mesh
     assert isinstance(mesh, Rooftops)
-    await stage.saboteur.crash(["x"], 4)  # so that the others are the replicas
+    await stage.saboteur.crash(["x", "y"], 4)  # so that the others are the replicas
     await changes.make(absent="nop")
-    mesh.undiscovered.add(frozenset("hx"))
-    with stage.saboteur.noted("fade", ["h", "x"], factor=0):
-        await changes.lose({"h": {}}, late="x", late_s=14)
+    mesh.undiscovered |= {frozenset("hx"), frozenset("hy")}
+    with stage.saboteur.noted("fade", ["h", "x"], factor=0), stage.saboteur.noted("fade", ["h", "y"], factor=0):
+        await changes.lose({"h": {}}, late="xy", late_s=14)
         mesh.undiscovered.clear()
-        await stage.saboteur.crash(["h", "x"], 0)
+        await stage.saboteur.crash(["h", "x", "y"], 0)
     await changes.check()
 
 
@@ -241,7 +241,9 @@ async def replicas_that_die_in_a_row(stage: Stage) -> None:
             await asyncio.sleep(gap_s)
             async with stage.saboteur.dead([*others, standby]):
                 with stage.expecting([stream], "active"), stage.within(REPLACES_A_REPLICA_S, "the cap"):
-                    await stage.cap(stream, 1000)
+                    cap = stage.meanwhile(stage.cap(stream, 1000))
+                    await asyncio.wait([cap], timeout=30)
+        await cap
         await asyncio.sleep(8)
 
 

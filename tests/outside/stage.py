@@ -138,7 +138,8 @@ async def perform(run: Run, seed: int, folder: Path, first_port: int) -> Record:
             async with asyncio.timeout(LONGEST_PLAY_S):
                 await run.play(stage)
         except TimeoutError:
-            stage.observe(False, "the run waited in vain for an answer, and its later steps were not played")
+            what = "the run waited in vain for an answer, and its later steps were not played"
+            record.observations.append(Case(stage.now(), False, what, late=True))
         stage.close()
     return record
 
