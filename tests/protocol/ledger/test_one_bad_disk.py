@@ -235,6 +235,12 @@ def test_a_retry_that_does_not_say_how_long_it_has_waited_does_not_undo_a_stop_o
     assert ask(simulation, "h", request).result is Result.UNAVAILABLE
 
 
+def test_a_retried_start_waits_no_longer_if_abandonment_has_outlasted_its_stop(monkeypatch):
+    monkeypatch.setattr("airfare.protocol.ledger.doubt.REMEMBER_S", ABANDON_AFTER_S)
+    simulation = play(star("xd", *crash(10, "hx"), start(10.5, "hd"), Restart(12, "h"), duration_s=100))
+    assert listing(simulation, 12 + SERVES_WITHIN_S + 10) == {"s": None}
+
+
 # The home has replaced its replicas, and forgets that it has
 
 
