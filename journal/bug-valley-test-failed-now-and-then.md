@@ -15,4 +15,7 @@ The enforcer now writes its queues and its tables in separate tasks, so a thin n
 **A traced run of 30 then failed once more,** with a cut after 2.14 s. The test's own `tc` had taken 0.85 s to make the link fade, and the clock had started before it. The relays took their usual 1.29 s.
 The clock now starts 0.05 s before `tc` returns, which on a quiet machine is earlier than it used to. The limit is still 2 s.
 
+**It is rarer, but not gone.** The next 30 had one failure, beside a virtual machine on the same cores and other tests in network namespaces. After the home's crash, one run of `tc` took 1.34 s, so the resumed streams stayed at 500 kbps into the window.
+The network lock is shared by the whole machine, and a class's rate cannot be changed without it. Telling a sender of a raise only once the kernel has it would close that gap, and has not been tried.
+
 **The test.** `test_a_thin_does_not_wait_for_tc` in `tests/radio/linux/test_enforcer.py`, `test_the_first_grants_of_a_relay_that_has_just_started_are_enforced_at_once` in `tests/radio/linux/test_rules.py`, and `test_the_event_loop_never_waits_for_the_kernels_network_lock` in `tests/radio/linux/test_radio.py`.
