@@ -59,13 +59,11 @@ def test_a_home_that_is_paused_twice_after_its_next_hop_has_died_stalls_its_send
     assert max(seconds_after_a_crash(2, 1, pauses) for pauses in twice) <= 3
 
 
-@late
 def test_a_home_that_is_paused_five_times_after_its_next_hop_has_died_stalls_its_sender_within_3_s():
     rows = ([("a", 0.17 + n * (length + 0.02), length) for n in range(5)] for length in (0.5, 0.7, 0.9, 1.0))
     assert max(seconds_after_a_crash(2, 1, pauses) for pauses in rows) <= 3
 
 
-@late
 def test_relays_that_each_pause_briefly_with_the_news_in_hand_stall_the_sender_within_3_s():
     """No pause is long enough to count as a break by itself."""
 
@@ -77,14 +75,12 @@ def test_relays_that_each_pause_briefly_with_the_news_in_hand_stall_the_sender_w
 
 
 @pytest.mark.parametrize("crashes", [3, 8])
-@late
 def test_crashes_in_a_row_on_eight_hops_stall_the_sender_within_3_s(crashes):
     delays = [PROBE_S - 0.01] * (crashes - 2) + [SILENCE_S - 0.01]
     assert seconds_to_stall(8, tuple(range(8, 8 - crashes, -1)), delays, duration_s=14) <= 3
 
 
 @pytest.mark.parametrize(("hops", "crashes"), [(8, 3), (6, 3), (4, 4)])
-@late
 def test_crashes_in_a_row_stall_the_stream_within_3_s(hops, crashes):
     assert slowest_stall(hops, crashes, WORST_DELAYS) <= 3
 
@@ -98,7 +94,6 @@ def test_a_pause_and_then_a_crash_stall_the_stream_within_3_s(hops):
     assert rates(simulation.finish(), "s")[1].t <= 6 + 3
 
 
-@late
 def test_a_crash_and_then_one_pause_on_the_way_home_stall_the_stream_within_3_s():
     """docs/promises.md has no row for this order."""
     simulation = Simulation(path(8, Pause(6.5, "h"), Resume(7.45, "h")))

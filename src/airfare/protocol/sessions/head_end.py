@@ -6,10 +6,11 @@ The name is that of RSVP-TE. A head-end lasts until its session closes it.
 import math
 from itertools import pairwise
 
-from airfare.model.stream import Cause, Why
+from airfare.model.stream import QUIET_S, Cause, Why
 from airfare.protocol.clock import Alarm
 from airfare.protocol.constants import BREAK_CLEARS_S, BREAK_STANDS_S, MAX_FLOWS, ORPHAN_S, SLOW_DOWN_S, SUSPICION_S
 from airfare.protocol.guarding.flow import Block, route_digest
+from airfare.protocol.guarding.pulses import Lease
 from airfare.protocol.guarding.transit import Transit
 from airfare.protocol.kernel.hop import NO_REPORT, HopReport, PathSource, steer
 from airfare.protocol.policy.buyer import Buyer
@@ -87,6 +88,8 @@ class HeadEnd:
         self._forecasts: dict[Key, Forecast] = {}
         self._outlook: Outlook | None = None
         self._suspicions = Suspicions(transit.peers)
+        self._lease: Lease | None = None  # on that route
+        self._is_closed = False
         self.opened_at = self._now
         self.blocked_at = self._now  # when the latest offer's obstacle was first reported
         self.refusal: Cause | None = None  # the cause of the latest refusal, even if it has been withdrawn since
@@ -133,9 +136,11 @@ class HeadEnd:
         """The time from which the sender counts the oldest suspicion, or infinity if there is none.
 
         It is never more than `SUSPICION_S` ago, so that a sender whose home is running leaves the verdict to the home.
+        But a lease that is about to end counts as a suspicion too, so that no sender outlasts it if its home dies.
         """
         oldest = self._suspicions.oldest
-        return max(oldest[0], self._now - SUSPICION_S) if oldest else math.inf
+        since = max(oldest[0], self._now - SUSPICION_S) if oldest else math.inf
+        return min(since, self._lease.ends_at - QUIET_S) if self._lease else since
 
     def confirm(self, top: int) -> None:
         """Takes in the latest offer. The sender may have at most `top` layers. With 0, only seats are kept."""
@@ -161,6 +166,8 @@ class HeadEnd:
     def close(self) -> None:
         """Closes the head-end. Its airtime is freed once the sender has had time to stop."""
         self._buyer.close()
+        self._release_lease()
+        self._is_closed = True
         delay = SLOW_DOWN_S if self._source.ceiling else 0
         Alarm(self._peers.clock, lambda: self._transit.close(self._flow)).within(delay)
 
@@ -169,7 +176,7 @@ class HeadEnd:
         return self._peers.clock.now
 
     def _break_by_suspicion(self) -> Block | None:
-        """Returns a break if a suspicion has not been cleared in time.
+        """Returns a break if a suspicion has not been cleared in time, or the route's lease has ended.
 
         The suspecting hop reports a real break sooner, so this matters only if a second relay fails with that news. The
         home may then wait a whole timeout, as it must if that relay fails just before passing the suspicion on.
@@ -181,7 +188,15 @@ class HeadEnd:
             if due <= self._now + 1e-9:
                 return Block(Obstacle.BROKEN, Cause(Why.UNREACHABLE, *hop))
             self._wake.by(due)
+        is_reported = self.offer is not None and self.offer.obstacle is Obstacle.BROKEN
+        if self._lease and self._lease.has_ended and not is_reported:
+            return Block(Obstacle.BROKEN, Cause(Why.UNREACHABLE, *(oldest[1] if oldest else ())))
         return None
+
+    def _release_lease(self) -> None:
+        if self._lease:
+            self._transit.pulses.release_lease(self._route[1:], self)
+            self._lease = None
 
     def _on_report(self, report: Offer | Route | Forecast, _: Urgency) -> None:
         match report:
@@ -194,6 +209,8 @@ class HeadEnd:
             case Forecast():
                 self._forecasts[report.key] = report
                 self._outlook = read_outlook(self._forecasts, report.slot, report.serial)
-            case Route():
+            case Route() if report.path != self._route and not self._is_closed:
+                self._release_lease()
                 self._route = report.path
+                self._lease = self._transit.pulses.hold_lease(report.path[1:], self, self._wake)
         self._wake.within(0)

@@ -1,0 +1,192 @@
+"""Pulses, which bound the time for which a home trusts a route, whatever fails meanwhile.
+
+A break is normally reported hop by hop, and each relay that dies or pauses with that news in hand delays it. So the
+last relay of a route also sends a pulse at regular times, and each hop passes it upstream. A pulse renews the home's
+*lease* on the route, and the streams on a route stall when its lease ends. All the streams that share the rest of a
+route share its pulses, so their cost does not grow with the number of streams.
+"""
+
+import math
+from collections import Counter
+from dataclasses import dataclass, field
+from zlib import crc32
+
+from airfare.model.stream import MAX_HOPS
+from airfare.protocol.clock import Alarm, Clock
+from airfare.protocol.constants import (
+    CLOCK_DRIFT,
+    HOP_S,
+    LEASE_S,
+    MAX_LATE_PULSES,
+    PULSE_S,
+    SILENCE_S,
+    STARVED_TURN_GAP_S,
+)
+from airfare.protocol.transport.feed import Urgency
+from airfare.protocol.transport.message import Topic
+from airfare.protocol.transport.peer import Peer
+from airfare.protocol.transport.peers import Peers
+from airfare.protocol.transport.slots import Slots
+from airfare.protocol.wire import MAX_ALLOWANCE_MS, Entry, Kind, Pulse, encode
+
+Relays = tuple[str, ...]
+
+
+class Lease:
+    """Says until when a route may be trusted, wherever its pulses have waited.
+
+    No clocks need agree. The quickest pulse so far took at most `HOP_S` a hop, and that dates all the others.
+    """
+
+    def __init__(self, clock: Clock, hops: int) -> None:
+        self.ends_at = math.inf  # Until a first pulse it never ends, because a relay of release 1.0.0 passes none on.
+        self.holders: dict[object, Alarm] = {}  # the alarm of each rings when the lease ends, or begins again
+        self._clock, self._hops = clock, hops
+        self._alarm = Alarm(clock, self._wake_holders)
+        self._due_at = math.inf  # when the latest pulse would have come, had it been as quick as the quickest
+        self._left_ms = math.inf
+        self._too_late = 0  # pulses in a row
+
+    @property
+    def has_ended(self) -> bool:
+        return self.ends_at <= self._clock.now
+
+    def renew(self, left_ms: int, allowance_s: float) -> None:
+        """Many pulses in a row that come too late show that the route has slowed, or the last relay's clock has."""
+        if left_ms == self._left_ms:
+            return  # a retransmission
+        now = self._clock.now
+        self._too_late = self._too_late + 1 if self.has_ended else 0
+        if left_ms > self._left_ms and self._too_late < MAX_LATE_PULSES:
+            self._due_at = min(now, self._due_at + (left_ms - self._left_ms) / 1000 * (1 + CLOCK_DRIFT))
+        else:
+            self._due_at = now
+        self._left_ms = left_ms
+        self._end_at(self._due_at - self._hops * HOP_S + LEASE_S + allowance_s)
+
+    def forget_pulses(self) -> None:
+        self._left_ms = math.inf
+        self._end_at(math.inf)
+
+    def _end_at(self, time: float) -> None:
+        had_ended, self.ends_at = self.has_ended, time
+        if had_ended != self.has_ended:
+            self._wake_holders()
+        self._alarm.move(math.inf if self.has_ended else time)
+
+    def _wake_holders(self) -> None:
+        for wake in self.holders.values():
+            wake.within(0)
+
+
+@dataclass(slots=True)
+class _Reader:
+    """A neighbour upstream that sends streams along a route."""
+
+    slot: int
+    flows: Counter[int] = field(default_factory=Counter)  # by the hops that they have crossed to come here
+
+
+@dataclass(eq=False, slots=True)
+class _Route:
+    digest: int  # of the route from this relay on
+    lease: Lease
+    readers: dict[Peer, _Reader] = field(default_factory=dict)
+
+
+class Pulses:
+    """Sends, passes on and takes in the pulses of the routes that a relay's flows follow.
+
+    A route is named by its relays after this one, so the route of the flows that end here is empty.
+    """
+
+    def __init__(self, peers: Peers) -> None:
+        self._peers = peers
+        self._routes: dict[tuple[str, int], _Route] = {}  # by the next hop, and the digest under which it sends pulses
+        self._slots: dict[Peer, Slots] = {}
+        self._digests: dict[tuple[Peer, int], int] = {}  # of the route that each slot of a next hop is about
+        self._alarm = Alarm(peers.clock, self._send_our_own)
+        self._count = 0
+
+    def hold_lease(self, onward: Relays, holder: object, wake: Alarm) -> Lease:
+        lease = self._route(onward).lease
+        lease.holders[holder] = wake
+        return lease
+
+    def release_lease(self, onward: Relays, holder: object) -> None:
+        del self._route(onward).lease.holders[holder]
+        self._drop_if_unused(onward)
+
+    def add_flow(self, onward: Relays, source: Peer, hops: int) -> None:
+        readers = self._route(onward).readers
+        if source not in readers:
+            readers[source] = _Reader(self._slots.setdefault(source, Slots()).take())
+        readers[source].flows[hops] += 1
+        if not onward:
+            self._alarm.within(PULSE_S)
+
+    def remove_flow(self, onward: Relays, source: Peer, hops: int) -> None:
+        readers = self._route(onward).readers
+        reader = readers[source]
+        reader.flows -= Counter([hops])
+        if not reader.flows:
+            _withdraw(source, readers.pop(source))
+            self._slots[source].give_back(reader.slot)
+            self._drop_if_unused(onward)
+
+    def on_change(self, peer: Peer, slot: int, pulse: Entry | None) -> None:
+        """Takes in a next hop's pulse. If it has withdrawn one, there may be no more, so we withdraw ours too."""
+        digest = pulse.route if isinstance(pulse, Pulse) else None
+        before = self._digests.pop((peer, slot), None)
+        if before is not None and before != digest and (route := self._routes.get((peer.name, before))):
+            route.lease.forget_pulses()
+            for source, reader in route.readers.items():
+                _withdraw(source, reader)
+        if isinstance(pulse, Pulse):
+            self._digests[peer, slot] = pulse.route
+            if route := self._routes.get((peer.name, pulse.route)):
+                allowance_s = pulse.allowance_ms / 1000 + self._allowance_for(peer)
+                route.lease.renew(pulse.left_ms, allowance_s)
+                for source in route.readers:
+                    self._send(route, source, pulse.left_ms, allowance_s)
+
+    def _allowance_for(self, peer: Peer) -> float:
+        """The extra time that the failure detector gives a hop that is faster, slower or lossier than promised."""
+        slower_s = peer.timing.silence_s - SILENCE_S
+        return peer.trips.spare_s + slower_s + peer.liveness.loss_allowance.seconds(self._peers.clock.now)
+
+    def _send_our_own(self) -> None:
+        """A short path has time to spare, so it gets every second pulse."""
+        if route := self._routes.get(_key(())):
+            self._alarm.within(PULSE_S)
+            self._count += 1
+            for source, reader in route.readers.items():
+                if self._count % 2 or max(reader.flows) > MAX_HOPS // 2:
+                    self._send(route, source, int(1000 * self._peers.clock.now) % 2**53, 0)
+
+    def _send(self, route: _Route, to: Peer, left_ms: int, allowance_s: float) -> None:
+        """A relay that is starved of processor time, or whose neighbour is, may hold a pulse for a whole timeout."""
+        if self._peers.pace.gap_s >= STARVED_TURN_GAP_S:
+            allowance_s += SILENCE_S
+        pulse = Pulse(route.readers[to].slot, route.digest, left_ms, min(int(1000 * allowance_s), MAX_ALLOWANCE_MS))
+        to.lane(Topic.FLOWS).feed.put(pulse, Urgency.PROMPT)
+
+    def _route(self, onward: Relays) -> _Route:
+        key = _key(onward)
+        if key not in self._routes:
+            digest = crc32(encode((self._peers.name, *onward)))
+            self._routes[key] = _Route(digest, Lease(self._peers.clock, len(onward)))
+        return self._routes[key]
+
+    def _drop_if_unused(self, onward: Relays) -> None:
+        route = self._route(onward)
+        if not (route.readers or route.lease.holders):
+            del self._routes[_key(onward)]
+
+
+def _key(onward: Relays) -> tuple[str, int]:
+    return onward[0] if onward else "", crc32(encode(onward))
+
+
+def _withdraw(source: Peer, reader: _Reader) -> None:
+    source.lane(Topic.FLOWS).feed.drop((Kind.PULSE, 0, reader.slot), Urgency.SOON)

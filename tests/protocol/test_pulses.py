@@ -1,0 +1,80 @@
+"""Pulses renew a home's lease on a route. They must cost little, and never stall a stream whose route is whole."""
+
+from itertools import pairwise
+
+import pytest
+
+from airfare.model.stream import State
+from airfare.protocol.clock import Clock
+from airfare.protocol.constants import MAX_LATE_PULSES, PULSE_S
+from airfare.protocol.guarding.pulses import Lease, Pulses
+from airfare.protocol.transport.message import Topic
+from airfare.protocol.wire import Kind
+from airfare_lab.scenario import Control, Crash, Restart, Stop
+from airfare_lab.simulator import Simulation
+from airfare_lab.simulator.hazards import Hazards, SlowProcessor
+from tests.protocol.meshes import kept_promises, link, mesh, rates, start
+from tests.protocol.test_breaks import RELAYS, path
+
+
+def pulse_keys(simulation, relay, to):
+    feed = simulation.relay(relay)._roles.peers.by_name[to].lane(Topic.FLOWS).feed
+    return [key for key in feed.entries if key[0] == Kind.PULSE]
+
+
+def test_streams_on_one_route_share_its_pulses_which_end_with_the_last_of_them():
+    links = [link(ends, 1000, channel=n) for n, ends in enumerate(["ab", "xb", "bc", "cd"])]
+    names = {f"{ends}{n}": ends for ends in ("ad", "ac", "xd") for n in range(5)}
+    events = [event for name, ends in names.items() for event in (start(0, ends, name), Stop(8, name))]
+    simulation = Simulation(mesh(links, *events, duration_s=14))
+    simulation.run_until(7)
+    assert [len(pulse_keys(simulation, *hop)) for hop in ("dc", "cb", "ba", "bx")] == [1, 2, 2, 1]
+    simulation.finish()
+    assert not any(simulation.relay(name)._roles.transit.pulses._routes for name in "abcdx")
+
+
+@pytest.mark.parametrize("relay", "bcd")
+def test_a_stream_resumes_across_a_relay_that_is_rolled_back_to_a_release_without_pulses(relay, monkeypatch):
+    simulation, send = Simulation(path(3, Crash(6, relay), Restart(10, relay), duration_s=25)), Pulses._send
+    simulation.run_until(7)
+    monkeypatch.setattr(Pulses, "_send", lambda self, *rest: self._peers.name == relay or send(self, *rest))
+    assert [rate.state for rate in rates(simulation.finish(), "s")] == [State.ACTIVE, State.STALLED, State.ACTIVE]
+
+
+@pytest.mark.parametrize("step_s", [0.05, 0.1, 0.2, 0.3])
+@pytest.mark.parametrize("control", [Control(2, 1), Control(100, 20)])
+def test_a_stream_runs_on_when_every_relay_of_eight_hops_becomes_slow(step_s, control):
+    slow = tuple(SlowProcessor(name, begin=6, end=16, event_s=1, longest_s=step_s) for name in RELAYS)
+    lines = Simulation(path(8, control=control, duration_s=24), Hazards(processors=slow)).finish()
+    assert [rate.state for rate in rates(lines, "s")] == [State.ACTIVE]
+
+
+def test_a_preempted_stream_is_told_of_a_break_within_3_s_although_a_second_relay_dies_with_the_news():
+    links = [link(ends, ((0, 40), (5, 0.3 if n == 0 else 40)), channel=n) for n, ends in enumerate(pairwise(RELAYS))]
+    _, lines = kept_promises(mesh(links, start(0, "ai"), Crash(8, "i"), Crash(9, "h"), Crash(10, "g"), duration_s=14))
+    *_, preempted, stalled = rates(lines, "s")
+    assert (preempted.state, stalled.state) == (State.PREEMPTED, State.STALLED)
+    assert stalled.t <= 8 + 3
+
+
+def test_a_pulse_that_is_sent_again_or_has_waited_does_not_look_fresh():
+    clock = Clock(10)
+    lease = Lease(clock, hops=8)
+    lease.renew(5000, 0)
+    first_end = lease.ends_at
+    clock.now = 11
+    lease.renew(5000, 0)
+    assert lease.ends_at == first_end
+    lease.renew(5350, 0)
+    assert lease.ends_at == pytest.approx(first_end + 0.35, abs=0.001)
+
+
+def test_a_lease_begins_again_on_a_route_that_has_become_slower_for_good():
+    clock = Clock(0)
+    lease = Lease(clock, hops=8)
+    lease.renew(0, 0)
+    for n in range(1, MAX_LATE_PULSES + 1):
+        clock.now = 5 + n * PULSE_S
+        assert lease.has_ended
+        lease.renew(round(1000 * n * PULSE_S), 0)
+    assert not lease.has_ended
