@@ -9,6 +9,7 @@ route share its pulses, so their cost does not grow with the number of streams.
 import math
 from collections import Counter
 from dataclasses import dataclass, field
+from typing import NamedTuple
 from zlib import crc32
 
 from airfare.model.stream import MAX_HOPS
@@ -20,7 +21,6 @@ from airfare.protocol.constants import (
     MAX_LATE_PULSES,
     PULSE_S,
     SILENCE_S,
-    STARVED_TURN_GAP_S,
 )
 from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.transport.message import Topic
@@ -52,9 +52,17 @@ class Lease:
         return self.ends_at <= self._clock.now
 
     def renew(self, left_ms: int, allowance_s: float) -> None:
+        """Takes in a pulse. It may be the last one again, with a new allowance."""
+        if left_ms != self._left_ms:
+            self._date(left_ms)
+        self._end_at(self._due_at - self._hops * HOP_S + LEASE_S + allowance_s)
+
+    def forget_pulses(self) -> None:
+        self._left_ms = math.inf
+        self._end_at(math.inf)
+
+    def _date(self, left_ms: int) -> None:
         """Many pulses in a row that come too late show that the route has slowed, or the last relay's clock has."""
-        if left_ms == self._left_ms:
-            return  # a retransmission
         now = self._clock.now
         self._too_late = self._too_late + 1 if self.has_ended else 0
         if left_ms > self._left_ms and self._too_late < MAX_LATE_PULSES:
@@ -62,11 +70,6 @@ class Lease:
         else:
             self._due_at = now
         self._left_ms = left_ms
-        self._end_at(self._due_at - self._hops * HOP_S + LEASE_S + allowance_s)
-
-    def forget_pulses(self) -> None:
-        self._left_ms = math.inf
-        self._end_at(math.inf)
 
     def _end_at(self, time: float) -> None:
         had_ended, self.ends_at = self.has_ended, time
@@ -77,6 +80,13 @@ class Lease:
     def _wake_holders(self) -> None:
         for wake in self.holders.values():
             wake.within(0)
+
+
+class _Passing(NamedTuple):
+    """A pulse, as it has reached this relay."""
+
+    left_ms: int
+    allowance_s: float
 
 
 @dataclass(slots=True)
@@ -92,6 +102,7 @@ class _Route:
     digest: int  # of the route from this relay on
     lease: Lease
     readers: dict[Peer, _Reader] = field(default_factory=dict)
+    latest: _Passing | None = None
 
 
 class Pulses:
@@ -107,6 +118,7 @@ class Pulses:
         self._digests: dict[tuple[Peer, int], int] = {}  # of the route that each slot of a next hop is about
         self._alarm = Alarm(peers.clock, self._send_our_own)
         self._count = 0
+        peers.pace.on_starved = self._ask_for_time
 
     def hold_lease(self, onward: Relays, holder: object, wake: Alarm) -> Lease:
         lease = self._route(onward).lease
@@ -139,16 +151,17 @@ class Pulses:
         digest = pulse.route if isinstance(pulse, Pulse) else None
         before = self._digests.pop((peer, slot), None)
         if before is not None and before != digest and (route := self._routes.get((peer.name, before))):
+            route.latest = None
             route.lease.forget_pulses()
             for source, reader in route.readers.items():
                 _withdraw(source, reader)
         if isinstance(pulse, Pulse):
             self._digests[peer, slot] = pulse.route
             if route := self._routes.get((peer.name, pulse.route)):
-                allowance_s = pulse.allowance_ms / 1000 + self._allowance_for(peer)
-                route.lease.renew(pulse.left_ms, allowance_s)
+                route.latest = _Passing(pulse.left_ms, pulse.allowance_ms / 1000 + self._allowance_for(peer))
+                route.lease.renew(*route.latest)
                 for source in route.readers:
-                    self._send(route, source, pulse.left_ms, allowance_s)
+                    self._send(route, source, Urgency.PROMPT)
 
     def _allowance_for(self, peer: Peer) -> float:
         """The extra time that the failure detector gives a hop that is faster, slower or lossier than promised."""
@@ -160,16 +173,24 @@ class Pulses:
         if route := self._routes.get(_key(())):
             self._alarm.within(PULSE_S)
             self._count += 1
+            route.latest = _Passing(int(1000 * self._peers.clock.now) % 2**53, 0)
             for source, reader in route.readers.items():
                 if self._count % 2 or max(reader.flows) > MAX_HOPS // 2:
-                    self._send(route, source, int(1000 * self._peers.clock.now) % 2**53, 0)
+                    self._send(route, source, Urgency.PROMPT)
 
-    def _send(self, route: _Route, to: Peer, left_ms: int, allowance_s: float) -> None:
+    def _ask_for_time(self) -> None:
+        """Sends the latest pulses again with a larger allowance, because the next ones may come after a lease's end."""
+        for route in self._routes.values():
+            for source in route.readers:
+                self._send(route, source, Urgency.URGENT)
+
+    def _send(self, route: _Route, to: Peer, urgency: Urgency) -> None:
         """A relay that is starved of processor time, or whose neighbour is, may hold a pulse for a whole timeout."""
-        if self._peers.pace.gap_s >= STARVED_TURN_GAP_S:
-            allowance_s += SILENCE_S
-        pulse = Pulse(route.readers[to].slot, route.digest, left_ms, min(int(1000 * allowance_s), MAX_ALLOWANCE_MS))
-        to.lane(Topic.FLOWS).feed.put(pulse, Urgency.PROMPT)
+        if route.latest:
+            allowance_s = route.latest.allowance_s + (SILENCE_S if self._peers.pace.is_starved else 0)
+            allowance_ms = min(int(1000 * allowance_s), MAX_ALLOWANCE_MS)
+            pulse = Pulse(route.readers[to].slot, route.digest, route.latest.left_ms, allowance_ms)
+            to.lane(Topic.FLOWS).feed.put(pulse, urgency)
 
     def _route(self, onward: Relays) -> _Route:
         key = _key(onward)
