@@ -4,15 +4,16 @@ from itertools import pairwise
 
 import pytest
 
-from airfare.model.stream import State
+from airfare.model.stream import Result, State
 from airfare.protocol.constants import HOP_S, MAX_TURN_GAP_S, SILENCE_S
+from airfare.protocol.guarding.guard import Guard
 from airfare_lab import record
 from airfare_lab.audit import check
 from airfare_lab.generate import generate
 from airfare_lab.scenario import Control, Crash, Pause, Resume
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.hazards import Hazards, OneWayLoss, SlowProcessor
-from tests.protocol.meshes import LADDERS, kept_promises, link, mesh, rates, start
+from tests.protocol.meshes import LADDERS, epoch_of, kept_promises, link, mesh, rates, replies, start
 
 LATE_ANSWERS = {"answer"}
 TINY = ((10, 50.0), (20, 60.0))
@@ -123,3 +124,37 @@ def test_relays_that_take_the_longest_turns_report_a_break_within_the_usual_time
 def test_relays_that_take_8_ms_for_every_event_are_late_and_not_wrong():
     simulation = crowded_villages(0.008, until_s=20)
     assert check(simulation.scenario, simulation.finish()).keys() <= {"answer"}
+
+
+@pytest.mark.parametrize("event_s", [0.008, 0.012])
+def test_starved_relays_refuse_no_start_that_fits_admit_none_that_does_not_and_recover(event_s):
+    """The busiest relay's steps take several seconds, so its neighbours cannot tell it from one that has died."""
+    simulation = crowded_villages(event_s, until_s=20)
+    assert check(simulation.scenario, simulation.finish()).keys() <= {"answer", "stall"}
+    assert not any(status.short_of_processor for status in statuses(simulation))
+
+
+def test_a_start_across_a_relay_that_died_while_it_was_starved_is_refused_in_the_end():
+    hazards = Hazards(processors=(SlowProcessor("b", begin=3, event_s=1, longest_s=0.3),))
+    events = start(0, "ac"), Crash(8, "b"), start(9, "ac", "late")
+    lines = Simulation(mesh(["ab", "bc"], *events, duration_s=25), hazards).finish()
+    assert [reply.result for reply in replies(lines)] == [Result.OK, Result.REFUSED]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-plan-that-outlasts-a-timeout.md")
+def test_a_relay_whose_plans_take_1200_ms_does_not_start_afresh_again_and_again(monkeypatch):
+    """From 10 s on, a plan at `b` takes 30 ms for each of its 40 streams."""
+    starts = [start(0, "ac", f"s{n}", "tiny") for n in range(40)]
+    scenario = mesh(["ab", "bc"], *starts, duration_s=40, ladders={"tiny": TINY})
+    simulation = Simulation(scenario, Hazards(processors=(SlowProcessor("b", begin=10, event_s=1e-5),)))
+    host, plan, epochs = simulation.hosts["b"], Guard._make_rulings, set()
+
+    def slow_plan(guard, links):
+        if guard.linkstate.peers.name == "b":
+            epochs.add(epoch_of(host))
+            host._processor._steps += 3000 * sum(len(each.places) for each in links)
+        return plan(guard, links)
+
+    monkeypatch.setattr(Guard, "_make_rulings", slow_plan)
+    simulation.finish()
+    assert len(epochs) <= 2
