@@ -78,3 +78,21 @@ def test_a_lease_begins_again_on_a_route_that_has_become_slower_for_good():
         assert lease.has_ended
         lease.renew(round(1000 * n * PULSE_S), 0)
     assert not lease.has_ended
+
+
+open_bug = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-faults-in-a-row.md")
+
+
+@open_bug
+def test_a_stream_runs_on_when_every_relay_of_eight_slow_hops_takes_400_ms_for_a_step():
+    slow = tuple(SlowProcessor(name, begin=6, end=16, event_s=1, longest_s=0.4) for name in RELAYS)
+    lines = Simulation(path(8, control=Control(100, 20), duration_s=24), Hazards(processors=slow)).finish()
+    assert [rate.state for rate in rates(lines, "s")] == [State.ACTIVE]
+
+
+@open_bug
+def test_crashes_in_a_row_among_relays_that_were_starved_stall_the_sender_within_3_s():
+    slow = tuple(SlowProcessor(name, begin=5, end=9.5, event_s=1, longest_s=0.15) for name in RELAYS)
+    crashes = [Crash(10 + 0.55 * n, relay) for n, relay in enumerate("ihgfedcb")]
+    lines = Simulation(path(8, *crashes, duration_s=18), Hazards(processors=slow)).finish()
+    assert rates(lines, "s")[-1].t <= 10 + 3

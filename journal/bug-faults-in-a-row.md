@@ -1,0 +1,19 @@
+# Pauses or crashes in a row put off a stall
+
+**How it showed.** Eight crashes in a row on one path were reported after 5.6 s, brief pauses of each relay after 4.3 s, and two pauses of the home after 3.25 s (chaos seed 1630001409 with `--policy silent`).
+A preempted stream could also stay `preempted` on a broken route, since suspicions are sent only for streams that run.
+
+**Cause.** News of a break travels hop by hop, and each fault on its way starts another timeout. A datagram that had waited through the home's pause also counted as a fresh sign of life.
+
+**Fix.** Such a datagram no longer renews the allowance for pauses (`transport/liveness.py`). And the last relay of a route sends timestamped pulses, which renew the home's lease on it (`guarding/pulses.py`).
+Counted from a fault that lasts, the stall now comes within 3 s.
+
+**Tried.** A pulse for each stream. It stalled streams on a slow relay that had 400 of them, and would have stalled a stream for good behind a relay that was rolled back. So streams share their route's pulses, and
+a relay withdraws a pulse that it can no longer pass on. That still stalled a stream when all its relays became slow together, so a starved relay now asks for 1.05 s more at once.
+
+**Cost.** COST A route through a relay of release 1.0.0 has no lease. Nine relays whose every step suddenly takes 0.4 s, on hops of 100 ms or more, stall a stream for 0.4 s.
+
+**Still open.** Counted from a pause that has ended, a crash just after it is reported after up to 3.4 s. [No design can keep that](faults-in-a-row.md#no-design-can-for-every-sequence) without stalling at every pause.
+And each starved relay adds 1.05 s to the lease, so beside them crashes in a row are reported as late as before. Without that, starved relays stalled streams on whole routes.
+
+**Tests.** `tests/protocol/test_late_stalls.py` and `test_pulses.py`, and the run above among the past failures.

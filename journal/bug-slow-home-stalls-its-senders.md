@@ -1,0 +1,12 @@
+# A slow home stalled hundreds of streams on whole routes
+
+**How it showed.** With 30% of a core and 1,000 starts, a home had 258 to 1,358 stalls a run (`experiments/starve_a_home.py 0.7`), and answered late.
+
+**Cause.** Every stall was the sender's own. A busy home's event loop turns about ten times a second, and took one order from a WebSocket and one new connection in each turn. A sender stalls itself unless its
+subscription is answered in 1.05 s, and then sends more orders. Subscriptions also waited behind starts, and a full garbage collection could outlast the senders' timeout.
+
+**Fix.** A turn takes up to 1,024 orders and 32 connections. Subscriptions have their own queue. A home that is behind sends heartbeats every 0.1 s, and makes a full collection only every two minutes.
+
+**Cost.** A busy home took up to 61 MB, against 37.
+
+**Tests.** `tests/daemon/test_busy_home.py`, and the first in `tests/test_serving_under_load.py`. They count turns of the loop, because a test with steps of 0.8 s against a timeout of 1.05 s would fail on a busy machine.
