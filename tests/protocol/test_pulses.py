@@ -1,6 +1,7 @@
 """Pulses renew a home's lease on a route. They must cost little, and never stall a stream whose route is whole."""
 
 from itertools import pairwise
+from types import SimpleNamespace
 
 import pytest
 
@@ -59,7 +60,7 @@ def test_a_preempted_stream_is_told_of_a_break_within_3_s_although_a_second_rela
 
 def test_a_pulse_that_is_sent_again_or_has_waited_does_not_look_fresh():
     clock = Clock(10)
-    lease = Lease(clock, hops=8)
+    lease = Lease(SimpleNamespace(clock=clock, backlog_s=0), hops=8)
     lease.renew(5000, 0)
     first_end = lease.ends_at
     clock.now = 11
@@ -71,13 +72,26 @@ def test_a_pulse_that_is_sent_again_or_has_waited_does_not_look_fresh():
 
 def test_a_lease_begins_again_on_a_route_that_has_become_slower_for_good():
     clock = Clock(0)
-    lease = Lease(clock, hops=8)
+    lease = Lease(SimpleNamespace(clock=clock, backlog_s=0), hops=8)
     lease.renew(0, 0)
     for n in range(1, MAX_LATE_PULSES + 1):
         clock.now = 5 + n * PULSE_S
+        clock.ring()
         assert lease.has_ended
         lease.renew(round(1000 * n * PULSE_S), 0)
     assert not lease.has_ended
+
+
+def test_a_lease_does_not_end_while_a_newer_pulse_may_be_waiting_in_the_homes_backlog():
+    peers = SimpleNamespace(clock=Clock(0), backlog_s=0)
+    lease = Lease(peers, hops=2)
+    lease.renew(0, 0)
+    peers.clock.now, peers.backlog_s = 5, 4
+    peers.clock.ring()
+    assert not lease.has_ended
+    peers.clock.now, peers.backlog_s = 5.1, 0
+    peers.clock.ring()
+    assert lease.has_ended
 
 
 open_bug = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-faults-in-a-row.md")

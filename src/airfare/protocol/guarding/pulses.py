@@ -9,12 +9,14 @@ route share its pulses, so their cost does not grow with the number of streams.
 import math
 from collections import Counter
 from dataclasses import dataclass, field
+from functools import partial
 from typing import NamedTuple
 from zlib import crc32
 
 from airfare.model.stream import MAX_HOPS
-from airfare.protocol.clock import Alarm, Clock
+from airfare.protocol.clock import Alarm
 from airfare.protocol.constants import (
+    BACKLOG_FIRST_S,
     CLOCK_DRIFT,
     HOP_S,
     LEASE_S,
@@ -38,28 +40,31 @@ class Lease:
     No clocks need agree. The quickest pulse so far took at most `HOP_S` a hop, and that dates all the others.
     """
 
-    def __init__(self, clock: Clock, hops: int) -> None:
-        self.ends_at = math.inf  # Until a first pulse it never ends, because a relay of release 1.0.0 passes none on.
+    def __init__(self, peers: Peers, hops: int) -> None:
         self.holders: dict[object, Alarm] = {}  # the alarm of each rings when the lease ends, or begins again
-        self._clock, self._hops = clock, hops
-        self._alarm = Alarm(clock, self._wake_holders)
+        self.has_ended = False
+        self._peers, self._clock, self._hops = peers, peers.clock, hops
+        self._alarm = Alarm(peers.clock, self._review)
+        self._renewed_until = math.inf  # It needs a first pulse, because a relay of release 1.0.0 passes none on.
         self._due_at = math.inf  # when the latest pulse would have come, had it been as quick as the quickest
         self._left_ms = math.inf
         self._too_late = 0  # pulses in a row
 
     @property
-    def has_ended(self) -> bool:
-        return self.ends_at <= self._clock.now
+    def ends_at(self) -> float:
+        """Time in which a newer pulse may be waiting in our own backlog does not count."""
+        return self._renewed_until + (0 if self.has_ended else self._peers.backlog_s)
 
     def renew(self, left_ms: int, allowance_s: float) -> None:
         """Takes in a pulse. It may be the last one again, with a new allowance."""
         if left_ms != self._left_ms:
             self._date(left_ms)
-        self._end_at(self._due_at - self._hops * HOP_S + LEASE_S + allowance_s)
+        self._renewed_until = self._due_at - self._hops * HOP_S + LEASE_S + allowance_s
+        self._review()
 
     def forget_pulses(self) -> None:
-        self._left_ms = math.inf
-        self._end_at(math.inf)
+        self._left_ms = self._renewed_until = math.inf
+        self._review()
 
     def _date(self, left_ms: int) -> None:
         """Many pulses in a row that come too late show that the route has slowed, or the last relay's clock has."""
@@ -71,15 +76,14 @@ class Lease:
             self._due_at = now
         self._left_ms = left_ms
 
-    def _end_at(self, time: float) -> None:
-        had_ended, self.ends_at = self.has_ended, time
+    def _review(self) -> None:
+        now = self._clock.now
+        had_ended, self.has_ended = self.has_ended, self.ends_at <= now
         if had_ended != self.has_ended:
-            self._wake_holders()
-        self._alarm.move(math.inf if self.has_ended else time)
-
-    def _wake_holders(self) -> None:
-        for wake in self.holders.values():
-            wake.within(0)
+            for wake in self.holders.values():
+                wake.within(0)
+        if not self.has_ended:
+            self._alarm.move(self._renewed_until if now < self._renewed_until else now + BACKLOG_FIRST_S)
 
 
 class _Passing(NamedTuple):
@@ -118,7 +122,8 @@ class Pulses:
         self._digests: dict[tuple[Peer, int], int] = {}  # of the route that each slot of a next hop is about
         self._alarm = Alarm(peers.clock, self._send_our_own)
         self._count = 0
-        peers.pace.on_starved = self._ask_for_time
+        self._asking_alarm = Alarm(peers.clock, self._ask_for_time)
+        peers.pace.on_starved = partial(self._asking_alarm.within, 0)
 
     def hold_lease(self, onward: Relays, holder: object, wake: Alarm) -> Lease:
         lease = self._route(onward).lease
@@ -180,14 +185,18 @@ class Pulses:
 
     def _ask_for_time(self) -> None:
         """Sends the latest pulses again with a larger allowance, because the next ones may come after a lease's end."""
+        if not self._peers.pace.is_starved:
+            return
+        self._asking_alarm.within(SILENCE_S / 2)
         for route in self._routes.values():
             for source in route.readers:
                 self._send(route, source, Urgency.URGENT)
 
     def _send(self, route: _Route, to: Peer, urgency: Urgency) -> None:
-        """A relay that is starved of processor time, or whose neighbour is, may hold a pulse for a whole timeout."""
+        """A relay that is starved of processor time, or whose neighbour is, may hold a pulse for a timeout or more."""
         if route.latest:
-            allowance_s = route.latest.allowance_s + (SILENCE_S if self._peers.pace.is_starved else 0)
+            held_s = SILENCE_S + self._peers.backlog_s if self._peers.pace.is_starved else 0
+            allowance_s = route.latest.allowance_s + held_s
             allowance_ms = min(int(1000 * allowance_s), MAX_ALLOWANCE_MS)
             pulse = Pulse(route.readers[to].slot, route.digest, route.latest.left_ms, allowance_ms)
             to.lane(Topic.FLOWS).feed.put(pulse, urgency)
@@ -196,7 +205,7 @@ class Pulses:
         key = _key(onward)
         if key not in self._routes:
             digest = crc32(encode((self._peers.name, *onward)))
-            self._routes[key] = _Route(digest, Lease(self._peers.clock, len(onward)))
+            self._routes[key] = _Route(digest, Lease(self._peers, len(onward)))
         return self._routes[key]
 
     def _drop_if_unused(self, onward: Relays) -> None:
