@@ -266,3 +266,11 @@ def test_a_sender_stalls_itself_when_its_machine_wakes_from_a_suspend(monkeypatc
             return (await asyncio.wait_for(anext(grants), 20)).state
 
     assert asyncio.run(run()) is State.STALLED
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-slow-home-stalls-its-senders.md")
+def test_a_new_stream_does_not_stall_while_its_home_is_slow_to_answer_its_subscription():
+    """The home accepts the connection, and takes over 1.05 s to answer the first subscription."""
+    heartbeat, stopped = b'{"alive": true}', grant(3, state=State.STOPPED)
+    grants, _ = seen([ok(1)], [[heartbeat, SILENCE], [grant(2), stopped]])
+    assert State.STALLED not in [state for _, state, _ in grants]

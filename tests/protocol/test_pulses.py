@@ -7,15 +7,15 @@ import pytest
 
 from airfare.model.stream import State
 from airfare.protocol.clock import Clock
-from airfare.protocol.constants import MAX_LATE_PULSES, PULSE_S
+from airfare.protocol.constants import HOP_S, MAX_LATE_PULSES, PROBE_S, PULSE_S
 from airfare.protocol.guarding.pulses import Lease, Pulses
 from airfare.protocol.transport.message import Topic
 from airfare.protocol.wire import Kind
 from airfare_lab.scenario import Control, Crash, Restart, Stop
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.hazards import Hazards, SlowProcessor
-from tests.protocol.meshes import kept_promises, link, mesh, rates, start
-from tests.protocol.test_breaks import RELAYS, path
+from tests.protocol.meshes import kept_promises, link, mesh, rates, start, wait
+from tests.protocol.test_breaks import RELAYS, crash_after_a_last_word, path
 
 
 def pulse_keys(simulation, relay, to):
@@ -107,6 +107,10 @@ def test_a_stream_runs_on_when_every_relay_of_eight_slow_hops_takes_400_ms_for_a
 @open_bug
 def test_crashes_in_a_row_among_relays_that_were_starved_stall_the_sender_within_3_s():
     slow = tuple(SlowProcessor(name, begin=5, end=9.5, event_s=1, longest_s=0.15) for name in RELAYS)
-    crashes = [Crash(10 + 0.55 * n, relay) for n, relay in enumerate("ihgfedcb")]
-    lines = Simulation(path(8, *crashes, duration_s=18), Hazards(processors=slow)).finish()
+    simulation = Simulation(path(8, duration_s=18), Hazards(processors=slow))
+    simulation.run_until(10)
+    for hop in range(8, 2, -1):
+        crash_after_a_last_word(simulation, hop)
+        wait(simulation, HOP_S + PROBE_S - 0.01)
+    lines = simulation.finish()
     assert rates(lines, "s")[-1].t <= 10 + 3
