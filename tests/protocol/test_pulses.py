@@ -7,7 +7,7 @@ import pytest
 
 from airfare.model.stream import State
 from airfare.protocol.clock import Clock
-from airfare.protocol.constants import HOP_S, MAX_LATE_PULSES, PROBE_S, PULSE_S
+from airfare.protocol.constants import HOP_S, MAX_LATE_PULSES, PULSE_S
 from airfare.protocol.guarding.pulses import Lease, Pulses
 from airfare.protocol.transport.message import Topic
 from airfare.protocol.wire import Kind
@@ -111,6 +111,6 @@ def test_crashes_in_a_row_among_relays_that_were_starved_stall_the_sender_within
     simulation.run_until(10)
     for hop in range(8, 2, -1):
         crash_after_a_last_word(simulation, hop)
-        wait(simulation, HOP_S + PROBE_S - 0.01)
+        wait(simulation, HOP_S + 0.3)
     lines = simulation.finish()
     assert rates(lines, "s")[-1].t <= 10 + 3
