@@ -11,6 +11,7 @@ Counted from a fault that lasts, the stall now comes within 3 s.
 **Tried.** A pulse for each stream. It stalled streams on a slow relay that had 400 of them, and would have stalled a stream for good behind a relay that was rolled back. So streams share their route's pulses, and
 a relay withdraws a pulse that it can no longer pass on. That still stalled a stream when all its relays became slow together, so a starved relay now asks for 1.05 s more at once.
 A real home on 30% of a core then stalled 22 streams in one run of eight, probably because pulses waited in its backlog. So time in a backlog no longer counts.
+Pulses also hid lost heartbeats, so a link that lost half of its datagrams earned too little patience. A lost heartbeat now counts even if other datagrams fill its gap.
 
 **Cost.** Control traffic rose by 38% in the first minute of an `evening` of 150 relays, and the busiest home's processor time by about a quarter. With 1,000 streams at one gateway it rose by 2%. Each figure is of one run.
 A route through a relay of release 1.0.0 has no lease. Nine relays whose every step suddenly takes 0.4 s, on hops of 100 ms or more, stall a stream for 0.4 s.

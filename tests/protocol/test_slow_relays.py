@@ -13,7 +13,7 @@ from airfare_lab.generate import generate
 from airfare_lab.scenario import Control, Crash, Pause, Resume
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.hazards import Hazards, OneWayLoss, SlowProcessor
-from tests.protocol.meshes import LADDERS, epoch_of, kept_promises, link, mesh, rates, replies, start
+from tests.protocol.meshes import LADDERS, epoch_of, kept_promises, link, mesh, rates, replies, start, wait
 
 LATE_ANSWERS = {"answer"}
 TINY = ((10, 50.0), (20, 60.0))
@@ -131,7 +131,8 @@ def test_starved_relays_refuse_no_start_that_fits_admit_none_that_does_not_and_r
     """The busiest relay's steps take several seconds, so its neighbours cannot tell it from one that has died."""
     simulation = crowded_villages(event_s, until_s=20)
     assert check(simulation.scenario, simulation.finish()).keys() <= {"answer", "stall"}
-    assert not any(status.short_of_processor for status in statuses(simulation))
+    wait(simulation, 15)
+    assert not any(status.turn_gap_s for status in statuses(simulation))
 
 
 def test_a_start_across_a_relay_that_died_while_it_was_starved_is_refused_in_the_end():

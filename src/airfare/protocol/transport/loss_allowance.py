@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from airfare.protocol.constants import (
     ALLOWANCE_PER_LAPSE_S,
+    BEAT_S,
     LAPSE_MEMORY_S,
     LOST_PROBE_LAPSES,
     MAX_LOSS_ALLOWANCE_S,
@@ -15,6 +16,7 @@ from airfare.protocol.constants import (
 )
 
 MAX_OPEN_PROBES = 16
+MISSED_BEAT_S = 2 * BEAT_S - 0.1  # no jitter puts two heartbeats this far apart
 
 
 class Probe(NamedTuple):
@@ -29,6 +31,7 @@ class LossAllowance:
         self._lapses = 0.0
         self._counted_at = -math.inf
         self._lost_at = math.inf
+        self._beat_at = math.inf  # of the last heartbeat, unless something since explains a gap after it
         self._open_probes: dict[int, Probe] = {}  # by number
 
     def seconds(self, now: float) -> float:
@@ -37,7 +40,16 @@ class LossAllowance:
 
     def on_overdue(self, lost_at: float) -> None:
         """Notes that a datagram is overdue. If it arrives before `lost_at`, it counts as delayed and not as lost."""
-        self._lost_at = lost_at
+        self._lost_at, self._beat_at = lost_at, math.inf
+
+    def on_heartbeat(self, now: float) -> None:
+        """Counts a lost heartbeat that was never overdue, because other datagrams, such as pulses, came meanwhile."""
+        if now > self._beat_at + MISSED_BEAT_S:
+            self._count(1, now)
+        self._beat_at = now
+
+    def on_our_pause(self) -> None:
+        self._beat_at = math.inf
 
     def on_heard(self, now: float) -> None:
         if now >= self._lost_at:
@@ -58,7 +70,7 @@ class LossAllowance:
 
     def on_outage(self) -> None:
         """Forgets the pending losses, because an outage says nothing about the link's loss rate."""
-        self._lost_at = math.inf
+        self._lost_at = self._beat_at = math.inf
         self._open_probes.clear()
 
     def _count(self, lapses: float, now: float) -> None:
