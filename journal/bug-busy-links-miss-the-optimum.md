@@ -11,7 +11,7 @@ That alone was not enough. With 450 streams of three homes on one trunk, utility
 and found that nobody had to give anything up. A relay now always stores the claims of its own streams' groups, up to 4,096. Its guards know those streams already. With 900 streams the deal is then exact.
 
 **The tests** are in `tests/protocol/test_busy_links.py`. A test of eighty streams used to assert that a contested link has no deal, which was the bug. It now asserts that this link comes within 5%, and its twin, in which everything fits, still asserts that no claim is filed.
-`airfare chaos --seed 1000000000000` draws busy trunks, with long ladders and unequal weights. The other seeds draw what they did before.
+`airfare chaos --seed 1000000000000` draws busy trunks, with long ladders and unequal weights. The other seeds draw what they did before. Of the first 1,400 trunks, the worst was at 97.9%.
 
 **What it cost.** On a still valley of 825 relays, control traffic went from 3.2 to 3.8 kbps a relay, and from 189 to 213 kbps at the busiest. The switches went from 0.40 to 0.72 a minute, and the picture from 0.988 to 0.986.
 That is one seed, and includes the other fixes of that time.
