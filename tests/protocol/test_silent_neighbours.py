@@ -107,6 +107,20 @@ def test_a_long_loss_between_the_guards_makes_no_answer_late_while_our_receiver_
     assert not broken & {*WRONG, "answer"}
 
 
+@WAYS
+@pytest.mark.parametrize("pair", ["ab", "AB"])
+def test_upper_layers_overload_no_group_in_a_loss_of_20_s(pair, lost):
+    starts = start(0, "bB", "rival", "news"), start(1, "aA", "ours", "news")
+    lost = [way if pair == "ab" else way.upper() for way in lost]
+    assert not play([pair], lost, (10, 30), *starts, mbps=5)[0]
+
+
+def test_upper_layers_take_a_dead_neighbours_air_within_30_s():
+    starts = start(0, "bB", "rival", "news"), start(1, "aA", "ours", "news")
+    _, lines = play(["ab"], (), (0, 30), *starts, Crash(10, "b"), mbps=5)
+    assert (rates(lines, "ours")[-1].kbps, rates(lines, "ours")[-1].t < 36) == (4000, True)
+
+
 def test_a_long_loss_between_the_guards_overloads_no_group_while_the_receivers_hear_each_other():
     starts = start(0, "bB", "rival", "news"), start(1, "aA", "ours", "news")
     assert not play(["ab", "AB"], BOTH_WAYS, (10, 35), *starts, mbps=5)[0] & WRONG
@@ -163,10 +177,16 @@ def test_a_start_that_needs_more_than_its_share_is_answered_within_10_s_beside_a
     assert "answer" not in beside_a_dead_relay()[0]
 
 
-@known("upper layers take a silent neighbour's air after 4 s")
+@known("upper layers take a silent neighbour's air in time for the 5%")
 def test_upper_layers_overload_no_group_in_a_long_loss():
     starts = start(0, "bB", "rival", "news"), start(1, "aA", "ours", "news")
-    assert "overload" not in play(["ab"], BOTH_WAYS, (10, 35), *starts, mbps=5)[0]
+    assert "overload" not in play(["ab"], BOTH_WAYS, (10, 45), *starts, mbps=5)[0]
+
+
+@known("the silent side does not know that it should give up a layer")
+def test_a_base_layer_within_its_share_overloads_no_group_beside_a_silent_rivals_upper_layers():
+    starts = start(0, "bB", "rival", "news"), start(11, "aA", "ours")
+    assert "overload" not in play(["ab"], BOTH_WAYS, (10, 25), *starts, mbps=4.5)[0]
 
 
 @known("no news of the fade can come")
