@@ -8,4 +8,7 @@
 
 **Tests.** `test_a_seat_is_kept_on_a_link_whose_relay_was_away`, `test_only_a_change_that_takes_air_from_its_own_groups_explains_an_eviction`, and `tests/lab/chaos/test_judge.py`.
 
+**What they catch.** These records of the old protocol passed the old judge. Chaos seeds 8801154, 8801017 and 8801328 now break `squeezed`. A guard's crash of 1 s beside a start breaks `squeezed` and `preemption`,
+and 3 s of loss one way breaks `squeezed` and `eviction`.
+
 **Still excused.** In bad air chaos does not judge `overload` or `refusal`: see [bug-silent-neighbours.md](bug-silent-neighbours.md#what-is-still-open) and [bug-refused-for-a-short-silence.md](bug-refused-for-a-short-silence.md).

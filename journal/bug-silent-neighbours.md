@@ -6,7 +6,7 @@ the group runs at 111%, and a stream is preempted when the loss ends.
 **Cause.** A guard took a neighbour for dead after 1.05 s of silence, and its air for free. The neighbour's own routes were whole, so it went on sending.
 
 **Fix.** [Starts take only a share of the air beside a silent neighbour](../docs/budgets.md#beside-a-silent-neighbour), for as long as the radio hears it. Polls carry each relay's base load, so that an idle neighbour knows it too.
-Raises also wait 3 s more for a silent neighbour, and receivers forward its links.
+Raises also wait 3 s more for a silent neighbour, and receivers forward its links. Budgets are frozen for 20 s, so that upper layers do not take its air.
 
 **Tests.** `tests/protocol/test_silent_neighbours.py` and `tests/protocol/linkstate/test_base_loads.py`.
 
@@ -27,8 +27,8 @@ Each has an expected failure in `test_silent_neighbours.py`.
 
 - **Late answers.** A start that needs more than its share waits beside a dead relay. A guard gets the same inputs, which are none, from a dead neighbour and from one that has just admitted half the air. So it cannot both answer in 10 s and be right:
   `ok` is wrong in the second case, and `refused` in the first.
-- **Upper layers.** After 4 s they take a silent neighbour's air. From 30 s on, that cannot be helped: beside a dead relay the 5% demands that air, beside a live one the 95% forbids it, and the guard cannot tell which it has.
-  Before 30 s it could be helped.
+- **Upper layers.** After 20 s they take a silent neighbour's air, which leaves time to settle. From 30 s on, that cannot be helped: beside a dead relay the 5% demands that air, beside a live one the 95% forbids it, and the guard cannot tell which it has.
+- **A base layer beside the silent side's upper layers.** It fits beside their base layers, but they cannot be told to make way. Holding it back too would mend that for 20 s, and make nearly every start late beside a dead relay, since upper layers fill the air. That was not built.
 - **A fade or a reroute on the silent side** raises its base layers above what is left for it, and no news of that can come. Only admitting nothing at all beside a silent relay would be safe, and then one dead relay would stop every start near it.
 - **A relay that boots with no disk** while a neighbour is silent does not know that neighbour's base load. On a rooftop it then admits nothing, since beacons show that the neighbour lives. An emulated radio hears dead relays for good, so there the
   same rule would stop all starts after a power cut that one relay does not survive. It leaves that neighbour only its share.

@@ -1,7 +1,10 @@
 """Bugs to plant in the protocol, each with the promise that it should break."""
 
+import math
+
 from airfare.protocol.clock import Alarm
 from airfare.protocol.disk import Disk
+from airfare.protocol.guarding import reservations
 from airfare.protocol.ledger import recovery, writer
 from airfare.protocol.ledger.ledger import Ledger
 from airfare.protocol.linkstate.budget import LinkBudget
@@ -35,6 +38,7 @@ def answer_before_catching_up(patch):
 def reserve_without_echoes(patch):
     patch.setattr(LinkBudget, "usable", LinkBudget.announced)
     patch.setattr(LinkBudget, "informed", True)
+    patch.setattr(reservations, "_room_for_starts", lambda link: math.inf)
 
 
 def silence_goes_unnoticed(patch):
