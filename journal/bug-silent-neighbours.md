@@ -19,7 +19,18 @@ Raises also wait 3 s more for a silent neighbour, and receivers forward its link
 
 ## What it cost
 
-In the `faults` scenario on seed 44, 8 of 411 starts were answered late, where none was.
+Each figure is of one simulated run on seed 44. "After" includes other changes of the same release, and `evening`, which has no faults, was run before the freeze was added.
+
+| | `evening` before | after | `faults` before | after, without the freeze | after |
+| --- | --- | --- | --- | --- | --- |
+| picture | 0.9748 | 0.9748 | 0.9465 | 0.9446 | 0.9279 |
+| starts answered after 10 s | 0 of 376 | 0 | 0 of 411 | 8 | 7 |
+| median start, s | 2.15 | 2.17 | 2.13 | 2.25 | 2.24 |
+| slowest 1% of starts away from faults, s | 3.68 | 4.02 | 3.27 | 3.19 | 3.19 |
+| control traffic of the mean relay, kbps | 7.14 | 7.23 | 10.96 | 11.19 | 11.60 |
+| syncs a minute at the mean relay | 5.7 | 9.6 | 10.4 | 15.7 | 15.9 |
+
+About one chaos run in twelve has a start that is late for this reason. A burst of starts may need a round where the budget's slack used to cover it, which is slow across a starved relay.
 
 ## What is still open
 
