@@ -7,6 +7,8 @@ subscription is answered in 1.05 s, and then sends more orders. Subscriptions al
 
 **Fix.** A turn takes up to 1,024 orders and 32 connections. Subscriptions have their own queue. A home that is behind sends heartbeats every 0.1 s, and makes a full collection only every two minutes.
 
+**Result.** No stall in the last five runs at 30%, with 31, 0, 0, 0 and 3 of 1,194 answers late. Of eight earlier runs on a busier machine, two had the stalls that are still open, and up to 378 answers were late.
+
 **Cost.** A busy home took up to 61 MB, against 37.
 
 **Still open.** A subscription takes about four turns of the home's loop. If turns take over a quarter of a second, a new stream still stalls for a moment just after its start.
