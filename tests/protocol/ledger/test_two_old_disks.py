@@ -82,6 +82,41 @@ def test_a_cap_that_was_confirmed_since_stays(kbps):
     assert listing(simulation, 64) == {"capped": kbps}
 
 
+def outvoted_across_restarts(restarts):
+    """As `outvoted`, but the old disks have missed some restarts of h too, so it uses their incarnations again."""
+    starts = start(1, "hx", "capped", "news"), start(1, "hx", "stopped", "news")
+    simulation = play(star("xyz", *starts, Crash(13.9, "z"), duration_s=200))
+    for n in range(restarts):
+        simulation.add(Crash(14 + 2 * n, "h"), Restart(14.1 + 2 * n, "h"))
+    change_behind_the_followers(simulation, 20)
+    simulation.add(*crash(22, "hxy"), *restart(23, "hx", "old"), Restart(23, "z"), Restart(80, "y"))
+    if listing(simulation, 60) != {"capped": None, "stopped": None}:
+        pytest.fail("the old disks outvote y")
+    return simulation
+
+
+@pytest.mark.parametrize("restarts", [1, 2])
+def test_they_do_although_the_old_disks_have_missed_restarts_too(restarts):
+    assert listing(outvoted_across_restarts(restarts), 90) == CHANGED
+
+
+@pytest.mark.parametrize("restarts", [1, 2, 3])
+def test_a_cap_that_was_confirmed_since_stays_although_the_lost_one_has_a_higher_number(restarts):
+    simulation = outvoted_across_restarts(restarts)
+    confirmed(simulation, stream.Cap("capped", 500))
+    assert listing(simulation, 90) == {"capped": 500}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-an-incarnation-used-twice.md")
+@pytest.mark.parametrize("restarts", [1, 3], ids=["the stop is lost", "the cap is undone"])
+def test_the_right_changes_win_although_the_home_has_restarted_both_before_and_after_the_old_disks(restarts):
+    simulation = outvoted_across_restarts(restarts)
+    for kbps in range(500, 520):
+        confirmed(simulation, stream.Cap("capped", kbps))
+    simulation.add(Crash(75, "h"), Restart(76, "h"))
+    assert listing(simulation, 100) == {"capped": 519}
+
+
 def test_a_copy_that_is_only_stale_changes_nothing():
     away = Crash(9, "x"), Crash(20, "h"), Restart(21, "h"), Crash(25, "h"), Restart(26, "h"), Restart(35, "x")
     simulation, _ = kept_promises(star("xyzd", *STARTS, Cap(7, "capped", 500), Cap(12, "capped", None), *away))

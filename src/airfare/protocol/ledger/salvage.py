@@ -16,15 +16,17 @@ from airfare.protocol.wire import Manifest, Saved, SenderNotes
 
 
 def may_hold_more(copy: Manifest, recovered: Manifest) -> bool:
-    """Whether a copy has sessions that are neither of this run, nor a plain ancestor of those that were recovered."""
+    """Whether a copy that this run has not written to is anything but a plain ancestor of the one that was recovered.
+
+    It may even have this run's incarnation, if the old disks had missed a restart.
+    """
     if copy.redirect or copy.version == NEVER_SAVED:
         return False
-    incarnation = copy.version[0]
-    is_ancestor = incarnation == recovered.version[0] and copy.version <= recovered.version
-    return copy.ledger_id != recovered.ledger_id or not (is_ancestor or incarnation == recovered.fence)
+    is_ancestor = copy.version[0] == recovered.version[0] and copy.version <= recovered.version
+    return copy.ledger_id != recovered.ledger_id or not is_ancestor
 
 
-def mended(ours: Saved, theirs: Saved, copy: Manifest, ledger_id: int) -> Saved:
+def mended(ours: Saved, theirs: Saved, copy: Manifest, recovered: Manifest) -> Saved:
     """Returns our record of a session, with a stop or a later cap that only the copy has."""
     is_the_same_stream = ours.stream == theirs.stream and copy.version > (ours.notes.begun or NEVER_SAVED)
     if ours.end or ours.doubt or theirs.doubt or not is_the_same_stream:
@@ -33,12 +35,16 @@ def mended(ours: Saved, theirs: Saved, copy: Manifest, ledger_id: int) -> Saved:
         why = theirs.cause.why if theirs.cause else None
         cause = None if why is Why.CANCELLED else theirs.cause  # The stream may have had its `ok` since.
         return ours if why in (Why.ABANDONED, Why.LOST) else replace(ours, end=theirs.end, cause=cause)
-    if copy.ledger_id == ledger_id and _has_later_cap(ours.notes, theirs.notes):
+    if copy.ledger_id == recovered.ledger_id and _has_later_cap(ours.notes, theirs.notes, recovered.fence):
         return replace(ours, cap=theirs.cap, notes=replace(ours.notes, cap_number=theirs.notes.cap_number))
     return ours
 
 
-def _has_later_cap(ours: SenderNotes, theirs: SenderNotes) -> bool:
-    """Notes that release 1.0.0 has dropped do not say whether there has been a cap."""
+def _has_later_cap(ours: SenderNotes, theirs: SenderNotes, incarnation: int) -> bool:
+    """A cap of this run is later than any on the copy, even if the old disks have given the run too low an incarnation.
+
+    Notes that release 1.0.0 has dropped do not say whether there has been a cap.
+    """
+    number = ours.cap_number or NEVER_SAVED
     is_known = ours.begun is not None or ours.cap_number is not None
-    return is_known and (theirs.cap_number or NEVER_SAVED) > (ours.cap_number or NEVER_SAVED)
+    return is_known and number[0] < incarnation and (theirs.cap_number or NEVER_SAVED) > number
