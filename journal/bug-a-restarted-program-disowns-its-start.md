@@ -10,3 +10,5 @@ home, but it changes ranks at random, so it was taken out.
 **The cost.** Nine bytes in each saved session. A home of release 1.0.0 still has the bug.
 
 **The tests.** `test_a_later_run_of_a_program_does_not_disown_the_start_of_an_earlier_one`, and `test_an_acknowledged_start_survives_a_power_cut_that_restarts_the_sender_too` on real relays.
+
+A second reader tried two senders at once, and found that [the first could disown the second's `ok`](bug-one-sender-disowned-anothers-ok.md).

@@ -9,3 +9,5 @@
 **The cost.** Up to one more commit for such a cap.
 
 **The test.** `test_a_cap_is_answered_while_other_clients_keep_capping_the_same_stream`.
+
+A second reader found that the wait [could reorder caps](bug-a-waiting-cap-lost-its-place.md).

@@ -20,3 +20,6 @@ The number is in the query, which release 1.0.0 ignores. If such a relay has dro
 **What is left.** A late cap with no number is byte for byte a new cap, so no home can refuse it. That test is an expected failure.
 
 **The tests.** The parts on caps and starts in `tests/protocol/test_order_of_requests.py`, and two in `tests/client/test_with_real_relays.py`. Chaos's senders now send late copies.
+
+A second reader found that [a cap which waited for a commit lost its place](bug-a-waiting-cap-lost-its-place.md), and that [old disks can give a lost cap the higher number](bug-an-incarnation-used-twice.md).
+The library also numbered a start only if it was `unanswered`, which is not the default. It now numbers all: `test_the_attempts_of_a_refused_start_are_not_judged_again`.

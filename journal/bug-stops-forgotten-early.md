@@ -10,3 +10,5 @@ minutes for most of them, so stops have 4,096 more.
 **The cost.** Up to 30 MB at 4 kB a stop, and a longer ledger to copy. A home takes 7 to 13 starts a second in the long run. Each restart begins the ten minutes again, since no clock survives it.
 
 **The tests.** `test_a_stop_is_remembered_behind_hundreds_of_others` and the next two, in `tests/protocol/test_order_of_requests.py`. A test in `test_home.py` had required the early forgetting, and now requires the opposite.
+
+A second reader tried a home that is full, and found that [the stops of streams that never ran clogged it](bug-stops-that-clog-a-full-home.md).

@@ -10,3 +10,5 @@
 On real relays, 3,000 and then 4,000 streams that were closed at once were all stopped, in 7 and 10 s.
 
 **The tests.** `tests/client/test_partings.py`.
+
+A second reader tried a home that is full, and found that [the stops of streams that never ran clogged it](bug-stops-that-clog-a-full-home.md).

@@ -5,7 +5,7 @@ from contextlib import aclosing
 
 import pytest
 
-from airfare.client import Client, send
+from airfare.client import Client, Unreachable, send
 from airfare.model.stream import Grant, Reply, Result, State, Stream
 
 pytestmark = pytest.mark.realtime
@@ -22,7 +22,7 @@ class SlowHome(Client):
     async def start(self, stream, **_):
         return Reply(Result.OK, Grant(stream.name, (1, 1), State.ACTIVE, 500))
 
-    async def stop(self, name):
+    async def _try_to_stop(self, name):
         self.asking += 1
         self.most_asking = max(self.most_asking, self.asking)
         await asyncio.sleep(self._back_at - asyncio.get_running_loop().time())
@@ -70,3 +70,21 @@ def test_a_closing_client_waits_longer_for_a_silent_home_while_some_stops_have_y
         return len(client.stopped)
 
     assert asyncio.run(run()) == 300
+
+
+def test_a_stream_is_stopped_while_a_full_home_puts_off_the_stops_of_hundreds_that_never_ran():
+    class FullHome(Client):
+        async def _try(self, method, path, shape, body):
+            if not path.endswith("/running"):
+                raise Unreachable("busy")
+            return Reply(Result.OK)
+
+    async def run():
+        async with FullHome("127.0.0.1:9") as client:
+            put_off = [client.stop_soon(str(n)) for n in range(600)]
+            done, _ = await asyncio.wait([client.stop_soon("running")], timeout=20)
+            for task in put_off:
+                task.cancel()
+        return bool(done)
+
+    assert asyncio.run(run())

@@ -117,6 +117,7 @@ def test_a_repeated_start_says_how_long_it_has_waited_in_a_way_that_an_older_rel
         bodies.append(body)
         if len(bodies) == 1:
             raise Unreachable("the relay is restarting")
+        return ok(1)
 
     async def run():
         async with Client("relay") as client:
@@ -126,7 +127,7 @@ def test_a_repeated_start_says_how_long_it_has_waited_in_a_way_that_an_older_rel
     monkeypatch.setattr("airfare.client.http.monotonic", lambda: next(clock))
     asyncio.run(run())
     assert bodies[1].keys() <= {"to", "ladder", "priority", "weight", "asked_at", "port", "match", "unanswered"}
-    assert paths == ["/v1/streams/news?waited_s=0", "/v1/streams/news?waited_s=7"]
+    assert paths == ["/v1/streams/news?waited_s=0&number=new", "/v1/streams/news?waited_s=7&number=new"]
 
 
 def test_a_refusal_is_raised_with_its_cause():

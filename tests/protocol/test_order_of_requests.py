@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from airfare.model.stream import BUSY, NEW_NUMBER, Cap, Refresh, Result, Start, State, Stop, Stream, Why
+from airfare.model.stream import BUSY, NEW_NUMBER, Cap, Grant, Refresh, Result, Start, State, Stop, Stream, Why
 from airfare.protocol import constants
 from airfare.protocol.constants import REMEMBER_S
 from airfare.protocol.sessions.session import SessionPhase
@@ -143,6 +143,14 @@ def test_a_home_that_can_remember_no_more_makes_starts_wait(monkeypatch):
     assert ask(simulation, "a", Start(NEWS)).result is Result.OK
 
 
+def test_the_stops_of_starts_that_were_given_up_do_not_take_all_the_room(monkeypatch):
+    monkeypatch.setattr(constants, "MAX_REMEMBERED", 8)
+    simulation = running()
+    ask(simulation, "a", *(Stop(f"given up {n}") for n in range(20)))
+    assert ask(simulation, "a", Start(NEWS)).result is Result.OK
+    assert ask(simulation, "a", Stop("s")).result is Result.OK
+
+
 def test_a_stop_is_remembered_for_ten_minutes_from_its_last_answer():
     simulation = running()
     ask(simulation, "a", Start(NEWS))
@@ -232,6 +240,16 @@ def test_a_cap_is_answered_while_other_clients_keep_capping_the_same_stream():
     assert live(simulation) == {"s": 2049}
 
 
+@pytest.mark.parametrize("last_is_numbered", [True, False], ids=["numbered", "plain"])
+def test_a_cap_that_waits_for_a_commit_does_not_undo_one_that_arrives_after_it(last_is_numbered):
+    simulation = admitted()
+    for kbps in (500, 2000):
+        send(simulation, Cap("s", kbps))
+        wait(simulation, 0.02)
+    last = numbered(simulation, 500) if last_is_numbered else Cap("s", 500)
+    assert (ask(simulation, "a", last).result, live(simulation)) == (Result.OK, {"s": 500})
+
+
 # Starts
 
 
@@ -279,6 +297,53 @@ def test_a_later_run_of_a_program_does_not_disown_the_start_of_an_earlier_one():
     without_room_after_a_crash(simulation)
     assert ask(simulation, "a", Start(NEWS, unanswered=True, asker=2)).result is Result.OK
     assert live(simulation) == {"s": None}
+
+
+@pytest.mark.parametrize("after_the_crash", [False, True], ids=["before a crash", "after it"])
+@pytest.mark.parametrize(
+    "other",
+    [Start(NEWS), Start(NEWS, unanswered=True, asker=2), Start(replace(NEWS, asked_at=2), unanswered=True, asker=1)],
+    ids=["no asker", "another asker", "another time"],
+)
+def test_a_sender_whose_ok_was_lost_does_not_disown_the_ok_of_another(other, after_the_crash):
+    simulation, first = running(), Start(NEWS, unanswered=True, asker=1)
+    ask(simulation, "a", first)
+    if after_the_crash:
+        without_room_after_a_crash(simulation)
+    assert ask(simulation, "a", other).result is Result.OK
+    without_room_after_a_crash(simulation)
+    ask(simulation, "a", first)
+    assert live(simulation) == {"s": None}
+
+
+def pushed_grants(simulation, monkeypatch):
+    """Returns a list that gets each grant that the home pushes to its followers from now on."""
+    grants, poll = [], simulation.relay("a").poll
+
+    def noting_poll(*arguments):
+        outputs = poll(*arguments)
+        grants.extend(each for each in outputs if isinstance(each, Grant))
+        return outputs
+
+    monkeypatch.setattr(simulation.relay("a"), "poll", noting_poll)
+    return grants
+
+
+@pytest.mark.parametrize("fault", ["no fault", "a pause"])
+@pytest.mark.parametrize("has_room", [True, False], ids=["admitted", "refused"])
+def test_the_follower_of_a_start_that_is_judged_afresh_is_told_stopped_only_if_that_is_refused(
+    has_room, fault, monkeypatch
+):
+    simulation, request = admitted(), Start(NEWS, unanswered=True)
+    simulation.add(*FAULTS["a crash"](simulation.now), *(() if has_room else [Crash(simulation.now, "c")]))
+    wait(simulation, 0.5)
+    assert ask(simulation, "a", Refresh("s")).grant.state is State.STALLED
+    grants = pushed_grants(simulation, monkeypatch)
+    send(simulation, request)
+    simulation.add(*FAULTS[fault](simulation.now + 0.05))
+    wait(simulation, 0.1)
+    assert insist(simulation, request).result is (Result.OK if has_room else Result.REFUSED)
+    assert {grant.state for grant in grants} == {State.ACTIVE if has_room else State.STOPPED}
 
 
 @across_faults

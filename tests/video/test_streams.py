@@ -13,14 +13,14 @@ from aiohttp import ClientError, web
 from aiohttp.test_utils import TestClient, TestServer
 from yarl import URL
 
-from airfare.client import Client
-from airfare.model.stream import Cause, Reply, Result, State, Why
+from airfare.client import Client, Unreachable
+from airfare.model.stream import Cause, Grant, Reply, Result, State, Stream, Why
 from airfare_video.origin.app import Origin, Settings
 from airfare_video.origin.asking import Places
 from airfare_video.origin.main import lasting_name
 from airfare_video.sources.folder import Folder
 from airfare_video.tasks import beside
-from airfare_video.viewers.booking import Bookings, Place, Terms
+from airfare_video.viewers.booking import Booking, Bookings, Place, Terms
 from tests.video.home import Home, _reply, fetch, in_a_loop, origin, root, server, until, until_told
 from tests.video.titles import MANIFEST, segment, write_title
 
@@ -309,3 +309,25 @@ async def test_the_origin_ends_and_stops_its_streams_even_if_its_relay_has_just_
     monkeypatch.setattr("airfare_video.viewers.booking.CHECK_RELAY_EVERY_S", 0.05)
     for turns in range(14):
         await until(asyncio.create_task(run(turns)).done)
+
+
+@in_a_loop
+async def test_a_cap_that_had_no_answer_is_lifted_when_it_is_no_longer_wanted(monkeypatch):
+    monkeypatch.setattr("airfare_video.viewers.booking.CAP_EVERY_S", 0.01)
+    caps = []
+
+    class LosesAnswers(Client):
+        async def start(self, *_, **__):
+            return Reply(Result.OK, Grant("film", (1, 1), State.ACTIVE, 1000))
+
+        async def cap(self, name, kbps):
+            caps.append(kbps)
+            booking.cap = None
+            raise Unreachable("its answer was lost")
+
+    async with LosesAnswers("127.0.0.1:9") as client:
+        booking = Booking(client, Stream("film", "b", ((500, 55), (1000, 70)), 0), 1, lambda: None)
+        booking.cap, client.stop_soon = 500, lambda _: asyncio.create_task(asyncio.sleep(0))
+        await until(lambda: caps[:2] == [500, None])
+        booking.release()
+        await asyncio.wait([booking.task])

@@ -65,12 +65,11 @@ class Client:
         path, sent_at = _stream_path(body.pop("name")), monotonic()
         by_asker = "" if asker is None else f"&asker={asker}"
 
-        def attempt(numbered: str = "") -> Awaitable[Reply]:
-            return self._try("PUT", f"{path}?waited_s={int(monotonic() - sent_at)}{by_asker}{numbered}", Reply, body)
+        def attempt(number: str) -> Awaitable[Reply]:
+            query = f"waited_s={int(monotonic() - sent_at)}{by_asker}&number={number}"
+            return self._try("PUT", f"{path}?{query}", Reply, body)
 
-        if unanswered:
-            return await self._retry_numbered(lambda number: attempt(f"&number={number}"))
-        return await self._retry(attempt)
+        return await self._retry_numbered(attempt)
 
     async def cap(self, name: str, kbps: Kbps | None) -> Reply:
         if kbps is not None and not math.isfinite(kbps):  # JSON would make it null, which lifts the cap
@@ -79,11 +78,11 @@ class Client:
         return await self._retry_numbered(lambda number: self._try("PUT", f"{path}?number={number}", Reply, body))
 
     async def stop(self, name: str) -> Reply:
-        return await self._ask("DELETE", _stream_path(name), Reply)
+        return await self._retry(lambda: self._try_to_stop(name))
 
     def stop_soon(self, name: str) -> "asyncio.Task[None]":
         """Stops a stream in the background, however long that takes while the client is open."""
-        return self._partings.add(lambda: self.stop(name))
+        return self._partings.add(lambda: self._try_to_stop(name))
 
     async def why(self, name: str) -> Reply:
         return await self._ask("GET", f"{_stream_path(name)}/why", Reply)
@@ -100,6 +99,9 @@ class Client:
             return await self._http.ws_connect(self._at("/v1/grants"), timeout=timeout)
         except aiohttp.WSServerHandshakeError as error:
             raise self._failure(error.status, b"") from error
+
+    async def _try_to_stop(self, name: str) -> Reply:
+        return await self._try("DELETE", _stream_path(name), Reply, None)
 
     async def _ask(self, method: str, path: str, shape: type[Answer], body: object = None) -> Answer:
         return await self._retry(lambda: self._try(method, path, shape, body))

@@ -19,6 +19,7 @@ class Partings:
         self._progress_at = 0.0  # when a stop was last added or answered
 
     def add(self, stop: Callable[[], Awaitable[object]]) -> "asyncio.Task[None]":
+        """`stop` makes one attempt."""
         task = asyncio.create_task(self._persist(stop))
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
@@ -42,15 +43,17 @@ class Partings:
 
     async def _persist(self, stop: Callable[[], Awaitable[object]]) -> None:
         with suppress(Rejected, TimeoutError):
-            async with asyncio.timeout(PERSIST_S), self._turns:
-                while not await _is_answered(stop):
-                    await pause()
+            async with asyncio.timeout(PERSIST_S):
+                while not await self._is_answered(stop):
+                    pass
                 self._progress_at = asyncio.get_running_loop().time()
 
-
-async def _is_answered(stop: Callable[[], Awaitable[object]]) -> bool:
-    try:
-        await stop()
-    except Unreachable:
-        return False
-    return True
+    async def _is_answered(self, stop: Callable[[], Awaitable[object]]) -> bool:
+        """Takes a turn for one attempt only. A full home can put off some stops for minutes, and answer others."""
+        async with self._turns:
+            try:
+                await stop()
+            except Unreachable:
+                await pause()
+                return False
+            return True

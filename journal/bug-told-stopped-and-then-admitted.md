@@ -1,0 +1,9 @@
+# A follower was told `stopped`, and the stream then ran
+
+**How it showed.** A home restarted with a start that it had saved and not answered. Someone followed the stream, its sender's retry had it judged afresh, and it was admitted. The follower had been told `stopped`, which is final.
+
+**The cause.** The home issued that grant as the judgement began, so that the relay's shaper would forget the stream. Followers get the same grants.
+
+**The fix.** The stream stays `stalled` until the start is decided. `stopped` goes out only once a refusal is saved. That costs nothing.
+
+**The test.** `test_the_follower_of_a_start_that_is_judged_afresh_is_told_stopped_only_if_that_is_refused`.
