@@ -71,3 +71,13 @@ def test_a_restart_that_is_long_past_keeps_no_start_waiting_at_a_relay_that_only
     events = start(0, "hB", "admitted"), Crash(8, "b"), Crash(8, "h"), Restart(9, "b"), start(30, "aA", "newcomer")
     _, lines = kept_promises(mesh(links, *events, hears=(Hearing("a", "b", 1, ((0, 7), (29, 40))),)))
     assert rates(lines, "newcomer")[0].t < 33
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-forgotten-seats.md")
+def test_after_a_power_cut_seats_are_kept_although_every_relay_near_them_has_lost_its_disk():
+    links = [link("hx", channel=2), link("xb", channel=3), link("bB", 0.9), link("aA", 0.9), link("na", channel=4)]
+    lost = [Restart(10.5, relay, "empty") for relay in "bBaA"]
+    cut = *(Crash(10, relay) for relay in "hxbBaA"), *lost, Restart(10.5, "x"), Restart(17, "h")
+    starts = start(0, "hB", "admitted"), start(10.6, "nA", "newcomer", priority=1)
+    lines = Simulation(mesh(links, *starts, *cut, hears=(Hearing("A", "B", 1),))).finish()
+    assert State.PREEMPTED not in [rate.state for rate in rates(lines, "admitted")]

@@ -28,3 +28,10 @@ def test_a_start_toward_a_dead_relay_is_still_refused_within_10_s(hops):
 def test_relays_that_take_8_ms_for_every_event_refuse_no_start_that_fits_and_admit_none_that_does_not():
     simulation = crowded_villages(0.008, until_s=20)
     assert not check(simulation.scenario, simulation.finish()).keys() & {"refusal", "squeezed", "preemption"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-refused-for-a-short-silence.md")
+def test_a_start_that_fits_is_not_refused_while_its_link_loses_every_datagram_one_way_for_8_s():
+    scenario = mesh(chain("abc"), start(5, "ac"), duration_s=20)
+    lines = Simulation(scenario, Hazards(losses=(OneWayLoss("c", "b", 5, 13, 1),))).finish()
+    assert "refusal" not in check(scenario, lines)
