@@ -199,3 +199,11 @@ def test_no_start_is_squeezed_in_beside_a_rival_whose_link_fades_in_the_silence(
 @known("an emulated radio hears dead relays too, so one that is silent from the start is taken to need only its share")
 def test_no_start_is_squeezed_in_at_a_relay_that_loses_its_disk_in_the_silence():
     assert "squeezed" not in restarted_in_the_silence("empty")
+
+
+@known("each time that the start is sent again, the links before the one that holds it back make way for it")
+def test_a_start_that_waits_beside_a_dead_neighbour_costs_no_running_stream_a_layer():
+    links = link("hx", 4.5, channel=2), link("xy", channel=3), link("ya", channel=4), "aA", "bB"
+    events = Crash(5, "b"), start(0, "hx", "running", "news"), start(6, "hA")
+    _, lines = play(["ab"], (), (0, 45), *events, links=links)
+    assert [rate.kbps for rate in rates(lines, "running") if rate.t > 20] == []
