@@ -262,6 +262,13 @@ def overloaded_behind_a_loss(record: Record) -> None:
     rival(record, "film", 50, 9000, ("d", "e"))
 
 
+def suspected_until(t: float) -> Callable[[Record], None]:
+    def doctor(record: Record) -> None:
+        record.followings[0] = replace(record.followings[0], closed=t, timed_out=True, suspicions=[(t - 0.03, 1.02)])
+
+    return doctor
+
+
 def expecting(expectation: Expectation) -> Callable[[Record], None]:
     return lambda record: record.expectations.append(expectation)
 
@@ -296,6 +303,7 @@ LIES = {
     "an ok with no replica": (always.no_false_ok, lambda r: r.faults.append(Fault("failing disk", ["b"], 4, 8))),
     "a grant from an unwritable disk": (always.unwritable, granted_from_an_unwritable_disk),
     "a home that falls silent": (timely.signs_of_life, lambda r: setattr(r.followings[0], "timed_out", True)),
+    "a suspicion of a whole path that runs out": (timely.signs_of_life, suspected_until(50)),
     "a needless refusal while routes change": (air.admission, beside_a_reroute(refused, 50)),
     "a needless preemption while routes change": (air.preemption, beside_a_reroute(preempted(11.5, FULL), 11)),
     "a stall for a replica's disk": (timely.service, stalled_after_catching_up),

@@ -8,7 +8,7 @@ from itertools import pairwise
 import numpy
 
 from .history import AWAY_S, LEVER_S, History, Story, breaks
-from .record import Case, Exchange, Fault
+from .record import Case, Exchange, Fault, Following
 from .valley import hops
 
 STALL_S = 3
@@ -17,6 +17,8 @@ HOP_S = 0.18
 LOST_NEWS_S = 0.45
 FORGIVEN_S = 1.05
 FROZEN_HOME_S = 0.43
+SUSPICIOUS_BEATS_S = 0.15
+"""Three heartbeats, while a home suspects a path."""
 RESUME_S = 10
 ANSWER_S = 10
 
@@ -132,14 +134,21 @@ def paths(history: History) -> Iterator[Case]:
 
 
 def signs_of_life(history: History) -> Iterator[Case]:
-    """No follower that keeps the third rule has to give up on a running home."""
+    """No follower that keeps the third rule has to give up on a running home, except to hear of a real break."""
     for name, story in history.stories.items():
         for following in (following for following in story.followings if following.status == 200):
-            t = following.closed
+            t, suspicions = following.closed, following.suspicions[-3:]
             if not history.broken([story.stream.home], t - FORGIVEN_S, t):
-                yield Case(
-                    t, not following.timed_out, f"{name} gave up, after the suspicions {following.suspicions[-3:]}"
-                )
+                kept = not following.timed_out or _told_of_a_break(history, following)
+                yield Case(t, kept, f"{name} gave up, after the suspicions {suspicions}")
+
+
+def _told_of_a_break(history: History, following: Following) -> bool:
+    """Whether heartbeats came until their suspicion was too old, and the stream's path had indeed broken."""
+    if not (following.suspicions and following.grants):
+        return False
+    (heard_at, _), (_, grant), t = following.suspicions[-1], following.grants[-1], following.closed
+    return t - heard_at <= SUSPICIOUS_BEATS_S and history.broken(grant.path, t - STALL_S, t)
 
 
 def replies(history: History) -> Iterator[Case]:
