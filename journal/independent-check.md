@@ -1,15 +1,15 @@
 # An independent check of the promises
 
 This check was written by someone who had not written airfare and had not read its protocol or its audit: only the project's goals,
-the README, `docs/`, `--help` and the OpenAPI document. It is `tests/outside/`, and its clients and checks import nothing of airfare. In the second,
+the README, `docs/`, `--help` and the OpenAPI document. It is `tests/outside/`, and its clients and checks import nothing of airfare, but for the runs that put the library itself to the test. In the second,
 fourth, sixth and seventh rounds the promises were listed afresh, and the check was made stricter.
 
 ```sh
-make outside                                  # 11 drawn runs, 39 directed cases and an upgrade, with a fresh seed; exits 1 on a breach
+make outside ARGS="--jobs 48"                 # all 115 runs, with a fresh seed; exits 1 if wrong, and 3 if only late
 make outside SEED=3 ARGS="bad-air brief-dips" # only these; --help lists them
 ```
 
-It takes 18 minutes on 12 quiet cores. Run it as root, or no disk is made to fail. A seed fixes the meshes and the
+By the runs' own lengths, that takes about 9 minutes on 32 quiet cores. It needs root, `nft` and `strace`, and the project's history. A seed fixes the meshes and the
 draws but not the timing, so each run keeps its record, and `--judge FOLDER` judges them again. `make test` has a short run.
 
 ## How it works
@@ -44,6 +44,8 @@ acknowledged; and one in which a relay stays dead and a link stays faded.
 `test_doctored_records.py` writes 60 lies into an honest record, at least one for each check, and each is caught.
 
 ## The promises
+
+This table is of the ninth round. [The list of promises](../docs/promise-list.md) has replaced it, and [its allowances are gone](bug-checker-excuses.md).
 
 | promise | check | how, or why not |
 | --- | --- | --- |
@@ -88,6 +90,63 @@ acknowledged; and one in which a relay stays dead and a link stays faded.
 | The README's results, video playback and the map | not checked | left to the benchmarks and the other tests |
 | The library drops older grants | not checked | these clients are their own; what they are sent is checked |
 | Changes of hearing, jumping clocks, over 5% loss, 1,000 relays, bounded tables, 4,096 followers, forgetting after ten minutes or 512 sessions | not checked | left to chaos, the benchmarks and the other tests |
+
+## The tenth round
+
+The promises of `60a44b9` were [listed and frozen](../docs/promise-list.md). The check [lost its excuses](bug-checker-excuses.md), and grew from 51 runs to 115.
+Each run now has a network namespace of its own, in which `nft` drops datagrams. `strace` makes disks hang or fill up, and relays that are started by hand have an `abandon_after_s` of 20 s.
+
+### What the new runs catch on `60a44b9`
+
+| runs | on `60a44b9` |
+| --- | --- |
+| `order`: stops of pending and parked starts, late attempts, 600 stops, starts that were never answered, caps in a row, a stream that nobody follows | All 8 fail. Stopped streams run, a cap is undone, streams are evicted, and caps have no answer in 420 s. |
+| `disks`: old, empty and damaged disks with replicas late or away, a false version, dead and hung replicas, saved prices | 13 of 16 fail, nine of them by losing a confirmed start, cap or stop. A home's own hung or full disk, and abandonment, held. |
+| `hard_air`: losses of 1 to 30 s, absent guards, faults in a row, a slide, a chain of ranks, a slow home, hard deals | 14 of 15 fail. Six let a start into a full group. |
+| `library`, but for the drawn run with no proxy, which was not played | All 6 fail. |
+| `access`: tokens, strangers, bad requests and files | 4 of 7 fail. The read-only token takes a relay to 516 MB, and a tiny base layer ends one. |
+| `programs`: the origin and the map | `origin-that-is-killed` fails. `viewer-beside-a-greedy-address` and `households-at-an-origin` **pass, and so miss the bugs that they aim at.** The map's run was not played. |
+| drawn | `second-client`, `late-neighbours` and `hung-disks` get wrong answers. `lost-datagrams` **passed there**, and found an overload on later code. |
+
+### The runs
+
+Each batch ran once, on 6 cores, often beside another. Where those were over 70% busy, a stall that is a tenth of a second late proves little. The last two columns are of the batch's own time.
+
+| commit | seed | runs | requests | faults | kept | late | wrong | busy | stolen |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `16a42ff`, with the old excuses | 251919 | 6 | 40,387 | 225 | 5 | 1 | 0 | 71% | 0.44% |
+| `b0a7517` | 705364 | 47 | 2,762 | 211 | 33 | 6 | 8 | 77% | 0.69% |
+| `ebaf90f` | 849671 | 11 | 53,528 | 458 | 5 | 3 | 3 | 68% | 1.89% |
+| `ebaf90f` | 35049 | 35 | 379 | 150 | 29 | 3 | 3 | 44% | 2.05% |
+| `96c32c2` | 888049 | 12 | 6,103 | 58 | 7 | 4 | 1 | 23% | 0.28% |
+| `c529740` | 591493 | 4 | 23,881 | 155 | 1 | 3 | 0 | 73% | 0.20% |
+| `772ddf5` | 529369 | 60 | 3,195 | 284 | 46 | 11 | 3 | 50% | 0.59% |
+| `1396a00` | 312761 | 7 | 39,032 | 351 | 0 | 6 | 1 | 60% | 0.29% |
+| `ee63604`, light directed runs | 20270105 | 82 | 3,246 | 448 | 67 | 12 | 3 | 81% | 0.31% |
+| `ee63604`, heavy directed runs | 20270105 | 12 | 6,621 | 29 | 9 | 3 | 0 | 72% | 0.42% |
+| `ee63604`, drawn runs and an upgrade | 20270105 | 9 | 47,095 | 433 | 1 | 7 | 1 | 69% | 0.46% |
+| `e762982`, losses and a slow home | 20270105 | 6 | 4,916 | 108 | 4 | 2 | 0 | 67% and 37% | 0.50% |
+
+`any-fault-wobbling` and `rolling-upgrade` were not played in this round, and ten other drawn runs only before `ee63604`.
+
+**On `ee63604`, no run lost a confirmed change, and none squeezed a start in.** Four had a wrong answer:
+
+- `lost-datagrams`: a group was at 116% for a moment in a long loss. With the same seed on `e762982`, which has a fix, it was not.
+- Two runs in which a start is listed as active, its home crashes, and its sender's retry is refused.
+- `names-with-one-hash`: the refusal is right, but its cause names the wrong one of the two relays.
+
+**Starts are now late in nearly every drawn run.** They are told `busy` for 11 to 25 s around a crash, a pause or a power cut, up to 174 times in one run. That began when starts were kept out of the air that an absent neighbour may need.
+A home with one live neighbour out of three or more saves nothing, which makes six runs late. After a power cut, one home of 60 waited 35 s for a dark neighbour. A stream resumed 12 s after its home's upgrade from 1.0.0.
+A slow home stalled most of its streams on busy cores, and at least one on quiet ones. One second cut of 35 took 2.09 s. The other late runs are known issues.
+
+### Changes to the check after a failure
+
+| change | why it is as strict |
+| --- | --- |
+| `follower-of-a-lost-commit` waits up to 315 s for `lost`. | It used to wait for the home's first start, which took that long and is now prompt. |
+| A follower may give up when a suspicion runs out. | Only if heartbeats came to the end, and its path had really broken. That is how a stall is now reported in time. Two runs of `ee63604` were judged again for it. |
+| `empty-disk-and-an-undiscovered-replica` has two hidden neighbours, and not one. | A home with one would no longer save the changes. It still fails on `60a44b9`, and `replicas-that-die-in-a-row` reports that wait. |
+| A run that waits in vain is late, and not wrong. | It still fails. |
 
 ## The ninth round
 
