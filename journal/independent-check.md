@@ -136,7 +136,7 @@ Each batch ran once, on 6 cores, often beside another. Where those were over 70%
 - `names-with-one-hash`: the refusal is right, but its cause names the wrong one of the two relays.
 
 **Starts are now late in nearly every drawn run.** They are told `busy` for 11 to 25 s around a crash, a pause or a power cut, up to 174 times in one run. That began when starts were kept out of the air that an absent neighbour may need.
-A home with one live neighbour out of three or more saves nothing, which makes six runs late. After a power cut, one home of 60 waited 35 s for a dark neighbour. A stream resumed 12 s after its home's upgrade from 1.0.0.
+A home with one live neighbour out of three or more saves nothing, which makes five runs late. After a power cut, one home of 60 waited 35 s for a dark neighbour. A stream resumed 12 s after its home's upgrade from 1.0.0.
 A slow home stalled most of its streams on busy cores, and at least one on quiet ones. One second cut of 35 took 2.09 s. The other late runs are known issues.
 
 ### Changes to the check after a failure
