@@ -57,15 +57,42 @@ async def calls_on_the_loop(player, targets) -> float:
     return calls / len(targets)
 
 
+async def longest_step_s(player, targets) -> float:
+    """The most processor time that one turn of the event loop takes, when those requests all arrive at once."""
+    connections = [socket.create_connection(("127.0.0.1", URL(root(player)).port)) for _ in targets]
+    await asyncio.sleep(0.2)
+    for connection, target in zip(connections, targets, strict=True):
+        connection.sendall(f"HEAD {target} HTTP/1.1\r\nHost: x\r\n\r\n".encode())
+    longest_s, ends_at = 0.0, time.monotonic() + 1
+    while time.monotonic() < ends_at:
+        began_s = time.thread_time()
+        await asyncio.sleep(0)
+        longest_s = max(longest_s, time.thread_time() - began_s)
+    for connection in connections:
+        connection.close()
+    return longest_s
+
+
+MEASURES = pytest.mark.parametrize(
+    ("measure", "most"),
+    [(calls_on_the_loop, MOST_CALLS), pytest.param(longest_step_s, 0.25, marks=pytest.mark.realtime)],
+    ids=["calls", "time"],
+)
+
+
+@MEASURES
 @in_a_loop
-async def test_long_paths_do_not_stop_the_event_loop(title):
+async def test_long_paths_do_not_stop_the_event_loop(title, measure, most):
     """A sender that misses its relay's heartbeats for 1.05 s stalls, and with it every viewer."""
     async with origin(title, Home()) as player:
-        assert await calls_on_the_loop(player, ["/" + "a/" * 2000 + "x.ts"] * 120) < MOST_CALLS
+        assert await measure(player, ["/" + "a/" * 2000 + "x.ts"] * 120) < most
 
 
+@MEASURES
 @in_a_loop
-async def test_new_screen_names_for_a_long_films_segment_do_not_stop_the_event_loop(tmp_path, monkeypatch):
+async def test_new_screen_names_for_a_long_films_segment_do_not_stop_the_event_loop(
+    tmp_path, monkeypatch, measure, most
+):
     """Three hours in one plain playlist, as `ffmpeg -f hls` writes them."""
     monkeypatch.setattr(requests, "WORK_AT_ONCE_S", 600)
     (tmp_path / "film").mkdir()
@@ -73,7 +100,7 @@ async def test_new_screen_names_for_a_long_films_segment_do_not_stop_the_event_l
         (tmp_path / f"film/{number}.ts").touch()
     (tmp_path / "film/film.m3u8").write_text("#EXTM3U\n#EXTINF:2,\n0.ts\n#EXT-X-ENDLIST\n")
     async with origin(tmp_path, Home(), terms=Terms(idle_s=600)) as player:
-        assert await calls_on_the_loop(player, [f"/screen/{number}/film/0.ts" for number in range(120)]) < MOST_CALLS
+        assert await measure(player, [f"/screen/{number}/film/0.ts" for number in range(120)]) < most
 
 
 # Processor time

@@ -19,8 +19,6 @@ from tests.daemon.rooftops import AIRFARE
 from tests.players.servers import free_port, origin
 from tests.video.home import Home, fetch, in_a_loop, until
 
-PATIENCE_S = 120
-"""It takes a few seconds. The relay would keep an abandoned stream for over five minutes."""
 MESH = {
     "format": "airfare-scenario/1",
     "name": "room for one viewer",
@@ -49,10 +47,10 @@ def test_a_restarted_origins_viewers_are_not_refused_for_the_streams_that_it_lef
         async with ClientSession() as http, http.get(f"http://127.0.0.1:{control}/mesh") as response:
             relay = next(each["url"] for each in (await response.json())["relays"] if each["id"] == "town")
         async with origin(title, relay, port, tmp_path / "origin.log", "--any-relay") as first:
-            assert await is_served(port, PATIENCE_S)
+            assert await is_served(port, 20)
             first.kill()
         async with origin(title, relay, port, tmp_path / "origin.log", "--any-relay"):
-            assert await is_served(port, PATIENCE_S)
+            assert await is_served(port, 40)  # The relay would keep an abandoned stream for five minutes.
 
     async def until_up():
         while "mesh is up" not in log.read_text():

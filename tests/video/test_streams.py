@@ -32,9 +32,16 @@ def at(address: str) -> dict[str, str]:
     return {"X-Forwarded-For": address}
 
 
+async def within(seconds: float, condition) -> bool:
+    with suppress(TimeoutError):
+        await asyncio.wait_for(until(condition), seconds)
+    return bool(condition())
+
+
 # The task that reviews all households
 
 
+@pytest.mark.realtime
 @in_a_loop
 async def test_one_households_odd_ladder_does_not_keep_everybodys_streams_running_for_ever():
     """The server lists the bitrate that the viewer asks for, as the stand-in for Jellyfin in test_recipes.py does."""
@@ -56,7 +63,7 @@ async def test_one_households_odd_ladder_does_not_keep_everybodys_streams_runnin
         await asyncio.sleep(0.7)
         await fetch(player, "/film/master.m3u8?VideoBitrate=3000000", headers=at("10.0.0.1"))
         await fetch(player, "/film/0.ts", headers=at("10.0.0.1"))
-        await until(lambda: not home.running())
+        assert await within(8, lambda: not home.running())
 
 
 # A change of title
@@ -83,6 +90,7 @@ def write_one_rendition(folder: Path, bandwidth: int) -> None:
     )
 
 
+@pytest.mark.realtime
 @in_a_loop
 async def test_a_viewer_who_changes_to_a_title_that_fits_is_not_blocked_by_its_own_old_stream(tmp_path, monkeypatch):
     monkeypatch.setattr("airfare_video.viewers.household.VILLAGE_REPLACE_EVERY_S", 0.5)
@@ -94,9 +102,10 @@ async def test_a_viewer_who_changes_to_a_title_that_fits_is_not_blocked_by_its_o
         await fetch(player, "/first/low-01.m4s")
         await player.post("/first/manifest.mpd")  # as the origin's own page does when another title is chosen
         await fetch(player, "/second/manifest.mpd")
-        assert await fetch(player, "/second/low-01.m4s") == segment("low", 1)
+        assert await asyncio.wait_for(fetch(player, "/second/low-01.m4s"), 12) == segment("low", 1)
 
 
+@pytest.mark.realtime
 @in_a_loop
 async def test_a_preempted_viewer_who_changes_to_a_title_that_fits_gets_it(tmp_path, monkeypatch):
     monkeypatch.setattr("airfare_video.viewers.household.VILLAGE_REPLACE_EVERY_S", 0.5)
@@ -110,7 +119,7 @@ async def test_a_preempted_viewer_who_changes_to_a_title_that_fits_gets_it(tmp_p
         await until_told(player, "Airfare-State", "preempted", "/first/manifest.mpd")
         await player.post("/first/manifest.mpd")
         await fetch(player, "/second/manifest.mpd")
-        assert await fetch(player, "/second/low-01.m4s") == segment("low", 1)
+        assert await asyncio.wait_for(fetch(player, "/second/low-01.m4s"), 12) == segment("low", 1)
 
 
 @in_a_loop
@@ -164,17 +173,16 @@ async def test_a_household_that_watched_earlier_is_told_at_once_that_there_is_no
 # Streams that nobody stops
 
 
+@pytest.mark.realtime
 @in_a_loop
-async def test_the_stream_of_a_viewer_who_leaves_while_the_relay_is_down_is_stopped_when_it_is_back(title, monkeypatch):
-    monkeypatch.setattr("airfare.client.sender.PARTING_S", 0.1)
+async def test_the_stream_of_a_viewer_who_leaves_while_the_relay_is_down_is_stopped_when_it_is_back(title):
     async with origin(title, home := Home()) as player:
         await fetch(player, "/low-01.m4s")
         home.fails_stops = True
         await player.post("/manifest.mpd")
-        await until(lambda: home.failed_stops)
-        await asyncio.sleep(1)
+        await asyncio.sleep(9)
         home.fails_stops = False
-        await until(lambda: not home.running())
+        assert home.failed_stops and await within(8, lambda: not home.running())
 
 
 @in_a_loop
@@ -229,6 +237,7 @@ def test_origins_that_could_run_at_once_have_different_names():
 # One screen of a house, and the others
 
 
+@pytest.mark.realtime
 @in_a_loop
 async def test_the_first_screen_plays_on_while_the_playlists_of_later_screens_are_held(title):
     """A film's playlist from Jellyfin has over a megabyte, and ffmpeg's players do not ask for it compressed."""
@@ -238,7 +247,7 @@ async def test_the_first_screen_plays_on_while_the_playlists_of_later_screens_ar
         await fetch(player, "/screen/first/low-01.m4s")
         for screen in ("second", "third"):
             await player.get(f"/screen/{screen}/long.m3u8", headers={"Accept-Encoding": "identity"})
-        assert await fetch(player, "/screen/first/low-02.m4s") == segment("low", 2)
+        assert await asyncio.wait_for(fetch(player, "/screen/first/low-02.m4s"), 5) == segment("low", 2)
 
 
 # A name that is not UTF-8, and other things that a folder or a server may hold
@@ -295,6 +304,7 @@ async def test_the_password_in_the_servers_url_is_not_shown_to_a_viewer():
 # The origin's end
 
 
+@pytest.mark.realtime
 @in_a_loop
 async def test_the_origin_ends_and_stops_its_streams_even_if_its_relay_has_just_answered_a_check(title, monkeypatch):
     """In Python 3.11, `wait_for` loses a cancellation that comes in the turn in which its work ends."""
@@ -308,7 +318,7 @@ async def test_the_origin_ends_and_stops_its_streams_even_if_its_relay_has_just_
 
     monkeypatch.setattr("airfare_video.viewers.booking.CHECK_RELAY_EVERY_S", 0.05)
     for turns in range(14):
-        await until(asyncio.create_task(run(turns)).done)
+        assert await within(8, asyncio.create_task(run(turns)).done)
 
 
 @in_a_loop

@@ -47,9 +47,8 @@ async def test_one_villager_cannot_fill_the_villages_stream_with_copies_of_a_seg
         await it.tune_in(ANN)
         await it.tune_in(MALLORY)
         OPENED.clear()
-        for number in range(1, 41):
-            url = URL(f"{root(it.villager)}/{spelled('high-01', number)}.m4s", encoded=True)
-            await it.villager.head(url, headers={"X-Forwarded-For": MALLORY})
+        urls = [URL(f"{root(it.villager)}/{spelled('high-01', n)}.m4s", encoded=True) for n in range(1, 41)]
+        await asyncio.gather(*(it.villager.head(url, headers={"X-Forwarded-For": MALLORY}) for url in urls))
     assert len([ref for ref in OPENED if unquote(ref) == "/high-01.m4s"]) <= 1
 
 
@@ -187,8 +186,9 @@ async def test_after_the_packager_restarts_a_village_does_not_play_the_earlier_b
         text = (channel / "manifest.mpd").read_text().replace('media="', 'media="second-').replace("2020", "2021")
         (channel / "new").write_text(text)
         (channel / "new").rename(channel / "manifest.mpd")
-        while b"second-" not in await it.watch(ANN, "manifest.mpd"):
-            await asyncio.sleep(0.1)
+        async with asyncio.timeout(20):
+            while b"second-" not in await it.watch(ANN, "manifest.mpd"):
+                await asyncio.sleep(0.1)
 
         assert (await it.watch(ANN, "second-low-02.m4s")).endswith(b"of the second broadcast")
 
