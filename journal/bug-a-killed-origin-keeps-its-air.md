@@ -14,3 +14,6 @@ address that reaches the relay, the whole name must match, and the search waits 
 that have the same id, name and address, and reach one relay through tunnels, would be taken for one origin.
 
 **Tests.** `tests/video/test_restart.py`, and the tests of streams that nobody stops in `tests/video/test_streams.py`.
+
+A second reader ran two origins on one real relay. One had nine households on a full path, and was paused for 40 s, killed, and killed again with starts under way.
+All nine then got 15 of 15 segments, no stream was left over, and the other origin's viewer got 65 of 65. The case of the clones is an expected failure.

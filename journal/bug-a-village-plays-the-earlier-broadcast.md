@@ -11,3 +11,6 @@ nothing for headers or for names that are used again.
 **Cost.** When it is not sure, the village fetches the files again.
 
 **Tests.** The tests of the broadcast before in `tests/video/test_villagers.py`.
+
+A second reader found that the old broadcast's length was taken from its last number, which is too long for a packager that counts from 1,000. It is now counted from the
+earliest segment that was seen. Restarts of a real ffmpeg, in MPEG-TS and MP4, while a villager watched and while the village was paused, gave no old segment.

@@ -18,3 +18,6 @@ Behind a proxy the origin must read a request to learn whose it is, and the same
 
 **Tests.** `tests/video/test_one_household.py`. It counts calls on the event loop, because times vary on a busy machine.
 `test_nginx_keeps_a_flood_of_requests_from_the_origin` in `tests/video/test_recipes.py` runs the documented settings, and its case of many addresses is expected to fail.
+
+A second reader had a household ask without end for three channels with windows of six hours, and a bystander got all of its 40 segments.
+But the budget [held honest viewers back](bug-honest-viewers-ran-out-of-processor-time.md). The tests of the loop now measure its processor time as well as its calls.

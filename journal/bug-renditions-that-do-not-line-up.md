@@ -9,7 +9,10 @@ channel gave VLC a 501.
 playlists do not tell, so the origin compares the timestamps of the newest segments. A spliced channel is redirected to its own playlist. The first
 attempt missed live numbering, and a last segment that stands for several.
 
-**Cost.** More titles get 501 on the server-chosen URL. Live HLS takes two short reads for each segment. If its timestamps cannot be read, renditions
-that differ by just one number are not noticed.
+**Cost.** More titles get 501 on the server-chosen URL. Live HLS takes two short reads for each segment. If its timestamps cannot be read, only the
+lowest rendition is served on that URL.
 
 **Tests.** The tests of renditions that do not line up in `tests/video/test_right_bytes.py`.
+
+A second reader closed the case of live HLS whose timestamps cannot be read. Renditions that were numbered one apart passed for alike, and the viewer saw a segment twice.
+Now no rendition stands in without timestamps (`test_a_live_hls_rendition_whose_timestamps_cannot_be_read_does_not_stand_in_for_the_lowest`).

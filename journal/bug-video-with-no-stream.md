@@ -10,3 +10,5 @@ place of the 503 for no path.
 **Cost.** The origin takes up to 5 s to notice that its relay is down, and starts early until then.
 
 **Tests.** The tests of bytes with no stream in `tests/video/test_streams.py`.
+
+A second reader added an expected failure for the 5 s until the origin knows that its relay is down, in which a new viewer still gets video.

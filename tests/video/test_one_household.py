@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import re
 import socket
 import sys
 import threading
@@ -18,14 +19,16 @@ from yarl import URL
 
 from airfare.client import Client
 from airfare.serving import Public, serving
+from airfare_video.manifests import dash
 from airfare_video.origin.app import Origin, Settings
 from airfare_video.origin.asking import Places
 from airfare_video.sources.catalogue import Catalogue
 from airfare_video.sources.folder import Folder
+from airfare_video.tasks import Budget
 from airfare_video.viewers import requests
 from airfare_video.viewers.booking import Terms
 from tests.video.home import Home, fetch, in_a_loop, origin, root, until
-from tests.video.titles import write_title
+from tests.video.titles import MASTER, write_title
 
 PLACES = Places(proxies=[ip_network("127.0.0.1")])
 
@@ -168,6 +171,38 @@ async def test_cheap_requests_without_end_wait_too_and_a_neighbours_do_not(title
             task.cancel()
 
 
+@in_a_loop
+async def test_a_channel_with_no_timeline_is_listed_once_for_each_segment_however_often_it_is_asked_for(channel):
+    """A request looks at a playlist some ten times, and three screens would take all of their household's share."""
+    text = re.sub("<SegmentTimeline>.*</SegmentTimeline>", "", (channel / "manifest.mpd").read_text())
+    track = dash.read("/manifest.mpd", text.replace('timescale="10"', 'duration="2"').encode()).renditions[0]
+    first, same, later = (track.playlist(1_700_000_000 + after_s) for after_s in (0.1, 1.9, 2.1))
+    assert first is same and later.end_number == first.end_number + 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each new playlist is read whole, at its asker's cost.")
+@in_a_loop
+async def test_the_lone_viewer_of_a_very_long_live_window_stays_within_its_processor_time(tmp_path, monkeypatch):
+    """A day of segments of 2 s. The limit is passed from some four hours on, depending on the machine."""
+
+    async def watch(count):
+        listed = "".join(f"#EXTINF:2,\n{number}.ts\n" for number in range(count))
+        for name in ("low", "high"):
+            (tmp_path / f"{name}.m3u8").write_text(f"#EXTM3U\n#EXT-X-TARGETDURATION:2\n{listed}")
+        (tmp_path / f"{count - 1}.ts").write_text("the newest")
+        charges_s.clear()
+        await fetch(player, f"/master.m3u8.track-auto-{count - 1}.ts")
+
+    charges_s = []
+    monkeypatch.setattr(Budget, "charge", lambda _, amount: charges_s.append(amount))
+    (tmp_path / "master.m3u8").write_text(MASTER)
+    async with origin(tmp_path, Home(), terms=Terms(idle_s=600)) as player:
+        await watch(43_200)
+        await asyncio.sleep(0.3)
+        await watch(43_201)
+    assert sum(charges_s) < 2 * requests.WORK_SHARE
+
+
 # Memory
 
 
@@ -270,6 +305,38 @@ async def test_all_the_addresses_of_a_household_share_one_stream(title, lengths,
             await fetch(player, "/small.m4s", headers={"X-Forwarded-For": address})
     assert [start["match"]["destination"] for start in home.starts.values()] == prefixes
     assert next(iter(home.starts.values()))["to"] == addresses[0]
+
+
+def write_routes(path, *subnets):
+    routes = (f"{each.network_address.packed.hex()} {each.prefixlen:02x} ...\n" for each in map(ip_network, subnets))
+    path.with_name("new").write_text("".join(routes))
+    path.with_name("new").rename(path)
+
+
+@pytest.mark.parametrize("known_by", ["routes", "subnets"])
+@in_a_loop
+async def test_homes_that_share_a_64_have_a_stream_each_without_being_listed(title, tmp_path, monkeypatch, known_by):
+    """The lab's own rooftops are numbered so. One stream would reserve the air to only one of them."""
+    homes = [f"fd99::{number}" for number in range(1, 11)]
+    write_routes(tmp_path / "routes", "::/0", "fd00:66::/64", *(homes if known_by == "routes" else ()))
+    monkeypatch.setattr("airfare_video.origin.routes.ROUTES", tmp_path / "routes")
+    relays = {ip_network(address): "mill" for address in homes if known_by == "subnets"}
+    async with origin(title, home := Home(), Places(relays, proxies=PLACES.proxies), Terms(idle_s=600)) as player:
+        for address in [*homes, "fd00:66::1", "fd00:66::2"]:
+            await fetch(player, "/small.m4s", headers={"X-Forwarded-For": address})
+    assert [start["match"]["destination"] for start in home.starts.values()] == [*homes, "fd00:66::/64"]
+
+
+@in_a_loop
+async def test_a_64_is_known_to_be_shared_once_its_routes_appear_and_after_they_have_gone(title, tmp_path, monkeypatch):
+    monkeypatch.setattr("airfare_video.origin.routes.ROUTES", tmp_path / "routes")
+    monkeypatch.setattr("airfare_video.origin.routes.READ_EVERY_S", 0.01)
+    async with origin(title, Home(), places := Places()):
+        write_routes(tmp_path / "routes", "fd99::1")
+        await until(lambda: places.household_of("fd99::2") == "fd99::2")
+        write_routes(tmp_path / "routes", "fd98::1")
+        await until(lambda: places.household_of("fd98::2") == "fd98::2")
+        assert places.household_of("fd99::2") == "fd99::2"
 
 
 @in_a_loop

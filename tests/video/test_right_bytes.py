@@ -132,6 +132,16 @@ async def test_live_hls_renditions_stand_in_for_each_other_only_if_they_count_al
 
 
 @in_a_loop
+async def test_a_live_hls_rendition_whose_timestamps_cannot_be_read_does_not_stand_in_for_the_lowest(tmp_path):
+    """It counts from 1 and the lowest from 0, which looks like a playlist that was written a moment sooner."""
+    write_hls(tmp_path, low=(0, [2] * 4), high=(1, [2] * 4))
+    for path in (tmp_path / "low.m3u8", tmp_path / "high.m3u8"):
+        path.write_text(path.read_text().replace("#EXT-X-ENDLIST\n", ""))
+    async with origin(tmp_path, Home()) as player:
+        assert await fetch(player, "/master.m3u8.track-auto-2.ts") == b"4 6"
+
+
+@in_a_loop
 async def test_a_live_dash_rendition_that_counts_from_another_number_does_not_stand_in_for_the_lowest(channel):
     text = (channel / "manifest.mpd").read_text().replace('<S d="5"/>', "")
     own = '><SegmentTemplate startNumber="2"/></Representation>'

@@ -161,6 +161,24 @@ async def test_while_a_relay_that_shapes_is_down_a_new_viewer_gets_no_video(titl
         assert received <= 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The origin learns of it only at its next check.")
+@in_a_loop
+async def test_a_viewer_who_comes_just_after_a_relay_that_shapes_has_died_gets_no_video(title, monkeypatch):
+    monkeypatch.setattr("airfare_video.viewers.booking.CHECK_RELAY_EVERY_S", 600)
+    monkeypatch.setattr("airfare.client.sender.PARTING_S", 0.1)
+    home = Home()
+    home.shapes = True
+    async with (
+        TestServer(home.app) as relay,
+        Client(str(relay.make_url("")), patience_s=60) as client,
+        TestClient(TestServer(Origin(Folder(title), client, Settings()).app())) as player,
+    ):
+        await relay.close()
+        async with player.get("/small.m4s") as response:
+            status = response.status
+    assert status == 503
+
+
 @in_a_loop
 async def test_a_household_that_watched_earlier_is_told_at_once_that_there_is_no_path(title):
     async with origin(title, home := Home(), terms=Terms(idle_s=0.2)) as player:
@@ -223,6 +241,22 @@ async def test_a_stream_is_stopped_even_after_an_outage_so_long_that_the_library
             home.fails_stops, bookings.relay_trouble = False, "It has been down."
             await bookings.check_relay()
             await until(lambda: not home.running())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A relay does not list which streams are followed.")
+@in_a_loop
+async def test_an_origin_does_not_stop_the_streams_of_a_clone_that_it_cannot_tell_from_itself(monkeypatch):
+    """Both have one machine id, name and port, and reach the relay through a tunnel from 127.0.0.1."""
+    monkeypatch.setattr("airfare_video.viewers.booking.SWEEP_AFTER_S", (0,))
+    home = Home()
+    async with TestServer(home.app) as relay, Client(str(relay.make_url(""))) as client:
+        first, clone = (Bookings(client, Terms(origin=lasting_name(client.url, "0.0.0.0", 7480))) for _ in range(2))
+        booking = first.make(Place("10.0.0.1", None, 80, "10.0.0.1"), ((500, 50),), 1, 0, lambda: None)
+        await until(lambda: booking.kbps)
+        async with beside(clone.stop_strays()):
+            is_stopped = await within(30, lambda: not home.running())
+        await first.close()
+    assert not is_stopped
 
 
 def test_origins_that_could_run_at_once_have_different_names():

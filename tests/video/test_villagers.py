@@ -66,6 +66,18 @@ async def test_one_villager_cannot_take_the_villages_eight_channels_with_spellin
 
 
 @in_a_loop
+async def test_one_villager_cannot_make_many_channels_of_one_with_a_second_screen_name(channel):
+    """The village takes the first name off the path, and the town would take off the second."""
+    async with valley(channel) as it:
+        await until_the_village_is(True, it)
+        for n in range(8):
+            await ask(it, MALLORY, f"/screen/{n}/screen/{n}/manifest.mpd")
+            await ask(it, MALLORY, f"/screen/{n}/%73creen/{n}/manifest.mpd.track-auto-1.m4s")
+        assert not it.town.starts
+        assert await ask(it, ANN, "/manifest.mpd.track-auto-2.m4s") == segment("low", 2)
+
+
+@in_a_loop
 async def test_a_channel_whose_files_have_spaces_and_brackets_in_their_names_is_served_by_the_village(channel):
     async with valley(channel) as it:
         for path in list(channel.glob("*-0?.m4s")):
@@ -86,6 +98,18 @@ async def test_a_channels_subtitles_come_from_the_village_and_need_no_stream_fro
         manifest.write_text(manifest.read_text().replace("</Period>", f"{subtitles}</Period>"))
         await it.watch(ANN, "manifest.mpd")
         assert await ask(it, ANN, "/words-01.m4s") == b"Good evening."
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A village's channels go to whoever asks first.")
+@in_a_loop
+async def test_one_villager_cannot_take_the_villages_eight_channels_by_watching_eight_real_ones(channel):
+    for n in range(8):
+        list_segments(write_title(channel / f"other{n}"), 3)
+    async with valley(channel) as it:
+        await until_the_village_is(True, it)
+        for n in range(8):
+            await ask(it, MALLORY, f"/screen/{n}/other{n}/manifest.mpd.track-auto-1.m4s")
+        assert await ask(it, ANN, "/manifest.mpd.track-auto-2.m4s") == segment("low", 2)
 
 
 # What is not a channel
@@ -242,6 +266,7 @@ async def test_a_village_serves_the_new_segments_of_an_hls_packager_that_counts_
         (range(100, 145), range(115, 160), 30, True),
         (range(10), range(3), 0.1, False),
         (range(10), range(15), 40, False),  # It may have begun again, and passed the old one.
+        (range(1000, 1010), range(1000, 1015), 40, False),  # The same, from a packager that counts from 1,000.
         (range(1000, 1010), range(1020, 1022), 0.1, False),  # It counts by the clock, but may have another header.
     ],
 )

@@ -18,6 +18,8 @@ from urllib.parse import quote, unquote_to_bytes
 from airfare_video.manifests.title import path_of
 
 _NAME = re.compile(r"(.+\.(?:mpd|m3u8))\.track-(auto|\d{1,3})(?:\.m3u8|(-from)?-(\d{1,18})\.(?:m4s|ts))")
+PREFIX = r"(?:/to/(?P<relay>[^/]+))?(?:/screen/(?P<screen>[\w-]{1,64}))?"
+"""What may come before a ref in a URL, to say who is asking."""
 _ESCAPE = re.compile(r"%([\da-fA-F]{2})")
 _UNRESERVED = string.ascii_letters + string.digits + "-._~"
 _DELIMITERS = "!$&'()*+,;=:@"
@@ -63,8 +65,12 @@ def plain(ref: str, delimiters: str = "") -> str:
 
 
 def is_plain(ref: str) -> bool:
-    """Whether it has no query, and escapes all of its delimiters or none. So a file has two such names at most."""
-    return not _query(ref) and ref in (plain(ref), plain(ref, _DELIMITERS))
+    """Whether it has no query, and escapes all of its delimiters or none. So a file has two such names at most.
+
+    Nor may it begin as a prefix does. The origin upstream would take that off, and so know one file by any number.
+    """
+    has_prefix = (found := re.match(f"({PREFIX})/", ref)) and found[1]
+    return not _query(ref) and not has_prefix and ref in (plain(ref), plain(ref, _DELIMITERS))
 
 
 def with_suffix(ref: str, suffix: str) -> str:

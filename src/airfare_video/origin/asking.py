@@ -14,7 +14,9 @@ from aiohttp import web
 
 from airfare.model.stream import Name, Port
 from airfare_video.errors import Missing
+from airfare_video.manifests.names import PREFIX
 from airfare_video.manifests.title import Part, path_of
+from airfare_video.origin.routes import IPV6_HOUSEHOLD, SharedPrefixes
 from airfare_video.sources.source import Source
 from airfare_video.sources.village import AUDIENCE
 from airfare_video.viewers.audience import Audience
@@ -26,13 +28,11 @@ Value = TypeVar("Value")
 
 HTTPS_PORT = 443
 MAX_SID = 64
-IPV6_HOUSEHOLD = 64
-"""The length of a household's prefix, unless the origin is told otherwise. A host may use any address of its /64."""
 KEY_OF = "airfare-key-of"
 """In the URL of a key: the playlist that names it."""
 TCP_INFO_MIN_RTT = struct.Struct("148xI")
 """Where Linux's `tcp_info` has the shortest round trip, in microseconds."""
-_PATH = re.compile(r"(?P<prefix>(?:/to/(?P<relay>[^/]+))?(?:/screen/(?P<screen>[\w-]{1,64}))?)(?P<path>/.*)")
+_PATH = re.compile(f"(?P<prefix>{PREFIX})(?P<path>/.*)")
 _CMCD_MEMBER = re.compile(r'([a-z][\w.-]*)(?:=("(?:[^"\\]|\\.)*"|[^,]*))?')
 _OURS = ("CMCD=", "airfare-")
 """Query parameters that are for the origin, and not for its source."""
@@ -81,11 +81,12 @@ class Places:
     any_relay: bool = False  # viewers may name their relay, in the address `/to/RELAY/...`
     proxies: Sequence[Subnet] = ()  # those whose X-Forwarded-For is believed
     lengths: Mapping[Subnet, int] = field(default_factory=dict)  # of the prefix that each household of a subnet has
+    shared: SharedPrefixes = field(default_factory=SharedPrefixes)
 
     def household_of(self, address: str) -> str:
         """The prefix of all its household's addresses, or the address itself if it is the only one."""
         parsed = _parse(address.partition("%")[0])
-        usual = IPV6_HOUSEHOLD if parsed.version == 6 and not parsed.is_loopback else parsed.max_prefixlen
+        usual = IPV6_HOUSEHOLD if self._has_a_prefix(parsed) else parsed.max_prefixlen
         length = next(iter(narrowest_first(self.lengths, str(parsed))), usual)
         return str(parsed if length == parsed.max_prefixlen else ip_network((parsed, length), strict=False))
 
@@ -112,6 +113,14 @@ class Places:
         credentials = {name: request.headers[name] for name in ["Authorization"] if name in request.headers}
         screen = found["screen"] or _session_id(request)
         return Ask(request, address, audience.household(place), screen, found["prefix"], ref, credentials)
+
+    def _has_a_prefix(self, address: IPv4Address | IPv6Address) -> bool:
+        """Whether its household has a whole /64. It has not if parts of that lie in different places."""
+        if address.version == 4 or address.is_loopback:
+            return False
+        prefix = IPv6Network((address, IPV6_HOUSEHOLD), strict=False)
+        parts = (subnet for subnet in self.relays if subnet.prefixlen > IPV6_HOUSEHOLD)
+        return prefix not in self.shared and not any(part.network_address in prefix for part in parts)
 
     def _server_port(self, request: web.Request) -> int:
         """Behind a proxy, the packets that cross the mesh are the proxy's."""

@@ -18,6 +18,7 @@ UNSEEN_S = 2.0
 class _Sighting:
     playlist: Playlist
     number: int
+    earliest: int  # of the segments that the broadcast was seen to list; it need not have counted from 0
     at: float
 
 
@@ -33,11 +34,14 @@ class Broadcasts:
         now = time.monotonic()
         self._latest = {its: each for its, each in self._latest.items() if now < each.at + self._kept_s}
         last = self._latest.get(track)
-        goes_on = last and self._carries_on(last.playlist, playlist, now - last.at)
-        self._latest[track] = _Sighting(playlist, last.number if last and goes_on else next(self._numbers), now)
+        if last and self._carries_on(last, playlist, now - last.at):
+            self._latest[track] = _Sighting(playlist, last.number, last.earliest, now)
+        else:
+            self._latest[track] = _Sighting(playlist, next(self._numbers), playlist.first_number, now)
         return self._latest[track].number
 
-    def _carries_on(self, old: Playlist, new: Playlist, unseen_s: float) -> bool:
+    def _carries_on(self, last: _Sighting, new: Playlist, unseen_s: float) -> bool:
+        old = last.playlist
         shared = min(old.end_number, new.end_number) - 1
         segment = old.segment(shared)
         if (old.broadcast, old.init, segment) != (new.broadcast, new.init, new.segment(shared)) or not segment:
@@ -45,5 +49,5 @@ class Broadcasts:
         if new.broadcast is not None:  # Of two lists that follow the clock, the later may be finished first.
             return new.end_number >= old.end_number - 1
         # HLS does not say when a broadcast began. A new one takes as long as the old one did to count as far.
-        old_length_s = (old.end_number - 1) * segment.duration_s
+        old_length_s = (old.end_number - 1 - last.earliest) * segment.duration_s
         return new.end_number >= old.end_number and unseen_s < max(UNSEEN_S, old_length_s - self._stale_s)
