@@ -14,6 +14,7 @@ from airfare.radio.linux.shaping.programs import succeeds
 from airfare.radio.settings import InterfaceSettings, LightSettings, LinuxSettings
 from airfare_lab.harness.namespace import Namespace
 from tests.radio.linux.namespaces import require
+from tests.radio.linux.roofs import wrap
 from tests.radio.linux.test_enforcer import PORT, V4, V6, Bench, comes_to_pass, session
 
 pytestmark = pytest.mark.realtime
@@ -120,3 +121,14 @@ def test_the_gates_rules_come_back_after_its_table_is_flushed(play):
         assert bench.mark_on_arrival(PORT, 0) == VOICE_MARK
 
     play(Pool("10.0.0.0/8", 24), story)
+
+
+@pytest.mark.parametrize("uploads_to", [None, V4], ids=["downloads", "uploads"])
+def test_households_are_counted_on_a_kernel_that_lacks_nft_fib(play, tmp_path, monkeypatch, caplog, uploads_to):
+    async def story(bench, enforcer, table):
+        bench.traffic().send(0)
+        assert [counts.bytes > 0 for counts in (await table.read()).values()] == [True]
+        assert "nft_fib_inet" in caplog.text
+
+    wrap("nft", 'case "$script" in *"fib saddr"*) exit 1;; esac', tmp_path, monkeypatch)
+    play(Pool("10.0.0.0/8", 24, uploads_to=uploads_to), story)
