@@ -10,4 +10,6 @@ Remembering only the destinations of running streams would have admitted a new s
 It reads the whole routing table at most every 10 s. A prefix that really moves to the internet stays unreachable until the operator deletes its line. A public address for which a relay has never had a route, or whose record was lost with the disk, cannot be
 told from the internet, unless it is in one of the gate's pools or has an `unreachable` route.
 
+A second reader added an expected failure for that last case, `test_a_public_address_that_was_cut_off_before_the_gateways_first_start_is_unreachable`. Nothing that the gateway can see tells such an address apart.
+
 **The test.** The first two in `tests/radio/linux/test_cut_off.py`, and `test_a_household_that_has_lost_its_route_is_not_taken_to_be_on_the_internet` in `tests/radio/linux/test_radio.py`.

@@ -6,4 +6,6 @@
 
 **The fix.** A leftover must have the whole form of a gate's names, the lowest priority, and a `match` for a whole household. The name's form alone was tried first, but an app may choose any name.
 
+A second reader checked that the streams which a gate of 1.0.0 leaves have that form too.
+
 **The test.** `test_a_gate_that_starts_leaves_an_apps_stream_alone_whatever_its_name` in `tests/gate/test_gate.py`.

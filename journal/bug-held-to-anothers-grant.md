@@ -7,4 +7,6 @@
 **The fix.** A grant applies only to packets that enter the mesh at that relay. The enforcer also reads which streams cross the relay, four times a second, and thins a port only to the layers of the best stream that uses it.
 So in a fade such a pair may be thinned less, until the senders have slowed down. A stream that starts or rises while its twin is thinned can lose layers for up to 0.4 s.
 
+A second reader put back the test's single window, where it had been allowed 15 tries.
+
 **The test.** `test_a_stream_that_only_passes_through_is_not_held_to_the_grant_of_another_to_the_same_port` in `tests/radio/linux/test_rules.py`, and `test_thinning_one_stream_leaves_the_layers_of_another_to_the_same_port` in `tests/radio/linux/test_enforcer.py`.

@@ -6,4 +6,6 @@
 
 **The fix.** CS6 is cleared on packets that arrive for the machine, and ICMP never counts as control traffic. It costs one more chain for such packets.
 
+A second reader made a test of the flood that first showed it, since the other checks only marks. No base packet is lost.
+
 **The test.** `test_a_household_cannot_have_its_relay_send_packets_ahead_of_base_layers` in `tests/radio/linux/test_households.py`.

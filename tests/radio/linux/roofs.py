@@ -121,11 +121,16 @@ async def received_kbps(traffic, seconds=1.0):
 
 
 async def receives_the_top(traffic):
-    """A busy machine can spoil a window. A wrong rule spoils them all."""
-    rates = []
-    while not rates or rates[-1] < 0.85 * TOP:
-        assert len(rates) < 15, rates
-        rates.append(await received_kbps(traffic))
+    """In one window of 3 s. It counts the packets that were sent then, since a busy machine can delay the sender."""
+    playing = asyncio.create_task(traffic.play(LADDER, lambda: TOP))
+    await asyncio.sleep(1)
+    first = traffic.sent.copy()
+    await asyncio.sleep(3)
+    playing.cancel()
+    await asyncio.sleep(0.5)
+    sent = {layer: range(first[layer], traffic.sent[layer]) for layer in range(len(LADDER))}
+    lost = sum(len(traffic.lost(layer, numbers)) for layer, numbers in sent.items())
+    assert lost < 0.15 * sum(map(len, sent.values()))
 
 
 class Marks:

@@ -5,10 +5,8 @@ import time
 
 import pytest
 
-from airfare.model.stream import State
-from tests.radio.linux.roofs import (
-    at_the_top,
-)
+from airfare.model.stream import Result, State
+from tests.radio.linux.roofs import at_the_top, stream
 from tests.radio.linux.traffic import until
 
 pytestmark = pytest.mark.realtime
@@ -71,6 +69,22 @@ def test_a_stream_to_a_public_address_that_is_cut_off_stays_stalled_while_its_ga
     roofs.play("a", story)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a gateway knows only the prefixes that it has routed")
+def test_a_public_address_that_was_cut_off_before_the_gateways_first_start_is_unreachable(roofs):
+    """The relay of the household at 44.1.7.0/24 is switched off."""
+    roofs.wire("a", "g")
+    roofs.route("ag", "default")
+    roofs["g"].namespace.join("ppp0", roofs.namespace(), "provider")
+    roofs["g"].namespace.run("ip route add default dev ppp0")
+    roofs.start()
+
+    async def story(client):
+        async with at_the_top(client, "upload", "9.9.9.9"):
+            assert (await client.start(stream("news", "44.1.7.2"))).result is Result.REFUSED
+
+    roofs.play("a", story)
+
+
 @pytest.mark.parametrize("deaf", ["ab", "b"], ids=["both ways", "one way"])
 def test_a_stream_is_stalled_when_the_one_of_two_links_that_it_uses_falls_silent(roofs, deaf):
     """Two relays share a fast link and a spare one. The route stays on the fast one, as a static route would."""
@@ -87,7 +101,7 @@ def test_a_stream_is_stalled_when_the_one_of_two_links_that_it_uses_falls_silent
             await until(lambda: sender.grant.state is State.STALLED, "the stall", 8)
             print(f"it stalled after {time.monotonic() - began:.2f} s")
             await asyncio.sleep(2)  # in case that was a busy machine's stall
-            await stays_stalled(sender, 3)
+            await stays_stalled(sender, began + 8 - time.monotonic())
             for name in deaf:
                 roofs[name].namespace.run("nft delete table netdev cut")
             await until(lambda: sender.grant.state is State.ACTIVE, "it to resume")

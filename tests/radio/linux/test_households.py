@@ -1,9 +1,11 @@
 """Real relays: what a household cannot do to other people's streams."""
 
+import asyncio
 import contextlib
 import re
 import socket
 import struct
+import sys
 import time
 from pathlib import Path
 
@@ -16,6 +18,7 @@ from tests.radio.linux.roofs import (
     PORT,
     Marks,
     at_the_top,
+    received_kbps,
     udp_socket,
     wait,
 )
@@ -24,6 +27,19 @@ from tests.radio.linux.traffic import until
 pytestmark = pytest.mark.realtime
 
 BASE, UPPER = MARKS[:2]
+PINGS = """
+import socket, struct, sys, time
+source, to, seconds = *sys.argv[1:3], float(sys.argv[3])  # 30 Mbps of echo requests, marked CS6, from `source`
+out = socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_RAW)
+header = struct.pack("!BBHHHBBH4s4s", 0x45, 48 << 2, 0, 0, 0, 64, 1, 0, *map(socket.inet_aton, (source, to)))
+packet = header + struct.pack("!BBHHH", 8, 0, 0xF7FF, 0, 0) + bytes(1400)
+began, sent = time.monotonic(), 0
+while (now := time.monotonic()) < began + seconds:
+    while sent < (now - began) * 2600:
+        out.sendto(packet, (to, 0))
+        sent += 1
+    time.sleep(0.002)
+"""
 
 
 def test_a_household_cannot_have_its_relay_send_packets_ahead_of_base_layers(roofs):
@@ -90,6 +106,53 @@ def test_marks_from_a_relay_that_observes_count_only_for_the_streams_that_come_b
 
     roofs.play("d", from_the_shaper)
     roofs.play("a", from_the_observer)
+
+
+def test_a_flood_of_forged_pings_costs_a_viewer_no_base_packet(roofs):
+    air, a, b = roofs.namespace(), roofs["a"], roofs["b"]
+    air.run("ip link add air type bridge mcast_snooping 0", "ip link set air up")
+    for here, there in (a, b), (b, a):
+        here.namespace.join(f"to-{there.name}", air, f"at-{here.name}")
+        here.add(f"to-{there.name}", "channel = 149\nmbps = 10\nlearn = false")
+        air.run(f"ip link set at-{here.name} master air")
+    air.run("tc qdisc add dev at-b root tbf rate 11mbit burst 20000 limit 300000")  # a bridged radio
+    roofs.route("ab")
+    host, _ = roofs.household("a", "10.64.1.0/24")
+    roofs.start()
+    time.sleep(2)  # for the rules
+
+    async def story(client):
+        async with at_the_top(client, "news", b.v4):
+            news = roofs.traffic(a.namespace, b.namespace, b.v4)
+            await received_kbps(news)
+            host.spawn([sys.executable, "-c", PINGS, b.v4, "10.64.1.1", 6], roofs.folder / "flood.log")
+            first = news.sent[0]
+            await received_kbps(news, 3)
+            await asyncio.sleep(1)
+            assert not news.lost(0, range(first, news.sent[0]))
+
+    roofs.play("a", story)
+
+
+def test_a_flood_of_forged_marks_from_behind_a_relay_that_observes_costs_a_viewer_no_base_packet(roofs):
+    roofs.wire("a", "b"), roofs.wire("d", "b"), roofs.wire("b", "c", "mbps = 10")
+    roofs.route("abc"), roofs.route("dbc")
+    viewer, (host, _) = roofs["c"], roofs.household("a", "10.64.1.0/24")
+    roofs.observe("a")
+    roofs.start()
+    time.sleep(2)  # for the rules
+
+    async def story(client):
+        async with at_the_top(client, "news", viewer.v4):
+            news = roofs.traffic(roofs["d"].namespace, viewer.namespace, viewer.v4)
+            upload = roofs.traffic(host, viewer.namespace, viewer.v4, 6000)
+            uploading = asyncio.create_task(upload.play([(30_000, 1)], lambda: 30_000))  # all marked as a base layer
+            await received_kbps(news, 3)
+            uploading.cancel()
+            await asyncio.sleep(2)
+            assert not news.lost(0, range(news.sent[0]))
+
+    roofs.play("d", story)
 
 
 def test_a_households_datagrams_to_the_relays_port_never_reach_the_relay(roofs):

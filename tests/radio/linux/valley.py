@@ -10,7 +10,6 @@
 """
 
 import subprocess
-import time
 
 from airfare_lab.packets.rooftop import AIRFARE, Rooftop, write_mesh_key
 
@@ -31,7 +30,7 @@ NAMES = sorted({name for pair in (*WIRES, SHARED, BRIDGED) for name in pair})
 BRIDGED_MBPS = 10
 BUFFER_BYTES = BRIDGED_MBPS * 125_000 // 2  # half a second
 FRAMING = 1.06
-TC_S = 0.05  # more than both runs of `tc` take, unless they first wait for the kernel's network lock
+BURST_BYTES = 20_000
 
 
 class MortalRooftop(Rooftop):
@@ -62,13 +61,11 @@ class Valley(dict):
         self.set_bridged_mbps(BRIDGED_MBPS)
 
     def set_bridged_mbps(self, mbps):
-        """The air changes first, and the relays read of it afterwards. Returns the time at which the air changed."""
+        """The air changes first, and the relays read of it afterwards."""
         for name in BRIDGED:
-            rate = f"rate {round(mbps * 1000 * FRAMING)}kbit burst 20000 limit {BUFFER_BYTES}"
+            rate = f"rate {round(mbps * 1000 * FRAMING)}kbit burst {BURST_BYTES} limit {BUFFER_BYTES}"
             self._air.run(f"tc qdisc replace dev at-{name} root handle 1: tbf {rate}")
-        changed_at = time.time() - TC_S
         self._capacity_file.write_text(f"{mbps}\n")
-        return changed_at
 
     def _share(self, interface, names, settings):
         self._air.run(f"ip link add {interface} type bridge mcast_snooping 0", f"ip link set {interface} up")
