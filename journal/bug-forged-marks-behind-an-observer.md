@@ -9,6 +9,9 @@
 
 Two other ways were rejected. If the observer cleared marks, it would touch packets, which it promises not to do. If every relay checked every mark against its streams, a household could still aim at the port of any stream, and each start would rewrite a table at every hop.
 
-Relays beyond a home do not know a `match`, so a gate's streams and calls lose their priority beyond an observer, or a relay of 1.0.0. A new stream from there waits up to 0.4 s for its priority. A relay that is stopped is trusted for the 40 s until it is out of reach.
+Relays beyond a home do not know a `match`, so a gate's streams and calls lose their priority beyond an observer, or a relay of 1.0.0. A new stream from there waits up to 0.4 s for its priority.
+
+A second reader found two times at which a relay was trusted and cleared nothing: while it built its first queues, and for 40 s after it had stopped. It now says that it shapes only once its rules are made, and takes that back in a last beacon
+(`test_the_marks_of_a_relay_are_trusted_only_from_when_its_rules_are_made_until_it_stops`). That beacon is not repeated, so a neighbour that misses it still waits the 40 s. The flood that first showed the bug is a test again.
 
 **The test.** `test_marks_from_a_relay_that_observes_count_only_for_the_streams_that_come_by_it` in `tests/radio/linux/test_households.py`.

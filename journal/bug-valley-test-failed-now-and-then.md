@@ -13,9 +13,20 @@ The senders' process went unscheduled for up to 0.24 s, so the test now raises i
 The enforcer now writes its queues and its tables in separate tasks, so a thin never waits for `tc`. That costs a second reading of its plan at each change.
 
 **A traced run of 30 then failed once more,** with a cut after 2.14 s. The test's own `tc` had taken 0.85 s to make the link fade, and the clock had started before it. The relays took their usual 1.29 s.
-The clock now starts 0.05 s before `tc` returns, which on a quiet machine is earlier than it used to. The limit is still 2 s.
+Starting the clock 0.05 s before `tc` returned was tried. A second reader rejected that, since a `tc` that is slow to exit would hide a late cut.
+The clock starts before `tc`, as it always did, unless the receivers' own packets prove that the link was still at full speed later. It then starts 0.05 s before the last such moment. The limit is still 2 s.
 
-**It is rarer, but not gone.** The next 30 had one failure, beside a virtual machine on the same cores and other tests in network namespaces. After the home's crash, one run of `tc` took 1.34 s, so the resumed streams stayed at 500 kbps into the window.
-The network lock is shared by the whole machine, and a class's rate cannot be changed without it. Telling a sender of a raise only once the kernel has it would close that gap, and has not been tried.
+**The next 30 had one more failure,** beside a virtual machine on the same cores and other tests in network namespaces. After the home's crash, one run of `tc` took 1.34 s, so the resumed streams stayed at 500 kbps into the window.
+The network lock is shared by the whole machine, and each command waits for it. That run had 81 commands where 8 were needed: it repeated the fixed classes, and deleted each stream's class only to make it again, which left the stream unshaped in between.
+Now it sends only the 8. And followers hear of a raise only once the kernel has it (`daemon/raises.py`), so a slow `tc` delays the raise and loses no packets.
+A cut is never kept back, and nor is the answer to a request or the first grant of a subscription, since the sender may already have a higher one.
 
-**The test.** `test_a_thin_does_not_wait_for_tc` in `tests/radio/linux/test_enforcer.py`, `test_the_first_grants_of_a_relay_that_has_just_started_are_enforced_at_once` in `tests/radio/linux/test_rules.py`, and `test_the_event_loop_never_waits_for_the_kernels_network_lock` in `tests/radio/linux/test_radio.py`.
+The second reader also found that a thin could still wait for `tc`, for want of a thread: the event loop of a router with one core has five. Each program now has threads of its own.
+
+**A first batch with those raises still failed 4 times in 29,** beside a virtual machine and other work on the same cores. Twice the greedy sender got up to 1,423 kbps after the crash, which fits the deleted class, since mended as above.
+Once the batch that builds the queues was killed after 10 s, and had to begin again. It is now allowed 0.2 s more for each command, up to a minute (`test_a_slow_batch_of_many_commands_is_not_given_up`).
+And one base packet was lost 1.2 s into the fade, which is when the radio's buffer overflows if nothing thins. That run was not traced, but `strace` showed a way to it: the rule `iif 0` made `nft` list the interfaces,
+so every thin still waited for the network lock. The rule now tests for an empty `iifname`. `iiftype` was tried first, but it also matches the machine's own packets.
+
+**The test.** `test_a_thin_names_no_interface_by_its_index` in `tests/radio/linux/test_enforcer.py`, `tests/daemon/test_raises.py`, and `test_a_sender_hears_of_a_raise_only_once_the_kernel_has_it_and_of_a_cut_at_once` in `tests/radio/linux/test_rules.py`.
+`test_a_restarted_relay_changes_its_streams_classes_in_place_and_repeats_no_others`, `test_a_thin_does_not_wait_for_a_thread_that_is_waiting_for_the_network_lock` and `test_a_thin_does_not_wait_for_tc` in `tests/radio/linux/test_enforcer.py`, `test_the_first_grants_of_a_relay_that_has_just_started_are_enforced_at_once` in `tests/radio/linux/test_rules.py`, and `test_the_event_loop_never_waits_for_the_kernels_network_lock` in `tests/radio/linux/test_radio.py`.

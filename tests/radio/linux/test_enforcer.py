@@ -5,7 +5,9 @@ import contextlib
 import json
 import re
 import socket
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import uvloop
@@ -403,4 +405,87 @@ def test_a_thin_does_not_wait_for_tc(bench, monkeypatch, tmp_path):
     locked, waiting = tmp_path / "locked", tmp_path / "waiting"
     wrap("tc", f"while test -e {locked}; do touch {waiting}; sleep 0.1; done", tmp_path, monkeypatch)
     monkeypatch.setattr("airfare.radio.linux.shaping.programs.PATIENCE_S", 600)
+    bench.run(story)
+
+
+def test_a_thin_does_not_wait_for_a_thread_that_is_waiting_for_the_network_lock(bench):
+    """The event loop of a router with one core has five threads, and each interface can hold up two or three."""
+
+    async def story(enforcer):
+        loop, released = asyncio.get_running_loop(), threading.Event()
+        loop.set_default_executor(ThreadPoolExecutor(1))
+        loop.run_in_executor(None, released.wait)
+        try:
+            enforcer.thin(thin(1))
+            await comes_to_pass(bench.traffic(), 1)
+        finally:
+            released.set()
+
+    bench.run(story)
+
+
+def crash_with(bench, each):
+    async def crash():
+        enforcer, applied = TcEnforcer(SETTINGS), asyncio.Event()
+        await enforcer.open()
+        enforcer.resume([each])
+        enforcer.when_applied(applied.set)
+        await applied.wait()
+
+    with bench.here.entered():
+        uvloop.run(crash())
+
+
+def test_a_restarted_relay_changes_its_streams_classes_in_place_and_repeats_no_others(bench, monkeypatch, tmp_path):
+    """Each command waits for the kernel's network lock, and a stream whose class is deleted is not shaped."""
+
+    async def story(enforcer):
+        commands.write_text("")
+        enforcer.resume([session(1000)])
+        enforcer.when_applied((applied := asyncio.Event()).set)
+        await applied.wait()
+        assert [line.split()[:2] for line in commands.read_text().splitlines() if line] == [
+            ["class", "replace"],
+            ["qdisc", "replace"],
+        ]
+        assert "rate 1060Kbit" in bench.here.run("tc class show dev mesh0 classid af:1000")
+
+    crash_with(bench, session(500))
+    wrap("tc", f'echo "$script" >> {(commands := tmp_path / "commands")}', tmp_path, monkeypatch)
+    bench.run(story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the old rules are given up all together")
+def test_a_stalled_stream_is_still_dropped_while_its_home_is_slow_to_catch_up(bench, monkeypatch):
+    async def story(enforcer):
+        enforcer.when_applied((applied := asyncio.Event()).set)
+        await applied.wait()
+        traffic = bench.traffic()
+        for _ in range(30):
+            assert not await traffic.layers_that_pass(4)
+
+    crash_with(bench, session(0, State.STALLED))
+    monkeypatch.setattr(enforcer_module, "CHECK_S", 0.2)
+    bench.run(story)
+
+
+def test_a_thin_names_no_interface_by_its_index(bench, monkeypatch, tmp_path):
+    """To parse an index, `nft` lists the interfaces, and so waits for the kernel's network lock."""
+
+    async def story(enforcer):
+        enforcer.cross([], ())
+        enforcer.thin(thin(1))
+        await comes_to_pass(bench.traffic(), 1)
+        assert not re.search(r"\b[io]if\b", scripts.read_text())
+
+    wrap("nft", f'echo "$script" >> {(scripts := tmp_path / "scripts")}', tmp_path, monkeypatch)
+    bench.run(story)
+
+
+def test_a_slow_batch_of_many_commands_is_not_given_up(bench, monkeypatch, tmp_path):
+    async def story(enforcer):
+        assert enforcer.shapes
+
+    wrap("tc", 'case "$script" in *"qdisc add"*) sleep 3.5;; esac', tmp_path, monkeypatch)
+    monkeypatch.setattr("airfare.radio.linux.shaping.programs.PATIENCE_S", 3)
     bench.run(story)

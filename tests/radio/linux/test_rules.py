@@ -1,11 +1,13 @@
 """Real relays: the kernel's rules match the grants, from the first one on and after a crash."""
 
+import asyncio
 import shutil
 import time
 
 import pytest
 
 from airfare.model.stream import Result
+from airfare.radio.discovery import HEARING_S
 from tests.radio.linux.roofs import LADDER, at_the_top, received_kbps, receives_the_top, start, stream, wait, wrap
 from tests.radio.linux.traffic import until
 
@@ -64,6 +66,7 @@ def test_a_relay_that_is_still_catching_up_does_not_keep_the_rules_from_before_i
 
     async def story(client):
         async with at_the_top(client, "news", roofs["c"].v4):
+            await asyncio.sleep(6)  # more than the time between two checks of the rules
             await receives_the_top(roofs.traffic(roofs["a"].namespace, roofs["c"].namespace, roofs["c"].v4))
 
     roofs.play("a", story)
@@ -96,3 +99,53 @@ def test_a_crashed_relay_that_is_restarted_to_observe_touches_no_packet(roofs):
     wait(lambda: roofs.status("a").get("ready"), "it to be back")
     assert "htb" not in roofs["a"].namespace.run("tc qdisc show dev to-b root")
     assert "airfare" not in roofs["a"].namespace.run("nft list tables")
+
+
+def test_a_sender_hears_of_a_raise_only_once_the_kernel_has_it_and_of_a_cut_at_once(roofs, tmp_path, monkeypatch):
+    """`tc` needs the kernel's network lock, which any driver or program may hold."""
+    locked, waiting = tmp_path / "locked", tmp_path / "waiting"
+    wrap("tc", f"while test -e {locked}; do touch {waiting}; sleep 0.1; done", tmp_path, monkeypatch)
+    roofs.wire("a", "b")
+    roofs.route("ab")
+    roofs.start()
+
+    async def story(client):
+        async with at_the_top(client, "news", roofs["b"].v4) as sender:
+            locked.touch()
+            await client.cap("news", 500)
+            await until(lambda: sender.grant.kbps == 500 and waiting.exists(), "the cut")
+            await client.cap("news", None)
+            while (await client.sessions())[0].grant.kbps <= 500:
+                await asyncio.sleep(0.05)
+            await asyncio.sleep(0.3)
+            assert sender.grant.kbps <= 500
+            locked.unlink()
+            await until(lambda: sender.grant.kbps == LADDER[-1][0], "the raise")
+
+    try:
+        roofs.play("a", story)
+    finally:
+        locked.unlink(missing_ok=True)
+
+
+def test_the_marks_of_a_relay_are_trusted_only_from_when_its_rules_are_made_until_it_stops(
+    roofs, tmp_path, monkeypatch
+):
+    """Before and after, its machine forwards whatever its households have marked."""
+    (locked := tmp_path / "locked").touch()
+    at_a = "ip link show to-b > /dev/null 2>&1"
+    wrap("tc", f"while {at_a} && test -e {locked}; do sleep 0.1; done", tmp_path, monkeypatch)
+    roofs.wire("a", "b")
+    for rooftop in roofs.values():
+        rooftop.start_relay()
+    try:
+        wait(lambda: "a" in roofs.status("b").get("neighbours", {}), "them to meet")
+        wait(lambda: "airfare_border" in roofs["b"].namespace.run("nft list tables"), "the border")
+        time.sleep(0.5)
+        assert not trusts(roofs["b"]) or "airfare" in roofs["a"].namespace.run("nft list tables")
+    finally:
+        locked.unlink()
+    wait(lambda: trusts(roofs["b"]), "its marks to be trusted")
+    roofs["a"].relay.terminate()
+    roofs["a"].relay.wait()
+    asyncio.run(until(lambda: not trusts(roofs["b"]), "its marks to be checked again", HEARING_S / 2))

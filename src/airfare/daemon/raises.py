@@ -1,0 +1,42 @@
+"""Keeps a raise from a stream's followers until the kernel lets it through, since they would only lose the extra."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from airfare.model.stream import Grant
+from airfare.radio.base import Enforcer
+
+
+@dataclass
+class _Climb:
+    """A stream's grants since its last cut. Its sender knows of one of them, so it never exceeds the newest."""
+
+    kbps: float  # the highest
+
+
+class Raises:
+    def __init__(self, enforcer: Enforcer, tell: Callable[[Grant], None]) -> None:
+        self._enforcer, self._tell = enforcer, tell
+        self._climbs: dict[str, _Climb] = {}
+
+    def announce(self, grant: Grant) -> None:
+        """The enforcer has been given this grant. A cut never waits, and it cancels the raises that are waiting."""
+
+        def applied() -> None:
+            if self._climbs.get(grant.stream) is climb:
+                self._tell(grant)
+
+        climb = self._climbs.get(grant.stream)
+        if climb and grant.kbps and grant.kbps >= climb.kbps:
+            climb.kbps = grant.kbps
+            self._enforcer.when_applied(applied)
+            return
+        self._climbs[grant.stream] = _Climb(grant.kbps)
+        if grant.state.final:
+            del self._climbs[grant.stream]
+        self._tell(grant)
+
+    def note_answer(self, grant: Grant) -> None:
+        """Answers do not wait, so anything below this grant may be a cut for the sender that has asked."""
+        if climb := self._climbs.get(grant.stream):
+            climb.kbps = max(climb.kbps, grant.kbps)
