@@ -13,6 +13,9 @@ A note that the `ok` was *sent* would not do: the sender may have hung up, and i
 The first stream is owed its rank and an `ok`, and the second must be refused and evict nobody. The home must do the same in both, so it never takes back a start and never evicts: it answers `ok`, and the stream is `stalled` until it has room.
 Each half of that is an expected failure in `tests/protocol/test_recovery.py`.
 
+A second reader weighed a third answer, which is 503 until there is room. That is never false. But the first sender would wait too, without following, and its acknowledged stream would be abandoned after five minutes.
+If its retries counted as following, the wait would have no end. It was not built.
+
 A stream is also listed as soon as its `ok` is sent. If that `ok` is lost and the home crashes, a retry with `unanswered` can have it refused after it was listed. To list it only once it is in use would hide acknowledged streams,
 and to keep it would give an `ok` to a start that does not fit. That is an expected failure in `test_order_of_requests.py`.
 

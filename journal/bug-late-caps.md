@@ -23,3 +23,5 @@ The number is in the query, which release 1.0.0 ignores. If such a relay has dro
 
 A second reader found that [a cap which waited for a commit lost its place](bug-a-waiting-cap-lost-its-place.md), and that [old disks can give a lost cap the higher number](bug-an-incarnation-used-twice.md).
 The library also numbered a start only if it was `unanswered`, which is not the default. It now numbers all: `test_the_attempts_of_a_refused_start_are_not_judged_again`.
+A cap that had been answered `unknown`, because its start was refused, could also arrive again and hold for a later stream of that name. A number now counts only for the stream that it was given for.
+That was found by `tests/protocol/test_many_senders.py`, in which several senders use the same streams while attempts come late and disks are lost.

@@ -210,6 +210,18 @@ def test_a_cap_that_nothing_has_overtaken_takes_effect_with_its_number_or_a_new_
     assert (reply.result, live(simulation)) == (Result.OK, {"s": 1000})
 
 
+@across_faults
+def test_a_cap_that_was_answered_unknown_does_not_hold_for_a_later_stream_of_that_name(fault):
+    simulation = running(links=["ab", link("bc", ((0, 0.1), (10, 40)))])
+    send(simulation, Start(NEWS))
+    late = numbered(simulation, 500)
+    assert ask(simulation, "a", late).result is Result.UNKNOWN
+    simulation.run_until(12)
+    assert ask(simulation, "a", Start(NEWS)).result is Result.OK
+    suffer(simulation, fault)
+    assert (ask(simulation, "a", late).result, live(simulation)) == (Result.NUMBERED, {"s": None})
+
+
 def test_a_number_that_the_home_never_gave_blocks_no_later_cap():
     simulation = admitted()
     assert ask(simulation, "a", Cap("s", 500, (2**62, 0))).result is Result.NUMBERED
@@ -356,6 +368,16 @@ def test_an_attempt_that_arrives_after_its_retry_was_refused_does_not_run(fault)
         assert ask(simulation, "a", late).result is Result.NUMBERED
     assert live(simulation) == {}
     assert ask(simulation, "a", numbered_start(simulation)).result is Result.OK
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a new start; see journal/bug-late-caps.md")
+def test_nor_does_one_without_a_number():
+    simulation = running(links=["ab", link("bc", ((0, 0.1), (10, 40)))])
+    if ask(simulation, "a", Start(NEWS)).result is not Result.REFUSED:
+        pytest.fail("there is no room at first")
+    wait(simulation, 5)
+    ask(simulation, "a", Start(NEWS))
+    assert live(simulation) == {}
 
 
 def test_nor_does_one_that_was_refused_together_with_another_clients():
