@@ -25,3 +25,4 @@ A second reader found that [a cap which waited for a commit lost its place](bug-
 The library also numbered a start only if it was `unanswered`, which is not the default. It now numbers all: `test_the_attempts_of_a_refused_start_are_not_judged_again`.
 A cap that had been answered `unknown`, because its start was refused, could also arrive again and hold for a later stream of that name. A number now counts only for the stream that it was given for.
 That was found by `tests/protocol/test_many_senders.py`, in which several senders use the same streams while attempts come late and disks are lost.
+At a home with 30% of a core and 1,000 starts, no answer was late in three runs with numbers or in three without. One of the runs with numbers had 46 stalls from [slow subscriptions](bug-slow-home-stalls-its-senders.md), which is too few runs to blame the round trip.

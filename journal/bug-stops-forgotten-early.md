@@ -12,3 +12,5 @@ minutes for most of them, so stops have 4,096 more.
 **The tests.** `test_a_stop_is_remembered_behind_hundreds_of_others` and the next two, in `tests/protocol/test_order_of_requests.py`. A test in `test_home.py` had required the early forgetting, and now requires the opposite.
 
 A second reader tried a home that is full, and found that [the stops of streams that never ran clogged it](bug-stops-that-clog-a-full-home.md).
+With real relays and 8,192 records of four layers, 500 of them running, the home took 84 MB, and listed them 2 to 3 s after a restart, also from an empty disk and from replicas of 1.0.0. Its running streams could be capped and stopped throughout.
+After a rollback to 1.0.0, the names that were stopped before any start are listed as stopped streams to `?`.

@@ -4,10 +4,10 @@ from itertools import pairwise
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from airfare_lab.chaos import replay
 from airfare_lab.chaos.trial import load_trial
-from airfare_lab.record import Request
 from airfare_lab.scenario import Crash, Restart
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.hazards import Habits, Hazards
@@ -44,14 +44,11 @@ def test_a_start_beside_unfollowed_streams_is_answered_in_time(were_followed):
     assert len(answers) == 5 and answers[-1].t <= 17 + 10
 
 
-def slowest_answer_after_an_outage_s():
-    lines = replay(load_trial(Path(__file__).parents[1] / "lab/chaos/trials/911305654.trial.json")).lines
-    sent = {line.event: line.t for line in lines if isinstance(line, Request)}
-    return max(reply.t - sent[reply.event] for reply in replies(lines))
-
-
-@late
-def test_a_start_is_answered_as_soon_although_its_sender_does_not_say_how_long_it_has_waited(monkeypatch):
-    with_waited_s = slowest_answer_after_an_outage_s()
+@pytest.mark.parametrize("seeds", [[None], pytest.param([1, 2, 3], marks=late)], ids=["as saved", "other seeds"])
+def test_a_start_is_answered_in_time_although_its_sender_does_not_say_how_long_it_has_waited(seeds, monkeypatch):
+    """With `waited_s`, it is under each of these seeds."""
     monkeypatch.setattr("airfare_lab.simulator.driver.replace", lambda request, **_: request)
-    assert slowest_answer_after_an_outage_s() <= with_waited_s + 1
+    trial = load_trial(Path(__file__).parents[1] / "lab/chaos/trials/911305654.trial.json")
+    for seed in seeds:
+        outcome = replay(replace(trial, scenario=replace(trial.scenario, seed=seed or trial.scenario.seed)))
+        assert not (outcome.broken or outcome.late)
