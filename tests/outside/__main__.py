@@ -1,6 +1,6 @@
 """Runs real relays under load and faults, and checks what clients saw.
 
-Exits with 1 if an answer was wrong or a run could not be played, and with 3 if something was only late.
+Exits with 1 if an answer was wrong or a run could not be played to its end, and with 3 if something was only late.
 """
 
 import argparse
@@ -25,7 +25,7 @@ from .mesh import free_ports
 from .network import isolate
 from .record import Record
 from .stage import Run, perform
-from .verdict import breaches
+from .verdict import breaches, summary
 
 MODULES = drawn, upgrade, directed, races, disks, order, hard_air, library, access, programs
 RUNS = {run.name: run for module in MODULES for run in module.RUNS}
@@ -55,16 +55,21 @@ def judge(run: Run, folder: Path) -> Outcome:
     tally["faults"] = len(record.faults)
     tally["lost disks"] = sum(fault.disk != "kept" for fault in record.faults)
     found, lines = breaches(history), []
-    for (kind, promise), cases in sorted(found.items(), reverse=True):
-        lines.append(f"  {promise} was {kind.upper()} {len(cases)} times")
-        lines += [f"    {case.t:7.2f}  {case.what[:600]}" for case in cases[:: len(cases) // 4 + 1]]
+    if record.hung:
+        lines.append("  It waited in vain for an answer, and its later steps were not played.")
+    for (kind, check), cases in sorted(found.items(), reverse=True):
+        lines.append(f"  {summary(run.name, kind, check, cases)}")
+        worst = max(cases, key=lambda case: case.excess)
+        examples = dict.fromkeys([worst, *cases[:: len(cases) // 3 + 1]])
+        lines += [f"    {case.t:7.2f}  {case.what[:600]}" for case in examples]
     if record.lags:
         lines.append(
             f"  The clients ran late {len(record.lags)} times, by up to {max(s for _, s in record.lags):.2f} s."
         )
-    verdict = max((kind for kind, _ in found), default="kept")
+    kinds = {kind for kind, _ in found}
+    verdict = "wrong" if "wrong" in kinds else "hung" if record.hung else "late" if kinds else "kept"
     tally[verdict] = 1
-    headline = f"{run.name:42} {verdict.upper() if found else verdict:6} {record.ended:4.0f} s"
+    headline = f"{run.name:42} {verdict if verdict == 'kept' else verdict.upper():6} {record.ended:4.0f} s"
     return "\n".join([f"{headline} {tally['requests']:6} requests {tally['faults']:4} faults", *lines]), tally
 
 
@@ -96,20 +101,25 @@ def main(options: argparse.Namespace) -> int:
         jobs = [(name, options.seed, folder / name, first_port + PORTS_A_RUN * n) for n, name in enumerate(names)]
         print(f"Seed {options.seed}, in {folder}", flush=True)
     total: Counter[str] = Counter()
+    broken = []
     before = _processor_time()
     with Pool(min(options.jobs, len(jobs)), maxtasksperchild=1) as pool:
         for text, tally in pool.imap_unordered(work, jobs):
             print(text, flush=True)
             total.update(tally)
+            broken += [] if tally["kept"] else [text]
         pool.close()
         pool.join()
     spent = _processor_time() - before
+    print("\nThe runs that were not kept, in short:" if broken else "")
+    for text in sorted(broken):
+        print(*(line for line in text.splitlines() if not line.startswith("   ")), sep="\n")
     busy, stolen = 1 - spent["idle"] / spent.total(), spent["stolen"] / spent.total()
     print(f"Its {len(os.sched_getaffinity(0))} cores were {busy:.0%} busy, and the host stole {stolen:.2%}.")
     print(", ".join(f"{total[key]} {key}" for key in ("runs", "requests", "faults", "lost disks")))
     print("{kept} runs kept every promise, {wrong} had a wrong answer, {late} were only late".format_map(total), end="")
-    print(f", and {total['unplayed']} could not be played.")
-    return 1 if total["wrong"] or total["unplayed"] else 3 if total["late"] else 0
+    print(f", {total['hung']} hung, and {total['unplayed']} could not be played.")
+    return 1 if total["wrong"] or total["hung"] or total["unplayed"] else 3 if total["late"] else 0
 
 
 def _processor_time() -> Counter[str]:

@@ -46,7 +46,7 @@ def overload(history: History) -> Iterator[Case]:
             if load > 0.5:
                 kept = load <= MAX_LOAD + 1e-6
                 late = not kept and _air_shrank(history, group, t)
-                yield Case(t, kept, f"{sorted(map(sorted, group))} is at {load:.1%}", late)
+                yield Case(t, kept, f"{sorted(map(sorted, group))} is at {load:.1%}", late, load - MAX_LOAD)
 
 
 def _air_shrank(history: History, group: frozenset[Pair], t: float) -> bool:
@@ -236,7 +236,8 @@ def resume(history: History) -> Iterator[Case]:
                 rates = [(path, s.stream.base) for s in _betters(history, story) for path in _paths_run(s, since, t)]
                 load = _worst_load(history, [route], story.stream.base, rates, since, t)
                 cause = story.during(t, t)[0].cause
-                yield Case(t, load > MUST_RESUME, f"{name} stays preempted, yet fits at {load:.1%}: {cause}", late=True)
+                what = f"{name} stays preempted, yet fits at {load:.1%}: {cause}"
+                yield Case(t, load > MUST_RESUME, what, late=True, excess=story.unserved_until(t, end) - t)
 
 
 def _paths_run(story: Story, since: float, until: float) -> set[tuple[str, ...]]:

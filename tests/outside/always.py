@@ -72,18 +72,19 @@ def _ends_it(story: Story, request: Exchange) -> bool:
 def _stopped_for_a_reason(history: History, story: Story, stopped: Sighting) -> bool:
     match (stopped.grant.cause or {}).get("why"):
         case "abandoned":
-            return any(min(back, stopped.t) - left >= history.valley.abandon_after_s for left, back in story.absences)
+            alive_at = max((s.asked for s in story.sightings if s.grant.state != "stopped"), default=0)
+            last = ((left, min(back, stopped.t)) for left, back in story.absences if alive_at < back)
+            return any(back - left >= history.valley.abandon_after_s for left, back in last)
         case "lost":
             lied_about = story.stream.name in history.record.false_versions
-            return lied_about or history.every_copy_lost(story.stream.home, stopped.t)
+            return lied_about or history.every_copy_lost(story.stream.home, story.requests[0].sent, stopped.t)
     return False
 
 
 def durability(history: History) -> Iterator[Case]:
     """A home knows every stream that it acknowledged, with its terms and its cap, and none that it refused."""
     for name, shown in history.phantoms:
-        kept = name in history.record.false_versions and shown.grant.state == "stopped"
-        yield Case(shown.t, kept, f"{name} was never started, yet is listed with {shown.grant}")
+        yield Case(shown.t, False, f"{name} was never started, yet is listed with {shown.grant}")
     for listing in history.looks("list"):
         listed = {session["stream"]["name"]: session for session in listing.answer}
         for name, story in history.stories.items():
@@ -228,12 +229,17 @@ def expectations(history: History) -> Iterator[Case]:
     """
     yield from history.record.observations
     for wish in history.record.expectations:
-        for grant in history.stories[wish.stream].during(wish.since, wish.until):
+        steps = history.stories[wish.stream].applied
+        for (since, grant), (until, _) in pairwise([*steps, (math.inf, None)]):
+            if until <= wish.since or wish.until < since:
+                continue
+            since, until = max(since, wish.since), min(until, history.record.ended)
             state, kbps = (grant.state, grant.kbps) if grant else ("stalled", 0)
             kept = state in wish.states and wish.least_kbps <= kbps <= (wish.most_kbps or math.inf)
-            what = f"{wish}, yet it was {state} at {kbps} kbps: {grant and grant.cause}"
+            what = f"{wish}, yet it was {state} at {kbps} kbps for {until - since:.2f} s: {grant and grant.cause}"
             may_have_run = not {"active", "preempted"}.isdisjoint(wish.states)
-            yield Case(wish.since, kept, what, late=state == "stalled" or (state == "active" and may_have_run))
+            late = state == "stalled" or (state == "active" and may_have_run)
+            yield Case(since, kept, what, late, until - since)
 
 
 PROMISES = (

@@ -271,7 +271,7 @@ async def two_of_five_neighbours_dead(stage: Stage) -> None:
         with stage.expecting([running], "active"):
             await stage.cap(running, 1000)
             took_s = stage.now() - died_at
-            stage.in_time(took_s, 16, "the cap")
+            stage.in_time(took_s, 15, "the cap")
             later = await stage.admit("later", "h", alive, NEWS)
         await stage.saboteur.crash(["h"], 1, "empty")
         with stage.expecting([running, later], "stalled"):

@@ -2,6 +2,7 @@
 
 import asyncio
 import signal
+from contextlib import ExitStack
 from functools import partial
 
 from . import web
@@ -136,22 +137,36 @@ async def flipped_bit_and_a_late_replica(stage: Stage) -> None:
     await changes.check()
 
 
-@around_h("nopxy")
-async def empty_disk_and_an_undiscovered_replica(stage: Stage) -> None:
-    """As on a real rooftop, the home's radio knows nothing of x and y while they are off.
+async def _lose_beside_the_undiscovered(stage: Stage, hidden: str) -> None:
+    """As on a real rooftop, the home's radio knows nothing of the hidden relays while they are off.
 
     The three replicas that they took over from are back, and were never told.
     """
     changes, mesh = Changes(stage), stage.mesh
     assert isinstance(mesh, Rooftops)
-    await stage.saboteur.crash(["x", "y"], 4)  # so that the others are the replicas
-    await changes.make(absent="nop")
-    mesh.undiscovered |= {frozenset("hx"), frozenset("hy")}
-    with stage.saboteur.noted("fade", ["h", "x"], factor=0), stage.saboteur.noted("fade", ["h", "y"], factor=0):
-        await changes.lose({"h": {}}, late="xy", late_s=14)
+    await stage.saboteur.crash([*hidden], 4)  # so that the others are the replicas
+    made, _ = await asyncio.wait([stage.meanwhile(changes.make(absent="nop"))], timeout=60)
+    if not made:
+        stage.in_time(60, REPLACES_A_REPLICA_S, "a cap, which was then given up with the rest of the run,")
+        return
+    mesh.undiscovered |= {frozenset("h" + relay) for relay in hidden}
+    with ExitStack() as notes:
+        for relay in hidden:
+            notes.enter_context(stage.saboteur.noted("fade", ["h", relay], factor=0))
+        await changes.lose({"h": {}}, late=hidden, late_s=14)
         mesh.undiscovered.clear()
-        await stage.saboteur.crash(["h", "x", "y"], 0)
+        await stage.saboteur.crash(["h", *hidden], 0)
     await changes.check()
+
+
+@around_h("nopx")
+async def empty_disk_and_an_undiscovered_replica(stage: Stage) -> None:
+    await _lose_beside_the_undiscovered(stage, "x")
+
+
+@around_h("nopxy")
+async def empty_disk_and_two_undiscovered_replicas(stage: Stage) -> None:
+    await _lose_beside_the_undiscovered(stage, "xy")
 
 
 @around_h("nxy")
@@ -232,6 +247,7 @@ async def _show_a_version(stage: Stage, name: str, version: str) -> None:
 async def replicas_that_die_in_a_row(stage: Stage) -> None:
     """As in a power cut, one is missed just before the others, and the neighbour that replaces it dies too."""
     await asyncio.sleep(5)
+    what = "the cap, for which the dead wait 30 s at most,"
     for trial, gap_s in enumerate([0.3, 0.8, 1.3]):
         first, *others = (await stage.clients.look("h", "status")).answer["replicas"]
         standby, alive = sorted(set("vwxyz").difference([first, *others]))
@@ -240,7 +256,7 @@ async def replicas_that_die_in_a_row(stage: Stage) -> None:
         async with stage.saboteur.dead([first]):
             await asyncio.sleep(gap_s)
             async with stage.saboteur.dead([*others, standby]):
-                with stage.expecting([stream], "active"), stage.within(REPLACES_A_REPLICA_S, "the cap"):
+                with stage.expecting([stream], "active"), stage.within(REPLACES_A_REPLICA_S, what):
                     cap = stage.meanwhile(stage.cap(stream, 1000))
                     await asyncio.wait([cap], timeout=30)
         await cap

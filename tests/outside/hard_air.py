@@ -16,7 +16,7 @@ from .races import copies
 from .record import Stream
 from .stage import Run, Stage
 from .timely import RESUME_S
-from .valley import Valley
+from .valley import REROUTE_S, Valley
 
 RUNS: list[Run] = []
 on = partial(enter, RUNS)
@@ -152,6 +152,29 @@ async def chain_of_preempted_streams(stage: Stage) -> None:
                 notes.enter_context(stage.saboteur.noted("fade", [a, b], factor=factor))
                 await stage.mesh.order("/fades", a=a, b=b, factor=factor)
             await asyncio.sleep(seconds)
+
+
+_DETOUR = mesh(*chain("abcdefgh"), replace(link("ex"), cost=20), link("xg"))
+
+
+@on(replace(_DETOUR, reroutes=True))
+async def start_on_a_route_that_flaps(stage: Stage) -> None:
+    """The fifth link comes and goes, out of sight of the home's two hops, and the detour through x is always whole."""
+    running = await stage.admit("running", "a", "h", NEWS)
+
+    async def flap(gap_s: float) -> None:
+        for _ in range(round(12 / gap_s)):
+            async with stage.saboteur.faded("e", "f", 0):
+                await asyncio.sleep(gap_s)
+            await asyncio.sleep(gap_s)
+
+    async def start(name: str, after_s: float) -> None:
+        await asyncio.sleep(after_s)
+        await stage.start(name, "a", "h", NEWS)
+
+    for gap_s in 2, 3, 4:
+        await asyncio.gather(flap(gap_s), *(start(f"s{gap_s}-{n}", 0.7 * n) for n in range(8)))
+        await stage.expect_active([running], after_s=RESUME_S + REROUTE_S)
 
 
 # Stalls

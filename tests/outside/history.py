@@ -93,6 +93,11 @@ class Story:
         grant = self.applied[bisect_right(self.applied, t, key=lambda step: step[0]) - 1][1]
         return grant if grant and grant.state == "active" else None
 
+    def unserved_until(self, t: float, end: float) -> float:
+        """When the stream next runs, or else the end."""
+        runs = (since for since, grant in self.applied if t < since and grant and grant.state == "active")
+        return min(next(runs, end), end)
+
     def last_active(self, t: float) -> tuple[float, Grant] | None:
         """The last moment, up to `t`, at which the stream was active, and its grant then."""
         for since, grant in reversed(self.applied):
@@ -111,7 +116,7 @@ class Story:
             (
                 tries[0].sent,
                 min((each.ended for each in tries if each.result == "ok"), default=math.inf),
-                tries[-1].ended if tries[-1].definite else math.inf,
+                tries[-1].ended,
                 tries[0].body["kbps"],
             )
             for tries in errands.values()
@@ -120,7 +125,7 @@ class Story:
     def caps_between(self, since: float, until: float) -> list[float | None]:
         """The caps that may be in force: all sent by `until`, but those that a later one had replaced by `since`.
 
-        Caps that overlap, from two clients, may take effect in either order.
+        Caps that overlap may take effect in either order. One that was given up may not undo one that was sent later.
         """
         newest = max((sent for sent, acknowledged, _, _ in self._caps if acknowledged <= since), default=None)
         caps = [kbps for sent, _, done, kbps in self._caps if sent <= until and (newest is None or done > newest)]
@@ -233,9 +238,11 @@ class History:
     def datagrams_lost(self, relays: set[str], since: float, until: float) -> bool:
         return any(f.harm == "loss" and relays & set(f.relays) for f in self.faults(since, until))
 
-    def every_copy_lost(self, home: str, until: float) -> bool:
-        """Whether the home and all its neighbours had lost their disks by then."""
-        return self.valley.near(home, 1) <= {f.relays[0] for f in self.faults(0, until) if f.disk != "kept"}
+    def every_copy_lost(self, home: str, since: float, until: float) -> bool:
+        """Whether the home and all its neighbours lost their disks together. One by one, each can catch up."""
+        losses = [fault for fault in self.faults(since, until) if fault.disk != "kept"]
+        together = ({f.relays[0] for f in losses if f.began <= last.began <= f.ended} for last in losses)
+        return any(self.valley.near(home, 1) <= relays for relays in together)
 
     def capacities(self, link: Pair, since: float, until: float) -> list[float]:
         """Every capacity that the link may have had in that time."""

@@ -3,7 +3,7 @@
 import asyncio
 import sys
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager, closing, suppress
 from functools import partial
 from urllib.parse import quote
 
@@ -13,6 +13,7 @@ from .directed import NEWS, chain, enter, link, mesh
 from .mesh import listens
 from .rooftops import rooftops
 from .stage import Run, Stage
+from .timely import FORGIVEN_S
 
 IDLE_S = 15
 SEGMENTS = 60
@@ -44,7 +45,7 @@ async def _program(stage: Stage, *arguments: object) -> AsyncIterator[None]:
         await process.wait()
 
 
-def _origin(stage: Stage):
+def _origin(stage: Stage, relay_port: int | None = None):
     """It serves one film, in segments of 2 s."""
     film = stage.mesh.folder / "television/film"
     film.mkdir(parents=True, exist_ok=True)
@@ -56,7 +57,7 @@ def _origin(stage: Stage):
         (film / f"{name}.m3u8").write_text(f"#EXTM3U\n#EXT-X-TARGETDURATION:2\n{segments}#EXT-X-ENDLIST\n")
         for n in range(SEGMENTS):
             (film / f"{name}-{n}.ts").write_bytes(bytes([n]) * kbps * 250)
-    relay = f"--relay=http://127.0.0.1:{stage.mesh.ports['a']}"
+    relay = f"--relay=http://127.0.0.1:{relay_port or stage.mesh.ports['a']}"
     return _program(stage, "origin", film.parent, relay, "--subnet=10.0.0.0/8=c", "--trust-proxy=127.0.0.1")
 
 
@@ -133,17 +134,68 @@ async def households_at_an_origin(stage: Stage) -> None:
 
 
 @on(mesh(*chain("abc", 10)))
+async def household_that_comes_back_to_no_path(stage: Stage) -> None:
+    """It has watched earlier. Like any other it must get 503, and not a 200 whose body never comes."""
+    async with _origin(stage):
+        await _watch(stage, 1, 2)
+        async with stage.saboteur.dead(["c"]):
+            await asyncio.sleep(IDLE_S + 10)
+            status, body = await _get(stage, 1, "/film/low-3.ts")
+            stage.observe(status == 503, f"with no path, it got {status or 'no whole answer'} and {len(body)} bytes")
+
+
+async def _claim_to_shape(port: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    """Passes a connection on to a relay, and changes only its word that it shapes no traffic."""
+
+    async def copy(source: asyncio.StreamReader, sink: asyncio.StreamWriter) -> None:
+        with closing(sink), suppress(*web.BROKEN):
+            while data := await source.read(2**16):
+                sink.write(data.replace(b'"shapes":false', b'"shapes":true '))
+
+    with closing(writer), suppress(*web.BROKEN):
+        from_relay, to_relay = await asyncio.open_connection("127.0.0.1", port)
+        await asyncio.gather(copy(reader, to_relay), copy(from_relay, writer))
+
+
+@on(mesh(*chain("abc", 10)))
+async def viewer_while_a_relay_that_shapes_is_down(stage: Stage) -> None:
+    """The origin leaves the pacing to such a relay, and serves a stream that is still starting. But none will start."""
+    port = _spare_port(stage) + 1
+    proxy = await asyncio.start_server(partial(_claim_to_shape, stage.mesh.ports["a"]), "127.0.0.1", port)
+    with closing(proxy):
+        async with _origin(stage, port):
+            stage.observe(await _watch(stage, 1, 2) == 200, "the first viewer could not watch")
+            async with stage.saboteur.dead(["a"]):
+                await asyncio.sleep(IDLE_S)
+                status, body = await _get(stage, 2, "/film/high-0.ts")
+                stage.observe(status == 503, f"a new viewer got {status} and {len(body)} bytes, with no stream")
+
+
+@on(mesh(*chain("abc", 10)))
 async def viewer_beside_a_greedy_address(stage: Stage) -> None:
-    """It asks for very deep paths on 100 connections, for 20 s. The viewer's ten segments must come in real time."""
+    """It asks for very deep paths on 120 connections, for 20 s. The viewer's ten segments must come in real time.
+
+    A pause of over 1.05 s would also stall every stream of the origin's, so no small answer may take as long.
+    """
 
     async def pester() -> None:
         while True:
-            await _get(stage, 66, "/a" * 2000 + "/x.ts")
+            with suppress(*web.BROKEN):
+                async with web.kept_alive(_spare_port(stage), "X-Forwarded-For: 10.0.0.66\r\n") as ask:
+                    while True:
+                        await ask("GET", "/a" * 2000 + "/x.ts")
+                        await asyncio.sleep(0.01)
             await asyncio.sleep(0.01)
+
+    async def browse() -> None:
+        while True:
+            with stage.within(FORGIVEN_S, "a bystander's manifest"):
+                await _get(stage, 2, "/film/manifest.m3u8")
+            await asyncio.sleep(0.5)
 
     async with _origin(stage):
         await _watch(stage, 1, 2)
-        pests = [stage.meanwhile(pester()) for _ in range(100)]
+        pests = [stage.meanwhile(browse()), *(stage.meanwhile(pester()) for _ in range(120))]
         with stage.within(24, "20 s of video"):
             status = await _watch(stage, 1, 10)
         stage.observe(status == 200, f"the viewer got {status}")

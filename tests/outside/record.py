@@ -123,6 +123,11 @@ class Expectation(Struct):
     least_kbps: float = 0
     most_kbps: float | None = None
 
+    def __str__(self) -> str:
+        least = f", at {self.least_kbps:g} kbps or more" if self.least_kbps else ""
+        most = f", at {self.most_kbps:g} kbps or less" if self.most_kbps else ""
+        return f"{self.stream} was to be {' or '.join(self.states)} from {self.since:.2f}{least}{most}"
+
 
 class Case(Struct, frozen=True):
     """One occasion on which a promise fell due."""
@@ -132,6 +137,8 @@ class Case(Struct, frozen=True):
     what: str
     late: bool = False
     """Whether a breach of it costs only time. Any other is a wrong answer."""
+    excess: float = 0
+    """By how much a limit was passed, if that can be told: in seconds, or for a load or a utility as a fraction."""
 
 
 class Record(Struct):
@@ -147,6 +154,8 @@ class Record(Struct):
     false_versions: list[str] = field(default_factory=list)
     """Streams for which a client has shown a version that it never had. Their home must take it at its word."""
     ended: float = 0
+    hung: bool = False
+    """Whether the run waited in vain for an answer, so that its later steps were not played."""
     tracebacks: list[str] = field(default_factory=list)
     deaths: list[tuple[float, str]] = field(default_factory=list)
     lags: list[tuple[float, float]] = field(default_factory=list)

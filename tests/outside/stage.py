@@ -87,7 +87,7 @@ class Stage:
 
     def in_time(self, took_s: float, limit_s: float, what: str) -> None:
         what = f"{what} took {took_s:.2f} s, and {limit_s:g} s are promised"
-        self.record.observations.append(Case(self.now(), took_s <= limit_s, what, late=True))
+        self.record.observations.append(Case(self.now(), took_s <= limit_s, what, True, took_s - limit_s))
 
     @contextmanager
     def within(self, limit_s: float, what: str) -> Iterator[None]:
@@ -138,8 +138,7 @@ async def perform(run: Run, seed: int, folder: Path, first_port: int) -> Record:
             async with asyncio.timeout(LONGEST_PLAY_S):
                 await run.play(stage)
         except TimeoutError:
-            what = "the run waited in vain for an answer, and its later steps were not played"
-            record.observations.append(Case(stage.now(), False, what, late=True))
+            record.hung = True
         stage.close()
     return record
 

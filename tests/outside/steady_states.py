@@ -17,7 +17,8 @@ MOST_WOBBLE = 1.02
 
 def optimum(history: History) -> Iterator[Case]:
     """From 30 s after the last request and the last fault, utility is within 5% of an integer program's bound."""
-    return (Case(t, share >= 0.95, f"utility is {share:.1%} of the optimum") for t, share in shares(history))
+    for t, share in shares(history):
+        yield Case(t, share >= 0.95, f"utility is {share:.1%} of the optimum", excess=0.95 - share)
 
 
 def shares(history: History) -> Iterator[tuple[float, float]]:

@@ -6,7 +6,7 @@ import pytest
 from msgspec import to_builtins
 from msgspec.structs import replace
 
-from . import air, always, steady_states, timely
+from . import air, always, steady_states, timely, verdict
 from .history import History
 from .record import Case, Exchange, Expectation, Fault, Following, Grant, Record, Stream
 from .valley import Link, Valley
@@ -269,6 +269,28 @@ def suspected_until(t: float) -> Callable[[Record], None]:
     return doctor
 
 
+def suspected_in_a_blink(record: Record) -> None:
+    record.faults.append(Fault("pause", ["b"], 48, 48.3))
+    suspected_until(50)(record)
+
+
+def lost_after_disks_that_went_one_by_one(record: Record) -> None:
+    record.faults += [Fault("crash", [relay], t, t + 1, disk="empty") for relay, t in (("a", 6), ("b", 27))]
+    stopped_as("lost")(record)
+
+
+def abandoned_after_its_follower_was_back(record: Record) -> None:
+    record.valley = replace(record.valley, abandon_after_s=1)
+    record.followings[0].opened = 1.9
+    del record.followings[0].grants[0]
+    stopped_as("abandoned")(record)
+
+
+def undone_by_a_cap_that_was_given_up(record: Record) -> None:
+    ask(record, 3, "cap", "", body={"kbps": 3000}, status=0, answer=None)
+    listing(record)[0].update(cap=3000)
+
+
 def expecting(expectation: Expectation) -> Callable[[Record], None]:
     return lambda record: record.expectations.append(expectation)
 
@@ -304,6 +326,14 @@ LIES = {
     "a grant from an unwritable disk": (always.unwritable, granted_from_an_unwritable_disk),
     "a home that falls silent": (timely.signs_of_life, lambda r: setattr(r.followings[0], "timed_out", True)),
     "a suspicion of a whole path that runs out": (timely.signs_of_life, suspected_until(50)),
+    "a suspicion that runs out after a short pause": (timely.signs_of_life, suspected_in_a_blink),
+    "an answer that says active after a break": (
+        timely.stall_reports,
+        lambda r: ask(r, 23.1, "why", "ok", grant(6, 2000)),
+    ),
+    "a stream that is lost with disks that went one by one": (always.finality, lost_after_disks_that_went_one_by_one),
+    "a stream that is abandoned after its follower is back": (always.finality, abandoned_after_its_follower_was_back),
+    "a cap that was given up and undoes a later one": (always.durability, undone_by_a_cap_that_was_given_up),
     "a needless refusal while routes change": (air.admission, beside_a_reroute(refused, 50)),
     "a needless preemption while routes change": (air.preemption, beside_a_reroute(preempted(11.5, FULL), 11)),
     "a stall for a replica's disk": (timely.service, stalled_after_catching_up),
@@ -378,6 +408,18 @@ def test_a_slow_cut_is_late_and_an_overload_with_no_fade_is_wrong():
         record = honest()
         LIES[lie][1](record)
         assert {case.late for case in air.overload(History(record)) if not case.kept} == {late}
+
+
+def test_a_breach_is_reported_with_its_promises_and_its_size():
+    record = honest()
+    ask(record, 50, "why", "ok", ended=62.5)
+    cases = verdict.breaches(History(record))["late", "replies"]
+    assert verdict.summary("any", "late", "replies", cases) == "replies (D32) was LATE 1 times, by up to 2.50 s"
+
+
+@pytest.mark.parametrize("check", [check for check in verdict.PROMISES if check is not always.expectations])
+def test_the_list_of_promises_cites_every_check(check):
+    assert verdict.promises_citing(f"{check.__name__}()")
 
 
 def test_a_tie_between_routes_goes_to_the_neighbour_with_the_smallest_name():

@@ -49,7 +49,12 @@ class Outage:
 
     def within(self, limit_s: float) -> Case:
         what = f"active on {self.path} {self.late_s:.2f} s into {self.fault}, with {len(self.further)} more faults"
-        return Case(self.t, self.late_s <= limit_s, f"{what}; the limit is {limit_s:.2f} s")
+        excess_s = self.late_s - limit_s
+        return Case(self.t, excess_s <= 0, f"{what}; the limit is {limit_s:.2f} s", excess=excess_s)
+
+
+def _began(fault: Fault) -> float:
+    return fault.began + (LEVER_S if fault.harm in ("partition", "fade") else 0)
 
 
 def _mended(fault: Fault, path: Sequence[str]) -> float:
@@ -61,7 +66,7 @@ def _mended(fault: Fault, path: Sequence[str]) -> float:
 
 def _outages(history: History) -> Iterator[Outage]:
     for fault in history.record.faults:
-        began = fault.began + (LEVER_S if fault.harm in ("partition", "fade") else 0)
+        began = _began(fault)
         others = [other for other in history.faults(began - FORGIVEN_S, began + STALL_S) if other is not fault]
         for story in history.stories.values():
             for (since, grant), (until, _) in pairwise(story.applied):
@@ -75,6 +80,18 @@ def _outages(history: History) -> Iterator[Outage]:
 def stalls(history: History) -> Iterator[Case]:
     """No stream is active 3 s after a break, whatever else fails meanwhile."""
     return (outage.within(STALL_S) for outage in _outages(history))
+
+
+def stall_reports(history: History) -> Iterator[Case]:
+    """Nor does an answer or a listing say `active` then, although the sender may have stalled itself long before."""
+    for name, story in history.stories.items():
+        for told in (sighting for sighting in story.sightings if sighting.grant.state == "active"):
+            path = told.grant.path
+            for fault in history.faults(told.asked - STALL_S, told.t):
+                late_s = told.asked - _began(fault)
+                if _cuts(fault, path) and told.t < _mended(fault, path):
+                    what = f"{name} is said to be active on {path} {late_s:.2f} s into {fault}"
+                    yield Case(told.t, late_s <= STALL_S, what, excess=late_s - STALL_S)
 
 
 def stall_bound(history: History) -> Iterator[Case]:
@@ -108,7 +125,9 @@ def service(history: History) -> Iterator[Case]:
             if _catching_up(history, story, t):
                 excused |= history.broken({*route, *history.valley.near(stream.home, 1)}, since, t)
             if not excused:
-                yield Case(t, False, f"{name} is stalled on {route}: {story.during(t, t)[0]}")
+                until = next((at for at, grant in story.applied if t < at and grant and grant.state != "stalled"), end)
+                what = f"{name} is stalled on {route} until {min(until, end):.2f}: {story.during(t, t)[0]}"
+                yield Case(t, False, what, excess=min(until, end) - t)
 
 
 def _hung_up_on(story: Story, t: float) -> bool:
@@ -144,11 +163,13 @@ def signs_of_life(history: History) -> Iterator[Case]:
 
 
 def _told_of_a_break(history: History, following: Following) -> bool:
-    """Whether heartbeats came until their suspicion was too old, and the stream's path had indeed broken."""
+    """Whether heartbeats came until their suspicion was too old, and the path was cut for longer than is forgiven."""
     if not (following.suspicions and following.grants):
         return False
     (heard_at, _), (_, grant), t = following.suspicions[-1], following.grants[-1], following.closed
-    return t - heard_at <= SUSPICIOUS_BEATS_S and history.broken(grant.path, t - STALL_S, t)
+    cuts = (fault for fault in history.faults(t - STALL_S, t) if _cuts(fault, grant.path))
+    real = any(fault.harm == "crash" or fault.ended - fault.began > FORGIVEN_S for fault in cuts)
+    return t - heard_at <= SUSPICIOUS_BEATS_S and real
 
 
 def replies(history: History) -> Iterator[Case]:
@@ -161,7 +182,8 @@ def replies(history: History) -> Iterator[Case]:
             ]
         for what, since, until, limit_s in spans:
             if not history.broken([story.stream.home], since, until):
-                yield Case(until, until - since <= limit_s, f"{until - since:.2f} s of waiting at a {what} of {name}")
+                excess_s = until - since - limit_s
+                yield Case(until, excess_s <= 0, f"a {what} of {name} took {until - since:.2f} s", excess=excess_s)
 
 
 def _waits(tries: list[Exchange], end: float) -> Iterator[tuple[float, float]]:
@@ -185,10 +207,14 @@ def answers(history: History) -> Iterator[Case]:
     for tries in errands.values():
         first, near = tries[0], history.valley.near(tries[0].relay, 2)
         for since, until in _waits(tries, history.record.ended):
-            overdue = numpy.arange(since + ANSWER_S, until, 0.1)
-            kept = all(any(trouble(near, t - ANSWER_S, t) for trouble in troubles) for t in overdue)
-            yield Case(until, kept, f"a {first.verb} of {first.stream} at {first.relay} waited from {since:.2f}")
+            moments = numpy.arange(since + ANSWER_S, until, 0.1)
+            overdue = (t for t in moments if not any(trouble(near, t - ANSWER_S, t) for trouble in troubles))
+            due = next(overdue, until)
+            what = (
+                f"a {first.verb} of {first.stream} at {first.relay} waited from {since:.2f}, and was due at {due:.2f}"
+            )
+            yield Case(until, due == until, what, excess=until - due)
 
 
-TIMES = (stalls, stall_bound, service, signs_of_life, replies, answers)
+TIMES = (stalls, stall_reports, stall_bound, service, signs_of_life, replies, answers)
 PROMISES = (*TIMES, paths)

@@ -1,5 +1,8 @@
 """Holds a history to every promise, and tells wrong answers from late ones. Neither is a pass."""
 
+import re
+from pathlib import Path
+
 from . import air, always, steady_states, timely
 from .history import History
 from .record import Case
@@ -7,6 +10,7 @@ from .record import Case
 PROMISES = (*always.PROMISES, *air.PROMISES, *timely.PROMISES, *steady_states.PROMISES)
 TIMES = (*timely.TIMES, *steady_states.PROMISES)
 """A breach of these costs only time. The others say of each breach whether it does."""
+PROMISE_LIST = Path(__file__).parents[2] / "docs/promise-list.md"
 
 
 def breaches(history: History) -> dict[tuple[str, str], list[Case]]:
@@ -19,3 +23,18 @@ def breaches(history: History) -> dict[tuple[str, str], list[Case]]:
             kind = "late" if case.late or promise in TIMES else "wrong"
             found.setdefault((kind, promise.__name__), []).append(case)
     return found
+
+
+def summary(run: str, kind: str, check: str, cases: list[Case]) -> str:
+    """Names the promises for which docs/promise-list.md cites the check, or for a run's own expectations the run."""
+    excess = max(case.excess for case in cases)
+    amount = f"{100 * excess:.1f} points" if check in ("overload", "optimum") else f"{excess:.2f} s"
+    promises = ", ".join(promises_citing(run if check == "expectations" else f"{check}()")) or "its own limit"
+    return f"{check} ({promises}) was {kind.upper()} {len(cases)} times" + (
+        f", by up to {amount}" if excess > 0 else ""
+    )
+
+
+def promises_citing(name: str) -> list[str]:
+    rows = re.findall(r"^\| ([BD]\d+) \|.*\|(.*)\|$", PROMISE_LIST.read_text(), re.MULTILINE)
+    return [promise for promise, checked_by in rows if f"`{name}`" in checked_by]
