@@ -177,6 +177,19 @@ async def start_on_a_route_that_flaps(stage: Stage) -> None:
         await stage.expect_active([running], after_s=RESUME_S + REROUTE_S)
 
 
+_CHANNELS_IN_TURN = tuple(("a", "b", 40 + n, 2 + 1.5 * n, 3.5 + 1.5 * n) for n in range(34))
+
+
+@on(mesh(link("ab", channel=36, found_at=55), link("aw"), visits=_CHANNELS_IN_TURN))
+async def first_stream_after_many_channels(stage: Stage) -> None:
+    """An emulated link cannot change channel. So two relays hear each other on 34 in turn, and then have a link."""
+    await asyncio.sleep(62 - stage.now())
+    admission = stage.meanwhile(stage.admit("s", "a", "b", NEWS))
+    await asyncio.wait([admission], timeout=30)
+    if admission.done():
+        await stage.expect_active([admission.result()], after_s=2)
+
+
 # Stalls
 
 

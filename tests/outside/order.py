@@ -10,7 +10,7 @@ from functools import partial
 from . import web
 from .access import FULL, lock
 from .directed import BASE_ONLY, NEWS, chain, enter, link, mesh
-from .record import Stream
+from .record import Fault, Stream
 from .rooftops import rooftops
 from .stage import Run, Stage
 from .timely import RESUME_S
@@ -111,12 +111,20 @@ async def caps_in_a_row(stage: Stage) -> None:
 @on(mesh(link("hx"), link("hy")), launch=rooftops)
 async def attempt_that_was_given_up(stage: Stage) -> None:
     """It waits among other callers at a paused home, and is reset. Later requests overtake it on an open connection."""
+
+    async def resume(pause: Fault) -> None:
+        await asyncio.sleep(0.1)
+        stage.mesh.signal(["h"], signal.SIGCONT)
+        pause.ended = stage.now()
+
     await lock(stage, "h")
     port, stream = stage.mesh.ports["h"], stage.name("s", "h", "x", NEWS)
     await stage.clients.ask_patiently(stream, "start", stream.terms)
     async with web.kept_alive(port, FULL) as ask:
         await ask("GET", "/v1/status")
-        with ExitStack() as others, stage.saboteur.noted("pause", ["h"]):
+        with ExitStack() as others:
+            pause = Fault("pause", ["h"], stage.now())
+            stage.record.faults.append(pause)
             stage.mesh.signal(["h"], signal.SIGSTOP)
             for _ in range(3000):
                 others.enter_context(web.abrupt(port)).sendall(b"GET /healthz HTTP/1.1\r\nHost: h\r\n\r\n")
@@ -126,7 +134,7 @@ async def attempt_that_was_given_up(stage: Stage) -> None:
                     attempt.sendall(web.request("PUT", f"/v1/streams/{path}", body, FULL))
             stage.clients.note(cancelled, "start", cancelled.terms).ended = stage.now()
             await asyncio.sleep(0.05)
-            asyncio.get_running_loop().call_later(0.1, stage.mesh.signal, ["h"], signal.SIGCONT)
+            stage.meanwhile(resume(pause))
             for each, verb, method, path, body in (
                 (cancelled, "stop", "DELETE", "cancelled", None),
                 (stream, "cap", "PUT", "s/cap", {"kbps": 2000}),

@@ -135,11 +135,13 @@ async def households_at_an_origin(stage: Stage) -> None:
 
 @on(mesh(*chain("abc", 10)))
 async def household_that_comes_back_to_no_path(stage: Stage) -> None:
-    """It has watched earlier. Like any other it must get 503, and not a 200 whose body never comes."""
+    """Its earlier stream has stopped. Like any other it must get 503, and not a 200 whose body never comes."""
     async with _origin(stage):
         await _watch(stage, 1, 2)
+        await asyncio.sleep(IDLE_S + 5)
+        stage.observe(not await _streams(stage), "its stream has not stopped")
         async with stage.saboteur.dead(["c"]):
-            await asyncio.sleep(IDLE_S + 10)
+            await asyncio.sleep(3)
             status, body = await _get(stage, 1, "/film/low-3.ts")
             stage.observe(status == 503, f"with no path, it got {status or 'no whole answer'} and {len(body)} bytes")
 

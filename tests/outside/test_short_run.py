@@ -16,6 +16,7 @@ def test_clients_get_no_wrong_answer_while_relays_fail(tmp_path):
     run = drawn("short", 8, 40, ("power-cut-empty-disk", "deep-fade", "crash-loop"), seconds=30, steady_state_s=0)
     history = History(asyncio.run(perform(run, 1, tmp_path, free_ports(8))))
 
+    assert not history.record.hung
     assert [case for promise in always.PROMISES for case in promise(history) if not case.kept] == []
     survivors = [listing for listing in history.looks("list") if listing.sent > history.record.faults[-1].ended]
     assert sum(len(listing.answer) for listing in survivors) > 10
@@ -26,5 +27,6 @@ def test_clients_get_no_wrong_answer_while_a_mesh_is_upgraded_and_rolled_back(tm
     run = rolling_upgrade("short", relays=4, households=20, gap_s=3, steady_state_s=0)
     history = History(asyncio.run(perform(run, 1, tmp_path, free_ports(4))))
 
+    assert not history.record.hung
     assert [case for promise in always.PROMISES for case in promise(history) if not case.kept] == []
     assert sum(len(listing.answer) for listing in history.looks("list")) > 100

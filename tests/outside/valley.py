@@ -56,6 +56,8 @@ class Valley(Struct, dict=True):
     """Only relays that are run as `Rooftops` can be given another."""
     unheard: tuple[tuple[str, str, float, float], ...] = ()
     """Spans in which two relays of `hears` do not hear each other, in order."""
+    visits: tuple[tuple[str, str, int, float, float], ...] = ()
+    """Spans in which two relays hear each other on a channel that no link uses."""
 
     @property
     def harsh(self) -> bool:
@@ -126,7 +128,8 @@ class Valley(Struct, dict=True):
             },
             "relays": [{"id": name, "x_m": n % 6 * 300, "y_m": n // 6 * 300} for n, name in enumerate(self.relays)],
             "links": [link.scenario() for link in self.links],
-            "hears": [{"a": a, "b": b, "channel": channel} | self._spans(a, b) for a, b, channel in self.hears],
+            "hears": [{"a": a, "b": b, "channel": channel} | self._spans(a, b) for a, b, channel in self.hears]
+            + [{"a": a, "b": b, "channel": channel, "spans": [span]} for a, b, channel, *span in self.visits],
             "ladders": {},
             "events": [],
         }

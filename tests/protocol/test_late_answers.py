@@ -44,6 +44,15 @@ def test_a_start_beside_unfollowed_streams_is_answered_in_time(were_followed):
     assert len(answers) == 5 and answers[-1].t <= 17 + 10
 
 
+@pytest.mark.parametrize("within_s", [14, pytest.param(10, marks=late)])
+def test_a_start_that_fits_in_fairly_full_air_is_answered_in_time_after_a_power_cut(within_s):
+    """Every relay is back after 1 s with its disk. The two base layers come to 87%."""
+    power_cut = *(Crash(10, relay) for relay in "abcw"), *(Restart(11, relay) for relay in "abcw")
+    links = [link("ab", 1.15), link("cb", 1.15), link("aw", channel=2)]
+    _, answer = replies(Simulation(mesh(links, start(0, "ab"), *power_cut, start(11.2, "cb", "new"))).finish())
+    assert answer.result == "ok" and answer.t <= 11.2 + within_s
+
+
 @pytest.mark.parametrize("seeds", [[None], pytest.param([1, 2, 3], marks=late)], ids=["as saved", "other seeds"])
 def test_a_start_is_answered_in_time_although_its_sender_does_not_say_how_long_it_has_waited(seeds, monkeypatch):
     """With `waited_s`, it is under each of these seeds."""

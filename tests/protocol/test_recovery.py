@@ -406,6 +406,24 @@ def test_an_admitted_stream_that_only_just_fits_resumes_after_its_homes_restart_
     assert simulation.relay("a").sessions()[0].grant.state is State.ACTIVE
 
 
+@pytest.mark.parametrize("within_s", [14, pytest.param(10, marks=WAITS_FOR_ITS_SEATS)])
+def test_a_followed_stream_resumes_after_its_homes_upgrade_although_its_follower_shows_no_version(
+    monkeypatch, within_s
+):
+    """Until the restart the home saves no notes, like release 1.0.0. The base layer loads the link to 83%."""
+    simulation = Simulation(mesh([link("ab", 0.6), link("aw", channel=2)], Crash(10, "a"), Restart(11, "a")))
+    with monkeypatch.context() as old_release:
+        old_release.setattr("airfare.protocol.sessions.home.Home._note", lambda *_, **notes: None)
+        simulation.run_until(1)
+        ask(simulation, "a", stream.Start(stream.Stream("s", "b", LADDERS["flat"], 1)))
+        ask(simulation, "a", stream.Refresh("s"))
+        simulation.run_until(10.5)
+    simulation.run_until(13)
+    ask(simulation, "a", stream.Refresh("s"))
+    simulation.run_until(11 + within_s)
+    assert simulation.relay("a").session("s").grant.state is State.ACTIVE
+
+
 def followed_late(simulation, late_s):
     """From now on, the sender of s takes this long to find its home again. The library takes up to 0.375 s."""
     sender = simulation.hosts["a"].senders["s"]
