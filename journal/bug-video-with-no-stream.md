@@ -5,10 +5,11 @@ place of the 503 for no path.
 
 **Cause.** The early start did not ask whether the relay was up. A household stayed marked as admitted after its stream had ended.
 
-**Fix.** There is no early start while the relay is in trouble, and the mark ends with the stream.
+**Fix.** An early start needs an answer from the relay to a check that was sent after the start was made, and within the last 1.05 s. The mark ends with the stream.
 
-**Cost.** The origin takes up to 5 s to notice that its relay is down, and starts early until then.
+**Cost.** The first video waits for one request to the relay, and up to 0.1 s more. The relay is asked twice a second while a start is undecided, and ten times at most.
 
 **Tests.** The tests of bytes with no stream in `tests/video/test_streams.py`.
 
-A second reader added an expected failure for the 5 s until the origin knows that its relay is down, in which a new viewer still gets video.
+The first fix only asked whether the last check had failed, so new viewers still got video for 5 s. A second reader wrote a test for that. It waited 60 s for a 503 that
+comes only when the client's patience of 60 s is over, so it now shortens that patience once the relay is dead. It still fails without the fix.

@@ -161,7 +161,6 @@ async def test_while_a_relay_that_shapes_is_down_a_new_viewer_gets_no_video(titl
         assert received <= 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The origin learns of it only at its next check.")
 @in_a_loop
 async def test_a_viewer_who_comes_just_after_a_relay_that_shapes_has_died_gets_no_video(title, monkeypatch):
     monkeypatch.setattr("airfare_video.viewers.booking.CHECK_RELAY_EVERY_S", 600)
@@ -174,9 +173,33 @@ async def test_a_viewer_who_comes_just_after_a_relay_that_shapes_has_died_gets_n
         TestClient(TestServer(Origin(Folder(title), client, Settings()).app())) as player,
     ):
         await relay.close()
+        client._patience_s = 1  # The viewer is held for this long, in case the relay comes back.
         async with player.get("/small.m4s") as response:
             status = response.status
     assert status == 503
+
+
+@in_a_loop
+async def test_an_early_start_pauses_while_its_relay_is_silent_and_goes_on_afterwards(title, monkeypatch):
+    class Silenced(Home):
+        async def _status(self, request):
+            await answers.wait()
+            return await super()._status(request)
+
+    answers, home = asyncio.Event(), Silenced()
+    answers.set()
+    home.shapes = True
+    home.decides.clear()
+    async with origin(title, home) as player:
+        assert await fetch(player, "/low-01.m4s") == segment("low", 1)
+        answers.clear()
+        await asyncio.sleep(1.1)
+        held = asyncio.create_task(fetch(player, "/low-02.m4s"))
+        was_sent = bool((await asyncio.wait([held], timeout=0.5))[0])
+        answers.set()
+        content = await held
+        home.decides.set()
+    assert not was_sent and content == segment("low", 2)
 
 
 @in_a_loop
