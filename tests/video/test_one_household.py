@@ -307,8 +307,15 @@ async def test_all_the_addresses_of_a_household_share_one_stream(title, lengths,
     assert next(iter(home.starts.values()))["to"] == addresses[0]
 
 
-def write_routes(path, *subnets):
-    routes = (f"{each.network_address.packed.hex()} {each.prefixlen:02x} ...\n" for each in map(ip_network, subnets))
+ROUTED, ON_LINK, UNREACHABLE, OWN = "00000007", "00000001", "00200200", "80200001"
+
+
+def write_routes(path, *subnets, flags=None):
+    def line(name):
+        subnet, its_flags = ip_network(name), (flags or {}).get(name, ROUTED)
+        return f"{subnet.network_address.packed.hex()} {subnet.prefixlen:02x} 0 0 0 0 0 0 {its_flags} mesh0\n"
+
+    routes = map(line, subnets)
     path.with_name("new").write_text("".join(routes))
     path.with_name("new").rename(path)
 
@@ -337,6 +344,27 @@ async def test_a_64_is_known_to_be_shared_once_its_routes_appear_and_after_they_
         write_routes(tmp_path / "routes", "fd98::1")
         await until(lambda: places.household_of("fd98::2") == "fd98::2")
         assert places.household_of("fd99::2") == "fd99::2"
+
+
+@pytest.mark.parametrize(
+    ("tables", "is_one_home"),
+    [
+        ([{"fd64::/64": ROUTED, "fd64::1": ROUTED}], True),
+        ([{"fd64::1": ROUTED}, {"fd64::/64": ROUTED}, {"fd64::/64": UNREACHABLE, "fd64::1": UNREACHABLE}], True),
+        ([{"fd64::/64": ROUTED, "fd64::1": ROUTED, "fd64::2": ROUTED}], False),
+        ([{"fd64::/64": ROUTED, "fd64::1": OWN}], False),
+        ([{"fd64::/64": ON_LINK, "fd64::1": ROUTED}], False),
+    ],
+)
+@in_a_loop
+async def test_a_rooftops_own_address_does_not_divide_its_homes_64(tmp_path, monkeypatch, tables, is_one_home):
+    """babeld announces it unless it is told not to. The home would then get a share for each of its addresses."""
+    monkeypatch.setattr("airfare_video.origin.routes.ROUTES", tmp_path / "routes")
+    places = Places()
+    for table in tables:
+        write_routes(tmp_path / "routes", *table, flags=table)
+        await places.shared.read()
+    assert (places.household_of("fd64::5") == places.household_of("fd64::6")) == is_one_home
 
 
 @in_a_loop

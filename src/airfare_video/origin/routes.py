@@ -1,6 +1,7 @@
 """Tells a /64 that is one home's from one that many homes share, by this machine's routes."""
 
 import asyncio
+from collections import defaultdict
 from contextlib import suppress
 from ipaddress import IPv6Network
 from pathlib import Path
@@ -11,21 +12,33 @@ IPV6_HOUSEHOLD = 64
 """The length of a household's prefix, unless the origin knows better. A host may use any address of its /64."""
 READ_EVERY_S = 10.0
 
+_THROUGH_A_ROUTER, _OWN_ADDRESS = 0x2, 0x80000000
+
 
 class SharedPrefixes:
     """Those with a route to only a part of them. One stream could not reach all of their addresses.
 
-    None is ever forgotten, since routes come and go with every outage.
+    But a rooftop announces its own address beside its home's /64, so one part of a /64 that is routed whole is no sign.
+    No route is ever forgotten, since they come and go with every outage.
     """
 
     def __init__(self) -> None:
-        self._known: set[IPv6Network] = set()
+        self._parts: defaultdict[IPv6Network, set[IPv6Network]] = defaultdict(set)
+        self._routed_whole: set[IPv6Network] = set()
+        self._own: set[IPv6Network] = set()
 
-    def __contains__(self, prefix: object) -> bool:
-        return prefix in self._known
+    def __contains__(self, prefix: IPv6Network) -> bool:
+        rooftops = 1 if prefix in self._routed_whole else 0
+        return prefix in self._own or len(self._parts.get(prefix, ())) > rooftops
 
     async def read(self) -> None:
-        self._known |= await asyncio.to_thread(_divided)
+        for prefix, subnet, flags in await asyncio.to_thread(_routes):
+            if flags & _OWN_ADDRESS:
+                self._own.add(prefix)
+            elif subnet != prefix:
+                self._parts[prefix].add(subnet)
+            elif flags & _THROUGH_A_ROUTER:
+                self._routed_whole.add(prefix)
 
     async def watch(self) -> None:
         while True:
@@ -33,9 +46,12 @@ class SharedPrefixes:
             await self.read()
 
 
-def _divided() -> set[IPv6Network]:
+def _routes() -> list[tuple[IPv6Network, IPv6Network, int]]:
+    """Of each route that lies within a /64: that prefix, its own subnet, and its flags."""
+    routes = []
     with suppress(OSError), ROUTES.open() as lines:
-        routes = (line.split(maxsplit=2) for line in lines)
-        addresses = (int(address, 16) for address, length, _ in routes if int(length, 16) > IPV6_HOUSEHOLD)
-        return {IPv6Network((address, IPV6_HOUSEHOLD), strict=False) for address in addresses}
-    return set()
+        for fields in map(str.split, lines):
+            subnet = IPv6Network((int(fields[0], 16), int(fields[1], 16)), strict=False)
+            if subnet.prefixlen >= IPV6_HOUSEHOLD:
+                routes.append((subnet.supernet(new_prefix=IPV6_HOUSEHOLD), subnet, int(fields[8], 16)))
+    return routes
