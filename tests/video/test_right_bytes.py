@@ -82,6 +82,42 @@ async def test_a_resumed_download_is_not_spliced_because_a_second_player_in_the_
     assert held in (None, segment("low", 2), segment("high", 2))
 
 
+@in_a_loop
+async def test_a_resumed_download_is_not_spliced_because_its_segment_has_left_the_live_window(channel):
+    text = (channel / "manifest.mpd").read_text().replace('<S d="5"/>', "")
+    (channel / "manifest.mpd").write_text(text)
+    async with origin(channel, Home()) as player:
+        await fetch(player, "/manifest.mpd", headers=VLC)
+        first_part = (await fetch(player, "/low-02.m4s", headers=VLC))[:26]
+        assert first_part == segment("high", 2)[:26]
+        later = text.replace('t="0"', 't="40"').replace('timescale="10"', 'timescale="10" startNumber="3"')
+        (channel / "manifest.mpd").write_text(later)
+        await asyncio.sleep(1.2 * catalogue.FRESH_S)
+        held = await resumed(player, "/low-02.m4s", first_part, VLC)
+    assert held in (None, segment("low", 2), segment("high", 2))
+
+
+@in_a_loop
+async def test_a_resumed_download_is_not_spliced_because_the_timestamps_cannot_be_read_for_a_moment(tmp_path):
+    for name, size in (("low", "64x36"), ("high", "128x72")):
+        encoding = f"-f lavfi -i testsrc2=s={size}:r=10 -t 4 -c:v libx264 -preset ultrafast -g 10"
+        packing = "-f hls -hls_time 1 -hls_flags omit_endlist"
+        await asyncio.to_thread(ffmpeg.run, [*f"{encoding} {packing}".split(), str(tmp_path / f"{name}.m3u8")])
+    (tmp_path / "master.m3u8").write_text(MASTER)
+    low, high = ((tmp_path / f"{name}1.ts").read_bytes() for name in ("low", "high"))
+    home = Home()
+    home.kbps = 500
+    async with origin(tmp_path, home) as player:
+        await fetch(player, "/master.m3u8", headers=VLC)
+        assert await fetch(player, "/high1.ts", headers=VLC) == low
+        (tmp_path / "high3.ts").rename(tmp_path / "away")
+        await asyncio.sleep(1.2 * catalogue.FRESH_S)
+        assert await resumed(player, "/high1.ts", low[:1000], VLC) in (None, low, high)
+        (tmp_path / "away").rename(tmp_path / "high3.ts")
+        await asyncio.sleep(1.2 * catalogue.FRESH_S)
+        assert await resumed(player, "/high1.ts", high[:1000], VLC) in (None, low, high)
+
+
 # Renditions that do not line up
 
 
