@@ -7,14 +7,11 @@ If they had missed two, the right disk's cap replaced one that had been confirme
 
 **The fix.** Both questions are now answered from memory. A copy is this run's only if this run has read it before, and a cap that this run has numbered is later than any on an unread copy.
 
-**The cost.** None.
+If the home restarted once more before the right disk was back, that memory was gone. So a quorum that may be of two old disks now skips 1,000 incarnations and begins a [branch](bug-two-abandonments.md),
+which the manifest remembers. A cap that was confirmed in a branch is never replaced from a copy that does not know that branch.
 
-**What is left.** If the home restarts once more before the right disk is back, that memory is gone, and the numbers mislead as before. Three designs were weighed, and none was built:
+**The cost.** None, but that versions jump after a power cut which leaves a replica dead.
 
-| design | why not |
-| --- | --- |
-| A random leap of the incarnation at each restart. | It would tell the two histories apart, but the lost one would have the higher numbers half of the time, and undo caps more often than now. |
-| Each cap notes which copies were unread. | An old disk brings back an old note, which then keeps a truly later cap from being salvaged. |
-| Each manifest lists its earlier incarnations, with a random id for each. | It should work, since it shows where two histories part. It changes the manifest and the model. |
+**What was rejected.** A random leap would give the lost history the higher numbers half of the time. A note on each cap of the copies that were unread would come back stale with an old disk.
 
-**The tests.** The three that use `outvoted_across_restarts`, in `tests/protocol/ledger/test_two_old_disks.py`. The last is an expected failure.
+**The tests.** The three that use `outvoted_across_restarts`, in `tests/protocol/ledger/test_two_old_disks.py`, and `test_the_right_changes_win_although_both_histories_have_skipped_to_the_same_incarnation`.

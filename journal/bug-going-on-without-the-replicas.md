@@ -14,7 +14,7 @@ such waits apart. Four of 2,000 runs had one, and in each the request was for a 
 
 A start that was first sent before the restart may have been saved and stopped on the absent disks alone. It waits in doubt too, but only for the ten minutes for which a stop is remembered.
 
-**What is left.** A home knows such a start by its `waited_s`. One that does not say, or that first arrives after the home has gone on, is taken for new, and runs although it was stopped.
-To close that, every new start would have to wait ten minutes.
+**A second reader** found three more ways to undo a change with one bad disk, and mended them: [a retry after the home has gone on](bug-a-retry-after-abandonment.md), [two abandonments](bug-two-abandonments.md),
+and [the same request made twice](bug-an-old-stop-ends-a-later-stream.md).
 
 **Tests.** `tests/protocol/ledger/test_one_bad_disk.py` and `test_dead_replicas.py`. `verify/ledger.py` follows a stream through its doubt, with a sender that shows no version.

@@ -12,4 +12,6 @@ When an overlooked copy returns, its stops and later caps are saved again before
 **What is left.** If the right disk stays away for longer, the stream runs wrongly meanwhile. That cannot be mended while a home resumes after a power cut with one dead rooftop: the disks that answer are the same in both.
 Starts are not salvaged. A sender that follows one in time keeps it in doubt, and one that comes later has been told `unknown`. Bringing such a start back for a sender that asks yet again was not built.
 
+**A second reader** found that the salvage could [end a later stream](bug-an-old-stop-ends-a-later-stream.md) or [undo a later cap](bug-an-incarnation-used-twice.md). Both are mended.
+
 **Tests.** `tests/protocol/ledger/test_two_old_disks.py`.

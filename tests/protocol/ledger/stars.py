@@ -129,3 +129,12 @@ def highest_rates(simulation, since):
 def both_were_confirmed(simulation, t):
     simulation.run_until(t)
     return len(replies(simulation.hosts["h"].lines)) == len(STARTS) + 2
+
+
+def follow_like_curl(simulation, name, since, until):
+    """Follows a stream as `curl -N` does in docs/api.md, which shows no version. Returns the grants that it is told."""
+    told = []
+    for t in range(int(since), int(until)):
+        request = stream.Refresh(name)
+        simulation.at(t, lambda r=request: simulation.hosts["h"].ask(r, lambda reply: told.append(reply.grant)))
+    return told

@@ -9,7 +9,7 @@ from airfare.model.stream import Grant, Result, State
 from airfare.protocol import constants
 from airfare.protocol.ports import Write
 from airfare_lab.audit import check
-from airfare_lab.scenario import Cap, Crash, Heal, Partition, Restart, Stop
+from airfare_lab.scenario import Cap, Crash, Heal, Partition, Pause, Restart, Resume, Stop
 from airfare_lab.simulator import Simulation
 from tests.protocol.ledger.stars import (
     ABANDON_AFTER_S,
@@ -22,6 +22,7 @@ from tests.protocol.ledger.stars import (
     confirmed,
     crash,
     discover,
+    follow_like_curl,
     highest_rates,
     in_doubt,
     listing,
@@ -44,15 +45,6 @@ def assert_the_changes_hold(simulation, since, everyone_back_at):
     assert highest["capped"] <= 1000, "a stream ran above a cap that had been confirmed"
     assert listing(simulation, simulation.now).get("capped") == 1000, "a confirmed start or cap is gone"
     assert simulation.grant("stopped").state is State.STOPPED
-
-
-def follow_like_curl(simulation, name, since, until):
-    """Follows a stream as `curl -N` does in docs/api.md, which shows no version. Returns the grants that it is told."""
-    told = []
-    for t in range(int(since), int(until)):
-        request = stream.Refresh(name)
-        simulation.at(t, lambda r=request: simulation.hosts["h"].ask(r, lambda reply: told.append(reply.grant)))
-    return told
 
 
 # The replicas stay away past abandonment
@@ -223,7 +215,6 @@ def test_a_retried_start_waits_for_the_replica_that_may_have_its_stop(is_back):
     assert "cam" not in in_doubt(simulation, end)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the home cannot tell it from a new start")
 def test_a_retry_that_does_not_say_how_long_it_has_waited_does_not_undo_a_stop_on_an_absent_disk():
     simulation = play(star("xd", Crash(0, "d"), start(1, "hx", "first"), duration_s=200))
     request = stream.Start(stream.Stream("cam", "x", LADDERS["news"], 30))
@@ -233,6 +224,50 @@ def test_a_retry_that_does_not_say_how_long_it_has_waited_does_not_undo_a_stop_o
     simulation.add(*crash(45, "hx"), Restart(46, "h", "empty"), Restart(46, "d"))
     simulation.run_until(46 + LONG_AFTER_S)
     assert ask(simulation, "h", request).result is Result.UNAVAILABLE
+
+
+def stopped_on_an_absent_disk(*events):
+    """Only x has the stop, and h has gone on without it. Also returns the stream."""
+    simulation = play(star("xd", Crash(0, "d"), start(1, "hx", "first"), duration_s=900))
+    simulation.run_until(41)
+    request = stream.Start(stream.Stream("cam", "x", LADDERS["news"], 30))
+    confirmed(simulation, request)
+    confirmed(simulation, stream.Stop("cam"))
+    simulation.add(*crash(45, "hx"), Restart(46, "h", "empty"), Restart(46, "d"), *events)
+    simulation.run_until(46 + LONG_AFTER_S + 20)
+    return simulation, request.stream
+
+
+@pytest.mark.parametrize("waited_s", [0, 100])
+@pytest.mark.parametrize(
+    "meanwhile",
+    [(), (Pause(120, "h"), Resume(125, "h")), (Crash(120, "h"), Restart(121, "h"))],
+    ids=["running", "paused", "restarted"],
+)
+def test_a_retry_that_comes_after_the_home_has_gone_on_gets_the_stop_from_the_returning_disk(meanwhile, waited_s):
+    simulation, cam = stopped_on_an_absent_disk(*meanwhile, Restart(260, "x"))
+    simulation.run_until(240)
+    assert ask(simulation, "h", stream.Start(cam, waited_s=2 * waited_s)).result is Result.UNAVAILABLE
+    simulation.run_until(270)
+    assert ask(simulation, "h", stream.Start(cam)).grant.state is State.STOPPED
+    assert ask(simulation, "h", stream.Start(stream.Stream("new", "d", LADDERS["news"], 270))).result is Result.OK
+
+
+def test_a_start_that_does_not_say_how_long_it_has_waited_is_taken_ten_minutes_after_the_restart():
+    simulation, _ = stopped_on_an_absent_disk()
+    new = stream.Start(stream.Stream("new", "d", LADDERS["news"], 100))
+    simulation.run_until(46 + constants.REMEMBER_S - 5)
+    assert ask(simulation, "h", new).result is Result.UNAVAILABLE
+    simulation.run_until(46 + constants.REMEMBER_S + 5)
+    assert ask(simulation, "h", new).result is Result.OK
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it may be a retry of one that an absent disk has stopped"
+)
+def test_a_start_that_does_not_say_how_long_it_has_waited_is_taken_within_the_bound():
+    simulation, _ = stopped_on_an_absent_disk()
+    assert ask(simulation, "h", stream.Start(stream.Stream("new", "d", LADDERS["news"], 100))).result is Result.OK
 
 
 def test_a_retried_start_waits_no_longer_if_abandonment_has_outlasted_its_stop(monkeypatch):

@@ -107,7 +107,6 @@ def test_a_cap_that_was_confirmed_since_stays_although_the_lost_one_has_a_higher
     assert listing(simulation, 90) == {"capped": 500}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-an-incarnation-used-twice.md")
 @pytest.mark.parametrize("restarts", [1, 3], ids=["the stop is lost", "the cap is undone"])
 def test_the_right_changes_win_although_the_home_has_restarted_both_before_and_after_the_old_disks(restarts):
     simulation = outvoted_across_restarts(restarts)

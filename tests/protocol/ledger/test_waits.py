@@ -80,6 +80,15 @@ def test_a_follower_with_a_false_version_holds_up_its_own_stream_at_most(name, v
         assert simulation.grant("bystander").state is State.ACTIVE
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be true, and x have stops of other streams too")
+def test_a_follower_with_a_false_version_holds_up_no_other_stream_while_a_neighbour_is_down():
+    simulation = play(star("xyzd", start(1, "hd", "bystander"), *crash(10, "hx"), Restart(11, "h")))
+    simulation.run_until(11.05)
+    simulation.hosts["h"].ask(stream.Refresh("nothing", (7, 0)), lambda _: None)
+    simulation.run_until(26)
+    assert simulation.grant("bystander").state is State.ACTIVE
+
+
 def test_a_replica_that_reports_a_huge_incarnation_does_not_disable_its_home():
     """The next number is the largest that can be decoded, so the home must not take it."""
     faults = Crash(5, "a"), Crash(5, "m"), Restart(7, "m"), Restart(7.5, "a"), Crash(20, "m")

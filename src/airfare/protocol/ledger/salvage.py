@@ -12,6 +12,7 @@ may take effect at any time.
 from msgspec.structs import replace
 
 from airfare.model.stream import NEVER_SAVED, Why
+from airfare.protocol.ledger.lineage import cannot_know_of, is_the_same_run, may_follow
 from airfare.protocol.wire import Manifest, Saved, SenderNotes
 
 
@@ -23,28 +24,24 @@ def may_hold_more(copy: Manifest, recovered: Manifest) -> bool:
     if copy.redirect or copy.version == NEVER_SAVED:
         return False
     is_ancestor = copy.version[0] == recovered.version[0] and copy.version <= recovered.version
-    return copy.ledger_id != recovered.ledger_id or not is_ancestor
+    return copy.ledger_id != recovered.ledger_id or not (is_ancestor and may_follow(recovered, copy))
 
 
 def mended(ours: Saved, theirs: Saved, copy: Manifest, recovered: Manifest) -> Saved:
     """Returns our record of a session, with a stop or a later cap that only the copy has."""
-    is_the_same_stream = ours.stream == theirs.stream and copy.version > (ours.notes.begun or NEVER_SAVED)
-    if ours.end or ours.doubt or theirs.doubt or not is_the_same_stream:
+    if ours.end or ours.doubt or theirs.doubt or not is_the_same_run(ours, theirs, copy):
         return ours
     if theirs.end:
         why = theirs.cause.why if theirs.cause else None
         cause = None if why is Why.CANCELLED else theirs.cause  # The stream may have had its `ok` since.
         return ours if why in (Why.ABANDONED, Why.LOST) else replace(ours, end=theirs.end, cause=cause)
-    if copy.ledger_id == recovered.ledger_id and _has_later_cap(ours.notes, theirs.notes, recovered.fence):
+    is_comparable = copy.ledger_id == recovered.ledger_id and not cannot_know_of(copy, ours.notes.cap_number, recovered)
+    if is_comparable and _has_later_cap(ours.notes, theirs.notes, recovered.fence):
         return replace(ours, cap=theirs.cap, notes=replace(ours.notes, cap_number=theirs.notes.cap_number))
     return ours
 
 
 def _has_later_cap(ours: SenderNotes, theirs: SenderNotes, incarnation: int) -> bool:
-    """A cap of this run is later than any on the copy, even if the old disks have given the run too low an incarnation.
-
-    Notes that release 1.0.0 has dropped do not say whether there has been a cap.
-    """
+    """A cap of this run is later than any on the copy, even if old disks have given the run too low an incarnation."""
     number = ours.cap_number or NEVER_SAVED
-    is_known = ours.begun is not None or ours.cap_number is not None
-    return is_known and number[0] < incarnation and (theirs.cap_number or NEVER_SAVED) > number
+    return number[0] < incarnation and (theirs.cap_number or NEVER_SAVED) > number

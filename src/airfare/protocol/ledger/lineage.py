@@ -1,0 +1,42 @@
+"""Tells which history a copy belongs to, and which run of a stream a record describes.
+
+A recovery that may have overlooked a copy skips incarnations, so that its versions outrank that copy's. A home with an
+old disk may have forgotten that it did so before, and then two histories use the same numbers. So each such recovery
+also begins a *branch*, which every later manifest remembers.
+"""
+
+from msgspec.structs import replace
+
+from airfare.model.stream import Version
+from airfare.protocol.constants import MAX_BRANCHES
+from airfare.protocol.wire import Manifest, Saved
+
+
+def branched(recovered: Manifest, random: int) -> Manifest:
+    return replace(recovered, branches=(*recovered.branches, (recovered.fence, random))[-MAX_BRANCHES:])
+
+
+def may_follow(later: Manifest, earlier: Manifest) -> bool:
+    """Whether one manifest may know of the other's branch. Release 1.0.0 drops the branches."""
+    if not (later.branches and earlier.branches):
+        return True
+    is_forgotten = len(later.branches) == MAX_BRANCHES and earlier.branches[-1][0] < later.branches[0][0]
+    return is_forgotten or earlier.branches[-1] in later.branches
+
+
+def outranks_from_another_branch(copy: Manifest, own: Manifest) -> bool:
+    has_written_in_its_branch = bool(own.branches) and own.version[0] >= own.branches[-1][0]
+    return has_written_in_its_branch and copy.version > own.version and not may_follow(copy, own)
+
+
+def cannot_know_of(copy: Manifest, change: Version | None, own: Manifest) -> bool:
+    """Whether a change was made in a branch that the copy's history does not have."""
+    until_then = tuple(branch for branch in own.branches if change and branch[0] <= change[0])
+    return not may_follow(copy, Manifest(branches=until_then))
+
+
+def is_the_same_run(ours: Saved, theirs: Saved, copy: Manifest) -> bool:
+    """Whether two records are surely of one run of a stream. The very same request may have been made again."""
+    if ours.stream != theirs.stream or ours.notes.begun is None:
+        return False
+    return ours.notes.begun == theirs.notes.begun if theirs.notes.begun else copy.version > ours.notes.begun

@@ -1,0 +1,171 @@
+"""A copy that comes back may be from an earlier time, or from a history that the home's disk knows nothing of."""
+
+import pytest
+from msgspec.structs import astuple
+
+from airfare.model import stream
+from airfare.model.stream import State
+from airfare.protocol.constants import INCARNATION_LEAP
+from airfare.protocol.ledger import feeds, recall
+from airfare.protocol.wire import Saved
+from airfare_lab.scenario import Crash, Restart
+from tests.protocol.ledger.stars import (
+    SERVES_WITHIN_S,
+    STARTS,
+    confirmed,
+    crash,
+    follow_like_curl,
+    listing,
+    lose_senders,
+    play,
+    restart,
+    star,
+)
+from tests.protocol.meshes import LADDERS, start
+
+CAM = stream.Start(stream.Stream("cam", "d", LADDERS["flat"], 0))
+SERVING_S = SERVES_WITHIN_S + 5
+
+
+def backups(simulation, t, relays):
+    simulation.run_until(t)
+    return {name: dict(simulation.hosts[name].disk.saved) for name in relays}
+
+
+def restore(simulation, t, disks):
+    simulation.run_until(t)
+    for name, saved in disks.items():
+        simulation.hosts[name].disk._keep(t, saved)
+
+
+# The same request is made again, after its stop has been forgotten
+
+
+@pytest.fixture
+def short_memory(monkeypatch):
+    monkeypatch.setattr("airfare.protocol.constants.REMEMBER_S", 5)
+
+
+def run_twice(*faults):
+    """The first stream is stopped at about 6 s, and the second starts at 20 s."""
+    simulation = play(star("xyzd", *faults, duration_s=200))
+    simulation.run_until(5)
+    confirmed(simulation, CAM)
+    confirmed(simulation, stream.Stop("cam"))
+    first = backups(simulation, 9, "h")
+    simulation.run_until(20)
+    confirmed(simulation, CAM)
+    return simulation, first
+
+
+@pytest.mark.usefixtures("short_memory")
+def test_a_stale_stop_does_not_end_the_later_stream_while_that_is_in_doubt():
+    """No disk is lost."""
+    restarts = Crash(25, "h"), Restart(26, "h"), *crash(40, "hyz"), Restart(41, "h")
+    back = Restart(42, "x"), *restart(41 + SERVING_S, "yz")
+    simulation, _ = run_twice(Crash(9, "x"), *restarts, *back)
+    follow_like_curl(simulation, "cam", 42, 150)
+    assert listing(simulation, 150) == {"cam": None}
+
+
+@pytest.mark.usefixtures("short_memory")
+def test_a_backup_with_the_first_ones_stop_does_not_end_the_later_stream():
+    faults = *crash(9.5, "zd"), *crash(40, "hxy"), *restart(41, "hzd"), *restart(41 + SERVING_S, "xy")
+    simulation = play(star("xyzd", *faults, duration_s=200))
+    request = stream.Start(stream.Stream("cam", "x", LADDERS["flat"], 0))
+    simulation.run_until(5)
+    confirmed(simulation, request)
+    confirmed(simulation, stream.Stop("cam"))
+    first = backups(simulation, 9, "h")
+    simulation.run_until(30)
+    confirmed(simulation, request)
+    restore(simulation, 40.5, first)
+    follow_like_curl(simulation, "cam", 42, 150)
+    assert listing(simulation, 150) == {"cam": None}
+
+
+@pytest.mark.usefixtures("short_memory")
+def test_a_stale_stop_does_not_end_the_later_stream_although_an_older_release_has_dropped_its_notes(monkeypatch):
+    def sessions_in(mirror):
+        return {slot: Saved(*astuple(saved)[:5]) for slot, saved in feeds.sessions_in(mirror).items()}
+
+    monkeypatch.setattr(recall, "sessions_in", sessions_in)
+    restarts = Crash(24, "h"), Restart(25, "h"), Crash(35, "h"), Restart(36, "h", "old"), Restart(45, "x")
+    simulation, first = run_twice(Crash(9, "x"), *restarts)
+    restore(simulation, 24.5, first)
+    assert listing(simulation, 55) == {"cam": None}
+
+
+# Two old disks, from before a recovery that skipped incarnations
+
+
+@pytest.mark.parametrize("restarts", [0, 2])
+def test_the_right_changes_win_although_both_histories_have_skipped_to_the_same_incarnation(restarts):
+    """h goes on without d after a power cut. Then h and x are restored to before that, and y is late."""
+    again = [event for t in range(40, 40 + 3 * restarts, 3) for event in (Crash(t, "h"), Restart(t + 1, "h"))]
+    simulation = play(star("xyd", *STARTS, *crash(10, "hxyd"), *restart(11, "hxy"), *again, duration_s=200))
+    old = backups(simulation, 9.9, "hx")
+    lose_senders(simulation, "capped", "stopped")
+    simulation.run_until(50)
+    confirmed(simulation, stream.Cap("capped", 500))
+    confirmed(simulation, stream.Stop("stopped"))
+    simulation.add(*crash(55, "hxy"), *restart(56, "hxd"), Crash(110, "h"), Restart(111, "h"), Restart(120, "y"))
+    restore(simulation, 55.5, old)
+    assert listing(simulation, 90) == {"capped": None, "stopped": None}
+    for kbps in range(1990, 2001):
+        confirmed(simulation, stream.Cap("capped", kbps))
+    assert listing(simulation, 130) == {"capped": 2000}
+
+
+# One old disk, and two abandonments that know nothing of each other
+
+SECOND_AT = 50 + SERVING_S
+
+
+def abandoned_twice(restarts_in_between):
+    """h goes on with z and d, and stops a stream. It is restored to before that, and goes on with x and y."""
+    first = *crash(16, "hxy"), Restart(17, "h")
+    again = (Crash(SECOND_AT - 10, "h"), Restart(SECOND_AT - 9, "h")) * restarts_in_between
+    second = *crash(SECOND_AT, "hzd"), *restart(SECOND_AT + 1, "hxy")
+    simulation = play(star("xyzd", *STARTS, *first, *again, *second, duration_s=300))
+    old = backups(simulation, 15, "h")
+    lose_senders(simulation, "capped", "stopped")
+    told = follow_like_curl(simulation, "stopped", 18, 80)
+    simulation.run_until(17 + SERVING_S + 5)
+    confirmed(simulation, stream.Stop("stopped"))
+    restore(simulation, SECOND_AT + 0.5, old)
+    assert not any(grant and grant.kbps for grant in told)
+    return simulation
+
+
+@pytest.mark.usefixtures("short_memory")
+@pytest.mark.parametrize("restarts", [0, 1])
+def test_the_second_abandonment_does_not_take_the_first_ones_copies_for_its_own(restarts):
+    simulation = abandoned_twice(restarts)
+    told = follow_like_curl(simulation, "stopped", SECOND_AT + 2, 220)
+    simulation.add(*restart(SECOND_AT + SERVING_S + 10, "zd"))
+    simulation.run_until(220)
+    assert not any(grant and grant.kbps for grant in told)
+    assert listing(simulation, 220) == {}
+
+
+@pytest.mark.parametrize("back", ["xyzd", "xzd"])
+def test_the_first_abandonments_copies_do_not_overrule_what_was_confirmed_after_the_second(back):
+    simulation = abandoned_twice(restarts_in_between=1)
+    t = SECOND_AT + SERVING_S + 15
+    simulation.add(start(SECOND_AT + 5, "hx", "new"), *crash(t, "hxy"), *restart(t + 1, "h" + back))
+    simulation.run_until(t - 1)
+    assert simulation.grant("new").state is State.ACTIVE
+    lose_senders(simulation, "new")
+    follow_like_curl(simulation, "new", t + 2, 290)
+    simulation.add(*restart(250, "y" * ("y" not in back)))
+    assert listing(simulation, 290) == {"new": None}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no disk or sender within reach knows of that version")
+def test_a_stream_that_is_stopped_after_both_abandonments_gets_a_higher_version_the_second_time():
+    simulation = abandoned_twice(restarts_in_between=1)
+    issued = []
+    simulation.watch(lambda _, output: isinstance(output, stream.Grant) and issued.append(output))
+    simulation.run_until(SECOND_AT + SERVING_S + 10)
+    assert next(grant for grant in issued if grant.stream == "stopped").version > (INCARNATION_LEAP + 2, 0)
