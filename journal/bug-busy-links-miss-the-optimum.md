@@ -15,3 +15,5 @@ and found that nobody had to give anything up. A relay now always stores the cla
 
 **What it cost.** On a still valley of 825 relays, control traffic went from 3.2 to 3.8 kbps a relay, and from 189 to 213 kbps at the busiest. The switches went from 0.40 to 0.72 a minute, and the picture from 0.988 to 0.986.
 That is one seed, and includes the other fixes of that time.
+
+A second reader tried six wobbling trunks with six more homes each, and seven constant ones on which four relays ran the protocol of 1.0.0. The worst was at 98.4%.

@@ -18,6 +18,10 @@ The longest spell in 24 slides on each path, of 1% to 50% a second in steps of 0
 **What it cost.** On a whole evening of fading links, the picture went from 0.976 to 0.9725 of the optimum, the switches from 1.78 to 1.93 a minute, and the longest spell from 1.6 to 1.25 s. Control traffic rose by 2%, and starts took no longer.
 That is one seed, and includes [the raises that are taken back](bug-a-raise-that-crosses-a-fade.md) and the other fixes of that time.
 
+**A second reader** tried slides that gather speed. On five and six hops, 8 of 24 overloaded for 2.03 to 2.49 s, because the second cut allowed only for the speed so far. None cost a base layer or preempted a stream.
+Now, four or more hops from a home, what a link that has only fallen lost in the second half of the overload, beyond the first, counts ten times more. All 24 are in time: `test_a_slide_that_gathers_speed_is_outrun` has half of them.
+A small, crowded evening was unchanged by that. Applied to every link, it cost that evening 1.6 points of picture. No margin can outrun every slide.
+
 **Still open.** On seven hops, two cuts in a row take over 2 s. So if a second fall comes just before the first cut arrives, only a first cut to the base layer is in time.
 `test_a_group_is_under_95_percent_within_2_s_of_a_fall_although_a_second_one_follows` is an expected failure, at 2.05 s. The stricter audit also finds 2.29 s in an older test of two rivals on eight hops.
 That test still gives each fall its own 2 s, and has a twin that asks for 2 s in all, as an expected failure.

@@ -40,8 +40,6 @@ Each has an expected failure in `test_silent_neighbours.py`.
   `ok` is wrong in the second case, and `refused` in the first.
 - **Upper layers.** After 20 s they take a silent neighbour's air, which leaves time to settle. From 30 s on, that cannot be helped: beside a dead relay the 5% demands that air, beside a live one the 95% forbids it, and the guard cannot tell which it has.
 - **A base layer beside the silent side's upper layers.** It fits beside their base layers, but they cannot be told to make way. Holding it back too would mend that for 20 s, and make nearly every start late beside a dead relay, since upper layers fill the air. That was not built.
-- **Dips, which this fix brought.** A waiting start opens a new path every 20 s, and the links before the one that holds it back make way for it until they hear of that. Chaos seed 3220808 breaks `optimum` with such dips.
-  Seed 3220657 also breaks it beside a waiting start, and has not been traced. Keeping the path open while its sender asks should mend it, and has not been tried.
 - **A fade or a reroute on the silent side** raises its base layers above what is left for it, and no news of that can come. Only admitting nothing at all beside a silent relay would be safe, and then one dead relay would stop every start near it.
 - **A relay that boots with no disk** while a neighbour is silent does not know that neighbour's base load. On a rooftop it then admits nothing, since beacons show that the neighbour lives. An emulated radio hears dead relays for good, so there the
   same rule would stop all starts after a power cut that one relay does not survive. It leaves that neighbour only its share.

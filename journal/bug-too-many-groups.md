@@ -12,4 +12,4 @@ A greedy colouring bounds the load of a branch, so in a roomy neighbourhood that
 **What it cost.** Nothing under the limit. Over it, each plan lists 2,049 groups once more.
 
 **Still open.** Starts, resumptions and upper layers must fit in the cover, so a start that fits can be refused: `test_a_link_with_too_many_groups_admits_a_start_that_fits` is an expected failure. A raise must fit in the heaviest group at every moment, and finding
-that is NP-hard. If the second search also takes over 2,048 branches, the guard falls back to one group, which can still preempt a stream that fits. Smaller covers would waste less, but each of them could still refuse such a start.
+that is NP-hard. If the second search also takes over 2,048 branches, the guard falls back to one group, which can still preempt a stream that fits. A second reader showed that in `test_a_link_with_too_many_full_groups_preempts_only_the_stream_that_does_not_fit`, also an expected failure. Smaller covers would waste less, but each of them could still refuse such a start.

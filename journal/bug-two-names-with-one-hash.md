@@ -13,8 +13,20 @@
 
 **The tests** are in `tests/protocol/test_same_hash.py`. They put the two names at every pair of places in a row of six relays, with streams in every direction.
 
-**What it cost.** No stream starts or speeds up around a clash until a relay is renamed. No format has changed, and a relay of 1.0.0 notices nothing.
+**What it cost.** No stream starts or speeds up around a clash until a relay is renamed. A relay of 1.0.0 notices nothing.
 
-**Still open.** If the two hear each other, or one relay hears both, some of them cannot exchange any datagram. Streams that were already running when they came into range can then overload a group, which three cases of
-`test_streams_that_already_run_when_their_links_come_to_conflict_are_cut_to_fit` show as expected failures. The ignored relay is not told, and sees only a silent neighbour. Halving the capacity, as for an unreadable neighbour, would need both sides to know.
-The full cure is for one of the two to take another tag, which needs a new wire format, and was not built. Two relays with the very same name are still found only by their beacons, so not three hops apart.
+**A second reader** tried restarts, replicas, renaming and a radio that is slow to notice, and found three more faults.
+
+- *A clash outlived its cause.* A tag stayed with its first name for good. If that relay was renamed or taken away, its namesake stayed ignored and the channel frozen. A restart did not help if the ledger still named the first as a replica.
+  A tag now passes on once its owner has gone, and a name that is not heard causes no clash.
+- *A namesake could pass for a neighbour for good.* If it answered an overheard poll before the radio had found it, its epoch was taken for the neighbour's, whose datagrams then failed their check. A relay now warns both namesakes at every beat, with `Poll.shared_tag`,
+  so they send their epochs again. One that verifies an epoch which it had already replaced knows that it was misled, and starts afresh.
+- *Running streams overloaded* if the two heard each other, or one relay heard both, because some of them could not exchange any table. Every relay that ignores a namesake or is warned now says so in `Hearing.cut_off`, and its links on that channel carry only base layers.
+  Halving the capacity, as for an unreadable neighbour, would also end an overload by base layers, but would preempt streams that fit.
+
+That costs a byte in each poll, and the upper layers around such a clash. The ignored relay now reports the clash too.
+
+**Still open.** Both have expected failures at the end of the test file.
+
+- Base layers that already run on both sides of such a clash can overload a group by themselves. The full cure is for one of the two to take another tag, which needs a new wire format, and was not built.
+- Two relays with the very same name are found only by their beacons, so not three hops apart, where they can squeeze a start in. The link state would need a number for each machine, which must survive a lost disk, or every restart would look like a clash. That was not built.

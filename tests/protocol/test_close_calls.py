@@ -26,10 +26,7 @@ def test_two_new_layers_of_which_neither_guard_has_heard_are_cut_in_time(hops, m
         kept_promises(mesh(links, *events, hears=hears, control=Control(170, 10), duration_s=23))
 
 
-UNTOLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-thinned-while-moving.md")
-
-
-@pytest.mark.parametrize("lost_s", [0.1, pytest.param(0.8, marks=UNTOLD)])
+@pytest.mark.parametrize("lost_s", [0.1, 0.8])
 def test_a_moving_stream_is_not_thinned_to_nothing_untold_although_its_old_path_loses_datagrams(lost_s):
     """The news of the move is held up on its way down the old path, and that of the preemption on its way home."""
     old = [link(ends, channel=n) for n, ends in enumerate(pairwise("abcdefgh"), 2)]

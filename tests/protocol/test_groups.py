@@ -133,6 +133,15 @@ def test_a_link_with_too_many_groups_admits_a_start_that_fits(monkeypatch):
     kept_promises(trios(9, start(12, "xX", "late"), ours=1.5, duration_s=23))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-too-many-groups.md")
+def test_a_link_with_too_many_full_groups_preempts_only_the_stream_that_does_not_fit(monkeypatch):
+    """The fade overfills all 27 groups. Each has room again without `extra`, which ranks below `ours`."""
+    monkeypatch.setattr("airfare.protocol.linkstate.groups.MAX_GROUPS", 26)
+    simulation = Simulation(trios(9, start(1, "xX", "extra", priority=-1), ours=((0, 10), (12, 0.8)), duration_s=18))
+    simulation.finish()
+    assert simulation.grant("ours").state is State.ACTIVE
+
+
 @given(st.sets(PAIRS, min_size=8, max_size=20), st.sets(PAIRS, max_size=30), st.randoms(use_true_random=False))
 @settings(max_examples=200, deadline=None, derandomize=True)
 def test_beside_a_cover_every_group_that_base_layers_fill_is_found(links, hearing, rng):

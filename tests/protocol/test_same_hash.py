@@ -7,9 +7,10 @@ import pytest
 
 from airfare.daemon import doctor
 from airfare.model.stream import State
+from airfare.protocol.linkstate.clashes import Clashes
 from airfare.protocol.wire import tag_of
 from airfare_lab.audit import check
-from airfare_lab.scenario import Hearing
+from airfare_lab.scenario import Crash, Hearing, Restart
 from airfare_lab.simulator import Hazards, Simulation
 from tests.protocol.meshes import link, mesh, rates, start
 
@@ -56,7 +57,6 @@ def in_a_row(places, mbps, conflict_from):
 
 
 PLACES = list(combinations(range(6), 2))
-UNHEARD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-two-names-with-one-hash.md")
 
 
 @pytest.mark.parametrize("places", PLACES, ids=str)
@@ -92,12 +92,63 @@ def test_the_report_ends_with_the_clash_and_the_stream_that_waited_speeds_up():
     assert simulation.grant("first").kbps == 4000
 
 
-@pytest.mark.parametrize(
-    "places",
-    [pytest.param(each, marks=UNHEARD if each in [(1, 3), (2, 3), (2, 4)] else []) for each in PLACES],
-    ids=str,
-)
+@pytest.mark.parametrize("places", PLACES, ids=str)
 def test_streams_that_already_run_when_their_links_come_to_conflict_are_cut_to_fit(places):
     for row, (left, right) in in_a_row(places, 5, conflict_from=10):
         scenario = row(start(0, left, "left", "news"), start(0, right, "right", "news"))
         assert not check(scenario, Simulation(scenario).finish()).keys() & ABOUT_AIR, (left, right)
+
+
+@pytest.mark.parametrize("overhearing", [False, True])
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("names", [(ONE, OTHER), (OTHER, ONE)], ids=str)
+def test_a_neighbour_that_has_gone_for_good_leaves_its_tag_to_its_namesake(names, restarts, overhearing):
+    """The first was a replica of h's ledger, so h's disk still names it after a restart."""
+    first, second = names
+    links = [link(("h", first), ((0, 40), (8, 0))), link(("h", second), ((0, 0), (5, 40))), "hx", "hy"]
+    hears = (Hearing("h", first, 1, ((0, 8),)), Hearing("h", second, 1, ((5, 99),)))
+    events = [start(0, "hx", "before", "news"), start(36, ("h", second), "after", "news")]
+    events += [Crash(10, "h"), Restart(11, "h")] if restarts else []
+    simulation = Simulation(mesh(links, *events, hears=hears, duration_s=50), Hazards(overhearing=overhearing))
+    simulation.finish()
+    assert not reports(simulation)
+    assert simulation.grant("before").kbps == simulation.grant("after").kbps == 4000
+
+
+def test_a_neighbour_is_known_again_after_its_namesake_has_passed_for_it(monkeypatch):
+    """The radio of h finds the namesake 2 s late, and meanwhile that answers a poll which it has overheard."""
+    links = [link(("h", ONE)), link((OTHER, "x"))]
+    starts = start(0, ("h", ONE), "ours"), start(1, (OTHER, "x"), "theirs")
+    scenario = mesh(links, *starts, hears=(Hearing("h", OTHER, 1, ((10, 20),)),), duration_s=30)
+    simulation = Simulation(scenario, Hazards(overhearing=True))
+    simulation.run_until(9)
+    h, held = simulation.relay("h"), []
+    with monkeypatch.context() as late:
+        late.setattr(h, "survey", lambda _, survey: held.append(survey))
+        simulation.run_until(12)
+    h.survey(simulation.hosts["h"].clock, held[-1])
+    simulation.finish()
+    assert simulation.grant("ours").state is State.ACTIVE
+
+
+def test_the_relay_that_is_ignored_is_told_why():
+    simulation = Simulation(mesh([link(("h", ONE)), link(("h", OTHER))], duration_s=5))
+    simulation.finish()
+    assert simulation.relay(ONE).status().same_hash == {ONE: "that of another neighbour of h"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-two-names-with-one-hash.md")
+def test_base_layers_that_already_run_are_preempted_to_fit_although_the_two_hear_each_other():
+    for row, (left, right) in in_a_row((2, 3), 0.9, conflict_from=10):
+        scenario = row(start(0, left, "left"), start(0, right, "right"))
+        assert "overload" not in check(scenario, Simulation(scenario).finish())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-two-names-with-one-hash.md")
+def test_no_start_is_squeezed_in_between_two_relays_with_the_very_same_name_three_hops_apart(monkeypatch):
+    """A scenario cannot give one name to two relays. They would be like these, with no second name to notice."""
+    monkeypatch.setattr(Clashes, "on_advertised", lambda *_: None)
+    starts = start(0, (ONE, "m"), "first"), start(5, (OTHER, "n"), "second")
+    links = [link((ONE, "m"), 0.9), link((OTHER, "n"), 0.9)]
+    scenario = mesh(links, *starts, hears=(Hearing("m", "n", 1),), duration_s=16)
+    assert "squeezed" not in check(scenario, Simulation(scenario).finish())

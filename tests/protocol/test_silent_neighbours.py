@@ -201,7 +201,6 @@ def test_no_start_is_squeezed_in_at_a_relay_that_loses_its_disk_in_the_silence()
     assert "squeezed" not in restarted_in_the_silence("empty")
 
 
-@known("each time that the start is sent again, the links before the one that holds it back make way for it")
 def test_a_start_that_waits_beside_a_dead_neighbour_costs_no_running_stream_a_layer():
     links = link("hx", 4.5, channel=2), link("xy", channel=3), link("ya", channel=4), "aA", "bB"
     events = Crash(5, "b"), start(0, "hx", "running", "news"), start(6, "hA")

@@ -91,7 +91,7 @@ def test_whatever_is_inflated_is_either_read_or_dropped(data):
 
 
 def test_a_long_message_is_deflated_but_may_be_no_longer_for_it():
-    fits, bomb = (Message(0, (), (Poll(1),) * polls) for polls in (ROOM // 9, ROOM))
+    fits, bomb = (Message(0, (), (Poll(1),) * polls) for polls in (ROOM // len(encode(Poll(1))) - 1, ROOM))
     assert Keyring(KEYS).open(sealed := Keyring(KEYS).seal(FIRST, encode(fits)), 1) == fits
     assert len(sealed) < 100
     with pytest.raises(Dropped, match="malformed"):

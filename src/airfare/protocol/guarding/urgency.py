@@ -11,7 +11,7 @@ def offer_urgency(old: Offer | None, new: Offer, promised: int, sending: bool) -
         is_cut = new.limit.layers < min(promised, old.limit.layers)
         if is_cut or (new.obstacle.stops_stream and not old.obstacle.stops_stream) or new.suspicions > old.suspicions:
             return Urgency.URGENT
-    if old is None or (new.obstacle, new.moved) != (old.obstacle, old.moved):
+    if old is None or (new.obstacle, new.moved) != (old.obstacle, old.moved) or new.warned > old.warned:
         return Urgency.PROMPT
     if (new.reserved, new.limit.layers, new.cause) != (old.reserved, old.limit.layers, old.cause):
         return Urgency.SOON if sending else Urgency.PROMPT

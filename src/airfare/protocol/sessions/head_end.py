@@ -106,6 +106,11 @@ class HeadEnd:
         return bool(self.offer and self.offer.moved)
 
     @property
+    def is_warned(self) -> bool:
+        """Whether every guard of the path is known to have heard that the sender is leaving it."""
+        return len(self.path) <= 2 or bool(self.offer and self.offer.warned)
+
+    @property
     def break_clears_by(self) -> float:
         """When a transient break should have cleared. That takes one round trip to it, as its first report did."""
         return self.blocked_at + (self.blocked_at - self.opened_at) + BREAK_CLEARS_S
