@@ -10,7 +10,8 @@ When an overlooked copy returns, its stops and later caps are saved again before
 **What it cost.** After a power cut that leaves one replica dead, the home answers after 15 s, and not 3 s.
 
 **What is left.** If the right disk stays away for longer, the stream runs wrongly meanwhile. That cannot be mended while a home resumes after a power cut with one dead rooftop: the disks that answer are the same in both.
-Starts are not salvaged. A sender that follows one in time keeps it in doubt, and one that comes later has been told `unknown`. Bringing such a start back for a sender that asks yet again was not built.
+A sender that follows a lost start in time keeps it in doubt, and one that comes later is told `unknown` until the right disk is back. The start then returns, on free air, for a follower that shows its version.
+That ends ten minutes after the restart, or at the next one: the home could no longer tell whether the stream had been stopped since.
 
 **A second reader** found that the salvage could [end a later stream](bug-an-old-stop-ends-a-later-stream.md) or [undo a later cap](bug-an-incarnation-used-twice.md). Both are mended.
 

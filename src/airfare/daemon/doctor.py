@@ -169,7 +169,7 @@ def _readiness(config: Config, status: RelayStatus) -> Iterator[Finding]:
         fact = f"{len(status.in_doubt)} streams wait for a neighbour that may know of a later stop or cap"
         yield Finding(Level.WARN, "relay", fact, "Bring it back up, or start them anew under other names.")
     if status.salvaged:
-        fact = f"a returning neighbour had stops or caps that it lacked, and has applied: {', '.join(status.salvaged)}"
+        fact = f"a returning neighbour had changes that it lacked, and has applied: {', '.join(status.salvaged)}"
         yield Finding(Level.WARN, "relay", fact, "Check whether this disk and a neighbour's have lost writes.")
     if status.short_of_processor:
         mend = "Stop other work on this machine, or use a faster one."

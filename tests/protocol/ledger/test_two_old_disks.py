@@ -20,7 +20,7 @@ from tests.protocol.ledger.stars import (
     restart,
     star,
 )
-from tests.protocol.meshes import LADDERS, kept_promises, start
+from tests.protocol.meshes import LADDERS, ask, kept_promises, start
 
 
 def test_two_old_disks_do_not_outvote_a_replica_that_boots_late():
@@ -114,6 +114,51 @@ def test_the_right_changes_win_although_the_home_has_restarted_both_before_and_a
         confirmed(simulation, stream.Cap("capped", kbps))
     simulation.add(Crash(75, "h"), Restart(76, "h"))
     assert listing(simulation, 100) == {"capped": 519}
+
+
+def outvoted_start(back_at):
+    """Only h, x and y have the start, and its sender is away. Also returns the request with which that comes back."""
+    starts = start(1, "hx", "first", "news"), start(20, "hx", "late", "news")
+    simulation = play(star("xyz", *starts, Crash(13.9, "z"), duration_s=900))
+    simulation.run_until(13)
+    old = {name: dict(simulation.hosts[name].disk.saved) for name in "hx"}
+    simulation.run_until(35)
+    follower = stream.Refresh("late", simulation.grant("late").version)
+    lose_senders(simulation, "late", "first")
+    simulation.add(*crash(36, "hxy"), *restart(37, "hxz"), Restart(back_at, "y"))
+    simulation.run_until(36.5)
+    for name, saved in old.items():
+        simulation.hosts[name].disk._keep(simulation.now, saved)
+    if listing(simulation, 60) != {"first": None}:
+        pytest.fail("the old disks outvote y")
+    return simulation, follower
+
+
+@pytest.mark.parametrize("meanwhile", [(), (Pause(75, "h"), Resume(78, "h"))], ids=["running", "paused"])
+def test_a_start_returns_with_the_right_disk_if_it_is_still_followed(meanwhile):
+    simulation, follower = outvoted_start(back_at=70)
+    simulation.add(*meanwhile)
+    assert listing(simulation, 90) == {"first": None}
+    assert ask(simulation, "h", stream.Refresh("late")).result is stream.Result.UNKNOWN
+    assert ask(simulation, "h", follower).result is stream.Result.OK
+    simulation.run_until(110)
+    assert simulation.relay("h").session("late").grant.state is State.ACTIVE
+    assert simulation.relay("h").status().salvaged == ("late",)
+
+
+@pytest.mark.parametrize("follows_at", [90, 700])
+def test_a_start_that_was_stopped_since_does_not_return(follows_at):
+    simulation, follower = outvoted_start(back_at=70)
+    ask(simulation, "h", stream.Stop("late"))
+    simulation.run_until(follows_at)
+    assert ask(simulation, "h", follower).result is stream.Result.UNKNOWN
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stop since the restart may have been forgotten")
+def test_a_start_returns_although_the_right_disk_was_away_for_over_ten_minutes():
+    simulation, follower = outvoted_start(back_at=700)
+    simulation.run_until(710)
+    assert ask(simulation, "h", follower).result is stream.Result.OK
 
 
 def test_a_copy_that_is_only_stale_changes_nothing():

@@ -2,8 +2,7 @@
 
 Two old disks can outvote the only right one while it is down, and nothing shows that they have. When it is back, its
 stops take effect, and so do its caps, unless a later one has been saved. They are saved again under new versions.
-Its starts do not return: a sender that followed one would have shown its version and kept the recovery waiting, or has
-been told since that the stream is unknown.
+A start returns when a follower shows that it had the `ok`, but only while any stop of it would still be remembered.
 
 The copy may also have a change that was never committed. That is harmless, since a request that has had no answer
 may take effect at any time.
@@ -14,6 +13,8 @@ from msgspec.structs import replace
 from airfare.model.stream import NEVER_SAVED, Why
 from airfare.protocol.ledger.lineage import cannot_know_of, is_the_same_run, may_follow
 from airfare.protocol.wire import Manifest, Saved, SenderNotes
+
+_EVERY_INCARNATION = 1
 
 
 def may_hold_more(copy: Manifest, recovered: Manifest) -> bool:
@@ -39,6 +40,14 @@ def mended(ours: Saved, theirs: Saved, copy: Manifest, recovered: Manifest) -> S
     if is_comparable and _has_later_cap(ours.notes, theirs.notes, recovered.fence):
         return replace(ours, cap=theirs.cap, notes=replace(ours.notes, cap_number=theirs.notes.cap_number))
     return ours
+
+
+def missed_start(theirs: Saved, copy: Manifest, recovered: Manifest) -> Saved | None:
+    """Returns a stream that began after the recovered copy. Its air may have been given away, so it has no rank."""
+    follows_ours = copy.ledger_id == recovered.ledger_id and not cannot_know_of(copy, recovered.version, recovered)
+    if theirs.end or theirs.doubt or not follows_ours or (theirs.notes.begun or NEVER_SAVED) < recovered.version:
+        return None
+    return replace(theirs, notes=replace(theirs.notes, in_use=False, unproven_from=_EVERY_INCARNATION))
 
 
 def _has_later_cap(ours: SenderNotes, theirs: SenderNotes, incarnation: int) -> bool:
