@@ -13,5 +13,6 @@ Relays beyond a home do not know a `match`, so a gate's streams and calls lose t
 
 A second reader found two times at which a relay was trusted and cleared nothing: while it built its first queues, and for 40 s after it had stopped. It now says that it shapes only once its rules are made, and takes that back in a last beacon
 (`test_the_marks_of_a_relay_are_trusted_only_from_when_its_rules_are_made_until_it_stops`). That beacon is not repeated, so a neighbour that misses it still waits the 40 s. The flood that first showed the bug is a test again.
+With a real relay of 1.0.0 at each of three places on a route in turn, a layered stream kept its marks and its rate.
 
 **The test.** `test_marks_from_a_relay_that_observes_count_only_for_the_streams_that_come_by_it` in `tests/radio/linux/test_households.py`.

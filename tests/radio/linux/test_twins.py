@@ -1,4 +1,7 @@
+from random import Random
 from types import SimpleNamespace
+
+import pytest
 
 from airfare.protocol.constants import BEAT_S
 from airfare.radio.linux.twins import Twins
@@ -28,3 +31,23 @@ def test_a_link_that_misses_the_heartbeats_which_its_twin_brings_is_found_within
 def test_an_idle_link_is_not_condemned_for_lost_beacons_or_for_one_lost_burst():
     assert first_silence([], beacons_until=2) is None
     assert first_silence([5.01, 5.02, 5.03, 5.04], beacons_until=2) is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a twin link is not probed before it is given up")
+def test_a_link_that_loses_three_multicasts_in_ten_is_not_condemned_beside_a_clean_twin():
+    """For an hour. Unicasts, which Wi-Fi retries, would arrive."""
+    twins, rng = Twins(), Random(1)
+    lossy, clean = (SimpleNamespace(source=b"b", heard_at=0) for _ in range(2))
+    beat_at = 0
+    for tick in range(36_000):
+        now = tick * TICK_S
+        if now >= beat_at:
+            beat_at += BEAT_S
+            twins.hear("clean", b"b")
+            if rng.random() > 0.3:
+                twins.hear("lossy", b"b")
+        if tick % 10 == 0:
+            clean.heard_at = now
+            if rng.random() > 0.3:
+                lossy.heard_at = now
+        assert not twins.review(now, {"clean": {"b": clean}, "lossy": {"b": lossy}})
