@@ -14,3 +14,5 @@ Holding every start for 10 s after a restart would have been simpler, but would 
 
 **Limits.** A base load of 5% or less is not saved, so it is lost if the relay and its neighbour restart together. So is any figure if both lose their disks, which is an expected failure. Holding all starts for 12 s at a relay that boots with an empty disk would mend that, and has not been tried.
 A stream that is away for longer than its seat's 10 s can still be preempted by a start of higher priority when it returns, as promised.
+
+A second reader tried recovered streams, which need not leave what is owed, and [one of them evicted a stream](bug-a-recovered-start-evicts.md).

@@ -40,8 +40,15 @@ Each has an expected failure in `test_silent_neighbours.py`.
   `ok` is wrong in the second case, and `refused` in the first.
 - **Upper layers.** After 20 s they take a silent neighbour's air, which leaves time to settle. From 30 s on, that cannot be helped: beside a dead relay the 5% demands that air, beside a live one the 95% forbids it, and the guard cannot tell which it has.
 - **A base layer beside the silent side's upper layers.** It fits beside their base layers, but they cannot be told to make way. Holding it back too would mend that for 20 s, and make nearly every start late beside a dead relay, since upper layers fill the air. That was not built.
+- **A loss of over 40 s.** Until then a guard has had the same inputs as beside a dead relay. Any wait that ends beside a dead relay therefore ends beside a live one too, and the start is squeezed in. Only a wait with no end avoids that.
+  Beacons that still arrive tell the two apart, and the wait then goes on.
 - **A fade or a reroute on the silent side** raises its base layers above what is left for it, and no news of that can come. Only admitting nothing at all beside a silent relay would be safe, and then one dead relay would stop every start near it.
 - **A relay that boots with no disk** while a neighbour is silent does not know that neighbour's base load. On a rooftop it then admits nothing, since beacons show that the neighbour lives. An emulated radio hears dead relays for good, so there the
-  same rule would stop all starts after a power cut that one relay does not survive. It leaves that neighbour only its share.
+  same rule would stop all starts for 40 s after a power cut that one relay does not survive. It leaves that neighbour only its share.
 
 Two older tests started a stream of 62% beside silent relays, and expected it to be admitted. Each is kept as an expected failure, beside a twin that shows the same thing with a start that need not wait.
+
+## A second reading
+
+A second reader found [a wait with no end](bug-a-start-waits-for-ever.md), [dips](bug-a-waiting-start-dips-a-stream.md), and [lateness that passed](bug-late-starts-passed-chaos.md).
+200 random cases of three to five sides, with unequal counts and losses one way, squeezed no start in. A start that plainly does not fit is still refused within 10 s beside a dead relay.

@@ -2,11 +2,11 @@
 
 import pytest
 
-from airfare.model.stream import State
+from airfare.model.stream import Start, State, Stream
 from airfare_lab.audit import check
 from airfare_lab.scenario import Crash, Hearing, Pause, Restart, Resume
 from airfare_lab.simulator import Simulation
-from tests.protocol.meshes import LADDERS, kept_promises, link, mesh, rates, replies, start
+from tests.protocol.meshes import LADDERS, kept_promises, link, mesh, rates, replies, start, wait
 
 SIZES = LADDERS | {"large": ((700, 50.0),), "small": ((300, 50.0),)}
 LADDER_PAIRS = pytest.mark.parametrize(("old", "new"), [("flat", "flat"), ("large", "small")])
@@ -71,6 +71,34 @@ def test_a_restart_that_is_long_past_keeps_no_start_waiting_at_a_relay_that_only
     events = start(0, "hB", "admitted"), Crash(8, "b"), Crash(8, "h"), Restart(9, "b"), start(30, "aA", "newcomer")
     _, lines = kept_promises(mesh(links, *events, hears=(Hearing("a", "b", 1, ((0, 7), (29, 40))),)))
     assert rates(lines, "newcomer")[0].t < 33
+
+
+TOO_SOON = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-recovered-start-evicts.md")
+
+
+@pytest.mark.parametrize("home_is_back_at", [35, pytest.param(61, marks=TOO_SOON)])
+@pytest.mark.parametrize("ends", ["aA", "bB"], ids=["beside its link", "on its link"])
+def test_a_recovered_start_whose_sender_has_gone_does_not_evict_a_stream_whose_guard_was_away(ends, home_is_back_at):
+    """Nobody follows it. Its air has gone to another stream, so it waits until it is abandoned."""
+    links = [
+        link("aA", 0.9),
+        link("bB", 0.9),
+        link("gb", channel=2),
+        link("h" + ends[0], channel=3),
+        link("hw", channel=4),
+    ]
+    away = *(Crash(60, relay) for relay in "gbB"), Restart(61, "b"), Restart(61, "B"), Restart(67, "g")
+    scenario = mesh(
+        links, start(25, "gB", "admitted", "large"), *away, hears=(Hearing("a", "b", 1),), ladders=SIZES, duration_s=80
+    )
+    simulation = Simulation(scenario)
+    simulation.run_until(5)
+    simulation.hosts["h"].ask(Start(Stream("gone", ends[1], SIZES["small"], 0.0, priority=5)), lambda reply: None)
+    while not simulation.relay("h").sessions():
+        wait(simulation, 0.01)
+    simulation.add(Crash(simulation.now + 0.001, "h"), Restart(home_is_back_at, "h"))
+    states = [rate.state for rate in rates(simulation.finish(), "admitted")]
+    assert states == [State.ACTIVE, State.STALLED, State.ACTIVE]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-forgotten-seats.md")

@@ -175,3 +175,12 @@ def test_a_stream_that_comes_back_is_not_preempted_by_its_own_seat_on_the_link_b
     links = [link("ab"), link("bc", 0.8, channel=2), link("cd", channel=3)]
     _, lines = kept_promises(mesh(links, *events, control=Control(20, 160, 0.05), seed=seed, duration_s=20))
     assert [rate.state for rate in rates(lines, "s")] == [State.ACTIVE, State.STALLED, State.ACTIVE]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-two-starts-in-a-fade.md")
+def test_two_reserved_starts_that_a_fade_catches_are_both_answered_within_10_s_whichever_wins():
+    links = [link(ends, channel=n) for n, ends in enumerate(pairwise("abcdefgh"))]
+    links.append(link("hi", ((0, 12), (11, 0.8)), channel=9))
+    for seed in range(20, 60):
+        events = start(9 + seed % 5 / 200, "ai", "low"), start(9.8, "ia", "high", priority=1)
+        kept_promises(mesh(links, *events, control=Control(180, 0), duration_s=22, seed=seed))

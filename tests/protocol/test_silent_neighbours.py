@@ -1,11 +1,14 @@
 """Two links conflict. Control datagrams are lost, but the radios still hear each other, and the rival goes on."""
 
+from functools import partial
 from itertools import pairwise
 from random import Random
 
 import pytest
 
 from airfare.model.stream import State
+from airfare.protocol.ports import Survey
+from airfare.radio import script
 from airfare_lab.audit import check
 from airfare_lab.scenario import Control, Crash, Heal, Hearing, Partition, Restart
 from airfare_lab.simulator import Simulation
@@ -27,6 +30,16 @@ def play(hears, lost, span, *events, mbps=0.9, links=("aA", "bB"), **more):
     return check(scenario, lines).keys(), lines
 
 
+def known(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"{reason}: journal/bug-silent-neighbours.md")
+
+
+@pytest.fixture
+def beacons(monkeypatch):
+    """Has the radios say, as a rooftop's does, that every relay which they hear is alive."""
+    monkeypatch.setattr(script, "Survey", partial(Survey, proves_life=True))
+
+
 def admitted_at(lines, name):
     return next((rate.t for rate in rates(lines, name)), None)
 
@@ -38,7 +51,10 @@ def test_a_short_loss_squeezes_no_start_in_and_makes_no_answer_late(lost, second
     assert not broken & {*WRONG, "answer"}
 
 
-@pytest.mark.parametrize("seconds", [4, 30, 90])
+PRESUMED_DEAD = known("after 40 s a silent neighbour is taken for dead, or starts beside a dead one would never end")
+
+
+@pytest.mark.parametrize("seconds", [4, 30, 39, pytest.param(90, marks=PRESUMED_DEAD)])
 @pytest.mark.parametrize("pair", ["ab", "aB", "Ab", "AB"])
 @pytest.mark.parametrize("ways", [(1, -1), (1,), (-1,)], ids=["both ways", "from us", "to us"])
 def test_a_long_loss_squeezes_no_start_in_and_it_is_refused_once_the_loss_ends(pair, ways, seconds):
@@ -154,9 +170,32 @@ def test_a_start_beside_a_partition_waits_and_is_refused_when_that_heals(hearing
     assert [rate.state for rate in rates(lines, "old")] == [State.ACTIVE]
 
 
-def beside_a_dead_relay(*faults):
+def beside_a_dead_relay(*events, **more):
     links = link("hx", channel=2), link("xy", channel=3), link("ya", channel=4), "aA", "bB"
-    return play(["ab"], (), (0, 25), Crash(5, "b"), *faults, start(6, "hA"), links=links)
+    return play(["ab"], (), (0, 25), Crash(5, "b"), *events, start(6, "hA"), links=links, **more)
+
+
+def test_a_start_that_needs_more_than_its_share_is_admitted_within_50_s_beside_a_neighbour_that_stays_dead():
+    broken, lines = beside_a_dead_relay(start(60, "aA", "next", "200"), duration_s=70)
+    assert broken == {"answer"}
+    assert [reply.result for reply in replies(lines)] == ["ok", "ok"]
+    assert 45 < admitted_at(lines, "s") < 56
+    assert admitted_at(lines, "next") < 63
+
+
+@pytest.mark.parametrize("ladder", ["500", "900"], ids=["beside a running stream", "by itself"])
+def test_a_start_that_plainly_does_not_fit_is_refused_within_10_s_beside_a_dead_neighbour(ladder):
+    running = [start(0, "aA", "running")] if ladder == "500" else []
+    broken, lines = play(["ab"], (), (0, 0), *running, Crash(5, "b"), start(8, "aA", "large", ladder))
+    assert not broken
+    assert (replies(lines)[-1].result, replies(lines)[-1].t < 18) == ("refused", True)
+
+
+@pytest.mark.usefixtures("beacons")
+def test_a_silent_neighbour_keeps_its_air_for_as_long_as_its_beacons_show_that_it_lives():
+    broken, lines = play(["ab"], BOTH_WAYS, (10, 100), start(0, "bB", "rival"), start(10.1, "aA", "ours", priority=5))
+    assert not broken & WRONG
+    assert replies(lines)[-1].result == "refused"
 
 
 def test_a_start_that_needs_more_than_its_share_is_admitted_within_10_s_of_a_dead_neighbours_return():
@@ -165,11 +204,15 @@ def test_a_start_that_needs_more_than_its_share_is_admitted_within_10_s_of_a_dea
     assert 25 < admitted_at(lines, "s") < 35
 
 
+@pytest.mark.usefixtures("beacons")  # so that it waits to the end
+def test_a_start_that_waits_beside_a_dead_neighbour_costs_no_running_stream_a_layer():
+    links = link("hx", 4.5, channel=2), link("xy", channel=3), link("ya", channel=4), "aA", "bB"
+    events = Crash(5, "b"), start(0, "hx", "running", "news"), start(6, "hA")
+    _, lines = play(["ab"], (), (0, 45), *events, links=links)
+    assert [rate.kbps for rate in rates(lines, "running") if rate.t > 20] == []
+
+
 # Known issues
-
-
-def known(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"{reason}: journal/bug-silent-neighbours.md")
 
 
 @known("a dead neighbour cannot be told from one whose datagrams are lost")
@@ -199,10 +242,3 @@ def test_no_start_is_squeezed_in_beside_a_rival_whose_link_fades_in_the_silence(
 @known("an emulated radio hears dead relays too, so one that is silent from the start is taken to need only its share")
 def test_no_start_is_squeezed_in_at_a_relay_that_loses_its_disk_in_the_silence():
     assert "squeezed" not in restarted_in_the_silence("empty")
-
-
-def test_a_start_that_waits_beside_a_dead_neighbour_costs_no_running_stream_a_layer():
-    links = link("hx", 4.5, channel=2), link("xy", channel=3), link("ya", channel=4), "aA", "bB"
-    events = Crash(5, "b"), start(0, "hx", "running", "news"), start(6, "hA")
-    _, lines = play(["ab"], (), (0, 45), *events, links=links)
-    assert [rate.kbps for rate in rates(lines, "running") if rate.t > 20] == []

@@ -103,7 +103,7 @@ class Rooftop:
         if (links, hears, self._claimed.routing) == (last.links, last.hears, last.routing):
             return None
         healed = frozenset(name for name, _ in hears) - {name for name, _ in last.hears}
-        self._survey = Survey(links, hears, self._claimed.routing, healed)
+        self._survey = Survey(links, hears, self._claimed.routing, healed, proves_life=True)
         return self._survey
 
     def _learned(self, name: str, claimed: Link) -> Link:
