@@ -12,3 +12,5 @@
 and 3 s of loss one way breaks `squeezed` and `eviction`.
 
 **Still excused.** In bad air chaos does not judge `overload` or `refusal`: see [bug-silent-neighbours.md](bug-silent-neighbours.md#what-is-still-open) and [bug-refused-for-a-short-silence.md](bug-refused-for-a-short-silence.md).
+
+A second reader found that [late starts passed, with no bound](bug-late-starts-passed-chaos.md).

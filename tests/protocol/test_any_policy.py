@@ -5,6 +5,7 @@ import pytest
 from airfare.model.stream import Result, State
 from airfare_lab import chaos, record
 from airfare_lab.policies import relays_with
+from tests.lab.chaos.lateness import check_promises
 from tests.protocol.meshes import kept_promises, link, mesh, rates, replies, start
 
 SILENT = relays_with("silent")
@@ -33,4 +34,4 @@ def test_they_make_way_for_a_preempted_stream_that_has_room_again():
 @pytest.mark.parametrize("seed", range(1, 9))
 def test_chaos_breaks_no_promise(policy, seed):
     outcome = chaos.run(seed, policy)
-    assert not outcome.broken, outcome.describe()
+    check_promises(outcome)

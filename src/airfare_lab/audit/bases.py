@@ -62,17 +62,19 @@ class BaseLoads:
                 load += slack + factor * kbps / self._kbps_if_up[link].between(*span).min()
         return load
 
-    def at_the_best(self, stream: History, path: Path, span: Span) -> float:
+    def at_the_best(self, stream: History, path: Path, span: Span, beside_all: bool = False) -> float:
         """Returns the load of its fullest group on a path, with the higher-ranked streams that ran throughout.
 
-        Each link has its highest capacity, and only the conflicts that lasted the span count.
+        Each link has its highest capacity, and only the conflicts that lasted the span count. With `beside_all`,
+        streams of any rank count.
         """
         air = self._run.air
         groups = self._run.conflicts.around(air.hops(path), lambda when: when.always(*span))
         running = [
             (flow.stream, flow.path)
             for flow in self._run.flows
-            if flow.stream.surely_outranks(stream) and flow.on.always(*span) and air.whole(flow.path).always(*span)
+            if (beside_all or flow.stream.surely_outranks(stream))
+            if flow.on.always(*span) and air.whole(flow.path).always(*span)
         ]
         airtime: dict[int, float] = defaultdict(float)
         for each, its_path in [(stream, path), *running]:

@@ -1,7 +1,10 @@
 """When a start may have to wait, because its guards cannot see the seats at a relay that they hear.
 
-Such a wait breaks `answer` all the same. This only tells it apart from a wait that has no such reason.
+Such a wait breaks `answer` all the same. This only tells it apart from a wait that has no such reason, or lasts longer
+than that reason does.
 """
+
+from math import inf
 
 from airfare_lab.audit.admission import MEMORY_S, ROOMY, SEAT_S
 from airfare_lab.audit.air import Path
@@ -12,38 +15,59 @@ from airfare_lab.audit.signal import NEVER, Signal, Span, combine, greatest, tot
 from airfare_lab.audit.streams import History
 
 BACK_S = SEAT_S + 3  # a relay's seats count for this long after it is back
+SILENT_S = 45.0  # a silent relay's count for this long: 5 s for a start to reach it and notice, and 40 s from then on
 
 
 def lacks_room_beside_the_unseen(run: Run, bases: BaseLoads, stream: History) -> Signal:
-    """When a start does not fit in what is left for it, if each absent relay near a link keeps its share or more."""
-    span = stream.opening.sent - MEMORY_S, min(stream.opening.answered, run.duration_s)
+    """When a start does not fit in what is left for it, if each absent relay near a link keeps its share or more.
+
+    One that does not even fit beside the streams that are running has nothing to wait for, and must be refused.
+    """
+    sent, answered = stream.opening.sent, min(stream.opening.answered, run.duration_s)
+    span = sent - MEMORY_S, answered
     room = ROOMY - bases.at_the_worst(stream, span, bases.rivals(stream, span))
-    return greatest(
-        routed & (_unseen(run, bases, path[hop : hop + 2], span) > max(room, 0))
-        for path, routed in stream.route.paths.items()
-        for hop in range(len(path) - 1)
-    )
+    waits = []
+    for path, routed in stream.route.paths.items():
+        if bases.at_the_best(stream, path, span, beside_all=True) <= CEILING:
+            asking = routed & run.air.whole(path) & Signal.during(sent)
+            for hop in range(len(path) - 1):
+                waits.append(routed & (_unseen(run, bases, path[hop : hop + 2], span, asking) > max(room, 0)))
+    return greatest(waits)
 
 
-def _unseen(run: Run, bases: BaseLoads, ends: Path, span: Span) -> Signal:
+def _unseen(run: Run, bases: BaseLoads, ends: Path, span: Span, asking: Signal) -> Signal:
     """The airtime that a link leaves for the relays that are silent to its ends, or are just back."""
     air = run.air
     channel = air.links[air.hops(ends)[0]].channel
     silent = dict.fromkeys(ends, NEVER)
+    back = {end: _after(~air.running[end], BACK_S) for end in ends}
     strangers = []  # when a relay has been silent ever since it came into range, and so may have all the airtime
     for end in ends:
         for other, in_range in air.in_range(end, channel):
             mute = in_range.highest(GRACE_S) & ~air.in_touch(end, other)
-            silent[other] = silent.get(other, NEVER) | mute
+            awaited = _at_first(mute & asking, SILENT_S) | (mute & ~asking)
+            silent[other] = silent.get(other, NEVER) | awaited
+            back[other] = back.get(other, NEVER) | _after(mute, BACK_S) | _after(~air.running[other], BACK_S)
             for begin, until in mute.spans():
                 if not in_range.always(begin - GRACE_S, begin):
-                    strangers.append(Signal.during(begin, until))
+                    strangers.append(awaited & Signal.during(begin, until))
     sides = total([Signal.of(1), *(when for relay, when in silent.items() if relay not in ends)])
     share = combine(lambda count: CEILING / count, sides)
     parts = [greatest(strangers)]
     for relay, when in silent.items():
-        if (lately := (when | ~air.running[relay]).highest(BACK_S)).ever(*span):
-            since = min(begin for begin, end in lately.spans() if end >= span[0]) - MEMORY_S - SEAT_S
+        if (lately := when | back[relay]).ever(*span):
+            absent = (when | back[relay] | ~air.running[relay]).highest(BACK_S)
+            since = min(begin for begin, end in absent.spans() if end >= span[0]) - MEMORY_S - SEAT_S
             had = Signal.of(bases.most_budgeted_at(relay, channel, (since, span[1])))
             parts.append(lately * had if relay in ends else greatest([lately * had, when * share]))
     return total(parts)
+
+
+def _at_first(signal: Signal, seconds: float) -> Signal:
+    """The first seconds of each stretch in which a signal is true."""
+    return signal & ~signal.lowest(seconds)
+
+
+def _after(signal: Signal, seconds: float) -> Signal:
+    """The first seconds after each such stretch."""
+    return greatest(Signal.during(end, end + seconds) for _, end in signal.spans() if end < inf)

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from airfare_lab.audit.answers import BEHIND_A_LOST_START_S, UNREMEMBERED_S
 from airfare_lab.audit.run import Breach
+from airfare_lab.audit.unseen import SILENT_S
 from airfare_lab.chaos.dead import WAITING, is_waiting, revive
 from airfare_lab.chaos.judge import LATE, judge
 from airfare_lab.chaos.saboteur import Saboteur
@@ -114,14 +115,19 @@ def _finish(trial: Trial, simulation: Simulation) -> Outcome:
 
 
 def _wait_for_late_answers(simulation: Simulation) -> None:
-    """Prolongs a run past abandonment if a home waits for the dead, and then brings them back."""
+    """Prolongs a run past abandonment if a home waits for the dead, and then brings them back.
+
+    Otherwise it goes on while a start waits, until that is later than any known issue allows.
+    """
     if is_waiting(simulation):
         simulation.prolong(UNREMEMBERED_S + LAST_WORD_S)
         simulation.run_until(simulation.scenario.duration_s)
         revive(simulation)
     else:
-        senders = (sender for host in simulation.hosts.values() if host.running for sender in host.senders.values())
-        simulation.prolong(BEHIND_A_LOST_START_S if any(sender.starting for sender in senders) else 0)
+        for seconds in (BEHIND_A_LOST_START_S, SILENT_S):
+            senders = (each for host in simulation.hosts.values() if host.running for each in host.senders.values())
+            simulation.prolong(seconds if any(sender.starting for sender in senders) else 0)
+            simulation.run_until(simulation.scenario.duration_s)
 
 
 def run_many(seeds: Iterable[int], jobs: int, policy: str = "airfare") -> Iterator[Outcome]:

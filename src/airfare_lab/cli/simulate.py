@@ -12,6 +12,7 @@ if TYPE_CHECKING:
     from rich.progress import Progress
 
 app = typer.Typer()
+ONLY_LATE = 3  # the exit status if every breach is a late answer within the bounds of a known issue
 
 
 class Air(StrEnum):
@@ -64,7 +65,10 @@ def chaos(
     keep: Annotated[Path | None, typer.Option(help="A folder for the scenarios and records of failed runs.")] = None,
     policy: PolicyName = "airfare",
 ) -> None:
-    """Audit small random meshes under faults that are aimed at the worst moments. Exits 1 if a run fails."""
+    """Audit small random meshes under faults that are aimed at the worst moments.
+
+    Exits 1 if a run fails, or else 3 if an answer was late, but within the bounds of a known issue.
+    """
     from airfare_lab.chaos import Tally, run_many
 
     tally = Tally()
@@ -80,7 +84,7 @@ def chaos(
                     outcome.save(keep)
             bar.update(task, advance=1, refresh=True)
     typer.echo(tally)
-    raise typer.Exit(bool(tally.failed))
+    raise typer.Exit(1 if tally.failed else ONLY_LATE if tally.late or tally.waiting else 0)
 
 
 def _progress_bar() -> "Progress":

@@ -9,6 +9,7 @@ from airfare_lab.chaos import replay, run, stage, trunks
 from airfare_lab.chaos.timetable import Timetable
 from airfare_lab.chaos.trial import Climate, Trial, draw_trial
 from airfare_lab.simulator.hazards import Hazards
+from tests.lab.chaos.lateness import check_promises, expect_late
 from tests.lab.chaos.plants import PLANTS, answer_before_catching_up
 from tests.protocol.meshes import link, mesh, replies, start
 
@@ -17,18 +18,18 @@ def first_failure(promise):
     return next((outcome for outcome in map(run, range(1, 400)) if promise in outcome.broken), None)
 
 
-@pytest.mark.parametrize("seed", range(1, 121))
+@pytest.mark.parametrize("seed", expect_late(range(1, 121), late={12, 47, 65, 81, 119}))
 def test_a_fixed_batch_keeps_its_promises(seed):
     outcome = run(seed)
     scenario.check(outcome.scenario)
-    assert not outcome.broken, outcome.describe()
+    check_promises(outcome)
 
 
 @pytest.mark.parametrize("seed", range(trunks.FIRST_SEED, trunks.FIRST_SEED + 8))
 def test_a_fixed_batch_of_busy_trunks_keeps_its_promises(seed):
     outcome = run(seed)
     scenario.check(outcome.scenario)
-    assert not outcome.broken, outcome.describe()
+    check_promises(outcome)
 
 
 def test_a_run_goes_on_until_a_relay_that_nobody_remembers_has_answered():
@@ -77,3 +78,9 @@ def test_a_run_does_not_depend_on_the_hash_seed():
 def test_the_command_runs_a_batch_on_several_cores():
     command = [sys.executable, "-m", "airfare", "chaos", "--runs", "4", "--jobs", "2"]
     assert subprocess.check_output(command, text=True) == "All 4 runs kept their promises.\n"
+
+
+def test_the_command_does_not_pass_a_run_in_which_a_start_was_late():
+    command = [sys.executable, "-m", "airfare", "chaos", "--runs", "1", "--seed", "65"]
+    result = subprocess.run(command, text=True, capture_output=True, check=False)
+    assert (result.returncode, "answered late" in result.stdout) == (3, True)

@@ -63,3 +63,21 @@ def test_a_late_start_is_listed_apart_only_if_it_lacked_room_beside_a_silent_rel
     story.fault(Resume(back_at, "f"))
     story.start(10, "s", "abcde", wait=20)
     assert judged(story) & {LATE, "answer"} == {verdict}
+
+
+def beside_a_dead_relay(wait, mbps=0.9):
+    story = Story(duration_s=90)
+    story.link("de", mbps=mbps, channel=3)
+    story.link("ef", channel=3)
+    story.fault(Pause(5, "f"))
+    story.start(10, "s", "abcde", wait=wait)
+    return judged(story) & {LATE, "answer"}
+
+
+def test_a_start_may_wait_beside_a_dead_relay_for_55_s_and_no_longer():
+    assert beside_a_dead_relay(wait=54) == {LATE}
+    assert "answer" in beside_a_dead_relay(wait=56)
+
+
+def test_a_dead_relay_does_not_explain_the_wait_of_a_start_that_plainly_does_not_fit():
+    assert beside_a_dead_relay(wait=20, mbps=0.5) == {"answer"}

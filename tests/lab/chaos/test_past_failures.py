@@ -3,23 +3,41 @@
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from airfare_lab.chaos import replay
 from airfare_lab.chaos.trial import load_trial
+from airfare_lab.scenario import StreamEvent
+from tests.lab.chaos.lateness import check_promises, expect_late
 
 TRIALS = sorted(Path(__file__).with_name("trials").glob("*.trial.json"))
+WITH_A_LATE_START = {
+    823663, 45100081, 52001368, 61800085, 61801989, 62001377, 71900579, 72003766, 72102979, 77002361,
+    301800599, 606600613, 606702115, 606902353, 606902559, 607200210, 607601413, 607701365, 717400596, 910504773,
+    911405481, 912504205, 912803997, 913402145,
+}  # fmt: skip
 
 
-@pytest.mark.parametrize("path", TRIALS, ids=lambda path: path.name.partition(".")[0])
+@pytest.mark.parametrize("path", expect_late(TRIALS, WITH_A_LATE_START, lambda path: int(path.name.partition(".")[0])))
 def test_a_run_that_once_failed_keeps_its_promises(path):
-    outcome = replay(load_trial(path))
-    assert not outcome.broken, outcome.describe()
+    check_promises(replay(load_trial(path)))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/deals-that-survive-a-wobble.md")
 @pytest.mark.parametrize("seed", [913205990])
 def test_utility_does_not_dip_when_a_wobble_stops(seed):
     outcome = replay(load_trial(Path(__file__).with_name("wobbles-that-stop") / f"{seed}.trial.json"))
+    if outcome.broken.keys() - {"optimum"}:
+        pytest.fail(outcome.describe())
+    assert not outcome.broken, outcome.describe()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/deals-that-survive-a-wobble.md")
+def test_utility_does_not_dip_when_the_wobble_stops_for_two_streams_that_were_admitted_at_once():
+    """The whole trial has this dip too, but unjudged: one of the two waits beside a dead relay until just before it."""
+    trial = load_trial(Path(__file__).with_name("trials") / "910604872.trial.json")
+    events = (each for each in trial.scenario.events if isinstance(each, StreamEvent) and each.stream in ("s2", "s4"))
+    outcome = replay(replace(trial, scenario=replace(trial.scenario, events=tuple(events), duration_s=80)))
     if outcome.broken.keys() - {"optimum"}:
         pytest.fail(outcome.describe())
     assert not outcome.broken, outcome.describe()
