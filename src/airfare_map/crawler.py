@@ -17,6 +17,8 @@ TIMEOUT_S = 10  # opening a connection over seven slow hops and using it takes o
 KEEPALIVE_S = 25  # a relay closes an idle connection after 30 s
 CONNECTION_BYTES = 400  # the packets that open and close one
 MAX_BODY_BYTES = 4_000_000
+LARGE_BODY_BYTES = 50_000  # a summary of some thousands of streams
+MAX_LARGE_BODIES = 8  # that are being read at once
 MAX_PENDING = 500  # requests, each of which takes a file descriptor
 UNSEEN_AFTER_S = 60
 UNSEEN_SHARE = 0.1  # of the budget, which is all that is used while nobody has the page open
@@ -38,6 +40,7 @@ class Crawler:
         self._allowed_bytes = 0.0  # so far. A request is sent only while less than this has been spent
         self._seen_at = time.monotonic()
         self._pending: set[str] = set()
+        self._reading_large = asyncio.Semaphore(MAX_LARGE_BODIES)
         tracing = aiohttp.TraceConfig()
         tracing.on_connection_create_start.append(self._count_connection)
         self._http = aiohttp.ClientSession(
@@ -96,21 +99,29 @@ class Crawler:
         """Also returns the size of the body as it travelled."""
         if not relay.urls:
             raise NoAnswer("It announces no address for its API.")
-        body = b""
+        body = bytearray()
         try:
             async with self._http.get(URL(relay.urls[0] + path, encoded=True), allow_redirects=False) as response:
-                while len(body) < MAX_BODY_BYTES and (chunk := await response.content.readany()):
-                    body += chunk
+                if not await _read(response, body, LARGE_BODY_BYTES):
+                    async with self._reading_large:
+                        await _read(response, body, MAX_BODY_BYTES)
         except TimeoutError as error:
             raise NoAnswer(f"Its API did not answer within {TIMEOUT_S} s.") from error
         except (aiohttp.ClientError, OSError, ValueError) as error:
             raise NoAnswer("The connection to its API failed.") from error
         finally:
             self.spent_bytes += EXCHANGE_BYTES + len(body)
-        return _decode(response, body, shape), len(body)
+        return _decode(response, bytes(body), shape), len(body)
 
     async def _count_connection(self, *_: object) -> None:
         self.spent_bytes += CONNECTION_BYTES
+
+
+async def _read(response: aiohttp.ClientResponse, body: bytearray, most: int) -> bool:
+    """Adds to `body` until it has `most` bytes, and returns whether it ended before that."""
+    while len(body) < most and (chunk := await response.content.readany()):
+        body += chunk
+    return len(body) < most
 
 
 def _decode(response: aiohttp.ClientResponse, body: bytes, shape: type[Answer]) -> Answer:

@@ -5,10 +5,12 @@ which neighbours have gone silent, so a failure can be noticed before the failed
 """
 
 import math
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from enum import StrEnum
+
+import msgspec
 
 from airfare.model.summary import HEARD_S, Contact, Summary
 
@@ -26,6 +28,12 @@ USUAL_BYTES = 800  # of a whole exchange
 MAX_RELAYS = 10_000
 MAX_URLS = 4
 MAX_CHANGES = 1000  # of one stream's bitrate
+MAX_ADDRESS = 300  # characters: the longest host name, and a port
+
+# What the relays have said is kept within a budget of memory, since any of them may lie.
+MAX_KEPT_BYTES = 150_000_000  # a mesh of 1,000 relays needs about a tenth of this
+ROW_BYTES = 1000  # of one link or stream, with what the map derives from it
+ITEM_BYTES = 100  # of one hop of a path, or one change of a bitrate
 
 
 class Health(StrEnum):
@@ -40,6 +48,9 @@ class Health(StrEnum):
 class Failure:
     reason: str  # a sentence for the page
     running: bool = False  # it has refused the request, which shows that it runs
+
+
+TOO_LARGE = Failure("Its host reports more than the map has memory for.", running=True)
 
 
 @dataclass
@@ -58,12 +69,15 @@ class Relay:
     exchange_bytes: int = USUAL_BYTES
     contacts: dict[str, Contact] = field(default_factory=dict)  # what each neighbour last said of it
     bitrates: dict[str, deque[tuple[float, int]]] = field(default_factory=dict)  # each change, for each of its streams
+    host: str = ""  # from which the summary came
 
 
 class Directory:
     def __init__(self, urls: Iterable[str]) -> None:
         self._given = list(urls)
         self.relays = {url: Relay(url, deque([url], MAX_URLS)) for url in self._given}
+        self._kept: dict[str, Counter[str]] = {}  # the bytes of memory that each relay takes, by its host
+        self._kept_bytes = 0
 
     def asking(self, now: float, relay: Relay) -> None:
         relay.asked_at = now
@@ -78,12 +92,14 @@ class Directory:
             relay.urls.rotate(-relay.urls.index(url))
             relay.asked_at, relay.exchange_bytes = asked.asked_at, EXCHANGE_BYTES + body_bytes
             self._take(now, relay, summary)
+            self._charge(relay, url)
 
     def recall(self, answered_at: float, urls: Iterable[str], summary: Summary) -> None:
         """Takes a summary from an earlier run of the map. It places the relay, and says nothing of its health."""
         for url in urls:
             if relay := self._add(summary.name, url):
                 relay.summary, relay.answered_at, relay.recalled = summary, answered_at, True
+                self._charge(relay, url)
 
     def failed(self, now: float, relay: Relay, failure: Failure) -> None:
         """After a first failure it is asked again at once, and its neighbours once they can tell if it still runs."""
@@ -123,20 +139,19 @@ class Directory:
         """Drops the relays that have not answered for a week, and that no other relay names as its neighbour."""
         for relay in self.relays.values():
             if relay.answered_at is not None and now - relay.answered_at > FORGET_S:
-                relay.summary = relay.answered_at = None
+                self._drop_summary(relay)
         named = {link.to for relay in self.relays.values() if relay.summary for link in relay.summary.links}
         for name, relay in list(self.relays.items()):
             if not relay.summary and name not in named and set(relay.urls).isdisjoint(self._given):
                 del self.relays[name]
 
     def _take(self, now: float, relay: Relay, summary: Summary) -> None:
-        for link in relay.summary.links if relay.summary else ():
-            if link.to in self.relays and all(link.to != other.to for other in summary.links):
-                self.relays[link.to].contacts.pop(relay.name, None)
+        self._drop_contacts(relay, but={link.to for link in summary.links})
         relay.summary, relay.answered_at, relay.failure, relay.failures = summary, now, None, 0
         relay.recalled = False
         for link in summary.links:
-            if neighbour := self._add(link.to, link.api and f"http://{link.api}"):
+            url = f"http://{link.api}" if link.api and len(link.api) <= MAX_ADDRESS else None
+            if neighbour := self._add(link.to, url):
                 before = neighbour.contacts.get(relay.name, link.contact)
                 neighbour.contacts[relay.name] = link.contact
                 contradicts_the_map = link.contact > before if neighbour.failures else link.contact < before
@@ -149,9 +164,50 @@ class Directory:
             if not changes or changes[-1][1] != stream.kbps:
                 changes.append((now, stream.kbps))
 
+    def _charge(self, relay: Relay, url: str) -> None:
+        """Counts a relay's new summary. Beyond the budget, the host that takes the most loses its largest one.
+
+        It goes by host, because one liar can answer under any number of names.
+        """
+        self._refund(relay)
+        relay.host, size = host_of(url), _size(relay)
+        self._kept.setdefault(relay.host, Counter())[relay.name] = size
+        self._kept_bytes += size
+        while self._kept_bytes > MAX_KEPT_BYTES:
+            [(name, _)] = max(self._kept.values(), key=Counter.total).most_common(1)
+            self._shrink(self.relays[name])
+
+    def _shrink(self, relay: Relay) -> None:
+        """A busy gateway's history of bitrates can grow large, and it goes first."""
+        history = [changes for changes in relay.bitrates.values() if len(changes) > 1]
+        for changes in history:
+            for _ in range(len(changes) // 2):
+                changes.popleft()
+                self._kept[relay.host][relay.name] -= ITEM_BYTES
+                self._kept_bytes -= ITEM_BYTES
+        if not history:
+            self._drop_summary(relay)
+            relay.failure, relay.failures = TOO_LARGE, relay.failures + 1
+
+    def _refund(self, relay: Relay) -> None:
+        if kept := self._kept.get(relay.host):
+            self._kept_bytes -= kept.pop(relay.name, 0)
+            if not kept:
+                del self._kept[relay.host]
+
+    def _drop_summary(self, relay: Relay) -> None:
+        self._refund(relay)
+        self._drop_contacts(relay, but=set())
+        relay.summary, relay.answered_at, relay.bitrates = None, None, {}
+
+    def _drop_contacts(self, relay: Relay, but: set[str]) -> None:
+        for link in relay.summary.links if relay.summary else ():
+            if link.to in self.relays and link.to not in but:
+                self.relays[link.to].contacts.pop(relay.name, None)
+
     def _add(self, name: str, url: str | None) -> Relay | None:
-        if url and url in self._given:
-            self.relays.pop(url, None)  # It stood for this relay, whose name is now known.
+        if url and url in self._given and url in self.relays and not self.relays[url].summary:
+            del self.relays[url]  # It stood for this relay, whose name is now known.
         if name not in self.relays and len(self.relays) < MAX_RELAYS:
             self.relays[name] = Relay(name)
         relay = self.relays.get(name)
@@ -169,6 +225,19 @@ class Directory:
         if not relay.urls:
             return contact is not Contact.SILENT
         return contact is Contact.HEARD and neighbour.answered_at - HEARD_S >= relay.failing_since
+
+
+def host_of(url: str) -> str:
+    return url.partition("://")[2].partition("/")[0].rpartition(":")[0].strip("[]")
+
+
+def _size(relay: Relay) -> int:
+    """Estimates the memory that a relay's summary and bitrates take. A character can take four bytes."""
+    summary = relay.summary
+    assert summary is not None
+    items = sum(len(stream.path) for stream in summary.streams) + sum(map(len, relay.bitrates.values()))
+    rows = len(summary.links) + len(summary.streams)
+    return 4 * len(msgspec.json.encode(summary)) + ROW_BYTES * rows + ITEM_BYTES * items
 
 
 def _answers(relay: Relay) -> bool:

@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from airfare.model.stream import State
 from airfare.model.summary import Contact, LinkSummary, Location, Summary
-from airfare_map.directory import Directory, Health, Relay
+from airfare_map.directory import Directory, Health, Relay, host_of
 from airfare_map.positions import Positions
 
 NO_API = "Its API is not open to the mesh. Set api.host and api.read_token_file in its configuration."
@@ -103,8 +103,7 @@ def _relay(now: float, relay: Relay, health: Health, positions: Positions) -> Re
 
 def _aliases(relay: Relay) -> Iterator[str]:
     yield relay.name
-    for url in relay.urls:
-        yield url.partition("://")[2].rpartition(":")[0].strip("[]")
+    yield from map(host_of, relay.urls)
 
 
 def _link(a: str, b: str, reports: Sequence[tuple[LinkSummary, Health]], an_end_is_down: bool) -> LinkView:

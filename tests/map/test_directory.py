@@ -1,5 +1,8 @@
 """What the map concludes from the answers that it gets, and from those that it does not."""
 
+import tracemalloc
+
+import pytest
 from msgspec.structs import replace
 
 from airfare.model.stream import State
@@ -147,3 +150,49 @@ def test_a_damaged_state_file_is_passed_over(tmp_path):
     (tmp_path / "relays.json").write_text('[{"urls": ')
     memory.load(directory := Directory([]), tmp_path / "relays.json")
     assert not directory.relays
+
+
+def lie(number, kind):
+    """Each takes about 1 MB of the map's memory."""
+    name, text = f"false{number}", f"{number}:" + "x" * 1_000_000
+    return {
+        "trouble": lambda: Summary(name, "1", trouble=text),
+        "streams": lambda: Summary(name, "1", streams=tuple(replace(NEWS, name=f"s{n}") for n in range(1000))),
+        "path": lambda: Summary(name, "1", streams=(replace(NEWS, path=tuple(map(str, range(18_000)))),)),
+        "addresses": lambda: Summary("d", "1", links=(LinkSummary(name, text, Contact.HEARD, 1, 1),)),
+    }[kind]()
+
+
+@pytest.mark.parametrize("kind", ["trouble", "streams", "path", "addresses"])
+def test_a_relay_that_answers_under_ever_new_names_neither_fills_the_memory_nor_displaces_others(kind, monkeypatch):
+    monkeypatch.setattr("airfare_map.directory.MAX_KEPT_BYTES", 5_000_000, raising=False)
+    directory = chain()
+    tracemalloc.start()
+    try:
+        for number in range(30):
+            directory.answered(2, directory.relays["d"], lie(number, kind), 300)
+        kept_bytes, _ = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert kept_bytes < 5_000_000
+    assert healths(directory)[:3] == [Health.UP] * 3
+    assert view(2, directory, Positions()).streams[0].name == "news"
+
+
+def test_a_busy_gateway_loses_old_bitrates_and_not_its_summary_when_memory_is_short(monkeypatch):
+    monkeypatch.setattr("airfare_map.directory.MAX_KEPT_BYTES", 30_000, raising=False)
+    directory = chain()
+    for kbps in range(900):
+        answer(directory, 2 + kbps, summary("a", streams=(replace(NEWS, kbps=kbps),)))
+        assert healths(directory) == [Health.UP] * 4
+    changes = directory.relays["a"].bitrates["news"]
+    assert 50 < len(changes) < 300
+    assert changes[-1] == (901, 899)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-lying-relay-fills-the-maps-memory.md")
+def test_a_relay_that_names_10_000_false_neighbours_hides_no_real_one():
+    directory, seen = chain(), summary("a").links[0]
+    answer(directory, 2, Summary("d", "1", links=tuple(replace(seen, to=f"false{n}") for n in range(10_000))))
+    answer(directory, 3, Summary("a", "1", links=(seen, replace(seen, to="new"))))
+    assert "new" in directory.relays

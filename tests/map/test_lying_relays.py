@@ -2,12 +2,15 @@
 
 import asyncio
 import socket
+import tracemalloc
 from contextlib import asynccontextmanager, closing, suppress
 
 import pytest
 from aiohttp import web
 
 from airfare.serving import serving
+from airfare_map.crawler import Crawler
+from airfare_map.directory import Directory
 from airfare_map.positions import Positions
 from airfare_map.server import MapServer, Settings
 
@@ -54,3 +57,35 @@ def test_a_visitor_cannot_park_a_megabyte_of_headers_on_a_connection():
                 await reader.read()
 
     asyncio.run(run())
+
+
+def test_many_large_answers_that_never_end_do_not_fill_the_maps_memory():
+    head, body = b"HTTP/1.1 200 OK\r\nContent-Length: 4000000\r\n\r\n", bytes(3_900_000)
+    accepting = asyncio.Lock()
+
+    async def answer(listener):
+        loop = asyncio.get_running_loop()
+        async with accepting:
+            tcp, _ = await loop.sock_accept(listener)
+        with tcp:
+            await loop.sock_sendall(tcp, head)
+            await loop.sock_sendall(tcp, body)
+            await asyncio.Future()
+
+    async def run(listener):
+        directory = Directory([f"http://127.0.0.1:{listener.getsockname()[1]}/{n}" for n in range(50)])
+        async with Crawler(directory, None, 10_000) as crawler:
+            tasks = [asyncio.create_task(work) for work in (crawler.run(), *(answer(listener) for _ in range(50)))]
+            await asyncio.sleep(2)
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
+
+    tracemalloc.start()
+    try:
+        with socket.create_server(("127.0.0.1", 0), backlog=50) as listener:
+            listener.setblocking(False)
+            asyncio.run(run(listener))
+        assert tracemalloc.get_traced_memory()[1] < 100_000_000
+    finally:
+        tracemalloc.stop()
