@@ -11,7 +11,6 @@ subscription is answered in 1.05 s, and then sends more orders. Subscriptions al
 
 **Cost.** A busy home took up to 61 MB, against 37.
 
-**Still open.** A subscription takes about four turns of the home's loop. If turns take over a quarter of a second, a new stream still stalls for a moment just after its start.
-The library could hold a start's grant back until its subscription has begun, but that changes what `start` promises, and was not tried. The last test of `tests/client/test_sender.py` shows it.
+**Still open.** [A slow subscription](bug-a-slow-subscription-stalls-a-new-stream.md) is mended only in part, and answers are still late in some runs.
 
 **Tests.** `tests/daemon/test_busy_home.py`, and the first in `tests/test_serving_under_load.py`. They count turns of the loop, because a test with steps of 0.8 s against a timeout of 1.05 s would fail on a busy machine.

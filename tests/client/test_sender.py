@@ -19,7 +19,7 @@ from airfare.serving import serving
 pytestmark = pytest.mark.realtime
 
 NEWS = Stream("news", "b", ((500, 55), (1000, 70)), 0)
-SILENCE = object()
+SILENCE, PAUSE = object(), object()
 
 
 def grant(counter, kbps=500, state=State.ACTIVE):
@@ -52,6 +52,9 @@ async def scripted_home(replies, connections=(), patience_s=5):
             if event is SILENCE:
                 await websocket.receive()
                 break
+            if event is PAUSE:
+                await asyncio.sleep(0.1)
+                continue
             if isinstance(event, Grant):
                 event = Bulletin({id: event}, alive=True)
             elif isinstance(event, float):
@@ -275,3 +278,28 @@ def test_a_new_stream_does_not_stall_while_its_home_is_slow_to_answer_its_subscr
     heartbeat, stopped = b'{"alive": true}', grant(3, state=State.STOPPED)
     grants, _ = seen([ok(1)], [[heartbeat, SILENCE], [grant(2), stopped]])
     assert State.STALLED not in [state for _, state, _ in grants]
+
+
+SLOW_OK = msgspec.structs.replace(ok(1), slow=True)
+
+
+def test_a_new_stream_begins_with_its_subscription_if_its_home_says_that_it_is_slow(monkeypatch):
+    monkeypatch.setattr("airfare.client.sender.QUIET_S", 0.01)
+    monkeypatch.setattr("airfare.client.sender.SLOW_SUBSCRIPTION_S", 60)
+    monkeypatch.setattr("airfare.client.feed.QUIET_S", 60)
+
+    async def run():
+        told = []
+        async with (
+            scripted_home([SLOW_OK], [[PAUSE, grant(2), SILENCE]]) as (client, _),
+            Sender(client, "news", told.append) as sender,
+        ):
+            await sender.start(NEWS)
+            return told.copy(), sender.grant
+
+    assert asyncio.run(run()) == ([grant(2)], grant(2))
+
+
+def test_a_new_stream_stalls_if_its_slow_home_never_answers_its_subscription():
+    grants, _ = seen([SLOW_OK], [[SILENCE], [grant(2), grant(3, state=State.STOPPED)]])
+    assert grants == [(1, "stalled", 0), (2, "active", 500), (3, "stopped", 0)]
