@@ -14,9 +14,11 @@ A real home on 30% of a core then stalled 22 streams in one run of eight, probab
 Pulses also hid lost heartbeats, so a link that lost half of its datagrams earned too little patience. A lost heartbeat now counts even if other datagrams fill its gap.
 
 **Cost.** Control traffic rose by 38% in the first minute of an `evening` of 150 relays, and the busiest home's processor time by about a quarter. With 1,000 streams at one gateway it rose by 2%. Each figure is of one run.
-A route through a relay of release 1.0.0 has no lease. Nine relays whose every step suddenly takes 0.4 s, on hops of 100 ms or more, stall a stream for 0.4 s.
+A route through a relay of release 1.0.0 has no lease.
+
+**A second reader** compared runs with and without pulses, and found [stalls on whole routes](bug-a-lease-ends-on-a-whole-route.md), and [a late one](bug-a-hops-spare-time-goes-stale.md).
 
 **Still open.** Counted from a pause that has ended, a crash just after it is reported after up to 3.4 s. [No design can keep that](faults-in-a-row.md#no-design-can-for-every-sequence) without stalling at every pause.
-And each starved relay adds 1.05 s or more to the lease, so beside them crashes in a row are reported as late as before. Without that, starved relays stalled streams on whole routes.
+And a starved relay keeps the lease from ending, so beside them crashes in a row are reported as late as before. Without that, starved relays stalled streams on whole routes.
 
 **Tests.** `tests/protocol/test_late_stalls.py` and `test_pulses.py`, and the run above among the past failures.

@@ -17,6 +17,8 @@ from airfare_lab.simulator.hazards import Hazards, SlowProcessor
 from tests.protocol.meshes import kept_promises, link, mesh, rates, start, wait
 from tests.protocol.test_breaks import RELAYS, crash_after_a_last_word, path
 
+SLOW_HOPS = Control(170, 10)
+
 
 def pulse_keys(simulation, relay, to):
     feed = simulation.relay(relay)._roles.peers.by_name[to].lane(Topic.FLOWS).feed
@@ -94,14 +96,61 @@ def test_a_lease_does_not_end_while_a_newer_pulse_may_be_waiting_in_the_homes_ba
     assert lease.has_ended
 
 
+def slow_down(simulation, loss=0.0):
+    """Every hop now takes nearly as long as the promises allow."""
+    for host in simulation.hosts.values():
+        host.transmitter._control = Control(170, 10, loss)
+
+
+def test_a_stream_runs_on_when_quick_hops_slow_down_and_are_measured_again():
+    simulation = Simulation(path(8, control=Control(2, 1), duration_s=25))
+    simulation.run_until(6)
+    slow_down(simulation)
+    for _ in range(10):
+        wait(simulation, 1)
+        for name, next_hop in pairwise(RELAYS):
+            simulation.relay(name)._roles.peers.by_name[next_hop].probe()
+    assert [rate.state for rate in rates(simulation.finish(), "s")] == [State.ACTIVE]
+
+
+def stalls_as_loss_begins(loss, seed, before=SLOW_HOPS):
+    simulation = Simulation(path(8, control=before, duration_s=20, seed=seed))
+    simulation.run_until(8)
+    slow_down(simulation, loss)
+    return any(rate.state is State.STALLED for rate in rates(simulation.finish(), "s"))
+
+
+def test_a_stream_runs_on_when_eight_slow_hops_begin_to_lose_a_quarter_of_their_datagrams():
+    assert not any(stalls_as_loss_begins(0.25, seed) for seed in range(30))
+
+
+def test_a_stream_seldom_stalls_when_eight_hops_slow_down_and_lose_a_fifth_of_their_datagrams():
+    """If pulses always went in the usual copies, it would in every second run."""
+    assert sum(stalls_as_loss_begins(0.2, seed, Control(2, 1)) for seed in range(20)) <= 4
+
+
 open_bug = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-faults-in-a-row.md")
 
 
-@open_bug
 def test_a_stream_runs_on_when_every_relay_of_eight_slow_hops_takes_400_ms_for_a_step():
     slow = tuple(SlowProcessor(name, begin=6, end=16, event_s=1, longest_s=0.4) for name in RELAYS)
     lines = Simulation(path(8, control=Control(100, 20), duration_s=24), Hazards(processors=slow)).finish()
     assert [rate.state for rate in rates(lines, "s")] == [State.ACTIVE]
+
+
+@pytest.mark.parametrize(("hops", "control", "step_s"), [(8, Control(160, 20), 0.5), (4, Control(150, 20), 0.7)])
+def test_a_stream_runs_on_among_starved_relays_whose_pulses_take_many_seconds(hops, control, step_s):
+    slow = tuple(SlowProcessor(name, begin=6, end=16, event_s=1, longest_s=step_s) for name in RELAYS[: hops + 1])
+    lines = Simulation(path(hops, control=control, duration_s=24), Hazards(processors=slow)).finish()
+    assert [rate.state for rate in rates(lines, "s")] == [State.ACTIVE]
+
+
+def test_a_starved_home_stalls_no_stream_for_want_of_pulses_while_it_hears_its_next_hop(monkeypatch):
+    hazards = Hazards(processors=(SlowProcessor("a", begin=4, event_s=1, longest_s=0.2),))
+    simulation = Simulation(path(2, duration_s=16), hazards)
+    simulation.run_until(8)
+    monkeypatch.setattr(Pulses, "_send", lambda *_: None)
+    assert [rate.state for rate in rates(simulation.finish(), "s")] == [State.ACTIVE]
 
 
 @open_bug
@@ -114,3 +163,30 @@ def test_crashes_in_a_row_among_relays_that_were_starved_stall_the_sender_within
         wait(simulation, HOP_S + 0.3)
     lines = simulation.finish()
     assert rates(lines, "s")[-1].t <= 10 + 3
+
+
+def test_crashes_in_a_row_stall_the_sender_within_3_s_although_its_hops_were_quick_before_it_started():
+    simulation = Simulation(path(8, control=Control(2, 1), duration_s=30))
+    simulation.run_until(6)
+    slow_down(simulation)
+    simulation.add(Stop(6, "s"), start(12, "ai", "later"))
+    simulation.run_until(20)
+    for hop in range(8, 0, -1):
+        crash_after_a_last_word(simulation, hop)
+        wait(simulation, HOP_S + 0.43)
+    assert rates(simulation.finish(), "later")[-1].t <= 20 + 3
+
+
+@open_bug
+def test_a_stream_runs_on_when_eight_slow_hops_begin_to_lose_40_percent_of_their_datagrams():
+    assert not any(stalls_as_loss_begins(0.4, seed) for seed in range(200))
+
+
+@open_bug
+def test_a_stream_runs_on_when_every_relay_of_eight_hops_takes_700_ms_for_a_step():
+    for seed in range(60):
+        slow = tuple(SlowProcessor(name, begin=6 + 0.07 * seed, end=16, event_s=1, longest_s=0.7) for name in RELAYS)
+        lines = Simulation(
+            path(8, control=Control(100, 20), duration_s=20, seed=seed), Hazards(processors=slow)
+        ).finish()
+        assert [rate.state for rate in rates(lines, "s")] == [State.ACTIVE]

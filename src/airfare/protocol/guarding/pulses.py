@@ -22,6 +22,7 @@ from airfare.protocol.constants import (
     LEASE_S,
     MAX_LATE_PULSES,
     PULSE_S,
+    REMEASURE_QUICK_S,
     SILENCE_S,
 )
 from airfare.protocol.transport.feed import Urgency
@@ -32,6 +33,7 @@ from airfare.protocol.transport.slots import Slots
 from airfare.protocol.wire import MAX_ALLOWANCE_MS, Entry, Kind, Pulse, encode
 
 Relays = tuple[str, ...]
+SHORT_HOPS = MAX_HOPS // 2
 
 
 class Lease:
@@ -43,11 +45,12 @@ class Lease:
     def __init__(self, peers: Peers, hops: int) -> None:
         self.holders: dict[object, Alarm] = {}  # the alarm of each rings when the lease ends, or begins again
         self.has_ended = False
-        self._peers, self._clock, self._hops = peers, peers.clock, hops
+        self._peers, self._clock, self.hops = peers, peers.clock, hops
         self._alarm = Alarm(peers.clock, self._review)
         self._renewed_until = math.inf  # It needs a first pulse, because a relay of release 1.0.0 passes none on.
-        self._due_at = math.inf  # when the latest pulse would have come, had it been as quick as the quickest
+        self.due_at = math.inf  # when the latest pulse would have come, had it been as quick as the quickest
         self._left_ms = math.inf
+        self._allowance_s = 0.0  # of the latest pulse
         self._too_late = 0  # pulses in a row
 
     @property
@@ -57,23 +60,33 @@ class Lease:
 
     def renew(self, left_ms: int, allowance_s: float) -> None:
         """Takes in a pulse. It may be the last one again, with a new allowance."""
+        if left_ms < self._left_ms:
+            self._renewed_until = -math.inf
         if left_ms != self._left_ms:
-            self._date(left_ms)
-        self._renewed_until = self._due_at - self._hops * HOP_S + LEASE_S + allowance_s
+            self._date(left_ms, slower_s=max(self._allowance_s - allowance_s, 0))
+            self._allowance_s = allowance_s
+        self.extend(allowance_s)
+
+    def extend(self, allowance_s: float) -> None:
+        """Counts the latest pulse with this allowance. Time that has been granted is never taken back."""
+        self._renewed_until = max(self._renewed_until, self.due_at - self.hops * HOP_S + LEASE_S + allowance_s)
         self._review()
 
     def forget_pulses(self) -> None:
         self._left_ms = self._renewed_until = math.inf
         self._review()
 
-    def _date(self, left_ms: int) -> None:
-        """Many pulses in a row that come too late show that the route has slowed, or the last relay's clock has."""
+    def _date(self, left_ms: int, slower_s: float) -> None:
+        """A hop that has slowed has less time to spare, so a smaller allowance lets pulses be due that much later.
+
+        Many pulses in a row that come too late also show that the route has slowed, or the last relay's clock has.
+        """
         now = self._clock.now
         self._too_late = self._too_late + 1 if self.has_ended else 0
         if left_ms > self._left_ms and self._too_late < MAX_LATE_PULSES:
-            self._due_at = min(now, self._due_at + (left_ms - self._left_ms) / 1000 * (1 + CLOCK_DRIFT))
+            self.due_at = min(now, self.due_at + (left_ms - self._left_ms) / 1000 * (1 + CLOCK_DRIFT) + slower_s)
         else:
-            self._due_at = now
+            self.due_at = now
         self._left_ms = left_ms
 
     def _review(self) -> None:
@@ -107,6 +120,13 @@ class _Route:
     lease: Lease
     readers: dict[Peer, _Reader] = field(default_factory=dict)
     latest: _Passing | None = None
+    lossy_until: float = -math.inf
+
+    @property
+    def interval_s(self) -> float:
+        """The interval between the pulses that its readers need."""
+        behind = max((max(reader.flows) for reader in self.readers.values()), default=0)
+        return 2 * PULSE_S if behind + self.lease.hops <= SHORT_HOPS else PULSE_S
 
 
 class Pulses:
@@ -163,10 +183,18 @@ class Pulses:
         if isinstance(pulse, Pulse):
             self._digests[peer, slot] = pulse.route
             if route := self._routes.get((peer.name, pulse.route)):
-                route.latest = _Passing(pulse.left_ms, pulse.allowance_ms / 1000 + self._allowance_for(peer))
-                route.lease.renew(*route.latest)
-                for source in route.readers:
-                    self._send(route, source, Urgency.PROMPT)
+                self._take(peer, route, pulse)
+
+    def _take(self, peer: Peer, route: _Route, pulse: Pulse) -> None:
+        """After a pulse has been lost, the next few go on in more copies, or all the hops' losses would add up."""
+        now = self._peers.clock.now
+        if route.latest and pulse.left_ms - route.latest.left_ms > 1500 * route.interval_s:
+            route.lossy_until = now + LEASE_S
+        route.latest = _Passing(pulse.left_ms, pulse.allowance_ms / 1000 + self._allowance_for(peer))
+        route.lease.renew(*route.latest)
+        self._pass_on(route, Urgency.URGENT if now < route.lossy_until else Urgency.PROMPT)
+        if peer.trips.spare_s and peer.trips.remeasure(now, REMEASURE_QUICK_S):
+            peer.probe()  # If the hop has slowed, the time that it used to spare makes leases too long.
 
     def _allowance_for(self, peer: Peer) -> float:
         """The extra time that the failure detector gives a hop that is faster, slower or lossier than promised."""
@@ -180,24 +208,36 @@ class Pulses:
             self._count += 1
             route.latest = _Passing(int(1000 * self._peers.clock.now) % 2**53, 0)
             for source, reader in route.readers.items():
-                if self._count % 2 or max(reader.flows) > MAX_HOPS // 2:
+                if self._count % 2 or max(reader.flows) > SHORT_HOPS:
                     self._send(route, source, Urgency.PROMPT)
 
     def _ask_for_time(self) -> None:
-        """Sends the latest pulses again with a larger allowance, because the next ones may come after a lease's end."""
+        """Renews the leases of a starved relay, because its next pulses may come after their end."""
         if not self._peers.pace.is_starved:
             return
         self._asking_alarm.within(SILENCE_S / 2)
-        for route in self._routes.values():
-            for source in route.readers:
-                self._send(route, source, Urgency.URGENT)
+        for (next_hop, _), route in self._routes.items():
+            if not next_hop or (next_hop in self._peers.by_name and self._peers.by_name[next_hop].liveness.is_trusted):
+                self._pass_on(route, Urgency.URGENT)
+
+    def _pass_on(self, route: _Route, urgency: Urgency) -> None:
+        if route.latest and route.lease.holders:
+            route.lease.extend(self._allowance_s(route, route.latest))
+        for source in route.readers:
+            self._send(route, source, urgency)
+
+    def _allowance_s(self, route: _Route, pulse: _Passing) -> float:
+        """A relay that is starved, or whose neighbour is, excuses the pulse's delay so far, and a timeout more.
+
+        Among such relays a pulse can take any time, so only their failure detectors can tell that a route is broken.
+        """
+        if not self._peers.pace.is_starved:
+            return pulse.allowance_s
+        return max(pulse.allowance_s, self._peers.clock.now - route.lease.due_at) + SILENCE_S + self._peers.backlog_s
 
     def _send(self, route: _Route, to: Peer, urgency: Urgency) -> None:
-        """A relay that is starved of processor time, or whose neighbour is, may hold a pulse for a timeout or more."""
         if route.latest:
-            held_s = SILENCE_S + self._peers.backlog_s if self._peers.pace.is_starved else 0
-            allowance_s = route.latest.allowance_s + held_s
-            allowance_ms = min(int(1000 * allowance_s), MAX_ALLOWANCE_MS)
+            allowance_ms = min(int(1000 * self._allowance_s(route, route.latest)), MAX_ALLOWANCE_MS)
             pulse = Pulse(route.readers[to].slot, route.digest, route.latest.left_ms, allowance_ms)
             to.lane(Topic.FLOWS).feed.put(pulse, urgency)
 
