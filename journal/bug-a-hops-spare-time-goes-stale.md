@@ -2,10 +2,9 @@
 
 **How it showed.** Eight hops slowed from 2 to 170 ms, and a stream then started on them. Crashes in a row were reported after 3.75 s.
 
-**Cause.** A quick hop adds the time that it saves to each lease. But a hop that loses nothing was never measured again, so it went on adding time that it no longer saved.
+**Cause.** A quick hop adds the time that it saves to each lease. But a hop that loses nothing is never measured again, so it goes on adding time that it no longer saves.
 
-**Fix.** A quick hop that carries pulses is probed every 3 s.
+**Not fixed yet.** Probing each quick hop that carries pulses every 3 s mends it: in `Pulses._take`, as `Peer.heard` does for slow hops. But the probes change which datagrams chaos loses, and its seed 81 then
+squeezes a start in, beside a relay that crashed 0.1 s after its link had faded. That is a bug of admission, which has not been traced, and it must be mended before the probes can go in.
 
-**Cost.** One small probe and its answer in that time. For about 10 s after such a change, a new route's lease is still too long.
-
-**Test.** `test_crashes_in_a_row_stall_the_sender_within_3_s_although_its_hops_were_quick_before_it_started` in `tests/protocol/test_pulses.py`.
+**Test.** `test_crashes_in_a_row_stall_the_sender_within_3_s_although_its_hops_were_quick_before_it_started` in `tests/protocol/test_pulses.py`, which is expected to fail.

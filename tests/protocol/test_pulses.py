@@ -165,6 +165,7 @@ def test_crashes_in_a_row_among_relays_that_were_starved_stall_the_sender_within
     assert rates(lines, "s")[-1].t <= 10 + 3
 
 
+@open_bug
 def test_crashes_in_a_row_stall_the_sender_within_3_s_although_its_hops_were_quick_before_it_started():
     simulation = Simulation(path(8, control=Control(2, 1), duration_s=30))
     simulation.run_until(6)

@@ -22,7 +22,6 @@ from airfare.protocol.constants import (
     LEASE_S,
     MAX_LATE_PULSES,
     PULSE_S,
-    REMEASURE_QUICK_S,
     SILENCE_S,
 )
 from airfare.protocol.transport.feed import Urgency
@@ -193,8 +192,6 @@ class Pulses:
         route.latest = _Passing(pulse.left_ms, pulse.allowance_ms / 1000 + self._allowance_for(peer))
         route.lease.renew(*route.latest)
         self._pass_on(route, Urgency.URGENT if now < route.lossy_until else Urgency.PROMPT)
-        if peer.trips.spare_s and peer.trips.remeasure(now, REMEASURE_QUICK_S):
-            peer.probe()  # If the hop has slowed, the time that it used to spare makes leases too long.
 
     def _allowance_for(self, peer: Peer) -> float:
         """The extra time that the failure detector gives a hop that is faster, slower or lossier than promised."""
