@@ -10,3 +10,4 @@
 
 **Cost.** A total loss of over 40 s now squeezes a start in on emulated radios, as it already did on a rooftop. The twelve cases of 90 s are kept as expected failures, beside twelve of 39 s.
 An idle relay notices a silence only when a start makes it poll, so on an emulated radio the first such start waits 40 s however long ago the neighbour died.
+Running streams make way when the wait ends, a moment before the `ok`. The audit takes that for a dip in a steady state, so trial 5700141, in which the starts were never answered, is now an expected failure.

@@ -50,5 +50,6 @@ Two older tests started a stream of 62% beside silent relays, and expected it to
 
 ## A second reading
 
-A second reader found [a wait with no end](bug-a-start-waits-for-ever.md), [dips](bug-a-waiting-start-dips-a-stream.md), and [lateness that passed](bug-late-starts-passed-chaos.md).
+A second reader found [a wait with no end](bug-a-start-waits-for-ever.md), [dips](bug-waiting-starts-unsettle-their-rivals.md), [faint neighbours that stop a village](bug-faint-neighbours-stop-starts.md), and [lateness that passed](bug-late-starts-passed-chaos.md).
 200 random cases of three to five sides, with unequal counts and losses one way, squeezed no start in. A start that plainly does not fit is still refused within 10 s beside a dead relay.
+Chaos seed 3220657 breaks `optimum` for another reason: a cap that would lift a stream from its base layer waits for a dead replica, and the audit counts the stream as uncapped.

@@ -108,6 +108,18 @@ def test_a_neighbour_that_is_silent_from_the_moment_that_it_comes_into_range_may
     assert not broken & WRONG
 
 
+def test_a_neighbour_that_the_radio_has_dismissed_as_faint_is_left_only_its_share_although_it_never_spoke(monkeypatch):
+    def survey(links, hears, *more):
+        return Survey(links, hears, *more, proves_life=True, faint=frozenset(dict(hears).keys() - links.keys()))
+
+    monkeypatch.setattr(script, "Survey", survey)
+    broken, lines = play(
+        [Hearing("a", "b", 1, ((10, 55),))], BOTH_WAYS, (9, 40), start(14, "aA", "ours", "300"), mbps=1
+    )
+    assert not broken
+    assert admitted_at(lines, "ours") < 24
+
+
 def restarted_in_the_silence(disk):
     starts = start(0, "bB", "rival", "800"), start(16, "aA", "ours", "300")
     return play(["ab"], BOTH_WAYS, (10, 50), *starts, Crash(11, "a"), Restart(12, "a", disk), mbps=1)[0]
@@ -242,3 +254,9 @@ def test_no_start_is_squeezed_in_beside_a_rival_whose_link_fades_in_the_silence(
 @known("an emulated radio hears dead relays too, so one that is silent from the start is taken to need only its share")
 def test_no_start_is_squeezed_in_at_a_relay_that_loses_its_disk_in_the_silence():
     assert "squeezed" not in restarted_in_the_silence("empty")
+
+
+@known("a neighbour that has never got a datagram through may have all the air")
+@pytest.mark.usefixtures("beacons")
+def test_a_small_start_is_answered_within_10_s_beside_an_idle_neighbour_of_which_only_beacons_have_come():
+    assert "answer" not in play(["ab"], BOTH_WAYS, (-60, 30), start(5, "aA", "ours", "50"))[0]

@@ -100,10 +100,11 @@ class Rooftop:
             (name, antenna.channel) for antenna, interface in self.interfaces.items() for name in interface.neighbours
         )
         links = {name: self._learned(name, claimed) for name, claimed in self._claimed.links.items()}
-        if (links, hears, self._claimed.routing) == (last.links, last.hears, last.routing):
+        faint = frozenset(name for interface in self.interfaces.values() for name in interface.faint)
+        if (links, hears, self._claimed.routing, faint) == (last.links, last.hears, last.routing, last.faint):
             return None
         healed = frozenset(name for name, _ in hears) - {name for name, _ in last.hears}
-        self._survey = Survey(links, hears, self._claimed.routing, healed, proves_life=True)
+        self._survey = Survey(links, hears, self._claimed.routing, healed, proves_life=True, faint=faint)
         return self._survey
 
     def _learned(self, name: str, claimed: Link) -> Link:

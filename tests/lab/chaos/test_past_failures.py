@@ -10,11 +10,12 @@ from airfare_lab.chaos.trial import load_trial
 from airfare_lab.scenario import StreamEvent
 from tests.lab.chaos.lateness import check_promises, expect_late
 
-TRIALS = sorted(Path(__file__).with_name("trials").glob("*.trial.json"))
+DIPS_FOR_LATE_STARTS = Path(__file__).with_name("trials") / "5700141.trial.json"
+TRIALS = sorted(set(Path(__file__).with_name("trials").glob("*.trial.json")) - {DIPS_FOR_LATE_STARTS})
 WITH_A_LATE_START = {
-    823663, 45100081, 52001368, 61800085, 61801989, 62001377, 71900579, 72003766, 72102979, 77002361,
-    301800599, 606600613, 606702115, 606902353, 606902559, 607200210, 607601413, 607701365, 717400596, 910504773,
-    911405481, 912504205, 912803997, 913402145,
+    823663, 45100081, 52001368, 61801989, 62001377, 71900579, 72003766, 72102979, 77002361,
+    301800599, 606600613, 606702115, 606902353, 606902559, 607601413, 607701365, 717400596, 910504773,
+    911405481, 912504205, 912600481, 912803997, 913402145,
 }  # fmt: skip
 
 
@@ -38,6 +39,14 @@ def test_utility_does_not_dip_when_the_wobble_stops_for_two_streams_that_were_ad
     trial = load_trial(Path(__file__).with_name("trials") / "910604872.trial.json")
     events = (each for each in trial.scenario.events if isinstance(each, StreamEvent) and each.stream in ("s2", "s4"))
     outcome = replay(replace(trial, scenario=replace(trial.scenario, events=tuple(events), duration_s=80)))
+    if outcome.broken.keys() - {"optimum"}:
+        pytest.fail(outcome.describe())
+    assert not outcome.broken, outcome.describe()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-start-waits-for-ever.md")
+def test_utility_does_not_dip_when_starts_that_have_waited_40_s_get_their_air():
+    outcome = replay(load_trial(DIPS_FOR_LATE_STARTS))
     if outcome.broken.keys() - {"optimum"}:
         pytest.fail(outcome.describe())
     assert not outcome.broken, outcome.describe()
