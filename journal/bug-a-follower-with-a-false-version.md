@@ -7,5 +7,6 @@
 **The fix.** It now blocks only the quorum. Once every neighbour has reported, only that stream is in doubt. A version that no home could have issued is ignored, since it would overflow the ledger's numbers.
 
 **What is left.** While a neighbour is down, a false version still holds up the home until abandonment, since the version may be true. `GET /v1/streams` gives 503 while any stream is in doubt.
+A second reader weighed accepting the quorum, with only that stream in doubt. A true version shows that the quorum has missed a commit, so the other streams could then run past their stops. The wait stays, as an expected failure.
 
 **Tests.** `tests/protocol/ledger/test_waits.py`. The old test, in which every disk is old and the whole home waits, is kept in `test_lost_disks.py` as an expected failure: the home cannot tell it from a false version.

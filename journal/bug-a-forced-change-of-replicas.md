@@ -21,3 +21,7 @@ knows of, and then loses its disk again while that one is off, it looks just as 
 relay that is set up without `--new` would then never serve.
 
 **Tests.** `tests/protocol/ledger/test_one_bad_disk.py`, and `verify/ledger.py`, which no longer skips the wait for an old disk or an undiscovered replica.
+
+**A second reader** tried 600 random rows of deaths and power cuts with no disk lost, many of them during a change of voters. The home always saved again within 30 s, with one neighbour dead or none.
+One case is left, as an expected failure in `test_dead_replicas.py`: a third neighbour that was dropped as long gone does not count when a power cut brings it back and leaves another dead.
+Keeping it as a voter for good would stop all saving at the next death, in a home that has in truth only two neighbours.
