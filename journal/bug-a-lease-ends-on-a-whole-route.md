@@ -9,7 +9,7 @@
 | or 40% | 0 | 8 | 2 |
 | hops slow from 2 to 170 ms, and lose 20% | 0 | 8 | 1 |
 
-Among slow relays such a stall could last as long as they were slow. A real home on 30% of a core also stalled 93 streams in one run of five, probably for the same reason.
+Among slow relays such a stall could last as long as they were slow.
 
 **Causes.** A starved relay added a fixed 1.05 s to the lease, though a pulse can take far longer, and a starved home added nothing. The losses of all the hops add up, and the allowance for loss
 comes only after nine lapses. And a hop that was found to have slowed gave up its spare time, while pulses were still dated as if it were quick.
@@ -23,5 +23,9 @@ More copies of only the one pulse after a loss still left a stall in one run of 
 **Cost.** Beside a starved relay, crashes in a row are reported as late as they were without the lease.
 
 **Still open.** The last column, far beyond the promised 5% of loss. A home that gets no pulse for 3 s cannot tell that from crashes in a row. The lease stays, because the bug that it mends left senders at a stale rate for up to 5.6 s.
+
+**On real processes** (`experiments/starve_a_home.py 0.7`, alternately, on a busy machine), 0, 220, 0, 0 and 0 of 1,194 answers were late with the lease, and 1, 0, 231, 0 and 45 without it. So it adds no late answers that can be seen.
+But the home itself stalled 93 streams in one of those five runs with it, and 96 in one of four after this fix, against none in five without it. The cause of that has not been traced, and may be the lease.
+A stream also resumed after each of seven restarts that swapped a relay of its path between this version and the real 1.0.0.
 
 **Tests.** Those of starved relays, slowing hops and loss in `tests/protocol/test_pulses.py`. The last two are expected to fail.

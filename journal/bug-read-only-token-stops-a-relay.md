@@ -11,3 +11,5 @@ those with the most unread are closed beyond 8 MB.
 **Cost.** Readers get at most 500 answers a second, and fewer from a busy relay. A flood from one reader delays the others.
 
 **Tests.** `tests/daemon/test_strangers.py`, and the tests of guests in `tests/test_serving_under_load.py`.
+
+A second reader tried fifteen kinds of flood beside 300 streams. One, [a broken body](bug-a-broken-body-fills-the-memory.md), still stopped the relay, and is mended.

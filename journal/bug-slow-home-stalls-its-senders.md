@@ -11,6 +11,8 @@ subscription is answered in 1.05 s, and then sends more orders. Subscriptions al
 
 **Cost.** A busy home took up to 61 MB, against 37.
 
+**A second reader** ran the three real-time tests that first showed it, and they pass.
+
 **Still open.** [A slow subscription](bug-a-slow-subscription-stalls-a-new-stream.md) is mended only in part, and answers are still late in some runs.
 
 **Tests.** `tests/daemon/test_busy_home.py`, and the first in `tests/test_serving_under_load.py`. They count turns of the loop, because a test with steps of 0.8 s against a timeout of 1.05 s would fail on a busy machine.
