@@ -183,7 +183,7 @@ async def test_a_channel_with_no_timeline_is_listed_once_for_each_segment_howeve
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each new playlist is read whole, at its asker's cost.")
 @in_a_loop
 async def test_the_lone_viewer_of_a_very_long_live_window_stays_within_its_processor_time(tmp_path, monkeypatch):
-    """A day of segments of 2 s. The limit is passed from some four hours on, depending on the machine."""
+    """Two days of segments of 2 s, so that a fast machine fails too. A usual one does from some four hours on."""
 
     async def watch(count):
         listed = "".join(f"#EXTINF:2,\n{number}.ts\n" for number in range(count))
@@ -197,9 +197,9 @@ async def test_the_lone_viewer_of_a_very_long_live_window_stays_within_its_proce
     monkeypatch.setattr(Budget, "charge", lambda _, amount: charges_s.append(amount))
     (tmp_path / "master.m3u8").write_text(MASTER)
     async with origin(tmp_path, Home(), terms=Terms(idle_s=600)) as player:
-        await watch(43_200)
+        await watch(86_400)
         await asyncio.sleep(0.3)
-        await watch(43_201)
+        await watch(86_401)
     assert sum(charges_s) < 2 * requests.WORK_SHARE
 
 
