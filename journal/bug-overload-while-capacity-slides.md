@@ -22,6 +22,9 @@ That is one seed, and includes [the raises that are taken back](bug-a-raise-that
 Now, four or more hops from a home, what a link that has only fallen lost in the second half of the overload, beyond the first, counts ten times more. All 24 are in time: `test_a_slide_that_gathers_speed_is_outrun` has half of them.
 A small, crowded evening was unchanged by that. Applied to every link, it cost that evening 1.6 points of picture. No margin can outrun every slide.
 
+**A third reader** drew 260 slides on three to six hops: straight, noisy, steepening smoothly, and bent. Four overloaded for 2.07 to 2.49 s. All four fall by 3% a second and then suddenly steepen, about a second in,
+too late for the second cut to allow for it. That is the case below, on a shorter path. `test_a_slow_slide_that_suddenly_steepens_is_outrun` is an expected failure.
+
 **Still open.** On seven hops, two cuts in a row take over 2 s. So if a second fall comes just before the first cut arrives, only a first cut to the base layer is in time.
 `test_a_group_is_under_95_percent_within_2_s_of_a_fall_although_a_second_one_follows` is an expected failure, at 2.05 s. The stricter audit also finds 2.29 s in an older test of two rivals on eight hops.
 That test still gives each fall its own 2 s, and has a twin that asks for 2 s in all, as an expected failure.

@@ -13,3 +13,5 @@ So the sender is told, as it would have been had it stayed. The packets are lost
 
 **What it cost.** A byte in each offer, and one more offer on each hop of a move. A relay of 1.0.0 drops the flag, so a move off a path through one waits 2.1 s longer, and then goes ahead without it.
 A stream whose old path breaks during a move is `stalled` for an instant, where it used to stay `active`.
+
+A third reader moved 40 streams at once off paths of three to eight hops, in 24 runs with lossy hops, flapping routes and old paths that broke. In half of them no guard confirmed the move, as in 1.0.0. No promise was broken.

@@ -26,7 +26,11 @@
 
 That costs a byte in each poll, and the upper layers around such a clash. The ignored relay now reports the clash too.
 
-**Still open.** Both have expected failures at the end of the test file.
+**A third reader** tried 40 namesakes that flapped, half of them with a restart, and 68 meshes in which the radio never told the two apart. Every flapping clash ended with its cause, and no relay ever started afresh, let alone in a loop.
+That found the first fault below, and [a recorded warning](bug-a-recorded-warning.md).
 
+**Still open.** All have expected failures at the end of the test file.
+
+- While a relay hears both names it verifies no new epoch under their tag, as either could have answered. So after a restart of either end, the streams between them stay stalled until the clash ends.
 - Base layers that already run on both sides of such a clash can overload a group by themselves. The full cure is for one of the two to take another tag, which needs a new wire format, and was not built.
 - Two relays with the very same name are found only by their beacons, so not three hops apart, where they can squeeze a start in. The link state would need a number for each machine, which must survive a lost disk, or every restart would look like a clash. That was not built.

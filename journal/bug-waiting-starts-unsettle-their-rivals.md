@@ -10,3 +10,5 @@ Each such change of a group's streams also ended its steady state, so there was 
 **The tests** are that run, in `tests/lab/chaos/trials/`, and `test_a_start_that_waits_beside_a_dead_neighbour_costs_no_running_stream_a_layer`.
 
 **What it cost.** Nothing that we measured. A sender that lets over 20 s pass between retries still applies anew each time, as a new start would.
+
+Another reader kept starts queued for up to four minutes, in 24 runs with restarts on their paths and new rivals. The audit found only the wait itself.

@@ -8,6 +8,7 @@ import pytest
 from airfare.daemon import doctor
 from airfare.model.stream import State
 from airfare.protocol.linkstate.clashes import Clashes
+from airfare.protocol.relay import Relay
 from airfare.protocol.wire import tag_of
 from airfare_lab.audit import check
 from airfare_lab.scenario import Crash, Hearing, Restart
@@ -152,3 +153,42 @@ def test_no_start_is_squeezed_in_between_two_relays_with_the_very_same_name_thre
     links = [link((ONE, "m"), 0.9), link((OTHER, "n"), 0.9)]
     scenario = mesh(links, *starts, hears=(Hearing("m", "n", 1),), duration_s=16)
     assert "squeezed" not in check(scenario, Simulation(scenario).finish())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-two-names-with-one-hash.md")
+@pytest.mark.parametrize("restarted", ["h", ONE])
+def test_a_running_stream_resumes_after_a_restart_beside_a_clash(restarted):
+    links = [link(("h", ONE)), link((OTHER, "x"))]
+    events = start(0, ("h", ONE)), Crash(12, restarted), Restart(13, restarted)
+    simulation = Simulation(mesh(links, *events, hears=(Hearing("h", OTHER, 1, ((5, 99),)),), duration_s=30))
+    simulation.finish()
+    assert simulation.grant("s").state is State.ACTIVE
+
+
+BELIEVED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-recorded-warning.md")
+
+
+@pytest.mark.parametrize("is_dead", [False, pytest.param(True, marks=BELIEVED)])
+def test_recorded_warnings_of_a_clash_that_has_ended_cost_no_layer(is_dead, monkeypatch):
+    """The relay h warns while it hears the namesake, and then restarts. The recording is played from 40 s on."""
+    links = [link(("h", ONE)), link((ONE, "y")), link((OTHER, "x"))]
+    events = [start(0, (ONE, "y"), "s", "news"), Crash(20, "h"), Restart(21, "h"), start(30, (ONE, "h"), "t")]
+    events += [Crash(35, "h")] if is_dead else []
+    simulation = Simulation(mesh(links, *events, hears=(Hearing("h", OTHER, 1, ((0, 5),)),), duration_s=50))
+    host, recording = simulation.hosts[ONE], []
+    receive = Relay.receive
+
+    def record(relay, now, datagram):
+        if relay.name == ONE:
+            recording.append(datagram)
+        return receive(relay, now, datagram)
+
+    with monkeypatch.context() as listening:
+        listening.setattr(Relay, "receive", record)
+        simulation.run_until(5)
+    for t in range(40, 45):
+        simulation.run_until(t)
+        for datagram in recording:
+            host.receive(datagram)
+    assert {rate.kbps for rate in rates(simulation.finish(), "s") if rate.t > 39} <= {4000}
+    assert simulation.grant("s").kbps == 4000
