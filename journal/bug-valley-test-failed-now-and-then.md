@@ -31,5 +31,8 @@ so every thin still waited for the network lock. The rule now tests for an empty
 **With all of that, it passed 30 of 30** as six copies on four cores, with 0.3% of the time stolen. The slowest cut took 1.53 s. A cut still reaches the kernel only when `tc` gets the lock, so a sender that ignores it and marks all as base keeps its old rate until then.
 Nine tenths of the commands that build a queue are for a gate's lanes, even on a relay that has no gate. Leaving those out has not been tried.
 
+**It is not gone.** The next 30, after other changes to the protocol, had one failure: again a single base packet of the obedient stream, sent 1.3 s into the fade, at about the time of the cut. So `iif 0` was not its cause, or not the only one.
+It has not been traced. Either the radio's buffer overflowed, or the packet was lost while the rules were changed for the cut. The drop counters of each queue would tell which.
+
 **The test.** `test_a_thin_names_no_interface_by_its_index` in `tests/radio/linux/test_enforcer.py`, `tests/daemon/test_raises.py`, and `test_a_sender_hears_of_a_raise_only_once_the_kernel_has_it_and_of_a_cut_at_once` in `tests/radio/linux/test_rules.py`.
 `test_a_restarted_relay_changes_its_streams_classes_in_place_and_repeats_no_others`, `test_a_thin_does_not_wait_for_a_thread_that_is_waiting_for_the_network_lock` and `test_a_thin_does_not_wait_for_tc` in `tests/radio/linux/test_enforcer.py`, `test_the_first_grants_of_a_relay_that_has_just_started_are_enforced_at_once` in `tests/radio/linux/test_rules.py`, and `test_the_event_loop_never_waits_for_the_kernels_network_lock` in `tests/radio/linux/test_radio.py`.
