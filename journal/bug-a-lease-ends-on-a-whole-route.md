@@ -25,7 +25,8 @@ More copies of only the one pulse after a loss still left a stall in one run of 
 **Still open.** The last column, far beyond the promised 5% of loss. A home that gets no pulse for 3 s cannot tell that from crashes in a row. The lease stays, because the bug that it mends left senders at a stale rate for up to 5.6 s.
 
 **On real processes** (`experiments/starve_a_home.py 0.7`, alternately, on a busy machine), 0, 220, 0, 0 and 0 of 1,194 answers were late with the lease, and 1, 0, 231, 0 and 45 without it. So it adds no late answers that can be seen.
-But the home itself stalled 93 streams in one of those five runs with it, and 96 in one of four after this fix, against none in five without it. The cause of that has not been traced, and may be the lease.
+But the home itself stalled 93 streams in one of those five runs with it, and 96 and 104 in two of seven after this fix, against none in five without it. In the one run that was traced no lease ended:
+a neighbour declared the home silent, and the home then did the same to a neighbour. Whether pulses make that likelier is not known. After the fix, 0, 44, 0, 1, 197, 119 and 0 answers were late.
 A stream also resumed after each of seven restarts that swapped a relay of its path between this version and the real 1.0.0.
 
 **Tests.** Those of starved relays, slowing hops and loss in `tests/protocol/test_pulses.py`. The last two are expected to fail.
