@@ -5,7 +5,7 @@ the README, `docs/`, `--help` and the OpenAPI document. It is `tests/outside/`, 
 fourth, sixth and seventh rounds the promises were listed afresh, and the check was made stricter.
 
 ```sh
-make outside ARGS="--jobs 48"                 # all 115 runs, with a fresh seed; exits 1 if wrong, and 3 if only late
+make outside ARGS="--jobs 48"                 # all 120 runs, with a fresh seed; exits 1 if wrong or hung, and 3 if only late
 make outside SEED=3 ARGS="bad-air brief-dips" # only these; --help lists them
 ```
 
@@ -147,6 +147,54 @@ A slow home stalled most of its streams on busy cores, and at least one on quiet
 | A follower may give up when a suspicion runs out. | Only if heartbeats came to the end, and its path had really broken. That is how a stall is now reported in time. Two runs of `ee63604` were judged again for it. |
 | `empty-disk-and-an-undiscovered-replica` has two hidden neighbours, and not one. | A home with one would no longer save the changes. It still fails on `60a44b9`, and `replicas-that-die-in-a-row` reports that wait. |
 | A run that waits in vain is late, and not wrong. | It still fails. |
+
+### A second reading
+
+Someone who had written neither the code nor the check read every change to the check since `60a44b9`. The words of all 104 promises are unchanged.
+
+| change | verdict |
+| --- | --- |
+| A follower may give up when a suspicion runs out. | The third rule allows that, but it was **too loose, and is tightened.** Any pause on the path counted as a break, however short. And nothing then checked the home's own word, so `stall_reports` now holds answers and listings to the 3 s. |
+| `follower-of-a-lost-commit` waits up to 315 s. | As strict: it used to have 6 s more. The run is late for as long as `lost` takes. |
+| Two hidden neighbours, and not one. | **A changed workload, and restored.** Both runs are now played, and the first is late. |
+| A run that waits in vain is late. | **Too loose, and restored.** Its later steps are not judged, so it is `HUNG`, and the check exits with 1. |
+| Caps may overlap. | Right, but **too loose, and tightened.** A cap that had been given up could undo any later one. |
+| `lost` is accepted. | **Too loose, and tightened.** Disks that were lost one by one, or before the start, counted as all lost. |
+| `abandoned` is accepted. | **Too loose, and tightened.** Any earlier absence counted, even if the stream had run again since. |
+| `cancelled` is accepted. | As strict: a stop must have been sent. |
+| A name that a follower invented may be listed as stopped. | **Too loose,** and no longer needed. It is wrong again. |
+| All else | As strict or stricter. But `attempt-that-was-given-up` recorded a pause of 8 s for one that had ended long before, and `two-of-five-neighbours-dead` allowed 16 s where 15 are promised. Both are mended. |
+
+The records of 98 earlier runs were judged again, and no verdict changed but for that pause. Each breach is now printed with its promises and its size, and the runs that were not kept are listed again at the end.
+
+| new or sharper run | on `60a44b9` | now |
+| --- | --- | --- |
+| `viewer-beside-a-greedy-address` keeps its connections open, and times a bystander. | The bystander waits 15 s, and the viewer gets no answer. | kept. In a trial on full processors, the bystander once waited 1.06 s. |
+| `viewer-while-a-relay-that-shapes-is-down`. A proxy says that the relay shapes. | 400 kB with no stream | kept |
+| `household-that-comes-back-to-no-path` | A 200 whose body never comes | kept |
+| `first-stream-after-many-channels`. An emulated link cannot change channel, so hearing does. | No answer in 30 s | kept |
+| `start-on-a-route-that-flaps` | 2 starts of 24 are late, by up to 0.7 s. | **11, and with another seed 7, are late by up to 17.6 s.** That is a known issue, and it has grown. |
+
+`household-that-comes-back-to-no-path` at first failed on the new code too, and was changed. It broke the path before the household's stream had stopped, and the origin rightly holds the requests of a stalled stream.
+That shows a limit of D59: the 15 s after the last fetch do not run during an outage.
+
+| commit | seed | runs | requests | faults | kept | late | hung | wrong | busy | stolen |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `a0fbaba`, with `rolling-upgrade` and `any-fault-wobbling` | 481516 | 4 | 13,337 | 134 | 2 | 2 | 0 | 0 | 57% | 0.69% |
+| `ff1a2b9`, drawn runs and an upgrade | 234208 | 3 | 18,614 | 95 | 0 | 3 | 0 | 0 | 68% | 0.52% |
+| `ff1a2b9`, directed runs | 234208 | 12 | 82 | 103 | 9 | 2 | 0 | 1 | 71% | 0.51% |
+| `0571002`, directed runs | 162342 | 8 | 765 | 38 | 2 | 5 | 1 | 0 | 45% | 0.40% |
+| `0571002`, drawn runs and a power cut | 904417 | 3 | 8,842 | 80 | 1 | 1 | 0 | 1 | 57% | 0.36% |
+| `0571002`, a slow home | 904417 | 1 | 800 | 1 | 0 | 1 | 0 | 0 | 26% | 0.56% |
+
+No confirmed change was lost, and no start was squeezed in.
+
+- **Wrong:** [a cause that names the wrong relay](bug-a-cause-names-the-wrong-relay.md), and loads of up to 159% from 23 s into a loss of datagrams. Both are known issues.
+- **Hung:** in `follower-with-no-version`, a start without `waited_s` had no answer in 7 minutes, where 315 s are promised. It was answered in time on `ee63604`. The same known issue now makes `backup-and-a-replica-away` late.
+- **Late:** starts, in every drawn run. In the upgrade from 1.0.0, [streams resumed late](bug-an-upgraded-home-forgets-its-followers.md), and two stalls came 0.07 s after `stall_bound`, well within 3 s. We did not trace those two.
+  The slow home answered 43 starts up to 0.7 s late, and stalled no stream.
+- The three runs of the second batch also stalled streams, all at the one moment at which other work starved them of processor time.
+- `one-fall-after-another` and `a-rooftop-stays-dark` were kept. The cut of 2.09 s had come while the clients ran 0.2 s late, and we could not repeat it in the simulator.
 
 ## The ninth round
 
