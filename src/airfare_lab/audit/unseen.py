@@ -28,8 +28,8 @@ def lacks_room_beside_the_unseen(run: Run, bases: BaseLoads, stream: History) ->
     room = ROOMY - bases.at_the_worst(stream, span, bases.rivals(stream, span))
     waits = []
     for path, routed in stream.route.paths.items():
-        if bases.at_the_best(stream, path, span, beside_all=True) <= CEILING:
-            asking = routed & run.air.whole(path) & Signal.during(sent)
+        asking = routed & run.air.whole(path) & Signal.during(sent)
+        if asking.ever(*span) and bases.at_the_best(stream, path, span, beside_all=True) <= CEILING:
             for hop in range(len(path) - 1):
                 waits.append(routed & (_unseen(run, bases, path[hop : hop + 2], span, asking) > max(room, 0)))
     return greatest(waits)
