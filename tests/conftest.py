@@ -1,0 +1,10 @@
+import gc
+
+
+def pytest_collection_finish() -> None:
+    """Hides pytest's own heap from the collector.
+
+    Going through it takes a quarter of a second, which a test in real time would blame on the code that it runs.
+    """
+    gc.collect()
+    gc.freeze()
