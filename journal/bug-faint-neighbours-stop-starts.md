@@ -12,5 +12,6 @@ With that rule taken out, the starts of the first 2 s all had their `ok` within 
 
 **Cost.** Such a neighbour may have more than its share, and a start can then be squeezed in, as beside one that has been dropped.
 
-**Still open.** A lossy neighbour that is not dismissed still stops every start until it has spoken: 3 of the first 19 starts had no answer 24 s into that run. Behind a bridged radio none is ever dismissed.
+**Still open.** With the fix, that run serves 79.2%, its slowest starts take 41 s, and 5 are refused where 1 was. How much of that is due to the dead relay is not known.
+A lossy neighbour that is not dismissed still stops every start until it has spoken: 3 of the first 19 starts had no answer 24 s into that run. Behind a bridged radio none is ever dismissed.
 Taking the rule out would mend that, but squeezes starts in. Beacons that carry the base load should mend it properly, and have not been tried.
