@@ -16,3 +16,6 @@ lowest rendition is served on that URL.
 
 A second reader closed the case of live HLS whose timestamps cannot be read. Renditions that were numbered one apart passed for alike, and the viewer saw a segment twice.
 Now no rendition stands in without timestamps (`test_a_live_hls_rendition_whose_timestamps_cannot_be_read_does_not_stand_in_for_the_lowest`).
+
+A third reader played live channels from ffmpeg's HLS muxer, in MPEG-TS and MP4 and with no dates, since those of `make players` never need their timestamps read.
+VLC, GStreamer, mpv and ffplay came through every trouble. But a timestamp that could not be read for a moment could [splice a resumed download](bug-a-resumed-download-is-spliced.md).

@@ -13,3 +13,5 @@ place of the 503 for no path.
 
 The first fix only asked whether the last check had failed, so new viewers still got video for 5 s. A second reader wrote a test for that. It waited 60 s for a 503 that
 comes only when the client's patience of 60 s is over, so it now shortens that patience once the relay is dead. It still fails without the fix.
+
+With a real relay killed for 7 s, and the origin told that it shapes, a new viewer got 1 MB before this fix and nothing after it. One whose start was under way got 1 MB, and then 184 kB.
