@@ -19,6 +19,17 @@ If its retries counted as following, the wait would have no end. It was not buil
 A stream is also listed as soon as its `ok` is sent. If that `ok` is lost and the home crashes, a retry with `unanswered` can have it refused after it was listed. To list it only once it is in use would hide acknowledged streams,
 and to keep it would give an `ok` to a start that does not fit. That is an expected failure in `test_order_of_requests.py`.
 
+A third reader built three ways out, and ran each against the 263 cases of that file and `test_recovery.py`. None was kept.
+
+| what was tried | what came of it |
+| --- | --- |
+| List a start only once nobody can disown it. | An acknowledged stream that nobody follows is never listed, and looks unknown. 83 cases failed. |
+| Let a listing save that the start can no longer be disowned. | Looking at a home turns a right refusal into an `ok` for a start that has no room. 11 cases failed. A crash just after the listing also loses the note, unless every listing waits for a commit. |
+| Never refuse such a retry, but answer 503 until there is room. | No start is withdrawn. But every start that a crash left unanswered and without room, listed or not, waits with no bound, until it is abandoned. 23 cases failed. |
+
+A home cannot tell a lost `ok` from one that reached a sender who does not follow. So it must list both, and the retry then gets a refusal, an `ok` without room, or no answer. Each breaks a promise.
+Only the last is late rather than wrong. It would need the tests of timely refusals to become expected failures, and an answer for the retry that comes after abandonment.
+
 **The cost.** One more write for each stream, for which no follower waits.
 
 **The tests.** `test_a_start_that_was_never_answered_evicts_nobody_however_its_sender_comes_back`. The old `test_a_recovered_stream_has_its_rank_again_as_soon_as_it_is_followed` required this very eviction. It now uses a start that had its `ok`, with the same times and assertions.

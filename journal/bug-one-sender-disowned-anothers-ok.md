@@ -10,3 +10,9 @@
 If the air has gone, the first sender gets `ok` and a stalled stream, as the second did.
 
 **The test.** `test_a_sender_whose_ok_was_lost_does_not_disown_the_ok_of_another`.
+
+**A third reader** found two more ways to the same loss.
+
+- The note was skipped if the stream had a follower, even while that fact was not saved yet. Now only a saved follower counts (`test_nor_does_it_if_the_other_had_only_just_followed_the_stream`).
+- Release 1.0.0 drops the notes, so a home that had lost its disk took a shared or followed stream for an unused one. Now nobody can disown a session whose notes were dropped (`test_nor_does_it_if_an_older_release_has_dropped_the_note_of_the_other`).
+  The cost is that such a start gets `ok` and a stalled stream although it may never have been answered, as it already did if it had an `asker`. The two cases look the same, and an acknowledged start comes first. That is an expected failure.

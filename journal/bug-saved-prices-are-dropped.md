@@ -12,3 +12,5 @@ The audit now judges each channel, relays that wait for their first neighbour, a
 **The cost.** A link that is first used hours after a restart begins from an old price, which takes some seconds to fall. Writes are still at least 5 s apart.
 
 **The tests.** The last three in `tests/protocol/test_prices.py`.
+
+Another reader tried a second power cut, or a pause of every relay, 1 to 20 s after the first restart, in three layouts. In all 54 runs the streams resumed at 0.8 to 1.13 times the old price.

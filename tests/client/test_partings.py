@@ -88,3 +88,28 @@ def test_a_stream_is_stopped_while_a_full_home_puts_off_the_stops_of_hundreds_th
         return bool(done)
 
     assert asyncio.run(run())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-stops-that-clog-a-full-home.md")
+def test_a_new_stop_does_not_wait_for_a_retry_of_every_stop_that_a_full_home_has_put_off(monkeypatch):
+    monkeypatch.setattr("airfare.client.partings.pause", lambda: asyncio.sleep(0))
+    attempts = []
+
+    class FullHome(Client):
+        async def _try_to_stop(self, name):
+            attempts.append(name)
+            if name != "running":
+                raise Unreachable("busy")
+
+    async def run():
+        async with FullHome("127.0.0.1:9") as client:
+            put_off = [client.stop_soon(str(n)) for n in range(3000)]
+            while len(attempts) < 6000:
+                await asyncio.sleep(0)
+            attempts.clear()
+            await client.stop_soon("running")
+            for task in put_off:
+                task.cancel()
+
+    asyncio.run(run())
+    assert attempts.index("running") < 1000

@@ -11,6 +11,7 @@ from airfare_lab.chaos.trial import load_trial
 from airfare_lab.scenario import Crash, Restart
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.hazards import Habits, Hazards
+from tests.lab.chaos.lateness import check_promises, expect_late
 from tests.protocol.meshes import link, mesh, replies, start
 
 late = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-late-answers-to-starts.md")
@@ -53,11 +54,17 @@ def test_a_start_that_fits_in_fairly_full_air_is_answered_in_time_after_a_power_
     assert answer.result == "ok" and answer.t <= 11.2 + within_s
 
 
-@pytest.mark.parametrize("seeds", [[None], pytest.param([1, 2, 3], marks=late)], ids=["as saved", "other seeds"])
-def test_a_start_is_answered_in_time_although_its_sender_does_not_say_how_long_it_has_waited(seeds, monkeypatch):
-    """With `waited_s`, it is under each of these seeds."""
-    monkeypatch.setattr("airfare_lab.simulator.driver.replace", lambda request, **_: request)
+def after_an_outage(seed):
     trial = load_trial(Path(__file__).parents[1] / "lab/chaos/trials/911305654.trial.json")
-    for seed in seeds:
-        outcome = replay(replace(trial, scenario=replace(trial.scenario, seed=seed or trial.scenario.seed)))
-        assert not (outcome.broken or outcome.late)
+    return replay(replace(trial, scenario=replace(trial.scenario, seed=seed)))
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_a_start_that_was_first_sent_in_an_outage_is_answered_in_time(seed):
+    check_promises(after_an_outage(seed))
+
+
+@pytest.mark.parametrize("seed", expect_late([911305654, 1, 2, 3], late={1, 2, 3}))
+def test_a_start_is_answered_in_time_although_its_sender_does_not_say_how_long_it_has_waited(seed, monkeypatch):
+    monkeypatch.setattr("airfare_lab.simulator.driver.replace", lambda request, **_: request)
+    check_promises(after_an_outage(seed))

@@ -233,10 +233,7 @@ def test_a_late_cap_undoes_nothing_although_an_older_release_has_dropped_the_sav
     simulation = admitted()
     late = numbered(simulation, 2000)
     ask(simulation, "a", numbered(simulation, 500))
-    ledger = simulation.relay("a")._roles.home.ledger
-    (saved,) = ledger.sessions.values()
-    ledger.put(saved.slot, replace(saved, notes=SenderNotes()))
-    wait(simulation, 2)
+    drop_the_notes(simulation)
     suffer(simulation, "a crash")
     assert ask(simulation, "a", late).result is Result.NUMBERED
     assert live(simulation) == {"s": 500}
@@ -328,6 +325,46 @@ def test_a_sender_whose_ok_was_lost_does_not_disown_the_ok_of_another(other, aft
     assert live(simulation) == {"s": None}
 
 
+def test_nor_does_it_if_the_other_had_only_just_followed_the_stream():
+    simulation, first = running(), Start(NEWS, unanswered=True, asker=1)
+    ask(simulation, "a", first)
+    simulation.add(Pause(simulation.now, "b"))
+    wait(simulation, 0.01)
+    send(simulation, Refresh("s"))
+    answers = send(simulation, Start(NEWS, unanswered=True, asker=2))
+    wait(simulation, 0.1)
+    now = simulation.now
+    simulation.add(*(Crash(now, relay) for relay in "abc"), Restart(now + 1, "a", "empty"), Restart(now + 1, "b"))
+    wait(simulation, 5)
+    had_its_ok = answers[0].result is Result.OK if answers else False
+    assert insist(simulation, first).result is (Result.OK if had_its_ok else Result.REFUSED)
+
+
+def drop_the_notes(simulation):
+    """Leaves the only session as it would come back from a replica of release 1.0.0."""
+    ledger = simulation.relay("a")._roles.home.ledger
+    (saved,) = ledger.sessions.values()
+    ledger.put(saved.slot, replace(saved, notes=SenderNotes()))
+    wait(simulation, 2)
+
+
+def test_nor_does_it_if_an_older_release_has_dropped_the_note_of_the_other():
+    simulation = admitted()
+    assert ask(simulation, "a", Start(NEWS, unanswered=True, asker=2)).result is Result.OK
+    drop_the_notes(simulation)
+    without_room_after_a_crash(simulation)
+    ask(simulation, "a", Start(NEWS, unanswered=True))
+    assert live(simulation) == {"s": None}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-one-sender-disowned-anothers-ok.md")
+def test_a_start_whose_ok_was_lost_gets_none_without_room_although_an_older_release_has_dropped_its_notes():
+    simulation = admitted()
+    drop_the_notes(simulation)
+    without_room_after_a_crash(simulation)
+    assert ask(simulation, "a", Start(NEWS, unanswered=True)).result is not Result.OK
+
+
 def pushed_grants(simulation, monkeypatch):
     """Returns a list that gets each grant that the home pushes to its followers from now on."""
     grants, poll = [], simulation.relay("a").poll
@@ -356,6 +393,22 @@ def test_the_follower_of_a_start_that_is_judged_afresh_is_told_stopped_only_if_t
     wait(simulation, 0.1)
     assert insist(simulation, request).result is (Result.OK if has_room else Result.REFUSED)
     assert {grant.state for grant in grants} == {State.ACTIVE if has_room else State.STOPPED}
+
+
+@pytest.mark.parametrize("has_room", [True, False], ids=["admitted", "refused"])
+def test_nor_is_it_told_stopped_when_that_start_is_dropped_undecided(has_room, monkeypatch):
+    simulation, request = admitted(), Start(NEWS, unanswered=True)
+    simulation.add(*FAULTS["a crash"](simulation.now))
+    wait(simulation, 0.5)
+    assert ask(simulation, "a", Refresh("s")).grant.state is State.STALLED
+    grants = pushed_grants(simulation, monkeypatch)
+    with monkeypatch.context() as patch:
+        patch.setattr("airfare.protocol.sessions.session.Session._run_on_new_path", end_as_busy)
+        assert ask(simulation, "a", request) == BUSY
+    assert State.STOPPED not in {grant.state for grant in grants}
+    simulation.add(*(() if has_room else [Crash(simulation.now, "c")]))
+    assert insist(simulation, request).result is (Result.OK if has_room else Result.REFUSED)
+    assert grants[-1].state is (State.ACTIVE if has_room else State.STOPPED)
 
 
 @across_faults

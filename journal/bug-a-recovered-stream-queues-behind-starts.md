@@ -1,0 +1,12 @@
+# A recovered stream queues behind starts
+
+This bug is open.
+
+**How it showed.** Chaos seed 8810033 broke `stall`. A stream came back about 14 s after its route was whole, where 10 s are promised.
+
+**The cause.** Its home crashed in the instant of its `ok`, before anyone followed it, and its follower showed no version afterwards. So the home [cannot tell that it was answered](bug-an-unanswered-start-evicts.md), and applies for free air as a start does.
+It queued for 7 s among a dozen waiting starts, while relays nearby had just restarted. The same run keeps every promise if the follower shows a version, as the library does.
+
+**What was tried.** No fix. With its rank, a start that was never answered would evict others again.
+
+**The test.** `test_a_stream_whose_home_died_with_its_ok_resumes_in_time_among_waiting_starts`, whose second case is an expected failure.
