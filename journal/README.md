@@ -119,3 +119,138 @@ older ones use older names, and their figures are of the commits that they name.
 | [independent-check](independent-check.md) | Do the promises hold for a real client? | See its rounds. | current |
 | [sixteen-machines](sixteen-machines.md) | Does it hold on real machines? | It did, with a power cut and a partition. A rehearsal answered two starts late. | current |
 | [results](results.md) | How does it score on the reference valleys? | See its tables. | current |
+
+## Bugs
+
+Each entry tells how a bug showed, its cause, the fix or the attempts that failed, and its test. [The known issues](../README.md#known-issues) say which are still open.
+
+- [A broken body filled a server's memory](bug-a-broken-body-fills-the-memory.md)
+- [The origin left a cap in place that it thought had failed](bug-a-cap-that-the-origin-forgot.md)
+- [A cap that waits for a dead replica keeps a stream below the optimum](bug-a-cap-that-waits-misses-the-optimum.md)
+- [A cause names the wrong one of two relays with one hash](bug-a-cause-names-the-wrong-relay.md)
+- [A long chain of preempted streams resumes late](bug-a-chain-of-preempted-streams.md)
+- [A change of title could hang](bug-a-change-of-title-hangs.md)
+- [One flipped bit made a disk old](bug-a-damaged-log.md)
+- [Utility dips when a deal must change in a steady state](bug-a-dip-when-a-deal-changes.md)
+- [A fade behind a paused relay reaches its sender late](bug-a-fade-behind-a-pause.md)
+- [One false report disabled a home for good](bug-a-false-incarnation.md)
+- [One follower stalled all of a restarted home's streams](bug-a-follower-with-a-false-version.md)
+- [A home believed the replicas that it had replaced](bug-a-forced-change-of-replicas.md)
+- [A hop's spare time went stale, and put off a stall](bug-a-hops-spare-time-goes-stale.md)
+- [A household's limits could be passed](bug-a-household-with-many-addresses.md)
+- [A replica with a hung disk blocked its home for good](bug-a-hung-replica.md)
+- [A killed origin's streams kept their air](bug-a-killed-origin-keeps-its-air.md)
+- [A Latin-1 name ended the origin](bug-a-latin-1-name-ends-the-origin.md)
+- [A lease ended on a whole route](bug-a-lease-ends-on-a-whole-route.md)
+- [A plan that takes over 1.05 s restarts its relay again and again](bug-a-plan-that-outlasts-a-timeout.md)
+- [Two raises that crossed a fade were cut late](bug-a-raise-that-crosses-a-fade.md)
+- [A recorded warning of a clash is believed](bug-a-recorded-warning.md)
+- [A recovered stream that nobody followed evicted another](bug-a-recovered-start-evicts.md)
+- [A recovered stream queues behind starts](bug-a-recovered-stream-queues-behind-starts.md)
+- [A refusal had the cause `restarted`](bug-a-refusal-loses-its-cause.md)
+- [The library disowned an acknowledged start](bug-a-restarted-program-disowns-its-start.md)
+- [A resumed download was spliced from two renditions](bug-a-resumed-download-is-spliced.md)
+- [A retried start undid a stop that only an absent disk had](bug-a-retry-after-abandonment.md)
+- [A rooftop's own address divided its home](bug-a-rooftops-address-divides-its-home.md)
+- [A start was refused for a seat that was counted twice](bug-a-seat-counted-twice.md)
+- [A second screen name made many channels of one](bug-a-second-screen-name-multiplies-a-channel.md)
+- [A slow subscription stalled a new stream](bug-a-slow-subscription-stalls-a-new-stream.md)
+- [A start waited for ever beside a dead relay](bug-a-start-waits-for-ever.md)
+- [A stop was undone by its stream's start](bug-a-stop-that-was-not-saved.md)
+- [A sudden fade on 802.11 costs base packets](bug-a-sudden-fade-on-wifi.md)
+- [A sender kept its rate after its machine had been suspended](bug-a-suspended-sender-keeps-its-rate.md)
+- [A test that timed pytest's garbage collection](bug-a-test-that-timed-the-collector.md)
+- [A tiny base layer crashed the next relay](bug-a-tiny-base-layer.md)
+- [A home issued a version below one that its sender had seen](bug-a-version-below-the-senders.md)
+- [A village played the earlier broadcast](bug-a-village-plays-the-earlier-broadcast.md)
+- [A cap that waited for a commit undid a later one](bug-a-waiting-cap-lost-its-place.md)
+- [Two old disks that had missed a restart lost a stop, or undid a new cap](bug-an-incarnation-used-twice.md)
+- [An old stop ended a later stream with the very same request](bug-an-old-stop-ends-a-later-stream.md)
+- [A start that was never answered evicted a stream](bug-an-unanswered-start-evicts.md)
+- [An admitted stream that fitted stayed stalled after its home's restart](bug-an-unfollowed-stream-stays-stalled.md)
+- [A home that is upgraded does not know which streams were followed](bug-an-upgraded-home-forgets-its-followers.md)
+- [The audit and chaos excused squeezed starts and evictions](bug-audit-excused-evictions.md)
+- [Busy links stayed far under the optimum](bug-busy-links-miss-the-optimum.md)
+- [No cap was answered while caps kept coming](bug-caps-in-a-row.md)
+- [The check from outside excused some breaches](bug-checker-excuses.md)
+- [A guard took one group for two when a conflict changed hands](bug-conflict-among-rivals.md)
+- [A stream that was cut off stayed active, and ended at the gateway](bug-cut-off-stream-ended-at-the-gateway.md)
+- [The search missed the optimum among long ladders](bug-deals-among-long-ladders.md)
+- [Faint neighbours kept every start waiting in a village](bug-faint-neighbours-stop-starts.md)
+- [Pauses or crashes in a row put off a stall](bug-faults-in-a-row.md)
+- [A household's flood of port 7401 took the relay's processor](bug-flood-of-the-relays-port.md)
+- [A household behind an observing relay forged the base layer's mark](bug-forged-marks-behind-an-observer.md)
+- [Forged sources took the gate past its memory limit](bug-forged-sources-filled-the-gate.md)
+- [A start evicted a stream whose guard was away for a moment](bug-forgotten-seats.md)
+- [A full disk held households to the light rate](bug-full-disk-held-households-back.md)
+- [A gate ignored the order to stop](bug-gate-ignored-its-stop.md)
+- [A gate stopped an app's stream](bug-gate-stopped-an-apps-stream.md)
+- [After 300 s a home went on without its replicas, and overwrote them](bug-going-on-without-the-replicas.md)
+- [`airfare ladder` published half a title](bug-half-a-title.md)
+- [A stream was held to another's grant, or thinned with it](bug-held-to-anothers-grant.md)
+- [Homes that share a /64 were taken for one](bug-homes-on-one-ipv6-prefix.md)
+- [Honest viewers ran out of processor time](bug-honest-viewers-ran-out-of-processor-time.md)
+- [A huge number in a summary ended the map](bug-huge-number-ends-the-map.md)
+- [An interface that was made anew ended streams, or stayed deaf](bug-interface-made-anew.md)
+- [Junk datagrams stalled streams](bug-junk-datagrams-stall-streams.md)
+- [After 13 changes of channel, a link never carried a first stream](bug-lanes-of-old-channels.md)
+- [Four starts that are answered late](bug-late-answers-to-starts.md)
+- [An attempt that was given up undid a later cap](bug-late-caps.md)
+- [Chaos passed runs in which a start was late](bug-late-starts-passed-chaos.md)
+- [A live segment changed its number](bug-live-segments-change-their-numbers.md)
+- [A lying relay could fill the map's memory](bug-lying-relay-fills-the-maps-memory.md)
+- [Missing rules were neither reported nor made again](bug-missing-rules.md)
+- [A relay that was restarted to observe went on shaping](bug-observer-kept-shaping.md)
+- [A relay that was catching up kept the rules from before its crash](bug-old-rules-while-catching-up.md)
+- [One address filled the origin's memory](bug-one-address-fills-the-origins-memory.md)
+- [One address stalled every viewer](bug-one-address-stalls-the-origin.md)
+- [One household's ladder kept every stream running](bug-one-ladder-ends-all-reviews.md)
+- [One of two links died, and no stall was reported](bug-one-of-two-links-died.md)
+- [One sender disowned a start for which another had an `ok`](bug-one-sender-disowned-anothers-ok.md)
+- [One villager could freeze the village](bug-one-villager-freezes-the-village.md)
+- [A link that failed one way was reported after 3.27 s](bug-one-way-failure-stalls-late.md)
+- [A group stayed overloaded while its capacity slid](bug-overload-while-capacity-slides.md)
+- [A stranger can pass for the sender of a layered stream](bug-passing-for-a-sender.md)
+- [A household's pings came back as control traffic](bug-pings-went-first.md)
+- [Some players give up in long outages](bug-players-give-up-in-long-outages.md)
+- [A preempted stream was told `stalled` late](bug-preempted-on-a-broken-path.md)
+- [The read-only token could kill or stall a relay](bug-read-only-token-stops-a-relay.md)
+- [Recorded beacons kept two relays apart](bug-recorded-beacons.md)
+- [Starts that fitted were refused beside a starved relay, or in bad air](bug-refused-for-a-short-silence.md)
+- [A change of rendition skipped or repeated seconds](bug-renditions-that-do-not-line-up.md)
+- [Replayed polls were answered](bug-replayed-polls.md)
+- [RTS/CTS stayed on after a restart](bug-rts-stayed-on.md)
+- [Saved prices were dropped before they could be used](bug-saved-prices-are-dropped.md)
+- [Lost datagrams squeezed a start in](bug-silent-neighbours.md)
+- [A slow home stalled hundreds of streams on whole routes](bug-slow-home-stalls-its-senders.md)
+- [Deals were wrong above 4.3 Gbps](bug-stakes-over-4-gbps.md)
+- [Starved relays stall streams on whole routes](bug-starved-relays.md)
+- [A busy home forgot a stop after 16 s](bug-stops-forgotten-early.md)
+- [At a full home, stops of streams that never ran held up the rest](bug-stops-that-clog-a-full-home.md)
+- [A stranger could fill the log](bug-stranger-fills-the-log.md)
+- [A stranger with no token could take a relay's whole processor](bug-stranger-takes-the-processor.md)
+- [Of 3,000 streams that were closed at once, half were never stopped](bug-streams-closed-at-once-are-not-stopped.md)
+- [A home whose machine had been suspended resumed its sender on a dead path](bug-suspended-machine.md)
+- [The largest ledger was never recovered, and takes too much memory](bug-the-largest-ledger.md)
+- [The library kept an active rate through a stall](bug-the-library-keeps-a-stale-rate.md)
+- [The origin hung as it ended](bug-the-origin-hangs-as-it-ends.md)
+- [The origin showed a private video, and a password](bug-the-origin-shows-too-much.md)
+- [A moving stream is thinned to nothing, and never told](bug-thinned-while-moving.md)
+- [The files that take tokens could be read by all](bug-token-files-readable.md)
+- [A follower was told `stopped`, and the stream then ran](bug-told-stopped-and-then-admitted.md)
+- [A link in over 2,048 groups preempted a stream that fitted](bug-too-many-groups.md)
+- [Two abandonments with one old disk undid a stop, and lost a start](bug-two-abandonments.md)
+- [A home chose the wrong one of two ledgers](bug-two-ledgers.md)
+- [Two names with one hash](bug-two-names-with-one-hash.md)
+- [Two old disks outvoted the right one](bug-two-old-disks.md)
+- [A refusal takes just over 10 s when a fade catches two starts](bug-two-starts-in-a-fade.md)
+- [The radio could crash its relay by asking for the links' use](bug-uses-divides-by-zero.md)
+- [The valley test failed now and then](bug-valley-test-failed-now-and-then.md)
+- [One false ask made an honest relay's datagrams unreadable](bug-version-overflow.md)
+- [Viewers got video with no stream](bug-video-with-no-stream.md)
+- [A visitor could fill the map's memory](bug-visitor-fills-the-maps-memory.md)
+- [Starts that waited beside a dead relay kept the picture low](bug-waiting-starts-unsettle-their-rivals.md)
+- [A home waited twice for dead replicas](bug-waiting-twice-for-dead-replicas.md)
+- [A web page could follow a stream](bug-web-page-follows-a-stream.md)
+- [Wrong bytes were served as a segment](bug-wrong-bytes-as-a-segment.md)
+- [A zero in a capacity file gave the bare figure](bug-zero-in-a-capacity-file.md)
