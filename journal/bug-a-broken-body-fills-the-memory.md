@@ -11,4 +11,7 @@ It then stood still for 2.2 s, and all its 300 streams stalled. Anybody could do
 
 **Also tried,** for 5 s each beside 300 streams: floods of connections, malformed heads, 3,000 headers, long queries, `Expect`, health checks, and a reader's pipelined listings, metrics and `why`. No stream stalled, and starts took up to 3.7 s.
 
+**A third reader** got round the fix with an unknown `Expect`, which aiohttp refuses before any middleware runs, and whose body it then reads: 3.7 MB for 12 kB, and 15 MB for 240 kB.
+A public server now looks for the header in the bytes that arrive. A chunked request through the documented nginx is still answered.
+
 **Test.** `tests/test_serving_broken_bodies.py`.

@@ -15,24 +15,37 @@ BROKEN = HEAD + b"Transfer-Encoding: chunked\r\n\r\n" + b"1\r\na\r\n" * 2000 + b
 SERVERS = {"public": {"public": Public()}, "guest": {"trusts": lambda _: False, "is_guest": lambda _: True}}
 
 
-@pytest.mark.parametrize("server", SERVERS)
-@pytest.mark.parametrize("before", [b"", HEAD + b"\r\n"], ids=["first", "second"])
-def test_12_kb_of_chunks_and_a_bad_one_do_not_take_megabytes(server, before):
+def peak_bytes(server, *packets):
     async def answer(_):
         return web.Response()
 
-    async def peak_bytes():
+    async def run():
         app = web.Application()
         app.router.add_get("/", answer)
         async with serving(app, "127.0.0.1", 0, **SERVERS[server]) as port, asyncio.timeout(60):
             reader, writer = await asyncio.open_connection("127.0.0.1", port)
             with closing(writer), suppress(ConnectionError):
                 tracemalloc.start()
-                writer.write(before + BROKEN)
+                for packet in packets:
+                    if not writer.is_closing():
+                        writer.write(packet)
+                    await asyncio.sleep(0.05)
                 await reader.read()
             return tracemalloc.get_traced_memory()[1]
 
     try:
-        assert uvloop.run(peak_bytes()) < 1_500_000
+        return uvloop.run(run())
     finally:
         tracemalloc.stop()
+
+
+@pytest.mark.parametrize("server", SERVERS)
+@pytest.mark.parametrize("before", [b"", HEAD + b"\r\n"], ids=["first", "second"])
+def test_12_kb_of_chunks_and_a_bad_one_do_not_take_megabytes(server, before):
+    assert peak_bytes(server, before + BROKEN) < 1_500_000
+
+
+@pytest.mark.parametrize("header", [[b"Transfer-Encoding"], [b"tRANSFER-", b"encoding"]], ids=["whole", "in pieces"])
+def test_nor_do_they_in_a_request_that_aiohttp_refuses_before_any_handler_sees_it(header):
+    rest, chunks = b": chunked\r\nExpect: nothing\r\n\r\n", BROKEN.partition(b"\r\n\r\n")[2]
+    assert peak_bytes("public", HEAD + b"\r\n", HEAD, *header, rest, chunks) < 1_500_000

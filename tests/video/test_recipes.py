@@ -129,6 +129,17 @@ async def test_nginx_sends_jellyfins_video_to_the_origin_and_the_rest_to_jellyfi
 
 
 @in_a_loop
+async def test_a_goodbye_that_is_sent_in_chunks_gets_through_nginx(tmp_path):
+    """The origin hangs up on chunks, but nginx gathers a body before it passes it on."""
+    async with (
+        jellyfin(tmp_path) as url,
+        origin(url, Home(), Places(proxies=[ip_network("127.0.0.1")])) as direct,
+        documented_nginx("Jellyfin", root(direct), tmp_path) as player,
+    ):
+        assert (await player.post(f"{FILM}/master.m3u8?{QUERY}", data=b"goodbye", chunked=True)).status == 204
+
+
+@in_a_loop
 async def test_peertubes_byte_ranges_pass_through_nginx_and_the_origin_unchanged(tmp_path):
     film = "/static/streaming-playlists/hls/4f2a"
     (folder := tmp_path / "peertube" / film[1:]).parent.mkdir(parents=True)
