@@ -153,6 +153,17 @@ def test_a_starved_home_stalls_no_stream_for_want_of_pulses_while_it_hears_its_n
     assert [rate.state for rate in rates(simulation.finish(), "s")] == [State.ACTIVE]
 
 
+def test_a_home_that_becomes_starved_does_not_resume_a_stream_on_a_route_whose_lease_has_ended():
+    for tenths in range(10):
+        slow = SlowProcessor("a", begin=9 + tenths / 10, event_s=1, longest_s=0.15)
+        simulation = Simulation(path(8, duration_s=16), Hazards(processors=(slow,)))
+        simulation.run_until(7)
+        for hop in range(8, 1, -1):
+            crash_after_a_last_word(simulation, hop)
+            wait(simulation, HOP_S + 0.3)
+        assert [rate.state for rate in rates(simulation.finish(), "s")] == [State.ACTIVE, State.STALLED]
+
+
 @open_bug
 def test_crashes_in_a_row_among_relays_that_were_starved_stall_the_sender_within_3_s():
     slow = tuple(SlowProcessor(name, begin=5, end=9.5, event_s=1, longest_s=0.15) for name in RELAYS)

@@ -51,6 +51,7 @@ class Lease:
         self._left_ms = math.inf
         self._allowance_s = 0.0  # of the latest pulse
         self._too_late = 0  # pulses in a row
+        self._changed_at = -math.inf  # when the latest pulse came, or the lease ended
 
     @property
     def ends_at(self) -> float:
@@ -63,11 +64,16 @@ class Lease:
             self._renewed_until = -math.inf
         if left_ms != self._left_ms:
             self._date(left_ms, slower_s=max(self._allowance_s - allowance_s, 0))
-            self._allowance_s = allowance_s
+            self._allowance_s, self._changed_at = allowance_s, self._clock.now
         self.extend(allowance_s)
 
     def extend(self, allowance_s: float) -> None:
-        """Counts the latest pulse with this allowance. Time that has been granted is never taken back."""
+        """Counts the latest pulse with this allowance. Time that has been granted is never taken back.
+
+        Once the lease has ended, it takes a new pulse: more time for an old one would resume streams on a dead route.
+        """
+        if self.has_ended and self._changed_at < self._clock.now:
+            return
         self._renewed_until = max(self._renewed_until, self.due_at - self.hops * HOP_S + LEASE_S + allowance_s)
         self._review()
 
@@ -92,6 +98,7 @@ class Lease:
         now = self._clock.now
         had_ended, self.has_ended = self.has_ended, self.ends_at <= now
         if had_ended != self.has_ended:
+            self._changed_at = now
             for wake in self.holders.values():
                 wake.within(0)
         if not self.has_ended:
