@@ -10,6 +10,8 @@
 
 **Result.** No such stall in seven runs.
 
+**A third reader** found that release 1.0.0 decodes an answer with `slow`, and ignores the field.
+
 **Cost.** At such a home a stream begins later, by the time that its subscription takes. `start` waits for that, unless it would then take over 9.5 s.
 
 **Still open.** A home that becomes slow only after its answer, or that is of release 1.0.0.

@@ -12,4 +12,4 @@ An address has at most 300 characters, and only eight answers of over 50 kB are 
 
 **Still open.** A liar that names 10,000 neighbours fills the table of names, and relays that are found later are not shown.
 
-**Tests.** The last three in `tests/map/test_directory.py`, of which the last is expected to fail, and the last in `tests/map/test_lying_relays.py`.
+**Tests.** The last four in `tests/map/test_directory.py`, of which the last two are expected to fail, and the last in `tests/map/test_lying_relays.py`.

@@ -196,3 +196,15 @@ def test_a_relay_that_names_10_000_false_neighbours_hides_no_real_one():
     answer(directory, 2, Summary("d", "1", links=tuple(replace(seen, to=f"false{n}") for n in range(10_000))))
     answer(directory, 3, Summary("a", "1", links=(seen, replace(seen, to="new"))))
     assert "new" in directory.relays
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-lying-relay-fills-the-maps-memory.md")
+def test_a_relay_that_answers_at_many_addresses_does_not_displace_a_busy_gateway(monkeypatch):
+    monkeypatch.setattr("airfare_map.directory.MAX_KEPT_BYTES", 1_000_000)
+    directory, seen = chain(), summary("a").links[0]
+    answer(directory, 2, summary("a", streams=tuple(replace(NEWS, name=f"s{n}") for n in range(100))))
+    links = tuple(replace(seen, to=f"false{n}", api=f"[fd66::{n}]:7400") for n in range(20))
+    answer(directory, 2, Summary("d", "1", links=links))
+    for link in links:
+        answer(directory, 3, Summary(link.to, "1", trouble="x" * 20_000))
+    assert directory.health(directory.relays["a"]) is Health.UP

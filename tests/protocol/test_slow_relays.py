@@ -126,6 +126,15 @@ def test_relays_that_take_8_ms_for_every_event_are_late_and_not_wrong():
     assert check(simulation.scenario, simulation.finish()).keys() <= {"answer"}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-slow-home-stalls-its-senders.md")
+def test_a_burst_of_starts_at_a_starved_home_stalls_none_of_the_100_streams_that_run():
+    links = [link(ends, 1000, channel=n) for n, ends in enumerate(pairwise("abc"))]
+    starts = [start(0 if n < 100 else 6, "ac", f"s{n}", "tiny") for n in range(200)]
+    scenario = mesh(links, *starts, duration_s=12, ladders={"tiny": TINY}, control=Control(2, 1))
+    hazards = Hazards(processors=(SlowProcessor("a", begin=5, event_s=0.016),))
+    assert states(Simulation(scenario, hazards).finish()) == {State.ACTIVE}
+
+
 @pytest.mark.parametrize("event_s", [0.008, 0.012])
 def test_starved_relays_refuse_no_start_that_fits_admit_none_that_does_not_and_recover(event_s):
     """The busiest relay's steps take several seconds, so its neighbours cannot tell it from one that has died."""
