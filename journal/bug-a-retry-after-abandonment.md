@@ -12,3 +12,11 @@ It saves the stops from each copy that returns. The list is emptied ten minutes 
 The library numbers its starts, and does not wait. A stale stop on a returning copy can keep its name from being used for ten minutes.
 
 **Tests.** `test_a_retry_that_does_not_say_how_long_it_has_waited_does_not_undo_a_stop_on_an_absent_disk` and the three after it, in `tests/protocol/ledger/test_one_bad_disk.py`. The last keeps the 315 s, as an expected failure.
+
+**A third reader** found two faults, with tests in `tests/protocol/ledger/test_unread_copies.py`.
+
+- A start went on waiting after one of two dead replicas had returned with nothing new, although that completed a quorum and the old streams had resumed. The home now keeps the evidence of the abandonment in memory, and empties the list when a returning copy completes the proof.
+  It does not if that copy is newer than its own, or if it has restarted again: then it waits for every copy, as before.
+- A neighbour with release 1.0.0 does not store the list. A home that recovered from that neighbour's copy forgot it, and a retry ran a stopped stream. The list on the home's own disk now stands in. If that disk is lost as well, so is the list.
+
+The wait in the outside run `follower-with-no-version` is needed. Two replicas are dead there, and the home cannot tell its disk from one that has missed a stop which only they have.

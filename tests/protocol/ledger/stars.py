@@ -83,6 +83,17 @@ def replicas(simulation, t):
     return "".join(simulation.relay("h").status().replicas)
 
 
+def backups(simulation, t, relays):
+    simulation.run_until(t)
+    return {name: dict(simulation.hosts[name].disk.saved) for name in relays}
+
+
+def restore(simulation, t, disks):
+    simulation.run_until(t)
+    for name, saved in disks.items():
+        simulation.hosts[name].disk._keep(t, saved)
+
+
 def lose_senders(simulation, *streams):
     """They go away without a word, as a computer does that has lost its power."""
     for name in streams:

@@ -1,41 +1,34 @@
 """A copy that comes back may be from an earlier time, or from a history that the home's disk knows nothing of."""
 
 import pytest
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from airfare.model import stream
 from airfare.model.stream import State
-from airfare.protocol.constants import INCARNATION_LEAP
-from airfare.protocol.ledger import feeds, recall
+from airfare.protocol.constants import INCARNATION_LEAP, MAX_BRANCHES
+from airfare.protocol.ledger import feeds, recall, recovery
+from airfare.protocol.ledger.recovery import Proof
 from airfare.protocol.wire import Saved
 from airfare_lab.scenario import Crash, Restart
 from tests.protocol.ledger.stars import (
     SERVES_WITHIN_S,
     STARTS,
+    backups,
     confirmed,
     crash,
     follow_like_curl,
     listing,
     lose_senders,
     play,
+    replicas,
     restart,
+    restore,
     star,
 )
 from tests.protocol.meshes import LADDERS, start
 
 CAM = stream.Start(stream.Stream("cam", "d", LADDERS["flat"], 0))
 SERVING_S = SERVES_WITHIN_S + 5
-
-
-def backups(simulation, t, relays):
-    simulation.run_until(t)
-    return {name: dict(simulation.hosts[name].disk.saved) for name in relays}
-
-
-def restore(simulation, t, disks):
-    simulation.run_until(t)
-    for name, saved in disks.items():
-        simulation.hosts[name].disk._keep(t, saved)
 
 
 # The same request is made again, after its stop has been forgotten
@@ -115,6 +108,38 @@ def test_the_right_changes_win_although_both_histories_have_skipped_to_the_same_
     for kbps in range(1990, 2001):
         confirmed(simulation, stream.Cap("capped", kbps))
     assert listing(simulation, 130) == {"capped": 2000}
+
+
+# One old disk, from before its branch was dropped
+
+
+@pytest.mark.parametrize("cause", ["a rollback", "many later branches"])
+def test_an_old_disk_does_not_overrule_the_later_copies_of_its_own_history(cause, monkeypatch):
+    """After the backup, h goes on without two of the three replicas that it names, and confirms a start."""
+    simulation = play(star("xyzv", *crash(10, "hxyzv"), *restart(11, "hxyv"), Restart(30, "z"), duration_s=900))
+    old = backups(simulation, 80, "h")
+    kept, *away = replicas(simulation, 80)
+    with monkeypatch.context() as older_release:
+        if cause == "a rollback":
+            recovered = recovery.recovered
+            older_release.setattr(recovery, "recovered", lambda *args: replace(recovered(*args), branches=()))
+        simulation.add(Crash(81, "h"), Restart(82, "h"))
+        simulation.run_until(90)
+    simulation.add(*crash(90, away))
+    for _ in range(1 if cause == "a rollback" else MAX_BRANCHES + 1):
+        with monkeypatch.context() as each_restart:
+            each_restart.setattr(
+                recovery, "prove", lambda *args, prove=recovery.prove: prove(*args) and Proof.ABANDONMENT
+            )
+            simulation.add(Crash(simulation.now, "h"), Restart(simulation.now + 1, "h"))
+            simulation.run_until(simulation.now + SERVING_S + 10)
+    simulation.add(start(simulation.now + 1, "h" + kept, "new"))
+    t = simulation.now + 20
+    assert listing(simulation, t) == {"new": None}
+    lose_senders(simulation, "new")
+    simulation.add(Crash(t, "h"), *restart(t + 1, ["h", *away]))
+    restore(simulation, t + 0.5, old)
+    assert listing(simulation, t + 20) == {"new": None}
 
 
 # One old disk, and two abandonments that know nothing of each other

@@ -8,6 +8,7 @@ from airfare_lab.scenario import Cap, Crash, Pause, Restart, Resume, Stop
 from tests.protocol.ledger.stars import (
     CHANGED,
     STARTS,
+    backups,
     both_were_confirmed,
     change_behind_the_followers,
     changes,
@@ -18,6 +19,7 @@ from tests.protocol.ledger.stars import (
     lose_senders,
     play,
     restart,
+    restore,
     star,
 )
 from tests.protocol.meshes import LADDERS, ask, kept_promises, start
@@ -152,6 +154,31 @@ def test_a_start_that_was_stopped_since_does_not_return(follows_at):
     ask(simulation, "h", stream.Stop("late"))
     simulation.run_until(follows_at)
     assert ask(simulation, "h", follower).result is stream.Result.UNKNOWN
+
+
+@pytest.mark.parametrize("follows_at", [145, 170], ids=["followed in between", "followed after both"])
+@pytest.mark.parametrize("back", ["yv", "vy"])
+@pytest.mark.parametrize(
+    ("change", "after"), [(stream.Stop("late"), {}), (stream.Cap("late", 500), {"late": 500})], ids=["stop", "cap"]
+)
+def test_a_start_returns_as_the_newest_of_two_returning_disks_has_it(change, after, back, follows_at):
+    """y has only the start. v, of which the old disks know nothing, has the change too."""
+    starts = start(1, "hx", "first", "news"), start(40, "hx", "late", "news")
+    away = Crash(0, "v"), Crash(33.9, "z"), Restart(56, "v"), Crash(70, "y")
+    simulation = play(star("xyzv", *starts, *away, duration_s=200))
+    old = backups(simulation, 33, "hx")
+    simulation.run_until(55)
+    follower = stream.Refresh("late", simulation.grant("late").version)
+    lose_senders(simulation, "late", "first")
+    simulation.run_until(80)
+    confirmed(simulation, change)
+    simulation.add(*crash(111, "hxv"), *restart(112, "hxz"), Restart(140, back[0]), Restart(155, back[1]))
+    simulation.add(Pause(150, "h"), Resume(153, "h"))
+    restore(simulation, 111.5, old)
+    assert listing(simulation, 135) == {"first": None}
+    simulation.run_until(follows_at)
+    ask(simulation, "h", follower)
+    assert listing(simulation, 190) == {"first": None} | after
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stop since the restart may have been forgotten")

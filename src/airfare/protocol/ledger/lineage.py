@@ -8,7 +8,7 @@ also begins a *branch*, which every later manifest remembers.
 from msgspec.structs import replace
 
 from airfare.model.stream import Version
-from airfare.protocol.constants import MAX_BRANCHES
+from airfare.protocol.constants import INCARNATION_LEAP, MAX_BRANCHES
 from airfare.protocol.wire import Manifest, Saved
 
 
@@ -17,10 +17,13 @@ def branched(recovered: Manifest, random: int) -> Manifest:
 
 
 def may_follow(later: Manifest, earlier: Manifest) -> bool:
-    """Whether one manifest may know of the other's branch. Release 1.0.0 drops the branches."""
+    """Whether one manifest may know of the other's branch.
+
+    It may have forgotten it, since release 1.0.0 drops the branches. Its own then all began at least a leap later.
+    """
     if not (later.branches and earlier.branches):
         return True
-    is_forgotten = len(later.branches) == MAX_BRANCHES and earlier.branches[-1][0] < later.branches[0][0]
+    is_forgotten = earlier.branches[-1][0] + INCARNATION_LEAP <= later.branches[0][0]
     return is_forgotten or earlier.branches[-1] in later.branches
 
 

@@ -42,10 +42,13 @@ def mended(ours: Saved, theirs: Saved, copy: Manifest, recovered: Manifest) -> S
     return ours
 
 
-def missed_start(theirs: Saved, copy: Manifest, recovered: Manifest) -> Saved | None:
+def continues(copy: Manifest, recovered: Manifest) -> bool:
+    return copy.ledger_id == recovered.ledger_id and not cannot_know_of(copy, recovered.version, recovered)
+
+
+def missed_start(theirs: Saved, recovered: Manifest) -> Saved | None:
     """Returns a stream that began after the recovered copy. Its air may have been given away, so it has no rank."""
-    follows_ours = copy.ledger_id == recovered.ledger_id and not cannot_know_of(copy, recovered.version, recovered)
-    if theirs.end or theirs.doubt or not follows_ours or (theirs.notes.begun or NEVER_SAVED) < recovered.version:
+    if theirs.end or theirs.doubt or (theirs.notes.begun or NEVER_SAVED) < recovered.version:
         return None
     return replace(theirs, notes=replace(theirs.notes, in_use=False, unproven_from=_EVERY_INCARNATION))
 

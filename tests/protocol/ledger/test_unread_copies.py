@@ -1,0 +1,67 @@
+"""After an abandonment, a start that does not say how old it is waits only while an absent disk may have its stop."""
+
+import pytest
+from msgspec.structs import astuple
+
+from airfare.model import stream
+from airfare.model.stream import Result, State
+from airfare.protocol.constants import REMEMBER_S
+from airfare.protocol.ledger import replica
+from airfare.protocol.wire import Manifest
+from airfare_lab.scenario import Crash, Pause, Restart, Resume
+from tests.protocol.ledger.stars import STARTS, backups, crash, play, restart, restore, star
+from tests.protocol.meshes import LADDERS, ask
+
+OLDER_FIELDS = Manifest.__struct_fields__.index("voters")
+CAM = stream.Start(stream.Stream("cam", "d", LADDERS["flat"], 0))
+
+
+def gone_on_without_x_and_y(*events, has_missed_a_stop=False):
+    """The home's disk is either right, or from before a stop that only x and y have. It cannot tell."""
+    faults = *crash(15.3, "zd"), *crash(16, "hxy"), *restart(17, "hzd")
+    simulation = play(star("xyzd", *STARTS, *faults, *events, duration_s=700))
+    old = backups(simulation, 15.3, "h")
+    if has_missed_a_stop:
+        assert ask(simulation, "h", stream.Stop("cam")).result is Result.UNKNOWN  # and its start stays refused
+        restore(simulation, 16.5, old)
+    return simulation
+
+
+def answer_at(simulation, t):
+    simulation.run_until(t)
+    return ask(simulation, "h", CAM)
+
+
+@pytest.mark.parametrize("has_missed_a_stop", [False, True])
+def test_it_waits_for_as_long_as_two_absent_replicas_may_have_its_stop(has_missed_a_stop):
+    simulation = gone_on_without_x_and_y(has_missed_a_stop=has_missed_a_stop)
+    assert answer_at(simulation, 17 + REMEMBER_S - 15).result is Result.UNAVAILABLE
+    assert answer_at(simulation, 17 + REMEMBER_S + 15).result is Result.OK
+
+
+@pytest.mark.parametrize("meanwhile", [(), (Pause(80, "h"), Resume(83, "h"))], ids=["running", "paused"])
+def test_it_is_taken_once_a_returning_replica_completes_the_quorum(meanwhile):
+    simulation = gone_on_without_x_and_y(*meanwhile, Restart(90, "x"))
+    assert answer_at(simulation, 110).grant.state is State.ACTIVE
+
+
+def test_it_is_not_run_if_that_replica_has_its_stop():
+    simulation = gone_on_without_x_and_y(Restart(90, "x"), has_missed_a_stop=True)
+    assert answer_at(simulation, 110).result is Result.REFUSED
+
+
+def test_a_replica_that_returns_empty_completes_no_quorum():
+    simulation = gone_on_without_x_and_y(Restart(90, "x", "empty"), has_missed_a_stop=True)
+    assert answer_at(simulation, 110).result is Result.UNAVAILABLE
+
+
+def test_it_still_waits_after_a_restart_from_the_copy_of_a_neighbour_with_an_older_release(monkeypatch):
+    """Release 1.0.0 stores no list of the unread. The home's own disk lacks its last write."""
+    accept = replica.accept
+    monkeypatch.setattr(replica, "accept", lambda *both: Manifest(*astuple(accept(*both))[:OLDER_FIELDS]))
+    simulation = gone_on_without_x_and_y(Crash(110, "h"), Restart(111, "h"), has_missed_a_stop=True)
+    unsynced = backups(simulation, 105, "h")
+    ask(simulation, "h", stream.Stop("other"))
+    restore(simulation, 110.5, unsynced)
+    assert answer_at(simulation, 200).result is Result.UNAVAILABLE
+    assert simulation.relay("h").status().ready
