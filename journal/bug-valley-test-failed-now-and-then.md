@@ -32,7 +32,12 @@ so every thin still waited for the network lock. The rule now tests for an empty
 Nine tenths of the commands that build a queue are for a gate's lanes, even on a relay that has no gate. Leaving those out has not been tried.
 
 **It is not gone.** The next 30, after other changes to the protocol, had one failure: again a single base packet of the obedient stream, sent 1.3 s into the fade, at about the time of the cut. So `iif 0` was not its cause, or not the only one.
-It has not been traced. Either the radio's buffer overflowed, or the packet was lost while the rules were changed for the cut. The drop counters of each queue would tell which.
+That run was not traced. A third reader repeated the fade 151 times in six to nine valleys on four cores, with each queue's drop counters and the times of `tc` and `nft`. Five fades lost base packets.
+
+- In four, the radio's buffer overflowed, from 1.2 s into the fade. The relay before it was starved of processor time, and had neither thinned nor slowed its queue by then. In one slow fade that was timed, it took 0.44 s to read the capacity, 0.11 s to rule, 0.22 s to start `nft` and 0.13 s to run it. **That is still open.**
+- In the fifth, one packet was lost just after the cut, and the delays fit a full queue at the home. [A cut shortened that queue under its packets](bug-cut-lost-base-packets-behind-a-key-frame.md), which is mended.
+
+The hunt also showed that [packets lost their marks while the rules changed](bug-packets-lost-their-marks-while-rules-changed.md), but forcing such changes without a pause lost no packet in six fades.
 
 **The test.** `test_a_thin_names_no_interface_by_its_index` in `tests/radio/linux/test_enforcer.py`, `tests/daemon/test_raises.py`, and `test_a_sender_hears_of_a_raise_only_once_the_kernel_has_it_and_of_a_cut_at_once` in `tests/radio/linux/test_rules.py`.
 `test_a_restarted_relay_changes_its_streams_classes_in_place_and_repeats_no_others`, `test_a_thin_does_not_wait_for_a_thread_that_is_waiting_for_the_network_lock` and `test_a_thin_does_not_wait_for_tc` in `tests/radio/linux/test_enforcer.py`, `test_the_first_grants_of_a_relay_that_has_just_started_are_enforced_at_once` in `tests/radio/linux/test_rules.py`, and `test_the_event_loop_never_waits_for_the_kernels_network_lock` in `tests/radio/linux/test_radio.py`.

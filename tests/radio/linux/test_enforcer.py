@@ -101,6 +101,12 @@ def thin(layers, to=V4):
     return Thin("far", "news", to, PORT, "next", layers, LADDER[layers - 1][0] if layers else layers)
 
 
+async def applied(enforcer):
+    done = asyncio.Event()
+    enforcer.when_applied(done.set)
+    await done.wait()
+
+
 async def comes_to_pass(traffic, layers):
     for _ in range(100):
         if (passed := await traffic.layers_that_pass(len(LADDER))) == list(range(layers)):
@@ -116,6 +122,52 @@ def test_thinning_drops_the_top_layers_of_one_stream_and_no_other(bench, to):
             enforcer.thin(thin(layers, to))
             await comes_to_pass(thinned, 4 if layers is None else layers)
             assert await other.layers_that_pass(4) == [0, 1, 2, 3]
+
+    bench.run(story)
+
+
+def test_a_cut_loses_no_base_packet_behind_a_key_frame_and_the_queue_shrinks_once_that_has_left(bench, monkeypatch):
+    def limit_shown():
+        return re.search(r"limit (\w+)", bench.here.run("tc -raw qdisc show dev mesh0 parent af:1000"))[1]
+
+    async def story(enforcer):
+        traffic = bench.traffic()
+        enforcer.resume([session(500)])
+        await comes_to_pass(traffic, 1)
+        short = limit_shown()
+        grant(enforcer, 4000)
+        await applied(enforcer)
+        assert limit_shown() != short
+        bench.here.run("tc class change dev mesh0 parent af:1 classid af:1000 htb rate 8kbit")  # holds the frame
+        first = traffic.sent[0]
+        for _ in range(120):
+            traffic.send(0)
+        await asyncio.sleep(0.2)
+        grant(enforcer, 500)
+        await applied(enforcer)
+        for _ in range(10):
+            traffic.send(0)
+        await until(lambda: not traffic.lost(0, range(first, traffic.sent[0])), "every base packet", 10)
+        await until(lambda: limit_shown() == short, "the queue to shrink")
+
+    monkeypatch.setattr(enforcer_module, "CHECK_S", 1.0)
+    bench.run(story)
+
+
+def test_a_change_of_rules_keeps_the_table_and_its_hook(bench):
+    """Packets that pass while the kernel swaps tables miss their streams' rules."""
+
+    def handles():
+        listing = bench.here.run("nft --handle list table inet airfare")
+        return re.findall(r"(?:table inet airfare|chain leaving) { # handle (\d+)", listing)
+
+    async def story(enforcer):
+        enforcer.resume([session(2000)])
+        await applied(enforcer)
+        before = handles()
+        grant(enforcer, 500)
+        await comes_to_pass(bench.traffic(), 1)
+        assert before and handles() == before
 
     bench.run(story)
 
