@@ -204,10 +204,10 @@ def test_a_start_that_plainly_does_not_fit_is_refused_within_10_s_beside_a_dead_
 
 
 @pytest.mark.usefixtures("beacons")
-def test_a_silent_neighbour_keeps_its_air_for_as_long_as_its_beacons_show_that_it_lives():
-    broken, lines = play(["ab"], BOTH_WAYS, (10, 100), start(0, "bB", "rival"), start(10.1, "aA", "ours", priority=5))
-    assert not broken & WRONG
-    assert replies(lines)[-1].result == "refused"
+@pytest.mark.parametrize("pair", ["ab", "aB", "Ab", "AB"])
+@pytest.mark.parametrize("ways", [(1, -1), (1,), (-1,)], ids=["both ways", "from us", "to us"])
+def test_a_silent_neighbour_keeps_its_air_for_as_long_as_its_beacons_show_that_it_lives(pair, ways):
+    test_a_long_loss_squeezes_no_start_in_and_it_is_refused_once_the_loss_ends(pair, ways, 90)
 
 
 def test_a_start_that_needs_more_than_its_share_is_admitted_within_10_s_of_a_dead_neighbours_return():
