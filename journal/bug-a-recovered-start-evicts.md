@@ -10,3 +10,5 @@ When the other's relays restarted, it took their seat, and the other was preempt
 **Test.** `test_a_recovered_start_whose_sender_has_gone_does_not_evict_a_stream_whose_guard_was_away`.
 
 **Still open.** It can evict if the other's relays restart before it has met the refusal. That is an expected failure. Making every recovered stream leave what is owed should mend it, but would keep streams stalled for up to 12 s after a power cut.
+
+A third reader tried to have a displaced stream pass for the one to which a restarted relay owes its air, so that a start would take the rest. In 17 variants nothing was evicted.

@@ -15,3 +15,22 @@ With that rule taken out, the starts of the first 2 s all had their `ok` within 
 **Still open.** With the fix, that run serves 79.2%, its slowest starts take 41 s, and 5 are refused where 1 was. How much of that is due to the dead relay is not known.
 A lossy neighbour that is not dismissed still stops every start until it has spoken: 3 of the first 19 starts had no answer 24 s into that run. Behind a bridged radio none is ever dismissed.
 Taking the rule out would mend that, but squeezes starts in. Beacons that carry the base load should mend it properly, and have not been tried.
+
+## A third reading
+
+Each row is one run of the same village, with the rule for silent neighbours changed. One refused start moves the served time by several points, so the waits say more.
+
+| silent neighbours | served | slowest 1% of starts, s | refused |
+| --- | --- | --- | --- |
+| as they are | 79.2% | 41 | 5 |
+| one that has never spoken is left a share, and not everything | 86.4% | 29 | 1 |
+| the same, and a dismissed one is left nothing | 87.5% | 22 | 3 |
+| a dismissed one is left nothing | 79.6% | 12 | 5 |
+| a dismissed one is left nothing unless it has told of a base load | 89.6% | 13 | 3 |
+| only the dead relay is left anything | 91.0% | 13 | 3 |
+| nobody is left anything | 91.7% | 13 | 3 |
+
+So the dead relay costs little, and a bounded share does not mend the waits. Most relays have a silent neighbour most of the time, often several, and *n* of them leave only 1/(*n*+1) of the air. Over half are dismissed ones.
+Leaving those nothing mends most of the waits. It was not kept, because a relay with a weak signal is dismissed after 7 s of loss, and two starts could then be admitted into the same air. That would trade a late answer for a wrong one.
+
+Some of the loss had [another cause](bug-a-lost-pulse-refuses-a-start.md). All these runs were made before that was mended.

@@ -2,11 +2,12 @@
 
 import pytest
 
+from airfare.protocol.guarding.pulses import Lease
 from airfare_lab.audit import check
-from airfare_lab.scenario import Control, Crash
+from airfare_lab.scenario import Control, Crash, Hearing, Restart
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.hazards import Hazards, OneWayLoss
-from tests.protocol.meshes import chain, kept_promises, mesh, replies, start
+from tests.protocol.meshes import chain, kept_promises, link, mesh, replies, start
 from tests.protocol.test_slow_relays import crowded_villages
 
 
@@ -28,6 +29,18 @@ def test_a_start_toward_a_dead_relay_is_still_refused_within_10_s(hops):
 def test_relays_that_take_8_ms_for_every_event_refuse_no_start_that_fits_and_admit_none_that_does_not():
     simulation = crowded_villages(0.008, until_s=20)
     assert not check(simulation.scenario, simulation.finish()).keys() & {"refusal", "squeezed", "preemption"}
+
+
+def test_a_waiting_start_is_not_refused_because_its_lease_ends_for_a_moment(monkeypatch):
+    """It waits beside b, which is away. Pulses are held up meanwhile, as they are in crowded air."""
+    links = link("ha", channel=2), link("aA", 0.9), link("bB", 0.9)
+    events = Crash(5, "b"), start(6, "hA"), Restart(25, "b")
+    simulation = Simulation(mesh(links, *events, hears=(Hearing("a", "b", 1),)))
+    simulation.run_until(12)
+    with monkeypatch.context() as patch:
+        patch.setattr(Lease, "renew", lambda *_, **__: None)
+        simulation.run_until(15)
+    assert [reply.result for reply in replies(simulation.finish())] == ["ok"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-refused-for-a-short-silence.md")

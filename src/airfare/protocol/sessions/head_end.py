@@ -118,6 +118,8 @@ class HeadEnd:
     @property
     def break_is_certain_at(self) -> float:
         """When a break has lasted too long to be a starved relay or a burst of loss. A missing route is neither."""
+        if self._lease and self._has_only_lost_its_lease:
+            return self._lease.ends_at + BREAK_STANDS_S
         cause = self.block.cause
         may_be_silence = cause is not None and cause.why is Why.UNREACHABLE and cause.next_hop is not None
         return self.blocked_at + (BREAK_STANDS_S if may_be_silence else 0)
@@ -180,6 +182,12 @@ class HeadEnd:
     def _now(self) -> float:
         return self._peers.clock.now
 
+    @property
+    def _has_only_lost_its_lease(self) -> bool:
+        """Whether the route's lease has ended, although no hop has reported a break."""
+        is_reported = self.offer is not None and self.offer.obstacle is Obstacle.BROKEN
+        return self._lease is not None and self._lease.has_ended and not is_reported
+
     def _break_by_suspicion(self) -> Block | None:
         """Returns a break if a suspicion has not been cleared in time, or the route's lease has ended.
 
@@ -193,8 +201,7 @@ class HeadEnd:
             if due <= self._now + 1e-9:
                 return Block(Obstacle.BROKEN, Cause(Why.UNREACHABLE, *hop))
             self._wake.by(due)
-        is_reported = self.offer is not None and self.offer.obstacle is Obstacle.BROKEN
-        if self._lease and self._lease.has_ended and not is_reported:
+        if self._has_only_lost_its_lease:
             return Block(Obstacle.BROKEN, Cause(Why.UNREACHABLE, *(oldest[1] if oldest else ())))
         return None
 
