@@ -120,6 +120,16 @@ def test_a_neighbour_that_the_radio_has_dismissed_as_faint_is_left_only_its_shar
     assert admitted_at(lines, "ours") < 24
 
 
+@pytest.mark.parametrize("back", [(), (Crash(12.5, "B"), Restart(12.7, "b", "empty"))], ids=["silent", "restarted"])
+@pytest.mark.parametrize("pair", ["ab", "Ab"])
+def test_no_start_takes_the_seat_of_a_rival_whose_guard_crashes_between_news_of_a_fade_and_its_next_poll(pair, back):
+    links = "aA", link("bB", ((0, 2), (12, 0.7)))
+    starts = start(0, "bB", "rival"), start(1, "aA", "running", "50"), start(16.5, "aA", "ours", "300")
+    events = *starts, Crash(12.1, "b"), *back
+    broken, _ = play([pair], (), (0, 0), *events, mbps=1, links=links, control=Control(100, 0))
+    assert "squeezed" not in broken
+
+
 def restarted_in_the_silence(disk):
     starts = start(0, "bB", "rival", "800"), start(16, "aA", "ours", "300")
     return play(["ab"], BOTH_WAYS, (10, 50), *starts, Crash(11, "a"), Restart(12, "a", disk), mbps=1)[0]

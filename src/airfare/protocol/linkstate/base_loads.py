@@ -82,6 +82,13 @@ class BaseLoads:
                 self._debts[place] = debt._replace(until=until)
                 self._expiry.by(max(until, self._peers.clock.now))
 
+    def on_seats(self, tag: int, channel: int, permille: int) -> None:
+        """Raises a neighbour's figure to the airtime of its seats, since news of a fade comes before the next poll."""
+        told = self._told.get(tag, {}).get(channel)
+        if told and permille > told.permille:
+            self._told[tag][channel] = told._replace(permille=permille)
+            self._save_alarm.within(0)
+
     def on_verified(self, peer: Peer) -> None:
         """A neighbour in the same epoch still advertises its seats. In a new one, it owes them."""
         for channel, load in list(self._told.get(peer.tag, {}).items()):
