@@ -9,9 +9,9 @@ from msgspec.structs import replace
 from airfare_lab.chaos.batch import Trial, replay
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-hops-spare-time-goes-stale.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-crash-just-after-a-fade.md")
 def test_no_start_is_squeezed_in_beside_a_relay_that_crashes_just_after_its_link_has_faded():
-    """About one seed in twelve shows it."""
+    """A seed shows it if it loses the one datagram that tells of the fade before the crash."""
     saved = Path(__file__).with_name("a-crash-just-after-a-fade.trial.json")
     trial = msgspec.json.decode(saved.read_bytes(), type=Trial)
     for seed in range(8, 108):
