@@ -9,6 +9,7 @@ The neighbour crashed between the two. While its advertisement counted, starts w
 The first attempt missed a receiver's neighbours, because a relay that guards no link never sums up the flows that it stores.
 
 **Cost.** No format changes. Such a start now waits, as it would have if the poll had come: up to 40 s beside a dead relay, and 12 s beside a restarted one. A raised figure may be saved, which is one more write.
+In chaos's seed 63 a dead relay's figure rises from 54% to 94%, and a start there now waits 21.6 s, so that run is listed as late.
 
 **Still open.** If no news of the fade arrives before the crash, nobody in range knows of it. In the trial that takes the loss of one datagram. It is the same as [a fade on the silent side](bug-silent-neighbours.md):
 only admitting nothing beside a silent relay would be safe. A relay that is idle at the time follows no advertisement, so it too has only the last poll. Of the trial's seeds 8 to 43, 14 were squeezed before the fix, and one is now (28, in which the news never arrives).

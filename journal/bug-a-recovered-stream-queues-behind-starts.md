@@ -9,4 +9,4 @@ It queued for 7 s among a dozen waiting starts, while relays nearby had just res
 
 **What was tried.** No fix. With its rank, a start that was never answered would evict others again.
 
-**The test.** `test_a_stream_whose_home_died_with_its_ok_resumes_in_time_among_waiting_starts`, whose second case is an expected failure.
+**The test.** `test_a_stream_whose_home_died_with_its_ok_resumes_in_time_among_waiting_starts`, whose second case was an expected failure. It has passed since [another fix](bug-a-crash-just-after-a-fade.md) changed the run, which does not mend this cause. Twelve other seeds do not show it either.

@@ -61,12 +61,7 @@ def test_utility_is_near_the_optimum_while_a_cap_waits_for_a_dead_replica():
     assert not outcome.broken, outcome.describe()
 
 
-WAITS_LIKE_A_START = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="see journal/bug-a-recovered-stream-queues-behind-starts.md"
-)
-
-
-@pytest.mark.parametrize("show_versions", [True, pytest.param(False, marks=WAITS_LIKE_A_START)])
+@pytest.mark.parametrize("show_versions", [True, False])
 def test_a_stream_whose_home_died_with_its_ok_resumes_in_time_among_waiting_starts(show_versions):
     trial = load_trial(Path(__file__).with_name("never-followed") / "8810033.trial.json")
     habits = replace(trial.hazards.habits, show_versions=show_versions)
