@@ -16,3 +16,14 @@ def test_no_start_is_squeezed_in_beside_a_relay_that_crashes_just_after_its_link
     trial = msgspec.json.decode(saved.read_bytes(), type=Trial)
     for seed in range(8, 108):
         assert "squeezed" not in replay(replace(trial, scenario=replace(trial.scenario, seed=seed))).broken
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="see journal/bug-a-recovered-stream-queues-behind-starts.md"
+)
+def test_a_stream_whose_home_died_with_its_ok_resumes_in_time_whichever_datagrams_are_lost():
+    """About one seed in fifty shows it."""
+    saved = Path(__file__).with_name("never-followed") / "8810033.trial.json"
+    trial = msgspec.json.decode(saved.read_bytes(), type=Trial)
+    for seed in range(48, 248):
+        assert "stall" not in replay(replace(trial, scenario=replace(trial.scenario, seed=seed))).broken
