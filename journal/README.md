@@ -124,12 +124,14 @@ older ones use older names, and their figures are of the commits that they name.
 
 Each entry tells how a bug showed, its cause, the fix or the attempts that failed, and its test. [The known issues](../README.md#known-issues) say which are still open.
 
+- [After a rollback, one old disk overruled its own later history](bug-a-branch-dropped-by-a-rollback.md)
 - [A broken body filled a server's memory](bug-a-broken-body-fills-the-memory.md)
 - [The origin left a cap in place that it thought had failed](bug-a-cap-that-the-origin-forgot.md)
 - [A cap that waits for a dead replica keeps a stream below the optimum](bug-a-cap-that-waits-misses-the-optimum.md)
 - [A cause names the wrong one of two relays with one hash](bug-a-cause-names-the-wrong-relay.md)
 - [A long chain of preempted streams resumes late](bug-a-chain-of-preempted-streams.md)
 - [A change of title could hang](bug-a-change-of-title-hangs.md)
+- [A start was squeezed in beside a relay that crashed just after a fade](bug-a-crash-just-after-a-fade.md)
 - [One flipped bit made a disk old](bug-a-damaged-log.md)
 - [Utility dips when a deal must change in a steady state](bug-a-dip-when-a-deal-changes.md)
 - [A fade behind a paused relay reaches its sender late](bug-a-fade-behind-a-pause.md)
@@ -142,6 +144,7 @@ Each entry tells how a bug showed, its cause, the fix or the attempts that faile
 - [A killed origin's streams kept their air](bug-a-killed-origin-keeps-its-air.md)
 - [A Latin-1 name ended the origin](bug-a-latin-1-name-ends-the-origin.md)
 - [A lease ended on a whole route](bug-a-lease-ends-on-a-whole-route.md)
+- [A start was refused the moment that its lease ended](bug-a-lost-pulse-refuses-a-start.md)
 - [A plan that takes over 1.05 s restarts its relay again and again](bug-a-plan-that-outlasts-a-timeout.md)
 - [Two raises that crossed a fade were cut late](bug-a-raise-that-crosses-a-fade.md)
 - [A recorded warning of a clash is believed](bug-a-recorded-warning.md)
@@ -149,6 +152,7 @@ Each entry tells how a bug showed, its cause, the fix or the attempts that faile
 - [A recovered stream queues behind starts](bug-a-recovered-stream-queues-behind-starts.md)
 - [A refusal had the cause `restarted`](bug-a-refusal-loses-its-cause.md)
 - [The library disowned an acknowledged start](bug-a-restarted-program-disowns-its-start.md)
+- [A start that was brought back undid its own stop or cap](bug-a-restored-start-undoes-a-stop.md)
 - [A resumed download was spliced from two renditions](bug-a-resumed-download-is-spliced.md)
 - [A retried start undid a stop that only an absent disk had](bug-a-retry-after-abandonment.md)
 - [A rooftop's own address divided its home](bug-a-rooftops-address-divides-its-home.md)
@@ -164,6 +168,7 @@ Each entry tells how a bug showed, its cause, the fix or the attempts that faile
 - [A home issued a version below one that its sender had seen](bug-a-version-below-the-senders.md)
 - [A village played the earlier broadcast](bug-a-village-plays-the-earlier-broadcast.md)
 - [A cap that waited for a commit undid a later one](bug-a-waiting-cap-lost-its-place.md)
+- [An ended lease began again on a dead route](bug-an-ended-lease-began-again.md)
 - [Two old disks that had missed a restart lost a stop, or undid a new cap](bug-an-incarnation-used-twice.md)
 - [An old stop ended a later stream with the very same request](bug-an-old-stop-ends-a-later-stream.md)
 - [A start that was never answered evicted a stream](bug-an-unanswered-start-evicts.md)
@@ -174,6 +179,7 @@ Each entry tells how a bug showed, its cause, the fix or the attempts that faile
 - [No cap was answered while caps kept coming](bug-caps-in-a-row.md)
 - [The check from outside excused some breaches](bug-checker-excuses.md)
 - [A guard took one group for two when a conflict changed hands](bug-conflict-among-rivals.md)
+- [A cut lost base packets behind a key frame](bug-cut-lost-base-packets-behind-a-key-frame.md)
 - [A stream that was cut off stayed active, and ended at the gateway](bug-cut-off-stream-ended-at-the-gateway.md)
 - [The search missed the optimum among long ladders](bug-deals-among-long-ladders.md)
 - [Faint neighbours kept every start waiting in a village](bug-faint-neighbours-stop-starts.md)
@@ -210,6 +216,7 @@ Each entry tells how a bug showed, its cause, the fix or the attempts that faile
 - [One villager could freeze the village](bug-one-villager-freezes-the-village.md)
 - [A link that failed one way was reported after 3.27 s](bug-one-way-failure-stalls-late.md)
 - [A group stayed overloaded while its capacity slid](bug-overload-while-capacity-slides.md)
+- [Packets lost their marks while the rules changed](bug-packets-lost-their-marks-while-rules-changed.md)
 - [A stranger can pass for the sender of a layered stream](bug-passing-for-a-sender.md)
 - [A household's pings came back as control traffic](bug-pings-went-first.md)
 - [Some players give up in long outages](bug-players-give-up-in-long-outages.md)
