@@ -10,7 +10,7 @@ from airfare.model.stream import State
 from airfare.protocol.ports import Survey
 from airfare.radio import script
 from airfare_lab.audit import check
-from airfare_lab.scenario import Control, Crash, Heal, Hearing, Partition, Restart
+from airfare_lab.scenario import Control, Crash, Heal, Hearing, Partition, Pause, Restart, Resume
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.hazards import Hazards, OneWayLoss
 from tests.protocol.meshes import LADDERS, link, mesh, rates, replies, start
@@ -127,6 +127,18 @@ def test_no_start_takes_the_seat_of_a_rival_whose_guard_crashes_between_news_of_
     starts = start(0, "bB", "rival"), start(1, "aA", "running", "50"), start(16.5, "aA", "ours", "300")
     events = *starts, Crash(12.1, "b"), *back
     broken, _ = play([pair], (), (0, 0), *events, mbps=1, links=links, control=Control(100, 0))
+    assert "squeezed" not in broken
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-crash-just-after-a-fade.md")
+@pytest.mark.parametrize(
+    "fault", [(Crash(12.4, "a"), Restart(12.6, "a")), (Pause(12.4, "a"), Resume(14.6, "a"))], ids=["restart", "pause"]
+)
+def test_nor_does_it_if_its_own_relay_restarts_or_pauses_just_after_that_news(fault):
+    links = "aA", link("bB", ((0, 2), (12, 0.7)))
+    starts = start(0, "bB", "rival"), start(1, "aA", "running", "50"), start(16.5, "aA", "ours", "300")
+    events = *starts, Crash(12.1, "b"), *fault
+    broken, _ = play(["ab"], (), (0, 0), *events, mbps=1, links=links, control=Control(100, 0))
     assert "squeezed" not in broken
 
 

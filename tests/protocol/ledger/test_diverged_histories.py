@@ -6,7 +6,7 @@ from msgspec.structs import astuple, replace
 from airfare.model import stream
 from airfare.model.stream import State
 from airfare.protocol.constants import INCARNATION_LEAP, MAX_BRANCHES
-from airfare.protocol.ledger import feeds, recall, recovery
+from airfare.protocol.ledger import feeds, lineage, recall, recovery
 from airfare.protocol.ledger.recovery import Proof
 from airfare.protocol.wire import Saved
 from airfare_lab.scenario import Crash, Restart
@@ -108,6 +108,24 @@ def test_the_right_changes_win_although_both_histories_have_skipped_to_the_same_
     for kbps in range(1990, 2001):
         confirmed(simulation, stream.Cap("capped", kbps))
     assert listing(simulation, 130) == {"capped": 2000}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-branch-dropped-by-a-rollback.md")
+def test_the_right_changes_win_although_a_rollback_has_dropped_the_branch_of_the_other_history(monkeypatch):
+    power_cuts = *crash(10, "hxyd"), *restart(11, "hxy"), *crash(35, "hxy"), *restart(36, "hxy")
+    simulation = play(star("xyd", *STARTS, *power_cuts, duration_s=200))
+    old = backups(simulation, 9.9, "hx")
+    lose_senders(simulation, "capped", "stopped")
+    with monkeypatch.context() as older_release:
+        older_release.setattr(lineage, "branched", lambda manifest, _: manifest)
+        simulation.run_until(52)
+    confirmed(simulation, stream.Cap("capped", 500))
+    simulation.add(*crash(55, "hxy"), *restart(56, "hxd"), Crash(110, "h"), *restart(111, "hy"))
+    restore(simulation, 55.5, old)
+    simulation.run_until(90)
+    confirmed(simulation, stream.Cap("capped", 2000))
+    confirmed(simulation, CAM)
+    assert listing(simulation, 140) == {"capped": 2000, "stopped": None, "cam": None}
 
 
 # One old disk, from before its branch was dropped
