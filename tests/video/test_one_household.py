@@ -367,6 +367,28 @@ async def test_a_rooftops_own_address_does_not_divide_its_homes_64(tmp_path, mon
     assert (places.household_of("fd64::5") == places.household_of("fd64::6")) == is_one_home
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Two routes within a /64 are taken for two homes.")
+@pytest.mark.parametrize("tables", [[["fd64::1", "fd64::2"]], [["fd64::1"], ["fd64::2"]]], ids=["at once", "in turn"])
+@in_a_loop
+async def test_a_rooftop_that_announces_two_addresses_does_not_divide_its_homes_64(tmp_path, monkeypatch, tables):
+    monkeypatch.setattr("airfare_video.origin.routes.ROUTES", tmp_path / "routes")
+    places = Places()
+    for addresses in tables:
+        write_routes(tmp_path / "routes", "fd64::/64", *addresses)
+        await places.shared.read()
+    assert places.household_of("fd64::5") == places.household_of("fd64::6")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Their routes look like those of a home and its rooftop.")
+@in_a_loop
+async def test_homes_that_share_a_64_are_told_apart_although_only_one_has_a_route_of_its_own(tmp_path, monkeypatch):
+    monkeypatch.setattr("airfare_video.origin.routes.ROUTES", tmp_path / "routes")
+    write_routes(tmp_path / "routes", "fd99::/64", "fd99::1:0/112")
+    places = Places()
+    await places.shared.read()
+    assert places.household_of("fd99::1:5") != places.household_of("fd99::2:5")
+
+
 @in_a_loop
 async def test_a_household_with_many_addresses_loses_its_own_connections_and_not_its_neighbours():
     """A full server hangs up on the caller with the most connections, which must not be a browser with six."""

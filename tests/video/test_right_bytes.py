@@ -14,6 +14,7 @@ from airfare_video.errors import CannotAdapt
 from airfare_video.manifests import dash, mp4
 from airfare_video.packager import ffmpeg
 from airfare_video.sources import catalogue
+from airfare_video.viewers.booking import Terms
 from airfare_video.viewers.chooser import Chooser
 from tests.video.home import Home, fetch, in_a_loop, origin, root, server, until_told
 from tests.video.titles import MASTER, box, segment
@@ -116,6 +117,49 @@ async def test_a_resumed_download_is_not_spliced_because_the_timestamps_cannot_b
         (tmp_path / "away").rename(tmp_path / "high3.ts")
         await asyncio.sleep(1.2 * catalogue.FRESH_S)
         assert await resumed(player, "/high1.ts", high[:1000], VLC) in (None, low, high)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The origin remembers only 16 names for each screen.")
+@in_a_loop
+async def test_a_download_that_has_left_the_live_window_is_not_spliced_after_a_second_player_has_gone_on(channel):
+    text = (channel / "manifest.mpd").read_text().replace('<S d="5"/>', "").replace('r="7"', 'r="19"')
+    (channel / "manifest.mpd").write_text(text)
+    for name in ("low", "middle", "high"):
+        for number in range(3, 21):
+            (channel / f"{name}-{number:02}.m4s").write_bytes(segment(name, number))
+    async with origin(channel, Home(), terms=Terms(idle_s=600)) as player:
+        await fetch(player, "/manifest.mpd", headers=VLC)
+        first_part = (await fetch(player, "/low-02.m4s", headers=VLC))[:26]
+        for number in range(3, 21):
+            await fetch(player, f"/low-{number:02}.m4s", headers={"User-Agent": "mpv"})
+        later = text.replace('t="0"', 't="40"').replace('timescale="10"', 'timescale="10" startNumber="3"')
+        (channel / "manifest.mpd").write_text(later)
+        await asyncio.sleep(1.2 * catalogue.FRESH_S)
+        held = await resumed(player, "/low-02.m4s", first_part, VLC)
+    assert held in (None, segment("low", 2), segment("middle", 2), segment("high", 2))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A file that went out as it is leaves no note.")
+@in_a_loop
+async def test_a_resumed_download_is_not_spliced_because_it_began_while_the_timestamps_could_not_be_read(tmp_path):
+    for name, size in (("low", "64x36"), ("high", "128x72")):
+        encoding = f"-f lavfi -i testsrc2=s={size}:r=10 -t 4 -c:v libx264 -preset ultrafast -g 10"
+        packing = "-f hls -hls_time 1 -hls_flags omit_endlist"
+        await asyncio.to_thread(ffmpeg.run, [*f"{encoding} {packing}".split(), str(tmp_path / f"{name}.m3u8")])
+    (tmp_path / "master.m3u8").write_text(MASTER)
+    low, high = ((tmp_path / f"{name}1.ts").read_bytes() for name in ("low", "high"))
+    home = Home()
+    home.kbps = 500
+    async with origin(tmp_path, home, terms=Terms(idle_s=600)) as player:
+        await fetch(player, "/master.m3u8", headers=VLC)
+        await fetch(player, "/low1.ts", headers=VLC)
+        (tmp_path / "high3.ts").rename(tmp_path / "away")
+        await asyncio.sleep(1.2 * catalogue.FRESH_S)
+        first_part = (await fetch(player, "/high1.ts", headers=VLC))[:1000]
+        (tmp_path / "away").rename(tmp_path / "high3.ts")
+        await asyncio.sleep(1.2 * catalogue.FRESH_S)
+        held = await resumed(player, "/high1.ts", first_part, VLC)
+    assert held in (None, low, high)
 
 
 # Renditions that do not line up
