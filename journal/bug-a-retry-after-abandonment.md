@@ -15,8 +15,8 @@ The library numbers its starts, and does not wait. A stale stop on a returning c
 
 **A third reader** found two faults, with tests in `tests/protocol/ledger/test_unread_copies.py`.
 
-- A start went on waiting after one of two dead replicas had returned with nothing new, although that completed a quorum and the old streams had resumed. The home now keeps the evidence of the abandonment in memory, and empties the list when a returning copy completes the proof.
-  It does not if that copy is newer than its own, or if it has restarted again: then it waits for every copy, as before.
+- A start went on waiting after one of two dead replicas had returned with nothing new, although that completed a quorum and the old streams had resumed. We tried emptying the list when a returning copy completes the proof.
+  That copy may be old too, and [a retry then ran a stopped stream](bug-two-old-disks-forget-a-stop.md), so we undid it. The home waits for every copy, and `test_it_is_taken_once_a_returning_replica_completes_the_quorum` is expected to fail.
 - A neighbour with release 1.0.0 does not store the list. A home that recovered from that neighbour's copy forgot it, and a retry ran a stopped stream. The list on the home's own disk now stands in. If that disk is lost as well, so is the list.
 
 The wait in the outside run `follower-with-no-version` is needed. Two replicas are dead there, and the home cannot tell its disk from one that has missed a stop which only they have.

@@ -39,10 +39,12 @@ def test_it_waits_for_as_long_as_two_absent_replicas_may_have_its_stop(has_misse
     assert answer_at(simulation, 17 + REMEMBER_S + 15).result is Result.OK
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-retry-after-abandonment.md")
 @pytest.mark.parametrize("meanwhile", [(), (Pause(80, "h"), Resume(83, "h"))], ids=["running", "paused"])
 def test_it_is_taken_once_a_returning_replica_completes_the_quorum(meanwhile):
     simulation = gone_on_without_x_and_y(*meanwhile, Restart(90, "x"))
-    assert answer_at(simulation, 110).grant.state is State.ACTIVE
+    answer = answer_at(simulation, 110)
+    assert answer.grant and answer.grant.state is State.ACTIVE
 
 
 def test_it_is_not_run_if_that_replica_has_its_stop():
@@ -50,8 +52,10 @@ def test_it_is_not_run_if_that_replica_has_its_stop():
     assert answer_at(simulation, 110).result is Result.REFUSED
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-two-old-disks-forget-a-stop.md")
-@pytest.mark.parametrize("old_back_at", [17, 90], ids=["at once", "after the abandonment"])
+FORGETS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-two-old-disks-forget-a-stop.md")
+
+
+@pytest.mark.parametrize("old_back_at", [pytest.param(17, marks=FORGETS), 90], ids=["at once", "after the abandonment"])
 def test_it_is_not_run_once_the_replica_with_its_stop_is_back_although_another_came_back_old(old_back_at):
     simulation = gone_on_without_x_and_y(Restart(old_back_at, "x"), Restart(130, "y"))
     old = backups(simulation, 15.3, "hx")
