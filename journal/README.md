@@ -249,6 +249,7 @@ Each entry tells how a bug showed, its cause, the fix or the attempts that faile
 - [Two abandonments with one old disk undid a stop, and lost a start](bug-two-abandonments.md)
 - [A home chose the wrong one of two ledgers](bug-two-ledgers.md)
 - [Two names with one hash](bug-two-names-with-one-hash.md)
+- [After two old disks, a retried start undoes its stop](bug-two-old-disks-forget-a-stop.md)
 - [Two old disks outvoted the right one](bug-two-old-disks.md)
 - [A refusal takes just over 10 s when a fade catches two starts](bug-two-starts-in-a-fade.md)
 - [The radio could crash its relay by asking for the links' use](bug-uses-divides-by-zero.md)

@@ -6,12 +6,14 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from airfare_lab.audit import check
 from airfare_lab.chaos import replay
 from airfare_lab.chaos.trial import load_trial
 from airfare_lab.scenario import Crash, Restart
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.hazards import Habits, Hazards
 from tests.lab.chaos.lateness import check_promises, expect_late
+from tests.lab.valleys import busy_valley_with_a_power_cut
 from tests.protocol.meshes import link, mesh, replies, start
 
 late = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-late-answers-to-starts.md")
@@ -52,6 +54,15 @@ def test_a_start_that_fits_in_fairly_full_air_is_answered_in_time_after_a_power_
     links = [link("ab", 1.15), link("cb", 1.15), link("aw", channel=2)]
     _, answer = replies(Simulation(mesh(links, start(0, "ab"), *power_cut, start(11.2, "cb", "new"))).finish())
     assert answer.result == "ok" and answer.t <= 11.2 + within_s
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-forgotten-seats.md")
+def test_a_busy_valley_answers_every_start_in_time_after_a_power_cut():
+    plan = busy_valley_with_a_power_cut(58)
+    broken = check(plan, Simulation(plan).finish())
+    if broken.keys() - {"answer"}:
+        pytest.fail(str(broken))
+    assert broken == {}
 
 
 def after_an_outage(seed):
