@@ -196,6 +196,36 @@ No confirmed change was lost, and no start was squeezed in.
 - The three runs of the second batch also stalled streams, all at the one moment at which other work starved them of processor time.
 - `one-fall-after-another` and `a-rooftop-stays-dark` were kept. The cut of 2.09 s had come while the clients ran 0.2 s late, and we could not repeat it in the simulator.
 
+### The whole check, after the fixes
+
+`make outside SEED=20270105 ARGS="--jobs 48"`, once, on `6895cf0`, by someone who had written neither the code nor the check. No check was changed, and no run was repeated. **It failed.**
+
+| runs | requests | faults | lost disks | kept | late | hung | wrong | time | busy | stolen |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 120 | 139,839 | 1,357 | 80 | 76 | 40 | 1 | 3 | 8 min 42 s | 55% of 30 cores | 0.55% |
+
+**No confirmed change was lost, no start was squeezed in, and no run overloaded a group.** The known issues have cases of all three, which these runs do not reach.
+The first five minutes were crowded, with a load average of about 60, and the clients ran up to 0.33 s late.
+One change to the ledger came afterwards, and **this check has not seen it:** `934e724` makes a home wait for every unread copy again.
+
+| verdict | runs | what clients saw | known issue |
+| --- | --- | --- | --- |
+| wrong | `start-asked-again-after-a-crash`, `start-asked-again-much-later` | A start was listed, and its retry after a crash was refused. | a start whose `ok` is lost |
+| wrong | `names-with-one-hash` | A refusal named a link that does not exist. | two names with one hash |
+| hung | `follower-with-no-version` | A start had no answer in 440 s, so the later steps were not judged. | a start without `waited_s` |
+| late | 21 runs, nearly all drawn | Starts were answered up to 33 s late. | starts around faults, behind a lost start, and on a route that flaps |
+| late | `old-disk-and-replicas-away`, `empty-disk-and-replicas-away`, `backup-and-a-replica-away`, `disk-lost-twice`, `disk-from-before-an-abandonment` | A home's first start took 45 to 58 s, where 35 s are promised. | too few live neighbours, or no `waited_s` |
+| late | `replicas-that-die-in-a-row`, `empty-disk-and-an-undiscovered-replica`, `a-rooftop-stays-dark` | Caps waited 30 to 60 s, for as long as neighbours were away. | too few live neighbours |
+| late | `follower-of-a-lost-commit` | A stream was stalled for 5 minutes before `lost`. | every disk comes back old |
+| late | `stream-that-nobody-follows`, `start-asked-again-unchanged`, and of the 21, `upgrade-from-the-last-release` | Streams resumed after up to 15 s, where the known issues say 13 s. | streams with no rank, and `ok` without room |
+| late | `chain-of-preempted-streams`, `fade-on-the-eighth-hop` | A stream resumed 0.9 s late, and a cut came 0.23 s late. | a chain, and a pause with the news |
+| late | `flood-ahead-of-a-cut`, `flood-across-a-slow-relay`, `crowd-at-a-slow-home`, `slow-processors` | Streams stalled for up to 51 s, and starts were up to 76 s late. **Both floods were kept on `ee63604`,** and the slow home was far better on `0571002`. | a starved relay; the sizes are new |
+| late | `busy-home-pauses` | 3,500 streams took up to 15 s to resume, and 103 followers gave up on the running home. **It was kept on `ee63604`.** | new |
+| late | `crash-after-a-stutter` | A follower gave up in the third pause of 0.9 s. **It was kept on `ee63604`.** | new |
+| late | of the 21, `any-fault-wobbling`, `crashes-in-a-row` and `long-waits` | Six stalls came up to 0.15 s after `stall_bound`, and within 3 s. | new |
+
+Runs were matched to known issues by what clients saw, and were not traced. We do not know whether the last four rows come from the crowded processors or from changes to the code.
+
 ## The ninth round
 
 A reviewer who had written none of the code compared the project's goals and documents with the table above, added cases for what was found after `a5013a5`, and read every change to a fault test since then.
