@@ -145,6 +145,7 @@ Each entry tells how a bug showed, its cause, the fix or the attempts that faile
 - [A Latin-1 name ended the origin](bug-a-latin-1-name-ends-the-origin.md)
 - [A lease ended on a whole route](bug-a-lease-ends-on-a-whole-route.md)
 - [A start was refused the moment that its lease ended](bug-a-lost-pulse-refuses-a-start.md)
+- [A pause just after a restart abandoned confirmed streams](bug-a-pause-counted-as-abandonment.md)
 - [A plan that takes over 1.05 s restarts its relay again and again](bug-a-plan-that-outlasts-a-timeout.md)
 - [Two raises that crossed a fade were cut late](bug-a-raise-that-crosses-a-fade.md)
 - [A recorded warning of a clash is believed](bug-a-recorded-warning.md)
@@ -154,6 +155,7 @@ Each entry tells how a bug showed, its cause, the fix or the attempts that faile
 - [The library disowned an acknowledged start](bug-a-restarted-program-disowns-its-start.md)
 - [A start that was brought back undid its own stop or cap](bug-a-restored-start-undoes-a-stop.md)
 - [A resumed download was spliced from two renditions](bug-a-resumed-download-is-spliced.md)
+- [A resumed download can still be spliced](bug-a-resumed-download-is-still-spliced.md)
 - [A retried start undid a stop that only an absent disk had](bug-a-retry-after-abandonment.md)
 - [A rooftop's own address divided its home](bug-a-rooftops-address-divides-its-home.md)
 - [A start was refused for a seat that was counted twice](bug-a-seat-counted-twice.md)
@@ -161,6 +163,7 @@ Each entry tells how a bug showed, its cause, the fix or the attempts that faile
 - [A slow subscription stalled a new stream](bug-a-slow-subscription-stalls-a-new-stream.md)
 - [A start waited for ever beside a dead relay](bug-a-start-waits-for-ever.md)
 - [A stop was undone by its stream's start](bug-a-stop-that-was-not-saved.md)
+- [A stream stays late after a cut](bug-a-stream-stays-late-after-a-cut.md)
 - [A sudden fade on 802.11 costs base packets](bug-a-sudden-fade-on-wifi.md)
 - [A sender kept its rate after its machine had been suspended](bug-a-suspended-sender-keeps-its-rate.md)
 - [A test that timed pytest's garbage collection](bug-a-test-that-timed-the-collector.md)
@@ -226,6 +229,7 @@ Each entry tells how a bug showed, its cause, the fix or the attempts that faile
 - [Starts that fitted were refused beside a starved relay, or in bad air](bug-refused-for-a-short-silence.md)
 - [A change of rendition skipped or repeated seconds](bug-renditions-that-do-not-line-up.md)
 - [Replayed polls were answered](bug-replayed-polls.md)
+- [The routes can misjudge a /64 either way](bug-routes-misjudge-a-64.md)
 - [RTS/CTS stayed on after a restart](bug-rts-stayed-on.md)
 - [Saved prices were dropped before they could be used](bug-saved-prices-are-dropped.md)
 - [Lost datagrams squeezed a start in](bug-silent-neighbours.md)

@@ -17,8 +17,8 @@ A stream that is away for longer than its seat's 10 s can still be preempted by 
 
 A second reader tried recovered streams, which need not leave what is owed, and [one of them evicted a stream](bug-a-recovered-start-evicts.md).
 
-**A fault test that the cost broke.** On 60 real relays, `test_a_busy_valley_keeps_every_promise_through_a_fade_and_a_power_cut` left a start unanswered for 16.8 s, until the run ended 14 s after the power's return. Its base load would have been 67%.
+**A fault test that the cost broke.** On 60 real relays, `test_a_busy_valley_keeps_every_promise_through_a_fade_and_a_power_cut` left a start unanswered for 16.8 s, until the run ended 14 s after the power's return. A second had waited 13.9 s, which the audit allowed. Their base load would have been 67%.
 The audit puts the whole wait down to what restarted relays owe. A stream that is stopped during an outage never takes its seats back, so its share of a debt lasts the full 11.8 s, and one was stopped there; we did not trace it further.
 In the simulator the same valley is in time on 60 relays, and late on 40 and 58. So the test in real time can be neither a sure pass nor a strict expected failure.
 It now plays the same events for 10 s longer, holds such a start to 10 s after the debts end, and reports it as an expected failure and never as a pass. Every other promise is checked as before.
-The old assertion stays, as a strict expected failure, on 58 simulated relays: `test_a_busy_valley_answers_every_start_in_time_after_a_power_cut`. Letting a stop pay off its stream's debt has not been tried.
+The old assertion stays, as a strict expected failure, on 58 simulated relays: `test_a_busy_valley_answers_every_start_in_time_after_a_power_cut`. In three more real runs that start was answered after 17.2 to 17.4 s. Letting a stop pay off its stream's debt has not been tried.

@@ -1,5 +1,48 @@
 # Results
 
+## Toward 1.1.0
+
+These are of the first round of fixes since `60a44b9`. Each figure names its commit. Two small changes to the ledger came after the check from outside:
+[an undone shortcut](bug-two-old-disks-forget-a-stop.md), and [a pause that counted toward abandonment](bug-a-pause-counted-as-abandonment.md).
+
+| check | result |
+| --- | --- |
+| `make outside`, at `6895cf0`: 120 runs, 139,839 requests, 1,357 faults, 80 lost disks; 0.55% stolen | **It fails.** 76 runs kept every promise, 40 were late, 1 hung, and 3 had a wrong answer. None lost a confirmed change, squeezed a start in or overloaded a group |
+| [The 104 promises](../docs/promise-list.md) | 24 wrong, 16 late, 42 held and 22 not checked. At `60a44b9`, 51 were broken, 28 held and 25 were not checked |
+| 600 fresh chaos runs, at `923ffde` | **One stopped confirmed streams** (27010867, since mended). 46 had a late start, and 4 waited for dead relays |
+| `make verify`, at `28fc57b` | 876 cases and 48 million states pass, without the ledger's excuses |
+| `make mutants`, at `923ffde` | **It fails.** Of 1,314, 1,310 died and 3 change nothing. "An offer for a slot's last stream counts for the next" survived, which is not traced |
+| Long outages of the ledger, in random runs | 2,000 of 2,000 were right with the first design of the voters. Only 100 were run at `28fc57b`, and were right |
+| Fresh busy trunks | 1,400 of 1,400 were within 5%, and the worst was at 97.9%. They came before the last changes to cuts and admission |
+| `test_valley.py` as six copies on four cores | 30 of 30, then **29 of 30**, then 18 of 18 after two more fixes. [A starved relay can still fail it](bug-valley-test-failed-now-and-then.md) |
+| `make hwsim`, and `make deb-test` for amd64 | Both passed, before the last change to the queues and tables (`2395f3e`) |
+| `make players` | Never run whole. Its 66 cases ran in two parts, on several commits: 60 passed, and 6 failed as they do from nginx |
+| A rolling upgrade from the real 1.0.0, and a rollback | No wrong answer, but late resumptions and starts |
+
+What the fixes cost, simulated on seed 44. The new figures are of `eef4f3f`.
+
+| | `evening`, at `60a44b9` | now | `faults`, at `60a44b9` | now |
+| --- | --- | --- | --- | --- |
+| Picture | 0.9748 | 0.9711 | 0.9465 | **0.9293** |
+| Starts that were answered late | 0 | 0 | 0 | **6 of 411** |
+| Switches a minute | 1.84 | 2.19 | | 5.12 |
+| The slowest 1% of starts, s | 3.68 | 3.71 | | 3.17 |
+| Control traffic, kbps: mean, and busiest relay | 7.1, 112 | **10.6, 244** | 11.0 | 14.5, 307 |
+| Syncs a minute | 5.7 | **10.9** | | 16.0 |
+
+### What is open
+
+[The known issues](../README.md#known-issues) have every open bug, and [the journal](README.md#bugs) has the attempts. The worst:
+
+- **Lost changes.** Two old disks, or two lost ones, can still lose a start or undo a stop while the right disk is off. A late request without a number can undo a cap.
+- **Wrong answers.** A start can be squeezed in after 40 s of total loss, or beside a fade whose news was lost. Upper layers overload after 20 s of it. A start that was listed can be refused after a crash. A resumed download can be spliced.
+- **New waits, which the fixes caused.** [Faint neighbours](bug-faint-neighbours-stop-starts.md) cut the share that one 802.11 village served from 99% to 79%. Starts wait up to 55 s beside a dead relay, and 13 s or more after a power cut.
+  A restarted home with one of its two neighbours dead keeps its streams stalled until that one is back.
+- **Starved relays were much worse in the last check from outside,** with stalls of up to 51 s. That is not traced, and has no expected failure of its own. The machine was crowded, but it may be a regression.
+- **Not run:** 1,000 real relays, 20,000 chaos runs, `make test` ten times or on 2 cores, and `make demo`. The one run of `make packets` failed because ns-3 fell behind.
+
+## At `60a44b9`
+
 The reference valleys were written apart from this project, and an independent checker judged them. Tuning used some of their seeds. Each figure names its commit, since three small fixes came after the long runs.
 
 | figure | release 1.0.0 | now |
@@ -14,7 +57,7 @@ The reference valleys were written apart from this project, and an independent c
 | Picture on `thousand` | 0.932, 0.935, 0.928 | 0.935, 0.938, 0.933 |
 | The mean relay's processor time on `evening`, over that of `6a1825c` | 0.85 | **0.88** at `8e5252d` |
 
-## What is missed
+### What is missed
 
 - **False stalls on a starved host.** Real processes on `gateway` stalled [100 to 660 streams](what-a-relay-spends.md#a-second-try-which-missed-too) whenever the host withheld much of their processors, and none on a quiet one. Our one attempt at a cure made no difference.
   In two runs of three, `thousand` answered 4 and 12 starts late.

@@ -38,13 +38,15 @@ def test_a_busy_valley_keeps_every_promise_through_a_fade_and_a_power_cut(tmp_pa
 
     So that lateness is held to its own bound here. `test_late_answers.py` holds the same valley to the promised 10 s.
     """
-    plan = replace(busy_valley_with_a_power_cut(RELAYS), duration_s=POWER_BACK_AT + BACK_S + ANSWER_S + 1)
+    valley = busy_valley_with_a_power_cut(RELAYS)
+    plan = replace(valley, duration_s=POWER_BACK_AT + BACK_S + ANSWER_S + 1)
     lines = emulate(plan, tmp_path)
     broken, run = check(plan, lines), Run(plan, lines)
     late = broken.pop("answer", None)
     assert broken == {}
     assert list(answer(run, BaseLoads(run), but_for_the_unseen=True)) == []
-    assert sum(rate.state is State.ACTIVE for rate in last_rates(lines).values()) >= 5
+    rates = last_rates(line for line in lines if line.t <= valley.duration_s)
+    assert sum(rate.state is State.ACTIVE for rate in rates.values()) >= 5
     if late:
         pytest.xfail(f"{late[0].what}: see journal/bug-forgotten-seats.md")
 

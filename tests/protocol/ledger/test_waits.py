@@ -12,7 +12,7 @@ from airfare.protocol.constants import MAX_REMEMBERED
 from airfare.protocol.wire import Manifest, Saved, encode
 from airfare_lab.scenario import Cap, Crash, Pause, Restart, Resume
 from airfare_lab.simulator import Simulation
-from airfare_lab.simulator.hazards import DiskState, DiskTrouble, Hazards
+from airfare_lab.simulator.hazards import DiskState, DiskTrouble, Habits, Hazards
 from tests.protocol.ledger.stars import (
     ABANDON_AFTER_S,
     SERVES_WITHIN_S,
@@ -60,6 +60,16 @@ def test_a_short_pause_does_not_begin_the_wait_for_abandonment_again():
     simulation = play(star("xyzd", *faults, start(20, "hd", "new"), duration_s=200))
     simulation.run_until(17 + SERVES_WITHIN_S + 2)
     assert simulation.grant("new") is not None
+
+
+def test_a_long_pause_just_after_a_restart_abandons_no_stream():
+    """The home has met no neighbour yet, so it does not start afresh. No sender could follow during the pause."""
+    resumed_at = 17 + 2 * ABANDON_AFTER_S
+    faults = *crash(16, "hxy"), Restart(17, "h"), Pause(17.05, "h"), Resume(resumed_at, "h")
+    scenario = star("xyzd", start(1, "hd"), *faults, Restart(resumed_at + 5, "x"), duration_s=resumed_at + 60)
+    simulation = play(scenario, hazards=Hazards(habits=Habits(follow_within_s=2)))
+    simulation.run_until(resumed_at + 40)
+    assert simulation.grant("s").state is State.ACTIVE
 
 
 def test_a_power_cut_during_a_change_of_replicas_does_not_cost_its_wait_twice():
