@@ -9,3 +9,11 @@
 **Cost.** No format changes. A home whose steps take over 1.05 s waits longer before it goes on without its neighbours.
 
 **Tests.** `test_a_long_pause_just_after_a_restart_abandons_no_stream` in `tests/protocol/ledger/test_waits.py`, and that seed among the past failures.
+
+**A second reader** tried 16 patterns of pauses, which held, and found three faults. Their tests are in `tests/protocol/ledger/test_pauses.py`.
+
+- A second pause, before any neighbour was met again, abandoned a followed stream that was in doubt. The ledger now looks at its doubts every second, and begins their wait again after a gap.
+- The fix made a start that was first sent during the pause look like one from before the restart, so it waited. Starts are now compared with the time of the restart itself.
+- **Still open:** each pause begins the 12 s for a late replica again, so a pause in every 10 s keeps the home from answering. No fix was tried.
+
+Nobody has tried to break those two changes. By reading, the daemon's own count toward abandonment (`Shell.end_abandoned`) includes pauses too, for a stream that had no follower when the pause began. That is not tested.

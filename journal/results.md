@@ -2,8 +2,8 @@
 
 ## Toward 1.1.0
 
-These are of the first round of fixes since `60a44b9`. Each figure names its commit. Two small changes to the ledger came after the check from outside:
-[an undone shortcut](bug-two-old-disks-forget-a-stop.md), and [a pause that counted toward abandonment](bug-a-pause-counted-as-abandonment.md).
+These are of the first round of fixes since `60a44b9`. Each figure names its commit. Some small changes to the ledger came after the check from outside:
+[an undone shortcut](bug-two-old-disks-forget-a-stop.md), and [pauses that counted toward abandonment](bug-a-pause-counted-as-abandonment.md).
 
 | check | result |
 | --- | --- |
