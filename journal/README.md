@@ -256,6 +256,7 @@ Each entry tells how a bug showed, its cause, the fix or the attempts that faile
 - [After two old disks, a retried start undoes its stop](bug-two-old-disks-forget-a-stop.md)
 - [Two old disks outvoted the right one](bug-two-old-disks.md)
 - [A refusal takes just over 10 s when a fade catches two starts](bug-two-starts-in-a-fade.md)
+- [Two chaos runs fail, and are not traced](bug-two-untraced-chaos-runs.md)
 - [The radio could crash its relay by asking for the links' use](bug-uses-divides-by-zero.md)
 - [The valley test failed now and then](bug-valley-test-failed-now-and-then.md)
 - [One false ask made an honest relay's datagrams unreadable](bug-version-overflow.md)

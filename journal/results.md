@@ -10,6 +10,8 @@ These are of the first round of fixes since `60a44b9`. Each figure names its com
 | `make outside`, at `6895cf0`: 120 runs, 139,839 requests, 1,357 faults, 80 lost disks; 0.55% stolen | **It fails.** 76 runs kept every promise, 40 were late, 1 hung, and 3 had a wrong answer. None lost a confirmed change, squeezed a start in or overloaded a group |
 | [The 104 promises](../docs/promise-list.md) | 24 wrong, 16 late, 42 held and 22 not checked. At `60a44b9`, 51 were broken, 28 held and 25 were not checked |
 | 600 fresh chaos runs, at `923ffde` | **One stopped confirmed streams** (27010867, since mended). 46 had a late start, and 4 waited for dead relays |
+| 600 more, at `fde1957` | **[One squeezed a start in, and one resumed late](bug-two-untraced-chaos-runs.md).** 39 had a late start, and 6 waited for dead relays |
+| 32 of the outside runs again, on disks, stops, caps and pauses, at `fde1957` | 25 kept every promise, 7 were late, and none was wrong |
 | `make verify`, at `28fc57b` | 876 cases and 48 million states pass, without the ledger's excuses |
 | `make mutants`, at `923ffde` | **It fails.** Of 1,314, 1,310 died and 3 change nothing. "An offer for a slot's last stream counts for the next" survived, which is not traced |
 | Long outages of the ledger, in random runs | 2,000 of 2,000 were right with the first design of the voters. Only 100 were run at `28fc57b`, and were right |

@@ -27,3 +27,10 @@ def test_a_stream_whose_home_died_with_its_ok_resumes_in_time_whichever_datagram
     trial = msgspec.json.decode(saved.read_bytes(), type=Trial)
     for seed in range(48, 248):
         assert "stall" not in replay(replace(trial, scenario=replace(trial.scenario, seed=seed))).broken
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-two-untraced-chaos-runs.md")
+@pytest.mark.parametrize(("seed", "promise"), [(27011636, "squeezed"), (27012066, "stall")])
+def test_a_run_whose_failure_is_not_traced_keeps_its_promise(seed, promise):
+    saved = Path(__file__).with_name("untraced") / f"{seed}.trial.json"
+    assert promise not in replay(msgspec.json.decode(saved.read_bytes(), type=Trial)).broken
