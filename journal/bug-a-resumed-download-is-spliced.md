@@ -13,4 +13,4 @@ rendition.
 
 A third reader spliced one more way. When the origin could no longer tell a file's number, it sent the asked range of that file, although it had put another rendition
 under its name. That happened when the segment had left a live window, and, since the check of timestamps became stricter, when one of them could not be read for a moment.
-The origin now remembers the last 16 such names for each screen, and sends those whole. [Two ways are left](bug-a-resumed-download-is-still-spliced.md).
+The origin now remembers the last 16 such names for each screen, and sends those whole. [Two more ways were found](bug-a-resumed-download-is-still-spliced.md).

@@ -4,6 +4,7 @@ import asyncio
 import re
 import shlex
 import subprocess
+import time
 from itertools import pairwise
 
 import pytest
@@ -119,7 +120,6 @@ async def test_a_resumed_download_is_not_spliced_because_the_timestamps_cannot_b
         assert await resumed(player, "/high1.ts", high[:1000], VLC) in (None, low, high)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The origin remembers only 16 names for each screen.")
 @in_a_loop
 async def test_a_download_that_has_left_the_live_window_is_not_spliced_after_a_second_player_has_gone_on(channel):
     text = (channel / "manifest.mpd").read_text().replace('<S d="5"/>', "").replace('r="7"', 'r="19"')
@@ -139,7 +139,6 @@ async def test_a_download_that_has_left_the_live_window_is_not_spliced_after_a_s
     assert held in (None, segment("low", 2), segment("middle", 2), segment("high", 2))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A file that went out as it is leaves no note.")
 @in_a_loop
 async def test_a_resumed_download_is_not_spliced_because_it_began_while_the_timestamps_could_not_be_read(tmp_path):
     for name, size in (("low", "64x36"), ("high", "128x72")):
@@ -160,6 +159,49 @@ async def test_a_resumed_download_is_not_spliced_because_it_began_while_the_time
         await asyncio.sleep(1.2 * catalogue.FRESH_S)
         held = await resumed(player, "/high1.ts", first_part, VLC)
     assert held in (None, low, high)
+
+
+@pytest.mark.parametrize("url", ["/low-02.m4s", "/manifest.mpd.track-auto-2.m4s"])
+@in_a_loop
+async def test_a_download_is_not_spliced_because_a_second_player_is_quicker_to_ask_after_the_origins_restart(
+    title, url
+):
+    async with origin(title, Home()) as player:
+        first_part = (await fetch(player, url, headers=VLC))[:26]
+        assert first_part == segment("high", 2)[:26]
+    (home := Home()).kbps = 500
+    async with origin(title, home, terms=Terms(began_at=time.monotonic() + 600)) as player:
+        assert await fetch(player, url, headers=VLC) == segment("low", 2)
+        held = await resumed(player, url, first_part, VLC)
+    assert held in (None, segment("low", 2), segment("high", 2))
+
+
+@pytest.mark.parametrize("forgets", ["the segment", "the screen"])
+@in_a_loop
+async def test_a_download_is_not_spliced_because_the_origin_forgot_it_before_a_second_player_asked(
+    title, monkeypatch, forgets
+):
+    monkeypatch.setattr("airfare_video.viewers.resumes.REMEMBERED_SEGMENTS", 3)
+    url = "/manifest.mpd.track-auto-2.m4s"
+    async with origin(title, home := Home(), terms=Terms(idle_s=600)) as player:
+        first_part = (await fetch(player, url, headers=VLC))[:26]
+        assert first_part == segment("high", 2)[:26]
+        if forgets == "the screen":
+            await player.post("/manifest.mpd")
+        for number in range(3, 7 if forgets == "the segment" else 4):
+            await fetch(player, f"/manifest.mpd.track-auto-{number}.m4s", headers=VLC)
+        home.grant(State.ACTIVE, 500)
+        await until_told(player, "CMSD-Dynamic", "mb=389")
+        assert await fetch(player, url, headers=VLC) == segment("low", 2)
+        held = await resumed(player, url, first_part, VLC)
+    assert held in (None, segment("low", 2), segment("high", 2))
+
+
+@in_a_loop
+async def test_a_sound_segment_is_still_resumed_by_a_player_for_which_the_origin_chooses(channel):
+    async with origin(channel, Home(), terms=Terms(began_at=time.monotonic())) as player:
+        await fetch(player, "/low-02.m4s", headers=VLC)
+        assert await fetch(player, "/sound-02.m4s", headers=VLC | {"Range": "bytes=9-"}) == segment("sound", 2)[9:]
 
 
 # Renditions that do not line up

@@ -4,6 +4,7 @@ import asyncio
 import signal
 import socket
 import sys
+import time
 from collections.abc import AsyncIterator, Callable
 from contextlib import aclosing, asynccontextmanager, suppress
 from dataclasses import replace
@@ -34,7 +35,7 @@ async def serve(
     for number in (signal.SIGINT, signal.SIGTERM):
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
     async with _source(where, settings) as source, Client(relay, token) as client:
-        terms = replace(settings.terms, origin=lasting_name(client.url, *address))
+        terms = replace(settings.terms, origin=lasting_name(client.url, *address), began_at=time.monotonic())
         origin = Origin(source, client, replace(settings, terms=terms))
         async with serving(origin.app(), *address, public=origin.public) as port, beside(origin.stop_strays()):
             url = str(URL.build(scheme="http", host=address[0], port=port))

@@ -17,11 +17,12 @@ ROOM_TO_CLIMB = 3.0
 
 
 class Viewer:
-    def __init__(self, screen: str, title: Title, bid: Bid) -> None:
+    def __init__(self, screen: str, title: Title, bid: Bid, forgot_at: float = -math.inf) -> None:
+        """`forgot_at` is the last time at which the origin may have forgotten an earlier viewer at this screen."""
         self.screen = screen  # its name; empty for all of an address's players that give none
         self.title = title
         self.bid = bid
-        self.chooser = Chooser()
+        self.chooser = Chooser(forgot_at)
         self.given_one_track: tuple[str, ...] = ()  # a user agent for which the origin must now go on choosing
         self.seen_at = time.monotonic()
         """When it last asked for anything, or took bytes."""
