@@ -10,10 +10,9 @@ relay. The first attempt could stop other origins' streams. Its prefix was a che
 began before the port was bound, so a second origin started by mistake stopped the first one's. Now the prefix also has the machine's id and the
 address that reaches the relay, the whole name must match, and the search waits for the port.
 
-**Cost.** Four listings of the relay's streams each time. With `--port 0`, or a changed address, the streams last until they are abandoned. Two clones
-that have the same id, name and address, and reach one relay through tunnels, would be taken for one origin.
+**Cost.** Four listings of the relay's streams each time. With `--port 0`, or a changed address, the streams last until they are abandoned.
 
 **Tests.** `tests/video/test_restart.py`, and the tests of streams that nobody stops in `tests/video/test_streams.py`.
 
 A second reader ran two origins on one real relay. One had nine households on a full path, and was paused for 40 s, killed, and killed again with starts under way.
-All nine then got 15 of 15 segments, no stream was left over, and the other origin's viewer got 65 of 65. The case of the clones is an expected failure.
+All nine then got 15 of 15 segments, no stream was left over, and the other origin's viewer got 65 of 65. But [clones stopped each other's streams](bug-cloned-origins-stop-each-others-streams.md).

@@ -12,12 +12,13 @@ That still let through requests that were abandoned, or refused before they were
 So `serving.py` also closes the connections of a household that sends over 200 kB of requests a second.
 Behind a proxy the origin must read a request to learn whose it is, and the same flood left 1.3 Mbps again. So the documented nginx settings now limit each address.
 
-**Still open.** Behind a proxy, a household with many addresses gets those limits for each of them.
+A household with many addresses then got those limits for each of them. The settings now count an IPv6 /64 as one, and have a line for an IPv4 /24.
+nginx cannot read `--households` or the routes, so the operator must make the two agree.
 
 **Cost.** A household waits after 5 s of work at once, and then has a fifth of a core, or 100 requests a second.
 
 **Tests.** `tests/video/test_one_household.py`. It counts calls on the event loop, because times vary on a busy machine.
-`test_nginx_keeps_a_flood_of_requests_from_the_origin` in `tests/video/test_recipes.py` runs the documented settings, and its case of many addresses is expected to fail.
+`test_nginx_keeps_a_flood_of_requests_from_the_origin` in `tests/video/test_recipes.py` and the next run the documented settings.
 
 A second reader had a household ask without end for three channels with windows of six hours, and a bystander got all of its 40 segments.
 But the budget [held honest viewers back](bug-honest-viewers-ran-out-of-processor-time.md). The tests of the loop now measure its processor time as well as its calls.

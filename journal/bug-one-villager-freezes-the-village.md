@@ -15,5 +15,4 @@ the village's stream, and any villager may tune in to another real channel. A to
 
 **Tests.** `tests/video/test_villagers.py`.
 
-A second reader passed the guard with [a second screen name](bug-a-second-screen-name-multiplies-a-channel.md). Eight real channels have the same effect, and that is still open.
-Sending such a household to the town would need a mark in its URLs, or the town would send it back. That has not been tried.
+A second reader passed the guard with [a second screen name](bug-a-second-screen-name-multiplies-a-channel.md). [Eight real channels](bug-one-villager-takes-every-channel.md) had the same effect.

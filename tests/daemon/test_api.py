@@ -43,6 +43,18 @@ def test_a_stream_is_started_followed_capped_and_stopped(home):
     assert all(early["version"] < late["version"] for early, late in pairwise(grants))
 
 
+def test_a_listing_says_whether_a_stream_is_followed(home):
+    def is_followed():
+        return next(each["followed"] for each in home.call("GET", "/v1/streams")[1] if each["stream"]["name"] == "seen")
+
+    home.start_stream("seen")
+    assert not is_followed()
+    with home.open("GET", "/v1/streams/seen/grants") as events:
+        next_grant(events)
+        assert is_followed()
+    home.call("DELETE", "/v1/streams/seen")
+
+
 def test_many_streams_are_followed_on_one_websocket(home):
     async def story():
         async with aiohttp.ClientSession() as http, http.ws_connect(f"{home.url}/v1/grants") as websocket:

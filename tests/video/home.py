@@ -32,6 +32,7 @@ class Home:
         self.decides.set()
         self.amnesic = False
         self.shapes = False
+        self.followed: set[str] = set()  # the streams that it lists as followed
         self.fails_stops = False
         self.failed_stops = 0
         self.caps: list[float | None] = []
@@ -78,7 +79,10 @@ class Home:
 
     async def _list(self, request: web.Request) -> web.Response:
         streams = {name: start | {"name": name} for name, start in self.starts.items()}
-        listed = [{"stream": streams[name], "cap": None, "grant": grant} for name, grant in self.grants.items()]
+        listed = [
+            {"stream": streams[name], "cap": None, "grant": grant, "followed": name in self.followed}
+            for name, grant in self.grants.items()
+        ]
         return web.Response(body=msgspec.json.encode(listed))
 
     async def _cap(self, request: web.Request) -> web.Response:

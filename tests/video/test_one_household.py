@@ -180,7 +180,6 @@ async def test_a_channel_with_no_timeline_is_listed_once_for_each_segment_howeve
     assert first is same and later.end_number == first.end_number + 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each new playlist is read whole, at its asker's cost.")
 @in_a_loop
 async def test_the_lone_viewer_of_a_very_long_live_window_stays_within_its_processor_time(tmp_path, monkeypatch):
     """Two days of segments of 2 s, so that a fast machine fails too. A usual one does from some four hours on."""
@@ -379,7 +378,6 @@ async def test_a_rooftop_that_announces_two_addresses_does_not_divide_its_homes_
     assert places.household_of("fd64::5") == places.household_of("fd64::6")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Their routes look like those of a home and its rooftop.")
 @in_a_loop
 async def test_homes_that_share_a_64_are_told_apart_although_only_one_has_a_route_of_its_own(tmp_path, monkeypatch):
     monkeypatch.setattr("airfare_video.origin.routes.ROUTES", tmp_path / "routes")

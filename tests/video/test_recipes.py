@@ -161,15 +161,10 @@ async def test_peertubes_byte_ranges_pass_through_nginx_and_the_origin_unchanged
         assert await fetch(player, f"{film}/segments-sha256.json") == b"the server's own"
 
 
-COUNTED_APART = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nginx limits each address by itself.")
-
-
-@pytest.mark.parametrize(
-    "addresses", [pytest.param(1, id="one address"), pytest.param(100, id="many addresses", marks=COUNTED_APART)]
-)
+@pytest.mark.parametrize("addresses", [1, 100], ids=["one address", "many addresses"])
 @in_a_loop
 async def test_nginx_keeps_a_flood_of_requests_from_the_origin(tmp_path, monkeypatch, addresses):
-    """The household has 127.0.66.0/24. The rate is made tiny, so that the count does not depend on the clock."""
+    """One with 127.0.66.0/24 needs the line for that. The rate is tiny, so that no count depends on the clock."""
 
     async def count(request):
         passed.append(request.headers["X-Forwarded-For"])
@@ -179,7 +174,8 @@ async def test_nginx_keeps_a_flood_of_requests_from_the_origin(tmp_path, monkeyp
         async with ClientSession(connector=TCPConnector(local_addr=(address, 0))) as caller:
             await caller.head(f"{root(player)}{FILM}/master.m3u8")
 
-    (docs := tmp_path / "video.md").write_text(DOCS.read_text().replace("rate=100r/s", "rate=1r/m"))
+    settings = DOCS.read_text().replace("rate=100r/s", "rate=1r/m")
+    (docs := tmp_path / "video.md").write_text(settings.replace('# "~', '"~') if addresses > 1 else settings)
     monkeypatch.setitem(globals(), "DOCS", docs)
     passed = []
     async with plain_server(count) as url, documented_nginx("Jellyfin", url.rstrip("/"), tmp_path) as player:
@@ -187,3 +183,22 @@ async def test_nginx_keeps_a_flood_of_requests_from_the_origin(tmp_path, monkeyp
             await ask(f"127.0.66.{1 + number % addresses}")
         await ask("127.0.0.2")
     assert passed[-1] == "127.0.0.2" and len(passed) < 210
+
+
+@in_a_loop
+async def test_nginx_counts_an_ipv6_64_as_one_household(tmp_path, monkeypatch):
+    """Its realip module stands in for callers at these addresses, among whose bytes are a line end and capitals."""
+
+    async def count(request):
+        passed.append(request.headers["X-Caller"])
+        return web.Response()
+
+    callers = "set_real_ip_from 127.0.0.1; real_ip_header X-Caller;\nlimit_req_zone"
+    settings = DOCS.read_text().replace("rate=100r/s", "rate=1r/m").replace("limit_req_zone", callers)
+    (docs := tmp_path / "video.md").write_text(settings)
+    monkeypatch.setitem(globals(), "DOCS", docs)
+    passed, neighbours = [], ["fd00:0:a:6100::1", "fd00:0:a:4101::1", "10.0.0.1"]
+    async with plain_server(count) as url, documented_nginx("Jellyfin", url.rstrip("/"), tmp_path) as player:
+        for caller in [*(f"fd00:0:a:4100::{number:x}" for number in range(300)), *neighbours]:
+            await player.head(f"{FILM}/master.m3u8", headers={"X-Caller": caller})
+    assert passed[-3:] == neighbours and len(passed) < 210

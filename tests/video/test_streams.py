@@ -266,20 +266,32 @@ async def test_a_stream_is_stopped_even_after_an_outage_so_long_that_the_library
             await until(lambda: not home.running())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A relay does not list which streams are followed.")
 @in_a_loop
 async def test_an_origin_does_not_stop_the_streams_of_a_clone_that_it_cannot_tell_from_itself(monkeypatch):
-    """Both have one machine id, name and port, and reach the relay through a tunnel from 127.0.0.1."""
-    monkeypatch.setattr("airfare_video.viewers.booking.SWEEP_AFTER_S", (0,))
-    home = Home()
+    """Both have one machine id, name and port, and reach the relay through a tunnel from 127.0.0.1.
+
+    The relay has just restarted, so the first search comes before the clone follows its stream again.
+    """
+
+    async def sessions():
+        searches.append(await listed())
+        home.followed = {followed.stream.name}
+        return searches[-1]
+
+    monkeypatch.setattr("airfare_video.viewers.booking.SWEEP_AFTER_S", (0, 0, 0, 0))
+    home, searches = Home(), []
     async with TestServer(home.app) as relay, Client(str(relay.make_url(""))) as client:
         first, clone = (Bookings(client, Terms(origin=lasting_name(client.url, "0.0.0.0", 7480))) for _ in range(2))
-        booking = first.make(Place("10.0.0.1", None, 80, "10.0.0.1"), ((500, 50),), 1, 0, lambda: None)
-        await until(lambda: booking.kbps)
+        place = Place("10.0.0.1", None, 80, "10.0.0.1")
+        followed, stray = (first.make(place, ((500, 50),), 1, 0, lambda: None) for _ in range(2))
+        await until(lambda: followed.kbps and stray.kbps)
+        listed = client.sessions
+        monkeypatch.setattr(client, "sessions", sessions)
         async with beside(clone.stop_strays()):
-            is_stopped = await within(30, lambda: not home.running())
+            await until(lambda: len(searches) == 4 and home.grants[stray.stream.name].state is State.STOPPED)
+            await asyncio.sleep(0.2)
+        assert home.grants[followed.stream.name].state is State.ACTIVE
         await first.close()
-    assert not is_stopped
 
 
 def test_origins_that_could_run_at_once_have_different_names():

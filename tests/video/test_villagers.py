@@ -100,7 +100,6 @@ async def test_a_channels_subtitles_come_from_the_village_and_need_no_stream_fro
         assert await ask(it, ANN, "/words-01.m4s") == b"Good evening."
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A village's channels go to whoever asks first.")
 @in_a_loop
 async def test_one_villager_cannot_take_the_villages_eight_channels_by_watching_eight_real_ones(channel):
     for n in range(8):
@@ -110,6 +109,31 @@ async def test_one_villager_cannot_take_the_villages_eight_channels_by_watching_
         for n in range(8):
             await ask(it, MALLORY, f"/screen/{n}/other{n}/manifest.mpd.track-auto-1.m4s")
         assert await ask(it, ANN, "/manifest.mpd.track-auto-2.m4s") == segment("low", 2)
+
+
+@in_a_loop
+async def test_a_households_third_channel_comes_from_the_town_unless_a_neighbour_watches_it(channel, monkeypatch):
+    async def watch(house, n):
+        """From the town's URL, as viewers do. It gives the root of the origin that has answered."""
+        headers = {"X-Forwarded-For": house}
+        for name in ("manifest.mpd", "manifest.mpd.track-auto.m3u8"):
+            response = await it.player.get(f"/screen/{n}/other{n}/{name}", headers=headers)
+            assert response.ok
+        picture = await it.player.get(response.url.join(URL("manifest.mpd.track-auto-1.m4s")), headers=headers)
+        assert await picture.read() in [segment(name, 1) for name in ("low", "middle", "high")]
+        return str(picture.url.origin())
+
+    monkeypatch.setattr("airfare_video.origin.sponsors.SPONSORED_S", 600)
+    for n in range(4):
+        list_segments(write_title(channel / f"other{n}"), 3)
+    async with valley(channel) as it:
+        await until_the_village_is(True, it)
+        town, village = root(it.player), root(it.villager)
+        assert [await watch(MALLORY, n) for n in range(3)] == [village, village, town]
+        assert [await watch(ANN, n) for n in range(3)] == [village] * 3
+        assert [await watch(MALLORY, n) for n in (2, 3)] == [village, town]
+        monkeypatch.setattr("airfare_video.origin.sponsors.SPONSORED_S", 0)
+        assert await watch(MALLORY, 3) == village
 
 
 # What is not a channel

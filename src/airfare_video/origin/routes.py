@@ -18,7 +18,7 @@ _THROUGH_A_ROUTER, _OWN_ADDRESS = 0x2, 0x80000000
 class SharedPrefixes:
     """Those with a route to only a part of them. One stream could not reach all of their addresses.
 
-    But a rooftop announces its own address beside its home's /64, so one part of a /64 that is routed whole is no sign.
+    But a rooftop announces its own address beside its home's /64, so one address beside the whole is no sign.
     No route is ever forgotten, since they come and go with every outage.
     """
 
@@ -28,8 +28,8 @@ class SharedPrefixes:
         self._own: set[IPv6Network] = set()
 
     def __contains__(self, prefix: IPv6Network) -> bool:
-        rooftops = 1 if prefix in self._routed_whole else 0
-        return prefix in self._own or len(self._parts.get(prefix, ())) > rooftops
+        addresses = sum(part.num_addresses for part in self._parts.get(prefix, ()))
+        return prefix in self._own or addresses > (1 if prefix in self._routed_whole else 0)
 
     async def read(self) -> None:
         for prefix, subnet, flags in await asyncio.to_thread(_routes):
