@@ -13,6 +13,7 @@ from enum import StrEnum
 import msgspec
 
 from airfare.model.summary import HEARD_S, Contact, Summary
+from airfare_map.shares import is_found_through, over_their_share
 
 # How often each kind of relay is asked, relative to the others. All stretch or shrink alike to fit the traffic budget.
 WATCHED_EVERY_S = 1.0
@@ -50,7 +51,7 @@ class Failure:
     running: bool = False  # it has refused the request, which shows that it runs
 
 
-TOO_LARGE = Failure("Its host reports more than the map has memory for.", running=True)
+TOO_LARGE = Failure("It reports more than the map has memory for.", running=True)
 
 
 @dataclass
@@ -69,15 +70,14 @@ class Relay:
     exchange_bytes: int = USUAL_BYTES
     contacts: dict[str, Contact] = field(default_factory=dict)  # what each neighbour last said of it
     bitrates: dict[str, deque[tuple[float, int]]] = field(default_factory=dict)  # each change, for each of its streams
-    host: str = ""  # from which the summary came
 
 
 class Directory:
     def __init__(self, urls: Iterable[str]) -> None:
         self._given = list(urls)
         self.relays = {url: Relay(url, deque([url], MAX_URLS)) for url in self._given}
-        self._kept: dict[str, Counter[str]] = {}  # the bytes of memory that each relay takes, by its host
-        self._kept_bytes = 0
+        self._sponsors: dict[str, str | None] = dict.fromkeys(self.relays)  # see `shares.py`
+        self._kept: Counter[str] = Counter()  # the bytes of memory that each relay takes
 
     def asking(self, now: float, relay: Relay) -> None:
         relay.asked_at = now
@@ -88,18 +88,20 @@ class Directory:
         url = asked.urls[0]
         if asked.name not in (url, summary.name):
             self.failed(now, asked, Failure(f"Another relay, {summary.name}, answers at its address."))
-        if relay := self._add(summary.name, url):
-            relay.urls.rotate(-relay.urls.index(url))
-            relay.asked_at, relay.exchange_bytes = asked.asked_at, EXCHANGE_BYTES + body_bytes
-            self._take(now, relay, summary)
-            self._charge(relay, url)
+        if self.relays.get(asked.name) is not asked:
+            return  # It was removed while it was being asked.
+        relay = self._add(summary.name, url, asked.name)
+        relay.urls.rotate(-relay.urls.index(url))
+        relay.asked_at, relay.exchange_bytes = asked.asked_at, EXCHANGE_BYTES + body_bytes
+        self._take(now, relay, summary)
+        self._charge(relay)
 
     def recall(self, answered_at: float, urls: Iterable[str], summary: Summary) -> None:
         """Takes a summary from an earlier run of the map. It places the relay, and says nothing of its health."""
         for url in urls:
-            if relay := self._add(summary.name, url):
-                relay.summary, relay.answered_at, relay.recalled = summary, answered_at, True
-                self._charge(relay, url)
+            relay = self._add(summary.name, url, None)
+            relay.summary, relay.answered_at, relay.recalled = summary, answered_at, True
+            self._charge(relay)
 
     def failed(self, now: float, relay: Relay, failure: Failure) -> None:
         """After a first failure it is asked again at once, and its neighbours once they can tell if it still runs."""
@@ -141,22 +143,21 @@ class Directory:
             if relay.answered_at is not None and now - relay.answered_at > FORGET_S:
                 self._drop_summary(relay)
         named = {link.to for relay in self.relays.values() if relay.summary for link in relay.summary.links}
-        for name, relay in list(self.relays.items()):
-            if not relay.summary and name not in named and set(relay.urls).isdisjoint(self._given):
-                del self.relays[name]
+        unknown = (relay for name, relay in self.relays.items() if not relay.summary and name not in named)
+        self._remove({relay.name for relay in unknown if set(relay.urls).isdisjoint(self._given)})
 
     def _take(self, now: float, relay: Relay, summary: Summary) -> None:
         self._drop_contacts(relay, but={link.to for link in summary.links})
         relay.summary, relay.answered_at, relay.failure, relay.failures = summary, now, None, 0
         relay.recalled = False
-        for link in summary.links:
+        for link in summary.links[:MAX_RELAYS]:
             url = f"http://{link.api}" if link.api and len(link.api) <= MAX_ADDRESS else None
-            if neighbour := self._add(link.to, url):
-                before = neighbour.contacts.get(relay.name, link.contact)
-                neighbour.contacts[relay.name] = link.contact
-                contradicts_the_map = link.contact > before if neighbour.failures else link.contact < before
-                if contradicts_the_map:
-                    neighbour.urgent_from = min(neighbour.urgent_from, max(now, neighbour.asked_at + BUSY_EVERY_S))
+            neighbour = self._add(link.to, url, relay.name)
+            before = neighbour.contacts.get(relay.name, link.contact)
+            neighbour.contacts[relay.name] = link.contact
+            contradicts_the_map = link.contact > before if neighbour.failures else link.contact < before
+            if contradicts_the_map:
+                neighbour.urgent_from = min(neighbour.urgent_from, max(now, neighbour.asked_at + BUSY_EVERY_S))
         old = relay.bitrates
         relay.bitrates = {stream.name: old.get(stream.name) or deque(maxlen=MAX_CHANGES) for stream in summary.streams}
         for stream in summary.streams:
@@ -164,18 +165,15 @@ class Directory:
             if not changes or changes[-1][1] != stream.kbps:
                 changes.append((now, stream.kbps))
 
-    def _charge(self, relay: Relay, url: str) -> None:
-        """Counts a relay's new summary. Beyond the budget, the host that takes the most loses its largest one.
-
-        It goes by host, because one liar can answer under any number of names.
-        """
-        self._refund(relay)
-        relay.host, size = host_of(url), _size(relay)
-        self._kept.setdefault(relay.host, Counter())[relay.name] = size
-        self._kept_bytes += size
-        while self._kept_bytes > MAX_KEPT_BYTES:
-            [(name, _)] = max(self._kept.values(), key=Counter.total).most_common(1)
-            self._shrink(self.relays[name])
+    def _charge(self, relay: Relay) -> None:
+        """Counts a relay's new summary. Beyond the budget, those that take more than their share give way."""
+        self._kept[relay.name] = _size(relay)
+        if len(self.relays) > MAX_RELAYS:
+            self._remove(set(over_their_share(self._sponsors, dict.fromkeys(self.relays, 1), MAX_RELAYS)))
+        while self._kept.total() > MAX_KEPT_BYTES:
+            greedy = over_their_share(self._sponsors, self._kept, MAX_KEPT_BYTES)
+            for name in sorted(greedy, key=self._kept.__getitem__, reverse=True):
+                self._shrink(self.relays[name])
 
     def _shrink(self, relay: Relay) -> None:
         """A busy gateway's history of bitrates can grow large, and it goes first."""
@@ -183,20 +181,30 @@ class Directory:
         for changes in history:
             for _ in range(len(changes) // 2):
                 changes.popleft()
-                self._kept[relay.host][relay.name] -= ITEM_BYTES
-                self._kept_bytes -= ITEM_BYTES
+                self._kept[relay.name] -= ITEM_BYTES
         if not history:
             self._drop_summary(relay)
             relay.failure, relay.failures = TOO_LARGE, relay.failures + 1
+            self._change_sponsor(relay)
 
-    def _refund(self, relay: Relay) -> None:
-        if kept := self._kept.get(relay.host):
-            self._kept_bytes -= kept.pop(relay.name, 0)
-            if not kept:
-                del self._kept[relay.host]
+    def _change_sponsor(self, relay: Relay) -> None:
+        """A liar may have been the first to name an honest relay, which then gets a chance with another neighbour."""
+        others = [name for name in relay.contacts if name != self._sponsors[relay.name]]
+        if others and not is_found_through(self._sponsors, other := others[relay.failures % len(others)], relay.name):
+            self._sponsors[relay.name] = other
+
+    def _remove(self, names: set[str]) -> None:
+        """Those that they sponsor pass to their own sponsors."""
+        for name in names:
+            self._drop_summary(self.relays[name])
+        for name, sponsor in self._sponsors.items():
+            while name not in names and sponsor in names:
+                sponsor = self._sponsors[name] = self._sponsors[sponsor]
+        for name in names:
+            del self.relays[name], self._sponsors[name]
 
     def _drop_summary(self, relay: Relay) -> None:
-        self._refund(relay)
+        del self._kept[relay.name]
         self._drop_contacts(relay, but=set())
         relay.summary, relay.answered_at, relay.bitrates = None, None, {}
 
@@ -205,13 +213,13 @@ class Directory:
             if link.to in self.relays and link.to not in but:
                 self.relays[link.to].contacts.pop(relay.name, None)
 
-    def _add(self, name: str, url: str | None) -> Relay | None:
-        if url and url in self._given and url in self.relays and not self.relays[url].summary:
-            del self.relays[url]  # It stood for this relay, whose name is now known.
-        if name not in self.relays and len(self.relays) < MAX_RELAYS:
-            self.relays[name] = Relay(name)
-        relay = self.relays.get(name)
-        if relay and url and url not in relay.urls:
+    def _add(self, name: str, url: str | None, sponsor: str | None) -> Relay:
+        if name not in self.relays:
+            self.relays[name], self._sponsors[name] = Relay(name), sponsor
+        if url and url != name and url in self._given and url in self.relays and not self.relays[url].summary:
+            self._remove({url})  # It stood for this relay, whose name is now known.
+        relay = self.relays[name]
+        if url and url not in relay.urls:
             if len(relay.urls) == MAX_URLS:
                 relay.urls.pop()
             relay.urls.append(url)

@@ -190,7 +190,6 @@ def test_a_busy_gateway_loses_old_bitrates_and_not_its_summary_when_memory_is_sh
     assert changes[-1] == (901, 899)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-lying-relay-fills-the-maps-memory.md")
 def test_a_relay_that_names_10_000_false_neighbours_hides_no_real_one():
     directory, seen = chain(), summary("a").links[0]
     answer(directory, 2, Summary("d", "1", links=tuple(replace(seen, to=f"false{n}") for n in range(10_000))))
@@ -198,7 +197,6 @@ def test_a_relay_that_names_10_000_false_neighbours_hides_no_real_one():
     assert "new" in directory.relays
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-lying-relay-fills-the-maps-memory.md")
 def test_a_relay_that_answers_at_many_addresses_does_not_displace_a_busy_gateway(monkeypatch):
     monkeypatch.setattr("airfare_map.directory.MAX_KEPT_BYTES", 1_000_000)
     directory, seen = chain(), summary("a").links[0]
@@ -208,3 +206,29 @@ def test_a_relay_that_answers_at_many_addresses_does_not_displace_a_busy_gateway
     for link in links:
         answer(directory, 3, Summary(link.to, "1", trouble="x" * 20_000))
     assert directory.health(directory.relays["a"]) is Health.UP
+
+
+def test_relays_that_a_liar_named_first_are_shown_once_an_honest_neighbour_has_named_them(monkeypatch):
+    monkeypatch.setattr("airfare_map.directory.MAX_KEPT_BYTES", 1_000_000)
+    directory, seen = chain(), summary("a").links[0]
+    false = tuple(replace(seen, to=f"false{n}", api=f"[fd66::{n}]:7400") for n in range(20))
+    gateway = replace(seen, to="gateway")
+    for now in range(2, 5):
+        answer(directory, now, Summary("d", "1", links=(gateway, *false)))
+        answer(directory, now, Summary("a", "1", links=(seen, gateway)))
+        answer(directory, now, Summary("gateway", "1", streams=tuple(replace(NEWS, name=f"s{n}") for n in range(100))))
+        for link in false:
+            answer(directory, now, Summary(link.to, "1", trouble="x" * 20_000))
+    assert directory.relays["gateway"].summary is not None
+    assert directory.relays["gateway"].failure is None
+
+
+def test_false_neighbours_that_name_more_false_neighbours_stay_within_the_limit_and_hide_nobody(monkeypatch):
+    monkeypatch.setattr("airfare_map.directory.MAX_RELAYS", 100)
+    directory, seen, liar = chain(), summary("a").links[0], "d"
+    for generation in range(5):
+        answer(directory, 2, Summary(liar, "1", links=tuple(replace(seen, to=f"{generation}-{n}") for n in range(80))))
+        answer(directory, 3, Summary("b", "1", links=(*summary("b").links, replace(seen, to=f"new{generation}"))))
+        assert len(directory.relays) <= 100
+        assert {*"abcd", f"new{generation}"} <= directory.relays.keys()
+        liar = next((name for name in directory.relays if name.startswith(f"{generation}-")), liar)
