@@ -16,7 +16,9 @@ from airfare.daemon.followers import Followers
 from airfare.model.following import Order
 from airfare.model.stream import QUIET_S, Refresh, Start, Stream
 from airfare.protocol.ports import Answer
+from airfare.protocol.relay import Relay
 from airfare_lab.simulator import Simulation
+from tests.daemon.test_power_cut import home_with_a_replica
 from tests.protocol.meshes import LADDERS, mesh, start
 
 
@@ -79,3 +81,27 @@ def test_a_relay_that_is_behind_puts_off_full_collections_but_not_for_ever(monke
     asyncio.run(run())
     assert thresholds.count(usual) == 3
     assert gc.get_threshold() == usual
+
+
+def test_a_relay_with_work_left_is_polled_once_in_a_turn_of_the_loop_however_many_inputs_come(tmp_path, monkeypatch):
+    """Senders get their heartbeats between turns, so three long steps in one turn would stall them."""
+
+    async def run():
+        async with home_with_a_replica(tmp_path) as (shell, _):
+            polls = []
+
+            def poll(now):
+                polls.append(now)
+                shell.relay.deadline = now
+                return []
+
+            monkeypatch.setattr(shell.relay, "poll", poll)
+            monkeypatch.setattr(Relay, "is_behind", True)
+            for _ in range(3):
+                shell.surveyed(shell.survey)
+            in_one_turn = len(polls)
+            while len(polls) == in_one_turn:
+                await asyncio.sleep(0.01)
+            return in_one_turn
+
+    assert asyncio.run(run()) <= 1

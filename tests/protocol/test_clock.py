@@ -1,6 +1,6 @@
 import weakref
 
-from airfare.protocol.clock import Alarm, Clock
+from airfare.protocol.clock import Alarm, Clock, VitalAlarm
 from airfare.protocol.constants import SLICE
 from airfare.protocol.worklist import Worklist
 
@@ -29,3 +29,15 @@ def test_a_long_worklist_lets_other_alarms_ring_between_its_slices():
         clock.now = clock.deadline()
         clock.ring()
     assert done == [*range(SLICE), "heartbeat", *range(SLICE + 1, 2 * SLICE)]
+
+
+def test_a_slow_step_rings_every_vital_alarm_and_takes_what_is_hurried_first_in_the_next():
+    rung = []
+    clock = Clock(0, stopwatch=lambda: len(rung))
+    work = [Alarm(clock, lambda n=n: rung.append(n)) for n in range(4)]
+    for alarm in [*work, VitalAlarm(clock, lambda: rung.append("heartbeat"))]:
+        alarm.within(0)
+    clock.ring()
+    work[3].hurry()
+    clock.ring()
+    assert rung == [0, "heartbeat", 3]

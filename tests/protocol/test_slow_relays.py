@@ -4,9 +4,10 @@ from itertools import pairwise
 
 import pytest
 
-from airfare.model.stream import Result, State
+from airfare.model.stream import Result, State, Stop
 from airfare.protocol.constants import HOP_S, MAX_TURN_GAP_S, SILENCE_S
 from airfare.protocol.guarding.guard import Guard
+from airfare.protocol.ports import Answer
 from airfare_lab import record
 from airfare_lab.audit import check
 from airfare_lab.generate import generate
@@ -85,6 +86,36 @@ def test_a_cut_overtakes_a_flood_of_starts_that_a_slow_relay_has_yet_to_read(end
     assert states(lines) == {State.ACTIVE}
 
 
+def flood_beside_a_fade(slow, starts, call_s):
+    """A film's first link fades at 8 s, while `slow` is seconds behind with the starts of 5 s."""
+    links = [link("ab", 1000, channel=1), link("bc", 1000, channel=2), link("ad", ((0, 20), (8, 3)), channel=3)]
+    running = [start(0, "ad", "film", "news"), start(0, "ca", "back", "news")]
+    flood = [start(5, "ac", f"s{n}", "tiny") for n in range(starts)]
+    scenario = mesh(links, *running, *flood, duration_s=14, ladders=LADDERS | {"tiny": TINY}, control=Control(20, 5))
+    return Simulation(scenario, Hazards(processors=(SlowProcessor(slow, begin=4, call_s=call_s),))).finish()
+
+
+@pytest.mark.parametrize(("slow", "starts", "call_s"), [("a", 600, 1e-5), ("a", 150, 3e-5), ("b", 200, 3e-5)])
+def test_a_relay_that_is_seconds_behind_with_its_work_is_still_heard(slow, starts, call_s):
+    assert states(flood_beside_a_fade(slow, starts, call_s)) == {State.ACTIVE}
+
+
+def test_a_cut_overtakes_the_starts_that_a_slow_home_has_yet_to_work_off():
+    lines = flood_beside_a_fade("a", 300, 1e-5)
+    assert next(rate.t for rate in rates(lines, "film") if rate.t > 8 and rate.kbps < 3000) < 9
+
+
+def test_a_slow_home_says_something_to_every_request_within_10_s_of_its_arrival():
+    """Its steps take 0.9 s, and its replica never answers."""
+    simulation = Simulation(mesh(["ab"], start(0, "ab")))
+    simulation.run_until(5)
+    relay, began = simulation.relay("a"), simulation.hosts["a"].clock
+    for n in range(100):
+        relay.request(began, 1000 + n, Stop(f"s{n}"))
+    outputs = [output for step in range(12) for output in relay.poll(began + 0.9 * step)]
+    assert {output.ticket for output in outputs if isinstance(output, Answer)} == set(range(1000, 1100))
+
+
 def test_a_fall_gets_no_grace_beside_a_swamped_relay_which_may_hold_the_cut_for_two_long_steps():
     links = [link("ab", channel=1), link("bc", channel=2), link("cd", ((0, 20), (8, 3)), channel=3)]
     hazards = Hazards(processors=(SlowProcessor("b", begin=5, end=7.5, event_s=1, longest_s=0.2),))
@@ -151,7 +182,6 @@ def test_a_start_across_a_relay_that_died_while_it_was_starved_is_refused_in_the
     assert [reply.result for reply in replies(lines)] == [Result.OK, Result.REFUSED]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-plan-that-outlasts-a-timeout.md")
 def test_a_relay_whose_plans_take_1200_ms_does_not_start_afresh_again_and_again(monkeypatch):
     """From 10 s on, a plan at `b` takes 30 ms for each of its 40 streams."""
     starts = [start(0, "ac", f"s{n}", "tiny") for n in range(40)]

@@ -5,18 +5,19 @@ from collections.abc import Callable, Iterable
 from itertools import islice
 from typing import Generic, TypeVar
 
-from airfare.protocol.clock import Alarm, Clock
+from airfare.protocol.clock import Alarm, Clock, VitalAlarm
 from airfare.protocol.constants import SLICE, SLICE_GAP_S
 
 Item = TypeVar("Item")
 
 
 class Worklist(Generic[Item]):
-    def __init__(self, clock: Clock, work: Callable[[Item], None]) -> None:
+    def __init__(self, clock: Clock, work: Callable[[Item], None], *, vital: bool = False) -> None:
+        """A vital list does a whole slice in every step, however far behind the relay is."""
         self._work = work
         self._waiting: dict[Item, None] = {}  # oldest first
         self._clock = clock
-        self._alarm = Alarm(clock, self._do_a_slice)
+        self._alarm = (VitalAlarm if vital else Alarm)(clock, self._do_a_slice)
         self._slice_at, self._left = -math.inf, 0  # when the current slice began, and how many more items it may take
 
     def add(self, items: Iterable[Item]) -> None:
@@ -36,5 +37,8 @@ class Worklist(Generic[Item]):
                 self._left -= 1
                 del self._waiting[item]
                 self._work(item)
+                if not (self._alarm.is_vital or self._clock.has_time):
+                    self._left = 0
+                    break
         if self._waiting:
             self._alarm.within(SLICE_GAP_S)

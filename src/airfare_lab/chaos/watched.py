@@ -2,14 +2,29 @@
 
 import msgspec
 
-from airfare.protocol.ports import Output
+from airfare.protocol.ports import Output, Survey
 from airfare.protocol.relay import Relay
 
 POLLS_PER_LISTING = 7  # listings cost more than the steps themselves
+INPUTS_PER_LISTING = 31
 
 
 class WatchedRelay(Relay):
-    _polls = 0
+    _polls = _inputs = 0
+
+    def survey(self, now: float, survey: Survey) -> None:
+        """The daemon puts off the poll of a relay that is behind, and may read it meanwhile."""
+        super().survey(now, survey)
+        self._read_between_an_input_and_its_poll()
+
+    def receive(self, now: float, datagram: bytes) -> bool:
+        is_news = super().receive(now, datagram)
+        self._read_between_an_input_and_its_poll()
+        return is_news
+
+    def written(self, now: float, ok: bool) -> None:
+        super().written(now, ok)
+        self._read_between_an_input_and_its_poll()
 
     def poll(self, now: float) -> list[Output]:
         outputs = super().poll(now)
@@ -20,8 +35,15 @@ class WatchedRelay(Relay):
             self._read_as_the_api_does()
         return outputs
 
+    def _read_between_an_input_and_its_poll(self) -> None:
+        self._inputs += 1
+        if self.is_behind or self._inputs % INPUTS_PER_LISTING == 0:
+            self.uses()
+            self._read_as_the_api_does()
+
     def _read_as_the_api_does(self) -> None:
+        self.crossings()
         sessions = self.sessions() or []
-        msgspec.json.encode([self.status(), sessions, self.is_behind, self.price_total])
+        msgspec.json.encode([self.status(), sessions, self.is_behind, self.is_starved, self.price_total])
         for name in [*(session.stream.name for session in sessions), *self.in_doubt]:
             msgspec.json.encode([self.session(name), self.stream(name), self.suspected_since(name)])

@@ -34,12 +34,21 @@ class Processor:
 
     def charge(self, now: float, outputs: int) -> float:
         """Returns the seconds to charge for the work since the last charge, plus this many outputs."""
+        seconds = self.owed(now, outputs)
+        self._steps = self._calls = 0
+        return seconds
+
+    def owed(self, now: float, outputs: int) -> float:
+        """Returns what `charge` would. Its own arithmetic is not counted."""
         if not self._hazards:
             return 0.0
+        profiler = sys.getprofile()
+        sys.setprofile(None)
         events, calls = self._steps + outputs, self._calls
-        self._steps = self._calls = 0
         lasting = (hazard for hazard in self._hazards if hazard.begin <= now < hazard.end)
-        return sum(min(events * each.event_s + calls * each.call_s, each.longest_s) for each in lasting)
+        seconds = sum(min(events * each.event_s + calls * each.call_s, each.longest_s) for each in lasting)
+        sys.setprofile(profiler)
+        return seconds
 
     def _count_call(self, frame: FrameType, event: str, argument: object) -> None:
         """Python reports each turn of a generator as a call, so a search through a table counts by its length."""

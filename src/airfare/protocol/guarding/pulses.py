@@ -14,7 +14,7 @@ from typing import NamedTuple
 from zlib import crc32
 
 from airfare.model.stream import MAX_HOPS
-from airfare.protocol.clock import Alarm
+from airfare.protocol.clock import Alarm, VitalAlarm
 from airfare.protocol.constants import (
     BACKLOG_FIRST_S,
     CLOCK_DRIFT,
@@ -45,7 +45,7 @@ class Lease:
         self.holders: dict[object, Alarm] = {}  # the alarm of each rings when the lease ends, or begins again
         self.has_ended = False
         self._peers, self._clock, self.hops = peers, peers.clock, hops
-        self._alarm = Alarm(peers.clock, self._review)
+        self._alarm = VitalAlarm(peers.clock, self._review)
         self._renewed_until = math.inf  # It needs a first pulse, because a relay of release 1.0.0 passes none on.
         self.due_at = math.inf  # when the latest pulse would have come, had it been as quick as the quickest
         self._left_ms = math.inf
@@ -100,7 +100,7 @@ class Lease:
         if had_ended != self.has_ended:
             self._changed_at = now
             for wake in self.holders.values():
-                wake.within(0)
+                wake.hurry()
         if not self.has_ended:
             self._alarm.move(self._renewed_until if now < self._renewed_until else now + BACKLOG_FIRST_S)
 
@@ -146,9 +146,9 @@ class Pulses:
         self._routes: dict[tuple[str, int], _Route] = {}  # by the next hop, and the digest under which it sends pulses
         self._slots: dict[Peer, Slots] = {}
         self._digests: dict[tuple[Peer, int], int] = {}  # of the route that each slot of a next hop is about
-        self._alarm = Alarm(peers.clock, self._send_our_own)
+        self._alarm = VitalAlarm(peers.clock, self._send_our_own)
         self._count = 0
-        self._asking_alarm = Alarm(peers.clock, self._ask_for_time)
+        self._asking_alarm = VitalAlarm(peers.clock, self._ask_for_time)
         peers.pace.on_starved = partial(self._asking_alarm.within, 0)
 
     def hold_lease(self, onward: Relays, holder: object, wake: Alarm) -> Lease:

@@ -7,7 +7,7 @@ the channel, so on fast hops each datagram repeats the last few.
 
 import math
 
-from airfare.protocol.clock import Alarm
+from airfare.protocol.clock import Alarm, VitalAlarm
 from airfare.protocol.constants import ADVERTISEMENT_OVERLAP, CROWD, CROWDED_DELAY_S
 from airfare.protocol.transport.feed import Feed, Urgency
 from airfare.protocol.transport.message import Delta, Poll, Pong, Topic
@@ -28,8 +28,8 @@ class Advertisement:
         self._answers: dict[Peer, tuple[Pong, int]] = {}  # each with how many more broadcasts will carry it
         self._next_repair_at = -math.inf
         self._repair_alarm = Alarm(peers.clock, self._repair)
-        self._send_alarm = Alarm(peers.clock, lambda: peers.at_flush(self._send))
-        self._beat_alarm = Alarm(peers.clock, self._beat)
+        self._send_alarm = VitalAlarm(peers.clock, lambda: peers.at_flush(self._send))
+        self._beat_alarm = VitalAlarm(peers.clock, self._beat)
         self._beat_is_due = False
 
     @property

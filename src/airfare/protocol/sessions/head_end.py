@@ -210,7 +210,7 @@ class HeadEnd:
             self._transit.pulses.release_lease(self._route[1:], self)
             self._lease = None
 
-    def _on_report(self, report: Offer | Route | Forecast, _: Urgency) -> None:
+    def _on_report(self, report: Offer | Route | Forecast, urgency: Urgency) -> None:
         match report:
             case Offer():
                 if self.offer is None or report.obstacle is not self.offer.obstacle:
@@ -225,4 +225,7 @@ class HeadEnd:
                 self._release_lease()
                 self._route = report.path
                 self._lease = self._transit.pulses.hold_lease(report.path[1:], self, self._wake)
-        self._wake.within(0)
+        if urgency >= Urgency.URGENT:
+            self._wake.hurry()
+        else:
+            self._wake.within(0)

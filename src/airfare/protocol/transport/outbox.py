@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterable
 
-from airfare.protocol.clock import Alarm, Clock
+from airfare.protocol.clock import Clock, VitalAlarm
 from airfare.protocol.constants import ACK_DELAY_S
 from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.transport.message import Ack, Part
@@ -15,7 +15,7 @@ class Outbox:
         self.urgency = Urgency.LAZY  # the highest among them
         self._pace, self._filled = pace, filled
         self._acks: dict[tuple[int, int], Ack] = {}  # the latest for each topic and channel
-        self._alarm = Alarm(clock, filled)
+        self._alarm = VitalAlarm(clock, filled)
 
     def post(self, parts: Iterable[Part], urgency: Urgency) -> None:
         self.parts += parts

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 
-from airfare.protocol.clock import Alarm, Clock
+from airfare.protocol.clock import Clock, VitalAlarm
 from airfare.protocol.constants import COPY_GAP_S
 from airfare.protocol.ports import Output, Send
 from airfare.protocol.transport.datagram import Header, Keyring, next_counter
@@ -39,4 +39,4 @@ class Transmitter:
             sends.append(Send(self.keyring.seal(header, body, with_epoch, wire_format), to, lazy))
         self._outputs += sends
         for gaps in COPY_AFTER[: copies - 1]:
-            Alarm(self._clock, lambda: self._outputs.extend(sends)).within(gaps * COPY_GAP_S)
+            VitalAlarm(self._clock, lambda: self._outputs.extend(sends)).within(gaps * COPY_GAP_S)
