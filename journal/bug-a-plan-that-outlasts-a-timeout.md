@@ -1,12 +1,15 @@
 # A plan that takes over 1.05 s restarts its relay again and again
 
-**How it shows.** A relay whose plans take 1.2 s starts afresh 11 times in 30 s, and its streams stall each time.
+**How it showed.** A relay whose plans take 1.2 s started afresh 11 times in 30 s, and its streams stalled each time.
 
-**Cause.** The arithmetic of one plan is one step, in which no heartbeat is sent. The relay takes that for a pause, as its neighbours do.
+**Cause.** The arithmetic of one plan is one step, in which no heartbeat is sent. The relay took that for a pause, as its neighbours do.
 
-**Not fixed.** Keeping the longest turns through the restart was tried, and does not end the loop. Not starting afresh would not help the streams, since the neighbours give up in any case.
-A fix must cut the plan into slices, over tables that may change in between, or stop admitting streams as plans grow long. Neither was built.
-A second reader let the relay carry on after steps of up to 2.5 s. That ends the loop, but all 40 streams still stall. With neighbours that also wait 1.2 s longer for a relay that is behind, there were 80 stalls,
-and that wait would put a real stall beyond 3 s. Neither was kept.
+**Fix.** The relay times its own steps, and carries on after one of up to 2.1 s. Its neighbours have broken its paths by then, but they keep its airtime for 3 s, so to them it is like a short loss of datagrams.
 
-**Test.** The last in `tests/protocol/test_slow_relays.py`, which is expected to fail.
+**Still open.** The streams still stall at such a plan, and a plan of over 2.1 s still loops. A fix must cut the plan into slices, over tables that may change in between, and that was not built.
+It would not be enough to keep the relay heard meanwhile. A fade just after a plan has begun is cut only by the next, 2.4 s later, so its senders would keep a stale rate beyond the promised 2 s. The stall ends that sooner.
+A plan for 800 streams took up to 0.5 s with a ninth of a server's core.
+
+**Tried.** Keeping the longest turns through the restart does not end the loop. With neighbours that wait 1.2 s longer for a relay that is behind, there were 80 stalls, and that wait would put a real stall beyond 3 s.
+
+**Tests.** The last two in `tests/protocol/test_slow_relays.py`, of which the second is expected to fail.

@@ -5,11 +5,12 @@ Fifty answers that never ended took 200 MB.
 
 **Cause.** The map limited the size of one summary and the number of names, but not their product. It also kept a neighbour's address of any length, and read up to 500 answers at once.
 
-**Fix.** The directory estimates the memory of each summary, and keeps 150 MB at most. Beyond that, the host that takes the most loses its old bitrates, and then its largest summary.
+**Fix.** The directory estimates the memory of each summary, and keeps 150 MB at most. Beyond that, a relay that takes more than its share loses its old bitrates, and then its summary.
 An address has at most 300 characters, and only eight answers of over 50 kB are read at once. Comparing a summary's links with the last one's no longer takes quadratic time.
 
-**Cost.** A liar can hold up the reading of other large summaries for 10 s at a time. One with many addresses can displace the largest honest summaries.
+**Tried.** Shares for each host. A liar with many addresses then displaced the largest honest summaries, and one that named 10,000 neighbours filled the table of names.
+Names and addresses cost a liar nothing, but the map learns of them all through it. So each relay's share now includes all that were found through it (`airfare_map/shares.py`), for names and for bytes alike.
 
-**Still open.** A liar that names 10,000 neighbours fills the table of names, and relays that are found later are not shown.
+**Cost.** A liar can hold up the reading of other large summaries for 10 s at a time. An honest relay that a liar names first can be dropped at first, until an honest neighbour has taken it over.
 
-**Tests.** The last four in `tests/map/test_directory.py`, of which the last two are expected to fail, and the last in `tests/map/test_lying_relays.py`.
+**Tests.** The last seven in `tests/map/test_directory.py`, and the last in `tests/map/test_lying_relays.py`.

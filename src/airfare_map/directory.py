@@ -96,12 +96,19 @@ class Directory:
         self._take(now, relay, summary)
         self._charge(relay)
 
-    def recall(self, answered_at: float, urls: Iterable[str], summary: Summary) -> None:
+    def recall(self, answered_at: float, urls: Iterable[str], summary: Summary, sponsor: str | None = None) -> None:
         """Takes a summary from an earlier run of the map. It places the relay, and says nothing of its health."""
         for url in urls:
-            relay = self._add(summary.name, url, None)
+            relay = self._add(summary.name, url, sponsor if sponsor in self.relays else None)
             relay.summary, relay.answered_at, relay.recalled = summary, answered_at, True
             self._charge(relay)
+
+    def sponsor(self, relay: Relay) -> str | None:
+        """Returns the nearest relay that has answered, of those through which this one was found."""
+        name = self._sponsors[relay.name]
+        while name is not None and self.relays[name].summary is None:
+            name = self._sponsors[name]
+        return name
 
     def failed(self, now: float, relay: Relay, failure: Failure) -> None:
         """After a first failure it is asked again at once, and its neighbours once they can tell if it still runs."""

@@ -17,12 +17,13 @@ class _Known(Struct):
     urls: list[str]
     answered_at: float
     summary: Summary
+    sponsor: str | None = None
 
 
 def save(directory: Directory, path: Path) -> None:
     """Streams are left out, since they tell who watched when."""
     known = [
-        _Known(list(relay.urls), relay.answered_at, replace(relay.summary, streams=()))
+        _Known(list(relay.urls), relay.answered_at, replace(relay.summary, streams=()), directory.sponsor(relay))
         for relay in directory.relays.values()
         if relay.summary and relay.answered_at
     ]
@@ -44,4 +45,4 @@ def load(directory: Directory, path: Path) -> None:
         log.warning("cannot read %s, so the map starts afresh: %s", path, error)
         return
     for each in known:
-        directory.recall(each.answered_at, each.urls, each.summary)
+        directory.recall(each.answered_at, each.urls, each.summary, each.sponsor)

@@ -232,3 +232,16 @@ def test_false_neighbours_that_name_more_false_neighbours_stay_within_the_limit_
         assert len(directory.relays) <= 100
         assert {*"abcd", f"new{generation}"} <= directory.relays.keys()
         liar = next((name for name in directory.relays if name.startswith(f"{generation}-")), liar)
+
+
+def test_a_liars_inventions_still_count_against_it_after_the_map_has_restarted(monkeypatch, tmp_path):
+    monkeypatch.setattr("airfare_map.directory.MAX_RELAYS", 50)
+    directory, seen = chain(), summary("a").links[0]
+    links = tuple(replace(seen, to=f"false{n}", api=f"[fd66::{n}]:7400") for n in range(46))
+    answer(directory, 2, Summary("d", "1", links=links))
+    for link in links:
+        answer(directory, 3, Summary(link.to, "1"))
+    memory.save(directory, tmp_path / "known")
+    memory.load(restarted := Directory([]), tmp_path / "known")
+    answer(restarted, 4, Summary("a", "1", links=(seen, *(replace(seen, to=f"new{n}") for n in range(5)))))
+    assert {f"new{n}" for n in range(5)} <= restarted.relays.keys()

@@ -182,8 +182,8 @@ def test_a_start_across_a_relay_that_died_while_it_was_starved_is_refused_in_the
     assert [reply.result for reply in replies(lines)] == [Result.OK, Result.REFUSED]
 
 
-def test_a_relay_whose_plans_take_1200_ms_does_not_start_afresh_again_and_again(monkeypatch):
-    """From 10 s on, a plan at `b` takes 30 ms for each of its 40 streams."""
+def with_plans_of_1200_ms(monkeypatch):
+    """From 10 s on, a plan at `b` takes 30 ms for each of its 40 streams. Returns its epochs, and the record."""
     starts = [start(0, "ac", f"s{n}", "tiny") for n in range(40)]
     scenario = mesh(["ab", "bc"], *starts, duration_s=40, ladders={"tiny": TINY})
     simulation = Simulation(scenario, Hazards(processors=(SlowProcessor("b", begin=10, event_s=1e-5),)))
@@ -196,5 +196,15 @@ def test_a_relay_whose_plans_take_1200_ms_does_not_start_afresh_again_and_again(
         return plan(guard, links)
 
     monkeypatch.setattr(Guard, "_make_rulings", slow_plan)
-    simulation.finish()
+    return epochs, simulation.finish()
+
+
+def test_a_relay_whose_plans_take_1200_ms_does_not_start_afresh_again_and_again(monkeypatch):
+    epochs, _ = with_plans_of_1200_ms(monkeypatch)
     assert len(epochs) <= 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-plan-that-outlasts-a-timeout.md")
+def test_a_relay_whose_plans_take_1200_ms_stalls_no_stream(monkeypatch):
+    _, lines = with_plans_of_1200_ms(monkeypatch)
+    assert states(lines) == {State.ACTIVE}
