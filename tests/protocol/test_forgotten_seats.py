@@ -109,3 +109,13 @@ def test_after_a_power_cut_seats_are_kept_although_every_relay_near_them_has_los
     starts = start(0, "hB", "admitted"), start(10.6, "nA", "newcomer", priority=1)
     lines = Simulation(mesh(links, *starts, *cut, hears=(Hearing("A", "B", 1),))).finish()
     assert State.PREEMPTED not in [rate.state for rate in rates(lines, "admitted")]
+
+
+def test_a_recovered_stream_that_nobody_follows_does_not_wait_for_its_own_seat():
+    simulation = Simulation(mesh([link("ab", 1), link("aw", channel=2)], ladders=SIZES))
+    simulation.run_until(5)
+    simulation.hosts["a"].ask(Start(Stream("s", "b", SIZES["large"], 0.0)), lambda reply: None)
+    wait(simulation, 3)
+    simulation.add(Crash(8, "a"), Restart(9, "a"))
+    simulation.run_until(14)
+    assert simulation.relay("a").session("s").grant.state is State.ACTIVE

@@ -30,7 +30,7 @@ def test_a_stream_whose_home_died_with_its_ok_resumes_in_time_whichever_datagram
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-two-untraced-chaos-runs.md")
-@pytest.mark.parametrize(("seed", "promise"), [(27011636, "squeezed"), (27012066, "stall")])
+@pytest.mark.parametrize(("seed", "promise"), [(27011636, "squeezed")])
 def test_a_run_whose_failure_is_not_traced_keeps_its_promise(seed, promise):
     saved = Path(__file__).with_name("untraced") / f"{seed}.trial.json"
     assert promise not in replay(msgspec.json.decode(saved.read_bytes(), type=Trial)).broken
