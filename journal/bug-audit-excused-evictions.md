@@ -11,6 +11,11 @@
 **What they catch.** These records of the old protocol passed the old judge. Chaos seeds 8801154, 8801017 and 8801328 now break `squeezed`. A guard's crash of 1 s beside a start breaks `squeezed` and `preemption`,
 and 3 s of loss one way breaks `squeezed` and `eviction`.
 
+`tests/lab/audit/test_old_records.py` keeps four records that the protocol made at `60a44b9`, and that the audit of that commit passes: a guard that was away, the same with a fade elsewhere, bad air, and saved prices that were dropped.
+
+**Two more allowances** were found later, and are gone too. A fade of an idle link in a stream's group explained its eviction, and in chaos a jump of any clock excused every later eviction.
+The tests are `test_a_fade_of_an_idle_link_in_its_own_group_explains_no_eviction` and `test_a_clock_that_jumps_excuses_no_eviction`.
+
 **Still excused.** In bad air chaos does not judge `overload` or `refusal`: see [bug-silent-neighbours.md](bug-silent-neighbours.md#what-is-still-open) and [bug-refused-for-a-short-silence.md](bug-refused-for-a-short-silence.md).
 
 A second reader found that [late starts passed, with no bound](bug-late-starts-passed-chaos.md).

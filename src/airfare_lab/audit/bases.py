@@ -40,6 +40,10 @@ class BaseLoads:
         links = set().union(*self.groups_of(stream, span))
         return {claim.stream for link in links for claim in self._claims[link] if claim.when.ever(*span)} - {stream}
 
+    def is_in_use(self, link: int, span: Span) -> bool:
+        """Whether some stream crossed a link in the span, or may have been asking to."""
+        return any(claim.when.ever(*span) for claim in self._claims[link])
+
     def at_the_worst(self, stream: History, span: Span, rivals: Iterable[History]) -> float:
         """Returns the load of the stream's fullest group, with each link at its lowest capacity above 0."""
         counted = {stream, *rivals}

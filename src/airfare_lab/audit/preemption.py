@@ -36,11 +36,14 @@ class Preemptions:
                 if due.ever():
                     yield from self._needless_wait(stream, due & could_run(self._run, stream, since, until))
 
-    def evictions(self) -> Iterator[Breach]:
-        """The breaches of `preemption` that late news cannot explain, since there was no news."""
+    def evictions(self, ranks_are_known: bool = True) -> Iterator[Breach]:
+        """The breaches of `preemption` that late news cannot explain, since there was no news.
+
+        A start evicts nobody, whatever its rank. So this can be judged even if a clock's jump has changed the ranks.
+        """
         for stream in self._run.streams.values():
             for t, _ in stream.preempted.spans():
-                if not self._had_a_cause(stream, t):
+                if not self._had_a_cause(stream, t, ranks_are_known):
                     yield Breach(t, f"{stream.name} was preempted, though {NO_CAUSE}")
 
     def _why_needless(self, stream: History, t: float) -> str | None:
@@ -49,17 +52,18 @@ class Preemptions:
         load = self._bases.at_the_worst(stream, (_last_active(stream, t) - MEMORY_S, t), self._above(stream, t))
         return f"it fits beside those that outrank it, at {load:.3f}" if load <= CEILING - ROUNDING else None
 
-    def _above(self, stream: History, t: float) -> list[History]:
+    def _above(self, stream: History, t: float, ranks_are_known: bool = True) -> list[History]:
         last_active = _last_active(stream, t)
         return [
             rival
             for rival in self._bases.rivals(stream, (last_active - MEMORY_S, t))
-            if rival.may_outrank(stream) and not self._is_shut_out(rival, (last_active - SHUT_OUT_S, t))
+            if not ranks_are_known
+            or (rival.may_outrank(stream) and not self._is_shut_out(rival, (last_active - SHUT_OUT_S, t)))
         ]
 
-    def _had_a_cause(self, stream: History, t: float) -> bool:
+    def _had_a_cause(self, stream: History, t: float, ranks_are_known: bool = True) -> bool:
         """Whether anything but a start can have taken its air. A relay that was away for a moment is no cause."""
-        last_active, above = _last_active(stream, t), self._above(stream, t)
+        last_active, above = _last_active(stream, t), self._above(stream, t, ranks_are_known)
         span, lately = (last_active - CAUSE_S, t), (last_active - CAUSE_S, last_active - INSTANT_S)
         return (
             t >= last_active + SEAT_S
@@ -70,8 +74,9 @@ class Preemptions:
         )
 
     def _groups_have_shrunk(self, stream: History, span: Span) -> bool:
-        """Whether a link of its groups has faded or come up, or two of them have begun to conflict."""
-        air, links = self._run.air, set().union(*self._bases.groups_of(stream, span))
+        """Whether a link in use in its groups has faded or come up, or two of them have begun to conflict."""
+        air, in_groups = self._run.air, set().union(*self._bases.groups_of(stream, span))
+        links = {link for link in in_groups if self._bases.is_in_use(link, span)}
         began = [*(air.up[link] for link in links), *air.conflicts(links).values()]
         has_faded = any(np.any(np.diff(air.kbps[link].between(*span)) < 0) for link in links)
         return has_faded or any(np.any(np.diff(when.between(*span).astype(float)) > 0) for when in began)

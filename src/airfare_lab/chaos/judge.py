@@ -26,7 +26,7 @@ def judge(trial: Trial, scenario: Scenario, lines: Sequence[Line]) -> dict[str, 
     breaches = audit.judge(all_promises=True)
     bases = BaseLoads(audit.run)
     late, breaches["answer"] = breaches["answer"], sorted(answer(audit.run, bases, but_for_the_unseen=True))
-    evictions = Preemptions(audit.run, bases).evictions()
+    evictions = Preemptions(audit.run, bases).evictions(ranks_are_known=not trial.rank_upsets)
     breaches["eviction"] = [each for each in evictions if trial.excuses("preemption", each.t)]
     broken = {name: [each for each in cases if not trial.excuses(name, each.t)] for name, cases in breaches.items()}
     broken[LATE] = [] if broken["answer"] else [each for each in late if not trial.excuses("answer", each.t)]

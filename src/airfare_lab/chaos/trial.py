@@ -39,7 +39,7 @@ _ODDS = {
 
 _ABOUT_RESERVATIONS = frozenset({"overload", "queue"})
 _ABOUT_TIME = frozenset({"refusal", "preemption", "resume", "stale", "stall", "answer", "optimum"})
-_ABOUT_RANK = frozenset({"preemption", "eviction", "resume"})
+_ABOUT_RANK = frozenset({"preemption", "resume"})
 _NEED_A_DISK = frozenset({"refusal", "stall", "answer"})
 _LISTING = frozenset({"driver"})
 """A restarted home must list its streams within 10 s, but cannot while its replicas cannot save or be heard."""
@@ -65,13 +65,18 @@ class Trial(Struct, frozen=True):
     def excuses(self, promise: str, t: float) -> bool:
         return any(promise in excuse.promises and excuse.begin <= t <= excuse.end for excuse in self._excuses())
 
+    @property
+    def rank_upsets(self) -> list[float]:
+        """When a clock jumps far enough to change the ranks of later starts."""
+        return [jump.t for jump in self.hazards.jumps if abs(jump.by_s) > 0.1]
+
     def unable_to_save(self, relay: str, crash: float) -> float:
         """Returns when the relay's disk trouble began, if that kept it from saving before the crash; else `crash`."""
         troubles = [each for each in self.hazards.disks if each.relay == relay]
         return min((each.begin for each in troubles if each.begin <= crash <= each.end + SAVE_PERIOD_S), default=crash)
 
     def _excuses(self) -> list[Excuse]:
-        """Nothing excuses `base`, `version`, `durability` or `squeezed`, and only a clock's jump an `eviction`."""
+        """Nothing excuses `base`, `version`, `durability`, `squeezed` or an `eviction`."""
         hazards = self.hazards
         overworked = [Excuse(_LISTING, slow.begin - AFTERMATH_S, slow.end) for slow in hazards.processors]
         if self.climate is Climate.HARSH:
@@ -83,7 +88,7 @@ class Trial(Struct, frozen=True):
             *(Excuse(_ABOUT_TIME | _ABOUT_RESERVATIONS, loss.begin, loss.end + AFTERMATH_S) for loss in hazards.losses),
             *(Excuse(_NEED_A_DISK, trouble.begin, trouble.end + AFTERMATH_S) for trouble in hazards.disks),
             *(Excuse(_LISTING, begin - AFTERMATH_S, end) for begin, end in spans),
-            *(Excuse(_ABOUT_RANK, jump.t) for jump in hazards.jumps if abs(jump.by_s) > 0.1),
+            *(Excuse(_ABOUT_RANK, t) for t in self.rank_upsets),
         ]
 
 

@@ -45,6 +45,15 @@ def test_only_a_change_that_takes_air_from_its_own_groups_explains_an_eviction(s
     assert story.broken() == {"preemption", "squeezed"}
 
 
+def test_a_fade_of_an_idle_link_in_its_own_group_explains_no_eviction(story):
+    story.link("ab", mbps=0.9)
+    story.link("bc", (15, 5))
+    story.start(1, "humble", "ab")
+    story.tell(20.2, "humble", State.PREEMPTED)
+    story.start(20, "grand", "ab", priority=5)
+    assert story.broken() == {"preemption", "squeezed"}
+
+
 def test_a_link_that_is_down_preempts_nobody(story):
     story.link("ab", (10, 0))
     story.start(1, "s", "ab")

@@ -6,7 +6,7 @@ from airfare_lab.chaos.timetable import Timetable
 from airfare_lab.chaos.trial import Climate, Trial
 from airfare_lab.record import Prices
 from airfare_lab.scenario import Pause, Resume
-from airfare_lab.simulator.hazards import DiskState, DiskTrouble, Hazards, OneWayLoss
+from airfare_lab.simulator.hazards import ClockJump, DiskState, DiskTrouble, Hazards, OneWayLoss
 from tests.lab.audit.story import Story
 
 
@@ -44,6 +44,15 @@ def test_bad_air_excuses_no_squeezed_start_and_no_eviction(climate):
     story.tell(20.2, "humble", State.PREEMPTED)
     story.start(20, "grand", "ab", priority=5)
     assert judged(story, climate, Hazards(losses=(OneWayLoss("a", "b", 15, 25, 1),))) >= {"squeezed", "eviction"}
+
+
+def test_a_clock_that_jumps_excuses_no_eviction():
+    story = Story(duration_s=60)
+    story.link("ab", mbps=0.9)
+    story.start(1, "humble", "ab")
+    story.tell(20.2, "humble", State.PREEMPTED)
+    story.start(20, "grand", "ab", priority=5)
+    assert "eviction" in judged(story, Climate.WILD_CLOCKS, Hazards(jumps=(ClockJump("a", 10, 3600),)))
 
 
 @pytest.mark.parametrize(
