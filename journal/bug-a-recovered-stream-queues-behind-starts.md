@@ -1,6 +1,6 @@
 # A recovered stream queues behind starts
 
-This bug is open.
+The seeds that showed this pass since [such a stream may use its own seat](bug-a-recovered-stream-waits-for-its-own-seat.md). It still takes its turn among older starts.
 
 **How it showed.** Chaos seed 8810033 broke `stall`. A stream came back about 14 s after its route was whole, where 10 s are promised.
 
@@ -9,4 +9,4 @@ It queued for 7 s among a dozen waiting starts, while relays nearby had just res
 
 **What was tried.** No fix. With its rank, a start that was never answered would evict others again.
 
-**The test.** `test_a_stream_whose_home_died_with_its_ok_resumes_in_time_among_waiting_starts`, whose second case was an expected failure. It has passed since [another fix](bug-a-crash-just-after-a-fade.md) changed the run, which does not mend this cause. Seeds 48 and 84 of the same trial, two of a hundred, still show it, so `test_a_stream_whose_home_died_with_its_ok_resumes_in_time_whichever_datagrams_are_lost` is the expected failure now.
+**The test.** `test_a_stream_whose_home_died_with_its_ok_resumes_in_time_among_waiting_starts`, whose second case was an expected failure. It has passed since [another fix](bug-a-crash-just-after-a-fade.md) changed the run, which does not mend this cause. Seeds 48 and 84 of the same trial, two of a hundred, showed it after that, and are `test_a_stream_whose_home_died_with_its_ok_resumes_in_time_whichever_datagrams_are_lost`.

@@ -7,4 +7,4 @@ So with a follower that shows no version, the stream asks only for free air, and
 
 **It is open,** and no fix has been tried. To give every stream of 1.0.0 its rank would let one that was never answered evict, as it could in that release. It happens once for each stream, and not to the library's.
 
-**The test.** `test_a_followed_stream_resumes_after_its_homes_upgrade_although_its_follower_shows_no_version`, in `tests/protocol/test_recovery.py`, is an expected failure at 10 s, and passes at 14 s.
+**The test.** `test_a_followed_stream_resumes_after_its_homes_upgrade_although_its_follower_shows_no_version`, in `tests/protocol/test_recovery.py`, passes at 10 s since [such a stream may use its own seat](bug-a-recovered-stream-waits-for-its-own-seat.md).

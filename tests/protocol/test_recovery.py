@@ -391,10 +391,7 @@ def test_a_start_that_was_never_answered_gets_no_ok_without_room_although_it_doe
     assert ask(simulation, "a", replace(request, unanswered=False)).result != "ok"
 
 
-WAITS_FOR_ITS_SEATS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its own seats must lapse first")
-
-
-@pytest.mark.parametrize("within_s", [15, pytest.param(10, marks=WAITS_FOR_ITS_SEATS)])
+@pytest.mark.parametrize("within_s", [15, 10])
 def test_an_admitted_stream_that_only_just_fits_resumes_after_its_homes_restart_although_nobody_follows_it(within_s):
     """Its base layer loads the link to 93.5%, at which no new start is admitted."""
     faults = Crash(10, "a"), Restart(11, "a")
@@ -406,7 +403,7 @@ def test_an_admitted_stream_that_only_just_fits_resumes_after_its_homes_restart_
     assert simulation.relay("a").sessions()[0].grant.state is State.ACTIVE
 
 
-@pytest.mark.parametrize("within_s", [14, pytest.param(10, marks=WAITS_FOR_ITS_SEATS)])
+@pytest.mark.parametrize("within_s", [14, 10])
 def test_a_followed_stream_resumes_after_its_homes_upgrade_although_its_follower_shows_no_version(
     monkeypatch, within_s
 ):

@@ -18,17 +18,6 @@ def test_no_start_is_squeezed_in_beside_a_relay_that_crashes_just_after_its_link
         assert "squeezed" not in replay(replace(trial, scenario=replace(trial.scenario, seed=seed))).broken
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="see journal/bug-a-recovered-stream-queues-behind-starts.md"
-)
-def test_a_stream_whose_home_died_with_its_ok_resumes_in_time_whichever_datagrams_are_lost():
-    """About one seed in fifty shows it."""
-    saved = Path(__file__).with_name("never-followed") / "8810033.trial.json"
-    trial = msgspec.json.decode(saved.read_bytes(), type=Trial)
-    for seed in range(48, 248):
-        assert "stall" not in replay(replace(trial, scenario=replace(trial.scenario, seed=seed))).broken
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-two-untraced-chaos-runs.md")
 @pytest.mark.parametrize(("seed", "promise"), [(27011636, "squeezed")])
 def test_a_run_whose_failure_is_not_traced_keeps_its_promise(seed, promise):

@@ -69,3 +69,9 @@ def test_a_stream_whose_home_died_with_its_ok_resumes_in_time_among_waiting_star
     if outcome.broken.keys() - {"stall"}:
         pytest.fail(outcome.describe())
     assert not outcome.broken, outcome.describe()
+
+
+@pytest.mark.parametrize("seed", [48, 84])
+def test_a_stream_whose_home_died_with_its_ok_resumes_in_time_whichever_datagrams_are_lost(seed):
+    trial = load_trial(Path(__file__).with_name("never-followed") / "8810033.trial.json")
+    assert "stall" not in replay(replace(trial, scenario=replace(trial.scenario, seed=seed))).broken
