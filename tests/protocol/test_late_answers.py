@@ -33,7 +33,7 @@ def test_a_start_is_answered_in_time_while_its_route_flaps_five_hops_away():
     assert replies(Simulation(plan).finish())[0].t <= 5.3 + 10
 
 
-@pytest.mark.parametrize("were_followed", [True, pytest.param(False, marks=late)], ids=["once followed", "never"])
+@pytest.mark.parametrize("were_followed", [True, False], ids=["once followed", "never"])
 def test_a_start_beside_unfollowed_streams_is_answered_in_time(were_followed):
     """The home of the streams that fill a link has restarted, and their senders are not back yet."""
     links = [*backbone("abcd"), link("de", 2.3, channel=9)]
