@@ -1,8 +1,6 @@
 from random import Random
 from types import SimpleNamespace
 
-import pytest
-
 from airfare.protocol.constants import BEAT_S
 from airfare.radio.linux.twins import Twins
 
@@ -33,10 +31,9 @@ def test_an_idle_link_is_not_condemned_for_lost_beacons_or_for_one_lost_burst():
     assert first_silence([5.01, 5.02, 5.03, 5.04], beacons_until=2) is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a twin link is not probed before it is given up")
 def test_a_link_that_loses_three_multicasts_in_ten_is_not_condemned_beside_a_clean_twin():
-    """For an hour. Unicasts, which Wi-Fi retries, would arrive."""
-    twins, rng = Twins(), Random(1)
+    """For an hour. A probe and its answer fare no better here, although Wi-Fi retries unicasts."""
+    twins, rng, unicasts = Twins(), Random(1), Random(2)
     lossy, clean = (SimpleNamespace(source=b"b", heard_at=0) for _ in range(2))
     beat_at = 0
     for tick in range(36_000):
@@ -51,3 +48,6 @@ def test_a_link_that_loses_three_multicasts_in_ten_is_not_condemned_beside_a_cle
             if rng.random() > 0.3:
                 lossy.heard_at = now
         assert not twins.review(now, {"clean": {"b": clean}, "lossy": {"b": lossy}})
+        for link, _ in twins.suspects(now):
+            if link == "clean" or min(unicasts.random(), unicasts.random()) > 0.3:
+                twins.hear_answer(link, b"b")
