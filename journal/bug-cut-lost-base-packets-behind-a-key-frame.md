@@ -9,6 +9,6 @@ It could also overflow when `tc` made the cut well before `nft` began to drop th
 Cutting the rate later was considered, but that would let a greedy sender overload the air for longer.
 
 **The cost.** The packets behind the frame come late: by up to 1.9 s after that cut. A sender that marks all as base and ignores the cut keeps the longer queue, which delays only itself.
-An obedient one that uses all of its grant [stays late for minutes](bug-a-stream-stays-late-after-a-cut.md).
+An obedient one that uses all of its grant [stayed late for minutes, until that was mended too](bug-a-stream-stays-late-after-a-cut.md).
 
 **The test.** `test_a_cut_loses_no_base_packet_behind_a_key_frame_and_the_queue_shrinks_once_that_has_left` in `tests/radio/linux/test_enforcer.py`.

@@ -10,6 +10,10 @@ Remembering only the destinations of running streams would have admitted a new s
 It reads the whole routing table at most every 10 s. A prefix that really moves to the internet stays unreachable until the operator deletes its line. A public address for which a relay has never had a route, or whose record was lost with the disk, cannot be
 told from the internet, unless it is in one of the gate's pools or has an `unreachable` route.
 
-A second reader added an expected failure for that last case, `test_a_public_address_that_was_cut_off_before_the_gateways_first_start_is_unreachable`. Nothing that the gateway can see tells such an address apart.
+A second reader added an expected failure for that last case, `test_a_public_address_that_was_cut_off_before_the_gateways_first_start_is_unreachable`.
+
+**No fix is possible for that test.** In one history 44.1.7.2 is a household whose relay has been off since before any other started. In the other it is a server on the internet that takes uploads and answers nothing, like the test's 9.9.9.9.
+Every running relay has the same routes, disk and datagrams in both, so waiting or asking a neighbour shows nothing, and a probe of the address goes unanswered in both. One start must be refused and the other admitted.
+Only the operator knows, and can say so with an `unreachable` route. After a lost disk the neighbours may remember the prefix, but asking them has not been built.
 
 **The test.** The first two in `tests/radio/linux/test_cut_off.py`, and `test_a_household_that_has_lost_its_route_is_not_taken_to_be_on_the_internet` in `tests/radio/linux/test_radio.py`.

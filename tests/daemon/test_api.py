@@ -138,6 +138,21 @@ def test_so_does_a_start_with_a_bad_wait(home, waited_s):
     assert home.call("GET", "/v1/streams/bad")[0] == 404
 
 
+@pytest.mark.parametrize(("source", "port"), [("camera", 5004), ("10.0.0.0/8", 5004), ("::", 5004), ("10.0.0.1", None)])
+def test_and_a_start_with_a_bad_source(home, source, port):
+    status, problem = home.start_stream(f"bad?source={source}", port=port)
+    assert (status, problem["field"]) == (400, "source")
+
+
+def test_a_layered_stream_keeps_its_sender_and_another_source_is_another_stream(home):
+    assert home.start_stream("camera?source=10.0.0.1", port=5004)[0] == 200
+    assert home.start_stream("camera?source=10.0.0.1", port=5004)[0] == 200
+    assert home.start_stream("camera?source=10.0.0.2", port=5004)[1]["result"] == "conflict"
+    stream = home.call("GET", "/v1/streams/camera")[1]["stream"]
+    assert (stream["source"], stream["asked_from"]) == ("10.0.0.1", "127.0.0.1")
+    assert home.call("DELETE", "/v1/streams/camera")[0] == 200
+
+
 @pytest.mark.parametrize("waited_s", ["7", "0.5", "1e9"])
 def test_a_start_is_admitted_however_long_it_has_waited(home, waited_s):
     assert home.start_stream(f"late{waited_s}?waited_s={waited_s}")[1]["grant"]["stream"] == f"late{waited_s}"

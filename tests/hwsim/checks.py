@@ -200,7 +200,7 @@ def test_upper_layers_are_background_on_a_congested_hop_and_on_no_other(chain, t
     first, middle, _ = chain
     for station, congested in (first, [first.interface]), (middle, []):
         with station.namespace.entered():
-            asyncio.run(Demoter([station.interface]).apply(congested, check=False))
+            asyncio.run(Demoter([station.interface]).apply(congested))
     with contextlib.closing(Monitor()) as congested_hop, contextlib.closing(Monitor()) as next_hop:
         send_every_layer(traffic)
         demoted = {mark: {BACKGROUND} for mark in DEMOTED_MARKS.values()}

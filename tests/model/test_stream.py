@@ -26,3 +26,10 @@ def test_a_stream_keeps_its_rates_as_they_were_written():
 def test_a_stream_that_would_not_travel_is_refused_with_its_field(field, value):
     with pytest.raises(msgspec.ValidationError, match=field):
         msgspec.convert(SOUND | {field: value}, Stream)
+
+
+def test_a_retry_may_come_from_elsewhere_and_after_an_older_release_has_dropped_the_source():
+    first = msgspec.convert(SOUND | {"port": 5004, "source": "10.0.0.1", "asked_from": "::1"}, Stream)
+    retry = msgspec.structs.replace(first, asked_at=9, asked_from="10.0.0.9")
+    assert first.is_asked_again_by(retry) and first.without_sender().is_asked_again_by(retry)
+    assert not first.is_asked_again_by(msgspec.structs.replace(retry, source="10.0.0.2"))

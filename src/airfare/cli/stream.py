@@ -38,6 +38,7 @@ def start(
     priority: Annotated[int, typer.Option(help="Higher is kept longer.")] = 0,
     weight: Annotated[float, typer.Option(help="Scales the stream's utility.")] = 1.0,
     port: Annotated[int | None, typer.Option(help="Of layered UDP, at the destination.")] = None,
+    source: Annotated[str | None, typer.Option(help="The sender of that UDP, if it is not this machine.")] = None,
     match: Annotated[list[str] | None, typer.Option(metavar="KEY=VALUE", help=MATCH_HELP)] = None,
     watch: Annotated[bool, typer.Option("--watch", help="Go on to follow its grants.")] = False,
     relay: Home = HOME,
@@ -47,6 +48,7 @@ def start(
     """Start a stream. The relay ends it if nobody follows it for some minutes."""
     fields: dict[str, object] = {"name": name, "to": to, "priority": priority, "weight": weight, "port": port}
     fields["match"] = dict(term.partition("=")[::2] for term in match) if match else None
+    fields |= {"source": source} if source else {}
     try:
         stream = msgspec.convert(
             fields | {"ladder": _read_ladder(ladder), "asked_at": time.time()}, Stream, strict=False

@@ -60,13 +60,14 @@ class Client:
 
         With a random `asker`, that is said only of the starts that had the same one.
         """
-        body = msgspec.structs.asdict(stream)
+        body = msgspec.to_builtins(stream.without_sender())
         body["unanswered"] = unanswered
         path, sent_at = _stream_path(body.pop("name")), monotonic()
         by_asker = "" if asker is None else f"&asker={asker}"
+        from_source = "" if stream.source is msgspec.UNSET else f"&source={quote(stream.source)}"
 
         def attempt(number: str) -> Awaitable[Reply]:
-            query = f"waited_s={int(monotonic() - sent_at)}{by_asker}&number={number}"
+            query = f"waited_s={int(monotonic() - sent_at)}{by_asker}{from_source}&number={number}"
             return self._try("PUT", f"{path}?{query}", Reply, body)
 
         return await self._retry_numbered(attempt)

@@ -154,6 +154,34 @@ def test_a_cut_loses_no_base_packet_behind_a_key_frame_and_the_queue_shrinks_onc
     bench.run(story)
 
 
+@pytest.mark.parametrize("greedy", [False, True])
+def test_a_queue_that_a_cut_left_long_catches_up_unless_its_sender_overflows_it(bench, monkeypatch, greedy):
+    def is_catching_up():
+        return "rate 562Kbit" in bench.here.run("tc class show dev mesh0 classid af:1000")
+
+    async def story(enforcer):
+        traffic = bench.traffic()
+        enforcer.resume([session(4000)])
+        await applied(enforcer)
+        bench.here.run("tc class change dev mesh0 parent af:1 classid af:1000 htb rate 530kbit")  # holds the frame
+        grant(enforcer, 500)
+        for _ in range(400 if greedy else 170):
+            traffic.send(0)
+        playing = asyncio.create_task(traffic.play(LADDER, lambda: 4000 if greedy else 500, marked_as=0))
+        await applied(enforcer)
+        if greedy:
+            for _ in range(40):
+                await asyncio.sleep(0.1)
+                assert not is_catching_up()
+        else:
+            await until(is_catching_up, "it to catch up")
+        playing.cancel()
+        await until(lambda: not is_catching_up(), "its grant")
+
+    monkeypatch.setattr(enforcer_module, "CHECK_S", 1.0)
+    bench.run(story)
+
+
 def test_a_change_of_rules_keeps_the_table_and_its_hook(bench):
     """Packets that pass while the kernel swaps tables miss their streams' rules."""
 
@@ -460,6 +488,29 @@ def test_a_thin_does_not_wait_for_tc(bench, monkeypatch, tmp_path):
     bench.run(story)
 
 
+def test_neither_a_thin_nor_a_lower_pace_waits_for_a_check_of_the_rules(bench, monkeypatch, tmp_path):
+    """On a busy machine a check can take as long as a fade takes to fill the radio's buffer."""
+
+    async def story(enforcer):
+        locked.touch()
+        try:
+            await until(lambda: (tmp_path / "tc").exists() and (tmp_path / "nft").exists(), "the checks")
+            enforcer.thin(thin(1))
+            enforcer.pace("mesh0", 4000)
+            await comes_to_pass(bench.traffic(), 1)
+            await until(lambda: "rate 4" in bench.here.run("tc class show dev mesh0 classid af:1"), "the pace", 10)
+        finally:
+            locked.unlink()
+
+    locked = tmp_path / "locked"
+    for program, reading in ("tc", "-json"), ("nft", "list"):
+        waits = f'while test "$1" = {reading} -a -e {locked}; do touch {tmp_path / program}; sleep 0.1; done'
+        wrap(program, waits, tmp_path, monkeypatch)
+    monkeypatch.setattr("airfare.radio.linux.shaping.programs.PATIENCE_S", 600)
+    monkeypatch.setattr(enforcer_module, "CHECK_S", 0.2)
+    bench.run(story)
+
+
 def test_a_thin_does_not_wait_for_a_thread_that_is_waiting_for_the_network_lock(bench):
     """The event loop of a router with one core has five threads, and each interface can hold up two or three."""
 
@@ -507,7 +558,6 @@ def test_a_restarted_relay_changes_its_streams_classes_in_place_and_repeats_no_o
     bench.run(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the old rules are given up all together")
 def test_a_stalled_stream_is_still_dropped_while_its_home_is_slow_to_catch_up(bench, monkeypatch):
     async def story(enforcer):
         enforcer.when_applied((applied := asyncio.Event()).set)
@@ -518,6 +568,20 @@ def test_a_stalled_stream_is_still_dropped_while_its_home_is_slow_to_catch_up(be
 
     crash_with(bench, session(0, State.STALLED))
     monkeypatch.setattr(enforcer_module, "CHECK_S", 0.2)
+    bench.run(story)
+
+
+def test_a_stream_that_was_active_is_dropped_until_its_home_has_caught_up_and_others_are_thinned(bench, monkeypatch):
+    async def story(enforcer):
+        own, passing = bench.traffic(), bench.traffic(V6)
+        for layers in 1, 3:
+            enforcer.thin(thin(layers, V6))
+            await comes_to_pass(passing, layers)
+            assert not await own.layers_that_pass(4)
+        enforcer.resume([])
+        await comes_to_pass(own, 4)
+
+    crash_with(bench, session(1000))
     bench.run(story)
 
 

@@ -10,7 +10,9 @@ import time
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
+from airfare.client import Client
 from airfare.model.marks import MARKS
 from airfare.radio.frames import NETWORK_CONTROL
 from tests.radio.linux.roofs import (
@@ -19,6 +21,8 @@ from tests.radio.linux.roofs import (
     Marks,
     at_the_top,
     received_kbps,
+    start,
+    stream,
     udp_socket,
     wait,
 )
@@ -177,7 +181,6 @@ def test_a_households_datagrams_to_the_relays_port_never_reach_the_relay(roofs):
     wait(lambda: re.search(r"stray_datagrams_total 1\d\d", roofs.get("a", "/metrics")), "them to be counted")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a layered stream does not name its source")
 def test_a_household_cannot_pass_for_the_sender_of_a_layered_stream(roofs):
     roofs.wire("a", "b")
     roofs.route("ab")
@@ -189,5 +192,71 @@ def test_a_household_cannot_pass_for_the_sender_of_a_layered_stream(roofs):
             forger = Marks(roofs.stack, host, b.namespace, b.v4, PORT)
             await until(lambda: str(PORT) in roofs["a"].namespace.run("nft list table inet airfare"), "its rule")
             assert await forger.arriving(BASE, 20) == [0] * 20
+
+    roofs.play("a", story)
+
+
+def forge(host, address):
+    """From now on the host sends from another machine's address."""
+    router = host.run("ip route show default").split()[2]
+    host.run(f"ip address add {address}/32 dev lo", f"ip route replace default via {router} src {address}")
+
+
+async def arriving(source, viewer):
+    with contextlib.ExitStack() as stack:
+        return set(await Marks(stack, source, viewer.namespace, viewer.v4, PORT).arriving(BASE, 10))
+
+
+async def comes_to_be_the_sender(source, viewer):
+    with contextlib.ExitStack() as stack:
+        await Marks(stack, source, viewer.namespace, viewer.v4, PORT).comes_to_keep(BASE)
+
+
+@pytest.mark.parametrize("asker", ["the camera", "the rooftop"])
+def test_only_the_camera_can_send_its_stream_even_after_a_crash_and_if_its_address_is_forged(roofs, asker):
+    roofs.wire("a", "b")
+    roofs.route("ab")
+    a, b = roofs["a"], roofs["b"]
+    (camera, address), (forger, _) = (roofs.household("a", f"10.64.{number}.0/24") for number in (1, 2))
+    forge(forger, address)
+    (a.folder / "token").write_text(token := "t" * 32)
+    (a.folder / "token").chmod(0o600)
+    a.configure('[api]\nhost = "0.0.0.0"\ntoken_file = "token"')
+    for rooftop in a, b:
+        rooftop.start_relay()
+    news = stream("news", b.v4) if asker == "the camera" else replace(stream("news", b.v4), source=address)
+
+    async def story():
+        async with Client("http://10.64.1.1:7400", token=token, patience_s=PATIENCE_S) as client:
+            for _ in range(2):
+                await start(client, news)
+                await comes_to_be_the_sender(camera, b)
+                assert await arriving(forger, b) == await arriving(a.namespace, b) == {0}
+                roofs.crash("a")
+                a.namespace.run("nft flush ruleset")
+                a.start_relay()
+        forge(camera, "10.64.1.3")  # as another machine on the camera's network
+        await until(lambda: "10.64.1.2" in a.namespace.run("nft list ruleset"), "its rule", PATIENCE_S)
+        assert await arriving(camera, b) == {0}
+
+    with (camera if asker == "the camera" else a.namespace).entered():
+        asyncio.run(story())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the forger's packets are the same as the sender's")
+def test_a_household_behind_an_observing_relay_cannot_pass_for_the_sender_of_a_layered_stream(roofs):
+    roofs.wire("a", "b"), roofs.wire("b", "c")
+    roofs.route("abc")
+    a, c, (forger, _) = roofs["a"], roofs["c"], roofs.household("a", "10.64.1.0/24")
+    a.namespace.set("ipv4/conf/all/accept_local", 1)
+    forge(forger, a.v4)
+    roofs.observe("a")
+    roofs.start()
+
+    async def story(client):
+        async with at_the_top(client, "news", c.v4):
+            await until(lambda: str(PORT) in roofs["b"].namespace.run("nft list ruleset"), "its allowance")
+            await comes_to_be_the_sender(a.namespace, c)
+            assert BASE not in await arriving(forger, c)
 
     roofs.play("a", story)

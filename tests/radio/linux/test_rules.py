@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+import signal
 import time
 
 import pytest
@@ -149,3 +150,31 @@ def test_the_marks_of_a_relay_are_trusted_only_from_when_its_rules_are_made_unti
     roofs["a"].relay.terminate()
     roofs["a"].relay.wait()
     asyncio.run(until(lambda: not trusts(roofs["b"]), "its marks to be checked again", HEARING_S / 2))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the relay knows of a fade beyond a bridged radio")
+def test_a_fade_costs_no_base_packet_although_the_relay_before_it_is_paused(roofs):
+    air, a, b = roofs.namespace(), roofs["a"], roofs["b"]
+    (figure := roofs.folder / "mbps").write_text("10\n")
+    air.run("ip link add air type bridge mcast_snooping 0", "ip link set air up")
+    for here, there in (a, b), (b, a):
+        here.namespace.join(f"to-{there.name}", air, f"at-{here.name}")
+        here.add(f"to-{there.name}", f'channel = 149\ncapacity_file = "{figure}"\nlearn = false')
+        air.run(f"ip link set at-{here.name} master air")
+    roofs.route("ab")
+    roofs.start()
+
+    async def story(client):
+        async with at_the_top(client, "news", b.v4):
+            news = roofs.traffic(a.namespace, b.namespace, b.v4)
+            a.relay.send_signal(signal.SIGSTOP)
+            try:
+                air.run("tc qdisc add dev at-b root tbf rate 1060kbit burst 20000 limit 100000")
+                figure.write_text("1\n")
+                await received_kbps(news)
+            finally:
+                a.relay.send_signal(signal.SIGCONT)
+            await asyncio.sleep(1.5)
+            assert not news.lost(0, range(news.sent[0]))
+
+    roofs.play("a", story)

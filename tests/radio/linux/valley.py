@@ -9,7 +9,9 @@
 `═` is one shared channel. `~~` is a bridged radio, whose capacity can really fall. The others are wires.
 """
 
+import re
 import subprocess
+from pathlib import Path
 
 from airfare_lab.packets.rooftop import AIRFARE, Rooftop, write_mesh_key
 
@@ -31,6 +33,7 @@ BRIDGED_MBPS = 10
 BUFFER_BYTES = BRIDGED_MBPS * 125_000 // 2  # half a second
 FRAMING = 1.06
 BURST_BYTES = 20_000
+SERVICE = Path(__file__).parents[3] / "packaging/airfare.service"
 
 
 class MortalRooftop(Rooftop):
@@ -50,6 +53,8 @@ class Valley(dict):
     def __init__(self, namespace, folder):
         numbered = enumerate(NAMES, 1)
         super().__init__({name: MortalRooftop(name, number, namespace(), folder / name) for number, name in numbered})
+        for rooftop in self.values():  # A real relay does not share its processor equally with other work either.
+            rooftop.niceness = int(re.search(r"^Nice=(.+)", SERVICE.read_text(), re.MULTILINE)[1])
         write_mesh_key(folder)
         self._air, self._capacity_file = namespace(), folder / "bridged.mbps"
         for a, b in WIRES:

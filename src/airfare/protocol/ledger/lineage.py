@@ -40,6 +40,6 @@ def cannot_know_of(copy: Manifest, change: Version | None, own: Manifest) -> boo
 
 def is_the_same_run(ours: Saved, theirs: Saved, copy: Manifest) -> bool:
     """Whether two records are surely of one run of a stream. The very same request may have been made again."""
-    if ours.stream != theirs.stream or ours.notes.begun is None:
+    if ours.stream.without_sender() != theirs.stream.without_sender() or ours.notes.begun is None:
         return False
     return ours.notes.begun == theirs.notes.begun if theirs.notes.begun else copy.version > ours.notes.begun

@@ -52,9 +52,12 @@ class Border:
         before, self._heard, self._contents = self._contents, heard, list(self._chains(*heard))
         return self._contents != before
 
-    async def apply(self, *, check: bool) -> None:
+    async def check(self) -> None:
+        await self._table.check()
+
+    async def apply(self) -> None:
         if self._contents:
-            await self._table.apply(self._contents, check=check)
+            await self._table.apply(self._contents)
 
     async def remove(self) -> None:
         await self._table.remove()

@@ -19,8 +19,11 @@ class Demoter:
         self._interfaces = interfaces
         self._table = SmallTable(TABLE)
 
-    async def apply(self, congested: Collection[str], *, check: bool) -> None:
-        await self._table.apply(self._chains(sorted(congested)), check=check)
+    async def check(self) -> None:
+        await self._table.check()
+
+    async def apply(self, congested: Collection[str]) -> None:
+        await self._table.apply(self._chains(sorted(congested)))
 
     async def remove(self) -> None:
         await self._table.remove()

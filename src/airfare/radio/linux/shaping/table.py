@@ -15,16 +15,22 @@ class SmallTable:
         self._name = name
         self._asked: list[str] | None = None
         self._complaint = ""
+        self._is_wrong = False
 
     @property
     def failing(self) -> bool:
         return bool(self._complaint)
 
-    async def apply(self, contents: Iterable[str], *, check: bool) -> None:
-        """With `check`, puts back a table that has vanished, and tries again where it has failed."""
+    async def check(self) -> None:
+        """Has the next `apply` put back a table that has vanished, or try again where it has failed."""
+        if self.failing or not await lists(f"table {self._name}", "iifname"):
+            self._is_wrong = True
+
+    async def apply(self, contents: Iterable[str]) -> None:
         asked, self._asked = self._asked, list(contents)
-        if asked == self._asked and not (check and await self._is_wrong()):
+        if asked == self._asked and not self._is_wrong:
             return
+        self._is_wrong = False
         try:
             await run("nft -f -", [*without_table(self._name), f"table {self._name} {{", *self._asked, "}"])
         except ProgramError as error:
@@ -36,6 +42,3 @@ class SmallTable:
 
     async def remove(self) -> None:
         await succeeds("nft -f -", without_table(self._name))
-
-    async def _is_wrong(self) -> bool:
-        return self.failing or not await lists(f"table {self._name}", "iifname")

@@ -1,0 +1,49 @@
+"""Where a layered stream's packets may come from, so that a household cannot pass for its sender.
+
+Anyone can forge an address, but not the interface by which a packet arrives. So a stream is tied to the interface
+that leads to its sender, and to the sender's address as well where that is known.
+"""
+
+import contextlib
+import socket
+from collections.abc import Container, Iterable
+from ipaddress import ip_address, ip_network
+
+from msgspec import UNSET
+
+from airfare.model.stream import Stream
+from airfare.radio.linux.kernel import Kernel, Network
+from airfare.radio.linux.routing import parse_address
+
+THIS_MACHINE = ""
+
+
+def sender_of(stream: Stream) -> str | None:
+    """Its address. None for a stream that was saved by 1.0.0, whose packets may come from anywhere."""
+    return next((each for each in (stream.source, stream.asked_from) if each is not UNSET), None)
+
+
+def source_of(stream: Stream) -> Network | None:
+    """The source of its packets. A machine has many IPv6 addresses, so the one that it asked from is no guide."""
+    sender, to = parse_address(sender_of(stream) or ""), parse_address(stream.to)
+    if sender and to and sender.version == to.version and (sender.version == 4 or stream.source is not UNSET):
+        return ip_network(sender)
+    return None
+
+
+def is_loopback(sender: str) -> bool:
+    return bool((address := parse_address(sender)) and address.is_loopback)
+
+
+def find_entrances(senders: Iterable[str], mesh: Container[str]) -> dict[str, str]:
+    """The interface that leads to each. What comes over the mesh does not enter it here, so that counts as no way."""
+    with contextlib.closing(Kernel()) as kernel:
+        found = {sender: sender.partition("%")[2] or _way_to(kernel, sender) for sender in senders}
+    return {sender: THIS_MACHINE if interface in mesh else interface for sender, interface in found.items()}
+
+
+def _way_to(kernel: Kernel, sender: str) -> str:
+    with contextlib.suppress(OSError, ValueError):
+        if (route := kernel.route(ip_address(sender))) and route.interface:
+            return socket.if_indextoname(route.interface)
+    return THIS_MACHINE
