@@ -34,10 +34,19 @@ Nine tenths of the commands that build a queue are for a gate's lanes, even on a
 **It is not gone.** The next 30, after other changes to the protocol, had one failure: again a single base packet of the obedient stream, sent 1.3 s into the fade, at about the time of the cut. So `iif 0` was not its cause, or not the only one.
 That run was not traced. A third reader repeated the fade 151 times in six to nine valleys on four cores, with each queue's drop counters and the times of `tc` and `nft`. Five fades lost base packets.
 
-- In four, the radio's buffer overflowed, from 1.2 s into the fade. The relay before it was starved of processor time, and had neither thinned nor slowed its queue by then. In one slow fade that was timed, it took 0.44 s to read the capacity, 0.11 s to rule, 0.22 s to start `nft` and 0.13 s to run it. **That is still open.**
+- In four, the radio's buffer overflowed, from 1.2 s into the fade. The relay before it was starved of processor time, and had neither thinned nor slowed its queue by then. In one slow fade that was timed, it took 0.44 s to read the capacity, 0.11 s to rule, 0.22 s to start `nft` and 0.13 s to run it.
 - In the fifth, one packet was lost just after the cut, and the delays fit a full queue at the home. [A cut shortened that queue under its packets](bug-cut-lost-base-packets-behind-a-key-frame.md), which is mended.
 
 The hunt also showed that [packets lost their marks while the rules changed](bug-packets-lost-their-marks-while-rules-changed.md), but forcing such changes without a pause lost no packet in six fades.
 
-**The test.** `test_a_thin_names_no_interface_by_its_index` in `tests/radio/linux/test_enforcer.py`, `tests/daemon/test_raises.py`, and `test_a_sender_hears_of_a_raise_only_once_the_kernel_has_it_and_of_a_cut_at_once` in `tests/radio/linux/test_rules.py`.
+**What made a starved relay late.** Traces of 90 fades in ten valleys on four cores showed two things. Every step took 0.2 to 0.5 s while the relay shared its core equally with other programs.
+And a thin or a lower pace that came during the check of the rules, which runs every 5 s, waited for that check's several runs of `nft` and `tc`: 0.57 s for one thin, and 2.4 s for one pace.
+The checks now run in tasks of their own, only read, and run `tc` once for each interface where it was twice. The test also starts its relays with the `Nice=-5` of their service. None of its limits, windows or rates changed.
+It then passed 30 of 30 as six copies on four cores. The old code also passed some batches of 30, so that alone does not show that the loss is gone.
+
+**What is left.** The kernel cannot protect base packets by itself here. The buffer that overflows is in the bridged radio, and the rooftop's interface looks the same whether the link has faded or not, so its queue must act alike in both cases.
+It could drop upper layers whenever the relay has been silent for half a second. That was rejected without a trial: it would lose packets of healthy streams at every hiccup, and would not help a relay that runs but is slow.
+So a relay that is paused during a fade still loses base packets. `test_a_fade_costs_no_base_packet_although_the_relay_before_it_is_paused` in `tests/radio/linux/test_rules.py` is expected to fail.
+
+**The test.** `test_neither_a_thin_nor_a_lower_pace_waits_for_a_check_of_the_rules` and `test_a_thin_names_no_interface_by_its_index` in `tests/radio/linux/test_enforcer.py`, `tests/daemon/test_raises.py`, and `test_a_sender_hears_of_a_raise_only_once_the_kernel_has_it_and_of_a_cut_at_once` in `tests/radio/linux/test_rules.py`.
 `test_a_restarted_relay_changes_its_streams_classes_in_place_and_repeats_no_others`, `test_a_thin_does_not_wait_for_a_thread_that_is_waiting_for_the_network_lock` and `test_a_thin_does_not_wait_for_tc` in `tests/radio/linux/test_enforcer.py`, `test_the_first_grants_of_a_relay_that_has_just_started_are_enforced_at_once` in `tests/radio/linux/test_rules.py`, and `test_the_event_loop_never_waits_for_the_kernels_network_lock` in `tests/radio/linux/test_radio.py`.

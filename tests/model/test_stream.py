@@ -20,6 +20,7 @@ def test_a_stream_keeps_its_rates_as_they_were_written():
         ("priority", 2**31),
         ("weight", 0),
         ("port", 0),
+        ("asked_from", 'fe80::1%"}drop;#'),
         ("ladder", [[500, 50], [400, 60]]),
     ],
 )
