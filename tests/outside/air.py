@@ -5,8 +5,8 @@ from collections.abc import Iterable, Iterator, Sequence
 
 import numpy
 
-from .history import History, Sighting, Story
-from .record import Case
+from .history import LEVER_S, History, Sighting, Story, breaks
+from .record import Case, Fault
 from .timely import RESUME_S, STALL_S
 from .valley import Pair, hops
 
@@ -24,39 +24,77 @@ UNNAMED = "?"
 Rates = list[tuple[Sequence[str], float]]
 
 
-def _loads_at(history: History, rates: Rates, t: float) -> dict[frozenset[Pair], float]:
+def _loads_at(history: History, rates: Rates, t: float, grace_s: float = OVERLOAD_S) -> dict[frozenset[Pair], float]:
     """Each group's load, at the best capacities of the last 2 s and with the conflicts that have lasted them."""
     carried: Counter[Pair] = Counter()
     for path, kbps in rates:
         carried.update(history.valley.burden(path, kbps))
-    best = history.best(carried, t - OVERLOAD_S, t)
+    best = history.best(carried, t - grace_s, t)
     airtime = {link: kbps / best[link] for link, kbps in carried.items()}
-    return {group: sum(airtime.get(link, 0) for link in group) for group in history.lasting_groups(t - OVERLOAD_S, t)}
+    return {group: sum(airtime.get(link, 0) for link in group) for group in history.lasting_groups(t - grace_s, t)}
 
 
-def overload(history: History) -> Iterator[Case]:
-    """Every 50 ms, the rates in force fit the best capacities of the last 2 s. A path is loaded up to its break."""
+def _rates_in_force(history: History) -> Iterator[tuple[float, Rates]]:
+    """Every 50 ms. A path is loaded up to its break, and in full again as soon as that is mended."""
     for t in numpy.arange(0, history.record.ended, 0.05):
         on_path: Counter[tuple[str, ...]] = Counter()
         for story in history.stories.values():
             if story.admitted <= t < story.over and (grant := story.active_at(t)):
                 on_path[grant.path] += grant.kbps
-        rates = [(history.before_break(path, t - OVERLOAD_S, t), kbps) for path, kbps in on_path.items()]
-        for group, load in _loads_at(history, rates, t).items():
-            if load > 0.5:
-                kept = load <= MAX_LOAD + 1e-6
-                late = not kept and _air_shrank(history, group, t)
-                yield Case(t, kept, f"{sorted(map(sorted, group))} is at {load:.1%}", late, load - MAX_LOAD)
+        yield t, [(history.before_break(path, t, t), kbps) for path, kbps in on_path.items()]
+
+
+def overload(history: History) -> Iterator[Case]:
+    """The rates in force fit the best capacities of the last 2 s. Only a cut can be late: a raise is wrong."""
+    before: Rates = []
+    raised: set[frozenset[Pair]] = set()
+    for t, rates in _rates_in_force(history):
+        loads = _loads_at(history, rates, t)
+        raised = {group for group in raised if loads.get(group, 0) > MAX_LOAD + 1e-6}
+        for group, load in loads.items():
+            if load > MAX_LOAD + 1e-6:
+                if _carried(rates, group) > _carried(before, group) and not _mended_just_now(history, t):
+                    raised.add(group)
+                late = group not in raised and _air_shrank(history, group, t)
+                yield Case(t, False, f"{sorted(map(sorted, group))} is at {load:.1%}", late, load - MAX_LOAD)
+        before = rates
+
+
+def _carried(rates: Rates, group: frozenset[Pair]) -> float:
+    return sum(kbps for path, kbps in rates for hop in hops(path) if hop in group)
+
+
+def _mended_just_now(history: History, t: float) -> bool:
+    """The load beyond a break then comes back with no raise."""
+    return any(fault.ended + LEVER_S < t for fault in history.faults(t - 0.05, t))
+
+
+def long_overloads(history: History) -> Iterator[Case]:
+    """No group is over 95% of what it has at each moment for 2 s without a break. A second fall adds no time."""
+    over_since: dict[frozenset[Pair], float] = {}
+    for t, rates in _rates_in_force(history):
+        loads = _loads_at(history, rates, t, grace_s=0)
+        over_since = {group: over_since.get(group, t) for group, load in loads.items() if load > MAX_LOAD + 1e-6}
+        for group, since in over_since.items():
+            what = f"{sorted(map(sorted, group))} has been over 95% since {since:.2f}, and is at {loads[group]:.1%}"
+            yield Case(t, t - since <= OVERLOAD_S + 1e-6, what, late=True, excess=t - since - OVERLOAD_S)
 
 
 def _air_shrank(history: History, group: frozenset[Pair], t: float) -> bool:
-    """Whether a link of the group has just faded, or hearing has just come back. The overload is then a late cut."""
-    since = t - LATE_CUT_S
+    """Whether a link of the group has just faded, or its relays have just begun to hear each other."""
+    since, relays = t - LATE_CUT_S, set().union(*group)
     return any(
         (fault.harm == "fade" and since <= fault.began and frozenset(fault.relays) in group)
-        or (fault.harm in ("partition", "unheard") and fault.ended <= t)
+        or (fault.ended <= t and _deafens(fault, relays))
         for fault in history.faults(since, t)
     )
+
+
+def _deafens(fault: Fault, relays: set[str]) -> bool:
+    """Whether it keeps two of these relays from hearing each other."""
+    if fault.harm == "unheard":
+        return set(fault.relays) <= relays
+    return fault.harm in ("partition", "wrong key", "fade") and breaks(fault, relays)
 
 
 def _seats(history: History, story: Story, t: float) -> Rates:
@@ -69,7 +107,7 @@ def _seats(history: History, story: Story, t: float) -> Rates:
         return []
     active_until, grant = last
     if active_until == t:
-        return [(history.before_break(grant.path, t - OVERLOAD_S, t), story.stream.base)]
+        return [(history.before_break(grant.path, t, t), story.stream.base)]
     since = active_until - STALL_S
     if t - active_until > SEAT_S or story.stopping <= t or not history.route_steady(story.stream, since, t):
         return []
@@ -93,6 +131,20 @@ def squeezed(history: History) -> Iterator[Case]:
         times = [t] if at_once else numpy.arange(t, first.sent, -0.1)
         loads = (_load_with_seats(history, story, shown.grant.path, moment) for moment in times)
         yield Case(t, any(load <= MAX_LOAD + 1e-6 for load in loads), f"{name} was squeezed in on {shown.grant.path}")
+
+
+def seated(history: History) -> Iterator[Case]:
+    """A start that gets `ok` on a whole route has its air, or is told that it has lost it. It is not left `stalled`."""
+    for name, story in history.stories.items():
+        until = story.admitted + RESUME_S
+        if until < min(story.stopping, history.record.ended) and history.routes_known(story.admitted, until):
+            states = {sighting.grant.state for sighting in story.sightings if story.admitted <= sighting.t <= until}
+            if states == {"stalled"} and (route := history.whole_route(story.stream, story.admitted, until)):
+                running = (s for s in history.stories.values() if s.states(story.admitted, until) == {"active"})
+                rates = [(route, story.stream.base), *((s.active_at(until).path, s.stream.base) for s in running)]
+                loads = _loads_at(history, rates, until, RESUME_S)
+                load = max(load for group, load in loads.items() if group.intersection(hops(route)))
+                yield Case(until, load <= MAX_LOAD, f"{name} got an ok and no air, at a base load of {load:.1%}")
 
 
 def _cancelled(story: Story, shown: Sighting) -> bool:
@@ -201,27 +253,43 @@ def preemption(history: History) -> Iterator[Case]:
             t, since, cause = told.t, active_at - STALL_S, told.grant.cause
             yield Case(t, bool(cause and cause["group"]), f"{name} was preempted with no group: {cause}")
             betters = [s for s in _betters(history, story) if not _shut_out(history, s, active_at - RESUME_S, t)]
-            faults = [f for f in history.faults(since - RESUME_S, t) if f.harm not in ("noise", "new key", "slow")]
-            coming_back = any(_contends(history, better, story, since, t) for better in betters)
-            yield Case(t, bool(faults) or coming_back, f"{name} was preempted though nothing had changed: {cause}")
+            explained = _air_changed(history, story, since - RESUME_S, t) or any(
+                _contends(history, better, story, since, t) for better in betters
+            )
+            yield Case(t, explained, f"{name} was preempted though nothing had changed near it: {cause}")
             if history.routes_known(since - RESUME_S, t):
-                load = _base_load(
-                    history, story, [*betters, *_pending(history, story, t - STALL_S, t)], since, t, RESUME_S
-                )
+                load = _base_load(history, story, betters, since, t, RESUME_S)
                 yield Case(t, load > MAX_LOAD, f"{name} was preempted, yet fitted at {load:.1%}: {cause}")
 
 
-def _pending(history: History, story: Story, since: float, until: float) -> list[Story]:
-    """The starts above this stream that were never admitted, but had no answer while its news was on the way."""
-    starts = (other for other in history.stories.values() if not other.sightings)
-    above = (other for other in starts if other.stream.rank < story.stream.rank)
-    return [other for other in above if other.requests[0].sent < until and since < other.over]
+def _links_near(history: History, story: Story) -> set[Pair]:
+    return set().union(*history.groups_on(history.route(story.stream)))
+
+
+def _air_changed(history: History, story: Story, since: float, until: float) -> bool:
+    """Whether its route changed, or the capacity or the hearing in one of its groups. Nothing else is a reason."""
+    links = _links_near(history, story)
+    relays = set().union(*links)
+    return (
+        not history.route_steady(story.stream, since, until)
+        or any(len(history.valley.link_at[link].wobble) > 1 for link in links)
+        or any(
+            (fault.harm == "fade" and frozenset(fault.relays) in links) or _deafens(fault, relays)
+            for fault in history.faults(since, until)
+        )
+    )
 
 
 def _contends(history: History, better: Story, story: Story, since: float, until: float) -> bool:
-    """Whether a better stream may have been coming back from a preemption, into one of this stream's groups."""
-    links = set().union(*history.groups_on(history.route(story.stream)))
-    return "preempted" in better.states(since, until) and not links.isdisjoint(hops(history.route(better.stream)))
+    """Whether a better stream may have been coming back, or moving, into one of this stream's groups."""
+    if not better.admitted < until or better.over < since:
+        return False
+    if not history.route_steady(better.stream, since - RESUME_S, until):
+        return True
+    told = [sighting.grant.state for sighting in better.sightings if since <= sighting.t <= until]
+    followed = [grant.state if grant else "stalled" for grant in better.during(max(since, better.followed), until)]
+    away = not {"stalled", "preempted"}.isdisjoint(told + followed * (better.followed < until))
+    return away and not _links_near(history, story).isdisjoint(hops(history.route(better.stream)))
 
 
 def resume(history: History) -> Iterator[Case]:
@@ -244,4 +312,4 @@ def _paths_run(story: Story, since: float, until: float) -> set[tuple[str, ...]]
     return {grant.path for grant in story.during(since, until) if grant and grant.state == "active"}
 
 
-PROMISES = (overload, squeezed, admission, causes, preemption, resume)
+PROMISES = (overload, long_overloads, squeezed, seated, admission, causes, preemption, resume)

@@ -4,7 +4,7 @@ import math
 from collections.abc import Iterator
 from itertools import pairwise
 
-from .history import History, Sighting, Story, breaks
+from .history import LEVER_S, History, Sighting, Story, breaks
 from .record import Case, Exchange, Fault, Grant
 
 REMEMBERED_S = 600
@@ -88,7 +88,7 @@ def durability(history: History) -> Iterator[Case]:
     for listing in history.looks("list"):
         listed = {session["stream"]["name"]: session for session in listing.answer}
         for name, story in history.stories.items():
-            if story.stream.home == listing.relay and listing.ended < story.over + REMEMBERED_S - 60:
+            if story.stream.home == listing.relay and listing.ended < story.over + REMEMBERED_S:
                 yield from _listed_rightly(history, story, listing, listed.get(name))
     for name, story in history.stories.items():
         for request in story.requests:
@@ -124,7 +124,7 @@ def listings(history: History) -> Iterator[Case]:
         for name, story in history.stories.items():
             if story.stream.home == listing.relay and story.sightings and listing.sent <= story.admitted:
                 shown_at = story.sightings[0].t
-                if shown_at < listing.sent and listing.ended < story.over + REMEMBERED_S - 60:
+                if shown_at < listing.sent and listing.ended < story.over + REMEMBERED_S:
                     yield Case(listing.ended, name in listed, f"{name} was shown at {shown_at:.2f}, and is withdrawn")
 
 
@@ -141,13 +141,13 @@ def caps(history: History) -> Iterator[Case]:
 
 
 def no_false_ok(history: History) -> Iterator[Case]:
-    """A home acknowledges no change while its disk fails, or those of all its neighbours, or it is cut off from all."""
+    """A home acknowledges no change while its disk fails, or those of all its neighbours, or none can be reached."""
     for fault in history.record.faults:
         helpless = _helpless(history, fault)
-        mended = fault.ended - (1 if fault.harm == "wrong key" else 0)
+        mended = min([fault.ended, *fault.restarted.values()]) - (1 if fault.harm == "wrong key" else 0)
         for name, story in history.stories.items():
             for request in _changes(story) if story.stream.home in helpless else ():
-                if fault.began + 0.5 < request.sent < mended:
+                if fault.began + 2 * LEVER_S < request.sent < mended:
                     oks = [r for r in story.requests if r.errand == request.errand and r.result == "ok"]
                     kept = not any(ok.ended < mended - 0.1 for ok in oks)
                     yield Case(request.sent, kept, f"a {request.verb} of {name} got an ok during {fault}")
@@ -157,6 +157,8 @@ def _helpless(history: History, fault: Fault) -> set[str]:
     victims, graph = set(fault.relays), history.valley.graph
     if fault.harm == "failing disk":
         return victims | {home for home in graph if set(graph[home]) <= victims}
+    if fault.harm in ("crash", "pause"):
+        return {home for home in graph if set(graph[home]) <= victims} - victims
     if fault.harm in ("partition", "wrong key"):
         return {home for home in graph if all(breaks(fault, {home, other}) for other in graph[home])}
     return set()

@@ -54,6 +54,11 @@ class Story:
         return self.first_ok("start")
 
     @cached_property
+    def followed(self) -> float:
+        """When a follower first had a grant."""
+        return min((following.grants[0][0] for following in self.followings if following.grants), default=math.inf)
+
+    @cached_property
     def stopping(self) -> float:
         return min((request.sent for request in self.asked("stop")), default=math.inf)
 
@@ -215,22 +220,6 @@ class History:
             elif links:
                 passing.add(links)
         return lasting, passing
-
-    def restarted_unwritable(self, relay: str, since: float, until: float) -> bool:
-        """Whether failing disks, its own or too many replicas', were keeping a restarted relay from catching up."""
-        neighbours = set(self.valley.graph[relay])
-        for disk in (fault for fault in self.faults(since, until) if fault.harm == "failing disk"):
-            if relay in disk.relays or len(neighbours.intersection(disk.relays)) >= min(2, len(neighbours)):
-                end = min(disk.ended, until)
-                crashes = [f.ended for f in self.faults(0, end) if f.harm == "crash" and relay in f.relays]
-                if crashes and not any(max(crashes) < t < end for t in self._listed_at[relay]):
-                    return True
-        return False
-
-    @cached_property
-    def _listed_at(self) -> dict[str, list[float]]:
-        listings = self.looks("list")
-        return {relay: [look.ended for look in listings if look.relay == relay] for relay in self.valley.relays}
 
     def disk_failed(self, relays: set[str], since: float, until: float) -> bool:
         return any(f.harm == "failing disk" and relays & set(f.relays) for f in self.faults(since, until))

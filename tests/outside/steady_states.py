@@ -11,8 +11,6 @@ from .history import History, Story
 from .record import Case
 
 OPTIMUM_S = 30
-MOST_WOBBLE = 1.02
-"""A link that wobbles gives the optimum its lowest capacity over this."""
 
 
 def optimum(history: History) -> Iterator[Case]:
@@ -48,10 +46,8 @@ def _best_utility(history: History, stories: list[Story], t: float, since: float
     airtime, limits = [], []
     for group in history.lasting_groups(since, until):
         capacity = history.worst(group, since, until)
-        for link in group:
-            capacity[link] /= MOST_WOBBLE if len(history.valley.link_at[link].wobble) > 1 else 1
         airtime.append([history.valley.load([(s.active_at(t).path, kbps)], capacity) for s, kbps in choices])
-        # The allowance for wobble must not leave the base layers themselves without room.
+        # A link that wobbles has its lowest capacity, which must not leave the base layers themselves without room.
         bases = [(story.active_at(t).path, story.stream.base) for story in stories]
         limits.append(max(MAX_LOAD, history.valley.load(bases, capacity) + 1e-9))
     one_each = [[chosen is story for chosen, _ in choices] for story in stories]

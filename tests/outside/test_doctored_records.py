@@ -291,6 +291,58 @@ def undone_by_a_cap_that_was_given_up(record: Record) -> None:
     listing(record)[0].update(cap=3000)
 
 
+def with_a_bystander(record: Record) -> None:
+    """The relay d is the home's other neighbour, on another channel."""
+    valley = record.valley
+    record.valley = replace(valley, relays=[*valley.relays, "d"], links=[*valley.links, Link("a", "d", 40, 10, 1)])
+
+
+def evicted_while_something_else_fails(record: Record) -> None:
+    with_a_bystander(record)
+    record.faults.append(Fault("fade", ["a", "d"], 49, 55, factor=0.5))
+    evicted_by_a_start(record)
+
+
+def evicted_by_a_start_that_is_refused(record: Record) -> None:
+    record.faults.append(Fault("fade", ["a", "b"], 49, 55, factor=0.9))
+    record.streams["film"] = Stream("film", "a", "c", [(4000, 50.0)], 1, 1, 49)
+    ask(record, 49.8, "start", "refused", stream="film", status=409)
+    preempted(50, FULL)(record)
+
+
+def cut_for_the_first_fall_only(record: Record) -> None:
+    """Each rate fits the capacity of 2 s before, but the group is over 95% from 60.1 s to 63 s."""
+    record.faults += [Fault("fade", ["b", "c"], 60, 61.5, factor=0.25), Fault("fade", ["b", "c"], 61.4, 70, factor=0.2)]
+    record.followings[0].grants.insert(7, (63, grant(9, 1000)))
+
+
+def raised_in_a_fade(record: Record) -> None:
+    record.followings[0].grants.insert(4, (13, grant(6, 2000)))
+
+
+def overloaded_after_a_blink(record: Record) -> None:
+    record.faults.append(Fault("pause", ["b"], 50, 50.2))
+    rival(record, "film", 50.3, 4000).closed = 51.5
+
+
+def ok_without_air(record: Record) -> None:
+    following = rival(record, "film", 50, 4000)
+    following.grants = [(50.6, Grant((1, 2), "stalled", 0, ()))]
+    record.exchanges[-1].answer["grant"].update(state="stalled", kbps=0, path=())
+
+
+def stalled_for_a_dead_neighbour(record: Record) -> None:
+    with_a_bystander(record)
+    record.faults += [Fault("crash", ["a"], 31, 32), Fault("crash", ["d"], 30, 60)]
+    record.followings[0].grants[7:7] = [(31, grant(9, state="stalled")), (61, grant(10, 2000))]
+
+
+def on_a_path_that_was_never_its_route(record: Record) -> None:
+    links = [*record.valley.links, *(Link(*ends, 40, 10, 5) for ends in ("ad", "dc")), Link("a", "c", 44, 10, 3)]
+    record.valley = Valley([*"abcd"], links, [], reroutes=True)
+    retold(5, 23, Grant((1, 7), "active", 2000, ("a", "d", "c")))(record)
+
+
 def expecting(expectation: Expectation) -> Callable[[Record], None]:
     return lambda record: record.expectations.append(expectation)
 
@@ -377,6 +429,16 @@ LIES = {
     "a stall past 3 s after three faults": (timely.stalls, late_after_three_faults),
     "a state that a case rules out": (always.expectations, expecting(Expectation("news", 15, 25, ("active",)))),
     "a rate that a case rules out": (always.expectations, expecting(Expectation("news", 30, 40, ("active",), 4000))),
+    "an eviction while something else fails": (air.preemption, evicted_while_something_else_fails),
+    "an eviction for a start that is refused": (air.preemption, evicted_by_a_start_that_is_refused),
+    "an overload that a second fall prolongs": (air.long_overloads, cut_for_the_first_fall_only),
+    "a raise in a fade": (air.overload, raised_in_a_fade),
+    "an overload just after a short pause": (air.overload, overloaded_after_a_blink),
+    "an ok with no air": (air.seated, ok_without_air),
+    "a stall for a dead neighbour": (timely.service, stalled_for_a_dead_neighbour),
+    "a detour that was never the route": (timely.paths, on_a_path_that_was_never_its_route),
+    "a stream that stays preempted when it is cut off": (timely.preempted_on_a_break, preempted(11.5, FULL)),
+    "an ok while the only neighbour is dead": (always.no_false_ok, lambda r: ask(r, 22, "cap", "ok", body={"kbps": 0})),
     "a bad observation": (always.expectations, lambda r: r.observations.append(Case(1, False, "refused"))),
 }
 
@@ -404,10 +466,17 @@ def test_caps_that_overlap_may_take_effect_in_either_order():
 
 
 def test_a_slow_cut_is_late_and_an_overload_with_no_fade_is_wrong():
-    for lie, late in ("a late cut", True), ("an overload behind lost datagrams", False):
+    for lie, late in ("a late cut", True), ("an overload behind lost datagrams", False), ("a raise in a fade", False):
         record = honest()
         LIES[lie][1](record)
         assert {case.late for case in air.overload(History(record)) if not case.kept} == {late}
+
+
+def test_a_reply_is_due_on_harsh_air_too():
+    record = honest()
+    record.valley = replace(record.valley, loss=0.2)
+    ask(record, 50, "why", "ok", ended=62.5)
+    assert list(verdict.breaches(History(record))) == [("late", "replies")]
 
 
 def test_a_breach_is_reported_with_its_promises_and_its_size():

@@ -94,6 +94,20 @@ def stall_reports(history: History) -> Iterator[Case]:
                     yield Case(told.t, late_s <= STALL_S, what, excess=late_s - STALL_S)
 
 
+def preempted_on_a_break(history: History) -> Iterator[Case]:
+    """A stream that is cut off is told `stalled` within 3 s, even if it was preempted."""
+    for fault in () if history.valley.reroutes else history.record.faults:
+        began = _began(fault)
+        for name, story in history.stories.items():
+            if _cuts(fault, route := history.route(story.stream)):
+                mended = min(_mended(fault, route), story.stopping)
+                for (since, grant), (until, _) in pairwise(story.applied):
+                    if grant and grant.state == "preempted" and max(since, began + STALL_S) < min(until, mended):
+                        late_s = min(until, mended) - began
+                        what = f"{name} is preempted on {route} {late_s:.2f} s into {fault}"
+                        yield Case(began + late_s, False, what, excess=late_s - STALL_S)
+
+
 def stall_bound(history: History) -> Iterator[Case]:
     """A stall takes 1.07 s, 0.18 s a hop, and what further faults add. Doing the harm and hearing of it get 0.1 s.
 
@@ -104,7 +118,7 @@ def stall_bound(history: History) -> Iterator[Case]:
 
 
 def service(history: History) -> Iterator[Case]:
-    """No stream is stalled once its route has been whole for 10 s. Only a restart waits for replicas."""
+    """No stream is stalled once its route has been whole for 10 s, whatever its home may be waiting for."""
     for name, story in history.stories.items():
         if name in history.record.false_versions:
             continue
@@ -121,9 +135,6 @@ def service(history: History) -> Iterator[Case]:
             excused = history.broken(route, since, t) or not history.route_steady(stream, since, t)
             if excused and history.valley.reroutes and history.routes_known(since, t):
                 excused = not history.whole_route(stream, since, t)
-            excused |= history.restarted_unwritable(stream.home, since, t)
-            if _catching_up(history, story, t):
-                excused |= history.broken({*route, *history.valley.near(stream.home, 1)}, since, t)
             if not excused:
                 until = next((at for at, grant in story.applied if t < at and grant and grant.state != "stalled"), end)
                 what = f"{name} is stalled on {route} until {min(until, end):.2f}: {story.during(t, t)[0]}"
@@ -134,21 +145,17 @@ def _hung_up_on(story: Story, t: float) -> bool:
     return any(following.status == 404 and following.closed <= t for following in story.followings)
 
 
-def _catching_up(history: History, story: Story, t: float) -> bool:
-    """Whether the home has neither run nor preempted this stream since it last crashed."""
-    judged = [since for since, grant in story.applied if grant and grant.state != "stalled" and since <= t]
-    faults = history.faults(max(judged, default=0), t)
-    return any(fault.harm == "crash" and story.stream.home in fault.relays for fault in faults)
-
-
 def paths(history: History) -> Iterator[Case]:
-    """A stream is held on its route, unless that has changed in the last 10 s; then at least on links that exist."""
+    """A stream is held on its route, or on one that it has had in the last 10 s."""
     for name, story in history.stories.items():
         for sighting in (sighting for sighting in story.sightings if sighting.grant.state == "active"):
             path = list(sighting.grant.path)
             kept = path == history.route(story.stream)
-            if not history.route_steady(story.stream, sighting.asked - RESUME_S, sighting.t):
+            span = max(sighting.asked, sighting.t - 1) - RESUME_S, sighting.t
+            if not kept and not history.routes_known(*span):
                 kept = all(history.valley.graph.has_edge(*hop) for hop in pairwise(path))
+            elif not kept:
+                kept = sighting.grant.path in history.routes(story.stream, *span)
             yield Case(sighting.t, kept, f"{name} is held on {path}, and routed on {history.route(story.stream)}")
 
 
@@ -216,5 +223,7 @@ def answers(history: History) -> Iterator[Case]:
             yield Case(until, due == until, what, excess=until - due)
 
 
-TIMES = (stalls, stall_reports, stall_bound, service, signs_of_life, replies, answers)
+MESH_TIMES = (stalls, stall_reports, preempted_on_a_break, stall_bound, service, signs_of_life, answers)
+TIMES = (*MESH_TIMES, replies)
+"""A reply needs only the home, so it is due on any air."""
 PROMISES = (*TIMES, paths)

@@ -10,6 +10,7 @@ from .record import Case
 PROMISES = (*always.PROMISES, *air.PROMISES, *timely.PROMISES, *steady_states.PROMISES)
 TIMES = (*timely.TIMES, *steady_states.PROMISES)
 """A breach of these costs only time. The others say of each breach whether it does."""
+NEED_GOOD_AIR = (*timely.MESH_TIMES, *steady_states.PROMISES, air.long_overloads)
 PROMISE_LIST = Path(__file__).parents[2] / "docs/promise-list.md"
 
 
@@ -17,7 +18,7 @@ def breaches(history: History) -> dict[tuple[str, str], list[Case]]:
     """By "wrong" or "late", and the promise's name. Times are promised only up to 180 ms a hop and 5% of loss."""
     found: dict[tuple[str, str], list[Case]] = {}
     for promise in PROMISES:
-        if promise in TIMES and history.valley.harsh:
+        if promise in NEED_GOOD_AIR and history.valley.harsh:
             continue
         for case in sorted((case for case in promise(history) if not case.kept), key=lambda case: case.t):
             kind = "late" if case.late or promise in TIMES else "wrong"
