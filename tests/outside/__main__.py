@@ -19,7 +19,26 @@ from pathlib import Path
 
 import msgspec
 
-from . import access, directed, disks, drawn, hard_air, library, order, programs, races, upgrade
+from . import (
+    access,
+    crawls,
+    directed,
+    disks,
+    drawn,
+    full_size,
+    gateway,
+    hard_air,
+    library,
+    limits,
+    order,
+    packets,
+    programs,
+    races,
+    restarts,
+    silences,
+    television,
+    upgrade,
+)
 from .history import History
 from .mesh import free_ports
 from .network import isolate
@@ -27,7 +46,8 @@ from .record import Record
 from .stage import Run, perform
 from .verdict import breaches, summary
 
-MODULES = drawn, upgrade, directed, races, disks, order, hard_air, library, access, programs
+MODULES = drawn, upgrade, directed, races, disks, restarts, order, hard_air, silences, library, access, programs
+MODULES += packets, gateway, television, crawls, limits, full_size
 RUNS = {run.name: run for module in MODULES for run in module.RUNS}
 PORTS_A_RUN = 64
 

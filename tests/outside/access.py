@@ -43,7 +43,7 @@ async def lock(stage: Stage, relay: str) -> None:
     await stage.saboteur.crash([relay], 0)
 
 
-async def _running_stream(stage: Stage) -> Stream:
+async def running_stream(stage: Stage) -> Stream:
     stream = stage.name("s", "a", "c", NEWS)
     await stage.clients.ask_patiently(stream, "start", stream.terms)
     stage.meanwhile(stage.clients.follow(stream, shares_a_socket=False, shows_version=True))
@@ -70,7 +70,7 @@ async def _only_the_stream_is_listed(stage: Stage) -> None:
 @on(mesh(*chain("abc")))
 async def tokens(stage: Stage) -> None:
     await lock(stage, "a")
-    with stage.expecting([await _running_stream(stage)], "active", least_kbps=8000):
+    with stage.expecting([await running_stream(stage)], "active", least_kbps=8000):
         for stranger in "", "Authorization: Bearer " + "x" * 32 + "\r\n":
             await _expect(stage, 200, "GET", "/healthz", headers=stranger)
             for request in (*CHANGES, *(("GET", path, None) for path in READINGS)):
@@ -85,7 +85,7 @@ async def tokens(stage: Stage) -> None:
 @on(mesh(*chain("abc")))
 async def wrong_requests(stage: Stage) -> None:
     """Each gets its documented status, and changes nothing. A web page may not follow a stream."""
-    stream = await _running_stream(stage)
+    stream = await running_stream(stage)
     with stage.expecting([stream], "active", least_kbps=8000):
         await _expect(stage, 409, "PUT", "/v1/streams/s", stream.terms | {"to": "b.lan"})
         await _expect(stage, 404, "PUT", "/v1/streams/other/cap", {"kbps": 500})
@@ -101,7 +101,7 @@ async def wrong_requests(stage: Stage) -> None:
 
 
 @asynccontextmanager
-async def _connections(stage: Stage, count: int) -> AsyncIterator[list[socket]]:
+async def connections(stage: Stage, count: int) -> AsyncIterator[list[socket]]:
     """They are made and closed in a thread, so that our own followers are not held up."""
     stack, port = ExitStack(), stage.mesh.ports["a"]
     try:
@@ -110,9 +110,9 @@ async def _connections(stage: Stage, count: int) -> AsyncIterator[list[socket]]:
         await asyncio.to_thread(stack.close)
 
 
-async def _send(connections: list[socket], data: bytes) -> None:
+async def send(sockets: list[socket], data: bytes) -> None:
     """As much as each will take at once. Our own followers get their turns in between."""
-    for n, connection in enumerate(connections):
+    for n, connection in enumerate(sockets):
         with suppress(OSError):
             connection.setblocking(False)
             connection.send(data)
@@ -124,18 +124,18 @@ async def _send(connections: list[socket], data: bytes) -> None:
 async def greedy_reader(stage: Stage) -> None:
     """The read-only token parks huge headers on 250 connections, and then scrapes on 4,000."""
     await lock(stage, "a")
-    with stage.expecting([await _running_stream(stage)], "active"):
-        async with _connections(stage, 250) as readers:
-            await _send(readers, web.request("GET", "/v1/status", None, READ))
+    with stage.expecting([await running_stream(stage)], "active"):
+        async with connections(stage, 250) as readers:
+            await send(readers, web.request("GET", "/v1/status", None, READ))
             await asyncio.sleep(1)
             for first in range(0, len(HUGE_HEAD), 100_000):
-                await _send(readers, HUGE_HEAD[first : first + 100_000])
+                await send(readers, HUGE_HEAD[first : first + 100_000])
                 await asyncio.sleep(0.2)
             used_mb = resident_mb(stage.mesh.pids["a"])
             stage.observe(used_mb < MEMORY_MB, f"the relay has {used_mb:.0f} MB, and its service allows {MEMORY_MB}")
-        async with _connections(stage, 4000) as readers:
+        async with connections(stage, 4000) as readers:
             for _ in range(2):
-                await _send(readers, 3 * web.request("GET", "/metrics", None, READ))
+                await send(readers, 3 * web.request("GET", "/metrics", None, READ))
                 await asyncio.sleep(4)
 
 
@@ -143,15 +143,15 @@ async def greedy_reader(stage: Stage) -> None:
 async def stranger_who_drips(stage: Stage) -> None:
     """The relay has a quarter of a processor. A stranger adds single bytes to 500 long heads, and sends odd headers."""
     await lock(stage, "a")
-    with stage.expecting([await _running_stream(stage)], "active"):
-        async with stage.saboteur.slowed("a", 0.25), _connections(stage, 500) as strangers:
+    with stage.expecting([await running_stream(stage)], "active"):
+        async with stage.saboteur.slowed("a", 0.25), connections(stage, 500) as strangers:
             await asyncio.sleep(1)
-            await _send(strangers, b"x\n" * 7500)
+            await send(strangers, b"x\n" * 7500)
             for _ in range(50):
-                await _send(strangers, b"x")
+                await send(strangers, b"x")
                 await asyncio.sleep(0.12)
-        async with _connections(stage, 20) as strangers:
-            await _send(strangers, b"GET / HTTP/1.1\r\nHost: a\r\nExpect: \xff\r\n\r\n")
+        async with connections(stage, 20) as strangers:
+            await send(strangers, b"GET / HTTP/1.1\r\nHost: a\r\nExpect: \xff\r\n\r\n")
             await asyncio.sleep(3)
 
 
@@ -165,7 +165,7 @@ async def tiny_base_layer(stage: Stage) -> None:
     await stage.saboteur.revive()
 
 
-async def _airfare(*arguments: object, **environment: str) -> tuple[int, str]:
+async def airfare(*arguments: object, **environment: str) -> tuple[int, str]:
     process = await asyncio.create_subprocess_exec(
         *(sys.executable, "-m", "airfare", *map(str, arguments)),
         stdout=subprocess.PIPE,
@@ -193,23 +193,23 @@ async def exit_statuses(stage: Stage) -> None:
         (2, "start odd --to c.lan --ladder 500:55,400:70"),
         (0, "stop news"),
     ):
-        status, output = await _airfare("stream", *command.split(), AIRFARE_RELAY=url)
+        status, output = await airfare("stream", *command.split(), AIRFARE_RELAY=url)
         stage.observe(status == expected, f"`airfare stream {command}` exits with {status}: {output}")
     async with stage.saboteur.dead(["a"]):
-        status, output = await _airfare("stream", "stop", "news", AIRFARE_RELAY=url)
+        status, output = await airfare("stream", "stop", "news", AIRFARE_RELAY=url)
         stage.observe(status == 2, f"with no answer, `airfare stream stop` exits with {status}: {output}")
         config: Path = stage.mesh.disk("a") / "relay.toml"
         good = config.read_text()
         for name, bad in ("abandon_aftr_s", "abandon_aftr_s = 3"), ("abandon_after_s", "abandon_after_s = -1"):
             config.write_text(good.replace("abandon_after_s = 300", bad))
-            status, output = await _airfare("relay", "--config", config)
+            status, output = await airfare("relay", "--config", config)
             stage.observe(status == 2 and name in output, f"with `{bad}`, the relay exits with {status}: {output}")
 
 
 @on(mesh(*chain("abc")))
 async def bad_files(stage: Stage) -> None:
     """A key file turns invalid while the relay runs. Then its database is overwritten, and it recovers its stream."""
-    stream, key = await _running_stream(stage), stage.mesh.key_file.read_text()
+    stream, key = await running_stream(stage), stage.mesh.key_file.read_text()
     await stage.cap(stream, 1000)
     with stage.expecting([stream], "active"):
         await stage.mesh.give_keys(["a"], "not a key")

@@ -10,6 +10,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from typing import Any
+from urllib.parse import quote
 
 import msgspec
 
@@ -58,7 +59,11 @@ class Clients:
             async with asyncio.timeout(patience_s):
                 port = self.ports[exchange.relay]
                 exchange.status, exchange.answer = await web.fetch(
-                    port, method, path.format(exchange.stream), exchange.body, self.headers.get(exchange.relay, "")
+                    port,
+                    method,
+                    path.format(quote(exchange.stream or "")),
+                    exchange.body,
+                    self.headers.get(exchange.relay, ""),
                 )
         exchange.ended = self.clock()
         if exchange.result == "ok":
@@ -131,7 +136,7 @@ class Clients:
 
     async def _listen(self, home: str, following: Following, version: tuple[int, int] | None) -> None:
         query = f"?version={version[0]},{version[1]}" if version else ""
-        path = f"/v1/streams/{following.stream}/grants{query}"
+        path = f"/v1/streams/{quote(following.stream)}/grants{query}"
         opening = web.opened(self.ports[home], "GET", path, headers=self.headers.get(home, ""))
         async with asyncio.timeout(QUIET_S) as quiet, opening as response:
             following.status, reader = response

@@ -15,8 +15,18 @@ def isolate() -> None:
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
 
-async def firewall(command: str) -> None:
+def _assert_isolated() -> None:
     ours, parents = (Path(f"/proc/{pid}/ns/net").readlink() for pid in (os.getpid(), os.getppid()))
-    assert ours != parents, "datagrams are dropped only in a network namespace of the run's own, which needs root"
+    assert ours != parents, "the network is changed only in a namespace of the run's own, which needs root"
+
+
+def use_small_packets() -> None:
+    """Loopback's are of 64 kB, which at 500 kbps is a burst of a second."""
+    _assert_isolated()
+    subprocess.run(["ip", "link", "set", "lo", "mtu", "1500"], check=True)
+
+
+async def firewall(command: str) -> None:
+    _assert_isolated()
     process = await asyncio.create_subprocess_exec("nft", command)
     assert await process.wait() == 0, command

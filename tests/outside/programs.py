@@ -22,14 +22,14 @@ RUNS: list[Run] = []
 on = partial(enter, RUNS, watched=False)
 
 
-def _spare_port(stage: Stage) -> int:
+def spare_port(stage: Stage) -> int:
     return max(stage.mesh.ports.values()) + 1
 
 
 @asynccontextmanager
-async def _program(stage: Stage, *arguments: object) -> AsyncIterator[None]:
-    """It listens on the spare port, and is killed at the end."""
-    port, output = _spare_port(stage), stage.mesh.folder / f"{arguments[0]}.log"
+async def program(stage: Stage, *arguments: object, port: int = 0) -> AsyncIterator[asyncio.subprocess.Process]:
+    """By default it listens on the spare port. It is killed at the end."""
+    port, output = port or spare_port(stage), stage.mesh.folder / f"{arguments[0]}.log"
     with output.open("a") as log:
         command = sys.executable, "-m", "airfare", *map(str, arguments), f"--port={port}"
         process = await asyncio.create_subprocess_exec(*command, stdout=log, stderr=log)
@@ -37,7 +37,7 @@ async def _program(stage: Stage, *arguments: object) -> AsyncIterator[None]:
         while not await listens(port):
             assert process.returncode is None, output.read_text()
             await asyncio.sleep(0.1)
-        yield
+        yield process
         stage.observe("Traceback" not in output.read_text(), output.read_text())
     finally:
         with suppress(ProcessLookupError):
@@ -45,7 +45,7 @@ async def _program(stage: Stage, *arguments: object) -> AsyncIterator[None]:
         await process.wait()
 
 
-def _origin(stage: Stage, relay_port: int | None = None):
+def film_origin(stage: Stage, relay_port: int | None = None):
     """It serves one film, in segments of 2 s."""
     film = stage.mesh.folder / "television/film"
     film.mkdir(parents=True, exist_ok=True)
@@ -58,13 +58,13 @@ def _origin(stage: Stage, relay_port: int | None = None):
         for n in range(SEGMENTS):
             (film / f"{name}-{n}.ts").write_bytes(bytes([n]) * kbps * 250)
     relay = f"--relay=http://127.0.0.1:{relay_port or stage.mesh.ports['a']}"
-    return _program(stage, "origin", film.parent, relay, "--subnet=10.0.0.0/8=c", "--trust-proxy=127.0.0.1")
+    return program(stage, "origin", film.parent, relay, "--subnet=10.0.0.0/8=c", "--trust-proxy=127.0.0.1")
 
 
 async def _get(stage: Stage, household: int, path: str) -> tuple[int, bytes]:
     address = f"X-Forwarded-For: 10.0.0.{household}\r\n"
     with suppress(*web.BROKEN):
-        async with asyncio.timeout(40), web.opened(_spare_port(stage), "GET", path, headers=address) as (status, body):
+        async with asyncio.timeout(40), web.opened(spare_port(stage), "GET", path, headers=address) as (status, body):
             return status, await body.read()
     return 0, b""
 
@@ -90,7 +90,7 @@ async def _streams(stage: Stage) -> list[str]:
 @on(mesh(link("ab"), link("bc", 2)))
 async def origin_that_is_killed(stage: Stage) -> None:
     """Three households fill the path, and a fourth is turned away. The three get their air back after the restart."""
-    async with _origin(stage):
+    async with film_origin(stage):
         viewers = asyncio.gather(*(_watch(stage, household, 6) for household in (1, 2, 3)))
         await asyncio.sleep(5)
         statuses = [await _watch(stage, 4, 1), *await viewers]
@@ -102,14 +102,14 @@ async def origin_that_is_killed(stage: Stage) -> None:
                 while await _watch(stage, household, 1) != 200:
                     await asyncio.sleep(2)
 
-    async with _origin(stage):
+    async with film_origin(stage):
         await asyncio.gather(*map(come_back, (1, 2, 3)))
 
 
 @on(mesh(*chain("abc", 10)))
 async def households_at_an_origin(stage: Stage) -> None:
     """One stream for three screens, 410 after an operator's stop, and none left after a relay's outage."""
-    async with _origin(stage):
+    async with film_origin(stage):
         statuses = await asyncio.gather(*(_watch(stage, 1, 3, f"/screen/{screen}") for screen in "xyz"))
         streams = await _streams(stage)
         stage.observe(statuses == [200] * 3 and len(streams) == 1, f"three screens got {statuses}, on {streams}")
@@ -136,7 +136,7 @@ async def households_at_an_origin(stage: Stage) -> None:
 @on(mesh(*chain("abc", 10)))
 async def household_that_comes_back_to_no_path(stage: Stage) -> None:
     """Its earlier stream has stopped. Like any other it must get 503, and not a 200 whose body never comes."""
-    async with _origin(stage):
+    async with film_origin(stage):
         await _watch(stage, 1, 2)
         await asyncio.sleep(IDLE_S + 5)
         stage.observe(not await _streams(stage), "its stream has not stopped")
@@ -162,10 +162,10 @@ async def _claim_to_shape(port: int, reader: asyncio.StreamReader, writer: async
 @on(mesh(*chain("abc", 10)))
 async def viewer_while_a_relay_that_shapes_is_down(stage: Stage) -> None:
     """The origin leaves the pacing to such a relay, and serves a stream that is still starting. But none will start."""
-    port = _spare_port(stage) + 1
+    port = spare_port(stage) + 1
     proxy = await asyncio.start_server(partial(_claim_to_shape, stage.mesh.ports["a"]), "127.0.0.1", port)
     with closing(proxy):
-        async with _origin(stage, port):
+        async with film_origin(stage, port):
             stage.observe(await _watch(stage, 1, 2) == 200, "the first viewer could not watch")
             async with stage.saboteur.dead(["a"]):
                 await asyncio.sleep(IDLE_S)
@@ -183,7 +183,7 @@ async def viewer_beside_a_greedy_address(stage: Stage) -> None:
     async def pester() -> None:
         while True:
             with suppress(*web.BROKEN):
-                async with web.kept_alive(_spare_port(stage), "X-Forwarded-For: 10.0.0.66\r\n") as ask:
+                async with web.kept_alive(spare_port(stage), "X-Forwarded-For: 10.0.0.66\r\n") as ask:
                     while True:
                         await ask("GET", "/a" * 2000 + "/x.ts")
                         await asyncio.sleep(0.01)
@@ -195,7 +195,7 @@ async def viewer_beside_a_greedy_address(stage: Stage) -> None:
                 await _get(stage, 2, "/film/manifest.m3u8")
             await asyncio.sleep(0.5)
 
-    async with _origin(stage):
+    async with film_origin(stage):
         await _watch(stage, 1, 2)
         pests = [stage.meanwhile(browse()), *(stage.meanwhile(pester()) for _ in range(120))]
         with stage.within(24, "20 s of video"):
@@ -214,17 +214,17 @@ async def map_of_a_troubled_mesh(stage: Stage) -> None:
     async def expect(**healths: str) -> None:
         for _ in range(20):
             await asyncio.sleep(1)
-            _, view = await web.fetch(_spare_port(stage), "GET", "/api/view")
+            _, view = await web.fetch(spare_port(stage), "GET", "/api/view")
         shown = {relay["id"]: relay["health"] for relay in view["mesh"]["relays"]}
         stage.observe(shown == dict.fromkeys("abcde", "up") | healths, f"the map shows {shown}, and not {healths}")
 
     await asyncio.sleep(1)
     with stage.expecting([stream], "active"):
-        async with _program(stage, *arguments):
+        async with program(stage, *arguments):
             await expect()
             await stage.saboteur.kill("d")
             await lock(stage, "e")
             await expect(d="down", e="unreadable")
             await asyncio.sleep(25)
-        async with _program(stage, *arguments):
+        async with program(stage, *arguments):
             await expect(d="down", e="unreadable")

@@ -30,12 +30,13 @@ class Stream(Struct):
     priority: int
     weight: float
     asked_at: float
+    further_terms: dict[str, Any] = field(default_factory=dict)
 
     @property
     def terms(self) -> dict[str, Any]:
         """The body of its start. It goes to an address behind its last relay, as on a rooftop."""
         terms = {key: getattr(self, key) for key in ("ladder", "priority", "weight", "asked_at")}
-        return terms | {"to": f"{self.to}.lan"}
+        return terms | {"to": f"{self.to}.lan"} | self.further_terms
 
     @property
     def base(self) -> int:

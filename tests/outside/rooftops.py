@@ -75,13 +75,14 @@ class Rooftops(Mesh):
     async def _start(self, relay: str, *flags: str) -> None:
         command = sys.executable, "-m", "airfare", "relay", "--config", self.disk(relay) / "relay.toml", *flags
         (self.disk(relay) / "relay.toml").write_text(self._config(relay))
-        environment = self.environment(relay)
-        with (self.disk(relay) / "relay.log").open("a") as log:
-            process = await asyncio.create_subprocess_exec(*command, stdout=log, stderr=log, env=environment)
-        self._processes[relay] = process
+        self._processes[relay] = process = await self._spawn(relay, command)
         while not await listens(self.ports[relay]):
             assert process.returncode is None, (self.disk(relay) / "relay.log").read_text()
             await asyncio.sleep(0.02)
+
+    async def _spawn(self, relay: str, command: tuple) -> asyncio.subprocess.Process:
+        with (self.disk(relay) / "relay.log").open("a") as log:
+            return await asyncio.create_subprocess_exec(*command, stdout=log, stderr=log, env=self.environment(relay))
 
     async def _kill(self, relay: str) -> None:
         with suppress(ProcessLookupError):

@@ -26,12 +26,20 @@ class Stage:
         self.saboteur = Saboteur(mesh, clients, rng)
         self.senders_show_versions = False
         """Those that do not are no help to a home that has lost its disk."""
+        self.subscribes = True
         self._tasks = tasks
         self._background: list[asyncio.Task] = []
 
     def meanwhile(self, work: Coroutine) -> asyncio.Task:
         self._background.append(self._tasks.create_task(work))
         return self._background[-1]
+
+    async def note_deaths(self) -> None:
+        """Of relays that have ended although no fault was dealt to them."""
+        await self.mesh.refresh()
+        killed = (f.relays for f in self.record.faults if f.harm == "crash" and f.ended > self.now() - 5)
+        gone = set(self.valley.relays).difference(*killed)
+        self.record.deaths += [(self.now(), relay) for relay in sorted(gone) if not self.mesh.running(relay)]
 
     def close(self) -> None:
         for task in self._background:
@@ -51,7 +59,7 @@ class Stage:
     async def ask_to_start(self, stream: Stream, retries: int | None = None) -> Stream | None:
         if (await self.clients.ask_patiently(stream, "start", stream.terms, retries)).result != "ok":
             return None
-        self.meanwhile(self.clients.follow(stream, shares_a_socket=True, shows_version=self.senders_show_versions))
+        self.meanwhile(self.clients.follow(stream, self.subscribes, self.senders_show_versions))
         return stream
 
     async def admit(self, name: str, home: str, to: str, ladder: Ladder, priority: int = 0) -> Stream:
@@ -117,6 +125,8 @@ class Run:
     """Whether every relay's listing and status are read each second."""
     launch: Callable[[Valley, int, Path, int], AbstractAsyncContextManager[Mesh]] = up
     """Starts the relays, given the seed, a folder and the first port."""
+    subscribes: bool = True
+    """Whether a WebSocket is kept open to every relay. If not, each follower has a connection of its own."""
 
 
 async def perform(run: Run, seed: int, folder: Path, first_port: int) -> Record:
@@ -130,8 +140,10 @@ async def perform(run: Run, seed: int, folder: Path, first_port: int) -> Record:
         clients = Clients(record, mesh.ports, Clock(await mesh.now()))
         stage = Stage(mesh, clients, tasks, rng)
         stage.meanwhile(_note_lags(record, clients.clock))
+        stage.subscribes = run.subscribes
         for relay in record.valley.relays:
-            stage.meanwhile(clients.subscriptions[relay].run())
+            if run.subscribes:
+                stage.meanwhile(clients.subscriptions[relay].run())
             if run.watched:
                 stage.meanwhile(clients.watch(relay))
         try:
@@ -139,6 +151,7 @@ async def perform(run: Run, seed: int, folder: Path, first_port: int) -> Record:
                 await run.play(stage)
         except TimeoutError:
             record.hung = True
+        await stage.note_deaths()
         stage.close()
     return record
 

@@ -1,0 +1,163 @@
+"""Households behind a gate at the relay a, whose apps never ask for a stream. And the airtime that is lent to them."""
+
+import asyncio
+import itertools
+import math
+from contextlib import AsyncExitStack
+from functools import partial
+from statistics import median
+
+from . import web
+from .directed import chain, enter, link, mesh
+from .flows import expect_rate, flowing, span, steady
+from .packets import NEARLY, admit, of, udp
+from .routers import HEADERS, routers
+from .stage import Run, Stage
+from .timely import RESUME_S
+
+RUNS: list[Run] = []
+on = partial(enter, RUNS, launch=routers, watched=False)
+"""The gate's streams are not ours, so listings would show them as streams that nobody started."""
+
+POOL = '[[gate.households]]\nprefix = "10.64.0.0/12"\nlength = 24'
+LIGHT_KBPS, PRICED_OUT_KBPS, ALLOWANCE_KB, QUIET_S, FREED_S = 200, 32, 400, 15, 10
+QUICK_HOPS = {"hop_delay_ms": 5}
+
+
+async def _open_the_gate(stage: Stage) -> asyncio.subprocess.Process:
+    of(stage).settings["a"] = POOL
+    await stage.saboteur.crash(["a"], 0)
+    await asyncio.sleep(5)
+    gate = await of(stage).start_gate("a")
+    await asyncio.sleep(5)
+    return gate
+
+
+async def _gates_streams(stage: Stage) -> dict[str, dict]:
+    """Those that have not stopped, by name."""
+    _, listing = await web.fetch(stage.mesh.ports["a"], "GET", "/v1/streams")
+    streams = (each["stream"] for each in listing if each["grant"]["state"] != "stopped")
+    return {stream["name"]: stream for stream in streams if stream["name"] not in stage.record.streams}
+
+
+async def _seconds_until(stage: Stage, has_a_stream: bool, patience_s: float) -> float:
+    began = stage.now()
+    while bool(await _gates_streams(stage)) != has_a_stream and stage.now() < began + patience_s:
+        await asyncio.sleep(0.1)
+    return stage.now() - began
+
+
+def _expect_light(stage: Stage, kbps: float, what: str) -> None:
+    expect_rate(stage, kbps, NEARLY * LIGHT_KBPS / HEADERS, LIGHT_KBPS * HEADERS, what)
+
+
+@on(mesh(*chain("abc", 20), **QUICK_HOPS))
+async def household_at_a_gate(stage: Stage) -> None:
+    """It draws little, then much, and then next to nothing. Another draws much while its stream has no path."""
+    await _open_the_gate(stage)
+    plan = {0: 100.0}
+    async with flowing(stage, "ac", 6000, lambda: plan, household=1) as flow:
+        stage.observe(await _seconds_until(stage, True, 8) >= 8, "25 kB in 2 s got a household a stream")
+        plan[0] = 150
+        stage.in_time(await _seconds_until(stage, True, 10), 2 + 1, "drawing 32 kB, and the start,")
+        plan[0] = 3000
+        expect_rate(stage, flow.kbps(*await span(stage, 3, 5)), NEARLY * 3000, math.inf, "on an idle mesh, it")
+        plan[0] = 25
+        stage.observe(await _seconds_until(stage, False, 22) >= 22, "a fifth of the rate lost a household its stream")
+        plan[0] = 3000
+        await asyncio.sleep(2)
+        plan[0] = 6
+        took_s = await _seconds_until(stage, False, 40)
+        stage.observe(took_s >= QUIET_S - 2, f"the stream of a quiet household stopped after {took_s:.1f} s")
+        stage.in_time(took_s, QUIET_S + 2 + 1, "two seconds of measuring, the quiet, and the stop,")
+    async with stage.saboteur.dead(["c"]):
+        await asyncio.sleep(3)
+        async with flowing(stage, "ac", 6001, steady(1500), household=2) as flow:
+            first = await span(stage, 0, 8)
+            beyond_kb = (flow.kbps(*first) - LIGHT_KBPS) * 8 / 8
+            stage.observe(0.85 <= beyond_kb / ALLOWANCE_KB <= 1.15, f"it had {beyond_kb:.0f} kB beyond the light rate")
+            _expect_light(stage, flow.kbps(*await span(stage, 0, 8)), "a household whose stream is refused")
+
+
+@on(mesh(link("ab", 20), link("bc", 6), **QUICK_HOPS))
+async def downloads_on_a_full_mesh(stage: Stage) -> None:
+    """Six households download. A call and a viewer come, who leaves them nothing to bid for. Then the path breaks."""
+    await _open_the_gate(stage)
+    async with AsyncExitStack() as stack:
+        downloads = [
+            await stack.enter_async_context(flowing(stage, "ac", 6000 + n, steady(1500), household=n))
+            for n in range(1, 7)
+        ]
+        await asyncio.sleep(15)
+        terms = [(each["priority"], each["ladder"][0][0]) for each in (await _gates_streams(stage)).values()]
+        stage.observe(terms == [(-(2**31), 1)] * 6, f"the gate's streams have the priorities and base layers {terms}")
+        async with flowing(stage, "ac", 7000, steady(200), household=1, size=250) as call:
+            window = await span(stage, 1, 5)
+            await asyncio.sleep(1)
+            stage.observe(not call.lost(0, *window), "a call lost packets beside its household's download")
+            stage.in_time(median(call.delays_s(*window)), 0.03, "a call's packet")
+        viewer = await admit(stage, "viewer", "ac", [(5390, 50.0), (5690, 99.0)], household=9, match=udp(7001))
+        async with flowing(stage, "ac", 7001, steady(5390), household=9) as video:
+            window = await span(stage, 15, 10)
+            expect_rate(stage, video.kbps(*window), NEARLY * 5390, 6000, "the viewer")
+            for download in downloads:
+                least = NEARLY * PRICED_OUT_KBPS / HEADERS
+                expect_rate(stage, download.kbps(*window), least, 1500, "a household that is priced out")
+        await stage.stop(viewer)
+        async with stage.saboteur.dead(["c"]):
+            window = await span(stage, 10, 8)
+            for download in downloads:
+                _expect_light(stage, download.kbps(*window), "a household whose stream is stalled")
+
+
+@on(mesh(*chain("abc", 20), link("ad", 20), **QUICK_HOPS))
+async def gate_that_dies(stage: Stage) -> None:
+    """And then its relay. The household at c is held to the light rate, since its own relay is dead."""
+    gate = await _open_the_gate(stage)
+    bystander = await admit(stage, "gate keeper", "ab", [(500, 50.0)], match=udp(7000))
+    async with stage.saboteur.dead(["c"]), flowing(stage, "ac", 6001, steady(2000), household=1) as held:
+
+        async def expect_freed(by: str) -> None:
+            since, _ = await span(stage, 0, FREED_S + 4)
+            slow = [n / 10 for n in range(135) if held.kbps(since + n / 10, since + n / 10 + 0.5) < 600]
+            stage.in_time(max(slow, default=0) + 0.4, FREED_S, f"the end of the light rate, after the death of {by},")
+
+        async with flowing(stage, "ab", 6002, steady(2000), household=2) as served:
+            _expect_light(stage, held.kbps(*await span(stage, 8, 5)), "a household with no stream")
+            old = await _gates_streams(stage)
+            stage.observe(len(old) == 1, f"the gate has the streams {old}")
+            gate.kill()
+            await expect_freed("the gate")
+            expect_rate(stage, served.kbps(stage.now() - 13, stage.now()), LIGHT_KBPS, math.inf, "the other household")
+        with stage.expecting([bystander], "active"):
+            await of(stage).start_gate("a")
+            stage.in_time(await _seconds_until(stage, False, 20), 5, "booting, and stopping the old streams,")
+            _expect_light(stage, held.kbps(*await span(stage, 12, 5)), "with the gate back, the household")
+        async with stage.saboteur.dead(["a"]):
+            await expect_freed("the relay")
+    await stage.expect_active([bystander], after_s=RESUME_S)
+
+
+@on(mesh(*chain("abc", 10, channel=36), **QUICK_HOPS), watched=True)
+async def airtime_that_is_lent(stage: Stage) -> None:
+    """A near download and a far viewer, whose every packet takes twice the air. The viewer fetches and rests."""
+    await admit(stage, "download", "ab", [(1000, 50.0)], match=udp(6000, borrows="last"))
+    await admit(stage, "viewer", "ac", [(3000, 50.0)], match=udp(6001, borrows="first"))
+    plan = {0: 0.0}
+    async with (
+        flowing(stage, "ab", 6000, steady(11_000)) as download,
+        flowing(stage, "ac", 6001, lambda: plan) as viewer,
+    ):
+        for _ in range(4):
+            plan[0] = 0
+            expect_rate(stage, download.kbps(*await span(stage, 3, 2)), 7000, 10_600, "beside a rest, the download")
+            plan[0] = 6000
+            since, until = await span(stage, 0, 7)
+            expect_rate(stage, viewer.kbps(since, since + 1), NEARLY * 3000, math.inf, "at once, the viewer")
+            expect_rate(stage, viewer.kbps(until - 3, until), 3600, math.inf, "with loans, the viewer")
+            expect_rate(stage, download.kbps(until - 3, until), NEARLY * 1000, math.inf, "beside it, the download")
+            tenths = [(since + n / 20, since + n / 20 + 0.1) for n in range(136)]
+            loads = [(download.kbps(*tenth) + 2 * viewer.kbps(*tenth)) / 10_000 for tenth in tenths]
+            spells = [list(spell) for over, spell in itertools.groupby(loads, lambda load: load > 1.06) if over]
+            worst = max(spells, key=len, default=[0])
+            stage.in_time((len(worst) - 1) / 20, 0.25, f"an overfull spell of up to {max(worst):.0%}")

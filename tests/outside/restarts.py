@@ -1,0 +1,156 @@
+"""Two old disks while the right one is off, rollbacks at the worst moment, and pauses just after a restart."""
+
+import asyncio
+import random
+from functools import partial
+
+from . import web
+from .directed import NEWS, enter, link, mesh
+from .disks import ABANDON_S, PAST_ABANDONMENT_S, Changes
+from .faults import BETWEEN_LOST_DISKS_S
+from .rooftops import rooftops
+from .stage import Run, Stage
+from .timely import RESUME_S
+from .upgrade import Releases, releases, the_last_and_this
+from .valley import draw_valley
+
+RUNS: list[Run] = []
+on = partial(enter, RUNS, launch=rooftops)
+
+STAR = [link("h" + neighbour) for neighbour in "nxy"]
+PATIENT, IMPATIENT = mesh(*STAR), mesh(*STAR, abandon_after_s=ABANDON_S)
+SINCE_THE_LAST_RELEASE = partial(releases, the_last_and_this)
+
+
+async def _put_back_two_disks(changes: Changes, off_s: float) -> None:
+    """The home and x get their backups, n has heard of nothing, and only y has the changes."""
+    await changes.lose({relay: changes.backups[relay] for relay in "hx"}, late="y", late_s=off_s)
+
+
+@on(PATIENT)
+async def two_old_disks_and_the_right_one_off(stage: Stage) -> None:
+    """It is back after 30 s, which is longer than any relay takes to boot."""
+    changes = Changes(stage)
+    await changes.make()
+    await _put_back_two_disks(changes, 30)
+    await changes.check()
+
+
+@on(IMPATIENT)
+async def two_old_disks_and_the_right_one_long_off(stage: Stage) -> None:
+    """It stays off past abandonment. The home takes a new start meanwhile, and restarts once more afterwards."""
+    changes = Changes(stage)
+    stage.clients.say_waited = True
+    await changes.make()
+    await _put_back_two_disks(changes, PAST_ABANDONMENT_S)
+    await changes.check()
+    await stage.saboteur.crash(["h"], 1)
+    await changes.check()
+
+
+@on(PATIENT)
+async def start_again_after_two_old_disks(stage: Stage) -> None:
+    """Neither old disk has heard of the stream. It has been stopped, so a copy of its start must run nothing."""
+    changes = Changes(stage)
+    await changes.make()
+    brief = await stage.admit("brief", "h", "x", NEWS)
+    await stage.stop(brief)
+    loss = asyncio.create_task(_put_back_two_disks(changes, 30))
+    await asyncio.sleep(3)
+    await asyncio.gather(loss, stage.clients.ask_patiently(brief, "start", brief.terms))
+    await changes.check()
+    await stage.clients.ask_patiently(brief, "start", brief.terms)
+
+
+async def _install(stage: Stage, version: str, relays: list[str]) -> None:
+    assert isinstance(stage.mesh, Releases)
+    stage.mesh.installed |= dict.fromkeys(relays, version)
+    await stage.saboteur.crash(relays, 0)
+    await asyncio.sleep(RESUME_S + 5)
+
+
+@on(PATIENT, launch=SINCE_THE_LAST_RELEASE)
+async def two_old_disks_after_a_rollback(stage: Stage) -> None:
+    """The relays run 1.0.0 for a while between the changes and the loss."""
+    changes, mesh = Changes(stage), stage.mesh
+    assert isinstance(mesh, Releases)
+    await _install(stage, mesh.newer, [*"hnxy"])
+    await changes.make()
+    for version in mesh.older, mesh.newer:
+        await _install(stage, version, [*"hxy"])
+    await _put_back_two_disks(changes, 30)
+    await changes.check()
+
+
+@on(partial(draw_valley, size=8), launch=SINCE_THE_LAST_RELEASE)
+async def rollbacks_at_an_ok(stage: Stage) -> None:
+    """Under load, a home or the whole mesh dies as an `ok` is said, and comes back in the other release."""
+    mesh, relays = stage.mesh, stage.valley.relays
+    assert isinstance(mesh, Releases)
+    for n in range(50):
+        stage.meanwhile(stage.clients.household(f"h{n}", random.Random(stage.rng.random())))
+    stage.clients.busy.set()
+    for version in [mesh.newer, mesh.older] * 2 + [mesh.newer]:
+        mesh.installed = dict.fromkeys(relays, version)
+        for reach, disk in (0, "kept"), (0, "empty"), (len(relays), "kept"):
+            await stage.saboteur.crash_after_ok(reach, disk)
+            await asyncio.sleep(BETWEEN_LOST_DISKS_S if reach or disk == "empty" else 4)
+    stage.clients.busy.clear()
+    await asyncio.sleep(RESUME_S)
+
+
+@on(IMPATIENT)
+async def long_pauses_after_restarts(stage: Stage) -> None:
+    """Each outlasts abandonment, and begins before the home has caught up, or just after. Its followers never leave."""
+    streams = [await stage.admit(f"to-{to}", "h", to, NEWS) for to in "nx"]
+    for kbps, (disk, after_s) in enumerate([("kept", 0), ("empty", 0.2), ("kept", 2)], 1000):
+        await stage.cap(streams[0], kbps)
+        await stage.saboteur.crash(["h"], 0.5, disk)
+        await asyncio.sleep(after_s)
+        await stage.saboteur.pause(1.6 * ABANDON_S, 1.6 * ABANDON_S, "h")
+        await stage.expect_active(streams, after_s=RESUME_S)
+
+
+@on(IMPATIENT)
+async def long_pause_while_replicas_are_away(stage: Stage) -> None:
+    """The home has an old disk, and sleeps through abandonment. The replicas come back a little after it wakes."""
+    changes = Changes(stage)
+    await changes.make()
+    loss = asyncio.create_task(changes.lose({"h": changes.backups["h"]}, late="xy", late_s=ABANDON_S + 14))
+    await asyncio.sleep(5)
+    await stage.saboteur.pause(ABANDON_S + 5, ABANDON_S + 5, "h")
+    await loss
+    await changes.check()
+
+
+@on(IMPATIENT)
+async def short_pauses_beside_a_dead_replica(stage: Stage) -> None:
+    """The restarted home is paused for 2 s in every 10. That may not put off its first start."""
+    stage.clients.say_waited = True
+    stream = await stage.admit("old", "h", "n", NEWS)
+
+    async def first_start() -> None:
+        with stage.within(ABANDON_S + 15, "the home's first start"):
+            await stage.admit("new", "h", "n", NEWS)
+
+    async with stage.saboteur.dead(["y"]):
+        await stage.saboteur.crash(["h", "n", "x"], 1)
+        start = stage.meanwhile(first_start())
+        for _ in range(5):
+            await asyncio.sleep(8)
+            await stage.saboteur.pause(2, 2, "h")
+    await start
+    await stage.expect_active([stream], after_s=RESUME_S)
+
+
+@on(PATIENT)
+async def late_cap_with_no_number(stage: Stage) -> None:
+    """Its sender gave it up, but the reset was lost. It arrives after its own retry, and after the next cap."""
+    stream = await stage.admit("s", "h", "n", NEWS)
+    held = stage.clients.note(stream, "cap", {"kbps": 4000})
+    await asyncio.sleep(1)
+    held.ended = stage.now()
+    await stage.clients.ask_patiently(stream, "cap", held.body, held.errand)
+    await stage.cap(stream, 1000)
+    await web.fetch(stage.mesh.ports["h"], "PUT", "/v1/streams/s/cap", held.body)
+    await asyncio.sleep(5)
