@@ -2,9 +2,11 @@
 
 **How it showed.** Eight hops slowed from 2 to 170 ms, and a stream then started on them. Crashes in a row were reported after 3.75 s.
 
-**Cause.** A quick hop adds the time that it saves to each lease. But a hop that loses nothing is never measured again, so it goes on adding time that it no longer saves.
+**Cause.** A quick hop adds the time that it saves to each lease. But a hop that loses nothing was never measured again, so it went on adding time that it no longer saved.
 
-**Not fixed yet.** Probing each quick hop that carries pulses every 3 s mends it: in `Pulses._take`, as `Peer.heard` does for slow hops. But the probes change which datagrams chaos loses, and its seed 81 then
-squeezes a start in, beside a relay that crashed 0.1 s after its link had faded. That is a bug of admission, which shows without the probes too (`tests/lab/chaos/test_open_failures.py`). It is [mended unless news of the fade is lost](bug-a-crash-just-after-a-fade.md), and the probes have not been tried since.
+**Fix.** A quick hop is probed when a route's first pulse crosses it, and again and again for as long as the last round trip contradicts the estimate. A hop that slows later makes the pulses look late, which the lease counts already.
+That evidence fades by the drift that is allowed for clocks, a thousandth, so the hop is also probed every 20 s. The lease has the 20 ms to spare.
 
-**Test.** `test_crashes_in_a_row_stall_the_sender_within_3_s_although_its_hops_were_quick_before_it_started` in `tests/protocol/test_pulses.py`, which is expected to fail.
+**Cost.** A poll and its answer every 20 s on each quick hop that carries pulses, and at most one a second for new routes.
+
+**Test.** `test_crashes_in_a_row_stall_the_sender_within_3_s_although_its_hops_were_quick_before_it_started` in `tests/protocol/test_pulses.py`.

@@ -19,6 +19,12 @@ A route through a relay of release 1.0.0 has no lease.
 **A second reader** compared runs with and without pulses, and found [stalls on whole routes](bug-a-lease-ends-on-a-whole-route.md), and [a late one](bug-a-hops-spare-time-goes-stale.md).
 
 **Still open.** Counted from a pause that has ended, a crash just after it is reported after up to 3.4 s. [No design can keep that](faults-in-a-row.md#no-design-can-for-every-sequence) without stalling at every pause.
-And a starved relay keeps the lease from ending, so beside them crashes in a row are reported as late as before. Without that, starved relays stalled streams on whole routes.
+
+**Beside starved relays.** Each of them, and each of their neighbours, used to add 1.05 s to the lease for as long as it took long turns, which is seconds after its processor is back. Crashes in a row then took 3.95 s.
+Now only a relay whose own steps are long excuses a pulse, and only its delay so far. That case takes 2.97 s. Of 168 runs among slow relays, 31 had a needless stall, against 30.
+
+While the relays are still slow it takes 4.5 s, and no design can avoid both that and needless stalls. Take eight hops of 0.18 s whose relays begin to take 0.3 s for a step.
+Word from the last relay then needs over 3 s to reach the home. So after 3 s the home has heard the same whether that relay died at once or runs on, and must stall the stream in the first case only.
+With steps of 0.15 s the word takes about 3 s, so a tighter allowance might gain a little there. None that we tried did.
 
 **Tests.** `tests/protocol/test_late_stalls.py` and `test_pulses.py`, and the run above among the past failures.

@@ -14,6 +14,8 @@ subscription is answered in 1.05 s, and then sends more orders. Subscriptions al
 **A second reader** ran the three real-time tests that first showed it, and they pass.
 
 **Still open.** [A slow subscription](bug-a-slow-subscription-stalls-a-new-stream.md) is mended only in part, and answers are still late in some runs.
-A home that falls silent in a burst of starts still stalls the streams that run. `test_a_burst_of_starts_at_a_starved_home_stalls_none_of_the_100_streams_that_run` shows that in the simulator, at 16 ms an event.
+The stalls of about 100 running streams have not been seen since [heartbeats stopped queueing behind starts](bug-heartbeats-queued-behind-starts.md): five runs of five had no stall, with 0, 11, 0, 22 and 0 late answers.
+A far slower home still falls silent. In `test_a_burst_of_starts_at_a_starved_home_stalls_none_of_the_100_streams_that_run` an event takes 16 ms, so merely reading 100 requests takes 1.6 s.
+Reading only 32 of them in a turn, as the daemon does with new connections, was tried in the simulator. Turns still took up to 1 s, and the streams stalled.
 
 **Tests.** `tests/daemon/test_busy_home.py`, and the first in `tests/test_serving_under_load.py`. They count turns of the loop, because a test with steps of 0.8 s against a timeout of 1.05 s would fail on a busy machine.

@@ -164,9 +164,9 @@ def test_a_home_that_becomes_starved_does_not_resume_a_stream_on_a_route_whose_l
         assert [rate.state for rate in rates(simulation.finish(), "s")] == [State.ACTIVE, State.STALLED]
 
 
-@open_bug
-def test_crashes_in_a_row_among_relays_that_were_starved_stall_the_sender_within_3_s():
-    slow = tuple(SlowProcessor(name, begin=5, end=9.5, event_s=1, longest_s=0.15) for name in RELAYS)
+@pytest.mark.parametrize("slow_until", [9.5, pytest.param(18, marks=open_bug, id="still starved")])
+def test_crashes_in_a_row_among_relays_that_were_starved_stall_the_sender_within_3_s(slow_until):
+    slow = tuple(SlowProcessor(name, begin=5, end=slow_until, event_s=1, longest_s=0.15) for name in RELAYS)
     simulation = Simulation(path(8, duration_s=18), Hazards(processors=slow))
     simulation.run_until(10)
     for hop in range(8, 2, -1):
@@ -176,7 +176,6 @@ def test_crashes_in_a_row_among_relays_that_were_starved_stall_the_sender_within
     assert rates(lines, "s")[-1].t <= 10 + 3
 
 
-@open_bug
 def test_crashes_in_a_row_stall_the_sender_within_3_s_although_its_hops_were_quick_before_it_started():
     simulation = Simulation(path(8, control=Control(2, 1), duration_s=30))
     simulation.run_until(6)

@@ -22,7 +22,9 @@ from airfare.protocol.constants import (
     LEASE_S,
     MAX_LATE_PULSES,
     PULSE_S,
+    REMEASURE_S,
     SILENCE_S,
+    SPARE_STANDS_S,
 )
 from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.transport.message import Topic
@@ -196,6 +198,8 @@ class Pulses:
         now = self._peers.clock.now
         if route.latest and pulse.left_ms - route.latest.left_ms > 1500 * route.interval_s:
             route.lossy_until = now + LEASE_S
+        if not peer.gap_s and peer.trips.check_spare(now, SPARE_STANDS_S if route.latest else REMEASURE_S):
+            peer.probe()
         route.latest = _Passing(pulse.left_ms, pulse.allowance_ms / 1000 + self._allowance_for(peer))
         route.lease.renew(*route.latest)
         self._pass_on(route, Urgency.URGENT if now < route.lossy_until else Urgency.PROMPT)
@@ -220,6 +224,8 @@ class Pulses:
         if not self._peers.pace.is_starved:
             return
         self._asking_alarm.within(SILENCE_S / 2)
+        if not self._peers.pace.runs_late:
+            return
         for (next_hop, _), route in self._routes.items():
             if not next_hop or (next_hop in self._peers.by_name and self._peers.by_name[next_hop].liveness.is_trusted):
                 self._pass_on(route, Urgency.URGENT)
@@ -231,13 +237,13 @@ class Pulses:
             self._send(route, source, urgency)
 
     def _allowance_s(self, route: _Route, pulse: _Passing) -> float:
-        """A relay that is starved, or whose neighbour is, excuses the pulse's delay so far, and a timeout more.
+        """A starved relay excuses the pulse's delay so far, but only while its own steps are long.
 
         Among such relays a pulse can take any time, so only their failure detectors can tell that a route is broken.
         """
-        if not self._peers.pace.is_starved:
+        if not self._peers.pace.runs_late:
             return pulse.allowance_s
-        return max(pulse.allowance_s, self._peers.clock.now - route.lease.due_at) + SILENCE_S + self._peers.backlog_s
+        return max(pulse.allowance_s, self._peers.clock.now - route.lease.due_at) + self._peers.backlog_s
 
     def _send(self, route: _Route, to: Peer, urgency: Urgency) -> None:
         if route.latest:
