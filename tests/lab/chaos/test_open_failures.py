@@ -14,7 +14,7 @@ def test_no_start_is_squeezed_in_beside_a_relay_that_crashes_just_after_its_link
     """A seed shows it if it loses the one datagram that tells of the fade before the crash."""
     saved = Path(__file__).with_name("a-crash-just-after-a-fade.trial.json")
     trial = msgspec.json.decode(saved.read_bytes(), type=Trial)
-    for seed in [*range(95, 128), *range(28, 95)]:
+    for seed in [283, 326, 337, *range(95, 128), *range(28, 95)]:
         assert "squeezed" not in replay(replace(trial, scenario=replace(trial.scenario, seed=seed))).broken
 
 
