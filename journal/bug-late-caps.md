@@ -6,7 +6,10 @@
 
 | design | outcome |
 | --- | --- |
-| Drop a request whose connection has closed. | Kept, for senders that number nothing. It does not help if the reset is lost. |
+| Drop a request whose connection has closed. | Kept. It does not help if the reset is lost. |
+| Order requests by when their connections were accepted, or by the kernel's timestamps. | On paper. The end of a handshake can be held up with the request, and a connection that is kept alive shows no age at all. |
+| Send `100 Continue`, and wait for TCP to acknowledge it. | On paper. HTTP/1.0 has no interim answers, and some proxies take one for the final answer. |
+| **Send the first byte of the answer ahead, and wait for TCP to acknowledge that.** | Chosen, for senders that number nothing. `daemon/arrivals.py` has the argument. |
 | Each client counts its own requests. | On paper. It cannot order two clients, or two runs of one program, and the record grows with their number. |
 | A cap names the version that it replaces. | On paper. A retry of a cap that had taken effect would undo another client's. |
 | **The home gives each request a number, and applies a cap only above the saved one.** | Chosen. It is a register with timestamps, and the home's versions already rise across restarts. |
@@ -17,7 +20,11 @@ The number is in the query, which release 1.0.0 ignores. If such a relay has dro
 
 **The cost.** One more round trip to the home for each cap and each start of the library's.
 
-**What is left.** A late cap with no number is byte for byte a new cap, so no home can refuse it. That test is an expected failure.
+A request with no number waits for one round trip, or for a delayed acknowledgement of about 40 ms. `tests/daemon/test_arrivals.py` tests that.
+
+**What is left.** A sender may leave the connection of an abandoned attempt open, or a proxy may pass the attempt on late. Take two histories. In one, that attempt is a cap of 2000 which arrives after a later cap of 500.
+In the other, the sender asks for 2000 again, on a connection of the same age. Every packet that the home receives is the same, and the end that would answer any question is alive in both.
+The first must change nothing and the second must take effect, so no home can be right in both. Waiting does not tell them apart. Those two tests are expected failures.
 
 **The tests.** The parts on caps and starts in `tests/protocol/test_order_of_requests.py`, and two in `tests/client/test_with_real_relays.py`. Chaos's senders now send late copies.
 

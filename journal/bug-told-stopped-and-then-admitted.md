@@ -10,3 +10,5 @@
 
 **A third reader** found that it still happened if the fresh judgement ended undecided. The sender was told to ask again, its follower was told `stopped`, and the next retry was admitted.
 Such a start now goes back to being a recovered stream, and the next retry has it judged again (`test_nor_is_it_told_stopped_when_that_start_is_dropped_undecided`). If its sender has gone, it takes only free air, and is abandoned like any other.
+
+**Since then,** [a start that anyone has followed is never judged afresh](bug-listed-and-then-refused.md), and the second fix has gone. `test_the_follower_of_a_recovered_stream_is_not_told_stopped_when_its_start_is_repeated` replaces both tests.

@@ -55,8 +55,8 @@ class Rooftop:
         return (self.folder / "log").read_text()
 
     @contextmanager
-    def open(self, method, path, body=None, headers=None):
-        with closing(http.client.HTTPConnection("127.0.0.1", self.port, timeout=15)) as connection:
+    def open(self, method, path, body=None, headers=None, timeout_s=15):
+        with closing(http.client.HTTPConnection("127.0.0.1", self.port, timeout=timeout_s)) as connection:
             connection.request(method, path, json.dumps(body) if isinstance(body, dict) else body, headers or {})
             with connection.getresponse() as response:
                 yield response

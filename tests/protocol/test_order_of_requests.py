@@ -3,7 +3,21 @@
 import pytest
 from msgspec.structs import replace
 
-from airfare.model.stream import BUSY, NEW_NUMBER, Cap, Grant, Refresh, Result, Start, State, Stop, Stream, Why
+from airfare.model.stream import (
+    BUSY,
+    NEW_NUMBER,
+    Cap,
+    Explain,
+    Grant,
+    Refresh,
+    Result,
+    Show,
+    Start,
+    State,
+    Stop,
+    Stream,
+    Why,
+)
 from airfare.protocol import constants
 from airfare.protocol.constants import REMEMBER_S
 from airfare.protocol.sessions.session import SessionPhase
@@ -193,6 +207,7 @@ def test_a_late_cap_does_not_undo_a_later_one(fault, arrived_before, later_is_nu
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a new cap; see journal/bug-late-caps.md")
 def test_a_late_cap_without_a_number_does_not_undo_a_later_one():
+    """It has passed the API's check that its sender is still there, as it would from a proxy that kept it."""
     simulation, late = admitted(), Cap("s", 2000)
     for cap in (late, Cap("s", 500), late):
         ask(simulation, "a", cap)
@@ -291,20 +306,94 @@ def test_a_numbered_start_is_disowned_only_by_a_sender_that_is_still_asking():
     assert ask(simulation, "a", replace(attempt, number=reply.number)).result is Result.REFUSED
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-an-unanswered-start-evicts.md")
-def test_a_stream_that_was_listed_as_active_is_not_refused_although_its_ok_was_lost():
+def ok_once_there_is_room(simulation, request):
+    assert ask(simulation, "a", request) == BUSY
+    simulation.add(Restart(simulation.now, "c"))
+    reply = insist(simulation, request)
+    assert (reply.result, reply.grant.state) == (Result.OK, State.ACTIVE)
+
+
+@pytest.mark.parametrize("disk", ["kept", "empty"])
+@pytest.mark.parametrize("after_a_crash", [False, True], ids=["as active", "as stalled"])
+@pytest.mark.parametrize("look", [Show("s"), Explain("s")], ids=["listed", "explained"])
+def test_a_stream_that_was_shown_is_not_refused_although_its_ok_was_lost(look, after_a_crash, disk):
     simulation = admitted()
-    if simulation.relay("a").session("s").grant.state is not State.ACTIVE:
-        pytest.fail("it is listed as soon as its `ok` is sent")
+    if after_a_crash:
+        without_room_after_a_crash(simulation)
+    assert simulation.relay("a").tentative == {"s"}
+    assert ask(simulation, "a", look).result is Result.OK
+    now = simulation.now
+    simulation.add(Crash(now, "a"), Restart(now + 1, "a", disk), *(() if after_a_crash else [Crash(now, "c")]))
+    wait(simulation, 5)
+    ok_once_there_is_room(simulation, Start(NEWS, unanswered=True))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-listed-and-then-refused.md")
+def test_the_start_of_a_stream_that_was_shown_is_answered_within_10_s_without_room():
+    simulation = admitted()
+    ask(simulation, "a", Show("s"))
     without_room_after_a_crash(simulation)
+    assert ask(simulation, "a", Start(NEWS, unanswered=True)).result is not Result.UNAVAILABLE
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-listed-and-then-refused.md")
+def test_a_stream_that_was_followed_just_before_the_crash_is_not_refused_although_its_ok_was_lost():
+    simulation = admitted()
+    simulation.add(Pause(simulation.now, "b"))
+    wait(simulation, 0.01)
+    ask(simulation, "a", Refresh("s"))
+    now = simulation.now
+    simulation.add(*(Crash(now, relay) for relay in "abc"), Restart(now + 1, "a", "empty"), Restart(now + 1, "b"))
+    wait(simulation, 5)
     assert ask(simulation, "a", Start(NEWS, unanswered=True)).result is not Result.REFUSED
+
+
+def test_a_stream_is_not_shown_while_its_home_cannot_save_that():
+    simulation = admitted()
+    simulation.add(Crash(simulation.now, "b"))
+    assert {ask(simulation, "a", look).result for look in (Show("s"), Explain("s"))} == {Result.UNAVAILABLE}
+    assert simulation.relay("a").tentative == {"s"}
+
+
+def hang_up(simulation, request):
+    host = simulation.hosts["a"]
+    send(simulation, request)
+    wait(simulation, 0.1)
+    (ticket,) = host._asked
+    host.relay.hang_up(host.clock, ticket, request.stream.name)
+
+
+@pytest.mark.parametrize("crash_after_s", [0.5, 1, 1.5, 2, 3])
+@pytest.mark.parametrize("unanswered", [True, False])
+def test_a_start_whose_sender_had_hung_up_is_refused_after_a_crash_whoever_has_looked(unanswered, crash_after_s):
+    simulation, request = running(), Start(NEWS, unanswered)
+    hang_up(simulation, request)
+    wait(simulation, crash_after_s)
+    without_room_after_a_crash(simulation)
+    assert ask(simulation, "a", Show("s")).result is Result.UNKNOWN
+    assert ask(simulation, "a", request).result is Result.REFUSED
+
+
+@pytest.mark.parametrize("away_s", [0.2, 1.2, 2, 2.5, 3, 10])
+def test_a_sender_that_has_hung_up_gets_its_ok_when_it_asks_again(away_s):
+    simulation = running()
+    hang_up(simulation, Start(NEWS))
+    wait(simulation, away_s)
+    assert ask(simulation, "a", Start(NEWS)).result is Result.OK
+
+
+def test_a_start_whose_sender_has_gone_for_good_leaves_the_air_to_another():
+    simulation = running(links=["ab", link("bc", 0.8)])
+    hang_up(simulation, Start(NEWS))
+    assert ask(simulation, "a", Start(replace(NEWS, name="other", asked_at=2))).result is Result.OK
+    assert live(simulation) == {"other": None}
 
 
 def test_a_later_run_of_a_program_does_not_disown_the_start_of_an_earlier_one():
     simulation = running()
     assert ask(simulation, "a", Start(NEWS, unanswered=True, asker=1)).result is Result.OK
     without_room_after_a_crash(simulation)
-    assert ask(simulation, "a", Start(NEWS, unanswered=True, asker=2)).result is Result.OK
+    ok_once_there_is_room(simulation, Start(NEWS, unanswered=True, asker=2))
     assert live(simulation) == {"s": None}
 
 
@@ -319,7 +408,9 @@ def test_a_sender_whose_ok_was_lost_does_not_disown_the_ok_of_another(other, aft
     ask(simulation, "a", first)
     if after_the_crash:
         without_room_after_a_crash(simulation)
-    assert ask(simulation, "a", other).result is Result.OK
+        ok_once_there_is_room(simulation, other)
+    else:
+        assert ask(simulation, "a", other).result is Result.OK
     without_room_after_a_crash(simulation)
     ask(simulation, "a", first)
     assert live(simulation) == {"s": None}
@@ -357,7 +448,6 @@ def test_nor_does_it_if_an_older_release_has_dropped_the_note_of_the_other():
     assert live(simulation) == {"s": None}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-one-sender-disowned-anothers-ok.md")
 def test_a_start_whose_ok_was_lost_gets_none_without_room_although_an_older_release_has_dropped_its_notes():
     simulation = admitted()
     drop_the_notes(simulation)
@@ -379,8 +469,8 @@ def pushed_grants(simulation, monkeypatch):
 
 
 @pytest.mark.parametrize("fault", ["no fault", "a pause"])
-@pytest.mark.parametrize("has_room", [True, False], ids=["admitted", "refused"])
-def test_the_follower_of_a_start_that_is_judged_afresh_is_told_stopped_only_if_that_is_refused(
+@pytest.mark.parametrize("has_room", [True, False], ids=["with room", "without"])
+def test_the_follower_of_a_recovered_stream_is_not_told_stopped_when_its_start_is_repeated(
     has_room, fault, monkeypatch
 ):
     simulation, request = admitted(), Start(NEWS, unanswered=True)
@@ -390,25 +480,24 @@ def test_the_follower_of_a_start_that_is_judged_afresh_is_told_stopped_only_if_t
     grants = pushed_grants(simulation, monkeypatch)
     send(simulation, request)
     simulation.add(*FAULTS[fault](simulation.now + 0.05))
-    wait(simulation, 0.1)
-    assert insist(simulation, request).result is (Result.OK if has_room else Result.REFUSED)
-    assert {grant.state for grant in grants} == {State.ACTIVE if has_room else State.STOPPED}
+    wait(simulation, 3)
+    if has_room:
+        assert insist(simulation, request).result is Result.OK
+    else:
+        ok_once_there_is_room(simulation, request)
+    assert grants[-1].state is State.ACTIVE and State.STOPPED not in {grant.state for grant in grants}
 
 
 @pytest.mark.parametrize("has_room", [True, False], ids=["admitted", "refused"])
-def test_nor_is_it_told_stopped_when_that_start_is_dropped_undecided(has_room, monkeypatch):
+def test_a_start_that_is_judged_afresh_and_dropped_undecided_is_judged_at_the_next_retry(has_room, monkeypatch):
     simulation, request = admitted(), Start(NEWS, unanswered=True)
     simulation.add(*FAULTS["a crash"](simulation.now))
     wait(simulation, 0.5)
-    assert ask(simulation, "a", Refresh("s")).grant.state is State.STALLED
-    grants = pushed_grants(simulation, monkeypatch)
     with monkeypatch.context() as patch:
         patch.setattr("airfare.protocol.sessions.session.Session._run_on_new_path", end_as_busy)
         assert ask(simulation, "a", request) == BUSY
-    assert State.STOPPED not in {grant.state for grant in grants}
     simulation.add(*(() if has_room else [Crash(simulation.now, "c")]))
     assert insist(simulation, request).result is (Result.OK if has_room else Result.REFUSED)
-    assert grants[-1].state is (State.ACTIVE if has_room else State.STOPPED)
 
 
 @across_faults

@@ -265,12 +265,21 @@ def test_a_start_is_not_refused_for_a_fade_that_is_over_within_a_round_trip():
     assert [reply.result for reply in replies(lines)] == ["ok"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-listed-and-then-refused.md")
 def test_one_that_is_only_repeated_may_have_been_answered_and_so_is_not_taken_back():
     simulation = saved_but_not_answered(25)
     simulation.run_until(24)
     _, request = simulation.hosts["a"].senders.pop("s")._asking
     simulation.run_until(25.1)
     assert ask(simulation, "a", replace(request, unanswered=False)).result == "ok"
+
+
+def test_it_is_told_to_ask_again_until_it_has_room():
+    simulation, request = with_its_sender_away(Stop(40, "other"))
+    simulation.run_until(25.1)
+    assert ask(simulation, "a", replace(request, unanswered=False)) == stream.BUSY
+    reply = ask(simulation, "a", replace(request, unanswered=False))
+    assert (reply.result, reply.grant.state) == (Result.OK, State.ACTIVE)
 
 
 def with_its_sender_away(*later, **more):
@@ -335,7 +344,9 @@ def test_a_start_that_was_never_answered_evicts_nobody_however_its_sender_comes_
     """Nor does the version that it then gets pass for a proof, even after another crash."""
     simulation, request = with_its_sender_away()
     simulation.run_until(25 + late_s)
-    grant = ask(simulation, "a", replace(request, unanswered=False) if repeats else stream.Refresh("s")).grant
+    if repeats:
+        simulation.hosts["a"].ask(replace(request, unanswered=False), lambda _: None)
+    grant = ask(simulation, "a", stream.Refresh("s")).grant
     for crashes in (True, False, True):
         if crashes:
             simulation.add(Crash(simulation.now, "a"), Restart(simulation.now + 0.1, "a"))
@@ -384,7 +395,6 @@ def test_a_stream_that_was_followed_before_the_crash_has_its_rank_again_with_no_
     assert simulation.relay("a").session("s").grant.state is State.ACTIVE
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-an-unanswered-start-evicts.md")
 def test_a_start_that_was_never_answered_gets_no_ok_without_room_although_it_does_not_say_unanswered():
     simulation, request = with_its_sender_away()
     simulation.run_until(27)

@@ -20,7 +20,7 @@ def summarize(shell: Shell, config: Config) -> Summary:
         trouble=shell.trouble,
         observe_only=isinstance(config.radio, LinuxSettings) and config.radio.observe_only,
         links=tuple(_links(shell)),
-        streams=tuple(map(_stream, shell.relay.sessions() or ())),
+        streams=tuple(map(_stream, shell.listing())),
     )
 
 

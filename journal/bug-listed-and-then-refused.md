@@ -1,0 +1,30 @@
+# A start that a crash interrupted got a misleading answer
+
+**How it showed.** A home saved a start, its sender never got the `ok`, and the home crashed. Another stream took the air. Then one of two things happened.
+
+- The stream was listed, and the sender's retry with `unanswered` was refused (`start-asked-again-after-a-crash` and `start-asked-again-much-later` in `make outside`).
+- The retry had no `unanswered`, or the record came from release 1.0.0, and it got `ok` for a stream that had no room.
+
+**The cause.** A home cannot tell a lost `ok` from one that reached a sender who does not follow. It guessed, and the listing and the answer guessed differently.
+
+**The fix.** The home says nothing of a start that it might have to take back.
+
+1. A start is saved only while a sender waits for the answer. One whose sender has hung up leaves nothing to be unsure of.
+2. Before the home shows a stream to anyone but its sender, in a listing, a `why` or to a follower after a restart, it saves that it has. Such a start is never withdrawn.
+3. A recovered start that cannot be withdrawn, and has no proof of an `ok`, gets 503 until it has air. If nobody follows it, abandonment ends that wait, and the answer is `ok` with a `stopped` grant.
+
+**What was tried before.**
+
+| attempt | what came of it |
+| --- | --- |
+| List a start only once nobody can disown it. | An acknowledged stream that nobody follows was never listed. |
+| Let a listing save that the start cannot be disowned, and nothing else. | Looking at a home turned a right refusal into an `ok` without room. Rule 3 mends that. |
+| Never refuse a saved start. | Every interrupted start without room waited, listed or not. |
+
+**The cost.** The first listing of a stream that nobody follows takes a commit, and gets 503 while nothing can be saved. A start under rule 3 is not answered within 10 s, even if an earlier attempt had its `ok`.
+No home can avoid that: it dies either just before sending the `ok` or just after, its disk and the retry are the same in both, a refusal is wrong in one history, and an `ok` in the other. The README lists the three expected failures.
+
+**Still open.** The first follower of a running stream is answered before its note is saved. If that follower is not the sender, the sender's `ok` was lost, and the home crashes within that commit, the retry can be refused.
+The home cannot tell that follower from the sender. To make it wait would stall a healthy stream whenever a commit takes over 1.05 s, as one lost datagram or a dead replica can make it.
+
+**The tests.** `tests/daemon/test_interrupted_starts.py`, and the part on starts in `tests/protocol/test_order_of_requests.py`.

@@ -1,0 +1,72 @@
+"""Requests without a number whose sender has given them up, although the relay never hears its reset."""
+
+import ctypes
+import json
+import socket
+import struct
+import time
+from contextlib import closing
+
+import pytest
+
+from tests.daemon.rooftops import LADDER, chain
+
+pytestmark = pytest.mark.realtime
+
+SO_ATTACH_FILTER, SO_DETACH_FILTER = 26, 27
+DROP_ALL = ctypes.create_string_buffer(struct.pack("HBBI", 0x06, 0, 0, 0))  # the BPF program `ret #0`
+
+
+@pytest.fixture(scope="module")
+def home(tmp_path_factory):
+    with chain(tmp_path_factory.mktemp("mesh")) as rooftops:
+        yield rooftops[0]
+        assert "Traceback" not in rooftops[0].log
+
+
+def connect(home):
+    return closing(socket.create_connection(("127.0.0.1", home.port), timeout=15))
+
+
+def arrive_unheard(attempt, path, body):
+    """The request arrives, and from then on nothing at all comes back from its sender's end."""
+    attempt.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(DROP_ALL)))
+    content = json.dumps(body)
+    head = f"PUT /v1/streams/{path} HTTP/1.0\r\nHost: 127.0.0.1\r\nContent-Length: {len(content)}\r\n\r\n"
+    attempt.sendall((head + content).encode())
+
+
+def hear_the_answer(attempt):
+    attempt.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
+    with attempt.makefile("rb") as answer:
+        return answer.readline().split()[:2]
+
+
+def test_a_late_cap_does_not_undo_a_later_one(home):
+    home.start_stream("capped")
+    with connect(home) as attempt:
+        for kbps in (2000, 500):
+            assert home.call("PUT", "/v1/streams/capped/cap", {"kbps": kbps})[0] == 200
+        arrive_unheard(attempt, "capped/cap", {"kbps": 2000})
+        time.sleep(1)
+        assert home.live_streams()["capped"] == 500
+
+
+def test_a_late_start_does_not_run(home):
+    with connect(home) as attempt:
+        arrive_unheard(attempt, "late", {"to": "c", "ladder": LADDER})
+        time.sleep(1)
+        assert "late" not in home.live_streams()
+
+
+@pytest.mark.parametrize("is_overtaken", [True, False])
+def test_a_cap_whose_sender_is_heard_only_later_takes_effect_unless_another_has_come_since(home, is_overtaken):
+    name = f"slow-{is_overtaken}"
+    home.start_stream(name)
+    with connect(home) as attempt:
+        arrive_unheard(attempt, f"{name}/cap", {"kbps": 2000})
+        home.call("GET", "/v1/status")
+        if is_overtaken:
+            assert home.call("PUT", f"/v1/streams/{name}/cap", {"kbps": 500})[0] == 200
+        assert hear_the_answer(attempt) == [b"HTTP/1.0", b"503" if is_overtaken else b"200"]
+    assert home.live_streams()[name] == (500 if is_overtaken else 2000)

@@ -1,0 +1,43 @@
+"""A home crashes, and its stream's route is gone when the sender, who has had no `ok`, asks again."""
+
+import signal
+import time
+
+import pytest
+
+from tests.daemon.rooftops import LADDER, chain, wait_for
+
+pytestmark = pytest.mark.realtime
+
+START = {"asked_at": 1, "unanswered": True}
+
+
+def restart_without_the_route(home, far_end):
+    home.stop()
+    far_end.stop()
+    home.start()
+    home.wait_until_ready()
+
+
+@pytest.mark.parametrize("path", ["/v1/streams", "/v1/streams/news", "/v1/summary"])
+def test_a_stream_that_was_listed_is_not_withdrawn(tmp_path, path):
+    with chain(tmp_path) as (home, _, far_end):
+        assert home.start_stream("news", **START)[0] == 200
+        wait_for(lambda: "active" in str(home.call("GET", path)))
+        restart_without_the_route(home, far_end)
+        assert home.start_stream("news", **START)[0] == 503
+        assert "news" in home.live_streams()
+
+
+def test_a_start_whose_sender_has_hung_up_is_not_admitted(tmp_path):
+    with chain(tmp_path) as (home, _, far_end):
+        far_end.process.send_signal(signal.SIGSTOP)
+        with (
+            pytest.raises(TimeoutError),
+            home.open("PUT", "/v1/streams/news", {"to": "c", "ladder": LADDER}, timeout_s=0.3),
+        ):
+            pass
+        time.sleep(0.2)
+        far_end.process.send_signal(signal.SIGCONT)
+        time.sleep(1.5)
+        assert home.live_streams() == {}
