@@ -11,5 +11,5 @@ for up to ten minutes. And whenever the home had room again, those stops took it
 
 **The tests.** `test_a_stream_is_stopped_while_a_full_home_puts_off_the_stops_of_hundreds_that_never_ran`, and `test_the_stops_of_starts_that_were_given_up_do_not_take_all_the_room`.
 
-**Still open.** A new stop waits for one retry of every stop that has been put off. Against a fake home, a third reader measured 1.7 s behind 2,000, and 33 s behind 34,000, which a gate with 2,000 households could reach in ten minutes at a full home.
-No fix was tried. The expected failure is `test_a_new_stop_does_not_wait_for_a_retry_of_every_stop_that_a_full_home_has_put_off`.
+**A second cause.** A new stop waited for one retry of every stop that had been put off. Against a fake home, a third reader measured 1.7 s behind 2,000, and 33 s behind 34,000, which a gate with 2,000 households could reach in ten minutes at a full home.
+Now only 256 retries at a time may queue for a turn. The test is `test_a_new_stop_does_not_wait_for_a_retry_of_every_stop_that_a_full_home_has_put_off`.

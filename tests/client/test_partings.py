@@ -90,7 +90,6 @@ def test_a_stream_is_stopped_while_a_full_home_puts_off_the_stops_of_hundreds_th
     assert asyncio.run(run())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-stops-that-clog-a-full-home.md")
 def test_a_new_stop_does_not_wait_for_a_retry_of_every_stop_that_a_full_home_has_put_off(monkeypatch):
     monkeypatch.setattr("airfare.client.partings.pause", lambda: asyncio.sleep(0))
     attempts = []

@@ -16,6 +16,7 @@ class Partings:
     def __init__(self) -> None:
         self._tasks: set[asyncio.Task[None]] = set()
         self._turns = asyncio.Semaphore(AT_ONCE)
+        self._retries = asyncio.Semaphore(AT_ONCE)  # so that a new stop queues for a turn behind only so many
         self._progress_at = 0.0  # when a stop was last added or answered
 
     def add(self, stop: Callable[[], Awaitable[object]]) -> "asyncio.Task[None]":
@@ -44,8 +45,10 @@ class Partings:
     async def _persist(self, stop: Callable[[], Awaitable[object]]) -> None:
         with suppress(Rejected, TimeoutError):
             async with asyncio.timeout(PERSIST_S):
-                while not await self._is_answered(stop):
-                    pass
+                is_answered = await self._is_answered(stop)
+                while not is_answered:
+                    async with self._retries:
+                        is_answered = await self._is_answered(stop)
                 self._progress_at = asyncio.get_running_loop().time()
 
     async def _is_answered(self, stop: Callable[[], Awaitable[object]]) -> bool:
