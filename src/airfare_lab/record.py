@@ -78,6 +78,16 @@ class Listing(_Line, frozen=True):
         return cls(t, relay, dict(sorted(caps.items())), tuple(sorted(in_doubt)))
 
 
+class Look(_Line, frozen=True):
+    """A client other than its sender asked about a stream, or, with a result, was answered.
+
+    An answer other than `ok` is recorded only if the stream's start had been acknowledged before the question.
+    """
+
+    stream: str
+    result: Result | None = None
+
+
 class Cost(_Line, frozen=True):
     relay: str
     sent_bytes: int
@@ -105,7 +115,7 @@ class End(_Line, frozen=True):
     pass
 
 
-Line: TypeAlias = Request | Reply | Rate | Thin | Fault | Prices | Listing | Cost | Packets | Airtime | End
+Line: TypeAlias = Request | Reply | Rate | Thin | Fault | Prices | Listing | Look | Cost | Packets | Airtime | End
 
 _decoder = msgspec.json.Decoder(Line)
 
@@ -166,7 +176,7 @@ class _Names:
                 yield "event", f"The scenario has no event {line.event}"
             if isinstance(self._events[line.event], StreamEvent) == isinstance(line, Fault):
                 yield "event", f"Event {line.event} is not a {'fault' if isinstance(line, Fault) else 'request'}"
-        if isinstance(line, Rate | Thin | Packets) and line.stream not in self._streams:
+        if isinstance(line, Rate | Thin | Look | Packets) and line.stream not in self._streams:
             yield "stream", f"The scenario has no stream {line.stream!r}"
         if isinstance(line, Thin | Prices | Listing | Cost | Airtime) and line.relay not in self._relays:
             yield "relay", f"The scenario has no relay {line.relay!r}"

@@ -8,7 +8,7 @@ from math import inf
 from airfare.model.stream import Result, State
 from airfare_lab.audit.run import Breach, Run
 from airfare_lab.audit.streams import History
-from airfare_lab.record import Listing, Prices
+from airfare_lab.record import Listing, Look, Prices
 from airfare_lab.scenario import Crash, Restart
 
 PRICED_S = 10.0
@@ -20,6 +20,11 @@ def durability(run: Run) -> Iterator[Breach]:
         at_home[stream.start.home].append(stream)
         yield from _ends_wrongly(stream)
         yield from _passes_its_cap(stream)
+    for look in run.each(Look):
+        if look.result is Result.OK and run.streams[look.stream].refused:
+            yield Breach(look.t, f"{look.stream} was shown to a second client, and its start was refused")
+        elif look.result not in (None, Result.OK):
+            yield Breach(look.t, f"{look.stream} was acknowledged, yet a second client was told `{look.result}`")
     for listing in run.each(Listing):
         for name in sorted(listing.streams.keys() - {stream.name for stream in at_home[listing.relay]}):
             yield Breach(listing.t, f"{listing.relay} lists {name}, which is not its stream")

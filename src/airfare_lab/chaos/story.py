@@ -51,6 +51,8 @@ def _words(scenario: Scenario, line: record.Line) -> str | None:
             return f"    {line.stream} {line.state} {line.kbps:g} {'>'.join(line.path or ())} {line.version}"
         case record.Thin():
             return f"    {line.relay} thins {line.stream} to {line.kbps}"
+        case record.Look() if line.result:
+            return f"    a second client asks about {line.stream}: {line.result}"
         case record.Listing():
             return f"    {line.relay} lists {line.streams}"
     return None

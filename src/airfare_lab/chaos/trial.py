@@ -137,6 +137,8 @@ def _draw_habits(rng: Random) -> Habits:
         second_client=rng.choice([0, 0.5]),
         follow_within_s=rng.choice([0, 0.375, 2.0]),
         show_versions=not like_the_library or rng.random() < 0.75,
+        hang_ups=rng.choice([0, 0, 0.3]),
+        onlookers=rng.choice([0, 0, 0.5]),
     )
 
 

@@ -2,6 +2,7 @@
 
 from collections import deque
 from collections.abc import Callable
+from functools import partial
 from random import Random
 from typing import Protocol
 
@@ -9,7 +10,20 @@ from msgspec.structs import replace
 
 from airfare.client.follower import Follower
 from airfare.model.ladder import Ladder
-from airfare.model.stream import NEW_NUMBER, Cap, Explain, Grant, Refresh, Reply, Request, Result, Start, Stop, Stream
+from airfare.model.stream import (
+    NEW_NUMBER,
+    Cap,
+    Explain,
+    Grant,
+    Refresh,
+    Reply,
+    Request,
+    Result,
+    Show,
+    Start,
+    Stop,
+    Stream,
+)
 from airfare.radio.routes import address_behind
 from airfare_lab import record, scenario
 from airfare_lab.simulator.agenda import Action
@@ -17,6 +31,8 @@ from airfare_lab.simulator.hazards import Habits
 
 RETRY_S = 0.1
 LATEST_S = 30.0  # for a copy of a request, and for a second client
+PATIENCE_S = 3.0  # the longest that an attempt waits before it is given up early
+LOOK_S = 2.0  # the longest between two questions of an onlooker
 
 
 class Home(Protocol):
@@ -34,6 +50,9 @@ class Home(Protocol):
 
     def ask(self, request: Request, answered: Callable[[Reply], None]) -> None:
         """Sends a request. It gets no answer if the relay has crashed, or crashes before answering."""
+
+    def hang_up(self, stream: str, answered: Callable[[Reply], None]) -> None:
+        """Gives up the start that was sent with this callback. A relay that is busy or paused does not notice."""
 
 
 class Sender:
@@ -84,6 +103,28 @@ class Sender:
             self._asking, self._asked_at = (index, self._request(event)), self._home.t
             self._home.lines.append(record.Request(self._home.t, index))
             self._ask(self._connection)
+            if self.starting and self._chance(self._habits.onlookers):
+                self._look_on()
+
+    def _chance(self, share: float) -> bool:
+        return share > 0 and self._rng.random() < share
+
+    def _look_on(self) -> None:
+        if self.starting:
+            name = self.follower.stream
+            self._look(Show(name) if self._rng.random() < 0.7 else Explain(name))
+            self._home.at(self._home.t + self._rng.uniform(0, LOOK_S), self._look_on)
+
+    def _look(self, request: Request) -> None:
+        """Sends a second client's request."""
+        name, was_admitted = self.follower.stream, self._admitted is not None
+
+        def answered(reply: Reply) -> None:
+            if reply.result is Result.OK or (was_admitted and reply.result is not Result.UNAVAILABLE):
+                self._home.lines.append(record.Look(self._home.t, name, reply.result))
+
+        self._home.lines.append(record.Look(self._home.t, name))
+        self._home.ask(request, answered)
 
     def _request(self, event: scenario.StreamEvent) -> Request:
         number = NEW_NUMBER if self._habits.like_the_library else None
@@ -98,13 +139,32 @@ class Sender:
             index, request = asking
             if isinstance(request, Start):
                 request = replace(request, waited_s=self._home.t - self._asked_at)
-            self._home.ask(request, lambda reply: self._answered(connection, index, reply))
+            if isinstance(request, Start) and request.number != NEW_NUMBER and self._chance(self._habits.hang_ups):
+                self._ask_impatiently(connection, index, request)
+            else:
+                self._home.ask(request, lambda reply: self._answered(connection, index, reply))
             if self._rng.random() < self._habits.late_copies:
-                self._send_later(request)
+                self._later(lambda: self._home.ask(request, lambda _: None))
 
-    def _send_later(self, request: Request) -> None:
-        at = self._home.t + LATEST_S * self._rng.random() ** 2
-        self._home.at(at, lambda: self._home.ask(request, lambda _: None))
+    def _ask_impatiently(self, connection: int, index: int, start: Start) -> None:
+        is_waiting = True
+
+        def answered(reply: Reply) -> None:
+            nonlocal is_waiting
+            if is_waiting:
+                is_waiting = False
+                self._answered(connection, index, reply)
+
+        def give_up() -> None:
+            if is_waiting:
+                self._home.hang_up(start.stream.name, answered)
+                answered(Reply(Result.UNAVAILABLE))
+
+        self._home.ask(start, answered)
+        self._home.at(self._home.t + self._rng.uniform(0, PATIENCE_S), give_up)
+
+    def _later(self, action: Action) -> None:
+        self._home.at(self._home.t + LATEST_S * self._rng.random() ** 2, action)
 
     def _answered(self, connection: int, index: int, reply: Reply) -> None:
         if connection != self._connection or self._asking is None or self._asking[0] != index:
@@ -133,7 +193,7 @@ class Sender:
                 self._home.ask(self._as_shown(self.follower.request), lambda _: None)
         if self._admitted and self._rng.random() < self._habits.second_client:
             repeated = request if isinstance(request, Stop) else self._admitted
-            self._send_later(self._rng.choice([Refresh(name), Explain(name), self._admitted, repeated]))
+            self._later(partial(self._look, self._rng.choice([Refresh(name), Explain(name), self._admitted, repeated])))
 
     def _as_shown(self, refresh: Refresh) -> Refresh:
         return refresh if self._habits.show_versions else Refresh(refresh.stream)

@@ -61,6 +61,8 @@ class Habits(Struct, frozen=True):
     second_client: float = 0.0  # the share of answers after which somebody else follows, asks why or repeats a request
     follow_within_s: float = 0.0  # of finding their home again
     show_versions: bool = True
+    hang_ups: float = 0.0  # the share of a start's attempts that are given up early, and made again
+    onlookers: float = 0.0  # the share of starts that somebody else lists or asks about until they are answered
 
 
 class Hazards(Struct, frozen=True):

@@ -1,8 +1,8 @@
 import pytest
 from msgspec.structs import replace
 
-from airfare.model.stream import State
-from airfare_lab.record import Prices
+from airfare.model.stream import Result, State
+from airfare_lab.record import Look, Prices
 from airfare_lab.scenario import Pause, Resume
 
 
@@ -10,6 +10,13 @@ def test_a_stream_must_not_be_stopped_unasked(story):
     story.start(1, "s", "ab")
     story.tell(5, "s", State.STOPPED)
     assert story.broken() == {"durability"}
+
+
+@pytest.mark.parametrize(("result", "broken"), [(Result.OK, set()), (Result.UNKNOWN, {"durability"})])
+def test_a_second_client_must_find_an_acknowledged_stream(story, result, broken):
+    story.start(1, "s", "ab")
+    story.lines.append(Look(5, "s", result))
+    assert story.broken() == broken
 
 
 def test_a_stopped_stream_must_not_run(story):
