@@ -24,13 +24,13 @@ def backbone(relays):
     return [link(ends, channel=n + 1) for n, ends in enumerate(pairwise(relays))]
 
 
-@late
-def test_a_start_is_answered_in_time_while_its_route_flaps_five_hops_away():
+@pytest.mark.parametrize(("reroute_s", "at"), [pytest.param(0, 5.3, marks=late), (0.5, 9), (1, 9)])
+def test_a_start_is_answered_in_time_while_its_route_flaps_five_hops_away(reroute_s, at):
     """The link e-f comes and goes every 2 s for half a minute, and the detour through x is always whole."""
     flapping = link("ef", ((0, 40), *((7 + 2 * n, 40 * (n % 2)) for n in range(14))), channel=6)
     rest = link("fg", channel=7), link("gh", channel=8), link("ex", cost=2, channel=9), link("xg", channel=10)
-    plan = mesh([*backbone("abcde"), flapping, *rest], start(5.3, "ah"), reroute_s=0, duration_s=45)
-    assert replies(Simulation(plan).finish())[0].t <= 5.3 + 10
+    plan = mesh([*backbone("abcde"), flapping, *rest], start(at, "ah"), reroute_s=reroute_s, duration_s=45)
+    assert replies(Simulation(plan).finish())[0].t <= at + 10
 
 
 @pytest.mark.parametrize("were_followed", [True, False], ids=["once followed", "never"])
