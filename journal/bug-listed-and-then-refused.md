@@ -21,8 +21,9 @@
 | Let a listing save that the start cannot be disowned, and nothing else. | Looking at a home turned a right refusal into an `ok` without room. Rule 3 mends that. |
 | Never refuse a saved start. | Every interrupted start without room waited, listed or not. |
 
-**The cost.** The first listing of a stream that nobody follows takes a commit, and gets 503 while nothing can be saved. A start under rule 3 is not answered within 10 s, even if an earlier attempt had its `ok`.
-No home can avoid that: it dies either just before sending the `ok` or just after, its disk and the retry are the same in both, a refusal is wrong in one history, and an `ok` in the other. The README lists the three expected failures.
+**The cost.** The first listing of a stream that nobody follows takes a commit, and gets 503 while nothing can be saved. So the daemon saves the note unasked 13 s after the `ok`, when a sender that missed it has asked again.
+A start under rule 3 is not answered within 10 s, even if an earlier attempt had its `ok`.
+No home can avoid that: it dies either just before sending the `ok` or just after, its disk and the retry are the same in both, a refusal is wrong in one history, and an `ok` in the other. The README lists the expected failures.
 
 **Still open.** The first follower of a running stream is answered before its note is saved. If that follower is not the sender, the sender's `ok` was lost, and the home crashes within that commit, the retry can be refused.
 The home cannot tell that follower from the sender. To make it wait would stall a healthy stream whenever a commit takes over 1.05 s, as one lost datagram or a dead replica can make it.

@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from airfare.daemon.shell import ANSWERED_S
 from tests.daemon.rooftops import LADDER, chain, wait_for
 
 pytestmark = pytest.mark.realtime
@@ -41,3 +42,17 @@ def test_a_start_whose_sender_has_hung_up_is_not_admitted(tmp_path):
         far_end.process.send_signal(signal.SIGCONT)
         time.sleep(1.5)
         assert home.live_streams() == {}
+
+
+NOT_YET_SAVED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="see journal/bug-listed-and-then-refused.md"
+)
+
+
+@pytest.mark.parametrize("after_s", [pytest.param(0, marks=NOT_YET_SAVED), ANSWERED_S + 3])
+def test_a_stream_that_nobody_follows_is_listed_although_its_home_can_save_nothing(tmp_path, after_s):
+    with chain(tmp_path) as (home, replica, _):
+        home.start_stream("news")
+        time.sleep(after_s)
+        replica.stop()
+        assert home.live_streams() == {"news": None}

@@ -8,7 +8,9 @@ arrived. If one has come since, this one is not carried out, because the acknowl
 
 import asyncio
 import socket
+import struct
 import termios
+from contextlib import suppress
 from fcntl import ioctl
 from itertools import count
 from typing import Any
@@ -54,10 +56,24 @@ async def _is_still_there(request: web.Request) -> bool:
 
 
 def _send_first_byte(request: web.Request) -> None:
-    """Sends it ahead, and leaves it out of whichever response follows."""
+    """Sends it ahead, and leaves it out of whichever response follows.
+
+    If none follows, the connection is reset. A client would take an orderly close for the end of a malformed answer.
+    """
     writer: Any = request.writer
-    write_headers = writer.write_headers
-    writer.write_headers = lambda status_line, headers: write_headers(status_line[len(FIRST_BYTE) :], headers)
+    write_headers, tcp = writer.write_headers, request.get_extra_info("socket")
+
+    def resets_on_close(resets: bool) -> None:
+        with suppress(OSError):
+            tcp.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", resets, 0))
+
+    async def write_the_rest(status_line: str, headers: object) -> None:
+        if request.transport:
+            resets_on_close(False)
+        await write_headers(status_line[len(FIRST_BYTE) :], headers)
+
+    resets_on_close(True)
+    writer.write_headers = write_the_rest
     writer.transport.write(FIRST_BYTE)
 
 
