@@ -7,7 +7,7 @@ import pytest
 from airfare_lab import record, scenario
 from airfare_lab.chaos import replay, run, stage, trunks
 from airfare_lab.chaos.timetable import Timetable
-from airfare_lab.chaos.trial import Climate, Trial, draw_trial
+from airfare_lab.chaos.trial import FIRST_FRESH_SEED, Climate, Trial, draw_trial
 from airfare_lab.simulator.hazards import Hazards
 from tests.lab.chaos.lateness import check_promises, expect_late
 from tests.lab.chaos.plants import PLANTS, answer_before_catching_up
@@ -30,6 +30,12 @@ def test_a_fixed_batch_of_busy_trunks_keeps_its_promises(seed):
     outcome = run(seed)
     scenario.check(outcome.scenario)
     check_promises(outcome)
+
+
+@pytest.mark.parametrize("seed", range(FIRST_FRESH_SEED, FIRST_FRESH_SEED + 8))
+def test_senders_that_hang_up_beside_onlookers_get_no_wrong_answer(seed):
+    """Only a start that is late for a known reason is let pass."""
+    assert not run(seed).broken
 
 
 def test_a_run_goes_on_until_a_relay_that_nobody_remembers_has_answered():
