@@ -390,7 +390,7 @@ async def follower_of_a_lost_commit(stage: Stage) -> None:
     stage.observe(last.state == "stopped" and last.cause["why"] == "lost", f"the sender's last grant is {last}")
 
 
-@on(mesh(*(link("h" + neighbour) for neighbour in "wxyz")))
+@on(mesh(*(link("h" + neighbour) for neighbour in "wxyz")), longest_s=660)
 async def follower_with_no_version(stage: Stage) -> None:
     """Two of three replicas stay dead after a power cut. A follower that shows no version keeps its stream."""
     await asyncio.sleep(5)

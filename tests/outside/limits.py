@@ -41,7 +41,8 @@ async def _statuses(sockets: list[socket]) -> Counter[str]:
     def status(each: socket) -> str:
         try:
             each.setblocking(False)
-            return each.recv(12, MSG_PEEK)[9:].decode() or "closed"
+            first = each.recv(12, MSG_PEEK)
+            return first[9:].decode() or ("waiting" if first else "closed")
         except BlockingIOError:
             return "waiting"
         except OSError:

@@ -5,7 +5,7 @@ import random
 from functools import partial
 
 from . import web
-from .directed import NEWS, enter, link, mesh
+from .directed import BASE_ONLY, NEWS, chain, enter, link, mesh
 from .disks import ABANDON_S, PAST_ABANDONMENT_S, Changes
 from .faults import BETWEEN_LOST_DISKS_S
 from .rooftops import rooftops
@@ -141,6 +141,28 @@ async def short_pauses_beside_a_dead_replica(stage: Stage) -> None:
             await stage.saboteur.pause(2, 2, "h")
     await start
     await stage.expect_active([stream], after_s=RESUME_S)
+
+
+@on(mesh(*chain("wab"), link("bc", 0.8)))
+async def starts_whose_oks_are_lost(stage: Stage) -> None:
+    """The sender waits, but its `ok` never reaches it. The home dies, the air goes to another, and it asks again."""
+    for trial, unanswered in enumerate([True, False]):
+        stage.clients.say_unanswered = unanswered
+        first = stage.name(f"first{trial}", "a", "c", BASE_ONLY, priority=1)
+        terms = first.terms | {"unanswered": unanswered}
+        lost = stage.clients.note(first, "start", terms)
+        await web.fetch(stage.mesh.ports["a"], "PUT", f"/v1/streams/{first.name}", terms)
+        lost.ended = stage.now()
+        await stage.clients.look("a", "list")
+        async with stage.saboteur.dead(["a"]):
+            await asyncio.sleep(18)
+            other = await stage.admit(f"other{trial}", "b", "c", BASE_ONLY)
+        again = stage.meanwhile(stage.ask_to_start(first, lost.errand))
+        await asyncio.sleep(2 * RESUME_S + 5)
+        await stage.stop(other)
+        await again
+        await stage.stop(first)
+        await asyncio.sleep(5)
 
 
 @on(PATIENT)

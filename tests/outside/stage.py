@@ -15,7 +15,6 @@ from .record import Case, Clock, Expectation, Fault, Grant, Record, Stream
 from .valley import Valley
 
 Ladder = list[tuple[int, float]]
-LONGEST_PLAY_S = 440
 
 
 class Stage:
@@ -125,6 +124,8 @@ class Run:
     """Whether every relay's listing and status are read each second."""
     launch: Callable[[Valley, int, Path, int], AbstractAsyncContextManager[Mesh]] = up
     """Starts the relays, given the seed, a folder and the first port."""
+    longest_s: float = 440
+    """After this it is given up as hung."""
     subscribes: bool = True
     """Whether a WebSocket is kept open to every relay. If not, each follower has a connection of its own."""
 
@@ -147,7 +148,7 @@ async def perform(run: Run, seed: int, folder: Path, first_port: int) -> Record:
             if run.watched:
                 stage.meanwhile(clients.watch(relay))
         try:
-            async with asyncio.timeout(LONGEST_PLAY_S):
+            async with asyncio.timeout(run.longest_s):
                 await run.play(stage)
         except TimeoutError:
             record.hung = True

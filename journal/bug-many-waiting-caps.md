@@ -1,0 +1,9 @@
+# Thousands of waiting caps are answered late
+
+**How it showed.** In the run `more-requests-than-a-relay-takes`, 8,192 caps for one stream waited for a dead replica. The last had its 503 after 35 s, and not 10.
+
+**The cause.** Each new request makes the home go through all that wait for the same stream, so the work grows with the square of their number.
+
+**It is open.** No fix has been tried.
+
+**The test.** `tests/protocol/test_many_waiting_caps.py` is an expected failure.
