@@ -21,6 +21,8 @@ class FrameKind(IntEnum):
     CONTROL = 1  # the relay's own datagrams, which it signs itself
     PROBE = 2
     RECEIPT = 3
+    QUESTION = 4
+    HEARSAY = 5
 
 
 class Frame(Struct, frozen=True):
