@@ -64,6 +64,9 @@ stopped, which in chaos is often at once. The contract allows every one of these
 
 ## What is left
 
+- **One lost start, if the break lasts.** No protocol can answer the start behind it both rightly and in 10 s. The relay before the seat dies, and in one history the last message that the home needs has just got through it, and in the other it has not.
+  The relays beyond the break get the same inputs in both, and can ask nobody. In the first the stream ran, so its seat is owed for 10 s from its stall, and `ok` for the second start is wrong. In the second it was never admitted, and `refused` is wrong.
+  Another round trip before the sender's `ok` only changes which message is the last.
 - **Two lost starts in a row.** If one start is lost as it is admitted and its home stays down, and then the next in the queue is too, those behind wait for both seats. Nobody who is up can know the right answer. We have not seen this since the change.
 - **A fade while a start is being saved** still costs that start another turn. 911405481 passes without any rule for this.
 - **A long queue with no reason to refuse.** Starts that block each other along 8 hops take about 2.7 s a turn, and a start behind three such turns has under a second to spare. Both of the closest runs above are of that kind: reseedings of 204802810.

@@ -10,7 +10,7 @@ Holding every start for 10 s after a restart would have been simpler, but would 
 
 **Tests.** `tests/protocol/test_forgotten_seats.py`.
 
-**Cost.** A start that does not fit beside what is owed waits up to 12 s. The figures are in [bug-silent-neighbours.md](bug-silent-neighbours.md#what-it-cost).
+**Cost.** A start that does not fit beside what is owed waits until the streams are back, and up to 12 s. The figures are in [bug-silent-neighbours.md](bug-silent-neighbours.md#what-it-cost).
 
 **Limits.** A base load of 5% or less is not saved, so it is lost if the relay and its neighbour restart together. So is any figure if both lose their disks, which is an expected failure. Holding all starts for 12 s at a relay that boots with an empty disk would mend that, and has not been tried.
 A stream that is away for longer than its seat's 10 s can still be preempted by a start of higher priority when it returns, as promised.
@@ -21,4 +21,4 @@ A second reader tried recovered streams, which need not leave what is owed, and 
 The audit puts the whole wait down to what restarted relays owe. A stream that is stopped during an outage never takes its seats back, so its share of a debt lasts the full 11.8 s, and one was stopped there; we did not trace it further.
 In the simulator the same valley is in time on 60 relays, and late on 40 and 58. So the test in real time can be neither a sure pass nor a strict expected failure.
 It now plays the same events for 10 s longer, holds such a start to 10 s after the debts end, and reports it as an expected failure and never as a pass. Every other promise is checked as before.
-The old assertion stays, as a strict expected failure, on 58 simulated relays: `test_a_busy_valley_answers_every_start_in_time_after_a_power_cut`. In three more real runs that start was answered after 17.2 to 17.4 s. Letting a stop pay off its stream's debt has not been tried.
+The old assertion stays, as a strict expected failure, on 58 simulated relays: `test_a_busy_valley_answers_every_start_in_time_after_a_power_cut`. In three more real runs that start was answered after 17.2 to 17.4 s. [That is now mended](bug-debts-kept-starts-waiting.md): the real-time test is back as it was, and the simulated one passes.

@@ -9,6 +9,10 @@ for 10 s of silence from a neighbour that last said that it was short of process
 
 **Tests.** `tests/protocol/test_needless_refusals.py`.
 
-**Cost.** A start toward a dead relay is refused up to 2 s later.
+**A second fix.** A total loss one way of over 4 s still refused a start, with half of its 10 s unused. A silence now refuses it only at the last moment, 8.9 s after it was first sent (`LAST_REFUSAL_S`).
 
-**Limit.** A link that loses every datagram one way for over 4 s still refuses starts. It cannot carry a stream then, and looks just like a dead relay, for which the answer is due in 10 s.
+**Cost.** A start toward a dead relay, or across a link that is down, is refused after 8.9 s, where it was about 2 s at first and then 4 s. A start with no route is refused as soon as before.
+
+**Limit.** A loss that lasts to that moment still refuses the start, and that cannot be helped in general. Take a path a-b-c on which nothing from c reaches b, and another on which c has died.
+a and b get the same inputs in both, whatever they ask, because no other relay hears c. The second must be answered within 10 s, and only `refused` is right there. So the first is refused too.
+Such a link could not have carried the stream at any time while the start was pending. Where c is busy and only b's datagrams are lost, or where c's beacons still arrive, b could tell the two apart and go on waiting. That has not been built.

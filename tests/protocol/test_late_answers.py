@@ -47,22 +47,17 @@ def test_a_start_beside_unfollowed_streams_is_answered_in_time(were_followed):
     assert len(answers) == 5 and answers[-1].t <= 17 + 10
 
 
-@pytest.mark.parametrize("within_s", [14, pytest.param(10, marks=late)])
-def test_a_start_that_fits_in_fairly_full_air_is_answered_in_time_after_a_power_cut(within_s):
+def test_a_start_that_fits_in_fairly_full_air_is_answered_in_time_after_a_power_cut():
     """Every relay is back after 1 s with its disk. The two base layers come to 87%."""
     power_cut = *(Crash(10, relay) for relay in "abcw"), *(Restart(11, relay) for relay in "abcw")
     links = [link("ab", 1.15), link("cb", 1.15), link("aw", channel=2)]
     _, answer = replies(Simulation(mesh(links, start(0, "ab"), *power_cut, start(11.2, "cb", "new"))).finish())
-    assert answer.result == "ok" and answer.t <= 11.2 + within_s
+    assert answer.result == "ok" and answer.t <= 11.2 + 10
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-forgotten-seats.md")
 def test_a_busy_valley_answers_every_start_in_time_after_a_power_cut():
     plan = busy_valley_with_a_power_cut(58)
-    broken = check(plan, Simulation(plan).finish())
-    if broken.keys() - {"answer"}:
-        pytest.fail(str(broken))
-    assert broken == {}
+    assert check(plan, Simulation(plan).finish()) == {}
 
 
 def after_an_outage(seed):
@@ -75,7 +70,7 @@ def test_a_start_that_was_first_sent_in_an_outage_is_answered_in_time(seed):
     check_promises(after_an_outage(seed))
 
 
-@pytest.mark.parametrize("seed", expect_late([911305654, 1, 2, 3], late={1, 2, 3}))
+@pytest.mark.parametrize("seed", expect_late([911305654, 1, 2, 3], late={911305654}))
 def test_a_start_is_answered_in_time_although_its_sender_does_not_say_how_long_it_has_waited(seed, monkeypatch):
     monkeypatch.setattr("airfare_lab.simulator.driver.replace", lambda request, **_: request)
     check_promises(after_an_outage(seed))

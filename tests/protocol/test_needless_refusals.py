@@ -43,8 +43,21 @@ def test_a_waiting_start_is_not_refused_because_its_lease_ends_for_a_moment(monk
     assert [reply.result for reply in replies(simulation.finish())] == ["ok"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-refused-for-a-short-silence.md")
-def test_a_start_that_fits_is_not_refused_while_its_link_loses_every_datagram_one_way_for_8_s():
+def is_refused_in_a_loss(lost, seconds):
     scenario = mesh(chain("abc"), start(5, "ac"), duration_s=20)
-    lines = Simulation(scenario, Hazards(losses=(OneWayLoss("c", "b", 5, 13, 1),))).finish()
-    assert "refusal" not in check(scenario, lines)
+    lines = Simulation(scenario, Hazards(losses=(OneWayLoss(*lost, 5, 5 + seconds, 1),))).finish()
+    return "refusal" in check(scenario, lines)
+
+
+def test_a_start_that_fits_is_not_refused_while_its_link_loses_every_datagram_one_way_for_8_s():
+    assert not is_refused_in_a_loss("cb", 8)
+
+
+@pytest.mark.parametrize("lost", ["ab", "ba", "bc", "cb"])
+def test_nor_is_it_in_a_loss_of_7_s_on_any_link_either_way(lost):
+    assert not is_refused_in_a_loss(lost, 7)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-refused-for-a-short-silence.md")
+def test_a_start_that_fits_is_not_refused_although_its_link_loses_every_datagram_one_way_until_its_answer_is_due():
+    assert not is_refused_in_a_loss("cb", 12)

@@ -52,7 +52,9 @@ def test_a_start_behind_the_seat_of_one_that_was_never_admitted_is_answered_with
     assert beyond_a_break(crash_at=1.1, asked_at=2)[1].t <= 12
 
 
-def test_the_seat_of_a_start_that_was_refused_at_a_break_is_freed_once_the_break_is_mended():
+def test_the_seat_of_a_start_that_was_refused_at_a_break_is_freed_once_the_break_is_mended(monkeypatch):
+    """The first is refused as early as one whose sender has already waited, or it would outlast this break."""
+    monkeypatch.setattr("airfare.protocol.sessions.session.LAST_REFUSAL_S", 0)
     first, second = beyond_a_break(1.1, 2, Restart(6.5, "b"))
     assert (first.result, second.result, second.t < 11) == (Result.REFUSED, Result.OK, True)
 

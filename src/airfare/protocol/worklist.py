@@ -26,6 +26,10 @@ class Worklist(Generic[Item]):
         if self._waiting and not self._alarm.armed:
             self._do_a_slice()
 
+    @property
+    def is_done(self) -> bool:
+        return not self._waiting
+
     def discard(self, item: Item) -> None:
         self._waiting.pop(item, None)
 

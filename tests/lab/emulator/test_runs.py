@@ -8,14 +8,10 @@ from msgspec.structs import replace
 from airfare.model.stream import State
 from airfare_lab import record, scenario
 from airfare_lab.audit import check
-from airfare_lab.audit.answers import ANSWER_S, answer
-from airfare_lab.audit.bases import BaseLoads
-from airfare_lab.audit.run import Run
-from airfare_lab.audit.unseen import BACK_S
+from airfare_lab.generate import generate
 from airfare_lab.scenario import Cap, Crash, Heal, Partition, Pause, Restart, Resume, Start, Stop
 from tests.daemon.rooftops import airfare
 from tests.lab.simulator.probe import chain
-from tests.lab.valleys import POWER_BACK_AT, busy_valley_with_a_power_cut
 
 pytestmark = pytest.mark.realtime
 
@@ -34,21 +30,12 @@ def last_rates(lines):
 
 
 def test_a_busy_valley_keeps_every_promise_through_a_fade_and_a_power_cut(tmp_path):
-    """Whether a start must wait for the airtime that restarted relays owe turns on the order of their messages.
-
-    So that lateness is held to its own bound here. `test_late_answers.py` holds the same valley to the promised 10 s.
-    """
-    valley = busy_valley_with_a_power_cut(RELAYS)
-    plan = replace(valley, duration_s=POWER_BACK_AT + BACK_S + ANSWER_S + 1)
+    plan = generate("demo", relays=RELAYS, duration_s=36)
+    cut = [fault for site in plan.relays for fault in (Crash(20, site.id), Restart(22, site.id))]
+    plan = replace(plan, events=tuple(sorted([*plan.events, *cut], key=lambda event: event.t)))
     lines = emulate(plan, tmp_path)
-    broken, run = check(plan, lines), Run(plan, lines)
-    late = broken.pop("answer", None)
-    assert broken == {}
-    assert list(answer(run, BaseLoads(run), but_for_the_unseen=True)) == []
-    rates = last_rates(line for line in lines if line.t <= valley.duration_s)
-    assert sum(rate.state is State.ACTIVE for rate in rates.values()) >= 5
-    if late:
-        pytest.xfail(f"{late[0].what}: see journal/bug-forgotten-seats.md")
+    assert check(plan, lines) == {}
+    assert sum(rate.state is State.ACTIVE for rate in last_rates(lines).values()) >= 5
 
 
 def test_every_kind_of_fault_costs_time_and_no_right_answer(tmp_path):

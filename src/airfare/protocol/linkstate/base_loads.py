@@ -45,6 +45,7 @@ class BaseLoads:
     def __init__(self, peers: Peers, disk: Disk, on_debts: Callable[[], None]) -> None:
         """`on_debts` is called when what is owed has changed. A saved figure is owed until its relay is verified."""
         self.ours: ChannelLoads = ()
+        self.repaid: set[int] = set()  # the relays that have said, in their present epoch, that their streams are back
         self._peers, self._disk, self._on_debts = peers, disk, on_debts
         try:
             self._saved = dict(_decode(disk.image.get(DISK_KEY, b"\x90")))
@@ -88,6 +89,12 @@ class BaseLoads:
         if told and permille > told.permille:
             self._told[tag][channel] = told._replace(permille=permille)
             self._save_alarm.within(0)
+
+    def on_repaid(self, tag: int, is_repaid: bool) -> None:
+        """A repaid debt is still kept until it lapses, since its relay may fail again before it next polls us."""
+        self.repaid = self.repaid | {tag} if is_repaid else self.repaid - {tag}
+        if any(debtor == tag for debtor, _ in self._debts):
+            self._on_debts()
 
     def on_verified(self, peer: Peer) -> None:
         """A neighbour in the same epoch still advertises its seats. In a new one, it owes them."""

@@ -115,14 +115,13 @@ class HeadEnd:
         """When a transient break should have cleared. That takes one round trip to it, as its first report did."""
         return self.blocked_at + (self.blocked_at - self.opened_at) + BREAK_CLEARS_S
 
-    @property
-    def break_is_certain_at(self) -> float:
-        """When a break has lasted too long to be a starved relay or a burst of loss. A missing route is neither."""
+    def break_is_certain_at(self, last_moment: float) -> float:
+        """When a break must be taken for real. A silence may be a burst of loss, so it has until the last moment."""
         if self._lease and self._has_only_lost_its_lease:
-            return self._lease.ends_at + BREAK_STANDS_S
+            return max(self._lease.ends_at + BREAK_STANDS_S, last_moment)
         cause = self.block.cause
         may_be_silence = cause is not None and cause.why is Why.UNREACHABLE and cause.next_hop is not None
-        return self.blocked_at + (BREAK_STANDS_S if may_be_silence else 0)
+        return max(self.blocked_at + BREAK_STANDS_S, last_moment) if may_be_silence else self.blocked_at
 
     @property
     def may_leave_a_seat(self) -> bool:

@@ -1,0 +1,104 @@
+"""A restarted relay's debt ends as soon as all its streams are back, and never sooner."""
+
+from itertools import pairwise
+
+import pytest
+
+from airfare.model.stream import State
+from airfare.protocol.guarding.reopening import DISK_KEY
+from airfare.protocol.ports import Survey
+from airfare.radio import script
+from airfare_lab.audit import check
+from airfare_lab.scenario import Control, Crash, Hearing, Pause, Restart, Resume, Stop
+from airfare_lab.simulator import Simulation
+from airfare_lab.simulator.hazards import Hazards, OneWayLoss
+from tests.protocol.meshes import kept_promises, link, mesh, rates, replies, start
+
+BACKBONE = "hstuvwxb"  # the stream crosses it, and then b-B, which conflicts with a-A
+EVERYONE = BACKBONE + "BaA"
+SLOW = Control(180, 0)
+
+
+def far_from_its_home(*events, mbps=0.9, pair="AB", first_link=40):
+    links = [link(ends, 40 if n else first_link, channel=n + 2) for n, ends in enumerate(pairwise(BACKBONE))]
+    links += link("bB", mbps), link("aA", mbps)
+    starts = start(0, "hB", "admitted"), start(12.1, "aA", "newcomer", priority=1)
+    return mesh(links, *starts, *events, hears=(Hearing(*pair, 1),), control=SLOW, duration_s=35)
+
+
+def power_cut(relays, late=()):
+    return *(Crash(11, each) for each in relays), *(Restart(18 if each in late else 12, each) for each in relays)
+
+
+def assert_the_seat_is_kept(scenario, hazards=None):
+    lines = Simulation(scenario, hazards or Hazards()).finish()
+    assert [reply.result for reply in replies(lines)] == ["ok", "refused"]
+    assert State.PREEMPTED not in [rate.state for rate in rates(lines, "admitted")]
+    assert not check(scenario, lines).keys() - {"answer"}
+
+
+@pytest.mark.parametrize(
+    "faults",
+    [power_cut(EVERYONE), (Pause(10, "b"), Resume(12, "b"))],
+    ids=["power cut", "pause"],
+)
+def test_a_start_that_only_just_fits_is_admitted_in_time_once_a_stream_from_eight_hops_away_is_back(faults):
+    _, lines = kept_promises(far_from_its_home(*faults, mbps=1.12, pair="Ab" if len(faults) == 2 else "AB"))
+    assert rates(lines, "newcomer")[0].t < 22
+
+
+def test_a_stream_that_is_stopped_in_the_outage_keeps_no_start_waiting():
+    _, lines = kept_promises(far_from_its_home(*power_cut("bBaA"), Stop(11.5, "admitted")))
+    assert rates(lines, "newcomer")[0].t < 18
+
+
+def test_restarts_in_a_row_do_not_add_up():
+    again = [fault for t in (16, 20, 24) for fault in (Crash(t, "B"), Restart(t + 0.5, "B"))]
+    _, lines = kept_promises(far_from_its_home(*power_cut("B"), *again, mbps=1.12))
+    assert rates(lines, "newcomer")[0].t < 22
+
+
+@pytest.mark.parametrize("late", BACKBONE)
+def test_the_seat_is_kept_while_any_relay_upstream_has_yet_to_boot(late):
+    assert_the_seat_is_kept(far_from_its_home(*power_cut(EVERYONE, late)))
+
+
+@pytest.mark.parametrize("way", ["hs", "sh", "xb", "bB", "Bb"])
+def test_the_seat_is_kept_while_datagrams_upstream_are_lost(way):
+    assert_the_seat_is_kept(far_from_its_home(*power_cut(EVERYONE)), Hazards(losses=(OneWayLoss(*way, 12, 17, 1),)))
+
+
+@pytest.mark.parametrize("disk", ["kept", "empty", "old"])
+def test_the_seat_is_kept_for_a_home_that_the_radios_have_yet_to_find(disk, monkeypatch):
+    def survey(links, *more):
+        return Survey({name: each for name, each in links.items() if each.kbps}, *more, proves_life=True)
+
+    monkeypatch.setattr(script, "Survey", survey)
+    faults = *power_cut(EVERYONE.replace("s", ""), late="h"), Crash(11, "s"), Restart(12, "s", disk)
+    assert_the_seat_is_kept(far_from_its_home(*faults, first_link=((0, 40), (11.5, 0), (18, 40))))
+
+
+def test_the_seat_is_kept_for_a_neighbour_that_a_relays_old_disk_does_not_name():
+    """b's disk is from before h first sent it a stream."""
+    links = link("hb", channel=2), link("hw", channel=3), link("bB", 0.9), link("aA", 0.9)
+    events = start(0, "hB", "admitted"), *power_cut("hwBaA", late="h"), Crash(11, "b"), start(12.1, "aA", "newcomer")
+    scenario = mesh(links, *events, Restart(12, "b"), hears=(Hearing("A", "B", 1),))
+    simulation = Simulation(scenario)
+    simulation.run_until(-0.1)
+    old = simulation.hosts["b"].disk.saved[DISK_KEY]
+    simulation.run_until(11.5)
+    simulation.hosts["b"].disk.saved[DISK_KEY] = old
+    assert [reply.result for reply in replies(simulation.finish())] == ["ok", "refused"]
+
+
+def test_a_start_is_admitted_in_time_although_a_relay_that_sent_no_stream_stays_off_after_a_power_cut():
+    links = link("hb", channel=2), link("hw", channel=3), link("bz", channel=4), link("bB", 1.12), link("aA", 1.12)
+    events = start(0, "hB", "admitted"), *power_cut("hwbBaA"), Crash(11, "z"), start(12.1, "aA", "newcomer")
+    lines = Simulation(mesh(links, *events, hears=(Hearing("A", "B", 1),))).finish()
+    assert rates(lines, "newcomer")[0].t < 22.1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-debts-kept-starts-waiting.md")
+def test_a_start_that_only_just_fits_is_admitted_in_time_although_the_other_streams_home_stays_off_after_a_power_cut():
+    lines = Simulation(far_from_its_home(*power_cut(EVERYONE[1:]), Crash(11, "h"), mbps=1.12)).finish()
+    assert rates(lines, "newcomer")[0].t < 22.1
