@@ -1,6 +1,7 @@
 import os
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -18,7 +19,7 @@ def first_failure(promise):
     return next((outcome for outcome in map(run, range(1, 400)) if promise in outcome.broken), None)
 
 
-@pytest.mark.parametrize("seed", expect_late(range(1, 121), late={12, 47, 63, 65, 119}))
+@pytest.mark.parametrize("seed", expect_late(range(1, 121), late=set()))
 def test_a_fixed_batch_keeps_its_promises(seed):
     outcome = run(seed)
     scenario.check(outcome.scenario)
@@ -87,6 +88,13 @@ def test_the_command_runs_a_batch_on_several_cores():
 
 
 def test_the_command_does_not_pass_a_run_in_which_a_start_was_late():
-    command = [sys.executable, "-m", "airfare", "chaos", "--runs", "1", "--seed", "65"]
+    """Few seeds are late, so the command is given a saved run with a dead relay."""
+    trial = Path(__file__).with_name("trials") / "52001368.trial.json"
+    program = (
+        "import pathlib, runpy; from airfare_lab.chaos import batch, trial;"
+        f"batch.run = lambda seed, policy: batch.replay(trial.load_trial(pathlib.Path({str(trial)!r})));"
+        "runpy.run_module('airfare', run_name='__main__')"
+    )
+    command = [sys.executable, "-c", program, "chaos", "--runs", "1", "--jobs", "1"]
     result = subprocess.run(command, text=True, capture_output=True, check=False)
     assert (result.returncode, "answered late" in result.stdout) == (3, True)

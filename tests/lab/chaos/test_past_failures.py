@@ -12,11 +12,7 @@ from tests.lab.chaos.lateness import check_promises, expect_late
 
 DIPS_FOR_LATE_STARTS = Path(__file__).with_name("trials") / "5700141.trial.json"
 TRIALS = sorted(set(Path(__file__).with_name("trials").glob("*.trial.json")) - {DIPS_FOR_LATE_STARTS})
-WITH_A_LATE_START = {
-    823663, 45100081, 52001368, 61800085, 61801989, 62001377, 71900579, 72003766, 72102979, 77002361,
-    301800599, 606600613, 606702115, 606902353, 606902559, 607200210, 607601413, 607701365, 717400596,
-    910504773, 911405481, 912504205, 912803997, 913402145,
-}  # fmt: skip
+WITH_A_LATE_START = {52001368, 606600613, 606902353, 910504773, 911405481, 913402145}
 """A replay is exact, but a change to the protocol's datagrams can tip 61800085, 607200210 and 912600481 either way."""
 
 
