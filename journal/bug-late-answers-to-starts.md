@@ -9,5 +9,5 @@ The tests are in `tests/protocol/test_late_answers.py`. One case is mended, one 
 | The start was first sent in an outage, and has no `waited_s`: 17 to 25 s from then, and 13 s with it. | The home cannot know how long it has waited, so it allows it the full time for seats to lapse. | Nothing was tried. `asked_at` could tell, but a wall clock that jumps would then have starts refused wrongly. |
 | Into fairly full air just after a power cut: 12.9 s, with every relay back. The check from outside sees such waits around most faults. | [Seats that a restarted relay may owe](bug-forgotten-seats.md) counted until they lapsed. | [Mended](bug-debts-kept-starts-waiting.md). |
 
-The saved run of the last case came to keep its 10 s by luck, and for a while its test only compared the two waits. A second reader put the first test back, and found that five of six other seeds are still late without `waited_s`, and none with it. Three of those were the expected failure, and since debts are repaid it is the saved run again.
+The saved run of the last case came to keep its 10 s by luck, and for a while its test only compared the two waits. A second reader put the first test back, and found that five of six other seeds are still late without `waited_s`, and none with it. Three of those were the expected failure, and which ones are late changes with the protocol's timing.
 A third reader made each seed a case of its own, so that the mark excuses nothing but a late start, and added the same seeds with `waited_s`.
