@@ -12,3 +12,7 @@ On real relays, 3,000 and then 4,000 streams that were closed at once were all s
 **The tests.** `tests/client/test_partings.py`.
 
 A second reader tried a home that is full, and found that [the stops of streams that never ran clogged it](bug-stops-that-clog-a-full-home.md).
+
+**On a machine with no processor time to spare,** `sends-closed-at-once` still left 2,205 of 3,000 behind. The home answered no stop within an attempt's 12 s, so the client took it for gone after 20 s.
+A client whose stops have had to queue now waits for two minutes without an answer, unless it cannot even connect. Closing it can take that long while its home is paused, switched off or full.
+The test is `test_a_closing_client_waits_for_a_home_that_is_too_busy_to_answer_any_of_its_hundreds_of_stops`.

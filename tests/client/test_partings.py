@@ -72,6 +72,29 @@ def test_a_closing_client_waits_longer_for_a_silent_home_while_some_stops_have_y
     assert asyncio.run(run()) == 300
 
 
+def test_a_closing_client_waits_for_a_home_that_is_too_busy_to_answer_any_of_its_hundreds_of_stops(monkeypatch):
+    for name in "sender.PARTING_S", "partings.PARTING_S", "partings.QUEUED_S":
+        monkeypatch.setattr(f"airfare.client.{name}", 0.05)
+
+    async def run():
+        async with SlowHome(away_s=1) as client:
+            await asyncio.gather(*(start_and_close(client, str(n)) for n in range(300)))
+        return len(client.stopped)
+
+    assert asyncio.run(run()) == 300
+
+
+def test_it_does_not_wait_that_long_for_a_home_that_is_down(monkeypatch):
+    for name in "PARTING_S", "QUEUED_S":
+        monkeypatch.setattr(f"airfare.client.partings.{name}", 0.05)
+
+    async def run():
+        async with asyncio.timeout(60), Client("127.0.0.1:9") as client:
+            return [client.stop_soon(str(n)) for n in range(300)]
+
+    assert all(stop.cancelled() for stop in asyncio.run(run()))
+
+
 def test_a_stream_is_stopped_while_a_full_home_puts_off_the_stops_of_hundreds_that_never_ran():
     class FullHome(Client):
         async def _try(self, method, path, shape, body):
