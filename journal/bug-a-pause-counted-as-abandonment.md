@@ -14,6 +14,14 @@
 
 - A second pause, before any neighbour was met again, abandoned a followed stream that was in doubt. The ledger now looks at its doubts every second, and begins their wait again after a gap.
 - The fix made a start that was first sent during the pause look like one from before the restart, so it waited. Starts are now compared with the time of the restart itself.
-- **Still open:** each pause begins the 12 s for a late replica again, so a pause in every 10 s keeps the home from answering. No fix was tried.
+- Each pause began the 12 s for a late replica again, so a pause in every 10 s kept the home from answering.
 
-Nobody has tried to break those two changes. By reading, the daemon's own count toward abandonment (`Shell.end_abandoned`) includes pauses too, for a stream that had no follower when the pause began. That is not tested.
+**One rule replaced those fixes.** Each wait had its own idea of a pause, and four more were wrong:
+
+- The daemon stopped a stream as `abandoned` if it had no follower when a long pause began.
+- A stop was forgotten during a pause of ten minutes, so a retry that had been waiting in the socket ran the stream again.
+- Such a retry also passed for a new start after an abandonment, since its `waited_s` was counted from the moment of reading.
+- Short pauses kept a stream in doubt for ever although nobody followed it.
+
+Now `Clock.awake` leaves out every pause of 1.05 s or more, and 2 s after it, in which queued input is read and the neighbours are met again. Every wait of the ledger that gives something up runs on it,
+and so do the memory of stops and the daemon's count. A home that pauses at least every 2 s gives up nothing until that ends. The tests are in `test_pauses.py`, and the daemon's is in `tests/daemon/test_main.py`.

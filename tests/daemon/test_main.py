@@ -6,6 +6,7 @@ import signal
 import socket
 import subprocess
 import threading
+import time
 from contextlib import ExitStack, suppress
 from itertools import takewhile
 from pathlib import Path
@@ -122,6 +123,18 @@ def test_a_stream_that_nobody_follows_is_ended(tmp_path):
             wait_for(lambda: "forgotten" not in home.live_streams())
             assert "followed" in home.live_streams()
         assert home.call("GET", "/v1/streams/forgotten")[1]["grant"]["cause"]["why"] == "abandoned"
+
+
+def test_a_pause_of_its_home_does_not_count_toward_the_end_of_a_stream_that_nobody_follows(tmp_path):
+    with chain(tmp_path, top="abandon_after_s = 4") as (home, *_):
+        home.start_stream("s")
+        time.sleep(1.3)  # until the home has noticed that nobody follows it
+        home.process.send_signal(signal.SIGSTOP)
+        time.sleep(4.5)
+        home.process.send_signal(signal.SIGCONT)
+        time.sleep(1)
+        assert "s" in home.live_streams()
+        wait_for(lambda: "s" not in home.live_streams(), 30)
 
 
 def test_the_key_is_rotated_while_the_mesh_runs(tmp_path):

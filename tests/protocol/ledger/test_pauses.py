@@ -2,11 +2,23 @@
 
 import pytest
 
-from airfare.model.stream import State
+from airfare.model import stream
+from airfare.model.stream import Result, State
+from airfare.protocol.constants import REMEMBER_S
 from airfare_lab.scenario import Pause, Restart, Resume
 from airfare_lab.simulator.hazards import Habits, Hazards
-from tests.protocol.ledger.stars import crash, listing, play, restart, star
-from tests.protocol.meshes import start
+from tests.protocol.ledger.stars import (
+    ABANDON_AFTER_S,
+    confirmed,
+    crash,
+    in_doubt,
+    listing,
+    lose_senders,
+    play,
+    restart,
+    star,
+)
+from tests.protocol.meshes import LADDERS, ask, start
 
 
 def restarted_without_x_and_y(pauses, *events):
@@ -28,7 +40,39 @@ def test_a_start_that_is_first_sent_during_the_pause_is_not_taken_for_one_from_b
     assert simulation.grant("new") is not None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-pause-counted-as-abandonment.md")
 def test_short_pauses_in_a_row_do_not_keep_a_home_waiting_for_a_late_replica():
     simulation = restarted_without_x_and_y([(25 + 10 * n, 27 + 10 * n) for n in range(20)], Restart(17, "x"))
     assert listing(simulation, 220) is not None
+
+
+def test_nor_do_they_keep_a_stream_in_doubt_that_nobody_follows():
+    simulation = restarted_without_x_and_y([(80 + 20 * n, 82 + 20 * n) for n in range(10)])
+    assert in_doubt(simulation, 79) == {"s"}
+    lose_senders(simulation, "s")
+    assert in_doubt(simulation, 79 + ABANDON_AFTER_S) == {"s"}
+    assert in_doubt(simulation, 79 + 2 * ABANDON_AFTER_S) == set()
+
+
+CAM = stream.Stream("cam", "d", LADDERS["flat"], 0)
+
+
+def test_a_retry_that_waited_through_a_long_pause_does_not_undo_its_stop():
+    """It arrived a few seconds after the stop, and is read only when the home runs again."""
+    simulation = play(star("xd", Pause(15, "h"), Resume(20 + REMEMBER_S, "h"), duration_s=700))
+    simulation.run_until(5)
+    confirmed(simulation, stream.Start(CAM))
+    confirmed(simulation, stream.Stop("cam"))
+    simulation.run_until(20.01 + REMEMBER_S)
+    answer = ask(simulation, "h", stream.Start(CAM))
+    assert answer.grant and answer.grant.state is State.STOPPED
+
+
+@pytest.mark.parametrize("pause_s", [100, REMEMBER_S])
+def test_nor_does_one_whose_stop_may_be_on_an_absent_disk(pause_s):
+    """It was first sent at 10 s, and this attempt arrived at 81 s."""
+    simulation = play(star("xyzd", start(1, "hd"), *crash(16, "hxy"), Restart(17, "h"), duration_s=900))
+    simulation.add(Pause(80, "h"), Resume(80 + pause_s, "h"))
+    simulation.run_until(80.01 + pause_s)
+    assert ask(simulation, "h", stream.Start(CAM, waited_s=71)).result is Result.UNAVAILABLE
+    simulation.run_until(simulation.now + 10)
+    assert listing(simulation, simulation.now) == {}
