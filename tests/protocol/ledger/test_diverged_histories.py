@@ -25,7 +25,7 @@ from tests.protocol.ledger.stars import (
     restore,
     star,
 )
-from tests.protocol.meshes import LADDERS, start
+from tests.protocol.meshes import LADDERS, ask, start
 
 CAM = stream.Start(stream.Stream("cam", "d", LADDERS["flat"], 0))
 SERVING_S = SERVES_WITHIN_S + 5
@@ -110,7 +110,6 @@ def test_the_right_changes_win_although_both_histories_have_skipped_to_the_same_
     assert listing(simulation, 130) == {"capped": 2000}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-branch-dropped-by-a-rollback.md")
 def test_the_right_changes_win_although_a_rollback_has_dropped_the_branch_of_the_other_history(monkeypatch):
     power_cuts = *crash(10, "hxyd"), *restart(11, "hxy"), *crash(35, "hxy"), *restart(36, "hxy")
     simulation = play(star("xyd", *STARTS, *power_cuts, duration_s=200))
@@ -212,3 +211,12 @@ def test_a_stream_that_is_stopped_after_both_abandonments_gets_a_higher_version_
     simulation.watch(lambda _, output: isinstance(output, stream.Grant) and issued.append(output))
     simulation.run_until(SECOND_AT + SERVING_S + 10)
     assert next(grant for grant in issued if grant.stream == "stopped").version > (INCARNATION_LEAP + 2, 0)
+
+
+def test_its_sender_is_never_answered_with_a_version_below_the_one_that_it_shows():
+    """It would ignore that grant, and so never learn that its stream has stopped."""
+    simulation = abandoned_twice(restarts_in_between=1)
+    simulation.run_until(SECOND_AT + SERVING_S + 10)
+    shown = (INCARNATION_LEAP + 2, 5)
+    grant = ask(simulation, "h", stream.Refresh("capped", shown)).grant
+    assert (grant.state, grant.version > shown) == (State.STOPPED, True)

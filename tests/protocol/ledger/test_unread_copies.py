@@ -52,10 +52,7 @@ def test_it_is_not_run_if_that_replica_has_its_stop():
     assert answer_at(simulation, 110).result is Result.REFUSED
 
 
-FORGETS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-two-old-disks-forget-a-stop.md")
-
-
-@pytest.mark.parametrize("old_back_at", [pytest.param(17, marks=FORGETS), 90], ids=["at once", "after the abandonment"])
+@pytest.mark.parametrize("old_back_at", [17, 90], ids=["at once", "after the abandonment"])
 def test_it_is_not_run_once_the_replica_with_its_stop_is_back_although_another_came_back_old(old_back_at):
     simulation = gone_on_without_x_and_y(Restart(old_back_at, "x"), Restart(130, "y"))
     old = backups(simulation, 15.3, "hx")

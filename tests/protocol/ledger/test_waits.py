@@ -90,12 +90,20 @@ def test_a_follower_with_a_false_version_holds_up_its_own_stream_at_most(name, v
         assert simulation.grant("bystander").state is State.ACTIVE
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be true, and x have stops of other streams too")
 def test_a_follower_with_a_false_version_holds_up_no_other_stream_while_a_neighbour_is_down():
     simulation = play(star("xyzd", start(1, "hd", "bystander"), *crash(10, "hx"), Restart(11, "h")))
     simulation.run_until(11.05)
     simulation.hosts["h"].ask(stream.Refresh("nothing", (7, 0)), lambda _: None)
     simulation.run_until(26)
+    assert simulation.grant("bystander").state is State.ACTIVE
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-follower-with-a-false-version.md")
+def test_nor_does_it_after_a_power_cut():
+    simulation = play(star("xyzd", start(1, "hd", "bystander"), *crash(10, "hxyzd"), *restart(11, "hyzd")))
+    simulation.run_until(11.05)
+    simulation.hosts["h"].ask(stream.Refresh("nothing", (7, 0)), lambda _: None)
+    simulation.run_until(45)
     assert simulation.grant("bystander").state is State.ACTIVE
 
 

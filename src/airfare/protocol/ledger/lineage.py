@@ -38,6 +38,11 @@ def cannot_know_of(copy: Manifest, change: Version | None, own: Manifest) -> boo
     return not may_follow(copy, Manifest(branches=until_then))
 
 
+def has_dropped_its_branches(copy: Manifest, change: Version | None, own: Manifest) -> bool:
+    """Whether a change was made in a branch, and the copy has none. It is a rival, or release 1.0.0 has written it."""
+    return not copy.branches and any(change and branch[0] <= change[0] for branch in own.branches)
+
+
 def is_the_same_run(ours: Saved, theirs: Saved, copy: Manifest) -> bool:
     """Whether two records are surely of one run of a stream. The very same request may have been made again."""
     if ours.stream.without_sender() != theirs.stream.without_sender() or ours.notes.begun is None:

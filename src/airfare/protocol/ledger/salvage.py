@@ -2,7 +2,7 @@
 
 Two old disks can outvote the only right one while it is down, and nothing shows that they have. When it is back, its
 stops take effect, and so do its caps, unless a later one has been saved. They are saved again under new versions.
-A start returns when a follower shows that it had the `ok`, but only while any stop of it would still be remembered.
+`gaps` has the rules for the streams that only one of the two sides has.
 
 The copy may also have a change that was never committed. That is harmless, since a request that has had no answer
 may take effect at any time.
@@ -37,23 +37,19 @@ def mended(ours: Saved, theirs: Saved, copy: Manifest, recovered: Manifest) -> S
         cause = None if why is Why.CANCELLED else theirs.cause  # The stream may have had its `ok` since.
         return ours if why in (Why.ABANDONED, Why.LOST) else replace(ours, end=theirs.end, cause=cause)
     is_comparable = copy.ledger_id == recovered.ledger_id and not cannot_know_of(copy, ours.notes.cap_number, recovered)
-    if is_comparable and _has_later_cap(ours.notes, theirs.notes, recovered.fence):
+    # A copy with something to salvage has left our history by its last branch, even if a rollback has hidden that.
+    unknown_from = recovered.branches[-1][0] if recovered.branches and not copy.branches else recovered.fence
+    if is_comparable and _has_later_cap(ours.notes, theirs.notes, unknown_from):
         return replace(ours, cap=theirs.cap, notes=replace(ours.notes, cap_number=theirs.notes.cap_number))
     return ours
 
 
-def continues(copy: Manifest, recovered: Manifest) -> bool:
-    return copy.ledger_id == recovered.ledger_id and not cannot_know_of(copy, recovered.version, recovered)
-
-
-def missed_start(theirs: Saved, recovered: Manifest) -> Saved | None:
-    """Returns a stream that began after the recovered copy. Its air may have been given away, so it has no rank."""
-    if theirs.end or theirs.doubt or (theirs.notes.begun or NEVER_SAVED) < recovered.version:
-        return None
-    return replace(theirs, notes=replace(theirs.notes, in_use=False, unproven_from=_EVERY_INCARNATION))
+def without_rank(missed: Saved) -> Saved:
+    """Returns a stream that the home has served without. Its air may have been given away, so it evicts nobody."""
+    return replace(missed, notes=replace(missed.notes, in_use=False, unproven_from=_EVERY_INCARNATION))
 
 
 def _has_later_cap(ours: SenderNotes, theirs: SenderNotes, incarnation: int) -> bool:
-    """A cap of this run is later than any on the copy, even if old disks have given the run too low an incarnation."""
+    """A cap of ours from this incarnation on is the later, even if old disks have given it too low a number."""
     number = ours.cap_number or NEVER_SAVED
     return number[0] < incarnation and (theirs.cap_number or NEVER_SAVED) > number

@@ -1,0 +1,89 @@
+"""Remembers the recoveries that may have missed commits, so that those can be made good when their copy is back.
+
+A quorum is proof against one old disk, and a census only among the neighbours that the home knows of. After a second
+fault, either may miss commits, and nothing shows that it has. So the manifest records a *gap*, with the version that
+was recovered. A copy that is *past* the gap has a later version, and was not written after that recovery.
+
+A gap is *open* for `REMEMBER_S`. Meanwhile the ledger has forgotten no stream that it knew of at or after that
+recovery. So a stream that it does not have was begun in the missed commits, and has not been stopped since.
+
+    evidence                                           while the gap is open      afterwards
+    -------------------------------------------------  -------------------------  ----------------------------
+    a follower of an unknown stream has seen past it   the stream is in doubt     it is void, as nobody followed
+    a copy past it has a stream that the ledger lacks  it returns if followed     the same
+    that copy has the stop of such a stream            the stop is remembered     it would be forgotten
+    a retry of that stream's start has been admitted   its stop or cap applies    it counts as a new stream
+    that copy no longer has a stream that was in use   the stream is stopped      the same
+"""
+
+from collections.abc import Iterable, Set
+
+from msgspec.structs import replace
+
+from airfare.model.stream import NEVER_SAVED, State, Stream, Version, Why
+from airfare.protocol.constants import INCARNATION_LEAP
+from airfare.protocol.ledger.lineage import cannot_know_of, has_dropped_its_branches
+from airfare.protocol.wire import Gap, Manifest, Saved, tag_of
+
+
+def opened(recovered: Manifest, random: int, absent: Iterable[str], sessions: Iterable[Saved]) -> Manifest:
+    """Adds a gap. There is room for one more: the first that is still open, or else the last."""
+    unused = [saved.notes.begun or NEVER_SAVED for saved in sessions if not (saved.end or saved.notes.in_use)]
+    tags = tuple(sorted(map(tag_of, absent)))[:2]
+    gap = Gap(recovered.fence, random, recovered.version, min([recovered.version, *unused]), tags)
+    earlier = [each for each in recovered.gaps if each.is_open][:1] or recovered.gaps[-1:]
+    return replace(recovered, gaps=(*earlier, gap))
+
+
+def closed(gaps: Iterable[Gap]) -> tuple[Gap, ...]:
+    """A closed gap is kept only until the neighbours that it missed have been read."""
+    return tuple(replace(gap, is_open=False) for gap in gaps if gap.absent)
+
+
+def after_reading(gaps: Iterable[Gap], read: Set[int]) -> tuple[Gap, ...]:
+    left = (replace(gap, absent=tuple(tag for tag in gap.absent if tag not in read)) for gap in gaps)
+    return tuple(gap for gap in left if gap.is_open or gap.absent)
+
+
+def is_among(gap: Gap, gaps: Iterable[Gap]) -> bool:
+    return any((each.since, each.random) == (gap.since, gap.random) for each in gaps)
+
+
+def passed_by(copy: Manifest, own: Manifest) -> Gap | None:
+    """Returns the first gap whose missed commits a copy has, if there is one."""
+    return next((gap for gap in own.gaps if _is_past(copy, gap, own)), None)
+
+
+def _is_past(copy: Manifest, gap: Gap, own: Manifest) -> bool:
+    may_be_ours = is_among(gap, copy.gaps) or (not copy.voters and copy.version[0] >= gap.since)  # 1.0.0 drops both
+    if copy.redirect or copy.version <= gap.after or may_be_ours:
+        return False
+    if copy.ledger_id != own.ledger_id:  # Only the first of all ledgers has never skipped incarnations.
+        return gap.after[0] < INCARNATION_LEAP <= copy.version[0]
+    return not cannot_know_of(copy, gap.after, own)
+
+
+def seen_past(seen: Version, own: Manifest) -> Gap | None:
+    """Returns an open gap in which a sender may have seen this version of the ledger."""
+    is_of_this_run = (own.fence, 0) <= seen <= own.version
+    return next((gap for gap in own.gaps if gap.is_open and gap.after < seen and not is_of_this_run), None)
+
+
+def counterpart(ours: Saved, theirs: Saved | None, copy: Manifest, gap: Gap, own: Manifest) -> Saved | None:
+    """Returns what a copy past this gap says of our run of a stream, in the form that `salvage.mended` compares."""
+    begun = ours.notes.begun
+    if begun is None:
+        return theirs
+    continues_ours = copy.ledger_id == own.ledger_id and not has_dropped_its_branches(copy, gap.after, own)
+    is_forgotten = theirs is None or (theirs.notes.begun or begun) > begun
+    if continues_ours and is_forgotten and begun < gap.in_use_before:  # One that is not in use may have been refused.
+        return replace(ours, end=State.STOPPED)
+    if theirs and gap.is_open and begun[0] >= gap.since and _would_have_answered(theirs, ours.stream):
+        return replace(theirs, stream=ours.stream, notes=replace(theirs.notes, begun=begun))
+    return theirs
+
+
+def _would_have_answered(theirs: Saved, start: Stream) -> bool:
+    """Whether a home that had this record would have taken the start for a retry."""
+    is_cancelled = theirs.cause is not None and theirs.cause.why is Why.CANCELLED
+    return is_cancelled or replace(start, asked_at=theirs.stream.asked_at) == theirs.stream

@@ -1,0 +1,174 @@
+"""What two bad disks have made a home miss is made good when the right copy is back, even streams that it lacks."""
+
+import pytest
+
+from airfare.model import stream
+from airfare.model.stream import Result, State
+from airfare.protocol.constants import REMEMBER_S
+from airfare_lab.scenario import Crash, Pause, Restart, Resume
+from tests.protocol.ledger.stars import (
+    SERVES_WITHIN_S,
+    backups,
+    confirmed,
+    crash,
+    discover,
+    in_doubt,
+    listing,
+    lose_senders,
+    play,
+    restart,
+    restore,
+    star,
+)
+from tests.protocol.ledger.test_two_old_disks import outvoted_start
+from tests.protocol.meshes import LADDERS, ask, link, mesh, start
+
+CAM = stream.Start(stream.Stream("cam", "x", LADDERS["flat"], 0))
+MEANWHILE = pytest.mark.parametrize(
+    "meanwhile",
+    [(), (Pause(75, "h"), Resume(78, "h")), (Crash(75, "h"), Restart(76, "h")), (*crash(75, "hx"), *restart(76, "hx"))],
+    ids=["running", "paused", "restarted", "another power cut"],
+)
+
+
+def follow(simulation, follower, until):
+    """Returns the results that a follower gets, which asks every 5 s."""
+    results = []
+    for t in range(int(simulation.now) + 1, until, 5):
+        simulation.at(t, lambda: simulation.hosts["h"].ask(follower, lambda reply: results.append(reply.result)))
+    simulation.run_until(until + 10)
+    return results
+
+
+@MEANWHILE
+@pytest.mark.parametrize("back_at", [120, 800])
+def test_a_followed_start_is_never_denied_and_returns_however_long_the_right_disk_stays_away(back_at, meanwhile):
+    simulation, follower = outvoted_start(back_at)
+    simulation.add(*meanwhile)
+    results = follow(simulation, follower, back_at + 30)
+    assert set(results) == {Result.UNAVAILABLE, Result.OK}
+    assert simulation.relay("h").session("late").grant.state is State.ACTIVE
+    assert simulation.relay("h").status().salvaged == ("late",)
+
+
+def test_it_takes_only_free_air():
+    simulation, follower = outvoted_start(back_at=100)
+    follow(simulation, follower, 95)
+    sessions = simulation.relay("h")._roles.ledger.sessions
+    assert listing(simulation, 110) == {"first": None, "late": None}
+    assert not any(saved.notes.in_use for saved in sessions.values() if saved.stream.name == "late")
+
+
+def test_it_does_not_return_if_it_was_stopped_while_in_doubt():
+    simulation, follower = outvoted_start(back_at=800)
+    assert ask(simulation, "h", follower).result is Result.UNAVAILABLE
+    confirmed(simulation, stream.Stop("late"))
+    follow(simulation, follower, 850)
+    assert (listing(simulation, 870), in_doubt(simulation, 870)) == ({"first": None}, set())
+
+
+@MEANWHILE
+def test_a_start_returns_for_a_follower_that_comes_only_after_the_right_disk(meanwhile):
+    simulation, follower = outvoted_start(back_at=65)
+    simulation.add(*meanwhile)
+    simulation.run_until(100)
+    assert ask(simulation, "h", follower).result is Result.OK
+
+
+def test_a_stop_that_was_forgotten_before_a_restart_is_not_undone_after_it():
+    simulation, follower = outvoted_start(back_at=65)
+    ask(simulation, "h", stream.Stop("late"))
+    simulation.add(*crash(700, "hxy"), *restart(701, "hxz"), Restart(740, "y"))
+    simulation.run_until(760)
+    assert ask(simulation, "h", follower).result is not Result.OK
+    assert listing(simulation, 850) == {"first": None}
+
+
+def outvoted(changes, back_after_s, *meanwhile):
+    """h and x are restored to 13 s. Only y has the changes, and it is back long after the power cut."""
+    simulation = play(star("xyz", start(1, "hx", "first", "news"), Crash(13.9, "z"), duration_s=2000))
+    simulation.run_until(8)
+    confirmed(simulation, stream.Refresh("first"))
+    old = backups(simulation, 13, "hx")
+    lose_senders(simulation, "first")
+    simulation.run_until(30)
+    changes(simulation)
+    t = max(simulation.now, 40)
+    simulation.add(*crash(t, "hxy"), *restart(t + 1, "hxz"), Restart(t + back_after_s, "y"), *meanwhile)
+    restore(simulation, t + 0.5, old)
+    assert listing(simulation, t + 20) == {"first": None}
+    return simulation, t + back_after_s
+
+
+def start_and_stop(simulation):
+    confirmed(simulation, CAM)
+    confirmed(simulation, stream.Stop("cam"))
+
+
+def stop_before_the_start(simulation):
+    assert ask(simulation, "h", stream.Stop("cam")).result is Result.UNKNOWN
+
+
+@MEANWHILE
+@pytest.mark.parametrize("changes", [start_and_stop, stop_before_the_start])
+@pytest.mark.parametrize("retry_at", [61, 140], ids=["before it is back", "after"])
+def test_a_retried_start_does_not_outlast_the_stop_on_the_right_disk(retry_at, changes, meanwhile):
+    simulation, _ = outvoted(changes, 80, *meanwhile)
+    simulation.run_until(retry_at)
+    ask(simulation, "h", CAM)
+    assert listing(simulation, 160) == {"first": None}
+
+
+def test_a_retried_start_gets_the_cap_from_the_right_disk():
+    def start_and_cap(simulation):
+        confirmed(simulation, CAM)
+        confirmed(simulation, stream.Cap("cam", 5000))
+
+    simulation, back_at = outvoted(start_and_cap, 80)
+    confirmed(simulation, CAM)
+    assert listing(simulation, back_at + 10) == {"first": None, "cam": 5000}
+
+
+def test_another_stream_that_has_taken_the_name_since_stays():
+    simulation, back_at = outvoted(start_and_stop, 80)
+    confirmed(simulation, stream.Start(stream.Stream("cam", "z", LADDERS["flat"], 60)))
+    assert listing(simulation, back_at + 20) == {"first": None, "cam": None}
+
+
+@pytest.mark.parametrize("back_after_s", [80, 2 * REMEMBER_S])
+def test_a_stop_takes_effect_although_the_right_disk_has_forgotten_the_stream(back_after_s):
+    def stop_and_wait(simulation):
+        confirmed(simulation, stream.Stop("first"))
+        simulation.run_until(50 + REMEMBER_S)
+
+    simulation, back_at = outvoted(stop_and_wait, back_after_s)
+    confirmed(simulation, CAM)
+    assert listing(simulation, back_at + 10) == {"cam": None}
+    assert simulation.relay("h").status().salvaged == ("first",)
+
+
+def test_a_copy_that_is_only_stale_brings_back_no_stop_that_has_been_forgotten():
+    simulation = play(star("xyz", Crash(15, "y"), *crash(700, "hxz"), *restart(701, "hxz"), duration_s=900))
+    simulation.run_until(5)
+    start_and_stop(simulation)
+    simulation.add(Restart(730, "y"))
+    simulation.run_until(740)
+    assert ask(simulation, "h", CAM).grant.state is State.ACTIVE
+
+
+@pytest.mark.parametrize("follows_after_s", [10, 40], ids=["before it is found", "after"])
+def test_a_followed_start_returns_from_a_neighbour_that_no_disk_within_reach_knew_of(follows_after_s):
+    """h is taken for new, and goes on with d. It loses its disk again, and finds x, which remembers an earlier time."""
+    t = 17 + SERVES_WITHIN_S + 5
+    first = *crash(16, "hx"), Restart(17, "h", "empty"), start(20, "hd", "new")
+    again = *crash(t, "hd"), Restart(t + 1, "x"), Restart(t + 1, "h", "empty"), Restart(t + 25, "d")
+    simulation = play(mesh([link("hx"), link("hd", ((0, 0), (17, 20)))], *first, *again, duration_s=200))
+    simulation.run_until(t - 1)
+    follower = stream.Refresh("new", simulation.grant("new").version)
+    lose_senders(simulation, "new")
+    simulation.run_until(t + 1.01)
+    discover(simulation, but="d")
+    simulation.at(t + 25.01, lambda: discover(simulation))
+    assert listing(simulation, t + follows_after_s) == {}
+    assert Result.UNKNOWN not in follow(simulation, follower, t + 50)
+    assert listing(simulation, t + 70) == {"new": None}
