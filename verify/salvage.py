@@ -1,7 +1,7 @@
 """Checks what a home learns from the copies that a recovery went on without, with the real rules for it.
 
 `verify/ledger.py` explores single writes, within the bound of one old disk. This model goes past that bound, in larger
-steps. A home and its three replicas keep one stream name, and every change is stored at once by all that are up. A
+steps. A home and its four voters keep one stream name, and every change is stored at once by all that are up. A
 power cut may leave neighbours off, and the home's disk, alone or with a neighbour's, may come back from one earlier
 moment. The sender repeats the same request, so any start may be a retry, and it does not say how old it is.
 
@@ -24,9 +24,9 @@ from airfare.protocol.ledger import doubt, gaps, lineage, recovery, salvage
 from airfare.protocol.ledger.recovery import Disks, Proof, Senders
 from airfare.protocol.wire import Manifest, Saved, SenderNotes, tag_of
 
-HOME, NEIGHBOURS = "h", "xyz"
+HOME, NEIGHBOURS = "h", "vxyz"
 STREAM = Stream("s", "x", ((1, 1.0),), 0.0)
-FOUNDED = Manifest(1, (1, 1), tuple(NEIGHBOURS), voters=tuple(NEIGHBOURS))
+FOUNDED = Manifest(1, (1, 1), tuple("xyz"), voters=tuple(NEIGHBOURS))
 
 
 class Copy(NamedTuple):
@@ -49,13 +49,13 @@ class Confirmed(NamedTuple):
 class World(NamedTuple):
     changes: int  # how many more may happen
     power_cuts: int
-    disks: tuple[Copy, ...] = (Copy(),) * 4  # the home's comes first
+    disks: tuple[Copy, ...] = (Copy(),) * 5  # the home's comes first
     up: str = NEIGHBOURS
     recovered: Manifest = FOUNDED
     missed: Copy | None = None  # the newest copy past a gap
     backup: tuple[Copy, ...] | None = None
     is_restored: bool = False
-    has_lost_z: bool = False
+    has_lost_two: bool = False
     confirmed: Confirmed = Confirmed()
     is_excused: bool = False  # a start that two old disks have admitted has run for ten minutes, and counts as new
 
@@ -91,11 +91,11 @@ class SalvageModel:
         if world.changes:
             yield from _requests(world._replace(changes=world.changes - 1))
         yield "REMEMBER_S passes", _ten_minutes_later(world, len(self.old))
-        yield "its follower comes", _followed(world)
+        yield "its sender follows it, or repeats its start", _followed(world)
         for name in sorted(set(NEIGHBOURS) - set(world.up)):
-            yield (name, "is back"), _commit(_read(world._replace(up="".join(sorted(world.up + name))), name))
-        if world.up == NEIGHBOURS and world.power_cuts and world.changes and not world.has_lost_z:
-            yield "z dies", world._replace(up="xy", has_lost_z=True)
+            yield (name, "is back"), _commit(_read(world, name))
+        if world.up == NEIGHBOURS and world.power_cuts and world.changes and not world.has_lost_two:
+            yield "v and z die", world._replace(up="xy", has_lost_two=True)
         if world.power_cuts:
             yield from self._power_cuts(world._replace(power_cuts=world.power_cuts - 1))
             if not (world.backup or world.is_restored):
@@ -108,15 +108,13 @@ class SalvageModel:
             disks = tuple(old if name in self.old else kept for name, kept, old in pairs)
             fates["old"] = world._replace(disks=disks, backup=None, is_restored=True, missed=None)
         for fate, after in fates.items():
-            for up in "xyz", "xz", "yz", "xy":
-                yield ("a power cut leaves", up, "up, with disks", fate), _recover(after._replace(up=up), up)
-            if len(self.old) == 1:  # A fourth neighbour, which has no copy, would let the home commit.
-                yield ("the home goes on with z, with disks", fate), _recover(after._replace(up="z"), "z")
+            for up in "vxyz", "vxz", "vyz", "vxy", "vz":
+                yield ("a power cut leaves", up, "up, with disks", fate), _recover(after._replace(up=""), up)
 
 
 def _requests(world: World) -> Moves:
     own, confirmed = world.disks[0], world.confirmed
-    if own.saved is None and not own.manifest.unread:
+    if own.saved is None and not own.manifest.unread and _followed(world) == world:
         started = Saved(0, STREAM, notes=SenderNotes(in_use=True, begun=own.manifest.version))
         is_a_retry = confirmed.runs or confirmed.stop_is_remembered
         yield "a start", _commit(_put(world, started))._replace(confirmed=confirmed if is_a_retry else Confirmed(True))
@@ -124,9 +122,10 @@ def _requests(world: World) -> Moves:
         cap, notes = 1 + world.changes, replace(own.saved.notes, cap_number=own.manifest.version)
         capped = _commit(_put(world, replace(own.saved, cap=cap, notes=notes)))
         yield ("a cap of", cap), capped._replace(confirmed=confirmed._replace(cap=cap))
-    if own.runs or own.saved is None:
-        stopped = doubt.stopped(own.saved, None) if own.saved else doubt.stopped(Saved(0, STREAM), Why.CANCELLED)
-        yield "a stop", _commit(_put(world, stopped))._replace(confirmed=Confirmed(stop_is_remembered=True))
+    stopped = doubt.stopped(own.saved, None) if own.saved else doubt.stopped(Saved(0, STREAM), Why.CANCELLED)
+    noted = gaps.with_its_stop_noted(stopped, own.manifest)
+    after = world if noted == own.saved else _commit(_put(world, noted))
+    yield "a stop", after._replace(confirmed=Confirmed(stop_is_remembered=True))
 
 
 def _ten_minutes_later(world: World, old_disks: int) -> World:
@@ -144,8 +143,11 @@ def _ten_minutes_later(world: World, old_disks: int) -> World:
 
 def _followed(world: World) -> World:
     own, missed = world.disks[0], world.missed
-    is_open = missed and any(gap.is_open and gaps.is_among(gap, missed.manifest.gaps) for gap in own.manifest.gaps)
-    return _commit(_put(world, missed.saved)) if missed and missed.runs and is_open and not own.saved else world
+    for gap in own.manifest.gaps:
+        is_kept = missed and gap.is_open and gaps.is_among(gap, missed.manifest.gaps)
+        if is_kept and missed and missed.saved and gaps.may_replace(own.saved, gap):
+            return _commit(_put(world, missed.saved))
+    return world
 
 
 def _recover(world: World, up: str) -> World:
@@ -180,14 +182,16 @@ def _read(world: World, name: str) -> World:
         theirs_of_ours = gaps.counterpart(ours, theirs, copy, gap, own) if gap else theirs
         ours = salvage.mended(ours, theirs_of_ours or ours, copy, world.recovered)
     if gap:
-        missed = Copy(Manifest(version=copy.version, gaps=(gap,)), None if ours else theirs)
+        is_missed = theirs and gaps.is_missed(theirs, ours, gap)
+        missed = Copy(Manifest(version=copy.version, gaps=(gap,)), theirs if is_missed else None)
     if theirs and theirs.end is State.STOPPED and (doubt.may_have_later_stops(copy, own, tag) or (gap and gap.is_open)):
         ours = ours or theirs
-    read = set(map(tag_of, world.up))
+    up = "".join(sorted(world.up + name))
+    read = set(map(tag_of, up))
     unread, fence = doubt.still_unread(copy, own, tag, read), max(own.fence, copy.version[0] + 1)
     fence = fence if copy.version > max(own.version, (own.fence, 0)) else own.fence
     own = replace(own, fence=fence, unread=unread, gaps=gaps.after_reading(own.gaps, read))
-    return _with_own(world, Copy(own, ours))._replace(missed=missed)
+    return _with_own(world, Copy(own, ours))._replace(missed=missed, up=up)
 
 
 def _put(world: World, saved: Saved | None) -> World:

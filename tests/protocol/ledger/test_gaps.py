@@ -119,14 +119,16 @@ def test_a_retried_start_does_not_outlast_the_stop_on_the_right_disk(retry_at, c
     assert listing(simulation, 160) == {"first": None}
 
 
-def test_a_retried_start_gets_the_cap_from_the_right_disk():
+@pytest.mark.parametrize("retry_at", [61, 140], ids=["before it is back", "after"])
+def test_a_retried_start_gets_the_cap_from_the_right_disk(retry_at):
     def start_and_cap(simulation):
         confirmed(simulation, CAM)
         confirmed(simulation, stream.Cap("cam", 5000))
 
-    simulation, back_at = outvoted(start_and_cap, 80)
+    simulation, _ = outvoted(start_and_cap, 80)
+    simulation.run_until(retry_at)
     confirmed(simulation, CAM)
-    assert listing(simulation, back_at + 10) == {"first": None, "cam": 5000}
+    assert listing(simulation, 160) == {"first": None, "cam": 5000}
 
 
 def test_another_stream_that_has_taken_the_name_since_stays():
@@ -145,6 +147,39 @@ def test_a_stop_takes_effect_although_the_right_disk_has_forgotten_the_stream(ba
     confirmed(simulation, CAM)
     assert listing(simulation, back_at + 10) == {"cam": None}
     assert simulation.relay("h").status().salvaged == ("first",)
+
+
+def outvoted_second_run():
+    """The old disks have the stop of the first stream named cam. Only y has the second, and is back at 740 s."""
+    simulation = play(star("xyz", Crash(13.9, "z"), duration_s=900))
+    simulation.run_until(5)
+    start_and_stop(simulation)
+    old = backups(simulation, 13, "hx")
+    simulation.run_until(650)
+    confirmed(simulation, CAM)
+    follower = stream.Refresh("cam", ask(simulation, "h", stream.Refresh("cam")).grant.version)
+    simulation.add(*crash(660, "hxy"), *restart(661, "hxz"), Restart(740, "y"))
+    restore(simulation, 660.5, old)
+    assert listing(simulation, 680) == {}
+    return simulation, follower
+
+
+@pytest.mark.parametrize("follows_at", [700, 760], ids=["before it is back", "after"])
+def test_a_start_returns_although_the_old_disks_have_the_stop_of_an_earlier_stream_of_its_name(follows_at):
+    simulation, follower = outvoted_second_run()
+    simulation.run_until(follows_at)
+    follow(simulation, follower, 780)
+    assert listing(simulation, 800) == {"cam": None}
+
+
+@pytest.mark.parametrize("follows_at", [681, 720, 760], ids=["before the stop", "before it is back", "after"])
+def test_it_does_not_if_that_name_has_been_stopped_again(follows_at):
+    simulation, follower = outvoted_second_run()
+    simulation.at(700, lambda: simulation.hosts["h"].ask(stream.Stop("cam"), lambda _: None))
+    simulation.add(Crash(710, "h"), Restart(711, "h"))
+    simulation.run_until(follows_at)
+    follow(simulation, follower, 780)
+    assert listing(simulation, 800) == {}
 
 
 def test_a_copy_that_is_only_stale_brings_back_no_stop_that_has_been_forgotten():

@@ -6,11 +6,12 @@ was recovered. A copy that is *past* the gap has a later version, and was not wr
 
 A gap is *open* for `REMEMBER_S`. Meanwhile the ledger has forgotten no stream that it knew of at or after that
 recovery. So a stream that it does not have was begun in the missed commits, and has not been stopped since.
+It may also have an earlier stream of the same name, as stopped. So a stop that comes while a gap is open is noted.
 
     evidence                                           while the gap is open      afterwards
     -------------------------------------------------  -------------------------  ----------------------------
     a follower of an unknown stream has seen past it   the stream is in doubt     it is void, as nobody followed
-    a copy past it has a stream that the ledger lacks  it returns if followed     the same
+    a copy past it has a stream that the ledger lacks  it returns if asked for    the same
     that copy has the stop of such a stream            the stop is remembered     it would be forgotten
     a retry of that stream's start has been admitted   its stop or cap applies    it counts as a new stream
     that copy no longer has a stream that was in use   the stream is stopped      the same
@@ -63,10 +64,26 @@ def _is_past(copy: Manifest, gap: Gap, own: Manifest) -> bool:
     return not cannot_know_of(copy, gap.after, own)
 
 
-def seen_past(seen: Version, own: Manifest) -> Gap | None:
-    """Returns an open gap in which a sender may have seen this version of the ledger."""
+def seen_past(seen: Version, own: Manifest) -> list[Gap]:
+    """Returns the open gaps in which a sender may have seen this version of the ledger."""
     is_of_this_run = (own.fence, 0) <= seen <= own.version
-    return next((gap for gap in own.gaps if gap.is_open and gap.after < seen and not is_of_this_run), None)
+    return [gap for gap in own.gaps if gap.is_open and gap.after < seen and not is_of_this_run]
+
+
+def is_missed(theirs: Saved, ours: Saved | None, gap: Gap) -> bool:
+    """Whether a copy past this gap runs a stream that we lack. We may have an earlier stream of that name."""
+    is_later = ours is None or (theirs.notes.begun or NEVER_SAVED) > (ours.notes.begun or NEVER_SAVED)
+    return not (theirs.end or theirs.doubt) and is_later and may_replace(ours, gap)
+
+
+def may_replace(ours: Saved | None, gap: Gap) -> bool:
+    """Whether a missed start may take this record's name. A stop since the gap may have been meant for that start."""
+    return ours is None or (ours.end is not None and (ours.notes.stopped_in or 0) < gap.since)
+
+
+def with_its_stop_noted(stopped: Saved, own: Manifest) -> Saved:
+    is_open = any(gap.is_open for gap in own.gaps)
+    return replace(stopped, notes=replace(stopped.notes, stopped_in=own.fence)) if is_open else stopped
 
 
 def counterpart(ours: Saved, theirs: Saved | None, copy: Manifest, gap: Gap, own: Manifest) -> Saved | None:
@@ -76,14 +93,16 @@ def counterpart(ours: Saved, theirs: Saved | None, copy: Manifest, gap: Gap, own
         return theirs
     continues_ours = copy.ledger_id == own.ledger_id and not has_dropped_its_branches(copy, gap.after, own)
     is_forgotten = theirs is None or (theirs.notes.begun or begun) > begun
-    if continues_ours and is_forgotten and begun < gap.in_use_before:  # One that is not in use may have been refused.
-        return replace(ours, end=State.STOPPED)
-    if theirs and gap.is_open and begun[0] >= gap.since and _would_have_answered(theirs, ours.stream):
-        return replace(theirs, stream=ours.stream, notes=replace(theirs.notes, begun=begun))
-    return theirs
+    has_ended = continues_ours and is_forgotten and begun < gap.in_use_before  # One not in use may have been refused.
+    may_be_a_retry = gap.is_open and begun[0] >= gap.since
+    if theirs and (has_ended or may_be_a_retry) and is_a_retry(ours.stream, theirs):
+        # Our run has stood in for theirs. A start sets the cap too, to none.
+        notes = replace(theirs.notes, begun=begun, cap_number=theirs.notes.cap_number or theirs.notes.begun)
+        return replace(theirs, stream=ours.stream, notes=notes)
+    return replace(ours, end=State.STOPPED) if has_ended else theirs
 
 
-def _would_have_answered(theirs: Saved, start: Stream) -> bool:
+def is_a_retry(start: Stream, theirs: Saved) -> bool:
     """Whether a home that had this record would have taken the start for a retry."""
     is_cancelled = theirs.cause is not None and theirs.cause.why is Why.CANCELLED
     return is_cancelled or replace(start, asked_at=theirs.stream.asked_at) == theirs.stream

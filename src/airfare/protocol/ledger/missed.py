@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 
+from airfare.model.stream import Version
 from airfare.protocol.disk import Disk, StoredLedger, load_stored_ledgers
 from airfare.protocol.ledger import gaps
 from airfare.protocol.wire import Gap, Manifest, Saved
@@ -16,7 +17,7 @@ class MissedStarts:
         self._stored = load_stored_ledgers(disk, FOLDER).get(home, StoredLedger(disk, home, FOLDER))
         self._by_name = {saved.stream.name: saved for saved in self._stored.sessions.values()}
 
-    def newest(self, gap: Gap) -> tuple[int, int]:
+    def newest(self, gap: Gap) -> Version:
         """Returns the version up to which the commits that were missed at this gap have been read."""
         stored = self._stored.manifest
         return stored.version if gaps.is_among(gap, stored.gaps) else gap.after
@@ -24,9 +25,9 @@ class MissedStarts:
     def keep(self, gap: Gap, copy: Manifest, starts: Iterable[Saved]) -> None:
         self._store(Manifest(version=copy.version, gaps=(gap,)), starts if gap.is_open else ())
 
-    def get(self, name: str, own: Manifest) -> Saved | None:
-        is_open = any(gap.is_open and gaps.is_among(gap, self._stored.manifest.gaps) for gap in own.gaps)
-        return self._by_name.get(name) if is_open else None
+    def get(self, name: str, ours: Saved | None, own: Manifest) -> Saved | None:
+        gap = next((gap for gap in own.gaps if gap.is_open and gaps.is_among(gap, self._stored.manifest.gaps)), None)
+        return self._by_name.get(name) if gap and gaps.may_replace(ours, gap) else None
 
     def forget(self) -> None:
         self._store(self._stored.manifest, ())
