@@ -12,6 +12,11 @@ and says nothing of a stream that began in the home's branch. If that copy is on
 
 **The cost.** A field at the end of the manifest. The model of two abandonments needs four neighbours and two restarts, which is more than `make verify` explores.
 
-**What is left.** The second abandonment can report an unfollowed stream as stopped under a lower version than the first did. No disk or sender within reach knows of the first, so only a clock could order them.
+**What is left.** The second abandonment can report an unfollowed stream as stopped under a lower version than the first did. No disk or sender within reach knows of the first, so only a clock could order them:
+the home may go on with z and d and then with x and y, or the other way round, and it sees the same disks when it is first as when it is second. Whichever of the two gets the lower number is wrong in one of these histories.
+Waiting for the absent copies would tell them apart, but then no stop could be confirmed until they were back.
 
-**Tests.** The three that use `abandoned_twice`, in `tests/protocol/ledger/test_diverged_histories.py`.
+A follower that showed the higher version ignored that last grant, and stayed stalled for good. The home now skips past a shown version before it answers, while it knows that it may have missed a copy.
+So a lower version is seen only in a listing, or by a client that shows none.
+
+**Tests.** Those that use `abandoned_twice`, in `tests/protocol/ledger/test_diverged_histories.py`.

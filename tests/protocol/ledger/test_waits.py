@@ -99,7 +99,7 @@ def test_a_follower_with_a_false_version_holds_up_no_other_stream_while_a_neighb
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-follower-with-a-false-version.md")
-def test_nor_does_it_after_a_power_cut():
+def test_a_false_follower_holds_up_no_other_stream_after_a_power_cut():
     simulation = play(star("xyzd", start(1, "hd", "bystander"), *crash(10, "hxyzd"), *restart(11, "hyzd")))
     simulation.run_until(11.05)
     simulation.hosts["h"].ask(stream.Refresh("nothing", (7, 0)), lambda _: None)
