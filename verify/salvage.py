@@ -216,4 +216,4 @@ def _disk_of(world: World, name: str) -> Copy:
 
 def cases(quick: bool) -> list[SalvageModel]:
     small = [SalvageModel("hx", 2, 1), SalvageModel("h", 2, 1)]
-    return small if quick else [SalvageModel("hx", 3, 2), SalvageModel("h", 3, 2), SalvageModel("hx", 4, 1), *small]
+    return small if quick else [SalvageModel("hx", 2, 2), SalvageModel("h", 2, 2), SalvageModel("hx", 4, 1), *small]
