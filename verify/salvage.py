@@ -145,7 +145,7 @@ def _followed(world: World) -> World:
     own, missed = world.disks[0], world.missed
     for gap in own.manifest.gaps:
         is_kept = missed and gap.is_open and gaps.is_among(gap, missed.manifest.gaps)
-        if is_kept and missed and missed.saved and gaps.may_replace(own.saved, gap):
+        if is_kept and missed and missed.saved and gaps.is_missed(missed.saved, own.saved, gap):
             return _commit(_put(world, missed.saved))
     return world
 

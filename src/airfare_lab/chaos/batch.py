@@ -19,6 +19,7 @@ from airfare_lab.audit.run import Breach
 from airfare_lab.audit.unseen import SILENT_S
 from airfare_lab.chaos.dead import WAITING, is_waiting, revive
 from airfare_lab.chaos.judge import LATE, judge
+from airfare_lab.chaos.manifests import Manifests
 from airfare_lab.chaos.saboteur import Saboteur
 from airfare_lab.chaos.story import story
 from airfare_lab.chaos.timetable import LAST_WORD_S
@@ -102,12 +103,13 @@ def replay(trial: Trial) -> Outcome:
 
 def _finish(trial: Trial, simulation: Simulation) -> Outcome:
     lines: list[Line] = []
+    manifests = Manifests(simulation)
     try:
         simulation.run_until(trial.scenario.duration_s)
         if trial.scenario.duration_s == trial.timetable.duration_s:  # A saved trial may have been prolonged already.
             _wait_for_late_answers(simulation)
         lines = simulation.finish()
-        broken = judge(trial, simulation.scenario, lines)
+        broken = judge(trial, simulation.scenario, lines, manifests)
     except Exception:
         broken = {"error": [Breach(simulation.now, traceback.format_exc())]}
     waiting, late = broken.pop(WAITING, []), broken.pop(LATE, [])

@@ -27,7 +27,8 @@ class MissedStarts:
 
     def get(self, name: str, ours: Saved | None, own: Manifest) -> Saved | None:
         gap = next((gap for gap in own.gaps if gap.is_open and gaps.is_among(gap, self._stored.manifest.gaps)), None)
-        return self._by_name.get(name) if gap and gaps.may_replace(ours, gap) else None
+        saved = self._by_name.get(name)
+        return saved if saved and gap and gaps.is_missed(saved, ours, gap) else None
 
     def forget(self) -> None:
         self._store(self._stored.manifest, ())
