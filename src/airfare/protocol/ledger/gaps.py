@@ -56,7 +56,8 @@ def passed_by(copy: Manifest, own: Manifest) -> Gap | None:
 
 
 def _is_past(copy: Manifest, gap: Gap, own: Manifest) -> bool:
-    may_be_ours = is_among(gap, copy.gaps) or (not copy.voters and copy.version[0] >= gap.since)  # 1.0.0 drops both
+    knows_of_it = is_among(gap, copy.gaps) or (gap.since, gap.random) in copy.branches
+    may_be_ours = knows_of_it or (not copy.voters and copy.version[0] >= gap.since)  # Release 1.0.0 drops all three.
     if copy.redirect or copy.version <= gap.after or may_be_ours:
         return False
     if copy.ledger_id != own.ledger_id:  # Only the first of all ledgers has never skipped incarnations.
