@@ -68,13 +68,16 @@ class SalvageModel:
     old: str  # the disks that may come back old, together and once
     changes: int
     power_cuts: int
+    running: bool = False  # the stream has been started already
 
     @property
     def name(self) -> str:
-        return f"salvage: old disks at {self.old}, {self.changes} changes, {self.power_cuts} power cuts"
+        running = ", running" * self.running
+        return f"salvage: old disks at {self.old}, {self.changes} changes, {self.power_cuts} power cuts{running}"
 
     def initial(self) -> list[World]:
-        return [World(self.changes, self.power_cuts)]
+        world = World(self.changes, self.power_cuts)
+        return [dict(_requests(world))["a start"] if self.running else world]
 
     def check(self, world: World) -> None:
         own, confirmed = world.disks[0], world.confirmed
@@ -215,5 +218,6 @@ def _disk_of(world: World, name: str) -> Copy:
 
 
 def cases(quick: bool) -> list[SalvageModel]:
-    small = [SalvageModel("hx", 2, 1), SalvageModel("h", 2, 1)]
-    return small if quick else [SalvageModel("hx", 2, 2), SalvageModel("h", 2, 2), SalvageModel("hx", 4, 1), *small]
+    small = [SalvageModel("hx", 2, 1, running=True), SalvageModel("hx", 2, 1), SalvageModel("h", 2, 1)]
+    large = [SalvageModel("hx", 4, 1), SalvageModel("hx", 1, 2, running=True), SalvageModel("h", 1, 2, running=True)]
+    return small if quick else [*large, *small]
