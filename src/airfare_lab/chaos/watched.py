@@ -30,6 +30,7 @@ class WatchedRelay(Relay):
         outputs = super().poll(now)
         self._polls += 1
         self.uses()
+        self.awake_time(now)
         has_work_left = self.deadline <= now  # so its tables may be half changed
         if has_work_left or self._polls % POLLS_PER_LISTING == 0:
             self._read_as_the_api_does()
