@@ -46,7 +46,8 @@ def mended(ours: Saved, theirs: Saved, copy: Manifest, recovered: Manifest) -> S
 
 def without_rank(missed: Saved) -> Saved:
     """Returns a stream that the home has served without. Its air may have been given away, so it evicts nobody."""
-    return replace(missed, notes=replace(missed.notes, in_use=False, unproven_from=_EVERY_INCARNATION))
+    shared = missed.notes.shared or missed.notes.in_use  # so that no retry can withdraw it
+    return replace(missed, notes=replace(missed.notes, in_use=False, shared=shared, unproven_from=_EVERY_INCARNATION))
 
 
 def _has_later_cap(ours: SenderNotes, theirs: SenderNotes, incarnation: int) -> bool:
