@@ -62,8 +62,10 @@ def _callers(stage: Stage, stack: ExitStack, paths: list[str], headers: str = ""
 
 
 def _expect_memory(stage: Stage, when: str) -> None:
-    used_mb = resident_mb(stage.mesh.pids["a"])
-    stage.observe(used_mb < MEMORY_MB, f"{when}, the relay has {used_mb:.0f} MB, and its service allows {MEMORY_MB}")
+    used_mb = resident_mb(stage.mesh.pids["a"], "VmHWM")
+    stage.observe(
+        used_mb < MEMORY_MB, f"{when}, the relay has had {used_mb:.0f} MB, and its service allows {MEMORY_MB}"
+    )
 
 
 @on(mesh(*chain("abc")))
@@ -121,19 +123,24 @@ async def more_requests_than_a_relay_takes(stage: Stage) -> None:
             stage.observe(found["waiting"] <= STRANGERS, f"of the connections with no token, {found}")
 
 
-@on(mesh(link("ab", 1000)))
+@on(mesh(*chain("wab", 1000)))
 async def largest_ledger(stage: Stage) -> None:
-    """4,000 streams of 32 layers, with the longest names."""
-    ladder = [(n, 40.0 + n) for n in range(1, 33)]
+    """4,000 streams of 32 layers, with the longest names, and as many that have stopped. Then the disk is lost."""
+    ladder = [(n, 40 + n**0.5) for n in range(1, 33)]
 
     async def start_some(first: int) -> None:
-        for n in range(first, first + 40):
+        for n in range(first, first + 80):
             stream = stage.name(f"{n:064}", "a", "b", ladder)
             await stage.clients.ask_patiently(stream, "start", stream.terms)
+            if n < first + 40:
+                await stage.stop(stream)
 
-    await asyncio.gather(*map(start_some, range(0, 4000, 40)))
-    await asyncio.sleep(10)
-    _expect_memory(stage, "with 4,000 large streams")
+    await asyncio.gather(*map(start_some, range(0, 8000, 80)))
+    _expect_memory(stage, "with 8,000 large sessions")
+    await stage.saboteur.crash(["a"], 1, "empty")
+    await asyncio.sleep(40)
+    _expect_memory(stage, "after recovering them")
+    await stage.clients.look("a", "list")
 
 
 # Other members
