@@ -1,7 +1,5 @@
 """What a sender is told of a full group in which two relays' names have the same hash."""
 
-import pytest
-
 from airfare.model.stream import Start, Stream
 from airfare_lab.scenario import Hearing
 from airfare_lab.simulator import Simulation
@@ -9,7 +7,6 @@ from tests.protocol.meshes import LADDERS, ask, link, mesh, start
 from tests.protocol.test_same_hash import ONE, OTHER
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-cause-names-the-wrong-relay.md")
 def test_a_refusal_names_only_links_that_exist():
     """A cause may say `?` for a relay whose name it does not know."""
     links = [link((ONE, "m"), 0.8), link((OTHER, "n"), 0.8)]

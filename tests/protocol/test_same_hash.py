@@ -4,11 +4,13 @@ from functools import partial
 from itertools import combinations, product
 
 import pytest
+from msgspec.structs import replace
 
 from airfare.daemon import doctor
 from airfare.model.stream import State
 from airfare.protocol.linkstate.clashes import Clashes
 from airfare.protocol.relay import Relay
+from airfare.protocol.transport.peers import Peers
 from airfare.protocol.wire import tag_of
 from airfare_lab.audit import check
 from airfare_lab.scenario import Crash, Hearing, Restart
@@ -132,20 +134,109 @@ def test_a_neighbour_is_known_again_after_its_namesake_has_passed_for_it(monkeyp
     assert simulation.grant("ours").state is State.ACTIVE
 
 
-def test_the_relay_that_is_ignored_is_told_why():
-    simulation = Simulation(mesh([link(("h", ONE)), link(("h", OTHER))], duration_s=5))
+def tag(simulation, name):
+    return simulation.relay(name)._roles.peers.tag
+
+
+@pytest.mark.parametrize("overhearing", [False, True])
+def test_both_neighbours_carry_streams_and_a_restart_keeps_the_new_tag(overhearing):
+    starts = start(1, ("h", ONE), "s", "news"), start(1, (OTHER, "h"), "t", "news")
+    events = *starts, Crash(20, ONE), Restart(21, ONE), Crash(20, "h"), Restart(21, "h")
+    scenario = mesh([link(("h", ONE)), link(("h", OTHER))], *events, duration_s=40)
+    simulation = Simulation(scenario, Hazards(overhearing=overhearing))
+    simulation.run_until(19)
+    drawn = tag(simulation, ONE)
+    assert not check(scenario, simulation.finish())
+    assert simulation.grant("s").kbps == simulation.grant("t").kbps == 4000
+    assert tag(simulation, ONE) == drawn != tag(simulation, OTHER)
+
+
+@pytest.mark.parametrize("places", PLACES, ids=str)
+def test_streams_that_fit_get_all_their_layers_wherever_the_two_are(places):
+    for row, (left, right) in in_a_row(places, 20, conflict_from=0):
+        scenario = row(start(0, left, "left", "news"), start(5, right, "right", "news"), duration_s=25)
+        simulation = Simulation(scenario)
+        assert not check(scenario, simulation.finish()).keys() & {*ABOUT_AIR, "refusal"}, (left, right)
+        assert simulation.grant("left").kbps == simulation.grant("right").kbps == 4000, (left, right)
+
+
+def test_a_clash_ends_although_no_neighbour_of_either_sees_it():
+    links = [link((ONE, "m")), link("gr"), link(("n", OTHER))]
+    starts = start(0, (ONE, "m"), "s", "news"), start(0, ("n", OTHER), "t", "news"), start(3, "gr", "between", "news")
+    simulation = Simulation(mesh(links, *starts, hears=(Hearing("m", "g", 1), Hearing("r", "n", 1)), duration_s=25))
     simulation.finish()
-    assert simulation.relay(ONE).status().same_hash == {ONE: "that of another neighbour of h"}
+    assert tag(simulation, ONE) != tag(simulation, OTHER)
+    assert {simulation.grant(name).kbps for name in ("s", "t", "between")} == {4000}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-two-names-with-one-hash.md")
+def play_release_1_0_0(monkeypatch, *names):
+    """These relays give no name with their epochs, look for none, and read no warnings."""
+    named, finds, change_tag = Peers._named, Peers._is_from_a_neighbour, Peers.change_tag
+    monkeypatch.setattr(Peers, "_named", lambda peers, parts: parts if peers.name in names else named(peers, parts))
+    monkeypatch.setattr(Peers, "_is_from_a_neighbour", lambda peers, it: peers.name not in names and finds(peers, it))
+    monkeypatch.setattr(Peers, "change_tag", lambda peers, to: peers.name in names or change_tag(peers, to))
+
+
+@pytest.mark.parametrize("older", [("x",), (ONE,), (OTHER,)], ids=str)
+def test_the_relay_that_has_no_neighbour_of_1_0_0_changes_its_tag(older, monkeypatch):
+    play_release_1_0_0(monkeypatch, *older)
+    links = [link(("h", ONE)), link(("h", OTHER)), link((ONE, "x"), channel=2)]
+    starts = start(0, (ONE, "x"), "s", "news"), start(8, ("h", ONE), "t", "news"), start(8, ("h", OTHER), "u", "news")
+    simulation = Simulation(mesh(links, *starts, duration_s=30))
+    simulation.finish()
+    assert {simulation.grant(name).kbps for name in "stu"} == {4000}
+
+
+def test_a_relay_goes_back_to_its_hash_for_a_new_neighbour_of_1_0_0(monkeypatch):
+    play_release_1_0_0(monkeypatch, "x")
+    links = [link(("h", ONE)), link(("h", OTHER)), link((ONE, "x"), ((0, 0), (10, 40)), channel=2)]
+    starts = start(0, ("h", ONE), "s", "news"), start(0, ("h", OTHER), "t", "news"), start(15, ("x", ONE), "u", "news")
+    simulation = Simulation(mesh(links, *starts, duration_s=45))
+    simulation.run_until(9)
+    assert tag(simulation, ONE) != tag_of(ONE)
+    simulation.finish()
+    assert {simulation.grant(name).kbps for name in "stu"} == {4000}
+
+
+def test_two_relays_with_the_very_same_name_three_hops_apart_are_parted_and_reported(monkeypatch):
+    """The link state of every relay is made to show the first name in place of the second."""
+    name_of, on_advertised = Peers.name_of, Clashes.on_advertised
+
+    def as_one(clashes, tag, copies):
+        on_advertised(clashes, tag, [replace(each, name=ONE) if each.name == OTHER else each for each in copies])
+
+    def review(clashes, tags, review=Clashes._review):
+        with monkeypatch.context() as unnamed:
+            unnamed.setattr(Peers, "name_of", lambda peers, tag: {OTHER: ONE}.get(name := name_of(peers, tag), name))
+            review(clashes, tags)
+
+    monkeypatch.setattr(Clashes, "on_advertised", as_one)
+    monkeypatch.setattr(Clashes, "_review", review)
+    starts = start(0, (ONE, "m"), "first", "news"), start(5, (OTHER, "n"), "second", "news")
+    scenario = mesh([link((ONE, "m"), 5), link((OTHER, "n"), 5)], *starts, hears=(Hearing("m", "n", 1),), duration_s=40)
+    simulation = Simulation(scenario)
+    simulation.run_until(19)
+    assert tag(simulation, ONE) == tag(simulation, OTHER)
+    assert not check(scenario, simulation.finish()).keys() & ABOUT_AIR
+    assert tag(simulation, ONE) != tag(simulation, OTHER)
+    assert simulation.relay("m").status().same_hash == {ONE: ONE}
+
+
+@pytest.mark.parametrize("places", [each for each in PLACES if each[1] - each[0] > 2], ids=str)
+def test_no_start_is_squeezed_in_before_relays_with_the_very_same_name_are_noticed(places, monkeypatch):
+    monkeypatch.setattr(Clashes, "on_advertised", lambda *_: None)
+    for (row, ends), order in product(in_a_row(places, 0.9, conflict_from=0), [1, -1]):
+        first, second = ends[::order]
+        scenario = row(start(0, first, "first"), start(5, second, "second"))
+        assert not check(scenario, Simulation(scenario).finish()).keys() & ABOUT_AIR, (first, second)
+
+
 def test_base_layers_that_already_run_are_preempted_to_fit_although_the_two_hear_each_other():
     for row, (left, right) in in_a_row((2, 3), 0.9, conflict_from=10):
         scenario = row(start(0, left, "left"), start(0, right, "right"))
         assert "overload" not in check(scenario, Simulation(scenario).finish())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-two-names-with-one-hash.md")
 def test_no_start_is_squeezed_in_between_two_relays_with_the_very_same_name_three_hops_apart(monkeypatch):
     """A scenario cannot give one name to two relays. They would be like these, with no second name to notice."""
     monkeypatch.setattr(Clashes, "on_advertised", lambda *_: None)
@@ -155,7 +246,6 @@ def test_no_start_is_squeezed_in_between_two_relays_with_the_very_same_name_thre
     assert "squeezed" not in check(scenario, Simulation(scenario).finish())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-two-names-with-one-hash.md")
 @pytest.mark.parametrize("restarted", ["h", ONE])
 def test_a_running_stream_resumes_after_a_restart_beside_a_clash(restarted):
     links = [link(("h", ONE)), link((OTHER, "x"))]
@@ -165,10 +255,7 @@ def test_a_running_stream_resumes_after_a_restart_beside_a_clash(restarted):
     assert simulation.grant("s").state is State.ACTIVE
 
 
-BELIEVED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-recorded-warning.md")
-
-
-@pytest.mark.parametrize("is_dead", [False, pytest.param(True, marks=BELIEVED)])
+@pytest.mark.parametrize("is_dead", [False, True])
 def test_recorded_warnings_of_a_clash_that_has_ended_cost_no_layer(is_dead, monkeypatch):
     """The relay h warns while it hears the namesake, and then restarts. The recording is played from 40 s on."""
     links = [link(("h", ONE)), link((ONE, "y")), link((OTHER, "x"))]

@@ -128,7 +128,9 @@ def _neighbours(status: RelayStatus, port: int) -> Iterator[Finding]:
         mend = "On the newer of the two: stop airfare, change `name`, empty data_dir, and run `airfare setup --new`."
         yield Finding(Level.FAIL, "relay", fact, mend)
     for name, other in status.same_hash.items():
-        fact = f"the names {name} and {other} have the same hash, so relays cannot tell the two apart"
+        fact = f"the names {name} and {other} have the same hash, so relays of release 1.0.0 cannot tell the two apart"
+        if name == other:
+            fact = f"two relays are named {name}, within a few hops of this one"
         mend = f"On {name}: stop airfare, change `name`, empty data_dir, and run `airfare setup --new`."
         yield Finding(Level.FAIL, "relay", fact, mend)
     for interface, refusal in radio.refused.items():

@@ -9,11 +9,12 @@ from collections import defaultdict
 from collections.abc import Iterable
 
 from airfare.protocol.guarding.flow import Flow
-from airfare.protocol.linkstate.demand import Competitor, Demand
-from airfare.protocol.wire import Standing, link_of, tag_of
+from airfare.protocol.linkstate.database import LinkState
+from airfare.protocol.linkstate.demand import Competitor
+from airfare.protocol.wire import Standing
 
 
-def superseded(flows: Iterable[Flow], demand: Demand) -> list[Flow]:
+def superseded(flows: Iterable[Flow], linkstate: LinkState) -> list[Flow]:
     """Returns the flows that are newly superseded. Starts count, since one may be cut off and not know it yet."""
     unsure: dict[tuple[str, str], list[Flow]] = defaultdict(list)
     for flow in flows:
@@ -21,18 +22,20 @@ def superseded(flows: Iterable[Flow], demand: Demand) -> list[Flow]:
             unsure[flow.terms.stream].append(flow)
     return [
         flow
-        for later in (demand.competitors.values() if unsure else ())
+        for later in (linkstate.demand.competitors.values() if unsure else ())
         for flow in unsure.get(later.terms.stream, ())
-        if later.terms.path_id > flow.terms.path_id and _supersedes(later, flow, demand)
+        if later.terms.path_id > flow.terms.path_id and _supersedes(later, flow, linkstate)
     ]
 
 
-def _supersedes(later: Competitor, flow: Flow, demand: Demand) -> bool:
+def _supersedes(later: Competitor, flow: Flow, linkstate: LinkState) -> bool:
     if later.terms.waited_s is not None:
         return True
-    path = [tag_of(relay) for relay in (*flow.opened.path, flow.relay, *flow.downstream.route)]
+    path = (*flow.opened.path, flow.relay, *flow.downstream.route)
     for (link, slot), state in later.states.items():
-        hop = demand.links[link].specs[slot].hops
-        if state.standing >= Standing.NEW and hop + 1 < len(path) and link != link_of(path[hop], path[hop + 1]):
-            return True
+        hop = linkstate.links[link].specs[slot].hops
+        if state.standing >= Standing.NEW and hop + 1 < len(path):
+            ends = zip(linkstate.names_of(link), path[hop : hop + 2], strict=True)
+            if any(name not in (ours, None) for name, ours in ends):
+                return True
     return False

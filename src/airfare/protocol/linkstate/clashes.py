@@ -1,68 +1,98 @@
-"""Finds two relays whose names have the same tag. On the wire they look like one, so each hides the other's links.
+"""Finds two relays that have the same tag. On the wire they look like one, until `transport/namesakes.py` parts them.
 
-A relay that sees such a clash on a channel is in doubt there: nothing is raised on its links until one is renamed.
+A relay that sees such a clash on a channel is in doubt there: nothing is raised on its links meanwhile.
 If the clash cuts it off from a neighbour, it cannot see that one's streams, so its links carry only base layers.
 """
 
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterable
+from typing import NamedTuple
 
 from airfare.protocol.clock import Alarm
-from airfare.protocol.constants import WARNED_S
+from airfare.protocol.constants import SAME_NAME_S, WARNED_S
 from airfare.protocol.transport.peers import Peers
+from airfare.protocol.wire import Hearing, tag_of
+
+
+class Overlap(NamedTuple):
+    """Several runs under one name. They are a restart, unless they go on for `SAME_NAME_S`."""
+
+    runs: frozenset[int]
+    since: float
 
 
 class Clashes:
     def __init__(self, peers: Peers, on_change: Callable[[], None]) -> None:
-        """`on_change` is called when a clash has appeared or gone."""
+        """`on_change` is called when a clash that we see has appeared or gone."""
+        self.tags: set[int] = set()  # that stand for more than one relay in our link state
+        self.names: dict[int, set[str]] = {}  # all that the link state gives for each tag
         self._peers, self._on_change = peers, on_change
-        self._ignored: frozenset[str] = frozenset()
-        self._advertised: dict[int, list[str]] = {}  # the names of each tag that has several
-        self._warned_by: str | None = None  # a neighbour that hears our namesake
-        self._warning_ends = Alarm(peers.clock, lambda: self.on_warning(None))
+        self._overlaps: dict[int, Overlap] = {}  # by tag
+        self._reports: dict[int, set[int]] = {}  # by relay: the tags that clash in its link state
+        self._ignores = self._is_ignored = False
+        self._warning_ends = Alarm(peers.clock, lambda: self.on_warning(False))
+        self._overlap_alarm = Alarm(peers.clock, lambda: self._review(list(self._overlaps)))
 
     def __bool__(self) -> bool:
-        return self.cut_off or bool(self._advertised)
-
-    def __iter__(self) -> Iterator[tuple[str, str]]:
-        """Yields each name that should be changed, with the name that has the same tag."""
-        for name in sorted(self._ignored):
-            yield name, self._peers.namesake_of(name) or name
-        for first, *others in self._advertised.values():
-            yield from ((name, first) for name in others)
-        if self._warned_by:
-            yield self._peers.name, f"that of another neighbour of {self._warned_by}"
+        return self.cut_off or bool(self.tags)
 
     @property
     def cut_off(self) -> bool:
         """Whether a clash keeps us from exchanging tables with a relay that we hear."""
-        return bool(self._ignored or self._warned_by)
+        return self._ignores or self._is_ignored
 
     @property
-    def tags(self) -> Collection[int]:
-        """The tags that stand for more than one relay in the link state."""
-        return self._advertised.keys()
+    def reported(self) -> set[int]:
+        """The tags that clash here or nearby. Who sees a clash may be a neighbour of neither relay."""
+        return self.tags.union(*self._reports.values())
 
-    def on_ignored(self, names: Iterable[str]) -> None:
-        """Notes the relays that the radio hears, but that cannot be neighbours because their tags are taken."""
-        self._ignored = frozenset(names)
+    def on_ignored(self, ignores: bool) -> None:
+        """Notes whether the radio hears a relay that cannot be a neighbour, because its tag is taken."""
+        self._ignores = ignores
         self._on_change()
 
-    def on_warning(self, neighbour: str | None) -> None:
-        """Notes that a neighbour ignores us, because it hears our namesake, or with None that it has ceased to."""
-        was_warned, self._warned_by = self._warned_by is not None, neighbour
-        if neighbour:
+    def on_warning(self, is_ignored: bool = True) -> None:
+        """Notes that a neighbour ignores us, because it hears our namesake, or that it has ceased to."""
+        was_ignored, self._is_ignored = self._is_ignored, is_ignored
+        if is_ignored:
             self._warning_ends.move(self._peers.clock.now + WARNED_S)
-        if was_warned != (neighbour is not None):
+        if was_ignored != is_ignored:
             self._on_change()
 
-    def on_advertised(self, tag: int, names: set[str]) -> None:
-        """Notes all the names that the link state now gives for a tag."""
-        had_any = bool(self)
-        known = self._peers.name_of(tag)
-        ordered = [known, *sorted(names - {known})] if known else sorted(names)
-        if len(ordered) > 1:
-            self._advertised[tag] = ordered
-        else:
-            self._advertised.pop(tag, None)
-        if bool(self) != had_any:
-            self._on_change()
+    def on_advertised(self, tag: int, copies: Collection[Hearing]) -> None:
+        """Notes all that the link state now says under a tag."""
+        self.names[tag] = {each.name for each in copies}
+        if not copies:
+            del self.names[tag]
+        runs = frozenset(each.run for each in copies)
+        if len(runs) < 2:
+            self._overlaps.pop(tag, None)
+        elif tag not in self._overlaps or self._overlaps[tag].runs != runs:
+            self._overlaps[tag] = Overlap(runs, self._peers.clock.now)
+        self._reports.pop(tag, None)
+        if report := {clashing for each in copies for clashing in each.clashing}:
+            self._reports[tag] = report
+            self._peers.listener.on_clash()
+        self._review([tag])
+
+    def _review(self, tags: Iterable[int]) -> None:
+        for tag in tags:
+            names, known = self.names.get(tag, ()), self._peers.name_of(tag)
+            clashes = len({*names, known} - {None}) > 1
+            if overlap := self._overlaps.get(tag):
+                if self._peers.clock.now < overlap.since + SAME_NAME_S:
+                    self._overlap_alarm.by(overlap.since + SAME_NAME_S)
+                else:
+                    clashes = True
+            if clashes != (tag in self.tags):
+                self.tags ^= {tag}
+                self._on_change()
+                self._peers.listener.on_clash()
+
+
+def same_hash(relays: Iterable[tuple[str, int]]) -> dict[str, str]:
+    """Given relays' names and tags, returns each name that should be changed, with another that has its hash."""
+    by_hash: dict[int, list[str]] = defaultdict(list)
+    for name, _ in sorted(set(relays)):
+        by_hash[tag_of(name)].append(name)
+    return {name: first for first, *others in by_hash.values() for name in others}
