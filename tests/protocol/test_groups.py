@@ -10,7 +10,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from airfare.model.stream import State
-from airfare.protocol.constants import LINGER_S, RESUME_LIMIT
+from airfare.protocol.constants import LINGER_S
 from airfare.protocol.linkstate.groups import Cover, digest, groups_around
 from airfare.protocol.wire import ends_of, link_of
 from airfare_lab.audit import check
@@ -127,13 +127,11 @@ def test_a_link_with_too_many_groups_preempts_just_when_one_of_them_is_full(mbps
     assert simulation.grant("ours").state is state
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-too-many-groups.md")
 def test_a_link_with_too_many_groups_admits_a_start_that_fits(monkeypatch):
     monkeypatch.setattr("airfare.protocol.linkstate.groups.MAX_GROUPS", 26)
     kept_promises(trios(9, start(12, "xX", "late"), ours=1.5, duration_s=23))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-too-many-groups.md")
 def test_a_link_with_too_many_full_groups_preempts_only_the_stream_that_does_not_fit(monkeypatch):
     """The fade overfills all 27 groups. Each has room again without `extra`, which ranks below `ours`."""
     monkeypatch.setattr("airfare.protocol.linkstate.groups.MAX_GROUPS", 26)
@@ -144,12 +142,31 @@ def test_a_link_with_too_many_full_groups_preempts_only_the_stream_that_does_not
 
 @given(st.sets(PAIRS, min_size=8, max_size=20), st.sets(PAIRS, max_size=30), st.randoms(use_true_random=False))
 @settings(max_examples=200, deadline=None, derandomize=True)
-def test_beside_a_cover_every_group_that_base_layers_fill_is_found(links, hearing, rng):
+def test_a_cover_finds_its_heaviest_group(links, hearing, rng):
     seats, own = {link_of(*ends): rng.random() / 4 for ends in sorted(links)}, link_of(*min(links))
     hears = {a: [b for other, b in [*hearing, *links] if other == a] for a, _ in [*hearing, *links]}
     groups = groups_around({own}, seats, hears)
     with patch("airfare.protocol.linkstate.groups.MAX_GROUPS", len(groups) - 1):
-        cover, *found = groups_around({own}, seats, hears, seats.get)
+        (cover,) = groups_around({own}, seats, hears)
+    assert isinstance(cover, Cover)
     assert set(cover) == set().union(*groups)
-    if isinstance(cover, Cover):
-        assert set(found) == {group for group in groups if sum(map(seats.get, group)) > RESUME_LIMIT}
+    heaviest, _ = cover.heaviest(seats)
+    assert any(set(heaviest) <= set(group) for group in groups)
+    assert sum(map(seats.get, heaviest)) == pytest.approx(max(sum(map(seats.get, group)) for group in groups))
+    assert not cover.gave_up
+
+
+def test_a_link_with_too_many_groups_refuses_a_start_that_does_not_fit_and_resumes_a_stream_that_does(monkeypatch):
+    monkeypatch.setattr("airfare.protocol.linkstate.groups.MAX_GROUPS", 26)
+    fading = (0, 1.5), (16, 0.6), (20, 1.5)
+    late = start(12, "xX", "fits"), start(14, "xX", "does not")
+    simulation, _ = kept_promises(trios(9, *late, ours=fading, duration_s=32))
+    assert simulation.grant("ours").state is simulation.grant("fits").state is State.ACTIVE
+    assert not simulation.relay("x").session("does not")
+
+
+def test_a_start_waits_and_nobody_is_preempted_if_the_search_for_the_fullest_group_gives_up(monkeypatch):
+    monkeypatch.setattr("airfare.protocol.linkstate.groups.MAX_GROUPS", 26)
+    monkeypatch.setattr("airfare.protocol.linkstate.groups.MAX_BRANCHES", 1)
+    scenario = trios(9, start(12, "xX", "late"), ours=((0, 1.5), (15, 0.8)), duration_s=23)
+    assert not check(scenario, Simulation(scenario).finish()).keys() - {"answer", "optimum"}
