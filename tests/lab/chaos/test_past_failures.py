@@ -49,7 +49,6 @@ def test_utility_does_not_dip_when_starts_that_have_waited_40_s_get_their_air():
     assert not outcome.broken, outcome.describe()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-cap-that-waits-misses-the-optimum.md")
 def test_utility_is_near_the_optimum_while_a_cap_waits_for_a_dead_replica():
     outcome = replay(load_trial(Path(__file__).with_name("caps-that-wait") / "3220657.trial.json"))
     if outcome.broken.keys() - {"optimum"}:
