@@ -93,7 +93,6 @@ def test_hidden_rivals_far_from_their_senders_share_their_cuts_in_time(seed, mon
     kept_promises(far_rivals(12, seed))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-overload-while-capacity-slides.md")
 def test_hidden_rivals_far_from_their_senders_end_an_overload_in_time_although_both_fade():
     for seed in range(6):
         kept_promises(far_rivals(12, seed))
