@@ -25,9 +25,18 @@ A small, crowded evening was unchanged by that. Applied to every link, it cost t
 **A third reader** drew 260 slides on three to six hops: straight, noisy, steepening smoothly, and bent. Four overloaded for 2.07 to 2.49 s. All four fall by 3% a second and then suddenly steepen, about a second in,
 too late for the second cut to allow for it. That is the case below, on a shorter path. `test_a_slow_slide_that_suddenly_steepens_is_outrun` is an expected failure.
 
-**Still open.** On seven hops, two cuts in a row take over 2 s. So if a second fall comes just before the first cut arrives, only a first cut to the base layer is in time.
-`test_a_group_is_under_95_percent_within_2_s_of_a_fall_although_a_second_one_follows` is an expected failure, at 2.05 s. The stricter audit also finds 2.29 s in an older test of two rivals on eight hops.
-That test still gives each fall its own 2 s, and has a twin that asks for 2 s in all, as an expected failure.
-We tried cutting every stream that is six hops from its home to its base layer at the first overload. That test then took 1.06 s. But with 30 such streams on a constant link, a step of 0.5% took utility from 100% of the optimum to nothing.
-The guard cannot know whether a large fall will follow that step, so on such a path the unbroken 2 s and the 5% exclude each other. Going to the base layer only for falls over 2% would pass both tests, and would still be late after a smaller
-first fall. It would also cost far viewers their picture at every ordinary fade, so we did not build it.
+## The last cut goes to the base layer
+
+No margin can outrun every fall, so the rule is now about time. **If a further cut could not reach a stream's sender within the 2 s, this cut takes the stream to its base layer** (`kernel.cuts.is_last_in_time`).
+That is the first cut from a stream's sixth link on, the second from its fourth, and so on. It replaces the weight for slides that gather speed.
+
+Two limits keep the picture. A fall within a wobble of 2% does not count. And later cuts count only while a capacity is sliding: without that, an evening of 120 relays fell from 0.9685 of the optimum to 0.944, with 77% more switches.
+
+**The tests** are the three that were expected failures: the slide that steepens, the two falls on seven hops, and the hidden rivals on eight. Of 120 random bent slides and runs of two or three falls on two to eight hops, 3 were late, by up to 0.24 s.
+All three were on eight hops, and began within a wobble.
+
+**What it cost.** A viewer six or more hops from the sender drops to the base layer at every fade that overloads a far link, and climbs back. COSTS
+
+**What cannot be mended.** Take a full, constant link eight hops from a sender, which falls by 1.5%. In one history it stays there, so the steady state goes on, and the 5% forbids a cut to the base layer. In the other it halves just before the cut arrives,
+and only a first cut to the base layer ends the overload within 2 s. The guard must choose before it can tell the two apart, and waiting only makes it later. We keep the 5%.
+`test_a_group_is_under_95_percent_within_2_s_of_a_slight_fall_although_a_deep_one_follows` is an expected failure, at 2.4 s.

@@ -1,15 +1,17 @@
-# A link in over 2,048 groups preempted a stream that fitted
+# A link in over 2,048 groups refused and preempted streams that fitted
 
-**How it showed.** A start took a neighbouring link from 1,458 groups to 2,187, and that link's stream was preempted, although no group was over 40%.
+**How it showed.** A start took a neighbouring link from 1,458 groups to 2,187, and that link's stream was preempted, although no group was over 40%. Such a link also refused starts that fitted.
 
 **The cause.** The number of groups can grow exponentially. Beyond 2,048, a guard took its link and all its rivals for one group.
 
-**The fix.** That set is now a *cover*. It still limits raises and upper layers, so nothing is overloaded, but it preempts nobody. At every plan the guard searches again for just those real groups that base layers nearly fill, and they preempt as usual.
-A greedy colouring bounds the load of a branch, so in a roomy neighbourhood that search ends at once.
+**The first fix** called that set a *cover*, which preempts nobody, and listed only the real groups that base layers nearly fill. Those could be too many as well, and starts still had to fit in the cover.
+
+**The fix.** Each rule about base layers asks whether some sum is too high in any group, so only the group with the highest sum matters. At every plan the guard finds that group by branch and bound, for the budgets, the seats, the starts,
+and the rank of each of its streams that may be preempted (`guarding/covers.py`). Those real groups admit, refuse, preempt and reserve base layers. The cover limits only upper layers.
+
+The search is NP-hard, and gives up after 2,048 branches. The best group so far is still a real one, so no refusal or preemption is wrong. Base layers must then fit in the cover too, and a start that does not is told to ask again.
+A preemption could be missed then. No mesh that makes the search give up has been built: the test lowers the limit.
 
 **The tests** are in `tests/protocol/test_groups.py`, from `test_a_link_with_more_than_2048_groups_keeps_a_stream_that_fits` on.
 
-**What it cost.** Nothing under the limit. Over it, each plan lists 2,049 groups once more.
-
-**Still open.** Starts, resumptions and upper layers must fit in the cover, so a start that fits can be refused: `test_a_link_with_too_many_groups_admits_a_start_that_fits` is an expected failure. A raise must fit in the heaviest group at every moment, and finding
-that is NP-hard. If the second search also takes over 2,048 branches, the guard falls back to one group, which can still preempt a stream that fits. A second reader showed that in `test_a_link_with_too_many_full_groups_preempts_only_the_stream_that_does_not_fit`, also an expected failure. Smaller covers would waste less, but each of them could still refuse such a start.
+**What it cost.** Nothing under the limit. Over it, upper layers waste air as before, and each plan lists 2,049 groups and makes five or more searches.

@@ -4,7 +4,7 @@
 
 **The cause.** The second neighbour replaced the first in the table of tags. Further apart, a receiver did not pass on a link that it took for its guard's own, or for one that its guard reads itself, and a guard took its namesake's link for a stale copy of its own.
 
-**The fix.**
+**The first fix** found and reported a clash.
 
 - A tag belongs to the first name that has it. A second relay with that tag is no neighbour, and while it is heard no new epoch is accepted under the tag, because either of the two could answer the challenge.
 - Each relay's list of neighbours already carries its name. Two names for one tag in the link state are a *clash*.
@@ -29,8 +29,24 @@ That costs a byte in each poll, and the upper layers around such a clash. The ig
 **A third reader** tried 40 namesakes that flapped, half of them with a restart, and 68 meshes in which the radio never told the two apart. Every flapping clash ended with its cause, and no relay ever started afresh, let alone in a loop.
 That found the first fault below, and [a recorded warning](bug-a-recorded-warning.md).
 
-**Still open.** All have expected failures at the end of the test file.
+Those patches left four faults: running base layers could overload, a restart beside a clash stalled streams for good, a cause named the wrong relay, and two relays with the very same name, three hops apart, squeezed a start in unreported.
 
-- While a relay hears both names it verifies no new epoch under their tag, as either could have answered. So after a restart of either end, the streams between them stay stalled until the clash ends.
-- Base layers that already run on both sides of such a clash can overload a group by themselves. The full cure is for one of the two to take another tag, which needs a new wire format, and was not built.
-- Two relays with the very same name are found only by their beacons, so not three hops apart, where they can squeeze a start in. The link state would need a number for each machine, which must survive a lost disk, or every restart would look like a clash. That was not built.
+## The fix that ends a clash
+
+All four came from living with a clash. Now **one of the two relays starts afresh under a random tag** (`transport/namesakes.py`), and everything after that is an ordinary restart.
+
+- A poll or a pong that carries its sender's epoch also carries its name. So a neighbour knows whose proof it has, whatever the tag, and learns the tag from it. Tags are saved, and a lost disk costs only another round.
+- Whoever sees a clash warns the relays that have the tag. `Hearing.clashing` takes that to their neighbours, since the relay that sees it may be a neighbour of neither.
+- A relay that is being ignored changes at once. Any other waits 1.5 s, or 5 s if it carries streams, so that an idle one goes first. Until then the first fix keeps the air safe.
+- `Hearing.run` tells two relays with one name apart. Two runs under one name for 15 s are a clash, since nothing from before a restart lasts that long. They are parted in the same way, and reported.
+  Safety does not wait for that: a receiver passes on any link which has its own or its guard's tag, but leads to a relay which that one does not hear.
+
+Wider tags would have needed a new wire format, and a translation at every border with 1.0.0. They would not have helped two relays with one name.
+
+**The tests** are in `tests/protocol/test_same_hash.py`. They imitate 1.0.0 by a relay that gives no name.
+
+**What it cost.** The streams through the relay that changes its tag stall once, for about 2 s, although their routes are whole. If both carry streams, or they hear each other, both may change. A relay with a random tag sends its epoch in every datagram,
+which is 10 bytes, and its name in every poll and pong. Others send the name only in a handshake, and a list of neighbours is up to 5 bytes longer.
+
+**What is left.** Release 1.0.0 knows a relay only by its name's hash, so a relay beside one keeps that tag, or goes back to it. If that holds for both of the two, the clash lasts, with the first fix's behaviour and its first two faults, until an upgrade or a rename.
+The ledger still lists unread neighbours by the hashes of their names. Two relays with the very same name still share their routes and their streams' names. So both cases are still reported, and one relay should be renamed.

@@ -279,3 +279,19 @@ def test_recorded_warnings_of_a_clash_that_has_ended_cost_no_layer(is_dead, monk
             host.receive(datagram)
     assert {rate.kbps for rate in rates(simulation.finish(), "s") if rate.t > 39} <= {4000}
     assert simulation.grant("s").kbps == 4000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-two-names-with-one-hash.md")
+def test_base_layers_are_preempted_to_fit_although_neither_of_the_two_can_change_its_tag(monkeypatch):
+    play_release_1_0_0(monkeypatch, "b", "e")
+    for row, (left, right) in in_a_row((2, 3), 0.9, conflict_from=10):
+        scenario = row(start(0, left, "left"), start(0, right, "right"))
+        assert "overload" not in check(scenario, Simulation(scenario).finish())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-two-names-with-one-hash.md")
+def test_no_stream_stalls_when_a_clash_is_ended():
+    starts = start(0, (ONE, "m"), "first"), start(0, (OTHER, "n"), "second")
+    scenario = mesh([link((ONE, "m")), link((OTHER, "n"))], *starts, hears=(Hearing("m", "n", 1, ((5, 99),)),))
+    lines = Simulation(scenario).finish()
+    assert {rate.state for name in ("first", "second") for rate in rates(lines, name)} == {State.ACTIVE}
