@@ -15,7 +15,7 @@ from airfare.protocol.wire import tag_of
 from airfare_lab.audit import check
 from airfare_lab.scenario import Crash, Hearing, Restart
 from airfare_lab.simulator import Hazards, Simulation
-from tests.protocol.meshes import link, mesh, rates, start
+from tests.protocol.meshes import kept_promises, link, mesh, rates, start
 
 ONE, OTHER = "roof73170", "roof110799"
 ABOUT_AIR = {"overload", "squeezed", "preemption"}
@@ -196,6 +196,17 @@ def test_a_relay_goes_back_to_its_hash_for_a_new_neighbour_of_1_0_0(monkeypatch)
     assert tag(simulation, ONE) != tag_of(ONE)
     simulation.finish()
     assert {simulation.grant(name).kbps for name in "stu"} == {4000}
+
+
+def test_a_copy_that_has_lost_its_run_at_a_relay_of_1_0_0_is_no_clash(monkeypatch):
+    on_advertised = Clashes.on_advertised
+
+    def with_older_copies(clashes, tag, copies):
+        on_advertised(clashes, tag, [*copies, *(replace(each, run=0) for each in copies)])
+
+    monkeypatch.setattr(Clashes, "on_advertised", with_older_copies)
+    simulation, _ = kept_promises(mesh(["ab", "bc"], start(0, "ac"), duration_s=25))
+    assert tag(simulation, "b") == tag_of("b")
 
 
 def test_two_relays_with_the_very_same_name_three_hops_apart_are_parted_and_reported(monkeypatch):

@@ -64,7 +64,7 @@ class Clashes:
         self.names[tag] = {each.name for each in copies}
         if not copies:
             del self.names[tag]
-        runs = frozenset(each.run for each in copies)
+        runs = frozenset(each.run for each in copies if each.run)  # a relay of 1.0.0 drops the field
         if len(runs) < 2:
             self._overlaps.pop(tag, None)
         elif tag not in self._overlaps or self._overlaps[tag].runs != runs:
