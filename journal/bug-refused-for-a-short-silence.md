@@ -11,7 +11,8 @@ for 10 s of silence from a neighbour that last said that it was short of process
 
 **A second fix.** A total loss one way of over 4 s still refused a start, with half of its 10 s unused. A silence now refuses it only at the last moment, 8.9 s after it was first sent (`LAST_REFUSAL_S`).
 
-**Cost.** A start toward a dead relay, or across a link that is down, is refused after 8.9 s, where it was about 2 s at first and then 4 s. A start with no route is refused as soon as before.
+**Cost.** A start toward a dead relay, or across a link that is down, is refused after 8.9 s, where it was about 2 s at first and then 4 s. A start with no route is refused as soon as before, and one that was already saved after 7.5 s.
+An older test allows such a refusal 5 s, when the relay cannot yet be told from one that is unheard for 8 s. It is kept as an expected failure, beside one that allows 9 s.
 
 **Limit.** A loss that lasts to that moment still refuses the start, and that cannot be helped in general. Take a path a-b-c on which nothing from c reaches b, and another on which c has died.
 a and b get the same inputs in both, whatever they ask, because no other relay hears c. The second must be answered within 10 s, and only `refused` is right there. So the first is refused too.
