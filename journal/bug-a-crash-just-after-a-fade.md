@@ -11,10 +11,7 @@ The first attempt missed a receiver's neighbours, because a relay that guards no
 **Cost.** No format changes. Such a start now waits, as it would have if the poll had come: up to 40 s beside a dead relay, and 12 s beside a restarted one. A raised figure may be saved, which is one more write.
 In chaos's seed 63 a dead relay's figure rises from 54% to 94%, and a start there now waits 21.6 s, so that run is listed as late.
 
-**Still open.** If no news of the fade arrives before the crash, nobody in range knows of it. In the trial that takes the loss of one datagram. It is the same as [a fade on the silent side](bug-silent-neighbours.md):
-only admitting nothing beside a silent relay would be safe. A relay that is idle at the time follows no advertisement, so it too has only the last poll. Of the trial's seeds 8 to 43, 14 were squeezed before the fix, and one was just after it (28, in which the news never arrived). Since later changes to the protocol, the first from 28 on is 95, which has not been traced.
+**What that left.** The news of the fade could be lost (seeds 28 and 95 of the trial), or forgotten by a relay that restarted or paused just then. [Starts now wait beside such a relay](bug-a-fade-that-nobody-saw.md), whatever the news.
 
-The news is also forgotten if the relay that has it restarts, or pauses for 2 s, before it notices the silence. Only then is the figure raised and saved. No fix was tried; raising it as soon as the news arrives may be one.
-`test_nor_does_it_if_its_own_relay_restarts_or_pauses_just_after_that_news` shows both, and is expected to fail.
-
-**Tests.** `test_no_start_takes_the_seat_of_a_rival_whose_guard_crashes_between_news_of_a_fade_and_its_next_poll` in `tests/protocol/test_silent_neighbours.py`. What is still open is in `tests/lab/chaos/test_open_failures.py`, which is expected to fail.
+**Tests.** `test_no_start_takes_the_seat_of_a_rival_whose_guard_crashes_between_news_of_a_fade_and_its_next_poll` and `test_nor_does_it_if_its_own_relay_restarts_or_pauses_just_after_that_news` in `tests/protocol/test_silent_neighbours.py`,
+and `test_no_start_is_squeezed_in_beside_a_relay_that_crashes_just_after_its_link_has_faded`.

@@ -5,10 +5,9 @@ When the other's relays restarted, it took their seat, and the other was preempt
 
 **Cause.** Recovered streams need not leave [what a restarted relay owes](bug-forgotten-seats.md), since after a power cut it is owed to them.
 
-**Fix.** One that meets a refusal has lost its air, so it applies again as `displaced`, and then leaves what is owed as a start does. That is a new field of its terms, which release 1.0.0 skips.
+**Fix.** Every recovered stream that nobody follows leaves what is owed, as a start does, and its seats pay none of it. That is a new field of its terms, which release 1.0.0 skips.
+A first fix did so only once the stream had met a refusal. It still evicted if the other's relays restarted before that.
+
+**Cost.** Little, now that [a debt ends when its streams are back](bug-debts-kept-starts-waiting.md). If a relay upstream stays down, such a stream can stay stalled for 12 s in fairly full air.
 
 **Test.** `test_a_recovered_start_whose_sender_has_gone_does_not_evict_a_stream_whose_guard_was_away`.
-
-**Still open.** It can evict if the other's relays restart before it has met the refusal. That is an expected failure. Making every recovered stream leave what is owed should mend it, but would keep streams stalled for up to 12 s after a power cut.
-
-A third reader tried to have a displaced stream pass for the one to which a restarted relay owes its air, so that a start would take the rest. In 17 variants nothing was evicted.

@@ -43,10 +43,12 @@ Each has an expected failure in `test_silent_neighbours.py`.
   More knowledge could spare two kinds of start, and neither is built. A silent relay all of whose possible partners are in touch with us can carry nothing unseen, but it may have found a new partner in the silence.
   And two silent ends of one link are both left that link's load, but an idle relay does not know that they share it.
 - **Upper layers.** After 20 s they take a silent neighbour's air, which leaves time to settle. From 30 s on, that cannot be helped: beside a dead relay the 5% demands that air, beside a live one the 95% forbids it, and the guard cannot tell which it has.
-- **A base layer beside the silent side's upper layers.** It fits beside their base layers, but they cannot be told to make way. Holding it back too would mend that for 20 s, and make nearly every start late beside a dead relay, since upper layers fill the air. That was not built.
+  Up to 30 s the two do not exclude each other: the 10 s from the thaw are for noticing the silence, and for raising and settling streams. Beacons that still arrive rule the dead relay out, and the air then stays frozen.
+  A new base layer beside the silent side's upper layers [is held back for just as long](bug-a-fade-that-nobody-saw.md).
 - **A loss of over 40 s.** Until then a guard has had the same inputs as beside a dead relay. Any wait that ends beside a dead relay therefore ends beside a live one too, and the start is squeezed in. Only a wait with no end avoids that.
-  Beacons that still arrive tell the two apart, and the wait then goes on.
-- **A fade or a reroute on the silent side** raises its base layers above what is left for it, and no news of that can come. Only admitting nothing at all beside a silent relay would be safe, and then one dead relay would stop every start near it.
+  Beacons that still arrive tell the two apart, and the wait then goes on. An emulated radio has none, and a wait with no end was weighed for it a second time. It was not taken, because it does not cost time but an answer:
+  after one kill, a start that fits would never get its `ok`. Of the two ways to lose a right answer, that one needs only a dead relay, and the other needs 40 s in which two relays in range lose every datagram, after which a rooftop's radio no longer hears the other either.
+- **A fade on the silent side,** once 20 s have passed with no beacon, and **a reroute onto a side that was idle.** No news of either can come. Only admitting nothing at all beside any silent relay would be safe, and on Wi-Fi most relays have one most of the time.
 - **A relay that boots with no disk** while a neighbour is silent does not know that neighbour's base load. On a rooftop it then admits nothing, since beacons show that the neighbour lives. An emulated radio hears dead relays for good, so there the
   same rule would stop all starts for 40 s after a power cut that one relay does not survive. It leaves that neighbour only its share.
 

@@ -73,10 +73,7 @@ def test_a_restart_that_is_long_past_keeps_no_start_waiting_at_a_relay_that_only
     assert rates(lines, "newcomer")[0].t < 33
 
 
-TOO_SOON = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-recovered-start-evicts.md")
-
-
-@pytest.mark.parametrize("home_is_back_at", [35, pytest.param(61, marks=TOO_SOON)])
+@pytest.mark.parametrize("home_is_back_at", [35, 61])
 @pytest.mark.parametrize("ends", ["aA", "bB"], ids=["beside its link", "on its link"])
 def test_a_recovered_start_whose_sender_has_gone_does_not_evict_a_stream_whose_guard_was_away(ends, home_is_back_at):
     """Nobody follows it. Its air has gone to another stream, so it waits until it is abandoned."""

@@ -72,6 +72,14 @@ def test_a_start_within_its_share_is_not_squeezed_in_beside_a_rival_that_had_mor
 
 
 @WAYS
+def test_a_start_that_fits_in_its_share_is_admitted_after_20_s_of_silence(lost):
+    broken, lines = play(["ab"], lost, (10, 40), start(0, "bB", "rival", "400"), start(11, "aA", "ours", "450"), mbps=1)
+    assert broken <= {"answer"}
+    assert admitted_at(lines, "ours") < 36
+
+
+@known("a silent neighbour's link may have faded")
+@WAYS
 def test_a_start_that_fits_in_its_share_is_admitted_in_time(lost):
     broken, lines = play(["ab"], lost, (10, 40), start(0, "bB", "rival", "400"), start(11, "aA", "ours", "450"), mbps=1)
     assert not broken
@@ -130,7 +138,6 @@ def test_no_start_takes_the_seat_of_a_rival_whose_guard_crashes_between_news_of_
     assert "squeezed" not in broken
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-crash-just-after-a-fade.md")
 @pytest.mark.parametrize(
     "fault", [(Crash(12.4, "a"), Restart(12.6, "a")), (Pause(12.4, "a"), Resume(14.6, "a"))], ids=["restart", "pause"]
 )
@@ -246,6 +253,17 @@ def test_a_start_that_waits_beside_a_dead_neighbour_costs_no_running_stream_a_la
     assert [rate.kbps for rate in rates(lines, "running") if rate.t > 20] == []
 
 
+def test_a_base_layer_within_its_share_overloads_no_group_beside_a_silent_rivals_upper_layers():
+    starts = start(0, "bB", "rival", "news"), start(11, "aA", "ours")
+    assert "overload" not in play(["ab"], BOTH_WAYS, (10, 25), *starts, mbps=4.5)[0]
+
+
+def test_no_start_is_squeezed_in_beside_a_rival_whose_link_fades_in_the_silence():
+    links = "aA", link("bB", ((0, 2), (12, 0.6)))
+    starts = start(0, "bB", "rival"), start(16, "aA", "ours", "400")
+    assert "squeezed" not in play(["ab"], BOTH_WAYS, (10, 35), *starts, mbps=1, links=links)[0]
+
+
 # Known issues
 
 
@@ -258,19 +276,6 @@ def test_a_start_that_needs_more_than_its_share_is_answered_within_10_s_beside_a
 def test_upper_layers_overload_no_group_in_a_long_loss():
     starts = start(0, "bB", "rival", "news"), start(1, "aA", "ours", "news")
     assert "overload" not in play(["ab"], BOTH_WAYS, (10, 45), *starts, mbps=5)[0]
-
-
-@known("the silent side does not know that it should give up a layer")
-def test_a_base_layer_within_its_share_overloads_no_group_beside_a_silent_rivals_upper_layers():
-    starts = start(0, "bB", "rival", "news"), start(11, "aA", "ours")
-    assert "overload" not in play(["ab"], BOTH_WAYS, (10, 25), *starts, mbps=4.5)[0]
-
-
-@known("no news of the fade can come")
-def test_no_start_is_squeezed_in_beside_a_rival_whose_link_fades_in_the_silence():
-    links = "aA", link("bB", ((0, 2), (12, 0.6)))
-    starts = start(0, "bB", "rival"), start(16, "aA", "ours", "400")
-    assert "squeezed" not in play(["ab"], BOTH_WAYS, (10, 35), *starts, mbps=1, links=links)[0]
 
 
 @known("an emulated radio hears dead relays too, so one that is silent from the start is taken to need only its share")

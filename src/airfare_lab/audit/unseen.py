@@ -6,6 +6,8 @@ than that reason does.
 
 from math import inf
 
+import numpy as np
+
 from airfare_lab.audit.admission import MEMORY_S, ROOMY, SEAT_S
 from airfare_lab.audit.air import Path
 from airfare_lab.audit.bases import BaseLoads
@@ -13,9 +15,11 @@ from airfare_lab.audit.load import GRACE_S
 from airfare_lab.audit.run import CEILING, Run
 from airfare_lab.audit.signal import NEVER, Signal, Span, combine, greatest, total
 from airfare_lab.audit.streams import History
+from airfare_lab.scenario import Restart
 
 BACK_S = SEAT_S + 3  # a relay's seats count for this long after it is back
 SILENT_S = 45.0  # a silent relay's count for this long: 5 s for a start to reach it and notice, and 40 s from then on
+HOLD_S = 25.0  # the same for the first 20 s, in which one that had seats is left all the airtime
 
 
 def lacks_room_beside_the_unseen(run: Run, bases: BaseLoads, stream: History) -> Signal:
@@ -59,8 +63,21 @@ def _unseen(run: Run, bases: BaseLoads, ends: Path, span: Span, asking: Signal) 
             absent = (when | back[relay] | ~air.running[relay]).highest(BACK_S)
             since = min(begin for begin, end in absent.spans() if end >= span[0]) - MEMORY_S - SEAT_S
             had = Signal.of(bases.most_budgeted_at(relay, channel, (since, span[1])))
+            if had.ever():
+                parts.append(_at_first(when & asking, HOLD_S) | (when & ~asking))
+                if _may_have_faded(run, relay, span[1]):
+                    parts.append(back[relay])
             parts.append(lately * had if relay in ends else greatest([lately * had, when * share]))
     return total(parts)
+
+
+def _may_have_faded(run: Run, relay: str, by: float) -> bool:
+    """Whether a link of a relay has faded, or the relay cannot tell since it has lost a disk."""
+    air = run.air
+    if any(isinstance(f, Restart) and f.relay == relay and f.disk != "kept" and t <= by for t, f in air.faults):
+        return True
+    readings = (air.kbps[link].between(0, by) for link in air.neighbours[relay].values())
+    return any(np.any(np.diff(kbps[kbps > 0]) < 0) for kbps in readings)
 
 
 def _at_first(signal: Signal, seconds: float) -> Signal:

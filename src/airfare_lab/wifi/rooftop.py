@@ -101,10 +101,14 @@ class Rooftop:
         )
         links = {name: self._learned(name, claimed) for name, claimed in self._claimed.links.items()}
         faint = frozenset(name for interface in self.interfaces.values() for name in interface.faint)
-        if (links, hears, self._claimed.routing, faint) == (last.links, last.hears, last.routing, last.faint):
+        beaconing = frozenset(name for interface in self.interfaces.values() for name in interface.beaconing)
+        reading = links, hears, self._claimed.routing, faint, beaconing
+        if reading == (last.links, last.hears, last.routing, last.faint, last.beaconing):
             return None
         healed = frozenset(name for name, _ in hears) - {name for name, _ in last.hears}
-        self._survey = Survey(links, hears, self._claimed.routing, healed, proves_life=True, faint=faint)
+        self._survey = Survey(
+            links, hears, self._claimed.routing, healed, proves_life=True, faint=faint, beaconing=beaconing
+        )
         return self._survey
 
     def _learned(self, name: str, claimed: Link) -> Link:

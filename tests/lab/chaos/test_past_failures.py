@@ -70,3 +70,9 @@ def test_a_stream_whose_home_died_with_its_ok_resumes_in_time_among_waiting_star
 def test_a_stream_whose_home_died_with_its_ok_resumes_in_time_whichever_datagrams_are_lost(seed):
     trial = load_trial(Path(__file__).with_name("never-followed") / "8810033.trial.json")
     assert "stall" not in replay(replace(trial, scenario=replace(trial.scenario, seed=seed))).broken
+
+
+@pytest.mark.parametrize("seed", [28, 95, 283, 326, 337])
+def test_no_start_is_squeezed_in_beside_a_relay_that_crashes_just_after_its_link_has_faded(seed):
+    trial = load_trial(Path(__file__).with_name("a-crash-just-after-a-fade.trial.json"))
+    assert "squeezed" not in replay(replace(trial, scenario=replace(trial.scenario, seed=seed))).broken

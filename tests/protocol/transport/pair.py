@@ -23,6 +23,9 @@ class Bare:
     def base_loads(self):
         return ()
 
+    def arrears(self):
+        return (), ()
+
     def is_waiting_for(self, peer):
         return True
 

@@ -16,8 +16,9 @@ from typing import NamedTuple, TypeAlias
 from msgspec import DecodeError, msgpack
 
 from airfare.protocol.clock import Alarm
-from airfare.protocol.constants import BASE_LOAD_STEP, OWED_S, SAVE_PERIOD_S
+from airfare.protocol.constants import BASE_LOAD_STEP, OWED_S, PERMILLE, SAVE_PERIOD_S
 from airfare.protocol.disk import Disk
+from airfare.protocol.linkstate.fades import Fades
 from airfare.protocol.transport.message import ChannelLoads, Poll
 from airfare.protocol.transport.peer import Peer
 from airfare.protocol.transport.peers import Peers
@@ -53,6 +54,10 @@ class BaseLoads:
             raise ValueError(f"the base loads are damaged: {error}") from None
         self._told: dict[int, dict[int, BaseLoad]] = {}  # by relay, and then by channel
         self._debts: dict[Place, Debt] = {}
+        self._fades_told: dict[int, dict[int, int]] = {}  # by relay, and then by channel
+        self.fades = Fades(peers, disk, self._on_our_fades)
+        self.faint: frozenset[int] = frozenset()  # the neighbours that the radio has dismissed
+        self.beaconing: frozenset[int] = frozenset()  # the others that it knows to be alive
         self._expiry = Alarm(peers.clock, self._expire)
         self._save_alarm = Alarm(peers.clock, self._save)
         for (tag, channel), load in self._saved.items():
@@ -65,8 +70,34 @@ class BaseLoads:
         return load.permille if load else 0
 
     def owed(self, channel: int) -> dict[int, int]:
-        """Returns the thousandths of a channel's airtime that each relay owes."""
-        return {tag: debt.load.permille for (tag, its), debt in self._debts.items() if its == channel}
+        """Returns the thousandths of a channel's airtime that each relay owes, at its links' present capacities."""
+        return {
+            tag: min(math.ceil(PERMILLE * debt.load.permille / (self._left(tag, channel) or PERMILLE)), PERMILLE)
+            for (tag, its), debt in self._debts.items()
+            if its == channel
+        }
+
+    def unmeasured(self, channel: int) -> set[int]:
+        """Returns the relays that owe airtime, and have not said how far their links have faded."""
+        return {tag for tag, its in self._debts if its == channel and not self._left(tag, channel)}
+
+    def _left(self, tag: int, channel: int) -> int:
+        return self._fades_told.get(tag, {}).get(channel, 0)
+
+    def our_debts(self) -> ChannelLoads:
+        return tuple([(its, debt.load.permille) for (tag, its), debt in self._debts.items() if tag == self._peers.tag])
+
+    def on_beacons(self, faint: frozenset[int], beaconing: frozenset[int]) -> None:
+        self.faint, self.beaconing = faint, beaconing
+        self._on_debts()
+
+    def _on_our_fades(self) -> None:
+        self._note_fades(self._peers.tag, self.fades.left)
+
+    def _note_fades(self, tag: int, left: ChannelLoads) -> None:
+        if dict(left) != self._fades_told.get(tag, {}):
+            self._fades_told[tag] = dict(left)
+            self._on_debts()
 
     def set_ours(self, channel: int, permille: int) -> None:
         loads = dict(self.ours) | {channel: permille}
@@ -77,6 +108,13 @@ class BaseLoads:
         """Its debts run from its restart, which may be long before we could verify it."""
         shared = tuple([each for each in poll.base_loads if each[0] in peer.channels or not peer.channels])
         self._note(peer.tag, peer.epoch, shared)
+        self._note_fades(peer.tag, poll.fades)
+        for channel, permille in poll.debts:
+            known = self._debts.get((peer.tag, channel))
+            is_news = not known or permille > known.load.permille + 2 * BASE_LOAD_STEP  # Its own is rounded up.
+            if is_news and channel in peer.channels and poll.age_s + 1 < OWED_S:
+                self._owe((peer.tag, channel), BaseLoad(0, permille))
+                self._on_debts()
         until = self._peers.clock.now + OWED_S - poll.age_s
         for place, debt in self._debts.items():
             if place[0] == peer.tag and until < debt.until:
@@ -98,6 +136,7 @@ class BaseLoads:
 
     def on_verified(self, peer: Peer) -> None:
         """A neighbour in the same epoch still advertises its seats. In a new one, it owes them."""
+        self._note_fades(peer.tag, ())
         for channel, load in list(self._told.get(peer.tag, {}).items()):
             if load.epoch == peer.epoch:
                 self._debts.pop((peer.tag, channel), None)
@@ -132,9 +171,9 @@ class BaseLoads:
         self._on_debts()
 
     def _is_unsaved(self, place: Place, load: BaseLoad) -> bool:
-        """Whether the disk has too low a figure. The smallest are not worth the wear of a write."""
+        """Whether the disk has too low a figure."""
         saved = self._saved.get(place)
-        return load.permille > (saved.permille if saved else BASE_LOAD_STEP)
+        return load.permille > (saved.permille if saved else 0)
 
     def _save(self) -> None:
         """Saves the figures, rounded up. One that has fallen only a little stays as it is."""
@@ -147,7 +186,7 @@ class BaseLoads:
             permille = BASE_LOAD_STEP * math.ceil(load.permille / BASE_LOAD_STEP)
             if place in self._saved and self._saved[place].permille == permille + BASE_LOAD_STEP:
                 permille += BASE_LOAD_STEP
-            if permille > BASE_LOAD_STEP:
+            if permille:
                 saved[place] = BaseLoad(load.epoch, permille)
         if saved != self._saved:
             self._saved = saved
