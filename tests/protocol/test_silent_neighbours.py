@@ -154,6 +154,10 @@ def restarted_in_the_silence(disk):
     return play(["ab"], BOTH_WAYS, (10, 50), *starts, Crash(11, "a"), Restart(12, "a", disk), mbps=1)[0]
 
 
+def test_no_start_is_squeezed_in_at_a_relay_that_loses_its_disk_in_the_silence():
+    assert "squeezed" not in restarted_in_the_silence("empty")
+
+
 def test_a_relay_that_restarts_in_the_silence_has_its_neighbours_base_load_on_its_disk():
     assert not restarted_in_the_silence("kept") & WRONG
 
@@ -278,9 +282,10 @@ def test_upper_layers_overload_no_group_in_a_long_loss():
     assert "overload" not in play(["ab"], BOTH_WAYS, (10, 45), *starts, mbps=5)[0]
 
 
-@known("an emulated radio hears dead relays too, so one that is silent from the start is taken to need only its share")
-def test_no_start_is_squeezed_in_at_a_relay_that_loses_its_disk_in_the_silence():
-    assert "squeezed" not in restarted_in_the_silence("empty")
+@known("an emulated radio hears dead relays too, so the disk is believed about one that is silent from the start")
+def test_no_start_is_squeezed_in_at_a_relay_whose_disk_comes_back_old_in_the_silence():
+    events = start(5, "bB", "rival", "800"), Crash(11, "a"), Restart(12, "a", "old"), start(16, "aA", "ours", "300")
+    assert "squeezed" not in play(["ab"], BOTH_WAYS, (10, 50), *events, mbps=1)[0]
 
 
 @known("a neighbour that has never got a datagram through may have all the air")

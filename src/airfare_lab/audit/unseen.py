@@ -45,7 +45,7 @@ def _unseen(run: Run, bases: BaseLoads, ends: Path, span: Span, asking: Signal) 
     channel = air.links[air.hops(ends)[0]].channel
     silent = dict.fromkeys(ends, NEVER)
     back = {end: _after(~air.running[end], BACK_S) for end in ends}
-    strangers = []  # when a relay has been silent ever since it came into range, and so may have all the airtime
+    strangers = []  # when a relay has been silent ever since it came into range or a disk was lost, and so may have all the airtime
     for end in ends:
         for other, in_range in air.in_range(end, channel):
             mute = in_range.highest(GRACE_S) & ~air.in_touch(end, other)
@@ -53,7 +53,7 @@ def _unseen(run: Run, bases: BaseLoads, ends: Path, span: Span, asking: Signal) 
             silent[other] = silent.get(other, NEVER) | awaited
             back[other] = back.get(other, NEVER) | _after(mute, BACK_S) | _after(~air.running[other], BACK_S)
             for begin, until in mute.spans():
-                if not in_range.always(begin - GRACE_S, begin):
+                if not in_range.always(begin - GRACE_S, begin) or _loses_its_disk(run, end, (begin - GRACE_S, until)):
                     strangers.append(awaited & Signal.during(begin, until))
     sides = total([Signal.of(1), *(when for relay, when in silent.items() if relay not in ends)])
     share = combine(lambda count: CEILING / count, sides)
@@ -71,10 +71,15 @@ def _unseen(run: Run, bases: BaseLoads, ends: Path, span: Span, asking: Signal) 
     return total(parts)
 
 
+def _loses_its_disk(run: Run, relay: str, span: Span) -> bool:
+    restarts = ((t, fault) for t, fault in run.air.faults if isinstance(fault, Restart) and fault.relay == relay)
+    return any(fault.disk != "kept" and span[0] <= t <= span[1] for t, fault in restarts)
+
+
 def _may_have_faded(run: Run, relay: str, by: float) -> bool:
     """Whether a link of a relay has faded, or the relay cannot tell since it has lost a disk."""
     air = run.air
-    if any(isinstance(f, Restart) and f.relay == relay and f.disk != "kept" and t <= by for t, f in air.faults):
+    if _loses_its_disk(run, relay, (-inf, by)):
         return True
     readings = (air.kbps[link].between(0, by) for link in air.neighbours[relay].values())
     return any(np.any(np.diff(kbps[kbps > 0]) < 0) for kbps in readings)
