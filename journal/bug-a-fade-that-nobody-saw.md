@@ -15,7 +15,7 @@
 **Weighed.** A wait of 12 s covers a dead relay's seats, but lets a new base layer overload the air from then on. A wait of 40 s would cover every loss for which a radio still hears the neighbour, and would double the cost beside a dead relay.
 Scaling a debt by the relay's slowest link needs no disk, but on a real roof some link is always slow.
 
-**Cost.** A start beside a relay that has just died with streams waits about 23 s. Polls are two bytes longer, and there are more writes. The reference scenarios have not been measured again.
+**Cost.** A start beside a relay that has just died with streams waits about 23 s. Polls are longer just after a restart, and there are more writes. The reference scenarios have not been measured again.
 Three tests of timely answers beside a silent relay are now expected failures, each beside one at the new bound.
 
 **Limits.** An old disk does not know a link that has turned busy since. A fade is measured only in the direction in which the debtor transmits.

@@ -56,8 +56,8 @@ class BaseLoads:
         self._debts: dict[Place, Debt] = {}
         self._fades_told: dict[int, dict[int, int]] = {}  # by relay, and then by channel
         self.fades = Fades(peers, disk, self._on_our_fades)
-        self.faint: frozenset[int] = frozenset()  # the neighbours that the radio has dismissed
-        self.beaconing: frozenset[int] = frozenset()  # the others that it knows to be alive
+        self.faint: frozenset[str] = frozenset()  # the neighbours that the radio has dismissed
+        self.beaconing: frozenset[str] = frozenset()  # the others that it knows to be alive
         self._expiry = Alarm(peers.clock, self._expire)
         self._save_alarm = Alarm(peers.clock, self._save)
         for (tag, channel), load in self._saved.items():
@@ -87,7 +87,7 @@ class BaseLoads:
     def our_debts(self) -> ChannelLoads:
         return tuple([(its, debt.load.permille) for (tag, its), debt in self._debts.items() if tag == self._peers.tag])
 
-    def on_beacons(self, faint: frozenset[int], beaconing: frozenset[int]) -> None:
+    def on_beacons(self, faint: frozenset[str], beaconing: frozenset[str]) -> None:
         self.faint, self.beaconing = faint, beaconing
         self._on_debts()
 
