@@ -45,7 +45,7 @@ def _unseen(run: Run, bases: BaseLoads, ends: Path, span: Span, asking: Signal) 
     channel = air.links[air.hops(ends)[0]].channel
     silent = dict.fromkeys(ends, NEVER)
     back = {end: _after(~air.running[end], BACK_S) for end in ends}
-    strangers = []  # when a relay has been silent ever since it came into range or a disk was lost, and so may have all the airtime
+    strangers = []  # when a silent relay may have all the airtime: it has never spoken, or a disk has lost its word
     for end in ends:
         for other, in_range in air.in_range(end, channel):
             mute = in_range.highest(GRACE_S) & ~air.in_touch(end, other)
