@@ -530,6 +530,17 @@ def test_nor_does_one_that_was_refused_together_with_another_clients():
     assert (ask(simulation, "a", attempt).result, live(simulation)) == (Result.NUMBERED, {})
 
 
+def test_nor_does_one_whose_number_is_asked_for_again_at_a_home_that_has_never_saved_anything():
+    simulation = running(links=[link("ab", ((0, 0), (18, 40))), "bc"])
+    attempt = numbered_start(simulation)
+    assert ask(simulation, "a", attempt).result is Result.REFUSED
+    simulation.add(*FAULTS["a crash"](simulation.now))
+    wait(simulation, 0.2)
+    for late in (replace(attempt, number=NEW_NUMBER), attempt):
+        assert ask(simulation, "a", late).result is Result.NUMBERED
+    assert live(simulation) == {}
+
+
 def test_nor_does_one_that_asked_for_its_number_twice():
     simulation = running(links=["ab", link("bc", ((0, 0.1), (10, 40)))])
     late, retry = numbered_start(simulation), numbered_start(simulation)
