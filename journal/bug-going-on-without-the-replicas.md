@@ -18,3 +18,6 @@ A start that was first sent before the restart may have been saved and stopped o
 and [the same request made twice](bug-an-old-stop-ends-a-later-stream.md).
 
 **Tests.** `tests/protocol/ledger/test_one_bad_disk.py` and `test_dead_replicas.py`. `verify/ledger.py` follows a stream through its doubt, with a sender that shows no version.
+
+**Chaos excused too many of these waits.** Any disk that had ever been lost nearby excused a wait for one dead neighbour, and any earlier restart a wait for two. It now reads the voters from the simulated disks, and works out whether the home
+could have committed, or caught up since its restart (`tests/lab/chaos/test_dead.py`). A home counts as caught up once enough neighbours have worked together for 15 s, so a shorter chance that it missed is still excused.

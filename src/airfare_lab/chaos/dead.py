@@ -25,7 +25,9 @@ def may_wait(run: Run, manifests: Manifests, stream: History, begin: float, end:
     """
     air, home = run.air, stream.start.home
     restarts = [t for t, fault in air.faults if isinstance(fault, Restart) and fault.relay == home and t < end]
-    if _has_too_few(manifests.at(end, home, home), _live(run, home, begin, end)):
+    live = _live(run, home, begin, end)
+    within_reach = (manifests.at(end, relay, home) for relay in (home, *sorted(live)))
+    if _has_too_few(max(within_reach, key=lambda manifest: manifest.version), live):
         return True
     unproven = (t for t in restarts if not _has_caught_up(run, manifests, home, t, end))
     return any(stream.opening.sent < t for t in unproven)  # The dead may have that stream.

@@ -42,3 +42,12 @@ def test_a_wait_is_needed_only_if_too_few_of_the_homes_voters_are_left(neighbour
     manifests = Manifests(simulation)
     run = Run(simulation.scenario, simulation.finish())
     assert may_wait(run, manifests, run.streams["s"], 60, 90) is is_needed
+
+
+@pytest.mark.parametrize(("dead", "is_needed"), [("xy", False), ("xyz", True)])
+def test_a_new_start_at_an_empty_home_waits_only_if_too_few_voters_are_left_for_a_commit(dead, is_needed):
+    faults = *crash(20, "h" + dead), Restart(21, "h", "empty")
+    simulation = play(star("xyzd", *faults, start(30, "hd"), duration_s=90))
+    manifests = Manifests(simulation)
+    run = Run(simulation.scenario, simulation.finish())
+    assert may_wait(run, manifests, run.streams["s"], 60, 90) is is_needed
