@@ -43,3 +43,8 @@ stalled for nothing. Nothing needs to be told before the witnesses have it, exce
 with fewer has 0.18 s to spare for each, and up to six hops that covers the save. The sender now goes straight from `active` to `preempted`.
 
 Counting from the guard that evicted would spare more. But an eviction hides all later news on its path, which may be a cut from further away.
+
+## Tried again
+
+`test_a_start_that_is_then_refused_evicts_nobody_in_a_fade` shows the problem on a long path. Leaving a start out of preemption once the group refuses it did not mend that.
+Ranking every pending start last did, and passed `test_eviction.py`. It was not kept, for the first reason in the table above: a start whose `ok` is on its way would be preempted out of rank.

@@ -41,7 +41,6 @@ def test_utility_does_not_dip_when_the_wobble_stops_for_two_streams_that_were_ad
     assert not outcome.broken, outcome.describe()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-start-waits-for-ever.md")
 def test_utility_does_not_dip_when_starts_that_have_waited_40_s_get_their_air():
     outcome = replay(load_trial(DIPS_FOR_LATE_STARTS))
     if outcome.broken.keys() - {"optimum"}:
