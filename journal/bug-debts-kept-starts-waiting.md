@@ -8,6 +8,8 @@
 
 **Tests.** `tests/protocol/guarding/test_reopening.py`, and the two tests of a power cut in `tests/protocol/test_late_answers.py`. The emulator's busy valley is again as it was before debts existed.
 
+**Measured.** Of 300 chaos runs from seed 31000000, 20 had a late start before, and one after. Of the 29 late runs in `tests/lab/chaos`, 23 came in time. Both figures are from before starts waited for fades that a silence may hide.
+
 **Weighed, and not built.** Exact figures would need a write for every start, and would still not allow for stops. Ending a debt on the debtor's word alone is not enough, since that word can overtake its advertisement. So the link makes one more round.
 A first version waited for every linked neighbour, and needed no digests. But one rooftop that stays off after a power cut then holds up all within eight hops.
 

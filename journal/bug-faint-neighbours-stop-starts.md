@@ -42,6 +42,7 @@ So a relay now [asks one of those](../docs/wifi.md#faint-neighbours) what the ot
 Unlike leaving a dismissed relay nothing, this does not act on one side's view, nor in an outage that no third relay hears through. A relay also dismisses one that it hears only one way, which it used not to.
 
 The same village then served 93.0%, refused one start, which was toward the dead relay, and answered every start that was sent after its first 2 s within 10 s. Six of those first ones took 10 to 30 s. Control traffic took 17% of the air.
+That is one run, with witnesses that repeated only what was 3 s old and not 7, and from before starts waited for fades that a silence may hide. The late ones met new weak neighbours in a row, each of which is left all the air for 7 s.
 
 **Test.** `tests/radio/test_hearsay.py`.
 
