@@ -75,3 +75,11 @@ def test_a_stream_whose_home_died_with_its_ok_resumes_in_time_whichever_datagram
 def test_no_start_is_squeezed_in_beside_a_relay_that_crashes_just_after_its_link_has_faded(seed):
     trial = load_trial(Path(__file__).with_name("a-crash-just-after-a-fade.trial.json"))
     assert "squeezed" not in replay(replace(trial, scenario=replace(trial.scenario, seed=seed))).broken
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-refused-for-a-short-silence.md")
+def test_a_start_is_refused_in_time_although_the_dead_relay_on_its_route_was_paused_just_before_it_died():
+    outcome = replay(load_trial(Path(__file__).with_name("behind-and-then-dead") / "31000323.trial.json"))
+    if outcome.broken.keys() - {"answer"}:
+        pytest.fail(outcome.describe())
+    assert not outcome.broken, outcome.describe()
