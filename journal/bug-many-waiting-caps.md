@@ -4,6 +4,6 @@
 
 **The cause.** Each new request makes the home go through all that wait for the same stream, so the work grows with the square of their number.
 
-**It is open.** No fix has been tried.
+**The fix.** A cap that changes nothing while a commit is under way only joins those that wait. That costs nothing.
 
-**The test.** `tests/protocol/test_many_waiting_caps.py` is an expected failure.
+**The test.** `tests/protocol/test_many_waiting_caps.py`.

@@ -2,8 +2,6 @@
 
 import cProfile
 
-import pytest
-
 from airfare.model.stream import Cap
 from airfare_lab.scenario import Crash
 from airfare_lab.simulator import Simulation
@@ -20,6 +18,5 @@ def calls_to_answer(caps):
     return sum(each.callcount for each in profile.getstats())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each new cap goes through all that wait for its stream")
 def test_twice_as_many_waiting_caps_are_not_four_times_the_work():
     assert calls_to_answer(600) < 3 * calls_to_answer(300)
