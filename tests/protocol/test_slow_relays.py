@@ -66,6 +66,16 @@ def test_a_neighbour_that_has_stuttered_is_missed_as_soon_as_any_other(pauses, c
     assert last.t < crash.t + 1.5
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_a_pulse_that_has_waited_through_one_pause_does_not_wait_through_the_next(seed):
+    """Each pause begins just after a heartbeat, so no neighbour gives up, and only the lease could stall the stream."""
+    backbone = [link(ends, 20, channel=n) for n, ends in enumerate(pairwise("abcdefghi"))]
+    begins = [8 + 0.03 * seed + 0.92 * n for n in range(8)]
+    stutter = [event for t in begins for event in (Pause(t, "b"), Resume(t + 0.9, "b"))]
+    scenario = mesh(backbone, start(1, "ai"), *stutter, duration_s=18, control=Control(150, 20, 0.01), seed=seed)
+    assert states(Simulation(scenario).finish()) == {State.ACTIVE}
+
+
 def test_a_flood_of_starts_across_a_slow_relay_stalls_none_of_the_streams_that_run():
     """As 3,000 starts would be on a server. Its neighbours are fast, so they send it all of them in one go."""
     backbone = [link(ends, 1000, channel=n) for n, ends in enumerate(pairwise("abc"))]

@@ -194,7 +194,10 @@ class Pulses:
                 self._take(peer, route, pulse)
 
     def _take(self, peer: Peer, route: _Route, pulse: Pulse) -> None:
-        """After a pulse has been lost, the next few go on in more copies, or all the hops' losses would add up."""
+        """After a pulse has been lost, the next few go on in more copies, or all the hops' losses would add up.
+
+        One that has waited through our pause does not wait for a turn too, since another pause may come first.
+        """
         now = self._peers.clock.now
         if route.latest and pulse.left_ms - route.latest.left_ms > 1500 * route.interval_s:
             route.lossy_until = now + LEASE_S
@@ -202,7 +205,8 @@ class Pulses:
             peer.probe()
         route.latest = _Passing(pulse.left_ms, pulse.allowance_ms / 1000 + self._allowance_for(peer))
         route.lease.renew(*route.latest)
-        self._pass_on(route, Urgency.URGENT if now < route.lossy_until else Urgency.PROMPT)
+        cannot_wait = now < route.lossy_until or now < self._peers.back_at + BACKLOG_FIRST_S
+        self._pass_on(route, Urgency.URGENT if cannot_wait else Urgency.PROMPT)
 
     def _allowance_for(self, peer: Peer) -> float:
         """The extra time that the failure detector gives a hop that is faster, slower or lossier than promised."""
