@@ -22,6 +22,7 @@ The stalls that are left are of new streams [whose subscriptions were slow](bug-
 
 **Tried.** Taking up only four requests a step while older work waits. A slow home always has some, so retries then came faster than it took them up, and the queue grew for as long as we watched.
 
-**Cost.** None seen in the number of late answers. A stopwatch is read once for each item of work.
+**Cost.** Shorter steps may make a flood of starts take a little longer. `flood-across-a-slow-relay` is at the edge of 10 s either way: two runs before had 0 and 6 late answers, and three after had 206, 119 and 0, late by up to 1.5 s.
+A stopwatch is read once for each item of work.
 
 **Tests.** `test_a_relay_that_is_seconds_behind_with_its_work_is_still_heard` and the two after it in `tests/protocol/test_slow_relays.py`, and the last in `tests/daemon/test_busy_home.py`.
