@@ -4,7 +4,7 @@
 
 **Cause.** After its first pause the relay takes turns. Only its first step after a pause is a turn, and a pulse that it read in the second waited for the next, which came after another pause. The home's lease ended meanwhile.
 
-**Fix.** For 0.1 s after a pause, pulses go on at once. Of 40 simulated runs, 19 have a stall, against 38. In 17 of those it comes about 1 s into the first pause, as it must if the last heartbeat was over 0.15 s before that pause.
+**Fix.** For 0.1 s after a pause, pulses go on at once. Of 40 simulated runs, 19 have a stall, against 38. Nearly all of those come about 1 s into the first pause, as they must if the last heartbeat was over 0.15 s before that pause.
 
 **Cost.** Those pulses go in the copies of an urgent datagram.
 

@@ -68,12 +68,17 @@ def test_a_neighbour_that_has_stuttered_is_missed_as_soon_as_any_other(pauses, c
 
 @pytest.mark.parametrize("seed", range(4))
 def test_a_pulse_that_has_waited_through_one_pause_does_not_wait_through_the_next(seed):
-    """Each pause begins just after a heartbeat, so no neighbour gives up, and only the lease could stall the stream."""
+    """A neighbour may rightly give up on the relay, depending on its last heartbeat. But the lease must not end."""
     backbone = [link(ends, 20, channel=n) for n, ends in enumerate(pairwise("abcdefghi"))]
     begins = [8 + 0.03 * seed + 0.92 * n for n in range(8)]
     stutter = [event for t in begins for event in (Pause(t, "b"), Resume(t + 0.9, "b"))]
     scenario = mesh(backbone, start(1, "ai"), *stutter, duration_s=18, control=Control(150, 20, 0.01), seed=seed)
-    assert states(Simulation(scenario).finish()) == {State.ACTIVE}
+    simulation = Simulation(scenario)
+    simulation.run_until(8)
+    [route] = simulation.relay("a")._roles.transit.pulses._routes.values()
+    for _ in range(900):
+        wait(simulation, 0.01)
+        assert not route.lease.has_ended
 
 
 def test_a_flood_of_starts_across_a_slow_relay_stalls_none_of_the_streams_that_run():
