@@ -55,6 +55,10 @@ class Clients:
             exchange.body = exchange.body | {"unanswered": True}
         if exchange.verb == "start" and self.say_waited:
             path += f"?waited_s={int(exchange.sent - self._first_sent.setdefault(exchange.errand, exchange.sent))}"
+        body = exchange.body
+        if exchange.verb == "start" and isinstance(body, dict) and "source" in body:
+            body = dict(body)
+            path += f"{'&' if '?' in path else '?'}source={body.pop('source')}"
         with suppress(*web.BROKEN):
             async with asyncio.timeout(patience_s):
                 port = self.ports[exchange.relay]
@@ -62,7 +66,7 @@ class Clients:
                     port,
                     method,
                     path.format(quote(exchange.stream or "")),
-                    exchange.body,
+                    body,
                     self.headers.get(exchange.relay, ""),
                 )
         exchange.ended = self.clock()

@@ -31,6 +31,8 @@ async def admit(stage: Stage, name: str, ends: str, ladder: Ladder, household: i
     """The last arguments tell the relay which packets are the stream's."""
     stream = stage.name(name, *ends, ladder)
     stream.further_terms = {"to": of(stage).address(ends[1], household), **packets}
+    if "port" in packets:  # The start is made on the router, and the packets come from the host behind it.
+        stream.further_terms["source"] = of(stage).address(ends[0])
     stage.observe(await stage.ask_to_start(stream) is not None, f"{name} was refused")
     return stream
 
