@@ -4,6 +4,8 @@
 
 **The cause.** A relay leaves its epoch out of its datagrams once a neighbour has shown that it knows it. That neighbour's new run can never be verified, so the epoch stays out, and without it the new run cannot check the MAC. It counts the datagrams as `unverified`, and not as `incompatible`. The older tests missed it because they put the epoch into every foreign datagram.
 
-**It is open.** No fix has been tried. The epoch could be sent to any neighbour that is unreadable.
+**The fix.** A relay already sends its epoch again when it reads a datagram from another epoch of a neighbour. It now does so when it can only authenticate that datagram. Its first challenge then tells the new run what it speaks.
 
-**The test.** `tests/protocol/transport/test_skipped_release.py` is an expected failure.
+**The cost.** Ten bytes in each datagram to a neighbour that cannot be read.
+
+**The test.** `tests/protocol/transport/test_skipped_release.py`, with each pair of ends in earshot, after outages of 0.5 to 50 s, and with the audit's check for overload.

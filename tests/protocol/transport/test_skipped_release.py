@@ -10,7 +10,7 @@ from airfare.protocol.transport.message import FORMAT
 from airfare.protocol.wire import encode
 from airfare_lab.scenario import Crash, Restart
 from tests.protocol.meshes import epoch_of
-from tests.protocol.transport.test_versions import rivals, sealed_by
+from tests.protocol.transport.test_versions import broken_promises, rivals, sealed_by
 
 
 def translate(host, transmit, now, send):
@@ -22,12 +22,13 @@ def translate(host, transmit, now, send):
     transmit(now, Send(send.datagram, tuple(name for name in send.to if name not in others)))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its neighbour goes on omitting its epoch")
-def test_a_relay_that_has_skipped_a_release_notices_the_neighbour_that_it_cannot_read():
-    upgrade = Crash(20, "c"), Crash(20, "d"), Restart(20.5, "c"), Restart(20.5, "d")
-    simulation = rivals(["ab", "cd"], ["ac"], *upgrade, duration_s=60)
+@pytest.mark.parametrize("hears", ["ac", "ad", "bc", "bd"])
+@pytest.mark.parametrize("back_at", [20.5, 27, 70])
+def test_a_relay_that_has_skipped_a_release_notices_the_neighbour_that_it_cannot_read(hears, back_at):
+    upgrade = Crash(20, "c"), Crash(20, "d"), Restart(back_at, "c"), Restart(back_at, "d")
+    simulation = rivals(["ab", "cd"], [hears], *upgrade, duration_s=back_at + 100)
     for host in simulation.hosts.values():
         host.transmitter.send = partial(translate, host, host.transmitter.send)
-    simulation.finish()
-    assert [simulation.relay(name).status().unreadable for name in "ac"] == [("c",), ("a",)]
+    assert not broken_promises(simulation)
+    assert [simulation.relay(name).status().unreadable for name in hears] == [(hears[1],), (hears[0],)]
     assert (simulation.grant("ab").kbps, simulation.grant("cd").kbps) == (1600, 1600)
