@@ -49,4 +49,4 @@ Wider tags would have needed a new wire format, and a translation at every borde
 which is 10 bytes, and its name in every poll and pong. Others send the name only in a handshake, and a list of neighbours is up to 5 bytes longer.
 
 **What is left.** Release 1.0.0 knows a relay only by its name's hash, so a relay beside one keeps that tag, or goes back to it. If that holds for both of the two, the clash lasts, with the first fix's behaviour and its first two faults, until an upgrade or a rename.
-The ledger still lists unread neighbours by the hashes of their names. Two relays with the very same name still share their routes and their streams' names. So both cases are still reported, and one relay should be renamed.
+Two relays with the very same name still share their routes and their streams' names. So both cases are still reported, and one relay should be renamed.

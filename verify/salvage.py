@@ -22,7 +22,7 @@ from airfare.model.stream import State, Stream, Why
 from airfare.protocol.constants import ABANDON_AFTER_S
 from airfare.protocol.ledger import doubt, gaps, lineage, recovery, salvage
 from airfare.protocol.ledger.recovery import Disks, Proof, Senders
-from airfare.protocol.wire import Manifest, Saved, SenderNotes, tag_of
+from airfare.protocol.wire import Manifest, Saved, SenderNotes, name_hash
 
 HOME, NEIGHBOURS = "h", "vxyz"
 STREAM = Stream("s", "x", ((1, 1.0),), 0.0)
@@ -177,7 +177,7 @@ def _recover(world: World, up: str) -> World:
 
 def _read(world: World, name: str) -> World:
     """As `Ledger._read_copy`."""
-    (own, ours), (copy, theirs), tag = world.disks[0], _disk_of(world, name), tag_of(name)
+    (own, ours), (copy, theirs), tag = world.disks[0], _disk_of(world, name), name_hash(name)
     gap, missed = gaps.passed_by(copy, own), world.missed
     if gap and missed and gaps.is_among(gap, missed.manifest.gaps) and copy.version < missed.manifest.version:
         gap = None
@@ -190,7 +190,7 @@ def _read(world: World, name: str) -> World:
     if theirs and theirs.end is State.STOPPED and (doubt.may_have_later_stops(copy, own, tag) or (gap and gap.is_open)):
         ours = ours or theirs
     up = "".join(sorted(world.up + name))
-    read = set(map(tag_of, up))
+    read = set(map(name_hash, up))
     unread, fence = doubt.still_unread(copy, own, tag, read), max(own.fence, copy.version[0] + 1)
     fence = fence if copy.version > max(own.version, (own.fence, 0)) else own.fence
     own = replace(own, fence=fence, unread=unread, gaps=gaps.after_reading(own.gaps, read))

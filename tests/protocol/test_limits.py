@@ -5,7 +5,10 @@ from itertools import pairwise
 from airfare.model import stream
 from airfare.model.ladder import MAX_LAYERS
 from airfare.model.stream import MAX_HOPS, MAX_NAME_BYTES, Result, State, Stream
-from airfare.protocol.constants import MAX_HEARD
+from airfare.protocol import wire
+from airfare.protocol.constants import MAX_AWAITED, MAX_HEARD
+from airfare.protocol.transport.datagram import ROOM
+from airfare.protocol.transport.packing import MULTICAST_BYTES
 from airfare_lab.scenario import Control, Crash, Hearing, Restart, Start
 from airfare_lab.simulator import Simulation
 from tests.protocol.meshes import ask, kept_promises, link, mesh, start, wait
@@ -72,3 +75,13 @@ def test_base_layers_that_load_a_group_to_exactly_the_limit_fit():
     starts = [start(n / 10, "ab", f"s{n}") for n in range(19)]
     simulation, _ = kept_promises(mesh([link("ab", ((0, 20), (10, 10)))], *starts))
     assert [simulation.grant(each.stream).kbps for each in starts] == [500] * 19
+
+
+def test_the_largest_session_in_doubt_fits_in_a_datagram():
+    count, host = 2**32 - 1, PREFIX.partition("/")[0]
+    version = count, count
+    longest = Stream(long("s"), long("d"), LONGEST, 1.5e9, -(2**31), 1.5, match=WIDEST, asked_from=host)
+    doubt = wire.Doubt(count, count, version, version, version, (2**53 - 1,) * MAX_AWAITED)
+    notes = wire.SenderNotes(2**53, (2**53, 2**53), True, count, version, True, count)
+    saved = wire.Saved(count, longest, 999.5, State.STOPPED, stream.Cause(stream.Why.ABANDONED), doubt, notes)
+    assert len(wire.encode(saved)) + MULTICAST_BYTES <= ROOM

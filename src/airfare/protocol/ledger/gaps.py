@@ -24,13 +24,13 @@ from msgspec.structs import replace
 from airfare.model.stream import NEVER_SAVED, State, Stream, Version, Why
 from airfare.protocol.constants import INCARNATION_LEAP
 from airfare.protocol.ledger.lineage import cannot_know_of, has_dropped_its_branches
-from airfare.protocol.wire import Gap, Manifest, Saved, tag_of
+from airfare.protocol.wire import Gap, Manifest, Saved, name_hash
 
 
 def opened(recovered: Manifest, random: int, absent: Iterable[str], sessions: Iterable[Saved]) -> Manifest:
     """Adds a gap. There is room for one more: the first that is still open, or else the last."""
     unused = [saved.notes.begun or NEVER_SAVED for saved in sessions if not (saved.end or saved.notes.in_use)]
-    tags = tuple(sorted(map(tag_of, absent)))[:2]
+    tags = tuple(sorted(map(name_hash, absent)))[:2]
     gap = Gap(recovered.fence, random, recovered.version, min([recovered.version, *unused]), tags)
     earlier = [each for each in recovered.gaps if each.is_open][:1] or recovered.gaps[-1:]
     return replace(recovered, gaps=(*earlier, gap))
