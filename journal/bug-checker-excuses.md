@@ -20,16 +20,35 @@
 
 **What it cost.** Several runs that used to pass now fail on bugs that are still open, so `make outside` does not exit with 0. [The runs](independent-check.md#the-tenth-round) say which.
 
-**What is still lenient.**
-
-- `overload` gives each instant the best capacity of the last 2 s, so only `capacity-that-slides` and `one-fall-after-another` time an unbroken spell.
-- In drawn runs, any fault in the last 13 s explains why a stream was preempted. Its rank and the load are still judged, and `squeezed` judges the start that would have evicted it.
-- A start whose first try had no answer may have been admitted at any moment since, and is squeezed in only if it fitted at none.
-- A request may wait for as long as something within two hops of its home is out of order. Directed cases time the waits for dead and hung replicas.
-- An overload that ends within 6 s of a fade, or of two relays beginning to hear each other, is called late and not wrong. A low utility is called late too.
-- A stream for which a client has shown a false version may be stopped as `lost`, and its stalls are not timed. That client could as well have stopped it.
-- An `ok` whose stream then stays `stalled` for want of room shows as late, in `start-asked-again-unchanged`. It is a wrong answer, and the list of promises says so.
-
 **The tests.** `tests/outside/test_doctored_records.py` writes each kind of breach into an honest record. Two of its tests asserted an excuse, the 20 s and the withdrawn listing. Both records are now lies that must be caught.
 
 A second reader wrote five more lies, which the new check had let through, and [tightened it](independent-check.md#a-second-reading).
+
+## A second pass
+
+| it excused | now |
+| --- | --- |
+| Each instant had the best capacity of the last 2 s. | `long_overloads` also times each unbroken spell, in every run. |
+| A path carried nothing beyond a break for 2 s after that was mended. | It counts again at once. |
+| Any overload within 6 s of a fade, or of any heal, was only late. | A raise into it is wrong, and a heal must be among the group's own relays. |
+| Any fault anywhere explained a preemption. | Only a change in the stream's own groups or route does, or a better stream's return. |
+| Pending starts counted among a preempted stream's betters. | They do not. [That hid a bug.](bug-a-pending-start-evicts-in-a-fade.md) |
+| A restarted home could keep streams stalled while a neighbour was down or a disk failed. | That is late. |
+| An `ok` whose stream stayed `stalled` for want of room was late. | It is wrong (`seated`). |
+| A stream could stay `preempted` on a broken route. | That is late after 3 s. |
+| After a change of route, a grant could name any links that exist. | It must name a route of the last 10 s. |
+| A link that wobbles gave the optimum 2% less than its lowest capacity. | It gives its lowest. [That hid a bug.](bug-a-margin-below-a-wobble.md) |
+| A false `ok` counted only from 0.5 s into a fault, and not while all neighbours were dead or paused. | It counts from 0.2 s, and then too. |
+| On harsh air, a home could take any time to reply. | It has 10 s. |
+| A stopped stream had to be remembered for 540 s. Only drawn runs noticed a relay that ended by itself. | It is 600 s, and every run does. |
+
+**What is still lenient.**
+
+- A start whose first try had no answer may have been admitted at any moment since, and is squeezed in only if it fitted at none.
+- A request may wait for as long as something within two hops of its home is out of order, as D13 allows.
+- An overload with no raise, in the 6 s after a fade, is called late and not wrong. So is a low utility.
+- A link that wobbles, or a change of a better stream's route, explains any preemption near it. The load is still judged.
+- While over six outages overlap on a mesh that reroutes, refusals and ranks are not judged.
+- A stream for which a client has shown a false version may be stopped as `lost`, and its stalls are not timed. One that nobody follows is timed only in `stream-that-nobody-follows`.
+- A link that loses every datagram one way counts as broken, so a refusal there is not judged.
+- No run jumps a clock, suspends a machine, or retries a stopped start after most of the ten minutes.

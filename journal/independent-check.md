@@ -5,11 +5,11 @@ the README, `docs/`, `--help` and the OpenAPI document. It is `tests/outside/`, 
 fourth, sixth and seventh rounds the promises were listed afresh, and the check was made stricter.
 
 ```sh
-make outside ARGS="--jobs 48"                 # all 120 runs, with a fresh seed; exits 1 if wrong or hung, and 3 if only late
+make outside ARGS="--jobs 48"                 # all 156 runs, with a fresh seed; exits 1 if wrong or hung, and 3 if only late
 make outside SEED=3 ARGS="bad-air brief-dips" # only these; --help lists them
 ```
 
-By the runs' own lengths, that takes about 9 minutes on 32 quiet cores. It needs root, `nft` and `strace`, and the project's history. A seed fixes the meshes and the
+By the runs' own lengths, that takes about 13 minutes on 32 quiet cores. It needs root, `nft`, `tc` and `strace`, and the project's history. A seed fixes the meshes and the
 draws but not the timing, so each run keeps its record, and `--judge FOLDER` judges them again. `make test` has a short run.
 
 ## How it works
@@ -90,6 +90,63 @@ This table is of the ninth round. [The list of promises](../docs/promise-list.md
 | The README's results, video playback and the map | not checked | left to the benchmarks and the other tests |
 | The library drops older grants | not checked | these clients are their own; what they are sent is checked |
 | Changes of hearing, jumping clocks, over 5% loss, 1,000 relays, bounded tables, 4,096 followers, forgetting after ten minutes or 512 sessions | not checked | left to chaos, the benchmarks and the other tests |
+
+## The eleventh round
+
+This round was by someone who wrote none of the code. **The check fails.** The judge [lost its remaining excuses](bug-checker-excuses.md#a-second-pass), 36 runs were added, and 20 of the 22 unchecked promises got a verdict.
+The players (D65) and the packages (D71) are still not checked from outside.
+
+### The runs
+
+All were on six cores. The host stole 0.3% or less.
+
+| commit | runs | requests | faults | kept | late | hung | wrong | busy |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `14d27fa`, seed 22036 | the 120 older runs | 142,423 | 1,269 | 76 | 37 | 1 | 6 | 86% |
+| the same records, with the stricter judge | | | | 70 | 36 | 1 | 13 | |
+| `81d568e`, seed 612223 | 35 new runs | 18,067 | 144 | 17 | 5 | 0 | 13 | 49% |
+| `76ad369`, seed 175315 | 9 that fixes had touched | 156 | 54 | 6 | 0 | 0 | 3 | 34% |
+| `7864496`, seed 743327 | `six-hundred-relays` | 250 | 8 | 0 | 1 | 0 | 0 | 69% |
+
+**The first pass was too crowded to measure lateness.** Trials of the new runs shared its cores, and its clients ran up to 2 s late. Six cores are also too few for 600 relays: the clients ran 0.5 s late, and the stalls were not traced.
+**The 120 older runs have not been played as a whole since `14d27fa`.**
+
+### What is wrong
+
+| runs | what clients saw | since then |
+| --- | --- | --- |
+| four with two old disks | While the right disk was off, a stop and a cap were undone, and a start was unknown. | Open, and known before |
+| `late-cap-with-no-number` | An old cap undid a newer one. | Open, and known before |
+| `start-beside-a-loss-of-90-s`, `upper-layers-in-a-long-loss`, `lost-datagrams` | A start was squeezed in after 42 s, and groups stayed at up to 160%. | Open, and known before |
+| six drawn runs | [Nine streams were preempted although they fitted](bug-a-pending-start-evicts-in-a-fade.md). The old judge had excused each by a pending start. | **New, and open** |
+| `neighbours-with-no-common-format` | [A channel stayed at 130%](bug-a-skipped-release-goes-unnoticed.md). | **New, and open** |
+| `flood-of-marked-packets` | [A household's flood stalled a bystander's stream](bug-the-pace-is-faster-than-the-radio.md). | **New, and open** |
+| `largest-ledger` | The relay took 215 MB. | Open, and known before |
+| `sends-closed-at-once` | On crowded cores, 2,205 of 3,000 closed `send`s left their streams behind. | New. `0eaf1c5` is meant to fix it, and was not tried on crowded cores |
+| `fade-just-before-a-crash`, `fade-in-a-long-loss`, `start-asked-again-unchanged`, `names-with-one-hash`, `layers-of-a-deaf-sender` | Starts were squeezed in or got an `ok` with no air, a cause was false, and a stalled stream's packets passed. | Kept at `76ad369` |
+| `start-asked-again-after-a-crash`, `start-asked-again-much-later`, `library` | A start was listed, and then refused. | Not played again. `starts-whose-oks-are-lost` is now late, and not wrong |
+
+New lateness: [thousands of waiting caps](bug-many-waiting-caps.md), [a slow stream's queue](bug-a-slow-streams-long-queue.md), and [utility on links that wobble](bug-a-margin-below-a-wobble.md).
+
+### That the new runs can fail
+
+- The judge of `14d27fa` passes nine of the ten new lies in `test_doctored_records.py`, and calls the tenth late where it is wrong.
+- Eleven constants were changed in a copy of the code, such as the shaper's allowance for headers, the gate's lease and the most keys in a feed. Each of the eleven runs that aim at them then failed.
+- `gate-that-dies` fails on `60a44b9`. `flood-of-junk`, `preempted-stream-that-is-cut-off` and both runs of long pauses **pass there too,** so they do not reach the bugs that suggested them.
+- Nothing has shown that `launcher-and-audit` can fail. `eighty-streams-through-a-fade` failed only when the relays did not recognise its packets.
+
+### Changes to the check after a failure
+
+Nobody else has reviewed these.
+
+| run | change |
+| --- | --- |
+| `household-at-a-gate` | It draws much just before it falls quiet. The gate averages over its 15 s, and the promise can be read that way. |
+| `packets-held-to-a-grant` | A long queue is late, and not wrong. Its limit went from 0.106 s to 0.1 s. |
+| `map-on-a-budget` | Its relays are started by hand, since the launcher's own map was being counted. It measures the tenth from 65 s after the last page, and not from 40 s. |
+| `more-followers-than-a-relay-takes` | Each connection asks at once, since silent ones are rightly dropped. They follow 200 streams and not one. With one, the 4,196 had not all connected in 440 s, which was not traced. |
+| the three runs with layered packets | They name their source, as `1c218b3` requires. Without that the packets had no grant, and two of the runs newly failed. |
+| `follower-with-no-version` | It gives up after 660 s, and not 440, so that its later steps are judged. Its start is still late after 315 s. It has not been played since. |
 
 ## The tenth round
 
