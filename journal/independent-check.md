@@ -106,6 +106,7 @@ All were on six cores. The host stole 0.3% or less.
 | the same records, with the stricter judge | | | | 70 | 36 | 1 | 13 | |
 | `81d568e`, seed 612223 | 35 new runs | 18,067 | 144 | 17 | 5 | 0 | 13 | 49% |
 | `76ad369`, seed 175315 | 9 that fixes had touched | 156 | 54 | 6 | 0 | 0 | 3 | 34% |
+| `bd640e8`, seed 162490 | 3 more | 83 | 21 | 2 | 1 | 0 | 0 | 22% |
 | `7864496`, seed 743327 | `six-hundred-relays` | 250 | 8 | 0 | 1 | 0 | 0 | 69% |
 
 **The first pass was too crowded to measure lateness.** Trials of the new runs shared its cores, and its clients ran up to 2 s late. Six cores are also too few for 600 relays: the clients ran 0.5 s late, and the stalls were not traced.
@@ -126,7 +127,7 @@ All were on six cores. The host stole 0.3% or less.
 | `fade-just-before-a-crash`, `fade-in-a-long-loss`, `start-asked-again-unchanged`, `names-with-one-hash`, `layers-of-a-deaf-sender` | Starts were squeezed in or got an `ok` with no air, a cause was false, and a stalled stream's packets passed. | Kept at `76ad369` |
 | `start-asked-again-after-a-crash`, `start-asked-again-much-later`, `library` | A start was listed, and then refused. | Not played again. `starts-whose-oks-are-lost` is now late, and not wrong |
 
-New lateness: [thousands of waiting caps](bug-many-waiting-caps.md), [a slow stream's queue](bug-a-slow-streams-long-queue.md), and [utility on links that wobble](bug-a-margin-below-a-wobble.md).
+New lateness: [thousands of waiting caps](bug-many-waiting-caps.md), which went from 35 s to 10.1 s with its fix, [a slow stream's queue](bug-a-slow-streams-long-queue.md), and [utility on links that wobble](bug-a-margin-below-a-wobble.md).
 
 ### That the new runs can fail
 
