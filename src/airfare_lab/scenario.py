@@ -143,11 +143,25 @@ class Scenario(Struct, frozen=True, kw_only=True):
     events: tuple[Event, ...] = ()
     # The rest is for the 802.11 air.
     signals: tuple[Signal, ...] = ()
+    # Gains: where senders are hidden, utility rose from 5.96 to 7.00. Off because it costs 4 to 12% of the air
+    # elsewhere, and relays turn it on where they need it. Turn it on to model an operator who has. See
+    # journal/choosing-rts.md.
     rts: bool = False  # the operator has turned RTS/CTS on at every radio
     choose_rts: bool = True  # otherwise each relay turns it on where it finds hidden senders
+    # Gains realism: rates follow the signal. One village lost 0.06% of its packets with it; the difference that it
+    # makes was not measured. Off so that a link has the rate that its scenario gives. Turn it on to test how capacity
+    # is learned. See journal/learning-capacity.md.
     minstrel: bool = False  # Minstrel-HT chooses rates, in place of each link's `mcs`
+    # Gains a test of relays that have only probes: one fade lost 1.59% of packets, against 1.34%. Off because it models
+    # the poorer hardware. Turn it on to plan for radios on a cable. See journal/learning-capacity.md.
     bridged: bool = False  # relays cannot read their radios' counters, or change their settings
+    # Gains a test of faint neighbours: at 10 dB, two villages were served 86% and 89% of the time (docs/wifi.md). Off
+    # because the model has been checked against no real radio. Turn it on for links through trees. See
+    # journal/neighbours-at-the-edge-of-reach.md.
     rician_db: float | None = None  # signals fade fast, with a steady ray that is this much over the scattered ones
+    # Gains Linux's own queue: two villages lost 0.05% and 0.18% of their packets (docs/wifi.md). Off because the model
+    # has been checked against no real radio. Turn it on when you change how queues or losses are read. See
+    # journal/a-brake-for-fades.md.
     codel: bool = False  # drivers queue and drop packets as Linux's mac80211 does
 
 

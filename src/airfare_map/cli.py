@@ -24,6 +24,9 @@ def map_(
     token_file: Annotated[Path | None, typer.Option(help="A file with the relays' read-only token.")] = None,
     token: Annotated[str | None, typer.Option(envvar="AIRFARE_TOKEN", help="Or the token itself.")] = None,
     positions: Annotated[Path | None, typer.Option(help="A NetJSON or meshviewer file with relays' locations.")] = None,
+    # Gains: a restarted map still shows relays that are down; that gain was not measured. Off because it needs a place
+    # to write. Turn it on for a map that runs as a service. It has no journal entry of its own;
+    # journal/a-map-of-a-real-mesh.md describes the map.
     state_file: Annotated[Path | None, typer.Option(help="Remember the relays here, across restarts.")] = None,
     budget_kbps: Annotated[int, typer.Option(min=8, help="The most traffic that the map may cause.")] = BUDGET_KBPS,
     title: Annotated[str, typer.Option(help="The mesh's name, for the page.")] = "",

@@ -40,6 +40,8 @@ PLAYERS_A_CORE, MOST_PLAYERS = 3, 24
 def main() -> int:
     parser = argparse.ArgumentParser(prog="python -m tests.players", description=__doc__)
     parser.add_argument("--only", default="", help="a pattern for the cases to run, such as 'VLC.*0.6' or 'village'")
+    # Gains nginx's figures beside the origin's; that gain was not measured. Off because it plays every case twice. Turn
+    # it on to tell a player's fault from the origin's. See journal/the-origin-on-real-paths.md.
     parser.add_argument("--compare", action="store_true", help="also run every case from nginx")
     parser.add_argument("--logs", type=Path, default=Path("out/players"), help="a folder, which is emptied first")
     options = parser.parse_args()

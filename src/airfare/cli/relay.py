@@ -16,6 +16,9 @@ FRUGAL = {
 
 def relay(
     config: Annotated[Path, typer.Option(help="The relay's TOML file.")],
+    # Gains: a home serves without waiting for dead replicas, which may otherwise last for good; no time was measured.
+    # Off because an old or empty disk would then lose confirmed changes. Turn it on for one start, of a new relay or of
+    # one whose replicas will never return. See journal/witnesses.md.
     trust_disk: Annotated[
         bool,
         typer.Option(

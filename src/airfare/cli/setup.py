@@ -42,8 +42,14 @@ def keygen(file: Annotated[Path, typer.Argument(help="Where to write it.")] = SE
 def setup(
     name: Annotated[str | None, typer.Option(help="The relay's name, which must be unique in the mesh.")] = None,
     interface: Annotated[list[str] | None, typer.Option(metavar="NAME[:KEY=VALUE,...]", help=INTERFACE_HELP)] = None,
+    # Gains: a new relay serves at once, where it once refused its own streams for five minutes. Neither answer is
+    # assumed, because a lost disk that passed for a new one would lose confirmed changes. Turn it on only if no relay
+    # has ever run under this name. See journal/a-package.md.
     new: Annotated[bool | None, typer.Option("--new/--lost-disk", help=NEW_HELP, show_default=False)] = None,
     key: Annotated[Path | None, typer.Option(help="A copy of the mesh key, to install on this relay.")] = None,
+    # Gains: in a fade no base packet was lost, against 33 of 371, and a greedy sender that was granted 1,000 kbps got
+    # 1,027, not 4,013. Off so that a first install touches no packet. Turn it on once the capacities that the relay
+    # reports look right. See journal/enforcing-grants-with-tc.md.
     enforce: Annotated[bool, typer.Option("--enforce", help="Shape traffic, instead of only observing it.")] = False,
     location: Annotated[str | None, typer.Option(metavar="LAT,LON", help="Where the map draws it.")] = None,
     read_token: Annotated[Path | None, typer.Option(help="A file with a token that lets the map read it.")] = None,

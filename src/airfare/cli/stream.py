@@ -25,6 +25,8 @@ Answer = TypeVar("Answer")
 Name = Annotated[str, typer.Argument(metavar="STREAM", help="The stream's name.")]
 Home = Annotated[str, typer.Option("--relay", envvar="AIRFARE_RELAY", help="The API of the stream's home.")]
 Token = Annotated[str | None, typer.Option(envvar="AIRFARE_TOKEN", help="The API's token, if it has one.")]
+# Gains output that a program can parse. Off because people read it more often. Turn it on in scripts. Nothing was
+# measured, and it has no journal entry.
 AsJson = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 
 app = typer.Typer(no_args_is_help=True, help="Start, cap, stop, list and watch streams.")
@@ -40,6 +42,9 @@ def start(
     port: Annotated[int | None, typer.Option(help="Of layered UDP, at the destination.")] = None,
     source: Annotated[str | None, typer.Option(help="The sender of that UDP, if it is not this machine.")] = None,
     match: Annotated[list[str] | None, typer.Option(metavar="KEY=VALUE", help=MATCH_HELP)] = None,
+    # Gains: the command follows the stream, which is then not abandoned; that gain was not measured. Off because the
+    # command would not return. Turn it on if no other program will follow it. See
+    # journal/following-grants-over-http.md.
     watch: Annotated[bool, typer.Option("--watch", help="Go on to follow its grants.")] = False,
     relay: Home = HOME,
     token: Token = None,

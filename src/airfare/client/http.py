@@ -55,6 +55,9 @@ class Client:
             await self.feed.close()
             await self._http.close()
 
+    # `unanswered` gains a prompt refusal after a crash, in place of a wait for room; that gain was not measured. Off
+    # because only the caller knows whether an `ok` has come. Turn it on until one has, with an `asker`. See
+    # journal/bug-a-restarted-program-disowns-its-start.md.
     async def start(self, stream: Stream, *, unanswered: bool = False, asker: int | None = None) -> Reply:
         """Starts a stream. `unanswered` says that no `ok` has come yet, so a restarted home may still refuse it.
 

@@ -90,6 +90,8 @@ def audit(scenario: Scenario, lines: Sequence[Line], *, optimum: bool = True, co
     return Audit(scenario, lines, optimum=optimum, cores=cores).verdict
 
 
+# `all_promises` gains a check of times in bad air too; that gain was not measured. Off because the documents promise no
+# times there. Turn it on if the caller applies its own excuses, as chaos does. See journal/what-chaos-found.md.
 def check(scenario: Scenario, lines: Sequence[Line], *, all_promises: bool = False) -> dict[str, list[Breach]]:
     """Returns the broken promises, with no optimum or figures. `all_promises` ignores the limits on loss and delay."""
     audited = Audit(scenario, lines, optimum=False)

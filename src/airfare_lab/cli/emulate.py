@@ -98,6 +98,8 @@ def merge(
 @app.command()
 def up(
     scenario_file: MaybeScenario = None,
+    # Gains a mesh with something to watch; that gain was not measured. Off so that the mesh is idle for your own
+    # streams. Turn it on for a demonstration. See journal/the-live-map.md.
     play: Annotated[bool, typer.Option("--play", help="Also play the scenario's streams and faults, once.")] = False,
     data_dir: DataDir = None,
     host: Host = "127.0.0.1",

@@ -40,6 +40,8 @@ def village(
     streams: Streams = None,
     duration: Annotated[float, typer.Option(min=1, help="In seconds.")] = 60,
     seed: Seed = 1,
+    # These are off by default. `Village` and `Scenario` say of each what it gains, why it is off and when to turn it
+    # on. See journal/learning-capacity.md and journal/choosing-rts.md.
     fade: Annotated[bool, typer.Option("--fade", help="The busiest link loses 60% for a quarter of the run.")] = False,
     churn: Annotated[bool, typer.Option("--churn", help="Viewers come and go.")] = False,
     minstrel: Annotated[bool, typer.Option("--minstrel", help="Minstrel-HT chooses the rates.")] = False,

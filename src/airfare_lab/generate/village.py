@@ -35,7 +35,11 @@ class Village:
     relays: int = 30
     streams: int = 24
     duration_s: float = 60
+    # Gains a test of a fade that no driver reports: one village lost 1.34% of its packets. Off so that the plain
+    # village shows the settled state. Turn it on to test how capacity is learned. See journal/learning-capacity.md.
     fade: bool = False  # the busiest fast link loses 60% in the third quarter of the run, and its driver does not say
+    # Gains a test of starts among running streams: control traffic took 9.5% of one village's air. Off so that the
+    # plain village shows the settled state. Turn it on to test admission. See journal/learning-capacity.md.
     churn: bool = False  # viewers come and go
 
     def scenario(self) -> Scenario:

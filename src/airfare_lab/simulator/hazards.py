@@ -56,7 +56,13 @@ class SlowProcessor(Struct, frozen=True):
 class Habits(Struct, frozen=True):
     """How the senders make their requests, within what docs/api.md allows."""
 
+    # Gains a test of numbered requests; what that finds was not measured. Off so that a plain run has the simplest
+    # sender that the API allows. Turn it on, as chaos does, to test the order of requests. See
+    # journal/bug-late-caps.md.
     like_the_library: bool = False  # they number their requests, and follow a stream as soon as it is admitted
+    # This and the other shares gain tests of requests that race; what each finds was not measured. They are 0 so that a
+    # plain run has only its scenario's requests. Raise them, as chaos does, to test the order of requests. See
+    # journal/bug-late-caps.md.
     late_copies: float = 0.0  # the share of attempts that arrive once more, up to half a minute later
     second_client: float = 0.0  # the share of answers after which somebody else follows, asks why or repeats a request
     follow_within_s: float = 0.0  # of finding their home again
@@ -69,12 +75,18 @@ class Hazards(Struct, frozen=True):
     losses: tuple[OneWayLoss, ...] = ()
     disks: tuple[DiskTrouble, ...] = ()
     jumps: tuple[ClockJump, ...] = ()
+    # Each hazard gains a test of a fault that a scenario cannot describe: overhearing, for one, showed a false stall in
+    # seed 41273. What each finds was not measured. All are off so that a plain run has only its scenario's faults. Turn
+    # them on to hunt bugs, as chaos does in some of its runs. See journal/what-chaos-found.md.
     power_cuts: bool = False  # a crash closes no connection, so senders learn of it only from the silence
     overhearing: bool = False  # a datagram reaches every relay in range, not only its addressees
     replayed: float = 0.0  # the share of datagrams that an eavesdropper replays, up to half a minute later
     processors: tuple[SlowProcessor, ...] = ()
     unsynced_kept: float = 0.5  # the chance that a write which is interrupted or fails is on the disk all the same
     habits: Habits = Habits()
+    # Gains a test of disks that are restored from a backup; what that finds was not measured. Off because it must keep
+    # every earlier state of the disk. Turn it on, as chaos does, to test the ledger. See
+    # journal/bug-a-forced-change-of-replicas.md.
     backups: bool = False  # an old disk is as it was at any earlier time, and not 10 s before the crash
 
 

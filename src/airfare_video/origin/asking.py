@@ -80,6 +80,7 @@ class Places:
     """How to tell where a viewer is."""
 
     relays: Mapping[Subnet, str] = field(default_factory=dict)
+    # Off, since it takes a viewer's word. `--any-relay`, in cli.py, says what it gains and when to turn it on.
     any_relay: bool = False  # viewers may name their relay, in the address `/to/RELAY/...`
     proxies: Sequence[Subnet] = ()  # those whose X-Forwarded-For is believed
     lengths: Mapping[Subnet, int] = field(default_factory=dict)  # of the prefix that each household of a subnet has
