@@ -11,7 +11,7 @@ The higher version then wins, as it did before there were branches. That takes a
 
 **A rival with no branch at all** passed for a descendant too. If two old disks outvoted it while its third disk was off, and that one was back when the home next restarted, the higher version won.
 A start and a cap that were confirmed in between were lost. Now such a copy is overruled if so many voters and replicas have the home's branch without it that it was never committed there. Its caps do not undo those of the home's last branch.
-If one of those neighbours is down just then, the disks are also those of a home whose own disk is from before a rollback, and the higher version wins as before.
+If one of those neighbours is down just then, the disks are also those of a home whose own disk is from before a rollback, so the home [waits for that neighbour](bug-a-rival-beside-a-dead-neighbour.md).
 The test is `test_the_right_changes_win_although_a_rollback_has_dropped_the_branch_of_the_other_history`.
 
 **Test.** `test_an_old_disk_does_not_overrule_the_later_copies_of_its_own_history`, in `tests/protocol/ledger/test_diverged_histories.py`. It imitates the rollback by dropping the branches. Its case with five later branches passed before, too.

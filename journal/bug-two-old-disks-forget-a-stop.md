@@ -12,6 +12,6 @@ That shortcut is undone, so the retry in this second case waits while the right 
 **The fix.** Such a recovery records a [gap](../docs/ledger.md#no-copy-is-overwritten-unread), with the version that it recovered. Only a copy past that version gives its stops. If the retry came first, it is stopped then, or gets the copy's cap.
 The same record mends a stop so old that the right copy has forgotten the stream, which used to leave it running for good.
 
-**The cost.** A field of the manifest, and one of a session. No start waits for it, so a retry runs until the right replica is back, and for good if that takes over ten minutes. A stop that the right copy has forgotten is applied only to a stream that was followed or capped, since any other may have been refused there, in a write that was never committed.
+**The cost.** A field of the manifest, and one of a session. No start waits for it, so a retry runs until the right replica is back, [however long that takes](bug-a-retry-ran-for-good.md). A stop that the right copy has forgotten is applied only to a stream that was followed or capped, since any other may have been refused there, in a write that was never committed.
 
 **Tests.** `tests/protocol/ledger/test_gaps.py`, `test_it_is_not_run_once_the_replica_with_its_stop_is_back_although_another_came_back_old` in `test_unread_copies.py`, and `verify/salvage.py`.

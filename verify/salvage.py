@@ -6,8 +6,8 @@ power cut may leave neighbours off, and the home's disk, alone or with a neighbo
 moment. The sender repeats the same request, so any start may be a retry, and it does not say how old it is.
 
 Whenever every copy has been read, the stream must be as its confirmed changes say. With one old disk, no start may
-be admitted while its stop is remembered, even before that. With two, a start or a stop may be missing only if
-`REMEMBER_S` passed before its copy was back.
+be admitted while its stop is remembered, even before that. With two, a start may be missing only if nobody
+followed it for `REMEMBER_S`.
 
 Left out: changes of replicas, streams in doubt, and writes that are not committed, which the other model has.
 """
@@ -57,7 +57,6 @@ class World(NamedTuple):
     is_restored: bool = False
     has_lost_two: bool = False
     confirmed: Confirmed = Confirmed()
-    is_excused: bool = False  # a start that two old disks have admitted has run for ten minutes, and counts as new
 
 
 Moves: TypeAlias = Iterator[tuple[object, World]]
@@ -81,7 +80,7 @@ class SalvageModel:
 
     def check(self, world: World) -> None:
         own, confirmed = world.disks[0], world.confirmed
-        if world.is_excused or (len(self.old) > 1 and world.up != NEIGHBOURS):
+        if len(self.old) > 1 and world.up != NEIGHBOURS:
             return
         own = _followed(world).disks[0]
         assert own.runs or not confirmed.runs, "a confirmed start is lost"
@@ -93,7 +92,7 @@ class SalvageModel:
     def moves(self, world: World) -> Moves:
         if world.changes:
             yield from _requests(world._replace(changes=world.changes - 1))
-        yield "REMEMBER_S passes", _ten_minutes_later(world, len(self.old))
+        yield "REMEMBER_S passes", _ten_minutes_later(world)
         yield "its sender follows it, or repeats its start", _followed(world)
         for name in sorted(set(NEIGHBOURS) - set(world.up)):
             yield (name, "is back"), _commit(_read(world, name))
@@ -131,16 +130,13 @@ def _requests(world: World) -> Moves:
     yield "a stop", after._replace(confirmed=Confirmed(stop_is_remembered=True))
 
 
-def _ten_minutes_later(world: World, old_disks: int) -> World:
+def _ten_minutes_later(world: World) -> World:
     own, confirmed = world.disks[0], world.confirmed
-    manifest = replace(own.manifest, unread=(), gaps=gaps.closed(own.manifest.gaps))
+    manifest = replace(own.manifest, unread=(), gaps=gaps.closed(own.manifest))
     after = Copy(manifest, own.saved if own.runs else None)
     is_unfollowed = confirmed.runs and not own.runs
-    begun = own.saved.notes.begun if own.saved and own.runs else None
-    began_since = begun is not None and any(begun[0] >= gap.since for gap in manifest.gaps)
-    is_excused = world.is_excused or (old_disks > 1 and world.is_restored and began_since)
     confirmed = Confirmed() if is_unfollowed else confirmed._replace(stop_is_remembered=False)
-    world = world._replace(confirmed=confirmed, is_excused=is_excused)
+    world = world._replace(confirmed=confirmed)
     return world if after == own else _commit(_with_own(world, after))
 
 
@@ -166,7 +162,7 @@ def _recover(world: World, up: str) -> World:
     if recovery.may_have_missed_commits(disks, proof):
         manifest = gaps.opened(manifest, random, recovery.absent(disks), [saved] if saved else [])
     if proof is Proof.ABANDONMENT:
-        manifest = doubt.with_unread(replace(manifest, gaps=gaps.closed(manifest.gaps)), disks)
+        manifest = doubt.with_unread(replace(manifest, gaps=gaps.closed(manifest)), disks)
         saved = saved and doubt.given_up(saved, Why.ABANDONED)
         world = world._replace(confirmed=world.confirmed._replace(runs=False))
     world = _with_own(world, Copy(manifest, saved))._replace(recovered=manifest)

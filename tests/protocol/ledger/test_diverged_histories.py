@@ -6,7 +6,7 @@ from msgspec.structs import astuple, replace
 from airfare.model import stream
 from airfare.model.stream import State
 from airfare.protocol.constants import INCARNATION_LEAP, MAX_BRANCHES
-from airfare.protocol.ledger import feeds, lineage, recall, recovery
+from airfare.protocol.ledger import doubt, feeds, lineage, recall, recovery
 from airfare.protocol.ledger.recovery import Proof
 from airfare.protocol.wire import Saved
 from airfare_lab.scenario import Crash, Restart
@@ -110,9 +110,10 @@ def test_the_right_changes_win_although_both_histories_have_skipped_to_the_same_
     assert listing(simulation, 130) == {"capped": 2000}
 
 
-def test_the_right_changes_win_although_a_rollback_has_dropped_the_branch_of_the_other_history(monkeypatch):
+def with_a_rival_from_a_rollback(monkeypatch, *events):
+    """Two old disks have outvoted y, whose history has no branch. It is back when h next restarts, at 111 s."""
     power_cuts = *crash(10, "hxyd"), *restart(11, "hxy"), *crash(35, "hxy"), *restart(36, "hxy")
-    simulation = play(star("xyd", *STARTS, *power_cuts, duration_s=200))
+    simulation = play(star("xyd", *STARTS, *power_cuts, *events, duration_s=300))
     old = backups(simulation, 9.9, "hx")
     lose_senders(simulation, "capped", "stopped")
     with monkeypatch.context() as older_release:
@@ -124,7 +125,19 @@ def test_the_right_changes_win_although_a_rollback_has_dropped_the_branch_of_the
     simulation.run_until(90)
     confirmed(simulation, stream.Cap("capped", 2000))
     confirmed(simulation, CAM)
-    assert listing(simulation, 140) == {"capped": 2000, "stopped": None, "cam": None}
+    return simulation
+
+
+def test_the_right_changes_win_although_a_rollback_has_dropped_the_branch_of_the_other_history(monkeypatch):
+    assert listing(with_a_rival_from_a_rollback(monkeypatch), 140) == {"capped": 2000, "stopped": None, "cam": None}
+
+
+@pytest.mark.parametrize("away_s", [25, 3 * SERVING_S], ids=["briefly", "for longer than abandonment"])
+def test_they_do_although_another_neighbour_is_down_when_that_history_is_back(away_s, monkeypatch):
+    simulation = with_a_rival_from_a_rollback(monkeypatch, Crash(110, "d"), Restart(111 + away_s, "d"))
+    for name in "capped", "stopped", "cam":
+        follow_like_curl(simulation, name, 112, 131 + away_s)
+    assert listing(simulation, 131 + away_s) == {"capped": 2000, "stopped": None, "cam": None}
 
 
 # One old disk, from before its branch was dropped
@@ -220,3 +233,8 @@ def test_its_sender_is_never_answered_with_a_version_below_the_one_that_it_shows
     shown = (INCARNATION_LEAP + 2, 5)
     grant = ask(simulation, "h", stream.Refresh("capped", shown)).grant
     assert (grant.state, grant.version > shown) == (State.STOPPED, True)
+
+
+def test_nor_is_it_once_the_home_no_longer_waits_for_the_absent_copies(monkeypatch):
+    monkeypatch.setattr(doubt, "REMEMBER_S", 0)
+    test_its_sender_is_never_answered_with_a_version_below_the_one_that_it_shows()

@@ -1,12 +1,17 @@
 """What two bad disks have made a home miss is made good when the right copy is back, even streams that it lacks."""
 
+import re
+
 import pytest
+from msgspec.structs import replace
 
 from airfare.model import stream
-from airfare.model.stream import Result, State
+from airfare.model.stream import Result, State, Why
 from airfare.protocol.constants import REMEMBER_S
+from airfare.protocol.ports import Write
 from airfare_lab.scenario import Crash, Pause, Restart, Resume
 from tests.protocol.ledger.stars import (
+    ABANDON_AFTER_S,
     SERVES_WITHIN_S,
     backups,
     confirmed,
@@ -121,14 +126,32 @@ def test_a_retried_start_does_not_outlast_the_stop_on_the_right_disk(retry_at, c
 
 @pytest.mark.parametrize("retry_at", [61, 140], ids=["before it is back", "after"])
 def test_a_retried_start_gets_the_cap_from_the_right_disk(retry_at):
-    def start_and_cap(simulation):
-        confirmed(simulation, CAM)
-        confirmed(simulation, stream.Cap("cam", 5000))
-
     simulation, _ = outvoted(start_and_cap, 80)
     simulation.run_until(retry_at)
     confirmed(simulation, CAM)
     assert listing(simulation, 160) == {"first": None, "cam": 5000}
+
+
+def start_and_cap(simulation):
+    confirmed(simulation, CAM)
+    confirmed(simulation, stream.Cap("cam", 5000))
+
+
+@MEANWHILE
+@pytest.mark.parametrize(
+    ("changes", "after"), [(start_and_stop, {}), (stop_before_the_start, {}), (start_and_cap, {"cam": 5000})]
+)
+def test_that_stop_or_cap_takes_effect_however_long_the_right_disk_stays_away(changes, after, meanwhile):
+    simulation, back_at = outvoted(changes, 2 * REMEMBER_S, *meanwhile)
+    confirmed(simulation, CAM)
+    assert listing(simulation, back_at + 10) == {"first": None} | after
+
+
+def test_the_same_request_is_a_new_stream_once_that_stop_would_have_been_forgotten():
+    simulation, back_at = outvoted(start_and_stop, 2 * REMEMBER_S)
+    simulation.run_until(70 + REMEMBER_S)
+    confirmed(simulation, CAM)
+    assert listing(simulation, back_at + 10) == {"first": None, "cam": None}
 
 
 def test_another_stream_that_has_taken_the_name_since_stays():
@@ -207,3 +230,44 @@ def test_a_followed_start_returns_from_a_neighbour_that_no_disk_within_reach_kne
     assert listing(simulation, t + follows_after_s) == {}
     assert Result.UNKNOWN not in follow(simulation, follower, t + 50)
     assert listing(simulation, t + 70) == {"new": None}
+
+
+def test_a_stream_that_is_stopped_as_lost_is_not_put_in_doubt_again_by_its_follower():
+    """Every disk comes back from before the cap."""
+    simulation = play(star("xy", start(1, "hx", "s", "news"), duration_s=200))
+    old = backups(simulation, 10, "hxy")
+    lose_senders(simulation, "s")
+    confirmed(simulation, stream.Cap("s", 1000))
+    follower = stream.Refresh("s", ask(simulation, "h", stream.Refresh("s")).grant.version)
+    simulation.add(*crash(20, "hxy"), *restart(21, "hxy"))
+    restore(simulation, 20.5, old)
+    simulation.run_until(20.999)
+    simulation.at(21.01, lambda: simulation.hosts["h"].ask(follower, lambda _: None))
+    follow(simulation, follower, 25 + ABANDON_AFTER_S)
+    grant = ask(simulation, "h", follower).grant
+    assert grant and (grant.state, grant.cause.why) == (State.STOPPED, Why.LOST)
+
+
+def numbered(simulation, request):
+    return replace(request, number=ask(simulation, "h", replace(request, number=stream.NEW_NUMBER)).number)
+
+
+def test_a_late_attempt_does_not_bring_back_a_start_that_was_never_committed():
+    """No disk is lost. The power fails as the start is being saved, and only y has it."""
+    simulation = play(star("xyz", duration_s=200))
+    simulation.run_until(10)
+    first = numbered(simulation, CAM)
+    before = backups(simulation, simulation.now, "hxz")
+
+    def cut_the_power(host, output):
+        saves_it = isinstance(output, Write) and any(re.fullmatch(r"ledger/h/\d+", key) for key in output.changes)
+        if saves_it and host.name == "y" and simulation.now < 20:
+            simulation.add(*crash(simulation.now + 0.05, "hxyz"))
+
+    simulation.watch(cut_the_power)
+    simulation.hosts["h"].ask(first, lambda reply: pytest.fail("it has no answer"))
+    simulation.add(*restart(21, "hxz"), Restart(60, "y"))
+    restore(simulation, 20, before)
+    simulation.run_until(70)
+    assert ask(simulation, "h", first).result is Result.NUMBERED
+    assert listing(simulation, 90) == {}

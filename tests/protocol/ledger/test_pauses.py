@@ -9,6 +9,7 @@ from airfare_lab.scenario import Pause, Restart, Resume
 from airfare_lab.simulator.hazards import Habits, Hazards
 from tests.protocol.ledger.stars import (
     ABANDON_AFTER_S,
+    SERVES_WITHIN_S,
     confirmed,
     crash,
     in_doubt,
@@ -76,3 +77,29 @@ def test_nor_does_one_whose_stop_may_be_on_an_absent_disk(pause_s):
     assert ask(simulation, "h", stream.Start(CAM, waited_s=71)).result is Result.UNAVAILABLE
     simulation.run_until(simulation.now + 10)
     assert listing(simulation, simulation.now) == {}
+
+
+def test_nor_does_one_whose_idle_home_is_paused_until_just_after_the_stop_is_due_to_be_forgotten():
+    """The home had nothing else to wake for, so it is hardly late."""
+    simulation = play(star("xd", Pause(60, "h"), duration_s=700))
+    simulation.run_until(5)
+    confirmed(simulation, stream.Start(CAM))
+    confirmed(simulation, stream.Stop("cam"))
+    resumed_at = simulation.now + REMEMBER_S + 0.5
+    simulation.add(Resume(resumed_at, "h"))
+    simulation.run_until(resumed_at + 0.01)
+    answer = ask(simulation, "h", stream.Start(CAM))
+    assert answer.grant and answer.grant.state is State.STOPPED
+
+
+def test_nor_does_one_that_an_idle_home_reads_late_after_an_abandonment():
+    """The radio knows nothing of x and y, so the home has nobody to call. This attempt arrived at 151 s."""
+    simulation = play(star("xyzd", *crash(16, "hxy"), Restart(17, "h"), duration_s=900), undiscovered="xy")
+    simulation.add(Pause(150, "h"), Resume(250, "h"))
+    simulation.run_until(250.01)
+    assert ask(simulation, "h", stream.Start(CAM, waited_s=141)).result is Result.UNAVAILABLE
+
+
+def test_a_long_row_of_pauses_does_not_prolong_the_wait_that_is_left_after_it():
+    row = [(20 + 1.5 * n, 21.4 + 1.5 * n) for n in range(100)]
+    assert listing(restarted_without_x_and_y(row), 170 + SERVES_WITHIN_S) is not None

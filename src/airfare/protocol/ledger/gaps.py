@@ -13,7 +13,7 @@ It may also have an earlier stream of the same name, as stopped. So a stop that 
     a follower of an unknown stream has seen past it   the stream is in doubt     it is void, as nobody followed
     a copy past it has a stream that the ledger lacks  it returns if asked for    the same
     that copy has the stop of such a stream            the stop is remembered     it would be forgotten
-    a retry of that stream's start has been admitted   its stop or cap applies    it counts as a new stream
+    a retry of its start came while the gap was open   its stop or cap applies    the same
     that copy no longer has a stream that was in use   the stream is stopped      the same
 """
 
@@ -36,9 +36,11 @@ def opened(recovered: Manifest, random: int, absent: Iterable[str], sessions: It
     return replace(recovered, gaps=(*earlier, gap))
 
 
-def closed(gaps: Iterable[Gap]) -> tuple[Gap, ...]:
+def closed(own: Manifest) -> tuple[Gap, ...]:
     """A closed gap is kept only until the neighbours that it missed have been read."""
-    return tuple(replace(gap, is_open=False) for gap in gaps if gap.absent)
+    next_version = own.version[0], own.version[1] + 1
+    kept = (gap for gap in own.gaps if gap.absent)
+    return tuple(replace(gap, is_open=False, closed_in=next_version) if gap.is_open else gap for gap in kept)
 
 
 def after_reading(gaps: Iterable[Gap], read: Set[int]) -> tuple[Gap, ...]:
@@ -95,7 +97,7 @@ def counterpart(ours: Saved, theirs: Saved | None, copy: Manifest, gap: Gap, own
     continues_ours = copy.ledger_id == own.ledger_id and not has_dropped_its_branches(copy, gap.after, own)
     is_forgotten = theirs is None or (theirs.notes.begun or begun) > begun
     has_ended = continues_ours and is_forgotten and begun < gap.in_use_before  # One not in use may have been refused.
-    may_be_a_retry = gap.is_open and begun[0] >= gap.since
+    may_be_a_retry = begun[0] >= gap.since and (gap.is_open or begun < gap.closed_in)
     if theirs and (has_ended or may_be_a_retry) and is_a_retry(ours.stream, theirs):
         # Our run has stood in for theirs. A start sets the cap too, to none.
         notes = replace(theirs.notes, begun=begun, cap_number=theirs.notes.cap_number or theirs.notes.begun)
