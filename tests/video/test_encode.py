@@ -1,3 +1,5 @@
+import re
+
 import pytest
 
 from airfare.model.ladder import check_ladder
@@ -49,3 +51,33 @@ def test_a_file_that_is_no_video_is_named(tmp_path):
     (tmp_path / "notes.mp4").write_text("hello")
     with pytest.raises(VideoError, match=r"notes\.mp4 is not a video"):
         ffmpeg.probe(tmp_path / "notes.mp4")
+
+
+FLASH = "-f", "lavfi", "-i", "color=black:s=160x90:r=25:d=8,drawbox=c=white:t=fill:enable='between(t,4,4.3)'"
+BEEP = "-f", "lavfi", "-i", "aevalsrc='sin(2*PI*1000*t)*between(t,4,4.3)':s=48000:d=8"
+CODECS = "-c:v", "libx264", "-g", "50", "-sc_threshold", "0", "-c:a", "aac"
+
+
+def pack(video):
+    Encoder(ffmpeg.probe(video), 2, "veryfast").make_title(video.parent / "title", lambda *_: None, {500: 90})
+    return video.parent / "title"
+
+
+@pytest.mark.parametrize("late", ["neither.mp4", "sound.ts", "picture.mkv", "picture.ts"])
+def test_sound_and_picture_stay_in_step_although_one_begins_later(tmp_path, late):
+    trim = {"neither": (), "sound": ("-af", "atrim=start=0.7"), "picture": ("-vf", "trim=start=1.4")}
+    ffmpeg.run([*FLASH, *BEEP, *trim[late.partition(".")[0]], *CODECS, str(tmp_path / late)])
+    finders = "-map", "0:v:0", "-vf", "blackdetect=d=0.1", "-map", "0:a:0", "-af", "silencedetect=d=0.1"
+    log = ffmpeg.run(["-copyts", "-i", str(pack(tmp_path / late) / "master.m3u8"), *finders, *ffmpeg.NOWHERE])
+    beep, flash = (float(re.search(rf"{end}: ?([\d.]+)", log)[1]) for end in ("silence_end", "black_end"))
+    assert beep == pytest.approx(flash, abs=0.06)
+
+
+@pytest.mark.parametrize("name", ["film.mp4", "film.mkv"])
+def test_a_half_copied_film_makes_no_title(tmp_path, name):
+    video = tmp_path / name
+    ffmpeg.run(["-f", "lavfi", "-i", "testsrc2=s=160x90:d=8", "-movflags", "faststart", str(video)])
+    video.write_bytes(video.read_bytes()[: video.stat().st_size // 2])
+    with pytest.raises(VideoError, match="ends too soon"):
+        pack(video)
+    assert not any((tmp_path / "title").iterdir())

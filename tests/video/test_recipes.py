@@ -202,3 +202,20 @@ async def test_nginx_counts_an_ipv6_64_as_one_household(tmp_path, monkeypatch):
         for caller in [*(f"fd00:0:a:4100::{number:x}" for number in range(300)), *neighbours]:
             await player.head(f"{FILM}/master.m3u8", headers={"X-Caller": caller})
     assert passed[-3:] == neighbours and len(passed) < 210
+
+
+@in_a_loop
+async def test_nginx_tells_ipv4_homes_apart_on_a_socket_for_both_kinds_of_address(tmp_path, monkeypatch):
+    async def count(request):
+        passed.append(request.headers["X-Caller"])
+        return web.Response()
+
+    callers = "set_real_ip_from 127.0.0.1; real_ip_header X-Caller;\nlimit_req_zone"
+    settings = DOCS.read_text().replace("rate=100r/s", "rate=1r/m").replace("limit_req_zone", callers)
+    (docs := tmp_path / "video.md").write_text(settings)
+    monkeypatch.setitem(globals(), "DOCS", docs)
+    passed = []
+    async with plain_server(count) as url, documented_nginx("Jellyfin", url.rstrip("/"), tmp_path) as player:
+        for caller in [*["::ffff:10.0.0.1"] * 300, "::ffff:10.0.1.1"]:
+            await player.head(f"{FILM}/master.m3u8", headers={"X-Caller": caller})
+    assert passed[-1] == "::ffff:10.0.1.1" and len(passed) < 210

@@ -3,6 +3,7 @@
 import asyncio
 import re
 import shlex
+import shutil
 import subprocess
 import time
 from itertools import pairwise
@@ -82,6 +83,50 @@ async def test_a_resumed_download_is_not_spliced_because_a_second_player_in_the_
         assert await fetch(player, url, headers={"User-Agent": "mpv"}) == segment("low", 2)
         held = await resumed(player, url, first_part, VLC)
     assert held in (None, segment("low", 2), segment("high", 2))
+
+
+@in_a_loop
+async def test_a_resumed_download_is_not_spliced_because_a_second_player_came_by_the_films_other_manifest(title):
+    shutil.copy(title / "manifest.mpd", title / "other.mpd")
+    async with origin(title, home := Home()) as player:
+        await fetch(player, "/manifest.mpd", headers=VLC)
+        first_part = (await fetch(player, "/low-02.m4s", headers=VLC))[:26]
+        assert first_part == segment("high", 2)[:26]
+        home.grant(State.ACTIVE, 500)
+        await until_told(player, "CMSD-Dynamic", "mb=389")
+        await fetch(player, "/other.mpd", headers=VLC)
+        home.grant(State.ACTIVE, 1000)
+        assert await fetch(player, "/other.mpd.track-auto-2.m4s", headers=VLC) == segment("low", 2)
+        held = await resumed(player, "/low-02.m4s", first_part, VLC)
+    assert held in (None, *(segment(rendition, 2) for rendition in ("low", "middle", "high")))
+
+
+@pytest.mark.parametrize("way", ["another suffix", "another film is open", "a closed range"])
+@in_a_loop
+async def test_a_restarted_origin_that_does_not_know_the_title_sends_a_resumed_segment_whole(title, way):
+    async def files(request):
+        return web.FileResponse(title / request.match_info["name"])
+
+    name = "film-2.mp4" if way == "another suffix" else "film-2.m4s"
+    (title / name).write_bytes(whole := segment("low", 2))
+    async with server(files) as url, origin(url, Home()) as player:
+        if way == "another film is open":
+            await fetch(player, "/manifest.mpd", headers=VLC)
+        rest = "bytes=26-40" if way == "a closed range" else "bytes=26-"
+        response = await player.get(f"/{name}", headers=VLC | {"Range": rest})
+        assert (response.status, await response.read()) == (200, whole)
+
+
+@in_a_loop
+async def test_an_origin_that_does_not_know_the_title_still_serves_ranges_of_long_files(title):
+    async def files(request):
+        return web.FileResponse(title / request.match_info["name"])
+
+    (title / "film.mp4").write_bytes(film := box(b"ftyp", bytes(1000)))
+    (title / "film.ts").write_bytes(packets := b"G".ljust(188) * 5)
+    async with server(files) as url, origin(url, Home()) as player:
+        assert await fetch(player, "/film.mp4", headers=VLC | {"Range": "bytes=26-"}) == film[26:]
+        assert await fetch(player, "/film.ts", headers=VLC | {"Range": "bytes=188-563"}) == packets[188:564]
 
 
 @in_a_loop

@@ -19,6 +19,7 @@ class Source:
     height: int
     duration_s: float
     has_audio: bool
+    sound_after_s: float = 0  # from its first picture to its first sound
 
 
 def executable() -> str:
@@ -53,7 +54,8 @@ def probe(path: Path) -> Source:
     """The size is as displayed: after any rotation, and in square pixels."""
     path = path.resolve()
     try:
-        log = run(["-i", str(path), "-map", "0:V:0", "-vf", "scale=iw*sar:ih,showinfo", "-frames:v", "1", *NOWHERE])
+        log = _first_frame(path, "-map", "0:V:0", "-vf", "scale=iw*sar:ih,showinfo")
+        sound = _first_frame(path, "-map", "0:a:0", "-af", "ashowinfo") if ": Audio: " in log else None
     except VideoError as error:
         raise VideoError(f"{path} is not a video that can be read ({error})") from None
     size = re.search(r" s:(\d+)x(\d+) ", log)
@@ -61,4 +63,12 @@ def probe(path: Path) -> Source:
     if not size or not duration:
         raise VideoError(f"{path} has no picture, or no known length")
     hours, minutes, seconds = map(float, duration.groups())
-    return Source(path, int(size[1]), int(size[2]), 3600 * hours + 60 * minutes + seconds, ": Audio: " in log)
+    starts = [re.search(r" pts_time:(-?[\d.]+(e-?\d+)?)", each) for each in (log, sound or "")]
+    sound_after_s = float(starts[1][1]) - float(starts[0][1]) if starts[0] and starts[1] else 0
+    duration_s = 3600 * hours + 60 * minutes + seconds
+    return Source(path, int(size[1]), int(size[2]), duration_s, sound is not None, sound_after_s)
+
+
+def _first_frame(path: Path, *options: str) -> str:
+    """With the file's own timestamps, since ffmpeg would otherwise shift those of each track to 0."""
+    return run(["-copyts", "-i", str(path), *options, "-frames", "1", *NOWHERE])

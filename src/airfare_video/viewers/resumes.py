@@ -34,6 +34,11 @@ class Resumes:
         """That of every copy of the segment which has gone out, if it is known."""
         return self._renditions.get(number)
 
+    def doubt(self) -> None:
+        """Another record of this screen has been lost, which may have had other copies of the same files."""
+        self._renditions = dict.fromkeys(self._renditions)
+        self._complete_from = time.monotonic() + RESUMED_WITHIN_S
+
     def note(self, number: int, rendition: int | None) -> None:
         """A player has a part of this segment, or is about to. None says that its rendition is not known."""
         if number in self._renditions:
