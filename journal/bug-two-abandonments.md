@@ -17,6 +17,6 @@ the home may go on with z and d and then with x and y, or the other way round, a
 Waiting for the absent copies would tell them apart, but then no stop could be confirmed until they were back.
 
 A follower that showed the higher version ignored that last grant, and stayed stalled for good. The home now skips past a shown version before it answers, while it knows that it may have missed a copy.
-So a lower version is seen only in a listing, or by a client that shows none. One of 2,000 random rows of long outages and lost disks had that, for a stream that was stopped under both versions.
+So a lower version is seen only in a listing, or by a client that shows none. [A first empty disk](bug-an-empty-disk-repeated-a-leap.md) no longer has that effect.
 
 **Tests.** Those that use `abandoned_twice`, in `tests/protocol/ledger/test_diverged_histories.py`.

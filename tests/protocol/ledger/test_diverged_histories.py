@@ -238,3 +238,19 @@ def test_its_sender_is_never_answered_with_a_version_below_the_one_that_it_shows
 def test_nor_is_it_once_the_home_no_longer_waits_for_the_absent_copies(monkeypatch):
     monkeypatch.setattr(doubt, "REMEMBER_S", 0)
     test_its_sender_is_never_answered_with_a_version_below_the_one_that_it_shows()
+
+
+@pytest.mark.parametrize("restarts", [1, 3])
+def test_an_empty_disk_does_not_take_a_stopped_stream_back_to_a_lower_version(restarts):
+    """h goes on with z and d. It loses its disk, and goes on with x and y. Nobody shows it a version."""
+    simulation = play(star("xyzd", *STARTS, *crash(16, "xy"), duration_s=500))
+    simulation.run_until(15.9)
+    lose_senders(simulation, "capped", "stopped")
+    t = 16
+    for _ in range(restarts):
+        simulation.add(Crash(t, "h"), Restart(t + 1, "h"))
+        simulation.run_until(t := t + SERVING_S)
+    before = simulation.relay("h").session("stopped").grant
+    simulation.add(*crash(t, "hzd"), Restart(t + 1, "h", "empty"), *restart(t + 1, "xy"))
+    simulation.run_until(t + SERVING_S + 10)
+    assert simulation.relay("h").session("stopped").grant.version > before.version

@@ -154,6 +154,21 @@ def test_the_same_request_is_a_new_stream_once_that_stop_would_have_been_forgott
     assert listing(simulation, back_at + 10) == {"first": None, "cam": None}
 
 
+def start_and_follow(simulation):
+    confirmed(simulation, CAM)
+    confirmed(simulation, stream.Refresh("cam"))
+    simulation.run_until(simulation.now + 1)
+
+
+@MEANWHILE
+@pytest.mark.parametrize(("asks", "cap"), [(stream.Refresh("cam"), None), (stream.Cap("cam", 5000), 5000)])
+def test_a_start_that_was_in_use_returns_for_a_cap_or_a_follower_that_shows_no_version(asks, cap, meanwhile):
+    simulation, back_at = outvoted(start_and_follow, 80, *meanwhile)
+    simulation.run_until(back_at + 10)
+    assert ask(simulation, "h", asks).result is Result.OK
+    assert listing(simulation, back_at + 30) == {"first": None, "cam": cap}
+
+
 def test_another_stream_that_has_taken_the_name_since_stays():
     simulation, back_at = outvoted(start_and_stop, 80)
     confirmed(simulation, stream.Start(stream.Stream("cam", "z", LADDERS["flat"], 60)))

@@ -21,7 +21,7 @@ from collections.abc import Iterable, Set
 
 from msgspec.structs import replace
 
-from airfare.model.stream import NEVER_SAVED, State, Stream, Version, Why
+from airfare.model.stream import NEVER_SAVED, Request, Start, State, Stream, Version, Why
 from airfare.protocol.constants import INCARNATION_LEAP
 from airfare.protocol.ledger.lineage import cannot_know_of, has_dropped_its_branches
 from airfare.protocol.wire import Gap, Manifest, Saved, name_hash
@@ -77,6 +77,13 @@ def is_missed(theirs: Saved, ours: Saved | None, gap: Gap) -> bool:
     """Whether a copy past this gap runs a stream that we lack. We may have an earlier stream of that name."""
     is_later = ours is None or (theirs.notes.begun or NEVER_SAVED) > (ours.notes.begun or NEVER_SAVED)
     return not (theirs.end or theirs.doubt) and is_later and may_replace(ours, gap)
+
+
+def is_asked_for(missed: Saved, request: Request, seen: Version) -> bool:
+    """Whether a request brings a missed start back. Only a retry may, unless it is sure that the start had its `ok`."""
+    if isinstance(request, Start):
+        return is_a_retry(request.stream, missed)
+    return missed.notes.in_use or (missed.notes.begun is not None and seen > missed.notes.begun)
 
 
 def may_replace(ours: Saved | None, gap: Gap) -> bool:
