@@ -9,7 +9,7 @@
 | Drop a request whose connection has closed. | Kept. It does not help if the reset is lost. |
 | Order requests by when their connections were accepted, or by the kernel's timestamps. | On paper. The end of a handshake can be held up with the request, and a connection that is kept alive shows no age at all. |
 | Send `100 Continue`, and wait for TCP to acknowledge it. | On paper. HTTP/1.0 has no interim answers, and some proxies take one for the final answer. |
-| **Send the first byte of the answer ahead, and wait for TCP to acknowledge that.** | Chosen, for senders that number nothing. `daemon/arrivals.py` has the argument. |
+| **Send the first byte of the answer ahead, and wait for TCP to acknowledge that.** | Chosen, for senders that number nothing. The API [numbers their requests for them](bug-overtaken-caps-got-503.md). |
 | Each client counts its own requests. | On paper. It cannot order two clients, or two runs of one program, and the record grows with their number. |
 | A cap names the version that it replaces. | On paper. A retry of a cap that had taken effect would undo another client's. |
 | **The home gives each request a number, and applies a cap only above the saved one.** | Chosen. It is a register with timestamps, and the home's versions already rise across restarts. |

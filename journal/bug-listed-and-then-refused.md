@@ -21,7 +21,7 @@
 | Let a listing save that the start cannot be disowned, and nothing else. | Looking at a home turned a right refusal into an `ok` without room. Rule 3 mends that. |
 | Never refuse a saved start. | Every interrupted start without room waited, listed or not. |
 
-**The cost.** The first listing of a stream that nobody follows takes a commit, and gets 503 while nothing can be saved. So the daemon saves the note unasked 13 s after the `ok`, when a sender that missed it has asked again.
+**The cost.** If a start [said `unanswered`](bug-a-plain-start-could-not-be-listed.md), the first listing of a stream that nobody follows takes a commit, and gets 503 while nothing can be saved. So the daemon saves the note unasked 13 s after the `ok`, when a sender that missed it has asked again.
 A start under rule 3 is not answered within 10 s, even if an earlier attempt had its `ok`.
 No home can avoid that: it dies either just before sending the `ok` or just after, its disk and the retry are the same in both, a refusal is wrong in one history, and an `ok` in the other. The README lists the expected failures.
 

@@ -2,10 +2,13 @@
 
 import ctypes
 import json
+import re
 import socket
 import struct
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from http.client import HTTPConnection
 
 import pytest
 
@@ -68,5 +71,41 @@ def test_a_cap_whose_sender_is_heard_only_later_takes_effect_unless_another_has_
         home.call("GET", "/v1/status")
         if is_overtaken:
             assert home.call("PUT", f"/v1/streams/{name}/cap", {"kbps": 500})[0] == 200
-        assert hear_the_answer(attempt) == [b"HTTP/1.0", b"503" if is_overtaken else b"200"]
+        assert hear_the_answer(attempt) == [b"HTTP/1.0", b"200"]
     assert home.live_streams()[name] == (500 if is_overtaken else 2000)
+
+
+def test_a_start_whose_sender_is_heard_only_after_its_retry_was_refused_does_not_run(home):
+    with connect(home) as attempt:
+        arrive_unheard(attempt, "overtaken", {"to": "c", "ladder": LADDER})
+        home.call("GET", "/v1/status")
+        assert home.start_stream("overtaken", ladder=[[900_000, 50]])[0] == 409
+        assert hear_the_answer(attempt) == [b"HTTP/1.0", b"503"]
+    assert "overtaken" not in home.live_streams()
+
+
+def test_clients_that_cap_at_once_are_all_answered(home):
+    """On a connection that is kept alive, acknowledgements are delayed, so that the others overtake its requests."""
+    home.start_stream("shared")
+
+    def slide(keeps_alive):
+        with closing(HTTPConnection("127.0.0.1", home.port, timeout=15)) as connection:
+            for kbps in range(500, 520):
+                connection.request("PUT", "/v1/streams/shared/cap", json.dumps({"kbps": kbps}))
+                with connection.getresponse() as response:
+                    assert json.load(response)["result"] == "ok"
+                if not keeps_alive:
+                    connection.close()
+
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(slide, [False, False, True]))
+    assert home.live_streams()["shared"] == 519
+
+
+def test_requests_that_are_sent_together_get_whole_answers_in_turn(home):
+    home.start_stream("piped")
+    cap = b'PUT /v1/streams/piped/cap HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: 12\r\n%b\r\n{"kbps":%d}'
+    with connect(home) as connection, connection.makefile("rb") as answers:
+        connection.sendall(cap % (b"", 600) + cap % (b"Expect: 100-continue\r\nConnection: close\r\n", 700))
+        assert re.findall(rb"(?m)^H*T+P/1.1 \d+", answers.read()) == [b"HTTP/1.1 %d" % n for n in (200, 100, 200)]
+    assert home.live_streams()["piped"] == 700

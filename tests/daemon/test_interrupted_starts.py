@@ -49,10 +49,14 @@ NOT_YET_SAVED = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("after_s", [pytest.param(0, marks=NOT_YET_SAVED), ANSWERED_S + 3])
-def test_a_stream_that_nobody_follows_is_listed_although_its_home_can_save_nothing(tmp_path, after_s):
+@pytest.mark.parametrize(
+    ("terms", "after_s"),
+    [({}, 0), pytest.param(START, 0, marks=NOT_YET_SAVED), (START, ANSWERED_S + 3)],
+    ids=["plain", "unanswered", "unanswered, later"],
+)
+def test_a_stream_that_nobody_follows_is_listed_although_its_home_can_save_nothing(tmp_path, terms, after_s):
     with chain(tmp_path) as (home, replica, _):
-        home.start_stream("news")
+        home.start_stream("news", **terms)
         time.sleep(after_s)
         replica.stop()
         assert home.live_streams() == {"news": None}

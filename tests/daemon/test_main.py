@@ -90,7 +90,6 @@ def test_a_relay_that_starts_on_a_full_disk_carries_streams_and_takes_changes_on
 
     with chain(tmp_path) as (home, middle, _):
         home.start_stream("across")
-        assert states(home) == ["active"]  # Its first listing takes a commit.
         middle.start_stream("own")
         middle.stop(signal.SIGTERM)
         wait_for(lambda: states(home) == ["stalled"])

@@ -163,7 +163,7 @@ def test_the_shaper_forgets_a_saved_start_that_is_refused_after_a_restart(tmp_pa
 
     async def story():
         async with home_with_a_replica(tmp_path) as (home, _):
-            await until_ok(home, Start(NEWS))
+            await until_ok(home, Start(NEWS, unanswered=True))
         monkeypatch.setattr(Wire, "next_hop", lambda *_: None)
         monkeypatch.setattr(Enforcer, "grant", lambda _, stream, grant: told.append((stream, grant.state)))
         async with home_with_a_replica(tmp_path) as (home, _):

@@ -1,9 +1,8 @@
-"""Keeps a start or a cap that has no number from taking effect after its sender has given it up.
+"""Tells whether a request's sender is still waiting for the answer.
 
-Such a request can be held up in the network for minutes, and its connection's reset can be lost. So the relay sends the
-first byte of the answer, which is always the same, and acts only once the sender's machine has acknowledged that. A
-closed connection is reset instead. A sender that closes what it gives up has then sent no later request before this one
-arrived. If one has come since, this one is not carried out, because the acknowledgement may have been held up too.
+A request can be held up in the network for minutes after its sender has given it up, and its connection's reset can be
+lost. So the relay sends the first byte of the answer, which is always the same, and waits until the sender's machine
+has acknowledged that. A closed connection is reset instead.
 """
 
 import asyncio
@@ -12,7 +11,6 @@ import struct
 import termios
 from contextlib import suppress
 from fcntl import ioctl
-from itertools import count
 from typing import Any
 
 from aiohttp import web
@@ -23,36 +21,16 @@ FIRST_LOOK_S, LATEST_LOOK_S = 0.005, 0.1  # the pause between looks for the ackn
 TCP_ESTABLISHED = 1
 
 
-class Arrivals:
-    def __init__(self) -> None:
-        self._order = count()
-        self._unproven: dict[str, set[int]] = {}  # by stream, the requests that wait and have not been overtaken
-
-    async def is_current(self, request: web.Request, stream: str, is_numbered: bool) -> bool:
-        """Whether a request may be carried out. The caller must then hand it to the relay without yielding."""
-        place, waiting = next(self._order), self._unproven.setdefault(stream, set())
-        waiting.add(place)
-        try:
-            if not (_is_open(request) and (is_numbered or await _is_still_there(request)) and place in waiting):
-                return False
-            waiting -= {other for other in waiting if other < place}
-            return True
-        finally:
-            waiting.discard(place)
-            if not waiting and self._unproven.get(stream) is waiting:
-                del self._unproven[stream]
-
-
-async def _is_still_there(request: web.Request) -> bool:
+async def is_still_there(request: web.Request) -> bool:
     _send_first_byte(request)
     loop, pause_s = asyncio.get_running_loop(), FIRST_LOOK_S
     give_up_at = loop.time() + ACKNOWLEDGED_S
-    while _is_open(request) and not _has_acknowledged_all(request):
+    while is_open(request) and not _has_acknowledged_all(request):
         if loop.time() >= give_up_at:
             return False
         await asyncio.sleep(pause_s)
         pause_s = min(2 * pause_s, LATEST_LOOK_S)
-    return _is_open(request)
+    return is_open(request)
 
 
 def _send_first_byte(request: web.Request) -> None:
@@ -77,7 +55,7 @@ def _send_first_byte(request: web.Request) -> None:
     writer.transport.write(FIRST_BYTE)
 
 
-def _is_open(request: web.Request) -> bool:
+def is_open(request: web.Request) -> bool:
     """Linux hands over what a connection had sent even after a reset, when its sender may have sent newer requests."""
     tcp = request.transport.get_extra_info("socket") if request.transport else None
     return tcp is not None and tcp.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] == TCP_ESTABLISHED
