@@ -66,9 +66,10 @@ def test_a_household_cannot_have_its_relay_send_packets_ahead_of_base_layers(roo
         assert sink.recv(2048)[1] >> 2 == 0
 
 
+@pytest.mark.parametrize("observers", ["a", "ad"])
 @pytest.mark.parametrize("version", ["v4", "v6"])
-def test_marks_from_a_relay_that_observes_count_only_for_the_streams_that_come_by_it(roofs, version):
-    """The relays a, which observes, and d, which shapes, share a channel with b. Beyond that is the viewer at c."""
+def test_marks_from_a_relay_that_observes_count_only_for_the_streams_that_come_by_it(roofs, version, observers):
+    """The relays a, which observes, and d, which may shape, share a channel with b. Beyond that is the viewer at c."""
     air = roofs.namespace()
     air.run("ip link add air type bridge mcast_snooping 0", "ip link set air up")
     for name in "abd":
@@ -81,7 +82,8 @@ def test_marks_from_a_relay_that_observes_count_only_for_the_streams_that_come_b
     for here, there in "ab", "db", "bc":
         roofs[there].namespace.run(f"ip address replace fe80::{there}/64 dev to-b")
         roofs[here].namespace.run(f"ip route add {roofs['c'].v6} via fe80::{there} dev to-{there}")
-    roofs.observe("a")
+    for name in observers:
+        roofs.observe(name)
     roofs.start()
     viewer = getattr(roofs["c"], version)
 

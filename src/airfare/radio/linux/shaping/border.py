@@ -2,17 +2,17 @@
 
 A neighbour that shapes has cleared the marks of all traffic that has no grant, so its marks are trusted. A relay that
 only observes, or a router that has no relay, passes on whatever its households have marked. From those, a mark counts
-only on the way to a stream's destination, and only up to the rate that such streams have reserved. Others are cleared.
+only on the way to the destination of a stream that comes by that neighbour, and only up to the rate that such streams
+have reserved. Others are cleared.
 """
 
 import math
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Sequence
 
-from msgspec import Struct
-
 from airfare.model.marks import MARKS
 from airfare.protocol.ports import Crossing
+from airfare.radio.linux.interface import Inlet
 from airfare.radio.linux.routing import parse_address
 from airfare.radio.linux.shaping.classes import HEADERS as OVERHEAD
 from airfare.radio.linux.shaping.classifier import HEADERS, HOOK_PRIORITY, either_header
@@ -24,29 +24,21 @@ RATE_STEP = 1.1  # limits are rounded up to these steps, so that few changes of 
 MAX_KBPS = 10_000_000  # reservations follow what other relays say, so they are kept to what `nft` accepts
 
 
-class Trusted(Struct, frozen=True, order=True):
-    """A neighbour that shapes, on one interface."""
-
-    relay: str
-    interface: str
-    mac: bytes  # empty on a link that has no such addresses, where every neighbour must shape
-
-
 class Border:
     def __init__(self, interfaces: Sequence[str]) -> None:
         self._interfaces = interfaces
         self._table = SmallTable(TABLE)
-        self._heard: tuple[list[Trusted], list[Crossing]] | None = None
+        self._heard: tuple[list[Inlet], list[Crossing]] | None = None
         self._contents: list[str] = []
 
     @property
     def failing(self) -> bool:
         return self._table.failing
 
-    def note(self, trusted: Collection[Trusted], crossings: Iterable[Crossing]) -> bool:
+    def note(self, inlets: Collection[Inlet], crossings: Iterable[Crossing]) -> bool:
         """Returns whether the table should change."""
-        exempt = {None, *(each.relay for each in trusted)}
-        heard = sorted(trusted), [each for each in crossings if each.previous_hop not in exempt]
+        exempt = {None, *(each.relay for each in inlets if each.is_trusted)}
+        heard = sorted(inlets), [each for each in crossings if each.previous_hop not in exempt]
         if heard == self._heard:
             return False
         before, self._heard, self._contents = self._contents, heard, list(self._chains(*heard))
@@ -62,25 +54,30 @@ class Border:
     async def remove(self) -> None:
         await self._table.remove()
 
-    def _chains(self, trusted: Sequence[Trusted], crossings: Sequence[Crossing]) -> Iterator[str]:
-        by_link: defaultdict[str, list[Crossing]] = defaultdict(list)
+    def _chains(self, inlets: Sequence[Inlet], crossings: Sequence[Crossing]) -> Iterator[str]:
+        by_link: defaultdict[tuple[str | None, str], list[Crossing]] = defaultdict(list)
         for each in crossings:
-            by_link[each.next_hop].append(each)
-        mesh = named(self._interfaces)
+            by_link[each.previous_hop, each.next_hop].append(each)
+        mesh, trusted = named(self._interfaces), [each for each in inlets if each.is_trusted]
         yield f"chain passing {{ type filter hook forward priority {HOOK_PRIORITY};"
         yield f"iifname != {mesh} accept"
         yield f"oifname != {mesh} accept"
-        if senders := [f'"{each.interface}" . {each.mac.hex(":")}' for each in trusted if each.mac]:
-            yield f"iifname . ether saddr {braced(senders)} accept"
-        if tunnels := {each.interface for each in trusted if not each.mac}:
-            yield f"iifname {named(sorted(tunnels))} accept"
-        for number, streams in enumerate(by_link.values()):
-            yield from _matches(number, streams)
+        yield from (f"{arrival} accept" for arrival in _arrivals(trusted))
+        for number, ((previous_hop, _), streams) in enumerate(by_link.items()):
+            for arrival in _arrivals([each for each in inlets if each.relay == previous_hop]):
+                yield from (f"{arrival} {match}" for match in _matches(number, streams))
         yield from either_header("IP dscp != 0 IP dscp set 0")
         yield "}"
         for number, streams in enumerate(by_link.values()):
             yield _allowance(f"base{number}", sum(each.kbps for each in streams if each.port))
             yield _allowance(f"upper{number}", sum(each.kbps for each in streams))
+
+
+def _arrivals(inlets: Sequence[Inlet]) -> Iterator[str]:
+    if senders := [f'"{each.interface}" . {each.mac.hex(":")}' for each in inlets if each.mac]:
+        yield f"iifname . ether saddr {braced(senders)}"
+    if tunnels := {each.interface for each in inlets if not each.mac}:
+        yield f"iifname {named(sorted(tunnels))}"
 
 
 def _matches(number: int, streams: Sequence[Crossing]) -> Iterator[str]:
