@@ -1,5 +1,6 @@
 """A live HLS playlist is read only where it has changed, and that must give what a whole reading gives."""
 
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -45,6 +46,14 @@ def test_reading_on_from_an_earlier_playlist_gives_what_reading_the_whole_gives(
         return
     text = text_of(*after, tags, name, head)
     assert outcome(earlier, text) == outcome(None, text)
+
+
+@pytest.mark.parametrize("tag", ["#EXT-X-BITRATE:500", '#EXT-X-PART:DURATION=1,URI="part.ts"'])
+def test_a_playlist_with_tags_before_each_segment_is_read_on(tag):
+    tags = dict.fromkeys(range(12), tag)
+    earlier = hls.read_again(None, URL, text_of(0, 9, tags), str)
+    later = hls.read_again(earlier, URL, text_of(1, 10, tags), str).playlist
+    assert (later.first_number, len(later.segments)) == (1, 9)
 
 
 def test_only_the_new_segments_of_a_sliding_window_are_parsed():

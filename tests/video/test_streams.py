@@ -294,6 +294,24 @@ async def test_an_origin_does_not_stop_the_streams_of_a_clone_that_it_cannot_tel
         await first.close()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-clone-that-is-cut-off.md")
+@in_a_loop
+async def test_an_origin_does_not_stop_the_streams_of_a_clone_that_is_cut_off_from_the_relay(monkeypatch):
+    monkeypatch.setattr("airfare_video.viewers.booking.SWEEP_AFTER_S", (0, 0, 0))
+    home = Home()
+    async with TestServer(home.app) as relay, Client(str(relay.make_url(""))) as client:
+        first, clone = (Bookings(client, Terms(origin=lasting_name(client.url, "0.0.0.0", 7480))) for _ in range(2))
+        booking = first.make(Place("10.0.0.1", None, 80, "10.0.0.1"), ((500, 50),), 1, 0, lambda: None)
+        await until(lambda: booking.kbps)
+        async with beside(clone.stop_strays()):
+            for _ in range(200):
+                await asyncio.sleep(0.1)
+                if (state := home.grants[booking.stream.name].state) is not State.ACTIVE:
+                    break
+        await first.close()
+    assert state is State.ACTIVE
+
+
 def test_origins_that_could_run_at_once_have_different_names():
     def name(relay="http://127.0.0.1:7400", host="0.0.0.0", port=7480):
         return lasting_name(relay, host, port)

@@ -17,6 +17,7 @@ from airfare_video.errors import VideoError
 from airfare_video.manifests.title import Part
 from airfare_video.sources.server import Server
 from tests.video.home import Home, fetch, in_a_loop, origin, root, until
+from tests.video.home import server as plain_server
 from tests.video.titles import segment
 
 MASTER = """#EXTM3U
@@ -199,3 +200,31 @@ async def test_one_address_that_asks_for_a_long_playlist_many_times_holds_few_co
         for request in requests:
             request.cancel()
         assert peak_bytes < 30 * len(LONG) and len(set(asked)) < 10
+
+
+@pytest.mark.parametrize("tags", ["aaa", "abb"], ids=["the same file", "a file that has changed"])
+@in_a_loop
+async def test_a_download_goes_on_after_the_server_has_hung_up_on_a_held_reader(tags):
+    async def answer(request):
+        first = request.http_range.start or 0
+        headers = {"ETag": f'"{tags[first // 400]}"', "Content-Length": str(len(film) - first)}
+        if first:
+            headers["Content-Range"] = f"bytes {first}-{len(film) - 1}/{len(film)}"
+        await (response := web.StreamResponse(status=206 if first else 200, headers=headers)).prepare(request)
+        await response.write(film[first : first + 400])
+        await until(lambda: len(read) >= min(first + 400, len(film)))
+        request.transport.close()
+        return response
+
+    async def read_all():
+        async with plain_server(answer) as url, aclosing(Server(url)) as source, source.open(Part("/a.ts"), {}) as body:
+            while ready := await body.ready():
+                read.extend(body.take(ready))
+
+    film, read = bytes(range(250)) * 4, bytearray()
+    if tags == "aaa":
+        await read_all()
+    else:
+        with pytest.raises(VideoError):
+            await read_all()
+    assert read == (film if tags == "aaa" else film[:400])

@@ -8,9 +8,11 @@ import pytest
 from aiohttp import ClientError
 from yarl import URL
 
+from airfare.model.stream import State
 from airfare_video.manifests.title import Part, Playlist, Segment
 from airfare_video.origin import delivery
 from airfare_video.sources.broadcasts import Broadcasts
+from airfare_video.sources.server import Server
 from airfare_video.sources.village import AUDIENCE, IS_CHANNEL
 from airfare_video.viewers import household, requests
 from tests.video.home import in_a_loop, root, until
@@ -302,3 +304,55 @@ def test_an_hls_broadcast_is_the_same_only_if_it_cannot_have_begun_again(monkeyp
 
     broadcasts = Broadcasts(kept_s=120, stale_s=10)
     assert (seen(old, 0) == seen(new, unseen_s)) == is_same
+
+
+# Channels that a household may not have, and the town's answers
+
+
+@in_a_loop
+async def test_a_village_fetches_no_manifest_of_a_channel_that_it_sends_to_the_town(channel, monkeypatch):
+    def noted(server, part, headers):
+        fetched.add(part.ref)
+        return open_file(server, part, headers)
+
+    fetched, open_file = set(), Server.open
+    monkeypatch.setattr(Server, "open", noted)
+    for n in range(8):
+        list_segments(write_title(channel / f"other{n}"), 3)
+    async with valley(channel) as it:
+        for n in range(8):
+            await ask(it, MALLORY, f"/other{n}/manifest.mpd")
+    assert {ref for ref in fetched if ref.endswith(".mpd")} == {"/other0/manifest.mpd", "/other1/manifest.mpd"}
+
+
+@pytest.mark.parametrize("status", [410, 503])
+@in_a_loop
+async def test_a_villager_is_told_that_the_villages_stream_was_stopped_or_refused(channel, status):
+    async with valley(channel) as it:
+        await until_the_village_is(True, it)
+        if status == 503:
+            it.town.kbps = None
+        else:
+            await it.tune_in(ANN)
+            it.town.grant(State.STOPPED)
+        url, headers = "/manifest.mpd.track-auto-3.m4s", {"X-Forwarded-For": MALLORY}
+        while (response := await it.villager.get(url, headers=headers, allow_redirects=False)).status == 200:
+            await asyncio.sleep(0.1)
+        assert response.status == status and "Retry-After" in response.headers
+
+
+@in_a_loop
+async def test_a_villager_is_held_while_the_path_to_the_village_is_broken(channel, monkeypatch):
+    async with valley(channel) as it:
+        await until_the_village_is(True, it)
+        await it.tune_in(ANN)
+        it.town.grant(State.STALLED)
+        await asyncio.sleep(0.5)
+        monkeypatch.setattr("airfare_video.sources.cache.DOWNLOAD_S", 0.5)
+        list_segments(channel, 8)
+        while b'r="7"' not in await ask(it, ANN, "/manifest.mpd"):
+            await asyncio.sleep(0.1)
+        waiting = asyncio.create_task(ask(it, ANN, "/manifest.mpd.track-auto-5.m4s"))
+        await asyncio.sleep(2)
+        it.town.grant(State.ACTIVE, 5000)
+        assert await waiting == segment("low", 5)
