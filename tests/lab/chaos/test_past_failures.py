@@ -48,6 +48,22 @@ def test_utility_does_not_dip_when_starts_that_have_waited_40_s_get_their_air():
     assert not outcome.broken, outcome.describe()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-dip-before-a-late-start.md")
+def test_utility_does_not_dip_in_the_second_before_a_late_start_is_admitted():
+    outcomes = [replay(load_trial(path)) for path in sorted(Path(__file__).with_name("starts-that-wait").iterdir())]
+    if others := [outcome.describe() for outcome in outcomes if outcome.broken.keys() - {"optimum"}]:
+        pytest.fail("\n".join(others))
+    assert not any(outcome.broken for outcome in outcomes)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-listed-and-then-refused.md")
+def test_a_start_that_was_shown_before_a_power_cut_is_answered_although_the_air_is_full_afterwards():
+    outcome = replay(load_trial(Path(__file__).with_name("starts-with-no-room") / "50002507.trial.json"))
+    if outcome.broken.keys() - {"answer", "recovery"}:
+        pytest.fail(outcome.describe())
+    assert not outcome.broken, outcome.describe()
+
+
 def test_utility_is_near_the_optimum_while_a_cap_waits_for_a_dead_replica():
     outcome = replay(load_trial(Path(__file__).with_name("caps-that-wait") / "3220657.trial.json"))
     if outcome.broken.keys() - {"optimum"}:
