@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from airfare.model.stream import NEVER_SAVED, Why
 from airfare.protocol.ledger.lineage import cannot_know_of, is_the_same_run, may_follow
-from airfare.protocol.wire import Manifest, Saved, SenderNotes
+from airfare.protocol.wire import Gap, Manifest, Saved, SenderNotes
 
 _EVERY_INCARNATION = 1
 
@@ -28,9 +28,10 @@ def may_hold_more(copy: Manifest, recovered: Manifest) -> bool:
     return copy.ledger_id != recovered.ledger_id or not (is_ancestor and may_follow(recovered, copy))
 
 
-def mended(ours: Saved, theirs: Saved, copy: Manifest, recovered: Manifest) -> Saved:
+def mended(ours: Saved, theirs: Saved, copy: Manifest, recovered: Manifest, gap: Gap | None = None) -> Saved:
     """Returns our record of a session, with a stop or a later cap that only the copy has."""
-    if ours.end or ours.doubt or theirs.doubt or not is_the_same_run(ours, theirs, copy):
+    is_one_run = is_the_same_run(ours, theirs, copy) or (gap and _are_from_before(gap, ours, theirs, copy, recovered))
+    if ours.end or ours.doubt or theirs.doubt or not is_one_run:
         return ours
     if theirs.end:
         why = theirs.cause.why if theirs.cause else None
@@ -48,6 +49,13 @@ def without_rank(missed: Saved) -> Saved:
     """Returns a stream that the home has served without. Its air may have been given away, so it evicts nobody."""
     shared = missed.notes.shared or missed.notes.in_use  # so that no retry can withdraw it
     return replace(missed, notes=replace(missed.notes, in_use=False, shared=shared, unproven_from=_EVERY_INCARNATION))
+
+
+def _are_from_before(gap: Gap, ours: Saved, theirs: Saved, copy: Manifest, recovered: Manifest) -> bool:
+    """Whether two records of a stream that began under release 1.0.0 are of the run that was live at the gap."""
+    are_undated = ours.notes.begun is None and theirs.notes.begun is None
+    is_later = copy.ledger_id == recovered.ledger_id and copy.version > gap.after
+    return are_undated and is_later and ours.stream.without_sender() == theirs.stream.without_sender()
 
 
 def _has_later_cap(ours: SenderNotes, theirs: SenderNotes, incarnation: int) -> bool:

@@ -1,0 +1,79 @@
+"""A backup that release 1.0.0 wrote names no voters, and its sessions have no notes."""
+
+import msgspec
+import pytest
+
+from airfare.model import stream
+from airfare_lab.scenario import Restart
+from tests.protocol.ledger.stars import (
+    SERVES_WITHIN_S,
+    backups,
+    confirmed,
+    crash,
+    follow_like_curl,
+    listing,
+    lose_senders,
+    play,
+    restart,
+    restore,
+    star,
+)
+from tests.protocol.meshes import ask, start
+
+FIELDS_IN_1_0_0 = {"manifest": 7, "session": 6}  # with the tag
+
+
+def as_of_1_0_0(disks):
+    def shortened(key, value):
+        fields = FIELDS_IN_1_0_0["manifest" if key.endswith("/manifest") else "session"]
+        return msgspec.msgpack.encode(msgspec.msgpack.decode(value)[:fields]) if key.startswith("ledger/") else value
+
+    return {name: {key: shortened(key, value) for key, value in disk.items()} for name, disk in disks.items()}
+
+
+def upgraded(neighbours, *events):
+    """All relays stop at 10 s. The test restarts them, on what release 1.0.0 would have left."""
+    starts = start(1, "hx", "capped", "news"), start(1, "hx", "stopped", "news")
+    simulation = play(star(neighbours, *starts, *crash(10, "h" + neighbours), *events, duration_s=300))
+    old = as_of_1_0_0(backups(simulation, 9.9, "h" + neighbours))
+    lose_senders(simulation, "capped", "stopped")
+    restore(simulation, 10.5, old)
+    return simulation, old
+
+
+def change(simulation, t):
+    simulation.run_until(t)
+    confirmed(simulation, stream.Cap("capped", 1000))
+    confirmed(simulation, stream.Stop("stopped"))
+
+
+@pytest.mark.parametrize("away_s", [25, 2 * SERVES_WITHIN_S])
+def test_it_does_not_go_on_with_the_replica_that_has_not_been_written_since(away_s):
+    """y has stored nothing since the upgrade, and only x has the changes."""
+    back = *restart(61, "hy"), Restart(61 + away_s, "x")
+    simulation, old = upgraded("xy", *restart(11, "hxy"), *crash(20, "y"), *crash(60, "hx"), *back)
+    change(simulation, 40)
+    restore(simulation, 60.5, {name: old[name] for name in "hy"})
+    told = [follow_like_curl(simulation, name, 62, 61 + away_s) for name in ("capped", "stopped")]
+    assert listing(simulation, 80 + away_s) == {"capped": 1000}
+    assert not any(grant and grant.state is stream.State.ACTIVE for grant in told[1])
+
+
+def test_the_replicas_from_before_the_upgrade_are_not_replaced_behind_the_backups_back():
+    """Only z and v are up after the upgrade. Later only x and y are, which are a quorum of the backup's replicas."""
+    simulation, old = upgraded("xyzv", *restart(11, "hzv"), *crash(100, "hzv"), *restart(101, "hxy"))
+    follow_like_curl(simulation, "stopped", 12, 90)
+    simulation.run_until(85)
+    is_stopped = ask(simulation, "h", stream.Stop("stopped")).result is stream.Result.OK
+    restore(simulation, 100.5, {"h": old["h"]})
+    assert not (is_stopped and "stopped" in (listing(simulation, 130) or {}))
+
+
+def test_the_changes_to_its_streams_are_salvaged_after_two_old_disks():
+    faults = *restart(11, "hxyz"), *crash(20, "z"), *crash(60, "hxy"), *restart(61, "hxz"), Restart(100, "y")
+    simulation, _ = upgraded("xyz", *faults)
+    old = backups(simulation, 19, "hx")
+    change(simulation, 40)
+    restore(simulation, 60.5, old)
+    assert listing(simulation, 90) == {"capped": None, "stopped": None}
+    assert listing(simulation, 110) == {"capped": 1000}

@@ -1,0 +1,77 @@
+"""What a home confirms after `--trust-disk` stands, whatever numbers the forgotten history has used."""
+
+import pytest
+
+from airfare.model import stream
+from airfare.model.stream import State
+from airfare_lab.scenario import Crash, Restart
+from airfare_lab.simulator import Simulation
+from tests.protocol.ledger.stars import (
+    STARTS,
+    Rooftop,
+    backups,
+    confirmed,
+    crash,
+    listing,
+    lose_senders,
+    restart,
+    restore,
+    star,
+)
+from tests.protocol.meshes import LADDERS, ask
+
+TRUSTED_AT = 61
+
+
+@pytest.fixture
+def same_numbers(monkeypatch):
+    """As if the forgotten history had skipped as far, which it has if it too began with `--trust-disk`."""
+    monkeypatch.setattr("airfare.protocol.ledger.recovery.FORGOTTEN_LEAPS", 1, raising=False)
+
+
+def trusted_after_a_leap():
+    """h skips incarnations with x and y. It is restored to before that, and trusts its disk while only d is up."""
+
+    class Each(Rooftop):
+        def __init__(self, name, trust_disk, **options):
+            super().__init__(name, trust_disk=trust_disk or (name == "h" and simulation.now == TRUSTED_AT), **options)
+
+    faults = *crash(10, "hxyd"), *restart(11, "hxy"), *crash(60, "hxy"), *restart(TRUSTED_AT, "hd")
+    simulation = Simulation(star("xyd", *STARTS, *faults, duration_s=200), make_relay=Each)
+    old = backups(simulation, 9.9, "h")
+    lose_senders(simulation, "capped", "stopped")
+    simulation.run_until(45)
+    for kbps in range(3000, 3030):
+        confirmed(simulation, stream.Cap("capped", kbps))
+    seen = simulation.relay("h").session("capped").grant.version
+    restore(simulation, 60.5, old)
+    assert listing(simulation, 70) == {"capped": None, "stopped": None}
+    return simulation, seen
+
+
+@pytest.mark.usefixtures("same_numbers")
+@pytest.mark.parametrize("meanwhile", [(), (Crash(119, "h"), Restart(120, "h"))], ids=["running", "restarting"])
+def test_later_changes_stand_when_the_forgotten_replicas_return(meanwhile):
+    simulation, _ = trusted_after_a_leap()
+    confirmed(simulation, stream.Cap("capped", 1000))
+    confirmed(simulation, stream.Stop("stopped"))
+    confirmed(simulation, stream.Start(stream.Stream("cam", "d", LADDERS["flat"], 0)))
+    simulation.add(*meanwhile, *restart(119.5, "xy"))
+    assert listing(simulation, 140) == {"capped": 1000, "cam": None}
+
+
+def test_they_do_although_the_home_then_loses_its_disk():
+    simulation, seen = trusted_after_a_leap()
+    assert simulation.relay("h").session("capped").grant.version > seen
+    confirmed(simulation, stream.Cap("capped", 1000))
+    confirmed(simulation, stream.Stop("stopped"))
+    simulation.add(Crash(119, "h"), Restart(120, "h", "empty"), *restart(119.5, "xy"))
+    assert listing(simulation, 140) == {"capped": 1000}
+
+
+@pytest.mark.usefixtures("same_numbers")
+def test_a_follower_of_the_forgotten_history_is_answered_above_the_version_that_it_shows():
+    """It would ignore every lower grant, and so stay stalled for good."""
+    simulation, seen = trusted_after_a_leap()
+    grant = ask(simulation, "h", stream.Refresh("capped", seen)).grant
+    assert (grant.state is not State.STOPPED, grant.version > seen) == (True, True)
