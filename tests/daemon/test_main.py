@@ -281,13 +281,32 @@ def test_a_relay_that_was_set_up_as_new_serves_at_once_and_is_new_only_once(tmp_
             shutil.rmtree(rooftop.folder / "disk")
             assert airfare("setup", "--config", rooftop.folder / "relay.toml", "--new").returncode == 0
         home = rooftops[0]
+        logged = len(home.log)
         home.start()
-        wait_for(lambda: not (home.folder / "disk/new").exists())
+        wait_for(lambda: "is up" in home.log[logged:])
         home.stop()  # The first relay of a mesh is often switched off before the second is set up.
         for rooftop in rooftops:
             rooftop.start()
         home.wait_until_ready()
         assert home.start_stream("first", to="b")[0] == 200
+        wait_for(lambda: not (home.folder / "disk/new").exists())
+
+
+def test_a_copy_of_its_disk_from_before_its_first_boot_loses_no_stream(tmp_path):
+    with chain(tmp_path, "ab") as (home, neighbour):
+        assert home.start_stream("kept", to="b")[0] == 200
+        neighbour.stop()
+        home.stop()
+        shutil.rmtree(home.folder / "disk")
+        assert airfare("setup", "--config", home.folder / "relay.toml", "--new").returncode == 0
+        logged = len(home.log)
+        home.start()
+        wait_for(lambda: "is up" in home.log[logged:])
+        time.sleep(3)  # in which it finds its neighbour silent
+        assert home.call("GET", "/v1/streams/kept")[0] == 503
+        neighbour.start()
+        home.wait_until_ready()
+        assert "kept" in home.live_streams()
 
 
 def test_a_neighbour_that_it_cannot_understand_shows_in_its_health_its_metrics_and_doctor(tmp_path):
