@@ -13,6 +13,6 @@ A note that the `ok` was *sent* would not do: the sender may have hung up, and i
 The first stream is owed its rank, and the second must evict nobody. The home must do the same in both, so the stream takes only free air, and [its start is not answered until it has some](bug-listed-and-then-refused.md).
 The missing rank is an expected failure in `tests/protocol/test_recovery.py`.
 
-**The cost.** One more write for each stream, for which no follower waits.
+**The cost.** One more write for each stream, for which [few followers wait](bug-followed-and-then-refused.md).
 
 **The tests.** `test_a_start_that_was_never_answered_evicts_nobody_however_its_sender_comes_back`. The old `test_a_recovered_stream_has_its_rank_again_as_soon_as_it_is_followed` required this very eviction. It now uses a start that had its `ok`, with the same times and assertions.

@@ -25,7 +25,6 @@
 A start under rule 3 is not answered within 10 s, even if an earlier attempt had its `ok`.
 No home can avoid that: it dies either just before sending the `ok` or just after, its disk and the retry are the same in both, a refusal is wrong in one history, and an `ok` in the other. The README lists the expected failures.
 
-**Still open.** The first follower of a running stream is answered before its note is saved. If that follower is not the sender, the sender's `ok` was lost, and the home crashes within that commit, the retry can be refused.
-The home cannot tell that follower from the sender. To make it wait would stall a healthy stream whenever a commit takes over 1.05 s, as one lost datagram or a dead replica can make it.
+A stream's first follower [was left out of rule 2 at first](bug-followed-and-then-refused.md).
 
 **The tests.** `tests/daemon/test_interrupted_starts.py`, and the part on starts in `tests/protocol/test_order_of_requests.py`.

@@ -12,7 +12,7 @@ from enum import StrEnum
 
 import msgspec
 
-from airfare.model.summary import HEARD_S, Contact, Summary
+from airfare.model.summary import HEARD_S, Contact, StreamSummary, Summary
 from airfare_map.shares import is_found_through, over_their_share
 
 # How often each kind of relay is asked, relative to the others. All stretch or shrink alike to fit the traffic budget.
@@ -59,6 +59,7 @@ class Relay:
     name: str  # an address that was given to the map stands for its relay's name, until that has answered
     urls: deque[str] = field(default_factory=lambda: deque(maxlen=MAX_URLS))  # the first is the one in use
     summary: Summary | None = None  # the latest, however old
+    left_out: tuple[StreamSummary, ...] = ()  # the earlier streams that an incomplete summary does not have
     answered_at: float | None = None
     recalled: bool = False  # the summary is from an earlier run of the map
     asked_at: float = -math.inf
@@ -155,6 +156,7 @@ class Directory:
 
     def _take(self, now: float, relay: Relay, summary: Summary) -> None:
         self._drop_contacts(relay, but={link.to for link in summary.links})
+        relay.left_out = _left_out(relay, summary)
         relay.summary, relay.answered_at, relay.failure, relay.failures = summary, now, None, 0
         relay.recalled = False
         for link in summary.links[:MAX_RELAYS]:
@@ -213,7 +215,7 @@ class Directory:
     def _drop_summary(self, relay: Relay) -> None:
         del self._kept[relay.name]
         self._drop_contacts(relay, but=set())
-        relay.summary, relay.answered_at, relay.bitrates = None, None, {}
+        relay.summary, relay.left_out, relay.answered_at, relay.bitrates = None, (), None, {}
 
     def _drop_contacts(self, relay: Relay, but: set[str]) -> None:
         for link in relay.summary.links if relay.summary else ():
@@ -246,10 +248,18 @@ def host_of(url: str) -> str:
     return url.partition("://")[2].partition("/")[0].rpartition(":")[0].strip("[]")
 
 
+def _left_out(relay: Relay, summary: Summary) -> tuple[StreamSummary, ...]:
+    if not (summary.incomplete and relay.summary):
+        return ()
+    listed = {stream.name for stream in summary.streams}
+    return tuple(stream for stream in (*relay.left_out, *relay.summary.streams) if stream.name not in listed)
+
+
 def _size(relay: Relay) -> int:
     """Estimates the memory that a relay's summary and bitrates take. A character can take four bytes."""
     summary = relay.summary
     assert summary is not None
+    summary = msgspec.structs.replace(summary, streams=summary.streams + relay.left_out)
     items = sum(len(stream.path) for stream in summary.streams) + sum(map(len, relay.bitrates.values()))
     rows = len(summary.links) + len(summary.streams)
     return 4 * len(msgspec.json.encode(summary)) + ROW_BYTES * rows + ITEM_BYTES * items

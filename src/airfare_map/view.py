@@ -6,7 +6,7 @@ from collections.abc import Iterator, Sequence
 from msgspec import Struct
 
 from airfare.model.stream import State
-from airfare.model.summary import Contact, LinkSummary, Location, Summary
+from airfare.model.summary import Contact, LinkSummary, Location
 from airfare_map.directory import Directory, Health, Relay, host_of
 from airfare_map.positions import Positions
 
@@ -74,7 +74,7 @@ def view(now: float, directory: Directory, positions: Positions) -> View:
         t=now,
         relays=[_relay(now, relay, healths[name], positions) for name, relay in directory.relays.items()],
         links=[_link(a, b, reports, Health.DOWN in (healths[a], healths[b])) for (a, b), reports in ends.items()],
-        streams=[stream for summary in summaries for stream in _streams(summary, healths[summary.name])],
+        streams=[stream for name, relay in directory.relays.items() for stream in _streams(relay, healths[name])],
     )
 
 
@@ -118,12 +118,12 @@ def _link(a: str, b: str, reports: Sequence[tuple[LinkSummary, Health]], an_end_
     return LinkView(a, b, channel, capacity_kbps, False, load, airtime, max((x.price for x in current), default=0))
 
 
-def _streams(summary: Summary, health: Health) -> Iterator[StreamView]:
+def _streams(relay: Relay, health: Health) -> Iterator[StreamView]:
     """A relay that is cut off from the map may still be serving its streams, so the map does not call them stalled."""
-    for each in summary.streams:
-        if _current(health):
-            yield StreamView(
-                summary.name, each.name, each.to, each.state, each.kbps, each.layer, each.layers, each.path
-            )
-        elif each.state is not State.STOPPED:
-            yield StreamView(summary.name, each.name, each.to, UNKNOWN, 0, 0, each.layers, each.path)
+    listed = relay.summary.streams if relay.summary else ()
+    known, unknown = (listed, relay.left_out) if _current(health) else ((), listed + relay.left_out)
+    for each in known:
+        yield StreamView(relay.name, each.name, each.to, each.state, each.kbps, each.layer, each.layers, each.path)
+    for each in unknown:
+        if each.state is not State.STOPPED:
+            yield StreamView(relay.name, each.name, each.to, UNKNOWN, 0, 0, each.layers, each.path)

@@ -7,7 +7,7 @@ import msgspec
 import pytest
 from aiohttp import web
 
-from airfare.client import Client, Sender
+from airfare.client import Client, Rejected, Sender
 from airfare.client.feed import CHANGES_PER_ORDER
 from airfare.model.following import MAX_ORDER_BYTES, Bulletin, Order
 from airfare.model.stream import MAX_NAME_BYTES, Grant, Refresh, State
@@ -72,6 +72,18 @@ def test_streams_join_and_leave_without_a_new_connection(play):
             assert await home.orders.get() == Order(leave=[id])
             async with following(home, client, "third"):
                 assert len(home.connections) == 1
+
+    play(story)
+
+
+@pytest.mark.parametrize("name", ["café", "news ", "n" * 65])
+def test_an_invalid_name_is_rejected_and_never_sent_on_the_shared_connection(play, name):
+    async def story(home, client):
+        async with following(home, client, "first"), Sender(client, name) as sender:
+            sender.follow()
+            async with following(home, client, "second"):
+                with pytest.raises(Rejected, match="name"):
+                    await anext(aiter(sender))
 
     play(story)
 

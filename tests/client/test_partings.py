@@ -22,7 +22,7 @@ class SlowHome(Client):
     async def start(self, stream, **_):
         return Reply(Result.OK, Grant(stream.name, (1, 1), State.ACTIVE, 500))
 
-    async def _try_to_stop(self, name):
+    async def _try_to_stop(self, name, asker):
         self.asking += 1
         self.most_asking = max(self.most_asking, self.asking)
         await asyncio.sleep(self._back_at - asyncio.get_running_loop().time())
@@ -118,7 +118,7 @@ def test_a_new_stop_does_not_wait_for_a_retry_of_every_stop_that_a_full_home_has
     attempts = []
 
     class FullHome(Client):
-        async def _try_to_stop(self, name):
+        async def _try_to_stop(self, name, asker):
             attempts.append(name)
             if name != "running":
                 raise Unreachable("busy")

@@ -13,7 +13,7 @@ from airfare.client import Client, Refused, Rejected, Sender, Unreachable, send
 from airfare.daemon.api import STATUS, json_response
 from airfare.model.following import Bulletin, Order
 from airfare.model.status import Problem
-from airfare.model.stream import Cause, Grant, Reply, Result, State, Stream, Why
+from airfare.model.stream import QUIET_S, Cause, Grant, Reply, Result, State, Stream, Why
 from airfare.serving import serving
 
 pytestmark = pytest.mark.realtime
@@ -34,7 +34,7 @@ def ok(*arguments, **options):
 async def scripted_home(replies, connections=(), patience_s=5):
     """Gives the replies in turn; and to each connection in turn, its one subscription's events.
 
-    A number is a sign of life with a suspicion that old.
+    A number is a sign of life with a suspicion that old. A status in place of the events turns that connection away.
     """
     asked, replies, connections = [], iter(replies), iter(connections)
 
@@ -45,10 +45,12 @@ async def scripted_home(replies, connections=(), patience_s=5):
         return json_response(reply, STATUS[reply.result])
 
     async def follow(request):
+        if isinstance(events := next(connections, None), int):
+            return web.Response(status=events)
         websocket = web.WebSocketResponse()
         await websocket.prepare(request)
         (id,) = msgspec.json.decode(await websocket.receive_str(), type=Order).follow
-        for event in next(connections, [Bulletin(failed={id: Result.UNKNOWN})]):
+        for event in [Bulletin(failed={id: Result.UNKNOWN})] if events is None else events:
             if event is SILENCE:
                 await websocket.receive()
                 break
@@ -303,3 +305,55 @@ def test_a_new_stream_begins_with_its_subscription_if_its_home_says_that_it_is_s
 def test_a_new_stream_stalls_if_its_slow_home_never_answers_its_subscription():
     grants, _ = seen([SLOW_OK], [[SILENCE], [grant(2), grant(3, state=State.STOPPED)]])
     assert grants == [(1, "stalled", 0), (2, "active", 500), (3, "stopped", 0)]
+
+
+def test_a_send_that_is_given_up_after_a_refusal_stops_nothing(monkeypatch):
+    def cancelled(*_):
+        raise asyncio.CancelledError
+
+    async def run():
+        async with scripted_home([Reply(Result.REFUSED), ok(1)]) as (client, asked):
+            with pytest.raises(asyncio.CancelledError):
+                await anext(send(client, NEWS, retry=True))
+            return asked
+
+    monkeypatch.setattr("airfare.client.sender.uniform", cancelled)  # as its backoff begins
+    assert asyncio.run(run()) == [("PUT", "news")]
+
+
+def test_a_stream_whose_subscription_a_proxy_turns_away_is_stopped():
+    async def run():
+        async with scripted_home([ok(1), ok(2, state=State.STOPPED)], [400]) as (client, asked):
+            with pytest.raises(Rejected, match="400"):
+                [_ async for _ in send(client, NEWS)]
+            return asked
+
+    assert asyncio.run(run()) == [("PUT", "news"), ("DELETE", "news")]
+
+
+@pytest.mark.parametrize("status", [408, 429])
+def test_one_that_it_only_puts_off_subscribes_again(status):
+    grants, _ = seen([ok(1)], [status, [grant(2), grant(3, state=State.STOPPED)]])
+    assert [state for _, state, _ in grants] == ["active", "stalled", "active", "stopped"]
+
+
+def pause_this_process():
+    time.sleep(QUIET_S + 0.1)
+
+
+def test_a_grant_that_came_with_its_start_while_the_sender_was_paused_is_not_applied():
+    def replies():
+        pause_this_process()
+        yield ok(1)
+
+    grants, _ = seen(replies(), [[grant(2, state=State.STALLED), grant(3, state=State.STOPPED)]])
+    assert [state for _, state, _ in grants] == ["stalled", "stopped"]
+
+
+def test_nor_is_the_first_grant_of_a_new_connection():
+    def while_paused():
+        pause_this_process()
+        yield from (grant(2, 1000), SILENCE)
+
+    grants, _ = seen([ok(1)], [[], while_paused(), [grant(3, state=State.STOPPED)]])
+    assert [state for _, state, _ in grants] == ["active", "stalled", "stopped"]

@@ -164,3 +164,36 @@ def test_a_cap_without_a_number_is_dropped_if_its_connection_was_reset_before_it
 
     with chain(tmp_path, api='token_file = "../token"') as (home, *_):
         assert asyncio.run(give_up_a_cap()) is None
+
+
+def test_a_send_that_is_given_up_leaves_another_programs_stream_of_that_name(rooftops):
+    home = rooftops[0]
+    home.start_stream("news", to="b")
+
+    async def run():
+        async with Client(home.url) as client:
+            home.process.send_signal(signal.SIGSTOP)
+            asyncio.get_running_loop().call_later(1, home.process.send_signal, signal.SIGCONT)
+            with pytest.raises(TimeoutError):
+                await asyncio.wait_for(anext(send(client, NEWS)), 0.5)
+            await client.sessions()
+
+    asyncio.run(run())
+    assert home.live_streams() == {"news": None}
+
+
+def test_one_whose_start_was_admitted_unheard_stops_it(rooftops, monkeypatch):
+    home, start = rooftops[0], Client.start
+
+    async def lose_the_answer(*arguments, **options):
+        assert (await start(*arguments, **options)).result is Result.OK
+        raise Unreachable("the connection broke")
+
+    async def run():
+        async with Client(home.url) as client:
+            with pytest.raises(Unreachable):
+                await anext(send(client, NEWS))
+
+    monkeypatch.setattr(Client, "start", lose_the_answer)
+    asyncio.run(run())
+    assert home.live_streams() == {}

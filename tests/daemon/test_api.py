@@ -55,6 +55,13 @@ def test_a_listing_says_whether_a_stream_is_followed(home):
     home.call("DELETE", "/v1/streams/seen")
 
 
+def test_nginx_is_told_not_to_hold_grants_back(home):
+    home.start_stream("proxied")
+    with home.open("GET", "/v1/streams/proxied/grants") as events:
+        assert events.getheader("X-Accel-Buffering") == "no"
+    home.call("DELETE", "/v1/streams/proxied")
+
+
 def test_many_streams_are_followed_on_one_websocket(home):
     async def story():
         async with aiohttp.ClientSession() as http, http.ws_connect(f"{home.url}/v1/grants") as websocket:

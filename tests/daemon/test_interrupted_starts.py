@@ -60,3 +60,12 @@ def test_a_stream_that_nobody_follows_is_listed_although_its_home_can_save_nothi
         time.sleep(after_s)
         replica.stop()
         assert home.live_streams() == {"news": None}
+
+
+def test_a_summary_says_that_it_is_incomplete_until_its_home_has_caught_up(tmp_path):
+    with chain(tmp_path) as (home, replica, _):
+        assert "incomplete" not in home.call("GET", "/v1/summary")[1]
+        replica.stop()
+        home.stop()
+        home.start()
+        assert wait_for(lambda: home.call("GET", "/v1/summary"))[1]["incomplete"]

@@ -124,6 +124,14 @@ def test_the_streams_of_a_relay_that_cannot_be_read_are_unknown_and_count_for_no
     assert ([stream.state for stream in mesh.streams], mesh.granted_kbps) == (["unknown"], 0)
 
 
+def test_so_are_those_that_a_restarted_relay_has_yet_to_recover():
+    directory, shown = chain(), []
+    for more in {"incomplete": True}, {"incomplete": True}, {"incomplete": True, "streams": (NEWS,)}, {}:
+        answer(directory, 2, summary("a", **more))
+        shown.append([stream.state for stream in view(3, directory, Positions()).streams])
+    assert shown == [["unknown"], ["unknown"], ["active"], []]
+
+
 def test_an_address_that_has_passed_to_another_relay_does_not_keep_the_first_one_up():
     directory = chain()
     answer(directory, 2, summary("c", silent="d"))

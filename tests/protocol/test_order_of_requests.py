@@ -174,6 +174,32 @@ def test_a_stop_is_remembered_for_ten_minutes_from_its_last_answer():
     assert ask(simulation, "a", Start(NEWS)).grant.state is State.STOPPED
 
 
+@across_faults
+@pytest.mark.parametrize("begun_by", [None, 1])
+def test_the_stop_of_one_asker_leaves_the_stream_of_another(fault, begun_by):
+    simulation = running()
+    ask(simulation, "a", Start(NEWS, asker=begun_by))
+    simulation.add(*FAULTS[fault](simulation.now))
+    wait(simulation, 0.2)
+    assert (insist(simulation, Stop("s", asker=2)).result, live(simulation)) == (Result.CONFLICT, {"s": None})
+
+
+@pytest.mark.parametrize("after_s", [0, 0.2, 0.7, 3])
+def test_it_stops_the_askers_own_start_at_any_stage(after_s):
+    simulation = running()
+    send(simulation, Start(NEWS, asker=1))
+    wait(simulation, after_s)
+    assert (ask(simulation, "a", Stop("s", asker=1)).result, live(simulation)) == (Result.OK, {})
+
+
+def test_if_it_overtakes_that_start_it_leaves_the_name_to_others():
+    simulation = running()
+    late = replace(numbered_start(simulation), asker=1)
+    assert ask(simulation, "a", Stop("s", asker=1)).result is Result.UNKNOWN
+    assert (ask(simulation, "a", late).result, live(simulation)) == (Result.NUMBERED, {})
+    assert ask(simulation, "a", Start(NEWS)).result is Result.OK
+
+
 # Caps
 
 
@@ -336,16 +362,30 @@ def test_the_start_of_a_stream_that_was_shown_is_answered_within_10_s_without_ro
     assert ask(simulation, "a", Start(NEWS, unanswered=True)).result is not Result.UNAVAILABLE
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-listed-and-then-refused.md")
-def test_a_stream_that_was_followed_just_before_the_crash_is_not_refused_although_its_ok_was_lost():
+@pytest.mark.parametrize("is_saved", [False, True], ids=["its replica is paused", "it has time to save"])
+@pytest.mark.parametrize(
+    "look", [Refresh("s"), Refresh("s", (0, 1)), Cap("s", 1)], ids=["no version", "another's version", "an invalid cap"]
+)
+def test_a_stream_that_was_followed_just_before_the_crash_is_not_refused_although_its_ok_was_lost(look, is_saved):
     simulation = admitted()
-    simulation.add(Pause(simulation.now, "b"))
+    simulation.add(*(() if is_saved else [Pause(simulation.now, "b")]))
     wait(simulation, 0.01)
-    ask(simulation, "a", Refresh("s"))
+    was_shown = ask(simulation, "a", look).grant is not None
     now = simulation.now
     simulation.add(*(Crash(now, relay) for relay in "abc"), Restart(now + 1, "a", "empty"), Restart(now + 1, "b"))
     wait(simulation, 5)
-    assert ask(simulation, "a", Start(NEWS, unanswered=True)).result is not Result.REFUSED
+    assert was_shown == (is_saved and isinstance(look, Refresh))
+    assert (ask(simulation, "a", Start(NEWS, unanswered=True)).result is Result.REFUSED) != was_shown
+
+
+@pytest.mark.parametrize("unanswered", [True, False], ids=["with its version", "of a plain start"])
+def test_the_senders_own_follower_waits_for_no_commit(unanswered):
+    simulation = running()
+    version = ask(simulation, "a", Start(NEWS, unanswered)).grant.version
+    simulation.add(Pause(simulation.now, "b"))
+    answers = send(simulation, Refresh("s", version if unanswered else None))
+    wait(simulation, 0.05)
+    assert [answer.result for answer in answers] == [Result.OK]
 
 
 def test_a_stream_is_not_shown_while_its_home_cannot_save_that():

@@ -22,6 +22,7 @@ from airfare.model.stream import Reply, Stream
 
 CLOSING_S = 0.1  # for a WebSocket's closing handshake, which a silent home never finishes
 REPLY_STATUSES = (200, 404, 409, 410, 422, 428)
+PASSING_STATUSES = (408, 425, 429)  # with which a proxy asks for another attempt
 
 Answer = TypeVar("Answer")
 
@@ -84,9 +85,12 @@ class Client:
     async def stop(self, name: str) -> Reply:
         return await self._retry(lambda: self._try_to_stop(name))
 
-    def stop_soon(self, name: str) -> "asyncio.Task[None]":
-        """Stops a stream in the background, however long that takes while the client is open."""
-        return self._partings.add(lambda: self._try_to_stop(name))
+    def stop_soon(self, name: str, asker: int | None = None) -> "asyncio.Task[None]":
+        """Stops a stream in the background, however long that takes while the client is open.
+
+        With an `asker`, it stops only a stream that was begun by a start with the same one.
+        """
+        return self._partings.add(lambda: self._try_to_stop(name, asker))
 
     async def why(self, name: str) -> Reply:
         return await self._ask("GET", f"{_stream_path(name)}/why", Reply)
@@ -104,8 +108,8 @@ class Client:
         except aiohttp.WSServerHandshakeError as error:
             raise self._failure(error.status, b"") from error
 
-    async def _try_to_stop(self, name: str) -> Reply:
-        return await self._try("DELETE", _stream_path(name), Reply, None)
+    async def _try_to_stop(self, name: str, asker: int | None = None) -> Reply:
+        return await self._try("DELETE", _stream_path(name) + ("" if asker is None else f"?asker={asker}"), Reply, None)
 
     async def _ask(self, method: str, path: str, shape: type[Answer], body: object = None) -> Answer:
         return await self._retry(lambda: self._try(method, path, shape, body))
@@ -159,7 +163,7 @@ class Client:
             raise Rejected(f"{self.url} is not a URL") from error
 
     def _failure(self, status: int, answer: bytes) -> ClientError:
-        if status >= 500:
+        if status >= 500 or status in PASSING_STATUSES:
             return Unreachable(f"{self.url} cannot answer yet: it may be busy, catching up, or unable to save")
         try:
             problem = msgspec.json.decode(answer, type=Problem)

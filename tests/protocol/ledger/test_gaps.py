@@ -72,6 +72,14 @@ def test_it_does_not_return_if_it_was_stopped_while_in_doubt():
     assert (listing(simulation, 870), in_doubt(simulation, 870)) == ({"first": None}, set())
 
 
+def test_it_does_return_if_that_stop_was_only_for_another_askers_stream():
+    simulation, follower = outvoted_start(back_at=120)
+    for request in follower, stream.Stop("late", asker=7):
+        assert ask(simulation, "h", request).result is Result.UNAVAILABLE
+    follow(simulation, follower, 150)
+    assert listing(simulation, 160) == {"first": None, "late": None}
+
+
 @MEANWHILE
 def test_a_start_returns_for_a_follower_that_comes_only_after_the_right_disk(meanwhile):
     simulation, follower = outvoted_start(back_at=65)

@@ -27,5 +27,5 @@ class StartNumbers:
     def is_unused(self, start: Start) -> bool:
         return self._unused.get(start.stream.name) == start.number
 
-    def use_up(self, start: Start) -> None:
-        self._unused.pop(start.stream.name, None)
+    def use_up(self, name: str) -> None:
+        self._unused.pop(name, None)
