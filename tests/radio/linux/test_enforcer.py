@@ -452,14 +452,14 @@ def test_a_rule_that_could_not_be_made_is_reported_and_made_later(bench, monkeyp
     bench.run(story)
 
 
-@pytest.mark.parametrize("table", ["inet airfare", "inet airfare_demotion", "inet airfare_border", "netdev af_mesh0"])
+@pytest.mark.parametrize("table", ["inet airfare", "inet airfare_demotion", "netdev af_mesh0"])
 def test_rules_come_back_after_their_table_is_flushed(bench, monkeypatch, table):
     def rules():
         return bench.here.run("nft list ruleset").partition(f"table {table} {{")[2].partition("\ntable")[0].strip()
 
     async def story(enforcer):
         enforcer.cross([], ())
-        await until(rules, "the rules")
+        await until(lambda: rules() and "chain passing" in bench.here.run("nft list ruleset"), "the rules")
         before = rules()
         bench.here.run(f"nft flush table {table}")
         await until(lambda: rules() == before, "the rules to come back")

@@ -86,7 +86,16 @@ def test_a_relay_whose_nft_fails_does_not_tell_senders_that_it_shapes(roofs, tmp
 
 
 def trusts(rooftop):
-    return "ether saddr" in rooftop.namespace.run("nft list table inet airfare_border")
+    return "ether saddr" in rooftop.namespace.run("nft list table inet airfare_demotion")
+
+
+def test_a_crashed_relay_leaves_only_tables_that_release_1_0_0_replaces(roofs):
+    roofs.wire("a", "b")
+    roofs.start()
+    wait(lambda: "chain passing" in roofs["b"].namespace.run("nft list ruleset"), "the border")
+    roofs.crash("b")
+    tables = {line for line in roofs["b"].namespace.run("nft list tables").splitlines() if "inet" in line}
+    assert tables <= {"table inet airfare", "table inet airfare_demotion"}
 
 
 def test_a_crashed_relay_that_is_restarted_to_observe_touches_no_packet(roofs):
@@ -141,7 +150,7 @@ def test_the_marks_of_a_relay_are_trusted_only_from_when_its_rules_are_made_unti
         rooftop.start_relay()
     try:
         wait(lambda: "a" in roofs.status("b").get("neighbours", {}), "them to meet")
-        wait(lambda: "airfare_border" in roofs["b"].namespace.run("nft list tables"), "the border")
+        wait(lambda: "chain passing" in roofs["b"].namespace.run("nft list ruleset"), "the border")
         time.sleep(0.5)
         assert not trusts(roofs["b"]) or "airfare" in roofs["a"].namespace.run("nft list tables")
     finally:

@@ -1,4 +1,4 @@
-"""The nftables table that decides whose marks count, among the packets that pass from one mesh link to another.
+"""The nftables chains that decide whose marks count, among the packets that pass from one mesh link to another.
 
 A neighbour that shapes has cleared the marks of all traffic that has no grant, so its marks are trusted. A relay that
 only observes, or a router that has no relay, passes on whatever its households have marked. From those, a mark counts
@@ -17,9 +17,7 @@ from airfare.radio.linux.routing import parse_address
 from airfare.radio.linux.shaping.classes import HEADERS as OVERHEAD
 from airfare.radio.linux.shaping.classifier import HEADERS, HOOK_PRIORITY, either_header
 from airfare.radio.linux.shaping.programs import braced, named
-from airfare.radio.linux.shaping.table import SmallTable
 
-TABLE = "inet airfare_border"
 RATE_STEP = 1.1  # limits are rounded up to these steps, so that few changes of layer rewrite the table
 MAX_KBPS = 10_000_000  # reservations follow what other relays say, so they are kept to what `nft` accepts
 
@@ -27,13 +25,8 @@ MAX_KBPS = 10_000_000  # reservations follow what other relays say, so they are 
 class Border:
     def __init__(self, interfaces: Sequence[str]) -> None:
         self._interfaces = interfaces
-        self._table = SmallTable(TABLE)
         self._heard: tuple[list[Inlet], list[Crossing]] | None = None
-        self._contents: list[str] = []
-
-    @property
-    def failing(self) -> bool:
-        return self._table.failing
+        self.chains: list[str] = []
 
     def note(self, inlets: Collection[Inlet], crossings: Iterable[Crossing]) -> bool:
         """Returns whether the table should change."""
@@ -41,18 +34,8 @@ class Border:
         heard = sorted(inlets), [each for each in crossings if each.previous_hop not in exempt]
         if heard == self._heard:
             return False
-        before, self._heard, self._contents = self._contents, heard, list(self._chains(*heard))
-        return self._contents != before
-
-    async def check(self) -> None:
-        await self._table.check()
-
-    async def apply(self) -> None:
-        if self._contents:
-            await self._table.apply(self._contents)
-
-    async def remove(self) -> None:
-        await self._table.remove()
+        before, self._heard, self.chains = self.chains, heard, list(self._chains(*heard))
+        return self.chains != before
 
     def _chains(self, inlets: Sequence[Inlet], crossings: Sequence[Crossing]) -> Iterator[str]:
         by_link: defaultdict[tuple[str | None, str], list[Crossing]] = defaultdict(list)

@@ -19,11 +19,16 @@ class Demoter:
         self._interfaces = interfaces
         self._table = SmallTable(TABLE)
 
+    @property
+    def failing(self) -> bool:
+        return self._table.failing
+
     async def check(self) -> None:
         await self._table.check()
 
-    async def apply(self, congested: Collection[str]) -> None:
-        await self._table.apply(self._chains(sorted(congested)))
+    async def apply(self, congested: Collection[str], border: Sequence[str] = ()) -> None:
+        """The border's chains share this table, since release 1.0.0 would leave any other behind after a rollback."""
+        await self._table.apply([*self._chains(sorted(congested)), *border])
 
     async def remove(self) -> None:
         await self._table.remove()

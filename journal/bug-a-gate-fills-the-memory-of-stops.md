@@ -1,0 +1,13 @@
+# A gate filled its relay's memory of stops
+
+**Found by** a tester of the clients and connectors.
+
+**How it showed.** Behind a gate, 1,000 households each drew one page every 35 s. After five minutes no start at that gateway was answered, whatever its priority, on an empty mesh.
+
+**Cause.** A home remembers 8,192 streams, stopped ones for ten minutes, and then makes starts wait. The gate has a new stream for each spell of drawing, with no bound on their rate.
+
+**Fix.** A gate stops at most 1,000 streams at once and five a second, which is 4,000 in ten minutes. A quiet stream that must wait is capped, and serves its household's next spell.
+
+**Cost.** Under such a load, quiet households keep up to 500 kbps of grant each. If the gate has all of its 2,000 streams, newcomers stay at the light rate until one ends.
+
+**Test.** `test_a_gate_keeps_quiet_streams_rather_than_fill_its_homes_memory_of_stops`, in `tests/gate/test_gate.py`.
