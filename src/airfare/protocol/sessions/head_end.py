@@ -156,7 +156,7 @@ class HeadEnd:
         self.block = self._break_by_suspicion() or (Block(offer.obstacle, offer.cause) if offer else Block())
         self._buyer.choose(offer, self._outlook, top, self.confirmed, self.path)
         want = 0 if self.block.obstacle is Obstacle.BROKEN else self._buyer.want
-        self._source = confirmed(self._source, offer, self.path, want, now)
+        self._source = PathSource() if self._is_turned_down else confirmed(self._source, offer, self.path, want, now)
         if now < self._source.slowed_by:
             self._wake.by(self._source.slowed_by)
 
@@ -180,6 +180,12 @@ class HeadEnd:
     @property
     def _now(self) -> float:
         return self._peers.clock.now
+
+    @property
+    def _is_turned_down(self) -> bool:
+        """Whether a guard has no room for our start. Its reservations must go at once, or they may preempt a stream."""
+        is_pending = self._flow.wish.standing is Standing.APPLYING and self._flow.terms.may_be_turned_down
+        return is_pending and self.block.obstacle in (Obstacle.REFUSED, Obstacle.PREEMPTED)
 
     @property
     def _has_only_lost_its_lease(self) -> bool:
