@@ -1,4 +1,4 @@
-"""The routing daemon withdraws a stream's route for a moment. No start may take its air on the links that still work."""
+"""A stream loses its route for a moment. No start may take its air on the links that still work."""
 
 import pytest
 

@@ -68,6 +68,10 @@ def _unseen(run: Run, bases: BaseLoads, ends: Path, span: Span, asking: Signal) 
                 if _may_have_faded(run, relay, span[1]):
                     parts.append(back[relay])
             parts.append(lately * had if relay in ends else greatest([lately * had, when * share]))
+    for relay in silent:  # a link that has just gone down keeps its seats
+        links = (link for link in air.neighbours[relay].values() if air.links[link].channel == channel)
+        if (down := greatest(_after(air.up[link], BACK_S) & ~air.up[link] for link in links)).ever(*span):
+            parts.append(down.scaled(bases.most_budgeted_at(relay, channel, (span[0] - BACK_S, span[1]))))
     return total(parts)
 
 
