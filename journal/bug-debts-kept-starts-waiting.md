@@ -17,4 +17,4 @@ A first version waited for every linked neighbour, and needed no digests. But on
 
 **Limits.** The debt lasts its full 11.8 s if a neighbour that has sent the restarted relay a stream stays silent, if any runs 1.0.0, if its home has had streams and cannot recover, or if one of its streams has no route. So it does if that is true of a restarted relay upstream.
 A debt can end too soon if the relay and all its live neighbours have disks from before a neighbour first sent it a stream, and that neighbour is not back.
-A stream whose route was withdrawn upstream of the restarted relay is not waited for. No seat is promised to it, but the full debt used to protect it by chance.
+A stream whose route was withdrawn upstream of the restarted relay was not waited for. [It now keeps its old path](bug-a-withdrawn-route-gives-up-its-seats.md).

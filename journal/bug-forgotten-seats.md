@@ -13,7 +13,7 @@ Holding every start for 10 s after a restart would have been simpler, but would 
 **Cost.** A start that does not fit beside what is owed waits until the streams are back, and up to 12 s. The figures are in [bug-silent-neighbours.md](bug-silent-neighbours.md#what-it-cost).
 
 **Limits.** A base load of 5% or less was not saved at first, and a neighbour that had lost its disk was not told of a debt. Both let a start take seats after a power cut, and both are mended (the last two tests of `test_unseen_fades.py`).
-A figure is still lost if the relay and its neighbour both lose their disks, which is an expected failure. If no neighbour remembers them, that cannot be told from their first start. Holding all starts for 12 s at every relay that boots with an empty disk would mend it, and has not been tried.
+A figure was still lost if the relay and its neighbour both lost their disks. [That is mended too](bug-every-nearby-disk-lost.md).
 A stream that is away for longer than its seat's 10 s can still be preempted by a start of higher priority when it returns, as promised.
 
 A second reader tried recovered streams, which need not leave what is owed, and [one of them evicted a stream](bug-a-recovered-start-evicts.md).

@@ -98,10 +98,10 @@ def test_a_recovered_start_whose_sender_has_gone_does_not_evict_a_stream_whose_g
     assert states == [State.ACTIVE, State.STALLED, State.ACTIVE]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-forgotten-seats.md")
-def test_after_a_power_cut_seats_are_kept_although_every_relay_near_them_has_lost_its_disk():
+@pytest.mark.parametrize("rivals_boot_at", [10.5, 15])
+def test_after_a_power_cut_seats_are_kept_although_every_relay_near_them_has_lost_its_disk(rivals_boot_at):
     links = [link("hx", channel=2), link("xb", channel=3), link("bB", 0.9), link("aA", 0.9), link("na", channel=4)]
-    lost = [Restart(10.5, relay, "empty") for relay in "bBaA"]
+    lost = [Restart(rivals_boot_at if relay in "bB" else 10.5, relay, "empty") for relay in "bBaA"]
     cut = *(Crash(10, relay) for relay in "hxbBaA"), *lost, Restart(10.5, "x"), Restart(17, "h")
     starts = start(0, "hB", "admitted"), start(10.6, "nA", "newcomer", priority=1)
     lines = Simulation(mesh(links, *starts, *cut, hears=(Hearing("A", "B", 1),))).finish()

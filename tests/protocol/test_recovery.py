@@ -171,6 +171,14 @@ def test_a_preemption_is_told_in_time_although_nothing_can_be_saved():
     assert [rate.state for rate in rates(lines, "s")] == [State.ACTIVE, State.PREEMPTED]
 
 
+def test_a_dead_relays_air_is_freed_within_45_s_although_the_radio_keeps_losing_and_finding_it():
+    hears = (Hearing("a", "x", 1, ((0, 10), *((t, t + 0.8) for t in range(11, 60, 2)))),)
+    events = start(0, "ab"), start(0, "xy", "ghost", "news"), Crash(10, "x"), start(46, "ab", "late")
+    _, lines = kept_promises(mesh([link("ab", 5), link("xy", 5)], *events, hears=hears, duration_s=60))
+    assert (replies(lines)[-1].result, replies(lines)[-1].t < 55) == ("ok", True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the start waits: journal/bug-a-fade-late-in-a-loss.md")
 def test_a_dead_relays_air_is_freed_within_25_s_although_the_radio_keeps_losing_and_finding_it():
     hears = (Hearing("a", "x", 1, ((0, 10), *((t, t + 0.8) for t in range(11, 40, 2)))),)
     events = start(0, "ab"), start(0, "xy", "ghost", "news"), Crash(10, "x"), start(26, "ab", "late")

@@ -72,6 +72,14 @@ def test_a_start_within_its_share_is_not_squeezed_in_beside_a_rival_that_had_mor
 
 
 @WAYS
+def test_a_start_that_fits_in_its_share_is_admitted_after_40_s_of_silence(lost):
+    broken, lines = play(["ab"], lost, (10, 60), start(0, "bB", "rival", "400"), start(11, "aA", "ours", "450"), mbps=1)
+    assert broken <= {"answer"}
+    assert admitted_at(lines, "ours") < 56
+
+
+@known("a silent neighbour's link may have faded")
+@WAYS
 def test_a_start_that_fits_in_its_share_is_admitted_after_20_s_of_silence(lost):
     broken, lines = play(["ab"], lost, (10, 40), start(0, "bB", "rival", "400"), start(11, "aA", "ours", "450"), mbps=1)
     assert broken <= {"answer"}

@@ -55,7 +55,6 @@ def test_upper_layers_never_take_the_air_of_a_silent_rival_whose_beacons_arrive(
     assert "overload" not in play(["ab"], BOTH_WAYS, (10, 70), *starts, mbps=5)[0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-silent-neighbours.md")
 def test_no_start_is_squeezed_in_beside_a_rival_that_fades_in_a_loss_of_35_s_with_no_beacons():
     assert "squeezed" not in beside_a_rival_that_fades_in_a_loss(35)
 

@@ -89,7 +89,7 @@ class Admissions:
     def _seats(self, flow: Flow) -> Iterator[tuple[int, Signal]]:
         """The kbps that are kept on each link for a stream that has just been stalled or preempted."""
         stream, air = flow.stream, self._run.air
-        routed = stream.route.paths.get(flow.path, NEVER)
+        routed = stream.route.paths.get(flow.path, NEVER) | ~greatest(stream.route.paths.values())  # or not at all
         for _, left in flow.on.spans():
             if left >= min(stream.stop.sent, self._run.duration_s):
                 continue

@@ -19,7 +19,6 @@ from airfare_lab.scenario import Restart
 
 BACK_S = SEAT_S + 3  # a relay's seats count for this long after it is back
 SILENT_S = 45.0  # a silent relay's count for this long: 5 s for a start to reach it and notice, and 40 s from then on
-HOLD_S = 25.0  # the same for the first 20 s, in which one that had seats is left all the airtime
 
 
 def lacks_room_beside_the_unseen(run: Run, bases: BaseLoads, stream: History) -> Signal:
@@ -64,7 +63,7 @@ def _unseen(run: Run, bases: BaseLoads, ends: Path, span: Span, asking: Signal) 
             since = min(begin for begin, end in absent.spans() if end >= span[0]) - MEMORY_S - SEAT_S
             had = Signal.of(bases.most_budgeted_at(relay, channel, (since, span[1])))
             if had.ever():
-                parts.append(_at_first(when & asking, HOLD_S) | (when & ~asking))
+                parts.append(when)
                 if _may_have_faded(run, relay, span[1]):
                     parts.append(back[relay])
             parts.append(lately * had if relay in ends else greatest([lately * had, when * share]))

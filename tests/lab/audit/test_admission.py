@@ -86,11 +86,11 @@ def test_a_stream_that_is_being_stopped_keeps_no_seat(story):
     assert story.broken() == set()
 
 
-def test_a_stream_that_has_lost_its_route_keeps_no_seat(story):
+def test_a_stream_that_has_lost_its_route_keeps_its_seat(story):
     story.reroute_s = 2
     stall_at_a_break_before_a_narrow_link(story)
     story.start(10, "t", "bc")
-    assert story.broken() == set()
+    assert story.broken() == {"squeezed"}
 
 
 @pytest.mark.parametrize(("resumed", "broken"), [(2.9, {"squeezed"}), (3.1, set())])

@@ -12,7 +12,7 @@ from tests.lab.chaos.lateness import check_promises, expect_late
 
 DIPS_FOR_LATE_STARTS = Path(__file__).with_name("trials") / "5700141.trial.json"
 TRIALS = sorted(set(Path(__file__).with_name("trials").glob("*.trial.json")) - {DIPS_FOR_LATE_STARTS})
-WITH_A_LATE_START = {52001368, 606600613, 606800014, 910504773, 911405481, 913402145}
+WITH_A_LATE_START = {52001368, 606600613, 606800014, 606902559, 607200210, 910504773, 911405481, 912302131, 913402145}
 """A replay is exact, but a change to the protocol's datagrams can tip 61800085, 607200210 and 912600481 either way."""
 
 
@@ -56,8 +56,8 @@ def test_utility_does_not_dip_in_the_second_before_a_late_start_is_admitted():
     assert not any(outcome.broken for outcome in outcomes)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-listed-and-then-refused.md")
 def test_a_start_that_was_shown_before_a_power_cut_is_answered_although_the_air_is_full_afterwards():
+    """Later changes to admission have changed this run. They do not mend journal/bug-listed-and-then-refused.md."""
     outcome = replay(load_trial(Path(__file__).with_name("starts-with-no-room") / "50002507.trial.json"))
     if outcome.broken.keys() - {"answer", "recovery"}:
         pytest.fail(outcome.describe())

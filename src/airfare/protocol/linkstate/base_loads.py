@@ -48,6 +48,7 @@ class BaseLoads:
         self.ours: ChannelLoads = ()
         self.repaid: set[int] = set()  # the relays that have said, in their present epoch, that their streams are back
         self._peers, self._disk, self._on_debts = peers, disk, on_debts
+        self._began_at = peers.clock.now
         try:
             self._saved = dict(_decode(disk.image.get(DISK_KEY, b"\x90")))
         except DecodeError as error:
@@ -90,6 +91,12 @@ class BaseLoads:
     def on_beacons(self, faint: frozenset[str], beaconing: frozenset[str]) -> None:
         self.faint, self.beaconing = faint, beaconing
         self._on_debts()
+
+    def owe_everything(self, channel: int) -> None:
+        """Called for each channel of a relay that has lost its disk, and so cannot tell what it owes."""
+        if self._peers.clock.now < self._began_at + OWED_S:
+            self._owe((self._peers.tag, channel), BaseLoad(0, PERMILLE), since=self._began_at)
+            self._save_alarm.within(0)
 
     def _on_our_fades(self) -> None:
         self._note_fades(self._peers.tag, self.fades.left)
@@ -154,9 +161,9 @@ class BaseLoads:
             elif self._saved:
                 self._save_alarm.within(SAVE_PERIOD_S)
 
-    def _owe(self, place: Place, load: BaseLoad) -> None:
+    def _owe(self, place: Place, load: BaseLoad, since: float = math.inf) -> None:
         earlier = self._debts[place].load.permille if place in self._debts else 0
-        until = self._peers.clock.now + OWED_S
+        until = min(since, self._peers.clock.now) + OWED_S
         self._debts[place] = Debt(load._replace(permille=max(load.permille, earlier)), until)
         self._expiry.by(until)
 
