@@ -85,3 +85,14 @@ def test_editing_a_playlist_of_spaces_takes_no_more_work_than_its_length_explain
     began = time.process_time()
     hls.edit(text, str, str)
     assert time.process_time() - began < 5  # It takes some milliseconds, and took minutes when patterns backtracked.
+
+
+@pytest.mark.parametrize(("uri", "languages"), [(',URI="eng.m3u8"', ["eng", "deu"]), ("", [])], ids=["apart", "muxed"])
+def test_the_sources_default_language_stays_the_default(uri, languages):
+    text = f"""#EXTM3U
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="Deutsch",LANGUAGE="deu",URI="deu.m3u8"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="English",LANGUAGE="eng",DEFAULT=YES{uri}
+#EXT-X-STREAM-INF:BANDWIDTH=400000,AUDIO="a"
+low.m3u8
+"""
+    assert [sound.language for sound in hls.read("/master.m3u8", text.encode(), str).sounds] == languages

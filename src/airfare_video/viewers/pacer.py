@@ -5,6 +5,8 @@ import time
 
 SLICE_S = 0.02
 """Bytes go out this much at a time, so a cut takes effect this soon."""
+LEAST_PORTION = 0.1
+"""Of a slice. Shorter turns would cost too much processor time."""
 CREDIT_S = 0.02
 """What idle time earns on any path. It makes up for timers that wake late."""
 MOST_CREDIT_S = 0.7
@@ -32,8 +34,11 @@ class Pacer:
             self._free_at += DRAIN_S * min(1, self.kbps / kbps - 1)
         self.kbps = kbps
 
-    async def take(self, wanted: int) -> int:
-        """Waits for a turn, and returns how many of the wanted bytes may go now: none while the rate is 0."""
+    async def take(self, wanted: int, portion: float = 1) -> int:
+        """Waits for a turn, and returns how many of the wanted bytes may go now: none while the rate is 0.
+
+        Those who take turns share the rate by their portions of a slice.
+        """
         self.charge(0)
         async with self._turn:
             await asyncio.sleep(max(0, self._free_at - time.monotonic()))
@@ -41,7 +46,7 @@ class Pacer:
                 return 0
             now = time.monotonic()
             self._free_at = max(self._free_at, now - max(self._credit_s, LATE_S))
-            due_s = max(SLICE_S, now - self._free_at)
+            due_s = max(max(portion, LEAST_PORTION) * SLICE_S, now - self._free_at)
             allowed = min(wanted, max(1, int(self.kbps * 125 * due_s)))
             self._free_at += allowed / (self.kbps * 125)
             return allowed

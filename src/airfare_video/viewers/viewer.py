@@ -1,5 +1,6 @@
 """One screen that watches one title."""
 
+import asyncio
 import math
 import time
 
@@ -23,6 +24,7 @@ class Viewer:
         self.title = title
         self.bid = bid
         self.chooser = Chooser(forgot_at)
+        self.turn = asyncio.Lock()  # held by the one of its downloads that waits at the pacer
         self.given_one_track: tuple[str, ...] = ()  # a user agent for which the origin must now go on choosing
         self.seen_at = time.monotonic()
         """When it last asked for anything, or took bytes."""
