@@ -45,6 +45,8 @@ class Clients:
         """Whether a start that is asked again says for how long it has waited, as the library's do."""
         self.headers: dict[str, str] = {}
         """For relays that ask for a token. Subscriptions carry none."""
+        self.unlisted: set[str] = set()
+        """The relays whose streams are not being watched, since a start that has been listed is never withdrawn."""
         self._first_sent: dict[int, float] = {}
         self._errands = itertools.count()
 
@@ -113,9 +115,29 @@ class Clients:
         exchange = Exchange(next(self._errands), stream.home, verb, stream.name, body, self.clock())
         return (await self.ask_once(exchange, 0.1)).errand
 
+    async def ask_and_lose_the_answer(self, stream: Stream, for_s: float) -> tuple[int, "asyncio.Task[bool]"]:
+        """Sends a start, and returns its errand after that time. The sender waits on, so the home saves the start.
+
+        The task ends with the connection, and tells whether an `ok` was lost. The record has no answer either way.
+        """
+        lost = self.note(stream, "start", stream.terms | {"unanswered": self.say_unanswered})
+
+        async def wait() -> bool:
+            try:
+                status, _ = await web.fetch(self.ports[stream.home], "PUT", f"/v1/streams/{stream.name}", lost.body)
+            except web.BROKEN:
+                status = None
+            lost.ended = self.clock()
+            return status == 200
+
+        waiting = asyncio.create_task(wait())
+        await asyncio.sleep(for_s)
+        return lost.errand, waiting
+
     async def watch(self, relay: str) -> None:
         while True:
-            await self.look(relay, "list")
+            if relay not in self.unlisted:
+                await self.look(relay, "list")
             await self.look(relay, "status")
             await asyncio.sleep(1)
 

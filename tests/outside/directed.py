@@ -323,9 +323,15 @@ async def start_after_trust_disk(stage: Stage) -> None:
     await stage.expect_active([stream], after_s=RESUME_S, for_s=10)
 
 
-async def _lose_a_start_in_a_crash(stage: Stage, trials: list[tuple[float, float | None]]) -> None:
-    """Each trial says when the home dies, and how long after its restart the sender asks again, if it ever does."""
+async def _lose_a_start_in_a_crash(
+    stage: Stage, trials: list[tuple[float, float | None]], hangs_up: bool = False
+) -> None:
+    """Each trial says when the home dies, and how long after its restart the sender asks again, if it ever does.
+
+    Unless the sender hangs up at once, the home saves the start, and nobody lists it before it is asked again.
+    """
     stage.clients.say_unanswered = True
+    lost_oks = []
 
     async def ask_again(stream: Stream, errand: int, late_s: float | None) -> None:
         if late_s is None:
@@ -338,8 +344,13 @@ async def _lose_a_start_in_a_crash(stage: Stage, trials: list[tuple[float, float
 
     for trial, (crash_after_s, late_s) in enumerate(trials):
         first = stage.name(f"first{trial}", "a", "c", BASE_ONLY, priority=1)
-        errand = await stage.clients.ask_and_hang_up(first, "start", first.terms)
-        await asyncio.sleep(crash_after_s - 0.1)
+        if hangs_up:
+            errand = await stage.clients.ask_and_hang_up(first, "start", first.terms)
+            await asyncio.sleep(crash_after_s - 0.1)
+        else:
+            stage.clients.unlisted = set() if late_s is None else {"a"}
+            errand, lost_ok = await stage.clients.ask_and_lose_the_answer(first, crash_after_s)
+            lost_oks.append(lost_ok)
         async with stage.saboteur.dead(["a"]):
             await asyncio.sleep(18)
             other = await stage.admit(f"other{trial}", "b", "c", BASE_ONLY)
@@ -347,9 +358,11 @@ async def _lose_a_start_in_a_crash(stage: Stage, trials: list[tuple[float, float
             await asyncio.sleep(1)
         with stage.expecting([other], "active"):
             await again
+            stage.clients.unlisted = set()
             await asyncio.sleep(RESUME_S)
         await asyncio.gather(stage.stop(other), stage.stop(first))
         await asyncio.sleep(5)
+    assert hangs_up or any(await asyncio.gather(*lost_oks)), "no start is known to have been saved before its crash"
 
 
 @on(mesh(*chain("wab"), link("bc", 0.8)))
@@ -362,6 +375,12 @@ async def start_asked_again_after_a_crash(stage: Stage) -> None:
 async def start_asked_again_much_later(stage: Stage) -> None:
     """The same, with a sender that stays away for longer than an answer may take."""
     await _lose_a_start_in_a_crash(stage, [(1.3, 10), (2.5, 60), (1.3, None), (2.5, None)])
+
+
+@on(mesh(*chain("wab"), link("bc", 0.8)))
+async def start_asked_again_after_a_hang_up(stage: Stage) -> None:
+    """The same, with a sender that has hung up. Its start is not saved, so listings change nothing."""
+    await _lose_a_start_in_a_crash(stage, [(0.5, 0), (0.9, 0), (1.3, 0), (2.5, 0), (1.3, 1), (2.5, 10)], hangs_up=True)
 
 
 async def _admit_after_a_long_recovery(stage: Stage, to: str, back_at: float) -> Stream:

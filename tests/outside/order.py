@@ -152,8 +152,7 @@ async def _lose_an_answer_in_a_crash(stage: Stage, comes_back: str) -> None:
     """The start outranks the stream that has been given its air meanwhile, but was never answered."""
     for trial, crash_after_s in enumerate([0.9, 1.3, 2.5]):
         first = stage.name(f"first{trial}", "a", "c", BASE_ONLY, priority=1)
-        errand = await stage.clients.ask_and_hang_up(first, "start", first.terms)
-        await asyncio.sleep(crash_after_s - 0.1)
+        errand, lost_ok = await stage.clients.ask_and_lose_the_answer(first, crash_after_s)
         async with stage.saboteur.dead(["a"]):
             await asyncio.sleep(18)
             other = await stage.admit(f"other{trial}", "b", "c", BASE_ONLY)
@@ -161,12 +160,13 @@ async def _lose_an_answer_in_a_crash(stage: Stage, comes_back: str) -> None:
         with stage.expecting([other], "active"):
             await asyncio.sleep(3)
             if comes_back == "asking":
-                await stage.ask_to_start(first, errand)
+                stage.meanwhile(stage.ask_to_start(first, errand))
             else:
                 stage.meanwhile(stage.clients.follow(first, shares_a_socket=False, shows_version=True))
-            await asyncio.sleep(RESUME_S)
+            await asyncio.sleep(RESUME_S + 3)
         await asyncio.gather(stage.stop(other), stage.stop(first))
         await asyncio.sleep(5)
+    assert await lost_ok, "the last start was not saved before its crash"
 
 
 @on(mesh(*chain("wab"), link("bc", 0.8)))
