@@ -6,7 +6,7 @@
 
 **Fix.** The relay times its own steps, and carries on after one of up to 2.1 s. Its neighbours have broken its paths by then, but they keep its airtime for 3 s, so to them it is like a short loss of datagrams.
 
-**Still open.** The streams still stall at such a plan, and a plan of over 2.1 s still loops. A fix must cut the plan into slices, over tables that may change in between, and that was not built.
+**Still open.** The streams still stall at such a plan, though [no longer all of them for good](bug-long-plans-stalled-every-stream-for-good.md). A fix must cut the plan into slices, over tables that may change in between, and that was not built.
 It would not be enough to keep the relay heard meanwhile. A fade just after a plan has begun is cut only by the next, 2.4 s later, so its senders would keep a stale rate beyond the promised 2 s. The stall ends that sooner.
 A plan for 800 streams took up to 0.5 s with a ninth of a server's core.
 
