@@ -4,11 +4,15 @@ import subprocess
 from functools import partial
 from itertools import dropwhile, pairwise
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from typer.testing import CliRunner
 
+from airfare import __version__
 from airfare.cli import app
+from airfare.daemon.doctor import Level, _readiness
+from airfare.model.status import RelayStatus
 from airfare_lab.harness.namespace import Namespace
 from tests.daemon.rooftops import AIRFARE, airfare, wait_for
 from tests.radio.linux.namespaces import require
@@ -158,3 +162,9 @@ def test_a_neighbour_with_another_key_is_found_from_both_sides(mesh):
     for number in 1, 2:
         wait_for(lambda: "not signed with the mesh key" in examine(number), 60)  # noqa: B023
         assert "firewall" not in examine(number)
+
+
+def test_a_relay_that_cannot_write_is_a_fault():
+    status = RelayStatus("a", True, {}, (), (), 0, {}, version=__version__, disk_failing=True)
+    (finding,) = _readiness(SimpleNamespace(name="a"), status)
+    assert finding.level is Level.FAIL and "cannot write" in finding.fact

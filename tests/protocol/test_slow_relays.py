@@ -66,14 +66,26 @@ def test_a_neighbour_that_has_stuttered_is_missed_as_soon_as_any_other(pauses, c
     assert last.t < crash.t + 1.5
 
 
-@pytest.mark.parametrize("seed", range(4))
-def test_a_pulse_that_has_waited_through_one_pause_does_not_wait_through_the_next(seed):
-    """A neighbour may rightly give up on the relay, depending on its last heartbeat. But the lease must not end."""
+def stuttering(seed):
     backbone = [link(ends, 20, channel=n) for n, ends in enumerate(pairwise("abcdefghi"))]
     begins = [8 + 0.03 * seed + 0.92 * n for n in range(8)]
     stutter = [event for t in begins for event in (Pause(t, "b"), Resume(t + 0.9, "b"))]
     scenario = mesh(backbone, start(1, "ai"), *stutter, duration_s=18, control=Control(150, 20, 0.01), seed=seed)
-    simulation = Simulation(scenario)
+    return Simulation(scenario)
+
+
+GIVEN_UP = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its silence lasts over a second")
+
+
+@pytest.mark.parametrize("seed", [pytest.param(0, marks=GIVEN_UP), 1, 2, 3])
+def test_a_stream_runs_on_through_a_relay_that_pauses_again_and_again_for_900_ms(seed):
+    assert states(stuttering(seed).finish()) == {State.ACTIVE}
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_pulse_that_has_waited_through_one_pause_does_not_wait_through_the_next(seed):
+    """A neighbour may rightly give up on the relay, depending on its last heartbeat. But the lease must not end."""
+    simulation = stuttering(seed)
     simulation.run_until(8)
     [route] = simulation.relay("a")._roles.transit.pulses._routes.values()
     for _ in range(900):

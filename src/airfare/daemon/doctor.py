@@ -14,7 +14,16 @@ import aiohttp
 import msgspec
 
 from airfare import __version__
-from airfare.daemon.config import EXAMPLE, SERVICE_CONFIG, Config, ConfigError, load_config, read_keys, read_token
+from airfare.daemon.config import (
+    DATA_DIR,
+    EXAMPLE,
+    SERVICE_CONFIG,
+    Config,
+    ConfigError,
+    load_config,
+    read_keys,
+    read_token,
+)
 from airfare.daemon.permissions import check_permissions
 from airfare.daemon.setup import service_user
 from airfare.model.status import RelayStatus
@@ -79,7 +88,7 @@ def _disk(data_dir: Path) -> Finding:
     except OSError as error:
         mend = f"Run this as the relay's user, and let that user own {data_dir}."
         return Finding(Level.FAIL, "disk", f"cannot write in {folder}: {error.strerror}", mend)
-    free_mb, mend = shutil.disk_usage(folder).free // 10**6, "Point data_dir at another disk."
+    free_mb, mend = shutil.disk_usage(folder).free // 10**6, f"Mount another disk at {data_dir}."
     if _filesystem(folder) in ("tmpfs", "ramfs"):
         return Finding(Level.FAIL, "disk", f"{folder} is in memory, so a power cut empties it", mend)
     if free_mb < LEAST_FREE_MB:
@@ -161,7 +170,10 @@ def _readiness(config: Config, status: RelayStatus) -> Iterator[Finding]:
     if (status.name, status.version) != (config.name, __version__):
         fact = f"it is running as {status.name} with airfare {status.version}, not as {config.name} with {__version__}"
         yield Finding(Level.WARN, "relay", fact, "systemctl restart airfare")
-    if not status.ready and any(status.neighbours.values()):
+    if status.disk_failing:
+        mend = f"See its log. Under systemd, a data_dir outside {DATA_DIR} needs ReadWritePaths= in the unit."
+        yield Finding(Level.FAIL, "relay", "it cannot write to its disk, so it takes no start, cap or stop", mend)
+    elif not status.ready and any(status.neighbours.values()):
         mend = "Bring the relays around it back up, or wait for abandon_after_s. It carries others' streams."
         yield Finding(Level.WARN, "relay", "it is still catching up from its replicas", mend)
     if status.missing_voters:

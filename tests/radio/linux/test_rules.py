@@ -73,6 +73,26 @@ def test_a_relay_that_is_still_catching_up_does_not_keep_the_rules_from_before_i
     roofs.play("a", story)
 
 
+def test_a_home_that_is_still_catching_up_puts_its_table_back_after_a_firewall_reload(roofs):
+    def has_its_hook():
+        return "chain leaving {\n\t\ttype filter hook" in roofs["a"].namespace.run("nft list ruleset")
+
+    async def story(client):
+        async with at_the_top(client, "news", roofs["b"].v4):
+            await until(lambda: "goto grant" in roofs["a"].namespace.run("nft list ruleset"), "its stream's rule")
+            roofs.crash("c"), roofs.crash("a")
+
+    roofs.wire("a", "b"), roofs.wire("a", "c")
+    roofs.route("ab")
+    roofs.start()
+    roofs.play("a", story)
+    roofs["a"].start_relay()
+    wait(lambda: roofs.status("a").get("shapes"), "it to shape")
+    roofs["a"].namespace.run("nft flush ruleset")
+    wait(has_its_hook, "its table")
+    assert not roofs.status("a")["ready"]
+
+
 def test_a_relay_whose_nft_fails_does_not_tell_senders_that_it_shapes(roofs, tmp_path, monkeypatch):
     """As on a kernel that lacks a module of nftables. The origin stops pacing when it reads `shapes`."""
     wrap(
