@@ -9,6 +9,7 @@
 `═` is one shared channel. `~~` is a bridged radio, whose capacity can really fall. The others are wires.
 """
 
+import os
 import re
 import subprocess
 from pathlib import Path
@@ -36,6 +37,11 @@ BURST_BYTES = 20_000
 SERVICE = Path(__file__).parents[3] / "packaging/airfare.service"
 
 
+def relays_niceness():
+    """Their service's, unless `VALLEY_NICE` gives another. With 0 they get no favour over other work."""
+    return int(os.environ.get("VALLEY_NICE") or re.search(r"^Nice=(.+)", SERVICE.read_text(), re.MULTILINE)[1])
+
+
 class MortalRooftop(Rooftop):
     def doctor(self):
         with self.namespace.entered():
@@ -54,7 +60,7 @@ class Valley(dict):
         numbered = enumerate(NAMES, 1)
         super().__init__({name: MortalRooftop(name, number, namespace(), folder / name) for number, name in numbered})
         for rooftop in self.values():  # A real relay does not share its processor equally with other work either.
-            rooftop.niceness = int(re.search(r"^Nice=(.+)", SERVICE.read_text(), re.MULTILINE)[1])
+            rooftop.niceness = relays_niceness()
         write_mesh_key(folder)
         self._air, self._capacity_file = namespace(), folder / "bridged.mbps"
         for a, b in WIRES:
