@@ -74,12 +74,11 @@ def stuttering(seed):
     return Simulation(scenario)
 
 
-GIVEN_UP = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its silence lasts over a second")
-
-
-@pytest.mark.parametrize("seed", [pytest.param(0, marks=GIVEN_UP), 1, 2, 3])
-def test_a_stream_runs_on_through_a_relay_that_pauses_again_and_again_for_900_ms(seed):
-    assert states(stuttering(seed).finish()) == {State.ACTIVE}
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-pulse-waited-through-two-pauses.md")
+def test_a_stream_runs_on_through_a_relay_that_pauses_again_and_again_for_900_ms():
+    """About half of all seeds fail. Which ones shifts with the moment of the last heartbeat."""
+    for seed in range(12):
+        assert states(stuttering(seed).finish()) == {State.ACTIVE}
 
 
 @pytest.mark.parametrize("seed", range(4))

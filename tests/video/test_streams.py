@@ -428,3 +428,15 @@ async def test_a_cap_that_had_no_answer_is_lifted_when_it_is_no_longer_wanted(mo
         await until(lambda: caps[:2] == [500, None])
         booking.release()
         await asyncio.wait([booking.task])
+
+
+@pytest.mark.parametrize("why", [Why.ABANDONED, Why.LOST])
+@in_a_loop
+async def test_a_held_download_goes_on_although_the_relay_has_given_its_stream_up(title, why):
+    async with origin(title, home := Home(), terms=Terms(idle_s=600)) as player:
+        await fetch(player, "/low-01.m4s")
+        home.grant(State.STALLED)
+        await until_told(player, "Airfare-State", "stalled")
+        held = await player.get("/small.m4s")
+        home.grant(State.STOPPED, cause=Cause(why))
+        assert await held.read() == (title / "small.m4s").read_bytes()
