@@ -12,6 +12,10 @@ And nothing was salvaged for a stream that began under 1.0.0, since its record d
 **The fix.** A recovery takes the replicas of such a ledger for its voters (`Disks.with_voters`), and the home starts with those.
 A copy past a gap also gives the stops and caps of streams that began under 1.0.0, since they were live at the gap.
 
-**The cost.** The first start after an upgrade waits for both of two replicas, like every later one. With two of three replicas dead it takes no new streams, even if it has other neighbours. `--trust-disk` ends both waits.
+**A tester of the fix** showed that two of three were still too few: 1.0.0 may have dropped those two after the backup, without their knowledge. Such a recovery now hears every replica.
+
+**What is left.** 1.0.0 may have gone on with none of the backup's replicas. If the others are off, the disks within reach are those of any ordinary upgrade, so nothing can be done.
+
+**The cost.** The first start after an upgrade waits for every replica. If one has just died, the old streams stay stalled until it is back. With two of three replicas dead it takes no new streams, even if it has other neighbours. `--trust-disk` ends these waits.
 
 **Tests.** `tests/protocol/ledger/test_backups_from_before_the_upgrade.py`.

@@ -4,7 +4,7 @@ import msgspec
 import pytest
 
 from airfare.model import stream
-from airfare_lab.scenario import Restart
+from airfare_lab.scenario import Crash, Restart
 from tests.protocol.ledger.stars import (
     SERVES_WITHIN_S,
     backups,
@@ -67,6 +67,16 @@ def test_the_replicas_from_before_the_upgrade_are_not_replaced_behind_the_backup
     is_stopped = ask(simulation, "h", stream.Stop("stopped")).result is stream.Result.OK
     restore(simulation, 100.5, {"h": old["h"]})
     assert not (is_stopped and "stopped" in (listing(simulation, 130) or {}))
+
+
+@pytest.mark.parametrize("restarts", [(), (Crash(70, "h"), Restart(71, "h"))], ids=["at once", "after another restart"])
+def test_it_hears_all_three_replicas_since_that_release_may_have_dropped_two_of_them_unawares(restarts):
+    back = *restart(61, "hyz"), *restarts, Restart(90, "x")
+    simulation, old = upgraded("xyz", *restart(11, "hxyz"), *crash(60, "hxyz"), *back)
+    change(simulation, 40)
+    restore(simulation, 60.5, {name: old[name] for name in "hyz"})
+    assert listing(simulation, 89) is None
+    assert listing(simulation, 100) == {"capped": 1000}
 
 
 def test_the_changes_to_its_streams_are_salvaged_after_two_old_disks():

@@ -10,9 +10,11 @@ from airfare.protocol.ledger import doubt, feeds, lineage, recall, recovery
 from airfare.protocol.ledger.recovery import Proof
 from airfare.protocol.wire import Saved
 from airfare_lab.scenario import Crash, Restart
+from airfare_lab.simulator import Simulation
 from tests.protocol.ledger.stars import (
     SERVES_WITHIN_S,
     STARTS,
+    Rooftop,
     backups,
     confirmed,
     crash,
@@ -254,3 +256,42 @@ def test_an_empty_disk_does_not_take_a_stopped_stream_back_to_a_lower_version(re
     simulation.add(*crash(t, "hzd"), Restart(t + 1, "h", "empty"), *restart(t + 1, "xy"))
     simulation.run_until(t + SERVING_S + 10)
     assert simulation.relay("h").session("stopped").grant.version > before.version
+
+
+# An empty disk, and then a backup from before it
+
+
+@pytest.mark.parametrize("trusts_the_backup", [False, True], ids=["abandonment", "trust-disk"])
+def test_a_ledger_that_an_empty_disk_began_does_not_overrule_what_the_backup_has_confirmed_since(trusts_the_backup):
+    """h goes on with x and y from an empty disk, and then with z and d from a backup. At last all four are up."""
+    restored_at, last_at = 20 + SERVING_S + 20, 20 + 2 * SERVING_S + 60
+
+    class Each(Rooftop):
+        def __init__(self, name, trust_disk, **options):
+            is_told_to = trusts_the_backup and name == "h" and simulation.now == restored_at
+            super().__init__(name, trust_disk=trust_disk or is_told_to, **options)
+
+    first = *crash(16, "hzd"), Restart(17, "h", "empty")
+    second = *crash(restored_at - 1, "hxy"), *restart(restored_at, "hzd"), start(last_at - 30, "hd", "new")
+    last = Crash(last_at, "h"), *restart(last_at, "xy"), Restart(last_at + 1, "h")
+    simulation = Simulation(star("xyzd", *first, *second, *last, duration_s=400), make_relay=Each)
+    restore(simulation, restored_at - 0.5, backups(simulation, 15, "h"))
+    assert listing(simulation, last_at - 1) == {"new": None}
+    lose_senders(simulation, "new")
+    assert listing(simulation, last_at + 20) == {"new": None}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the disks are those of the test above")
+def test_a_backup_does_not_overrule_the_ledger_that_an_empty_disk_has_begun_with_other_neighbours_since():
+    """h goes on with x and y, and is backed up. It goes on with z and d from an empty disk. The backup is put back."""
+    lost_at, last_at = 20 + SERVING_S + 20, 20 + 2 * SERVING_S + 60
+    first = *crash(16, "hzd"), Restart(17, "h")
+    second = *crash(lost_at - 1, "hxy"), Restart(lost_at, "h", "empty"), *restart(lost_at, "zd")
+    last = Crash(last_at, "h"), *restart(last_at, "xy"), Restart(last_at + 1, "h")
+    simulation = play(star("xyzd", *first, *second, start(last_at - 30, "hd", "new"), *last, duration_s=400))
+    old = backups(simulation, lost_at - 2, "h")
+    if listing(simulation, last_at - 1) != {"new": None}:
+        pytest.fail("the start was never confirmed")
+    lose_senders(simulation, "new")
+    restore(simulation, last_at + 0.5, old)
+    assert listing(simulation, last_at + 20) == {"new": None}

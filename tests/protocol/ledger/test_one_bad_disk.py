@@ -16,6 +16,7 @@ from tests.protocol.ledger.stars import (
     CHANGED,
     SERVES_WITHIN_S,
     STARTS,
+    Rooftop,
     both_were_confirmed,
     change_behind_the_followers,
     changes,
@@ -410,3 +411,15 @@ def test_a_start_survives_when_the_only_neighbour_that_has_it_is_off_and_no_othe
     simulation.run_until(served + 20)
     discover(simulation)
     assert listing(simulation, served + 30) == {"new": None}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that is just what a new relay sees")
+def test_a_disk_that_still_says_new_loses_no_start_although_only_a_stranger_is_up():
+    class Each(Rooftop):
+        def __init__(self, name, trust_disk, **options):
+            super().__init__(name, trust_disk=trust_disk, is_new=name == "h", **options)
+
+    links = [link("hx"), link("hd", ((0, 0), (17, 20)))]
+    events = start(1, "hx"), *crash(16, "hx"), Restart(17, "h", "empty"), Restart(30, "x")
+    simulation = Simulation(mesh(links, *events), make_relay=Each)
+    assert listing(simulation, 50) == {"s": None}

@@ -28,8 +28,17 @@ def may_follow(later: Manifest, earlier: Manifest) -> bool:
 
 
 def outranks_from_another_branch(copy: Manifest, own: Manifest) -> bool:
-    has_written_in_its_branch = bool(own.branches) and own.version[0] >= own.branches[-1][0]
-    return has_written_in_its_branch and copy.version > own.version and not may_follow(copy, own)
+    return _has_written_in_its_branch(own) and copy.version > own.version and not may_follow(copy, own)
+
+
+def has_gone_on_beside(own: Manifest, successor: Manifest) -> bool:
+    """Whether a ledger has a branch that the one which claims to replace it never knew. Either may be the later."""
+    remembers_all = 0 < len(successor.branches) < MAX_BRANCHES
+    return _has_written_in_its_branch(own) and remembers_all and own.branches[-1] not in successor.branches
+
+
+def _has_written_in_its_branch(own: Manifest) -> bool:
+    return bool(own.branches) and own.version[0] >= own.branches[-1][0]
 
 
 def cannot_know_of(copy: Manifest, change: Version | None, own: Manifest) -> bool:
