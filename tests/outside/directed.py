@@ -9,6 +9,7 @@ from itertools import pairwise
 from . import strangers, timely, viewers, web
 from .history import LEVER_S
 from .record import Stream
+from .rooftops import rooftops
 from .stage import Run, Stage
 from .timely import RESUME_S
 from .valley import Link, Valley, draw_valley, draw_wobble
@@ -329,6 +330,7 @@ async def _lose_a_start_in_a_crash(
     """Each trial says when the home dies, and how long after its restart the sender asks again, if it ever does.
 
     Unless the sender hangs up at once, the home saves the start, and nobody lists it before it is asked again.
+    So those runs do without `airfare up`, whose map lists every stream.
     """
     stage.clients.say_unanswered = True
     lost_oks = []
@@ -365,13 +367,13 @@ async def _lose_a_start_in_a_crash(
     assert hangs_up or any(await asyncio.gather(*lost_oks)), "no start is known to have been saved before its crash"
 
 
-@on(mesh(*chain("wab"), link("bc", 0.8)))
+@on(mesh(*chain("wab"), link("bc", 0.8)), launch=rooftops)
 async def start_asked_again_after_a_crash(stage: Stage) -> None:
     """Its home dies before, while or after saving it. It was never answered, so it loses its air to another."""
     await _lose_a_start_in_a_crash(stage, [(0.5, 0), (0.9, 0), (1.3, 0), (2.5, 0), (1.3, 0.6), (1.3, 1), (1.3, 2)])
 
 
-@on(mesh(*chain("wab"), link("bc", 0.8)))
+@on(mesh(*chain("wab"), link("bc", 0.8)), launch=rooftops)
 async def start_asked_again_much_later(stage: Stage) -> None:
     """The same, with a sender that stays away for longer than an answer may take."""
     await _lose_a_start_in_a_crash(stage, [(1.3, 10), (2.5, 60), (1.3, None), (2.5, None)])
