@@ -11,7 +11,7 @@ A note that the `ok` was *sent* would not do: the sender may have hung up, and i
 
 **What cannot be mended.** Take two histories. In one, the home dies just after its `ok` has arrived. In the other, it dies just before sending it. The disks are the same, and so is a sender that shows neither a version nor `unanswered`.
 The first stream is owed its rank, and the second must evict nobody. The home must do the same in both, so the stream takes only free air, and [its start is not answered until it has some](bug-listed-and-then-refused.md).
-The missing rank is an expected failure in `tests/protocol/test_recovery.py`.
+That doubt now [lasts only for 13 s after the `ok`](bug-a-stream-that-nobody-followed-lost-its-rank.md). The missing rank is an expected failure in `tests/protocol/test_recovery.py`.
 
 **The cost.** One more write for each stream, for which [few followers wait](bug-followed-and-then-refused.md).
 

@@ -12,7 +12,8 @@ from http.client import HTTPConnection
 
 import pytest
 
-from tests.daemon.rooftops import LADDER, chain
+from airfare.daemon.shell import ANSWERED_S
+from tests.daemon.rooftops import LADDER, chain, wait_for
 
 pytestmark = pytest.mark.realtime
 
@@ -34,6 +35,10 @@ def connect(home):
 def arrive_unheard(attempt, path, body):
     """The request arrives, and from then on nothing at all comes back from its sender's end."""
     attempt.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(DROP_ALL)))
+    arrive(attempt, path, body)
+
+
+def arrive(attempt, path, body):
     content = json.dumps(body)
     head = f"PUT /v1/streams/{path} HTTP/1.0\r\nHost: 127.0.0.1\r\nContent-Length: {len(content)}\r\n\r\n"
     attempt.sendall((head + content).encode())
@@ -109,3 +114,34 @@ def test_requests_that_are_sent_together_get_whole_answers_in_turn(home):
         connection.sendall(cap % (b"", 600) + cap % (b"Expect: 100-continue\r\nConnection: close\r\n", 700))
         assert re.findall(rb"(?m)^H*T+P/1.1 \d+", answers.read()) == [b"HTTP/1.1 %d" % n for n in (200, 100, 200)]
     assert home.live_streams()["piped"] == 700
+
+
+@pytest.mark.parametrize("sender", ["HTTP/1.0", "HTTP/1.1", "unheard"])
+def test_a_stream_that_nobody_follows_has_its_rank_after_a_crash_only_if_its_ok_has_arrived(tmp_path, sender):
+    terms = {"to": "c", "ladder": [[15_000, 55]], "priority": 1}
+    with chain(tmp_path) as (home, middle, _), connect(home) as attempt:
+        if sender == "HTTP/1.1":
+            assert home.start_stream("first", **terms)[0] == 200
+        else:
+            number = home.call("PUT", "/v1/streams/first?number=new", terms)[1]["number"]
+            send = arrive_unheard if sender == "unheard" else arrive
+            send(attempt, "first?number={},{}".format(*number), terms)
+        if sender == "HTTP/1.0":
+            with attempt.makefile("rb") as answer:
+                assert answer.read().startswith(b"HTTP/1.0 200")
+        wait_for(lambda: "first" in home.live_streams())
+        time.sleep(ANSWERED_S + 4)
+        home.stop()
+        wait_for(lambda: middle.start_stream("other", ladder=terms["ladder"])[0] == 200, seconds=90)
+        home.start()
+        home.wait_until_ready()
+
+        def states():
+            streams = (home, "first"), (middle, "other")
+            return [relay.call("GET", f"/v1/streams/{name}")[1]["grant"]["state"] for relay, name in streams]
+
+        if sender == "unheard":
+            time.sleep(5)
+            assert states() == ["stalled", "active"]
+        else:
+            wait_for(lambda: states() == ["active", "preempted"])

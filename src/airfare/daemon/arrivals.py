@@ -1,4 +1,4 @@
-"""Tells whether a request's sender is still waiting for the answer.
+"""Tells whether a request's sender is still waiting for the answer, and whether the answer has reached it.
 
 A request can be held up in the network for minutes after its sender has given it up, and its connection's reset can be
 lost. So the relay sends the first byte of the answer, which is always the same, and waits until the sender's machine
@@ -9,6 +9,7 @@ import asyncio
 import socket
 import struct
 import termios
+from collections.abc import Callable
 from contextlib import suppress
 from fcntl import ioctl
 from typing import Any
@@ -18,6 +19,7 @@ from aiohttp import web
 FIRST_BYTE = b"H"  # of `HTTP/1.1 200 OK`. Many clients and proxies would take an interim response for the answer
 ACKNOWLEDGED_S = 5.0  # a sender across eight slow hops needs half of this
 FIRST_LOOK_S, LATEST_LOOK_S = 0.005, 0.1  # the pause between looks for the acknowledgement doubles
+RECEIPT_LOOK_S = 0.25  # longer than an acknowledgement is delayed, so one look is usually enough
 TCP_ESTABLISHED = 1
 
 
@@ -31,6 +33,31 @@ async def is_still_there(request: web.Request) -> bool:
         await asyncio.sleep(pause_s)
         pause_s = min(2 * pause_s, LATEST_LOOK_S)
     return is_open(request)
+
+
+async def send_with_receipt(request: web.Request, response: web.Response, on_received: Callable[[], None]) -> None:
+    """Sends a response, and later calls `on_received` if the sender's machine has acknowledged all of it.
+
+    It looks through a copy of the socket, because the connection is often closed by then.
+    """
+
+    def look(looks_left: int) -> None:
+        if _is_all_acknowledged(tcp):
+            on_received()
+        elif looks_left:
+            loop.call_later(RECEIPT_LOOK_S, look, looks_left - 1)
+            return
+        tcp.close()
+
+    loop = asyncio.get_running_loop()
+    with suppress(OSError):
+        await response.prepare(request)
+        await response.write_eof()
+        if is_open(request) and request.transport and not request.transport.get_write_buffer_size():
+            tcp = request.get_extra_info("socket").dup()
+            loop.call_later(RECEIPT_LOOK_S, look, int(ACKNOWLEDGED_S / RECEIPT_LOOK_S))
+            if not response.keep_alive:
+                tcp.shutdown(socket.SHUT_WR)  # which closing the connection does not do while the copy is open
 
 
 def _send_first_byte(request: web.Request) -> None:
@@ -63,5 +90,8 @@ def is_open(request: web.Request) -> bool:
 
 def _has_acknowledged_all(request: web.Request) -> bool:
     assert request.transport
-    unacknowledged_bytes = ioctl(request.transport.get_extra_info("socket").fileno(), termios.TIOCOUTQ, bytes(4))
-    return not (request.transport.get_write_buffer_size() or any(unacknowledged_bytes))
+    return not request.transport.get_write_buffer_size() and _is_all_acknowledged(request.get_extra_info("socket"))
+
+
+def _is_all_acknowledged(tcp: socket.socket) -> bool:
+    return not any(ioctl(tcp.fileno(), termios.TIOCOUTQ, bytes(4)))
