@@ -47,7 +47,7 @@ def test_a_subscription_does_not_wait_behind_hundreds_of_starts():
     relay, now = simulation.relay("a"), simulation.hosts["a"].clock
     for n in range(600):
         relay.request(now, 1000 + n, Start(Stream(f"s{n}", "b", LADDERS["flat"], 0)))
-    relay.request(now, 2000, Refresh("s"))
+    relay.request(now, 2000, Refresh("s", simulation.grant("s").version))
     assert 2000 in [output.ticket for output in relay.poll(now) if isinstance(output, Answer)]
 
 
