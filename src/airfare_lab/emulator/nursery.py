@@ -54,6 +54,7 @@ class Nursery:
         loop = asyncio.get_running_loop()
         if not self._expected:
             loop.add_reader(self._pipe.fileno(), self._collect)
+            os.set_blocking(self._pipe.fileno(), True)  # uvloop has just unset that, and a large order would be cut.
         birth: asyncio.Future[int] = loop.create_future()
         self._expected.append(birth)
         with suppress(OSError):  # If it has died, the reader says so.
