@@ -31,6 +31,7 @@ from . import (
     library,
     limits,
     order,
+    overlaps,
     packets,
     programs,
     races,
@@ -47,7 +48,7 @@ from .stage import Run, perform
 from .verdict import breaches, summary
 
 MODULES = drawn, upgrade, directed, races, disks, restarts, order, hard_air, silences, library, access, programs
-MODULES += packets, gateway, television, crawls, limits, full_size
+MODULES += overlaps, packets, gateway, television, crawls, limits, full_size
 RUNS = {run.name: run for module in MODULES for run in module.RUNS}
 PORTS_A_RUN = 64
 

@@ -376,6 +376,7 @@ class Saboteur:
         async with self.disk_calls_fail(self._busy_relay(), HUNG_SYNCS):
             await self._wait(2, 14)
             await self.fade(0.3, 0.6)
+            await asyncio.sleep(0.5)  # A signal tells the relay that the fade is over, and strace may die holding it.
 
     @asynccontextmanager
     async def losing(self, *directions: tuple[str, str]) -> AsyncIterator[None]:
