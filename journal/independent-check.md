@@ -5,7 +5,7 @@ the README, `docs/`, `--help` and the OpenAPI document. It is `tests/outside/`, 
 fourth, sixth and seventh rounds the promises were listed afresh, and the check was made stricter.
 
 ```sh
-make outside ARGS="--jobs 48"                 # all 156 runs, with a fresh seed; exits 1 if wrong or hung, and 3 if only late
+make outside ARGS="--jobs 48"                 # every run, with a fresh seed; exits 1 if wrong or hung, and 3 if only late
 make outside SEED=3 ARGS="bad-air brief-dips" # only these; --help lists them
 ```
 
@@ -90,6 +90,39 @@ This table is of the ninth round. [The list of promises](../docs/promise-list.md
 | The README's results, video playback and the map | not checked | left to the benchmarks and the other tests |
 | The library drops older grants | not checked | these clients are their own; what they are sent is checked |
 | Changes of hearing, jumping clocks, over 5% loss, 1,000 relays, bounded tables, 4,096 followers, forgetting after ten minutes or 512 sessions | not checked | left to chaos, the benchmarks and the other tests |
+
+## The twelfth round
+
+This round too was by someone who wrote none of the code. **The check still fails.** The older runs were each played at least once, beside new ones in which faults overlap.
+All were on ten cores that were 77 to 97% busy, and the host stole 0.3 to 1.1% of a batch's time. **That is too crowded to measure lateness of under a second or two.**
+
+| commit | runs | requests | faults | kept | late | wrong |
+| --- | --- | --- | --- | --- | --- | --- |
+| `936e60f` | 89 directed | 10,407 | 564 | 60 | 21 | 8 |
+| `936e60f` | 39 with faults that overlap | 52,625 | 2,653 | 27 | 8 | 4 |
+| `2ff941e` | 19 drawn, and 10 with faults that overlap | 107,627 | 1,394 | 12 | 14 | 3 |
+| `f015a65` | 38 of the programs, and 53 of the ledger | 27,852 | 846 | 67 | 17 | 7 |
+| `db5470e` | 13 heavy or repeated | 42,296 | 136 | 5 | 6 | 2 |
+| `b792538` | 26 of admission | 23,626 | 820 | 9 | 15 | 2 |
+
+29 of those runs had other clients, which are not in the repository, and whose 422,498 requests are not in the table. They numbered their requests, sent late copies of them,
+and used 551 names again after ten minutes. With one old or empty disk at a time, and with slow disks, none lost a change or got a wrong answer.
+
+| runs | what clients saw | since then |
+| --- | --- | --- |
+| `relay-in-mid-path-that-is-back-at-once`, `unwritable-rerouted` | A relay restarted within a second, and the next one gave its streams' air away before their senders had heard. A group was at 150% for 0.5 to 0.7 s, in 6 trials of 6. It was not if the relay stayed dead for 4 s. | **New** |
+| by hand | A copy of a disk from between `airfare setup --new` and the first boot lost a start, a cap and a stop. | New. Kept at `db5470e` |
+| `follower-of-a-lost-commit` | A stream that was given up as `lost` was put back in doubt by its follower, for ten minutes. | Kept at `2ff941e` |
+| four with two old disks, and `late-cap-with-no-number` | Confirmed changes were undone. | Open, and known before |
+| `start-beside-a-loss-of-90-s`, `upper-layers-in-a-long-loss` | A start was squeezed in, and groups stayed at up to 160%. | Open, and known before |
+| `flood-of-marked-packets`, `largest-ledger` | A flood stalled a bystander's stream. A relay took 214 MB. | Open, and known before |
+| four with fades | Five streams were preempted although they fitted. The three that were traced had a pending start beside them. | Not seen in 14 such runs at `b792538` |
+| one with faults that overlap | A start got its `ok` 2.04 s after a fade that came as both ends of the link died. | Not seen again |
+| `unwritable-rerouted`, `eighty-streams-through-a-fade` | On full cores, a raise overloaded a group for 0.1 s during a fade, and base packets were lost. | Not seen again on less busy cores |
+| `hung-disks` | Two starts were refused, and one stream preempted, although they fitted. | The check's own fault: a relay missed the end of a fade just as `strace` was killed. It now waits 0.5 s, and the same seed is kept |
+
+Since `4550bf2`, a first follower that shows no version waits for a commit if its start said `unanswered`. The median wait for a first grant went from 0.02 s to 0.34 s, and the longest was 6.6 s, beside a dead replica.
+That makes nearly every run with such followers late.
 
 ## The eleventh round
 

@@ -167,6 +167,17 @@ async def home_paused_twice_after_a_crash(stage: Stage) -> None:
             await asyncio.sleep(2)
 
 
+@on(mesh(*chain("abcdexf"), link("fg", 8)))
+async def relay_in_mid_path_that_is_back_at_once(stage: Stage) -> None:
+    """The next relay knows of the restart long before the sender does. It may not give that sender's air away yet."""
+    far = await stage.admit("far", "a", "g", [(500, 10.0), (6000, 90.0)])
+    await stage.admit("near", "f", "g", [(500, 50.0), (6000, 70.0)])
+    for down_s in (0, 0.6):
+        await stage.expect_active([far], after_s=RESUME_S, least_kbps=6000)
+        await stage.saboteur.crash(["x"], down_s)
+    await asyncio.sleep(4)
+
+
 # The optimum
 
 _WOBBLE_THAT_STOPS = (1, 1.002) * 22 + (1.002,) * 100
