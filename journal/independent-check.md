@@ -94,7 +94,7 @@ This table is of the ninth round. [The list of promises](../docs/promise-list.md
 ## The twelfth round
 
 This round too was by someone who wrote none of the code. **The check still fails.** The older runs were each played at least once, beside new ones in which faults overlap.
-All were on ten cores that were 77 to 97% busy, and the host stole 0.3 to 1.1% of a batch's time. **That is too crowded to measure lateness of under a second or two.**
+All were on ten cores that were 77 to 97% busy, and the host stole 0.1 to 1.1% of a batch's time. **That is too crowded to measure lateness of under a second or two.**
 
 | commit | runs | requests | faults | kept | late | wrong |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -103,6 +103,7 @@ All were on ten cores that were 77 to 97% busy, and the host stole 0.3 to 1.1% o
 | `2ff941e` | 19 drawn, and 10 with faults that overlap | 107,627 | 1,394 | 12 | 14 | 3 |
 | `f015a65` | 38 of the programs, and 53 of the ledger | 27,852 | 846 | 67 | 17 | 7 |
 | `db5470e` | 13 heavy or repeated | 42,296 | 136 | 5 | 6 | 2 |
+| `db5470e` | `six-hundred-relays` | 250 | 8 | 1 | 0 | 0 |
 | `b792538` | 26 of admission | 23,626 | 820 | 9 | 15 | 2 |
 
 29 of those runs had other clients, which are not in the repository, and whose 422,498 requests are not in the table. They numbered their requests, sent late copies of them,
