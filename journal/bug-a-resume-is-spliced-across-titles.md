@@ -10,6 +10,9 @@ In front of a server it also happened after the origin's restart: if segments en
 **Fix.** The rest is sent only if no other title of that screen can have had a choice made under the same name. A file that no known title lists is judged by its first bytes, and a segment goes whole.
 
 **Cost.** More resumed segments go whole. A seek in an unlisted file costs the server one more request.
-An unlisted transport stream is still served by a range that has an end and holds only whole packets, since playlists of byte ranges need that.
+
+**What failed.** The first fix also sent the whole file for a range that has an end. The next tester showed that this broke encrypted films of one file, and others whose ranges the origin cannot list, with no fault at all.
+A restarted origin gets the same request from a player that resumes and from one that plays a listed range, and the two need different answers. No stock player resumes that way, so such a range is served as it is, and the case is an expected failure.
+That tester also spliced a copy that had gone out before the title was known. Any such copy now counts as a doubt.
 
 **Tests.** In `tests/video/test_right_bytes.py`: `test_a_resumed_download_is_not_spliced_because_a_second_player_came_by_the_films_other_manifest` and `test_a_restarted_origin_that_does_not_know_the_title_sends_a_resumed_segment_whole`.

@@ -11,3 +11,6 @@
 **Cost.** Sound that comes before the first picture is dropped. Titles that were made from such sources must be made again.
 
 **Test.** `test_sound_and_picture_stay_in_step_although_one_begins_later`, in `tests/video/test_encode.py`.
+
+**A tester of this fix** found that it dropped a third of a recording whose size or channels change part-way, because ffmpeg then begins its filters again. The picture now has no such filter, and the sound is first made stereo in a file of its own
+(`test_a_recording_whose_size_and_channels_change_keeps_all_of_its_picture_and_sound`).

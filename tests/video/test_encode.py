@@ -67,9 +67,7 @@ def pack(video):
 def test_sound_and_picture_stay_in_step_although_one_begins_later(tmp_path, late):
     trim = {"neither": (), "sound": ("-af", "atrim=start=0.7"), "picture": ("-vf", "trim=start=1.4")}
     ffmpeg.run([*FLASH, *BEEP, *trim[late.partition(".")[0]], *CODECS, str(tmp_path / late)])
-    finders = "-map", "0:v:0", "-vf", "blackdetect=d=0.1", "-map", "0:a:0", "-af", "silencedetect=d=0.1"
-    log = ffmpeg.run(["-copyts", "-i", str(pack(tmp_path / late) / "master.m3u8"), *finders, *ffmpeg.NOWHERE])
-    beep, flash = (float(re.search(rf"{end}: ?([\d.]+)", log)[1]) for end in ("silence_end", "black_end"))
+    flash, beep = flash_and_beep(pack(tmp_path / late))
     assert beep == pytest.approx(flash, abs=0.06)
 
 
@@ -81,3 +79,23 @@ def test_a_half_copied_film_makes_no_title(tmp_path, name):
     with pytest.raises(VideoError, match="ends too soon"):
         pack(video)
     assert not any((tmp_path / "title").iterdir())
+
+
+def test_a_recording_whose_size_and_channels_change_keeps_all_of_its_picture_and_sound(tmp_path):
+    for name, cut, size, channels in ("a.ts", "end=2", "160:90", "2"), ("b.ts", "start=2", "320:180", "6"):
+        filters = "-vf", f"trim={cut},scale={size}", "-af", f"atrim=start=0.3,atrim={cut}", "-ac", channels
+        codecs = "-c:v", "libx264", "-bf", "0", "-c:a", "ac3", "-copyts", "-output_ts_offset", "1"
+        ffmpeg.run([*FLASH, *BEEP, *filters, *codecs, str(tmp_path / name)])
+    (video := tmp_path / "both.ts").write_bytes((tmp_path / "a.ts").read_bytes() + (tmp_path / "b.ts").read_bytes())
+    assert flash_and_beep(pack(video)) == pytest.approx((4, 4), abs=0.15)
+
+
+def flash_and_beep(title):
+    finders = "-map", "0:v:0", "-vf", "blackdetect=d=0.1", "-map", "0:a:0", "-af", "silencedetect=d=0.1"
+    log = ffmpeg.run(["-copyts", "-i", str(title / "master.m3u8"), *finders, *ffmpeg.NOWHERE])
+    return tuple(float(re.search(rf"{end}: ?([\d.]+)", log)[1]) for end in ("black_end", "silence_end"))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="see journal/bug-half-a-film-became-a-title.md")
+def test_a_half_copied_avi_makes_no_title(tmp_path):
+    test_a_half_copied_film_makes_no_title(tmp_path, "film.avi")

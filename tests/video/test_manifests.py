@@ -87,12 +87,26 @@ def test_editing_a_playlist_of_spaces_takes_no_more_work_than_its_length_explain
     assert time.process_time() - began < 5  # It takes some milliseconds, and took minutes when patterns backtracked.
 
 
-@pytest.mark.parametrize(("uri", "languages"), [(',URI="eng.m3u8"', ["eng", "deu"]), ("", [])], ids=["apart", "muxed"])
-def test_the_sources_default_language_stays_the_default(uri, languages):
+@pytest.mark.parametrize("uri", [',URI="eng.m3u8"', ""], ids=["apart", "muxed"])
+def test_the_sources_default_language_stays_the_default(uri):
     text = f"""#EXTM3U
 #EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="Deutsch",LANGUAGE="deu",URI="deu.m3u8"
 #EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="English",LANGUAGE="eng",DEFAULT=YES{uri}
 #EXT-X-STREAM-INF:BANDWIDTH=400000,AUDIO="a"
 low.m3u8
 """
-    assert [sound.language for sound in hls.read("/master.m3u8", text.encode(), str).sounds] == languages
+    title = hls.read("/master.m3u8", text.encode(), str)
+    sounds = {sound.playlist: sound for sound in title.sounds}
+    written = hls.write_multivariant({}, sounds, [lambda ref: ref[1:]], title.muxed_language).decode().splitlines()
+    assert written[-2].endswith(f'LANGUAGE="eng",DEFAULT=YES,AUTOSELECT=YES{uri}')
+    assert written[-1].endswith('LANGUAGE="deu",DEFAULT=NO,AUTOSELECT=YES,URI="deu.m3u8"')
+
+
+def test_the_main_sound_of_a_dash_title_is_the_default():
+    sounds = "".join(
+        f'<AdaptationSet contentType="audio" lang="{lang}"><Role value="{role}"/><Representation/></AdaptationSet>'
+        for lang, role in (("de", "dub"), ("en", "main"))
+    )
+    picture = '<AdaptationSet contentType="video"><Representation bandwidth="400000"/></AdaptationSet>'
+    title = dash.read("/manifest.mpd", f"<MPD><Period>{picture}{sounds}</Period></MPD>".encode())
+    assert [sound.language for sound in title.sounds] == ["en", "de"]

@@ -101,7 +101,28 @@ async def test_a_resumed_download_is_not_spliced_because_a_second_player_came_by
     assert held in (None, *(segment(rendition, 2) for rendition in ("low", "middle", "high")))
 
 
-@pytest.mark.parametrize("way", ["another suffix", "another film is open", "a closed range"])
+@in_a_loop
+async def test_a_resumed_download_is_not_spliced_because_it_began_before_the_title_was_known(title):
+    async def files(request):
+        return web.FileResponse(title / request.match_info["name"])
+
+    async with server(files) as url, origin(url, Home()) as player:
+        first_part = (await fetch(player, "/low-02.m4s", headers=VLC))[:26]
+        await fetch(player, "/manifest.mpd", headers=VLC)
+        while await fetch(player, "/low-02.m4s", headers=VLC) == segment("low", 2):
+            await asyncio.sleep(0.05)
+        held = await resumed(player, "/low-02.m4s", first_part, VLC)
+    assert held in (None, *(segment(rendition, 2) for rendition in ("low", "middle", "high")))
+
+
+LIKE_A_LISTED_ONE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="see journal/bug-a-resume-is-spliced-across-titles.md"
+)
+
+
+@pytest.mark.parametrize(
+    "way", ["another suffix", "another film is open", pytest.param("a closed range", marks=LIKE_A_LISTED_ONE)]
+)
 @in_a_loop
 async def test_a_restarted_origin_that_does_not_know_the_title_sends_a_resumed_segment_whole(title, way):
     async def files(request):
@@ -127,6 +148,9 @@ async def test_an_origin_that_does_not_know_the_title_still_serves_ranges_of_lon
     async with server(files) as url, origin(url, Home()) as player:
         assert await fetch(player, "/film.mp4", headers=VLC | {"Range": "bytes=26-"}) == film[26:]
         assert await fetch(player, "/film.ts", headers=VLC | {"Range": "bytes=188-563"}) == packets[188:564]
+        (title / "encrypted.ts").write_bytes(packets), (title / "segments.mp4").write_bytes(box(b"styp", bytes(99)))
+        for name in "encrypted.ts", "segments.mp4":
+            assert (await player.get(f"/{name}", headers=VLC | {"Range": "bytes=16-47"})).status == 206
 
 
 @in_a_loop

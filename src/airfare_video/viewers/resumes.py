@@ -26,6 +26,10 @@ class Resumes:
         return bool(self._renditions)
 
     @property
+    def has_sent(self) -> bool:
+        return self.has_chosen or self.has_sent_unchosen
+
+    @property
     def is_complete(self) -> bool:
         """Whether every player that held a part of a segment before this record began has asked for the rest."""
         return time.monotonic() >= self._complete_from
