@@ -151,6 +151,12 @@ def test_and_a_start_with_a_bad_source(home, source, port):
     assert (status, problem["field"]) == (400, "source")
 
 
+def test_a_source_that_is_written_as_ipv6_is_the_ipv4_address_of_its_packets(home):
+    assert home.start_stream("mapped?source=::ffff:10.0.0.1", port=5004)[0] == 200
+    assert home.call("GET", "/v1/streams/mapped")[1]["stream"]["source"] == "10.0.0.1"
+    assert home.call("DELETE", "/v1/streams/mapped")[0] == 200
+
+
 def test_a_layered_stream_keeps_its_sender_and_another_source_is_another_stream(home):
     assert home.start_stream("camera?source=10.0.0.1", port=5004)[0] == 200
     assert home.start_stream("camera?source=10.0.0.1", port=5004)[0] == 200

@@ -6,7 +6,7 @@ from airfare.model import stream
 from airfare.model.ladder import MAX_LAYERS
 from airfare.model.stream import MAX_HOPS, MAX_NAME_BYTES, Result, State, Stream
 from airfare.protocol import wire
-from airfare.protocol.constants import MAX_AWAITED, MAX_HEARD
+from airfare.protocol.constants import MAX_AWAITED, MAX_HEARD, MAX_REPEATERS
 from airfare.protocol.transport.datagram import ROOM
 from airfare.protocol.transport.packing import MULTICAST_BYTES
 from airfare_lab.scenario import Control, Crash, Hearing, Restart, Start
@@ -83,5 +83,15 @@ def test_the_largest_session_in_doubt_fits_in_a_datagram():
     longest = Stream(long("s"), long("d"), LONGEST, 1.5e9, -(2**31), 1.5, match=WIDEST, asked_from=host)
     doubt = wire.Doubt(count, count, version, version, version, (2**53 - 1,) * MAX_AWAITED)
     notes = wire.SenderNotes(2**53, (2**53, 2**53), True, count, version, True, count)
+    saved = wire.Saved(count, longest, 999.5, State.STOPPED, stream.Cause(stream.Why.ABANDONED), doubt, notes)
+    assert len(wire.encode(saved)) + MULTICAST_BYTES <= ROOM
+
+
+def test_so_does_that_of_a_layered_stream_with_all_its_senders():
+    count, host = 2**32 - 1, f"{PREFIX.partition('/')[0]}%{'i' * 15}"
+    version = count, count
+    longest = Stream(long("s"), long("d"), LONGEST, 1.5e9, -(2**31), 1.5, port=65535, asked_from=host)
+    doubt = wire.Doubt(count, count, version, version, version, (2**53 - 1,) * MAX_AWAITED)
+    notes = wire.SenderNotes(2**53, (2**53, 2**53), True, count, version, True, count, (host,) * MAX_REPEATERS)
     saved = wire.Saved(count, longest, 999.5, State.STOPPED, stream.Cause(stream.Why.ABANDONED), doubt, notes)
     assert len(wire.encode(saved)) + MULTICAST_BYTES <= ROOM

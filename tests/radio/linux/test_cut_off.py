@@ -6,6 +6,7 @@ import time
 import pytest
 
 from airfare.model.stream import Result, State
+from airfare.radio.discovery import HEARING_S
 from airfare.radio.frames import FrameKind
 from tests.radio.linux.roofs import at_the_top, stream
 from tests.radio.linux.traffic import until
@@ -123,6 +124,23 @@ def test_a_link_that_loses_its_multicasts_but_carries_unicasts_is_not_condemned_
                 rule = f"udp dport 7401 @th,64,8 <= {FrameKind.CONTROL:d} drop"
                 rooftop.namespace.feed("nft -f -", [f"table netdev cut {{ chain cut {{ {hook}; {rule}; }}; }}"])
             await asyncio.sleep(4)
+            await until(lambda: sender.grant.state is State.ACTIVE, "it to run", 20)
+
+    roofs.play("a", story)
+
+
+def test_a_link_that_loses_every_multicast_is_kept_for_good_beside_a_clean_twin(roofs):
+    roofs.wire("a", "b"), roofs.wire("a", "b", suffix="2")
+    roofs.route("ab")
+    roofs.start()
+
+    async def story(client):
+        async with at_the_top(client, "news", roofs["b"].v4) as sender:
+            for rooftop in roofs.values():
+                hook = f'type filter hook ingress device "{rooftop.interfaces[0]}" priority 0'
+                rule = "ip6 daddr ff00::/8 udp dport 7401 drop"
+                rooftop.namespace.feed("nft -f -", [f"table netdev cut {{ chain cut {{ {hook}; {rule}; }}; }}"])
+            await asyncio.sleep(HEARING_S + 3)
             await until(lambda: sender.grant.state is State.ACTIVE, "it to run", 20)
 
     roofs.play("a", story)

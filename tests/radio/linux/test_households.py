@@ -262,3 +262,28 @@ def test_a_household_behind_an_observing_relay_cannot_pass_for_the_sender_of_a_l
             assert BASE not in await arriving(forger, c)
 
     roofs.play("a", story)
+
+
+def rewrite_macs(rooftop, interface):
+    """As a bridged radio does in station mode without WDS."""
+    chain = f'type filter hook ingress device "{interface}" priority 0; ether saddr set 02:00:00:00:00:99;'
+    rooftop.namespace.feed("nft -f -", [f"table netdev radio {{ chain rewriting {{ {chain} }}; }}"])
+
+
+@pytest.mark.parametrize("observes", [True, False])
+def test_a_stream_keeps_its_marks_behind_a_radio_that_rewrites_mac_addresses(roofs, observes):
+    roofs.wire("a", "b"), roofs.wire("b", "c")
+    roofs.route("abc")
+    rewrite_macs(roofs["b"], "to-a")
+    if observes:
+        roofs.observe("a")
+    roofs.start()
+
+    async def story(client):
+        async with at_the_top(client, "news", roofs["c"].v4):
+            await until(lambda: "passing" in roofs["b"].namespace.run("nft list ruleset"), "its border")
+            await comes_to_be_the_sender(roofs["a"].namespace, roofs["c"])
+            forger = Marks(roofs.stack, roofs["a"].namespace, roofs["c"].namespace, roofs["c"].v4, PORT + 1)
+            assert set(await forger.arriving(BASE, 10)) == {0}
+
+    roofs.play("a", story)

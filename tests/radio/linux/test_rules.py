@@ -106,7 +106,7 @@ def test_a_relay_whose_nft_fails_does_not_tell_senders_that_it_shapes(roofs, tmp
 
 
 def trusts(rooftop):
-    return "ether saddr" in rooftop.namespace.run("nft list table inet airfare_demotion")
+    return "ether saddr" in rooftop.namespace.run("nft list chain inet airfare_demotion passing")
 
 
 def test_a_crashed_relay_leaves_only_tables_that_release_1_0_0_replaces(roofs):

@@ -11,6 +11,7 @@ may take effect at any time.
 from msgspec.structs import replace
 
 from airfare.model.stream import NEVER_SAVED, Why
+from airfare.protocol.constants import MAX_REPEATERS
 from airfare.protocol.ledger.lineage import cannot_know_of, is_the_same_run, may_follow
 from airfare.protocol.wire import Gap, Manifest, Saved, SenderNotes
 
@@ -29,7 +30,7 @@ def may_hold_more(copy: Manifest, recovered: Manifest) -> bool:
 
 
 def mended(ours: Saved, theirs: Saved, copy: Manifest, recovered: Manifest, gap: Gap | None = None) -> Saved:
-    """Returns our record of a session, with a stop or a later cap that only the copy has."""
+    """Returns our record of a session, with a stop, a later cap or a sender that only the copy has."""
     is_one_run = is_the_same_run(ours, theirs, copy) or (gap and _are_from_before(gap, ours, theirs, copy, recovered))
     if ours.end or ours.doubt or theirs.doubt or not is_one_run:
         return ours
@@ -37,6 +38,7 @@ def mended(ours: Saved, theirs: Saved, copy: Manifest, recovered: Manifest, gap:
         why = theirs.cause.why if theirs.cause else None
         cause = None if why is Why.CANCELLED else theirs.cause  # The stream may have had its `ok` since.
         return ours if why in (Why.ABANDONED, Why.LOST) else replace(ours, end=theirs.end, cause=cause)
+    ours = replace(ours, notes=_with_senders_of(theirs.notes, ours.notes))
     is_comparable = copy.ledger_id == recovered.ledger_id and not cannot_know_of(copy, ours.notes.cap_number, recovered)
     # A copy with something to salvage has left our history by its last branch, even if a rollback has hidden that.
     unknown_from = recovered.branches[-1][0] if recovered.branches and not copy.branches else recovered.fence
@@ -56,6 +58,11 @@ def _are_from_before(gap: Gap, ours: Saved, theirs: Saved, copy: Manifest, recov
     are_undated = ours.notes.begun is None and theirs.notes.begun is None
     is_later = copy.ledger_id == recovered.ledger_id and copy.version > gap.after
     return are_undated and is_later and ours.stream.without_sender() == theirs.stream.without_sender()
+
+
+def _with_senders_of(theirs: SenderNotes, ours: SenderNotes) -> SenderNotes:
+    missed = (each for each in theirs.repeated_from if each not in ours.repeated_from)
+    return replace(ours, repeated_from=(*missed, *ours.repeated_from)[-MAX_REPEATERS:])
 
 
 def _has_later_cap(ours: SenderNotes, theirs: SenderNotes, incarnation: int) -> bool:

@@ -18,14 +18,16 @@ from airfare.radio.linux.routing import parse_address
 THIS_MACHINE = ""
 
 
-def sender_of(stream: Stream) -> str | None:
-    """Its address. None for a stream that was saved by 1.0.0, whose packets may come from anywhere."""
-    return next((each for each in (stream.source, stream.asked_from) if each is not UNSET), None)
+def senders_of(stream: Stream) -> tuple[str, ...]:
+    """Their addresses. A stream that was saved by 1.0.0 has none, and its packets may come from anywhere."""
+    if stream.source is not UNSET:
+        return (stream.source,)
+    return () if stream.asked_from is UNSET else (stream.asked_from, *(stream.repeated_from or ()))
 
 
-def source_of(stream: Stream) -> Network | None:
+def source_of(stream: Stream, address: str) -> Network | None:
     """The source of its packets. A machine has many IPv6 addresses, so the one that it asked from is no guide."""
-    sender, to = parse_address(sender_of(stream) or ""), parse_address(stream.to)
+    sender, to = parse_address(address), parse_address(stream.to)
     if sender and to and sender.version == to.version and (sender.version == 4 or stream.source is not UNSET):
         return ip_network(sender)
     return None
@@ -35,15 +37,15 @@ def is_loopback(sender: str) -> bool:
     return bool((address := parse_address(sender)) and address.is_loopback)
 
 
-def find_entrances(senders: Iterable[str], mesh: Container[str]) -> dict[str, str]:
-    """The interface that leads to each. What comes over the mesh does not enter it here, so that counts as no way."""
+def find_entrances(senders: Iterable[str], mesh: Container[str]) -> dict[str, str | None]:
+    """The interface that leads to each, if any. What comes over the mesh does not enter it here, so that is none."""
     with contextlib.closing(Kernel()) as kernel:
         found = {sender: sender.partition("%")[2] or _way_to(kernel, sender) for sender in senders}
-    return {sender: THIS_MACHINE if interface in mesh else interface for sender, interface in found.items()}
+    return {sender: None if interface in mesh else interface for sender, interface in found.items()}
 
 
-def _way_to(kernel: Kernel, sender: str) -> str:
+def _way_to(kernel: Kernel, sender: str) -> str | None:
     with contextlib.suppress(OSError, ValueError):
-        if (route := kernel.route(ip_address(sender))) and route.interface:
-            return socket.if_indextoname(route.interface)
-    return THIS_MACHINE
+        if route := kernel.route(ip_address(sender)):
+            return socket.if_indextoname(route.interface) if route.interface else THIS_MACHINE
+    return None

@@ -1,0 +1,136 @@
+"""Real relays: a layered stream's rules follow its sender, and hold while its home catches up."""
+
+import asyncio
+import contextlib
+import signal
+import time
+
+import pytest
+from msgspec.structs import replace
+
+from airfare.client import Client
+from airfare.model.marks import MARKS
+from airfare.radio.linux.enforcer import CHECK_S
+from tests.radio.linux.roofs import PATIENCE_S, PORT, Marks, at_the_top, start, stream, wait
+from tests.radio.linux.traffic import until
+
+pytestmark = pytest.mark.realtime
+
+BASE, TOP_MARK = MARKS[0], MARKS[3]
+
+
+@contextlib.contextmanager
+def marks(source, viewer):
+    with contextlib.ExitStack() as stack:
+        yield Marks(stack, source, viewer.namespace, viewer.v4, PORT)
+
+
+def move(camera, address):
+    camera.run("ip -4 address flush dev eth0", f"ip address add {address}/24 dev eth0")
+    camera.run("ip route replace default via 10.64.1.1")
+
+
+def test_a_camera_that_repeats_its_start_from_a_new_address_has_its_grant_even_after_a_power_cut(roofs):
+    roofs.wire("a", "b")
+    roofs.route("ab")
+    a, b, (camera, first) = roofs["a"], roofs["b"], roofs.household("a", "10.64.1.0/24")
+    (a.folder / "token").write_text(token := "t" * 32)
+    (a.folder / "token").chmod(0o600)
+    a.configure('[api]\nhost = "0.0.0.0"\ntoken_file = "token"')
+    a.start_relay(), b.start_relay()
+
+    async def start_from(address):
+        move(camera, address)
+        async with Client("http://10.64.1.1:7400", token=token, patience_s=PATIENCE_S) as client:
+            await start(client, stream("news", b.v4))
+            await client.cap("news", 500)
+
+    async def has_its_grant(address):
+        move(camera, address)
+        await until(lambda: "goto grant1" in a.namespace.run("nft list ruleset"), "its cap", PATIENCE_S)
+        with marks(camera, b) as sent:
+            await sent.comes_to_keep(BASE)
+            assert not await sent.arriving(TOP_MARK)
+
+    async def story():
+        for address in first, "10.64.1.3":
+            await start_from(address)
+            await has_its_grant(address)
+        roofs.crash("a")
+        a.namespace.run("nft flush ruleset")
+        a.start_relay()
+        await has_its_grant("10.64.1.3")
+        await has_its_grant(first)
+        move(camera, "10.64.1.4")
+        with marks(camera, b) as stranger:
+            assert set(await stranger.arriving(BASE, 10)) == {0}
+
+    with camera.entered():
+        asyncio.run(story())
+
+
+@pytest.mark.parametrize("fault", ["restart", "power cut", "crash, and then a firewall reload"])
+def test_a_stalled_stream_is_dropped_while_its_home_catches_up_without_its_old_rules(roofs, fault):
+    roofs.wire("a", "b"), roofs.wire("a", "c")
+    roofs.route("ab")
+    roofs.start()
+    a, b = roofs["a"], roofs["b"]
+
+    async def shaping():
+        await until(lambda: roofs.status("a").get("shapes"), "its rules", PATIENCE_S)
+
+    async def story(client):
+        async with at_the_top(client, "news", b.v4):
+            roofs.crash("c")
+            a.relay.terminate() if fault == "restart" else a.relay.kill()
+            a.relay.wait()
+            if fault == "power cut":
+                a.namespace.run("nft flush ruleset")
+            a.start_relay()
+            await shaping()
+            if "reload" in fault:
+                a.namespace.run("nft flush ruleset")
+                await until(lambda: "transit" in a.namespace.run("nft list ruleset"), "its table", PATIENCE_S)
+            with marks(a.namespace, b) as sent:
+                assert not await sent.arriving(BASE, 3)
+                assert not roofs.status("a")["ready"]
+                roofs["c"].start_relay()
+                await sent.comes_to_keep(BASE)
+
+    roofs.play("a", story)
+
+
+@pytest.fixture
+def camera(roofs):
+    """It is the sender of a stream from a to b."""
+    roofs.wire("a", "b")
+    roofs.route("ab")
+    host, address = roofs.household("a", "10.64.1.0/24")
+    roofs.start()
+    roofs.play("a", lambda client: start(client, replace(stream("news", roofs["b"].v4), source=address)))
+    with marks(host, roofs["b"]) as sent:
+        asyncio.run(sent.comes_to_keep(BASE))
+    return host
+
+
+def test_a_camera_has_its_grant_as_soon_as_its_lan_is_up_again(roofs, camera):
+    roofs["a"].namespace.run("ip link set lan1 down")
+    time.sleep(CHECK_S + 1)
+    roofs["a"].relay.send_signal(signal.SIGSTOP)  # so that it cannot mend anything in time
+    roofs["a"].namespace.run("ip link set lan1 up")
+    camera.run("ip route replace default via 10.64.1.1")
+    try:
+        with marks(camera, roofs["b"]) as sent:
+            assert set(asyncio.run(sent.arriving(BASE, 10))) == {BASE}
+    finally:
+        roofs["a"].relay.send_signal(signal.SIGCONT)
+
+
+def test_the_rules_follow_a_cameras_route_without_waiting_for_their_check(roofs, camera):
+    """As at a gateway, where the route moves to the uplink and back. Five checks would take 20 s at least."""
+    rooftop, began = roofs["a"].namespace, time.monotonic()
+    roofs.household("a", "10.64.2.0/24")
+    for lan in ("lan2", "lan1") * 2 + ("lan2",):
+        rooftop.run(f"ip route replace 10.64.1.2 dev {lan}")
+        wait(lambda lan=lan: lan in rooftop.run("nft list table inet airfare"), "its rule")
+    assert time.monotonic() - began < 3 * CHECK_S
