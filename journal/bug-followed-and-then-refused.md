@@ -10,6 +10,7 @@
 A start that does not say `unanswered` needs no note. The answer to an invalid cap gave a version away too, and no longer does.
 
 **The cost.** A sender that says `unanswered`, and then follows without a version, gets its first grant a commit later. It stalls itself if that takes over 1.05 s. The library shows its version.
+`test_a_subscription_does_not_wait_behind_hundreds_of_starts` keeps such a follower as an expected failure.
 
 **The tests.** `test_a_stream_that_was_followed_just_before_the_crash_is_not_refused_although_its_ok_was_lost`. As an expected failure it did not look at whether the follower had been answered. It now requires a refusal exactly if it was not.
 `test_the_senders_own_follower_waits_for_no_commit` guards the common case.

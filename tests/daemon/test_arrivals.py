@@ -1,5 +1,6 @@
 """Requests without a number whose sender has given them up, although the relay never hears its reset."""
 
+import asyncio
 import ctypes
 import json
 import re
@@ -11,9 +12,15 @@ from contextlib import closing
 from http.client import HTTPConnection
 
 import pytest
+from aiohttp import web
 
+from airfare.client import Client
+from airfare.daemon.api import json_response
+from airfare.daemon.arrivals import send_with_receipt
 from airfare.daemon.shell import ANSWERED_S
-from tests.daemon.rooftops import LADDER, chain, wait_for
+from airfare.model.stream import Reply, Result
+from airfare.serving import serving
+from tests.daemon.rooftops import LADDER, airfare, chain, wait_for
 
 pytestmark = pytest.mark.realtime
 
@@ -116,12 +123,13 @@ def test_requests_that_are_sent_together_get_whole_answers_in_turn(home):
     assert home.live_streams()["piped"] == 700
 
 
-@pytest.mark.parametrize("sender", ["HTTP/1.0", "HTTP/1.1", "unheard"])
+@pytest.mark.parametrize("sender", ["HTTP/1.0", "the shell", "unheard"])
 def test_a_stream_that_nobody_follows_has_its_rank_after_a_crash_only_if_its_ok_has_arrived(tmp_path, sender):
     terms = {"to": "c", "ladder": [[15_000, 55]], "priority": 1}
     with chain(tmp_path) as (home, middle, _), connect(home) as attempt:
-        if sender == "HTTP/1.1":
-            assert home.start_stream("first", **terms)[0] == 200
+        if sender == "the shell":
+            command = "stream start first --to c --ladder 15000:55 --priority 1 --relay"
+            assert airfare(*command.split(), home.url).returncode == 0
         else:
             number = home.call("PUT", "/v1/streams/first?number=new", terms)[1]["number"]
             send = arrive_unheard if sender == "unheard" else arrive
@@ -145,3 +153,32 @@ def test_a_stream_that_nobody_follows_has_its_rank_after_a_crash_only_if_its_ok_
             assert states() == ["stalled", "active"]
         else:
             wait_for(lambda: states() == ["active", "preempted"])
+
+
+@pytest.mark.parametrize("sender", ["plain", "the library"])
+def test_an_answer_counts_as_received_although_its_sender_closes_at_once(sender):
+    async def run():
+        async def answer(request):
+            response = json_response(Reply(Result.OK))
+            if sender == "plain":
+                await response.prepare(request)
+                await response.write_eof()
+                plain.recv(4096)  # before the relay runs again
+                plain.close()
+            await send_with_receipt(request, response, lambda: receipts.put_nowait(request.path))
+            return response
+
+        receipts, app = asyncio.Queue(), web.Application()
+        app.add_routes([web.delete("/{path:.*}", answer)])
+        async with serving(app, "127.0.0.1", 0) as port, asyncio.timeout(20):
+            if sender == "plain":
+                plain = socket.create_connection(("127.0.0.1", port), timeout=15)
+                plain.sendall(b"DELETE /last HTTP/1.1\r\nHost: relay\r\n\r\n")
+            else:
+                async with Client(f"127.0.0.1:{port}") as client:
+                    for name in "first", "second", "last":  # Later ones are acknowledged with a delay.
+                        await client.stop(name)
+            while not (await receipts.get()).endswith("/last"):
+                pass
+
+    asyncio.run(run())

@@ -9,6 +9,7 @@ from random import Random
 from types import SimpleNamespace
 
 import msgspec
+import pytest
 from aiohttp import WSMessage, WSMsgType
 
 from airfare.daemon import api, main
@@ -41,13 +42,19 @@ def test_the_orders_of_100_new_streams_are_taken_in_one_turn_of_the_loop():
     assert asyncio.run(run()) == 100
 
 
-def test_a_subscription_does_not_wait_behind_hundreds_of_starts():
+WAITS_FOR_A_COMMIT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="see journal/bug-followed-and-then-refused.md"
+)
+
+
+@pytest.mark.parametrize("shows_a_version", [True, pytest.param(False, marks=WAITS_FOR_A_COMMIT)])
+def test_a_subscription_does_not_wait_behind_hundreds_of_starts(shows_a_version):
     simulation = Simulation(mesh(["ab"], start(0, "ab")))
     simulation.run_until(5)
     relay, now = simulation.relay("a"), simulation.hosts["a"].clock
     for n in range(600):
         relay.request(now, 1000 + n, Start(Stream(f"s{n}", "b", LADDERS["flat"], 0)))
-    relay.request(now, 2000, Refresh("s", simulation.grant("s").version))
+    relay.request(now, 2000, Refresh("s", simulation.grant("s").version if shows_a_version else None))
     assert 2000 in [output.ticket for output in relay.poll(now) if isinstance(output, Answer)]
 
 

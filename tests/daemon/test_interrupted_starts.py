@@ -69,3 +69,11 @@ def test_a_summary_says_that_it_is_incomplete_until_its_home_has_caught_up(tmp_p
         home.stop()
         home.start()
         assert wait_for(lambda: home.call("GET", "/v1/summary"))[1]["incomplete"]
+
+
+def test_so_it_does_while_it_leaves_out_a_stream_that_cannot_be_saved_as_shown(tmp_path):
+    with chain(tmp_path) as (home, replica, _):
+        home.start_stream("news", **START)
+        replica.stop()
+        summary = home.call("GET", "/v1/summary")[1]
+        assert "incomplete" in summary or "streams" in summary

@@ -324,6 +324,10 @@ async def start_after_trust_disk(stage: Stage) -> None:
     await stage.expect_active([stream], after_s=RESUME_S, for_s=10)
 
 
+ASKED_SOON: list[tuple[float, float | None]] = [(0.5, 0), (0.9, 0), (1.3, 0), (2.5, 0), (1.3, 0.6), (1.3, 1), (1.3, 2)]
+ASKED_LATE: list[tuple[float, float | None]] = [(1.3, 10), (2.5, 60), (1.3, None), (2.5, None)]
+
+
 async def _lose_a_start_in_a_crash(
     stage: Stage, trials: list[tuple[float, float | None]], hangs_up: bool = False
 ) -> None:
@@ -370,19 +374,24 @@ async def _lose_a_start_in_a_crash(
 @on(mesh(*chain("wab"), link("bc", 0.8)), launch=rooftops)
 async def start_asked_again_after_a_crash(stage: Stage) -> None:
     """Its home dies before, while or after saving it. It was never answered, so it loses its air to another."""
-    await _lose_a_start_in_a_crash(stage, [(0.5, 0), (0.9, 0), (1.3, 0), (2.5, 0), (1.3, 0.6), (1.3, 1), (1.3, 2)])
+    await _lose_a_start_in_a_crash(stage, ASKED_SOON)
 
 
 @on(mesh(*chain("wab"), link("bc", 0.8)), launch=rooftops)
 async def start_asked_again_much_later(stage: Stage) -> None:
     """The same, with a sender that stays away for longer than an answer may take."""
-    await _lose_a_start_in_a_crash(stage, [(1.3, 10), (2.5, 60), (1.3, None), (2.5, None)])
+    await _lose_a_start_in_a_crash(stage, ASKED_LATE)
 
 
 @on(mesh(*chain("wab"), link("bc", 0.8)))
 async def start_asked_again_after_a_hang_up(stage: Stage) -> None:
     """The same, with a sender that has hung up. Its start is not saved, so listings change nothing."""
-    await _lose_a_start_in_a_crash(stage, [(0.5, 0), (0.9, 0), (1.3, 0), (2.5, 0), (1.3, 1), (2.5, 10)], hangs_up=True)
+    await _lose_a_start_in_a_crash(stage, ASKED_SOON, hangs_up=True)
+
+
+@on(mesh(*chain("wab"), link("bc", 0.8)))
+async def start_asked_again_long_after_a_hang_up(stage: Stage) -> None:
+    await _lose_a_start_in_a_crash(stage, ASKED_LATE, hangs_up=True)
 
 
 async def _admit_after_a_long_recovery(stage: Stage, to: str, back_at: float) -> Stream:

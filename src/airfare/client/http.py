@@ -5,9 +5,11 @@ import math
 import socket
 import struct
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from time import monotonic
 from typing import Self, TypeVar
 from urllib.parse import quote
+from weakref import WeakSet
 
 import aiohttp
 import msgspec
@@ -33,8 +35,9 @@ class Client:
     def __init__(self, url: str, token: str | None = None, patience_s: float | None = 30) -> None:
         self.url = (url if "://" in url else f"http://{url}").rstrip("/")
         self._patience_s = math.inf if patience_s is None else patience_s
+        self._sockets: WeakSet[socket.socket] = WeakSet()
         self._http = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(limit=0, socket_factory=_abrupt_socket),
+            connector=aiohttp.TCPConnector(limit=0, socket_factory=self._new_socket),
             headers={"Authorization": f"Bearer {token.strip()}"} if token else None,
             timeout=aiohttp.ClientTimeout(),
             cookie_jar=aiohttp.DummyCookieJar(),
@@ -54,6 +57,8 @@ class Client:
             await self._partings.finish()
         finally:
             await self.feed.close()
+            for tcp in self._sockets:
+                _acknowledge_now(tcp)
             await self._http.close()
 
     # `unanswered` gains a prompt refusal after a crash, in place of a wait for room; that gain was not measured. Off
@@ -100,6 +105,10 @@ class Client:
 
     async def status(self) -> RelayStatus:
         return await self._ask("GET", "/v1/status", RelayStatus)
+
+    def _new_socket(self, address: aiohttp.AddrInfoType) -> socket.socket:
+        self._sockets.add(tcp := _abrupt_socket(address))
+        return tcp
 
     async def _open_websocket(self) -> aiohttp.ClientWebSocketResponse:
         timeout = aiohttp.ClientWSTimeout(ws_close=CLOSING_S)
@@ -177,6 +186,12 @@ def _abrupt_socket(address: aiohttp.AddrInfoType) -> socket.socket:
     tcp = socket.socket(*address[:3])
     tcp.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
     return tcp
+
+
+def _acknowledge_now(tcp: socket.socket) -> None:
+    """A reset would overtake the delayed acknowledgement from which a home learns that its `ok` has arrived."""
+    with suppress(OSError, AttributeError):  # It is closed already, or this is not Linux.
+        tcp.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 1)
 
 
 def _stream_path(name: str) -> str:

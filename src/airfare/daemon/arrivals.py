@@ -8,6 +8,7 @@ has acknowledged that. A closed connection is reset instead.
 import asyncio
 import socket
 import struct
+import sys
 import termios
 from collections.abc import Callable
 from contextlib import suppress
@@ -42,22 +43,23 @@ async def send_with_receipt(request: web.Request, response: web.Response, on_rec
     """
 
     def look(looks_left: int) -> None:
-        if _is_all_acknowledged(tcp):
+        if _unacknowledged_bytes(tcp) <= fin_bytes:
             on_received()
         elif looks_left:
             loop.call_later(RECEIPT_LOOK_S, look, looks_left - 1)
             return
         tcp.close()
 
-    loop = asyncio.get_running_loop()
+    loop, fin_bytes = asyncio.get_running_loop(), 0
     with suppress(OSError):
         await response.prepare(request)
         await response.write_eof()
-        if is_open(request) and request.transport and not request.transport.get_write_buffer_size():
+        if request.transport and not request.transport.get_write_buffer_size():
             tcp = request.get_extra_info("socket").dup()
             loop.call_later(RECEIPT_LOOK_S, look, int(ACKNOWLEDGED_S / RECEIPT_LOOK_S))
             if not response.keep_alive:
                 tcp.shutdown(socket.SHUT_WR)  # which closing the connection does not do while the copy is open
+                fin_bytes = 1
 
 
 def _send_first_byte(request: web.Request) -> None:
@@ -90,8 +92,8 @@ def is_open(request: web.Request) -> bool:
 
 def _has_acknowledged_all(request: web.Request) -> bool:
     assert request.transport
-    return not request.transport.get_write_buffer_size() and _is_all_acknowledged(request.get_extra_info("socket"))
+    return not (request.transport.get_write_buffer_size() or _unacknowledged_bytes(request.get_extra_info("socket")))
 
 
-def _is_all_acknowledged(tcp: socket.socket) -> bool:
-    return not any(ioctl(tcp.fileno(), termios.TIOCOUTQ, bytes(4)))
+def _unacknowledged_bytes(tcp: socket.socket) -> int:
+    return int.from_bytes(ioctl(tcp.fileno(), termios.TIOCOUTQ, bytes(4)), sys.byteorder)

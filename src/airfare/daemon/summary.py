@@ -21,7 +21,7 @@ def summarize(shell: Shell, config: Config) -> Summary:
         observe_only=isinstance(config.radio, LinuxSettings) and config.radio.observe_only,
         links=tuple(_links(shell)),
         streams=tuple(map(_stream, shell.listing())),
-        incomplete=not shell.relay.ready or bool(shell.relay.in_doubt),
+        incomplete=not shell.relay.ready or bool(shell.relay.in_doubt or shell.relay.tentative),
     )
 
 
