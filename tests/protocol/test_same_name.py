@@ -1,0 +1,104 @@
+"""A second box runs for a while under a home's very name, as one does that was set up from a copy of its settings."""
+
+import pytest
+from msgspec.structs import replace
+
+from airfare.model import stream
+from airfare.model.stream import Result, State
+from airfare.protocol.relay import Relay
+from airfare_lab.scenario import Crash, Restart
+from airfare_lab.simulator import Simulation
+from tests.protocol.meshes import LADDERS, ask, epoch_of, link, mesh, rates, start
+
+
+class Box(Relay):
+    """The host n takes the name h when it restarts. Its neighbours' radios then find h behind either link."""
+
+    setup = "lost disk"
+    is_copy = False
+
+    def __init__(self, name, trust_disk, **options):
+        self.is_copy = is_copy = name == "n" and not trust_disk
+        trust_disk |= is_copy and self.setup == "trusted"
+        super().__init__("h" if is_copy else name, trust_disk=trust_disk, abandon_after_s=30, **options)
+
+    def survey(self, now, survey):
+        links = {name: each for name, each in survey.links.items() if name != "n"}
+        hears = frozenset(each for each in survey.hears if each[0] != "n")
+        super().survey(now, replace(survey, links=links, hears=hears, has_namesake=self.is_copy))
+
+    def poll(self, now):
+        outputs = super().poll(now)
+        return [replace(each, to=(*each.to, "n")) if "h" in getattr(each, "to", ()) else each for each in outputs]
+
+
+def two_boxes(shared, *events, setup="lost disk", duration_s=90):
+    """The home h has the neighbours a, b and c. The other box is switched on at 10 s, beside those in `shared`."""
+    links = [*(link(f"h{name}", channel=n) for n, name in enumerate("abc", 1))]
+    links += [link(f"n{name}", channel=1 + "abc".index(name), cost=9) for name in shared]
+    starts = start(1, "ha", "via-a", "news"), start(1, "hb", "capped", "news"), start(1, "hb", "stopped")
+    scenario = mesh(links, *starts, Crash(0, "n"), Restart(10, "n", "empty"), *events, duration_s=duration_s)
+    return Simulation(scenario, make_relay=type("Each", (Box,), {"setup": setup}))
+
+
+def change(simulation, t, box="h"):
+    simulation.run_until(t)
+    fresh = stream.Start(stream.Stream("fresh", "b", LADDERS["flat"], 0))
+    for request in stream.Stop("stopped"), stream.Cap("capped", 1000), fresh:
+        assert ask(simulation, box, request).result is Result.OK
+
+
+def listing(simulation, t, box="h"):
+    simulation.run_until(t)
+    return {each.stream.name: each.cap for each in simulation.relay(box).sessions() if not each.grant.state.final}
+
+
+CHANGED = {"via-a": None, "capped": 1000, "fresh": None}
+
+
+@pytest.mark.parametrize("setup", ["lost disk", "trusted"])
+@pytest.mark.parametrize("shared", ["a", "ab", "abc"])
+@pytest.mark.parametrize("for_s", [1, 3, 20])
+def test_a_home_goes_on_once_the_other_box_is_off_and_keeps_what_it_confirms(for_s, shared, setup):
+    simulation = two_boxes(shared, Crash(10 + for_s, "n"), Crash(65, "h"), Restart(66, "h"), setup=setup)
+    simulation.run_until(25 + for_s)
+    assert {simulation.grant(name).state for name in ("via-a", "capped")} == {State.ACTIVE}
+    change(simulation, 50)
+    assert listing(simulation, 80) == CHANGED
+
+
+def test_so_it_does_after_the_other_box_has_restarted_again_and_again():
+    restarts = [event for t in range(13, 30, 3) for event in (Crash(t, "n"), Restart(t + 0.5, "n"))]
+    simulation = two_boxes("a", *restarts, Crash(32, "n"))
+    simulation.run_until(50)
+    assert simulation.grant("via-a").state is State.ACTIVE
+
+
+def test_their_common_neighbour_does_not_keep_starting_afresh_while_both_run():
+    simulation = two_boxes("a")
+    simulation.run_until(9)
+    epoch = epoch_of(simulation.hosts["a"])
+    simulation.finish()
+    assert epoch_of(simulation.hosts["a"]) == epoch
+
+
+def test_a_box_that_takes_over_again_keeps_what_the_other_has_confirmed_meanwhile():
+    simulation = two_boxes("abc", Crash(30, "n"), Crash(60, "h"), Restart(61, "h"))
+    change(simulation, 20, "n")
+    assert listing(simulation, 50) == listing(simulation, 80) == CHANGED
+    assert simulation.grant("capped").kbps == 1000
+    assert not [rate for rate in rates(simulation.finish(), "stopped") if rate.t > 25 and rate.kbps]
+
+
+def test_the_other_box_does_not_give_up_the_streams_of_a_home_that_is_running():
+    """It finds enough voters to commit, and runs for longer than `abandon_after_s`. Then both lose their power."""
+    simulation = two_boxes("ab", Crash(70, "n"), Crash(70, "h"), Restart(71, "h"))
+    assert listing(simulation, 85).keys() == {"via-a", "capped", "stopped"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-two-boxes-with-one-name.md")
+def test_a_home_keeps_its_ledger_although_it_restarts_before_it_has_overwritten_that_of_a_trusted_box():
+    away = Crash(13, "n"), Crash(13, "a"), Crash(60, "h"), Restart(61, "a"), Restart(61, "h")
+    simulation = two_boxes("a", *away, setup="trusted")
+    change(simulation, 50)
+    assert listing(simulation, 80) == CHANGED
