@@ -306,3 +306,20 @@ def test_no_stream_stalls_when_a_clash_is_ended():
     scenario = mesh([link((ONE, "m")), link((OTHER, "n"))], *starts, hears=(Hearing("m", "n", 1, ((5, 99),)),))
     lines = Simulation(scenario).finish()
     assert {rate.state for name in ("first", "second") for rate in rates(lines, name)} == {State.ACTIVE}
+
+
+def test_the_relay_that_is_ignored_is_told_why_while_it_cannot_change_its_tag(monkeypatch):
+    play_release_1_0_0(monkeypatch, "x", "y")
+    links = [link(("h", ONE)), link(("h", OTHER)), link((ONE, "x"), channel=2), link((OTHER, "y"), channel=3)]
+    simulation = Simulation(mesh(links, start(1, ("h", OTHER)), duration_s=15))
+    simulation.finish()
+    assert simulation.relay(ONE).status().same_hash == {ONE: "that of another neighbour of h"}
+
+
+@pytest.mark.parametrize(("first", "second"), [(ONE, OTHER), (OTHER, ONE)])
+def test_the_start_that_reveals_a_clash_is_answered_in_time(first, second):
+    links = [link(("h", first)), link("hn"), link(("n", second))]
+    starts = start(20, ("h", first), "running", "news"), start(23, ("h", second), "late", "news")
+    simulation = Simulation(mesh(links, *starts, duration_s=33))
+    simulation.finish()
+    assert simulation.grant("late").state is State.ACTIVE

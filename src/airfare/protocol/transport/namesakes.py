@@ -51,6 +51,7 @@ class Namesakes:
         self._peers, self._listener = peers, listener
         self._survey = Survey({}, frozenset(), routing=-1)
         self._first_warned_at = self._last_warned_at = self._reviewed_at = -math.inf
+        self._ignored_by = "", -math.inf  # the last neighbour that has said that it ignores us, and when
         self._claims: dict[Peer, Claim] = {}
         self._alarm = Alarm(peers.clock, self._review)
 
@@ -81,9 +82,23 @@ class Namesakes:
 
     def on_taken_tag(self, peer: Peer, tag: int, epoch: int) -> None:
         """Warns a neighbour that has proved its epoch under another's tag, and that other relay too."""
-        self._warn(peer, epoch, cut_off=True)
+        if (owner := self._peers.by_tag.get(tag)) and owner.forgotten and not owner.channels:
+            self._peers.take_tag_from(owner)
+            peer.challenge()
+            return
+        if peer.name not in self._peers.tags.older:  # It would only answer, and be warned again.
+            self._warn(peer, epoch, cut_off=True)
         self._claims[peer] = Claim(tag, peer.epoch, self._peers.clock.now + WARNED_S)
         self.review_soon()
+
+    def on_ignored_by(self, peer: Peer) -> None:
+        self._ignored_by = peer.name, self._peers.clock.now
+
+    def own_clash(self) -> dict[str, str]:
+        """Returns our entry in the status's `same_hash`, while a neighbour ignores us."""
+        name, at = self._ignored_by
+        is_current = self._peers.clock.now < at + WARNED_S
+        return {self._peers.name: f"that of another neighbour of {name}"} if is_current else {}
 
     def on_warning(self, cut_off: bool) -> None:
         now = self._peers.clock.now
