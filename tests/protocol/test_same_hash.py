@@ -323,3 +323,19 @@ def test_the_start_that_reveals_a_clash_is_answered_in_time(first, second):
     simulation = Simulation(mesh(links, *starts, duration_s=33))
     simulation.finish()
     assert simulation.grant("late").state is State.ACTIVE
+
+
+SEEN_ONLY_BY_THE_RECEIVER = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="see journal/bug-a-group-that-does-not-exist.md"
+)
+
+
+@pytest.mark.parametrize("middle", ["cd", pytest.param("dc", marks=SEEN_ONLY_BY_THE_RECEIVER)])
+@pytest.mark.parametrize(("left", "right"), list(product([1, -1], repeat=2)))
+def test_nobody_is_preempted_by_a_group_that_exists_only_if_the_two_are_one(left, middle, right):
+    """Each stream takes 40% of the air. The middle one conflicts with both others, but they not with each other."""
+    ends = (ONE, "b")[::left], middle, (OTHER, "y")[::right]
+    starts = [start(0, each, f"s{n}", priority=int(n != 1)) for n, each in enumerate(ends)]
+    hears = Hearing("b", "c", 1), Hearing("c", OTHER, 1, ((15, 99),))
+    lines = Simulation(mesh([link(each, 1.25) for each in ends], *starts, hears=hears)).finish()
+    assert {rate.state for rate in rates(lines, "s1")} == {State.ACTIVE}

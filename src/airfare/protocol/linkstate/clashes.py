@@ -5,13 +5,13 @@ If the clash cuts it off from a neighbour, it cannot see that one's streams, so 
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import NamedTuple
 
 from airfare.protocol.clock import Alarm
 from airfare.protocol.constants import SAME_NAME_S, WARNED_S
 from airfare.protocol.transport.peers import Peers
-from airfare.protocol.wire import Hearing, tag_of
+from airfare.protocol.wire import Hearing, ends_of, tag_of
 
 
 class Overlap(NamedTuple):
@@ -26,6 +26,7 @@ class Clashes:
         """`on_change` is called when a clash that we see has appeared or gone."""
         self.tags: set[int] = set()  # that stand for more than one relay in our link state
         self.names: dict[int, set[str]] = {}  # all that the link state gives for each tag
+        self.copies: dict[int, Collection[Hearing]] = {}  # the same, with whom each hears
         self._peers, self._on_change = peers, on_change
         self._overlaps: dict[int, Overlap] = {}  # by tag
         self._reports: dict[int, set[int]] = {}  # by relay: the tags that clash in its link state
@@ -62,8 +63,9 @@ class Clashes:
     def on_advertised(self, tag: int, copies: Collection[Hearing]) -> None:
         """Notes all that the link state now says under a tag."""
         self.names[tag] = {each.name for each in copies}
+        self.copies[tag] = copies
         if not copies:
-            del self.names[tag]
+            del self.names[tag], self.copies[tag]
         runs = frozenset(each.run for each in copies if each.run)  # a relay of 1.0.0 drops the field
         if len(runs) < 2:
             self._overlaps.pop(tag, None)
@@ -88,6 +90,37 @@ class Clashes:
                 self.tags ^= {tag}
                 self._on_change()
                 self._peers.listener.on_clash()
+
+
+class ToldApart:
+    """Who hears whom, with a number of its own for each name that shares a tag. Groups need that to be right.
+
+    Another relay means those of them that hear it. If none does, it may mean any. Those that are cut off may hear each
+    other without listing it, and so are left as one.
+    """
+
+    def __init__(self, hears: Mapping[int, Collection[int]], clashes: Clashes) -> None:
+        self._namesakes: dict[int, dict[int, set[int]]] = {}  # by tag, and then by number: whom that one hears
+        for tag in clashes.tags:
+            names = sorted(clashes.names.get(tag, ()))
+            if len(names) > 1 and not any(copy.cut_off for copy in clashes.copies[tag]):
+                self._namesakes[tag] = {
+                    n << 32 | tag: {heard for copy in clashes.copies[tag] if copy.name == name for heard in copy.hears}
+                    for n, name in enumerate(names)
+                }
+        self.hears = {
+            number: [meant for other in heard for meant in self._meant(other, by=tag)]
+            for tag in hears.keys() | self._namesakes.keys()
+            for number, heard in (self._namesakes.get(tag) or {tag: hears[tag]}).items()
+        }
+
+    def ends(self, link: int) -> list[int]:
+        guard, receiver = ends_of(link)
+        return [*self._meant(guard, by=receiver), *self._meant(receiver, by=guard)]
+
+    def _meant(self, tag: int, by: int) -> list[int]:
+        namesakes = self._namesakes.get(tag) or {tag: set()}
+        return [number for number, heard in namesakes.items() if by in heard] or list(namesakes)
 
 
 def same_hash(relays: Iterable[tuple[str, int]]) -> dict[str, str]:

@@ -1,7 +1,9 @@
 """Groups: the maximal cliques of conflicting links."""
 
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
+from functools import reduce
 from itertools import islice
+from operator import or_
 from typing import TypeAlias
 from zlib import crc32
 
@@ -64,7 +66,12 @@ class Cover(tuple[int, ...]):
         return most
 
 
-def groups_around(own: Collection[int], links: Collection[int], hears: Mapping[int, Collection[int]]) -> list[Members]:
+def groups_around(
+    own: Collection[int],
+    links: Collection[int],
+    hears: Mapping[int, Collection[int]],
+    ends: Callable[[int], Collection[int]] = ends_of,
+) -> list[Members]:
     """Returns the groups among `links` that contain a link of `own`, or a `Cover` for one with over `MAX_GROUPS`.
 
     Two relays count as hearing each other if either says so.
@@ -72,7 +79,7 @@ def groups_around(own: Collection[int], links: Collection[int], hears: Mapping[i
     order = sorted(links)
     touching: dict[int, int] = {}  # sets of links are bit masks
     for bit, link in enumerate(order):
-        for end in ends_of(link):
+        for end in ends(link):
             touching[end] = touching.get(end, 0) | 1 << bit
     near = dict(touching)
     for relay, at_relay in touching.items():
@@ -80,7 +87,7 @@ def groups_around(own: Collection[int], links: Collection[int], hears: Mapping[i
             if other in touching:
                 near[relay] |= touching[other]
                 near[other] |= at_relay
-    conflicts = [(near[a] | near[b]) & ~(1 << bit) for bit, (a, b) in enumerate(map(ends_of, order))]
+    conflicts = [reduce(or_, map(near.__getitem__, ends(link))) & ~(1 << bit) for bit, link in enumerate(order)]
 
     def members(mask: int) -> Members:
         return tuple(order[bit] for bit in _bits(mask))
