@@ -25,6 +25,14 @@ groups:
           summary: "{{ $labels.instance }} cannot catch up with its replicas, and admits no stream"
           description: Bring the relays around it back up.
 
+      - alert: RelayCannotSave
+        expr: airfare_missing_voters > 0 or airfare_streams_in_doubt > 0
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} waits for neighbours that keep copies of its streams"
+          description: "`airfare doctor` says what waits. If they are renamed or gone for good, start it once with `--trust-disk`."
+
       - alert: RelayAlone
         expr: airfare_neighbours{state="alive"} == 0
         for: 3m

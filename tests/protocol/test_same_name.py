@@ -102,3 +102,11 @@ def test_a_home_keeps_its_ledger_although_it_restarts_before_it_has_overwritten_
     simulation = two_boxes("a", *away, setup="trusted")
     change(simulation, 50)
     assert listing(simulation, 80) == CHANGED
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-renamed-only-neighbour.md")
+def test_a_home_saves_again_after_its_only_neighbour_is_renamed():
+    links = [link("ha", ((0, 40), (10, 0))), link("hb", ((0, 0), (10, 40)))]
+    simulation = Simulation(mesh(links, start(1, "ha"), Crash(10, "a"), duration_s=400))
+    simulation.run_until(330)
+    assert ask(simulation, "h", stream.Stop("s")).result is Result.OK

@@ -178,7 +178,7 @@ def _readiness(config: Config, status: RelayStatus) -> Iterator[Finding]:
         yield Finding(Level.WARN, "relay", "it is still catching up from its replicas", mend)
     if status.missing_voters:
         fact = f"it can save no start, cap or stop without {', '.join(status.missing_voters)}"
-        yield Finding(Level.WARN, "relay", fact, "Bring them back up. If they are gone for good, see --trust-disk.")
+        yield Finding(Level.WARN, "relay", fact, "Bring them back up. If renamed or gone for good, see --trust-disk.")
     if status.in_doubt:
         fact = f"{len(status.in_doubt)} streams wait for a neighbour that may know of a later stop or cap"
         yield Finding(Level.WARN, "relay", fact, "Bring it back up, or start them anew under other names.")

@@ -39,6 +39,10 @@ class _Metrics(Collector):
         yield _gauge("build_info", "Always 1, with the version of airfare as a label", "version", {status.version: 1})
         yield GaugeMetricFamily("airfare_ready", "1 once the relay has caught up with its replicas", status.ready)
         yield GaugeMetricFamily("airfare_replicas", "Relays that keep a copy of its sessions", len(status.replicas))
+        yield GaugeMetricFamily(
+            "airfare_missing_voters", "Absent relays without which it can save nothing", len(status.missing_voters)
+        )
+        yield GaugeMetricFamily("airfare_streams_in_doubt", "Streams that wait for a copy", len(status.in_doubt))
         yield GaugeMetricFamily("airfare_followers", "Subscriptions to grants", shell.followers.count)
         yield GaugeMetricFamily("airfare_price", "Sum of the prices that it holds", status.price_total)
         yield GaugeMetricFamily("airfare_granted_kbps", "Sum of its streams' rates", sum(g.kbps for g in grants))

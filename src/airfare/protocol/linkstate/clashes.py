@@ -100,7 +100,9 @@ class ToldApart:
     """
 
     def __init__(self, hears: Mapping[int, Collection[int]], clashes: Clashes) -> None:
-        self._namesakes: dict[int, dict[int, set[int]]] = {}  # by tag, and then by number: whom that one hears
+        self._namesakes: dict[
+            int, Mapping[int, Collection[int]]
+        ] = {}  # by tag, and then by number: whom that one hears
         for tag in clashes.tags:
             names = sorted(clashes.names.get(tag, ()))
             if len(names) > 1 and not any(copy.cut_off for copy in clashes.copies[tag]):
