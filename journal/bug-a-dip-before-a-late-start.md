@@ -1,6 +1,6 @@
 # Utility dips just before a late start is admitted
 
-**Found by** chaos runs 50002568, 50002862, 50002992 and 50003351, of 4,400. Runs 28003015, 31000202 and 41000101 were the same. It is open.
+**Found by** chaos runs 50002568, 50002862, 50002992 and 50003351, of 4,400. Runs 28003015, 31000202 and 41000101 were the same. It has been more frequent since [starts wait longer](bug-a-fade-late-in-a-loss.md): 14 of the next 7,200 runs. It is open.
 
 **How it showed.** Beside a dead relay, starts had waited for over 40 s. Then utility fell to between 0 and 94% of the optimum, and 0.8 to 1.3 s later a waiting start had its `ok`.
 

@@ -48,9 +48,9 @@ Each has an expected failure in `test_silent_neighbours.py`.
 - **A loss of over 40 s.** Until then a guard has had the same inputs as beside a dead relay. Any wait that ends beside a dead relay therefore ends beside a live one too, and the start is squeezed in. Only a wait with no end avoids that.
   Beacons that still arrive tell the two apart, and the wait then goes on. An emulated radio has none, and a wait with no end was weighed for it a second time. It was not taken, because it does not cost time but an answer:
   after one kill, a start that fits would never get its `ok`. Of the two ways to lose a right answer, that one needs only a dead relay, and the other needs 40 s in which two relays in range lose every datagram, after which a rooftop's radio no longer hears the other either.
-- **A reroute onto a side that was idle.** No news of it can come. ([A fade on the silent side](bug-a-fade-late-in-a-loss.md) is mended.) Only admitting nothing at all beside any silent relay would be safe, and on Wi-Fi most relays have one most of the time.
 - **A relay that boots with an old disk** while a neighbour is silent does not know that neighbour's base load. On a rooftop it then admits nothing, since beacons show that the neighbour lives. An emulated radio hears dead relays for good, so there the
   same rule would stop all starts for 40 s after a power cut that one relay does not survive. It believes its disk.
+  [Holding those starts too was tried](bug-a-reroute-onto-a-silent-rival.md#what-was-tried).
   With no disk at all it now admits nothing there either, once a neighbour has shown that it remembers this relay, so that this is not its first start.
 
 Two older tests started a stream of 62% beside silent relays, and expected it to be admitted. Each is kept as an expected failure, beside a twin that shows the same thing with a start that need not wait.

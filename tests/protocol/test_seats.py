@@ -59,6 +59,12 @@ def test_the_seat_of_a_start_that_was_refused_at_a_break_is_freed_once_the_break
     assert (first.result, second.result, second.t < 11) == (Result.REFUSED, Result.OK, True)
 
 
+def test_so_is_that_of_one_which_was_refused_at_the_last_moment():
+    """Without the home's news, the second start would wait until 14.5 s."""
+    first, second = beyond_a_break(1.1, 2, Restart(9, "b"))
+    assert (first.result, second.result, second.t < 12) == (Result.REFUSED, Result.OK, True)
+
+
 @pytest.mark.parametrize("broken_at", [1.0, 5], ids=["while it applies", "while it runs"])
 def test_a_seat_beyond_a_break_is_freed_when_its_stream_is_seen_on_another_route(broken_at):
     links = [link("ab", ((0, 40), (broken_at, 0)), channel=2), link("bd", 0.8), link("ac", cost=2, channel=3), "cd"]

@@ -59,12 +59,35 @@ def test_no_start_is_squeezed_in_beside_a_rival_that_fades_in_a_loss_of_35_s_wit
     assert "squeezed" not in beside_a_rival_that_fades_in_a_loss(35)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-silent-neighbours.md")
-def test_no_start_is_squeezed_in_beside_an_idle_rival_onto_which_a_stream_is_rerouted_in_the_silence():
+@pytest.mark.parametrize("pair", ["ab", "aB", "Ab", "AB"])
+@pytest.mark.parametrize("ways", [(1, -1), (1,), (-1,)], ids=["both ways", "from us", "to us"])
+@pytest.mark.parametrize("until", [29, 45])
+def test_no_start_is_squeezed_in_beside_an_idle_rival_onto_which_a_stream_is_rerouted_in_the_silence(pair, ways, until):
     detour = link("hb", cost=2, channel=2), link("bB", 1), link("Bz", channel=3)
     links = "aA", *detour, link("hz", ((0, 40), (12, 0)), channel=4)
     starts = start(0, "hz", "rival", "800"), start(22, "aA", "ours", "300")
-    assert "squeezed" not in play(["ab"], BOTH_WAYS, (10, 29), *starts, mbps=1, links=links, reroute_s=0)[0]
+    lost = [pair[::way] for way in ways]
+    assert "squeezed" not in play([pair], lost, (10, until), *starts, mbps=1, links=links, reroute_s=0)[0]
+
+
+def beside_a_dead_idle_relay(links, hears):
+    events = Crash(5, "b"), start(8, "aA", "ours", "50")
+    return play(hears, (), (0, 45), *events, links=("aA", link("aw", channel=2), link("ax", channel=3), *links))
+
+
+def test_a_small_start_does_not_wait_beside_a_dead_relay_that_has_no_neighbour_out_of_our_range():
+    assert not beside_a_dead_idle_relay(["ab"], [])[0]
+
+
+def test_beside_any_other_it_is_admitted_within_50_s():
+    broken, lines = beside_a_dead_idle_relay(["bB"], ["ab"])
+    assert broken <= {"answer"}
+    assert admitted_at(lines, "ours") < 58
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-reroute-onto-a-silent-rival.md")
+def test_a_small_start_is_answered_within_10_s_beside_a_dead_relay_that_had_no_streams():
+    assert not beside_a_dead_idle_relay(["bB"], ["ab"])[0]
 
 
 def test_after_a_power_cut_a_relay_that_has_lost_its_disk_is_told_what_its_neighbours_owe():

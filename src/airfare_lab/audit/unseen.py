@@ -62,16 +62,27 @@ def _unseen(run: Run, bases: BaseLoads, ends: Path, span: Span, asking: Signal) 
             absent = (when | back[relay] | ~air.running[relay]).highest(BACK_S)
             since = min(begin for begin, end in absent.spans() if end >= span[0]) - MEMORY_S - SEAT_S
             had = Signal.of(bases.most_budgeted_at(relay, channel, (since, span[1])))
-            if had.ever():
+            if had.ever() or any(_may_hide_a_stream(run, end, relay, channel, span) for end in ends):
                 parts.append(when)
-                if _may_have_faded(run, relay, span[1]):
-                    parts.append(back[relay])
+            if had.ever() and _may_have_faded(run, relay, span[1]):
+                parts.append(back[relay])
             parts.append(lately * had if relay in ends else greatest([lately * had, when * share]))
     for relay in silent:  # a link that has just gone down keeps its seats
         links = (link for link in air.neighbours[relay].values() if air.links[link].channel == channel)
         if (down := greatest(_after(air.up[link], BACK_S) & ~air.up[link] for link in links)).ever(*span):
             parts.append(down.scaled(bases.most_budgeted_at(relay, channel, (span[0] - BACK_S, span[1]))))
     return total(parts)
+
+
+def _may_hide_a_stream(run: Run, end: str, relay: str, channel: int, span: Span) -> bool:
+    """Whether a link's end hears a relay, and cannot tell that it is in touch with all of that relay's neighbours."""
+    air = run.air
+    heard, link = dict(air.in_range(end, channel)), air.neighbours[end].get(relay)
+    if relay not in heard:
+        return False
+    others = {other for other, when in air.in_range(relay, channel) if when.ever() and other != end}
+    in_touch = all(other in heard and (heard[other] & air.in_touch(end, other)).always(*span) for other in others)
+    return link is None or air.links[link].channel != channel or not in_touch
 
 
 def _loses_its_disk(run: Run, relay: str, span: Span) -> bool:

@@ -99,3 +99,16 @@ def test_a_start_is_refused_in_time_although_the_dead_relay_on_its_route_was_pau
     if outcome.broken.keys() - {"answer"}:
         pytest.fail(outcome.describe())
     assert not outcome.broken, outcome.describe()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-three-late-chaos-runs.md")
+@pytest.mark.parametrize(
+    ("seed", "late"),
+    [(50009413, {"stall", "recovery"}), (50009766, {"base"}), (50014187, {"answer"})],
+    ids=["debt", "cut", "starts"],
+)
+def test_a_run_that_was_late_is_in_time(seed, late):
+    outcome = replay(load_trial(Path(__file__).with_name("late-news") / f"{seed}.trial.json"))
+    if outcome.broken.keys() - late:
+        pytest.fail(outcome.describe())
+    assert not outcome.broken, outcome.describe()
