@@ -8,6 +8,9 @@
 
 **The fix.** The copy's own note that the stream was in use is proof too, since it is written only after the start is committed. The home now keeps that note with the missed start, and takes the rank away only when the stream returns.
 
-**The cost.** None. Before the right disk is back, such a follower is still told `unknown`: nothing tells its stream from a mistyped name after an ordinary power cut.
+In the check from outside, such a follower had already been told `unknown` before the right disk was back, and had given up. So one that asks while the home is still catching up now waits for the missing voter, for as long as the gap is open.
 
-**Test.** `test_a_start_that_was_in_use_returns_for_a_cap_or_a_follower_that_shows_no_version`, in `tests/protocol/ledger/test_gaps.py`.
+**The cost.** After a power cut that leaves a voter dead, a follower of a name that does not exist gets 503 for up to ten minutes, if it first asked during the recovery.
+One that first asks later is still told `unknown` before the right disk is back. Holding those too would hold every mistyped name.
+
+**Tests.** `test_a_start_that_was_in_use_returns_for_a_cap_or_a_follower_that_shows_no_version` and the two after it, in `tests/protocol/ledger/test_gaps.py`.

@@ -1,6 +1,7 @@
 """What two bad disks have made a home miss is made good when the right copy is back, even streams that it lacks."""
 
 import re
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
@@ -17,6 +18,7 @@ from tests.protocol.ledger.stars import (
     confirmed,
     crash,
     discover,
+    follow_like_curl,
     in_doubt,
     listing,
     lose_senders,
@@ -175,6 +177,33 @@ def test_a_start_that_was_in_use_returns_for_a_cap_or_a_follower_that_shows_no_v
     simulation.run_until(back_at + 10)
     assert ask(simulation, "h", asks).result is Result.OK
     assert listing(simulation, back_at + 30) == {"first": None, "cam": cap}
+
+
+@pytest.mark.parametrize("meanwhile", [(), (Pause(75, "h"), Resume(78, "h"))], ids=["running", "paused"])
+def test_a_follower_with_no_version_that_came_during_the_recovery_waits_for_the_right_disk(meanwhile):
+    results = []
+
+    def start_and_go_on_following(simulation):
+        start_and_follow(simulation)
+        home = simulation.hosts["h"]
+        ask_again = partial(home.ask, stream.Refresh("cam"), lambda reply: results.append(reply.result))
+        for t in range(42, 140, 5):
+            simulation.at(t, ask_again)
+
+    simulation, back_at = outvoted(start_and_go_on_following, 80, *meanwhile)
+    assert ask(simulation, "h", stream.Refresh("typo")).result is Result.UNKNOWN
+    assert listing(simulation, back_at + 30) == {"first": None, "cam": None}
+    assert set(results) == {Result.UNAVAILABLE, Result.OK}
+
+
+def test_such_a_follower_keeps_no_start_of_that_name_waiting_and_is_denied_once_the_gap_has_closed():
+    simulation = play(star("xyz", *crash(10, "hxyz"), *restart(11, "hxz"), duration_s=900))
+    for name in "cam", "typo":
+        follow_like_curl(simulation, name, 12, 40)
+    simulation.run_until(50)
+    confirmed(simulation, CAM)
+    simulation.run_until(30 + REMEMBER_S)
+    assert ask(simulation, "h", stream.Refresh("typo")).result is Result.UNKNOWN
 
 
 def test_another_stream_that_has_taken_the_name_since_stays():
