@@ -155,7 +155,7 @@ def _recover(world: World, up: str) -> World:
     disks = Disks(world.disks[0].manifest, reported, set(NEIGHBOURS), set(up)).without_other_ledgers()
     proof = recovery.prove(disks, Senders({}, 0, ABANDON_AFTER_S), trust_disk=False) or Proof.ABANDONMENT
     saved = next(copy.saved for copy in world.disks if copy.manifest is disks.newest_copy)
-    outvoted, random = proof is Proof.QUORUM and recovery.may_be_outvoted(disks, ()), world.power_cuts
+    outvoted, random = proof is Proof.QUORUM and recovery.may_have_missed_commits(disks, proof), world.power_cuts
     manifest = recovery.recovered(disks, proof, random, outvoted=outvoted)
     if outvoted or proof is Proof.ABANDONMENT:
         manifest = lineage.branched(manifest, random)

@@ -295,3 +295,32 @@ def test_a_backup_does_not_overrule_the_ledger_that_an_empty_disk_has_begun_with
     lose_senders(simulation, "new")
     restore(simulation, last_at + 0.5, old)
     assert listing(simulation, last_at + 20) == {"new": None}
+
+
+# Two old disks outvote a voter that they do not list as a replica
+
+
+def with_a_spare_voter_outvoted(*events):
+    """Only h, x and d have a restart and many caps. h and x are restored to before those, and d is off."""
+    faults = *crash(10, "hxyzd"), *restart(11, "hxyzd"), *crash(16, "yz"), Crash(40, "h"), Restart(41, "h")
+    simulation = play(star("xyzd", *STARTS, *faults, *crash(60, "hxd"), *restart(61, "hxyz"), *events, duration_s=200))
+    old = backups(simulation, 9.9, "hx")
+    lose_senders(simulation, "capped", "stopped")
+    simulation.run_until(45)
+    for kbps in range(3000, 3030):
+        confirmed(simulation, stream.Cap("capped", kbps))
+    restore(simulation, 60.5, old)
+    return simulation
+
+
+def test_the_changes_that_are_confirmed_afterwards_stand_when_that_voter_is_back():
+    simulation = with_a_spare_voter_outvoted(Crash(100, "h"), Restart(100, "d"), Restart(101, "h"))
+    simulation.run_until(80)
+    confirmed(simulation, stream.Cap("capped", 1000))
+    confirmed(simulation, stream.Stop("stopped"))
+    assert listing(simulation, 120) == {"capped": 1000}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a replica is given the time to boot")
+def test_that_voter_is_not_outvoted_if_it_boots_a_few_seconds_late():
+    assert listing(with_a_spare_voter_outvoted(Restart(68, "d")), 67) is None
