@@ -1,5 +1,7 @@
 # After a rollback, one old disk overruled its own later history
 
+**Found by:** not recorded.
+
 **How it showed.** A home's disk was backed up after a power cut that had begun a branch. The home ran release 1.0.0 for a while, was upgraded again, went on by abandonment, and confirmed a start. When the backup was restored, the start was lost, although every neighbour was up.
 
 **The cause.** Release 1.0.0 drops the branches. The later copies so had the new branch without the old one, and looked like another history. A branch counted as forgotten only if four others had pushed it out.

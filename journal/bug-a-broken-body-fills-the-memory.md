@@ -1,5 +1,7 @@
 # A broken body filled a server's memory
 
+**Found by** a second reader of the fix for [the read-only token](bug-read-only-token-stops-a-relay.md).
+
 **How it showed.** A holder of the read-only token sent 2,000 one-byte chunks and then a bad one, on 20 connections a second. In 5 s the relay had 400 to 490 MB, twice its service's limit.
 It then stood still for 2.2 s, and all its 300 streams stalled. Anybody could do the same to the origin and the map.
 

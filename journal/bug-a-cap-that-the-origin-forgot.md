@@ -1,5 +1,7 @@
 # The origin left a cap in place that it thought had failed
 
+**Found by:** not recorded.
+
 **How it showed.** A cap took effect, but its answer was lost in an outage of over 30 s. The viewer wanted the old rate again by then, and stayed capped.
 
 **The cause.** The origin sent a cap only if it differed from the last one that had been answered.

@@ -1,5 +1,7 @@
 # A cap that waited for a dead replica kept a stream below the optimum
 
+**Found by** chaos run 3220657.
+
 **How it showed.** In chaos seed 3220657, utility was 0% of the optimum in a steady state. The only running stream was at its base layer, on a link with room for all its layers.
 
 **The cause.** Its sender had asked for a cap of 94 kbps, which [waited 370 s for a dead replica](bug-going-on-without-the-replicas.md). While a cap was being saved, the home applied the lower of the old and the new one.

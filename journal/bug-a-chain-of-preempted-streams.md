@@ -1,5 +1,7 @@
 # A long chain of preempted streams resumes late
 
+**Found by** the survey of `60a44b9`, which listed it as already known. Who first saw it is not recorded.
+
 **This is not mended.** `test_a_chain_of_preempted_streams_comes_back_within_10_s` is an expected failure. Six streams are late, and so are twelve.
 
 **How it shows.** Each stream of eight hops shares one link with the stream above it in rank, and one with the stream below. All those links recover at once, with room for one stream each. The first, third and fifth streams resume after 3.1, 7.1 and 10.2 s.

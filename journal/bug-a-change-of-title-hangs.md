@@ -1,5 +1,7 @@
 # A change of title could hang
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** On a 3 Mbps path, a viewer who went from a title of 1.5 Mbps to one of 2 Mbps got nothing in 70 s. A preempted viewer who chose a
 smaller title stayed preempted.
 

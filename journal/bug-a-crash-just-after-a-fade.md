@@ -1,5 +1,7 @@
 # A start was squeezed in beside a relay that crashed just after a fade
 
+**Found by** a trial from chaos run 81.
+
 **How it showed.** In a trial from chaos's seed 81, a link faded from 4.86 to 1.34 Mbps, and its guard crashed 0.1 s later. After 4 s a start was admitted nearby, and base layers and seats loaded its group to 1.248.
 
 **Cause.** Starts leave a silent or restarted neighbour the base load that its last poll gave. That is airtime, at the capacities of that moment. News of a fade goes out at once, but the higher base load only with the polls of the next round.

@@ -1,5 +1,7 @@
 # One flipped bit made a disk old
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** With one bit flipped in SQLite's write-ahead log, a stopped stream ran again.
 
 **The cause.** SQLite drops a damaged log without a word, and the store made checkpoints by size alone. So it could go back by any time.

@@ -1,5 +1,7 @@
 # Utility dips when a deal must change in a steady state
 
+**Found by** the survey of `60a44b9`, which listed it as already known. Who first saw it is not recorded.
+
 **This is not mended.** `test_utility_does_not_dip_when_a_wobble_stops` and `test_utility_does_not_dip_when_a_constant_link_wobbles_once_by_half_a_percent` are expected failures.
 
 **How it shows.** Two streams share a link, and only one can have its upper layer. The link stops wobbling, or a constant link falls by 0.5%. Utility is then zero for up to about a second, in a steady state that is over 30 s old.

@@ -1,5 +1,7 @@
 # A fade behind a paused relay reaches its sender late
 
+**Found by** the survey of `60a44b9`, which listed it as already known. Who first saw it is not recorded.
+
 **This is not mended.** Three cases of `test_the_sender_hears_of_a_fade_within_2_s_although_a_relay_pauses_with_the_news` are expected failures.
 
 **How it shows.** On eight hops of 180 ms, a relay pauses for up to 1 s with the cut in hand. The sender slows down up to 2.4 s after the fade. The guard thins the stream as soon as it runs.

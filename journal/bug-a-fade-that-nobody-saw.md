@@ -1,5 +1,7 @@
 # A start was squeezed in beside a link that had faded while its relays were down
 
+**Found by** chaos run 27011636.
+
 **How it showed.** In chaos seed 27011636, both ends of a link crashed, and the link faded from 18 to 1.5 Mbps. One end restarted. A start was admitted beside it, and the seats loaded its group to 1.822.
 [A crash just after a fade](bug-a-crash-just-after-a-fade.md) and [a fade in a silence](bug-silent-neighbours.md) did the same.
 

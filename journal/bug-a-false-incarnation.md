@@ -1,5 +1,7 @@
 # One false report disabled a home for good
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** A replica reported the incarnation 2^53 - 2. Two restarts later, no neighbour could decode the home.
 
 **The cause.** A home took the next incarnation above any report.

@@ -1,5 +1,7 @@
 # One follower stalled all of a restarted home's streams
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** A request with a version above the ledger's, even for a stream that never existed, kept a restarted home from answering for 300 s.
 
 **The cause.** Such a version shows that a commit may be missing, so it blocked every exact proof.

@@ -1,5 +1,7 @@
 # A home believed the replicas that it had replaced
 
+**Found by** the survey of `60a44b9`, which listed it as already known. Who first saw it is not recorded.
+
 **How it showed.** A stopped stream ran again, and a cap was lifted, after one disk was restored from a backup or wiped. The neighbours that knew better had only to boot 10 s late.
 
 **The cause.** A home replaced dead replicas without their consent. They then agreed with any disk of the home's from before the change. The only defence was a wait of 12 s, on the assumption that no disk is older.

@@ -1,5 +1,7 @@
 # A hop's spare time went stale, and put off a stall
 
+**Found by** a second reader of the fix for [faults in a row](bug-faults-in-a-row.md).
+
 **How it showed.** Eight hops slowed from 2 to 170 ms, and a stream then started on them. Crashes in a row were reported after 3.75 s.
 
 **Cause.** A quick hop adds the time that it saves to each lease. But a hop that loses nothing was never measured again, so it went on adding time that it no longer saved.

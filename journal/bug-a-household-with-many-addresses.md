@@ -1,5 +1,7 @@
 # A household's limits could be passed
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** Behind a proxy an address had no limit of 128. One IPv6 prefix could fill the table of households, and got a stream for each of its
 addresses. Two held playlists blocked a home's first screen.
 

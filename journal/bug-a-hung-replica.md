@@ -1,5 +1,7 @@
 # A replica with a hung disk blocked its home for good
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** One of a home's two replicas had a card that never finished a write. The home saved nothing, and could not restart.
 
 **The cause.** A replica reported only the writes that failed.

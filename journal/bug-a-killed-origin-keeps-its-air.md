@@ -1,5 +1,7 @@
 # A killed origin's streams kept their air
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** After the origin was killed and restarted on a full path, its viewers were refused for six minutes. Streams whose viewers left
 while the relay was down ran on too.
 

@@ -1,5 +1,7 @@
 # A lease ended on a whole route
 
+**Found by** a second reader of the fix for [faults in a row](bug-faults-in-a-row.md).
+
 **How it showed.** The [lease](bug-faults-in-a-row.md) stalled streams that ran on without it:
 
 | on eight hops, unless it says otherwise | without the lease | with it | now |

@@ -1,5 +1,7 @@
 # A neighbour's copy counted as read once its namesake's was
 
+**Found by:** not recorded.
+
 **How it showed.** A home had [two neighbours whose names have one hash](bug-two-names-with-one-hash.md). After a power cut, only one of them had a confirmed stop and a confirmed cap, and it came back last.
 The home overwrote its copy without reading it. The stopped stream ran on, the cap was lost, and a start that had been stopped was admitted.
 

@@ -1,5 +1,7 @@
 # A pause just after a restart abandoned confirmed streams
 
+**Found by** chaos run 27010867.
+
 **How it showed.** Chaos seed 27010867 broke `durability`. A home was paused 12 ms after its restart, for 373 s. When it woke, it stopped two streams as `abandoned` within 0.2 s, before their senders had followed them again.
 
 **Cause.** A recovering home leaves a pause out of its 300 s only when it starts afresh. A relay that has met no neighbour yet does not start afresh, so its whole pause counted as time in which nobody had followed.

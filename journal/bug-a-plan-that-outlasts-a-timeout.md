@@ -1,5 +1,7 @@
 # A plan that takes over 1.05 s restarts its relay again and again
 
+**Found by** the survey of `60a44b9`, which listed it as already known. Who first saw it is not recorded.
+
 **How it showed.** A relay whose plans take 1.2 s started afresh 11 times in 30 s, and its streams stalled each time.
 
 **Cause.** The arithmetic of one plan is one step, in which no heartbeat is sent. The relay took that for a pause, as its neighbours do.

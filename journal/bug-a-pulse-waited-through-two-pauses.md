@@ -1,5 +1,7 @@
 # A pulse waited through two pauses
 
+**Found by** the check from outside.
+
 **How it showed.** In `crash-after-a-stutter`, a relay of eight hops pauses for 0.9 s again and again, with 20 ms between. The sender gave up on a whole route.
 
 **Cause.** After its first pause the relay takes turns. Only its first step after a pause is a turn, and a pulse that it read in the second waited for the next, which came after another pause. The home's lease ended meanwhile.

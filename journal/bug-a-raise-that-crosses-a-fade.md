@@ -1,5 +1,7 @@
 # Two raises that crossed a fade were cut late
 
+**Found by** the authors, as a suspicion, which the survey of `60a44b9` listed.
+
 **How it showed.** [The list of what is not checked](../docs/verification.md#what-they-leave-out) suspected that two new layers could be cut too little. A directed test confirmed it. Two streams rose at once on the seventh hops of their paths, just after both links had faded,
 and the group was overloaded until 2.16 s after the fall.
 

@@ -1,5 +1,7 @@
 # A recorded warning of a clash was believed
 
+**Found by** a third reader of the fix for [two names with one hash](bug-two-names-with-one-hash.md).
+
 **How it showed.** A relay heard [two names with one hash](bug-two-names-with-one-hash.md), and warned both. Someone recorded that. Long after the clash had ended, the relay was down, and the recording was played to one of the two.
 That one kept its links to their base layers until 5 s after the last playback.
 

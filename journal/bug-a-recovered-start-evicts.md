@@ -1,5 +1,7 @@
 # A recovered stream that nobody followed evicted another
 
+**Found by** a second reader of the fix for [forgotten seats](bug-forgotten-seats.md).
+
 **How it showed.** A home was away for 30 s, and another stream was admitted into the air of one of its streams, whose sender had gone. The recovered stream waited for air, as it may for 300 s.
 When the other's relays restarted, it took their seat, and the other was preempted for good.
 

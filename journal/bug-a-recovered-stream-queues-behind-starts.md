@@ -1,5 +1,7 @@
 # A recovered stream queues behind starts
 
+**Found by** chaos run 8810033.
+
 The seeds that showed this pass since [such a stream may use its own seat](bug-a-recovered-stream-waits-for-its-own-seat.md). It still takes its turn among older starts.
 
 **How it showed.** Chaos seed 8810033 broke `stall`. A stream came back about 14 s after its route was whole, where 10 s are promised.

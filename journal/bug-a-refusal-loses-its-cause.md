@@ -1,5 +1,7 @@
 # A refusal had the cause `restarted`
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** A start was saved, lost its room, and was refused. Its home was paused while it saved the removal, and then gave the wrong cause. A start that had only been dropped as `busy` was refused in the same way, which is a wrong answer.
 
 **The cause.** A pause replaces every session, and the new one kept the phase but not the cause.

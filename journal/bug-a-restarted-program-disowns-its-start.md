@@ -1,5 +1,7 @@
 # The library disowned an acknowledged start
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** A program that asks for the same `Stream` at every boot restarted with its relay. Its start was judged afresh and refused, and the stream and its cap were deleted.
 
 **The cause.** `Sender` said `unanswered` whenever that object had no grant, although an earlier run had had the `ok`.

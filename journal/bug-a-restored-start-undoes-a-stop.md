@@ -1,5 +1,7 @@
 # A start that was brought back undid its own stop or cap
 
+**Found by:** not recorded.
+
 **How it showed.** Two old disks outvoted two absent neighbours. One of those had a start, and the other had its stop or its cap as well. Both came back. When a sender then followed the stream, it ran, uncapped, for good.
 
 **The cause.** The home collected the missed starts of all returning copies. A stop took nothing out of the collection, and the copy that came last won.

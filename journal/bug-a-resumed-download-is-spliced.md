@@ -1,5 +1,7 @@
 # A resumed download was spliced from two renditions
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** After the origin's restart, or after a second player in the house had fetched the same segment, a 206 gave the rest of another
 rendition.
 

@@ -1,5 +1,7 @@
 # A resumed download could still be spliced
 
+**Found by** a tester of [the first fix](bug-a-resumed-download-is-spliced.md).
+
 **How it showed.** Tests against [the first fix](bug-a-resumed-download-is-spliced.md) each got a 206 with the rest of another rendition.
 
 - VLC holds a part of a live segment. A second player on the same screen name fetches 18 more, the segment leaves the window, and VLC resumes.

@@ -1,5 +1,7 @@
 # A retried start undid a stop that only an absent disk had
 
+**Found by** a second reader of the fix for [going on without the replicas](bug-going-on-without-the-replicas.md).
+
 **How it showed.** A start's `ok` was lost, and an operator stopped the stream. The home lost its disk, and went on by abandonment. A retry then ran the stream, if it had no `waited_s`,
 or came only after the home had gone on. That held even after the disk with the stop was back.
 

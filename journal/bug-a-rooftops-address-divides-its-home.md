@@ -1,5 +1,7 @@
 # A rooftop's own address divided its home
 
+**Found by:** not recorded.
+
 **How it showed.** A real babeld, with the tutorial's kind of settings, announced a home's /64 and also the rooftop's address in it. The origin then took each address of
 that home for a household, so the home could again take any number of shares.
 

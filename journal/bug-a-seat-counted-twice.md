@@ -1,5 +1,7 @@
 # A start was refused for a seat that was counted twice
 
+**Found by** chaos run 5600468.
+
 **How it showed.** In chaos seed 5600468 a start waited beside a paused relay, and was refused just after that resumed, at a base load of 0.819.
 
 **Cause.** The relay beyond the break still kept a stream's seat on the link back, and the stream had its seat on the link itself again. Both counted, and the start was past its time, so it was refused at once.

@@ -1,5 +1,7 @@
 # A slow stream's queue is longer than 0.1 s
 
+**Found by** the check from outside.
+
 **How it showed.** In the run `packets-held-to-a-grant`, packets waited for 0.11 s at a grant of 1,000 kbps, and for 0.22 s at 500.
 
 **The cause.** The queue always has room for ten frames, for the sake of TCP.

@@ -1,5 +1,7 @@
 # A slow subscription stalled a new stream
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** With 30% of a core for the home, four runs of ten had 1 to 52 streams that began, stalled, and began again.
 
 **Cause.** The grant in a start's answer is good for 1.05 s, and a subscription takes about four turns of the home's loop.

@@ -1,5 +1,7 @@
 # A start waited for ever beside a dead relay
 
+**Found by** a second reader of the fix for [silent neighbours](bug-silent-neighbours.md).
+
 **How it showed.** On emulated radios, a start that needed more than its share beside a dead relay was never answered.
 
 **Cause.** [Starts leave air for a silent neighbour](bug-silent-neighbours.md) while the radio hears it. A rooftop's radio loses a dead relay after 40 s, but an emulated one has no beacons and never does.

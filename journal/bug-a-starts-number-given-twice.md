@@ -1,5 +1,7 @@
 # A refused start ran, because its number was given twice
 
+**Found by** chaos run 28002390.
+
 **How it showed.** In chaos seed 28002390, a start was refused, and its home lost power. A late copy of the request for a number arrived, and then a late copy of the numbered start. The stream ran, with nobody to stop it.
 
 **The cause.** A start's number was one of the home's versions. Those rise across restarts only once the home has saved something, and this one had not. So it gave the same number again.

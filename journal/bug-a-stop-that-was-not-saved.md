@@ -1,5 +1,7 @@
 # A stop was undone by its stream's start
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** A stop of a pending start got `ok`, and a retry of the start then ran the stream, with no fault at all. A stop got `unknown` while its start waited for a disk, or was still on its way, and the stream ran too.
 
 **The cause.** A home saved a stop only as a change to a saved stream. Otherwise it remembered a refusal for a second, or nothing.

@@ -1,5 +1,7 @@
 # A stream stayed late after a cut
 
+**Found by:** not recorded.
+
 **How it showed.** With real `tc`, an obedient sender sent a frame of 216 kB, was cut from 4,000 to 500 kbps, and went on at 500. It lost nothing, but its packets were 3.1 s late after 4 s, and 2.7 s late after 20 s.
 With the queue shortened at once, as it used to be, it lost 111 base packets, and was 0.9 and 0.6 s late.
 

@@ -1,5 +1,7 @@
 # A sudden fade on 802.11 costs base packets
 
+**Found by** the survey of `60a44b9`, which listed it as already known. Who first saw it is not recorded.
+
 **This is not mended.** Two tests in `tests/lab/wifi/test_world.py` show it as expected failures, in a few seconds each.
 
 **How it shows.** A link on ns-3's 802.11n falls from 59 Mbps to a tenth of that, under a stream of 30 Mbps whose base layer of 3 Mbps still fits.

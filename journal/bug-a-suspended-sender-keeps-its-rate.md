@@ -1,5 +1,7 @@
 # A sender kept its rate after its machine had been suspended
 
+**Found by** someone reading the code. Who it was is not recorded.
+
 **How it showed.** It was found by reading. On waking, a sender went on at its old rate for up to 1.05 s, on air that may have been given away.
 
 **The cause.** The library's deadlines are on the event loop's clock, which stands still during a suspend.

@@ -1,5 +1,7 @@
 # A home issued a version below one that its sender had seen
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** After a second abandonment, a sender dropped its final grant as out of date, and stayed stalled for ever.
 
 **The cause.** A recovery without a quorum skipped 1,000 incarnations from the disks that it had seen, and an overlooked run had skipped as many.

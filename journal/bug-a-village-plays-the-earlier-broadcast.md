@@ -1,5 +1,7 @@
 # A village played the earlier broadcast
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** After the packager restarted, the village served the old broadcast's segments and headers for up to 120 s.
 
 **Cause.** Its cache was keyed by a segment's number or a file's name, and a packager uses both again.

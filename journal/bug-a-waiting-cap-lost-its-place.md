@@ -1,5 +1,7 @@
 # A cap that waited for a commit undid a later one
 
+**Found by** a second reader of the fix for [caps in a row](bug-caps-in-a-row.md).
+
 **How it showed.** Three caps arrived within one commit, of 500, 2000 and 500 kbps. All got `ok`, and the stream was left at 2000. No fault was needed.
 
 **The cause.** Since [caps in a row](bug-caps-in-a-row.md) were mended, a cap waits while an earlier change is being saved. One with no number got its number only after that wait. So it outranked a numbered cap that was sent meanwhile.

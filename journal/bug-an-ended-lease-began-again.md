@@ -1,5 +1,7 @@
 # An ended lease began again on a dead route
 
+**Found by:** not recorded.
+
 **How it showed.** Seven relays of a path crashed in a row, and the lease stalled the stream after 2.8 s. The home then became starved, and told the sender `active` from 3.9 to 4.5 s after the first crash.
 
 **Cause.** A starved relay [excuses the delay of its latest pulse](bug-a-lease-ends-on-a-whole-route.md), however old. That also renewed a lease which had ended.

@@ -1,5 +1,7 @@
 # Two old disks that had missed a restart lost a stop, or undid a new cap
 
+**Found by** a second reader of the fixes for [late caps](bug-late-caps.md) and [two old disks](bug-two-old-disks.md).
+
 **How it showed.** Two old disks outvoted the right one, which came back a minute later. If the old disks had missed one restart of the home, the stop and the cap on the right disk were overwritten unread.
 If they had missed two, the right disk's cap replaced one that had been confirmed since.
 

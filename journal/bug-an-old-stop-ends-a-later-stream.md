@@ -1,5 +1,7 @@
 # An old stop ended a later stream with the very same request
 
+**Found by** a second reader of the fixes for [two old disks](bug-two-old-disks.md) and [going on without the replicas](bug-going-on-without-the-replicas.md).
+
 **How it showed.** A stream was stopped, and over ten minutes later started again with the same name and `asked_at`. The second stream ended when the home was restored from a backup that had the first one's stop.
 It also ended when a stale replica came back, if release 1.0.0 had dropped the stream's notes.
 

@@ -1,5 +1,7 @@
 # A start that was never answered evicted a stream
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** A home crashed between saving a start and answering it, and another stream got the air. After the restart, the sender repeated the start without `unanswered` and followed it, or only followed it. The other stream was preempted.
 
 **The cause.** The home took any follower for proof that the start had had its `ok`.

@@ -1,5 +1,7 @@
 # An admitted stream that fitted stayed stalled after its home's restart
 
+**Found by** the survey of `60a44b9`, which listed it as already known. Who first saw it is not recorded.
+
 **How it showed.** A stream that nobody followed loaded its link to 93.5%. It ran until its home restarted, and never again.
 
 **The cause.** It applied for free air as a start does, and starts are admitted only up to 92%.

@@ -1,5 +1,7 @@
 # A home that is upgraded does not know which streams were followed
 
+**Found by** the check from outside.
+
 **How it showed.** In `upgrade-from-the-last-release`, streams that had been followed throughout stayed stalled for 12 to 14.5 s after their homes restarted as 1.1.0. One was `full` meanwhile. 10 s are promised.
 
 **The cause.** A recovered stream [has its rank only with proof that its start was answered](bug-an-unanswered-start-evicts.md): a saved note, or a follower that shows a version. Release 1.0.0 saves no such note.

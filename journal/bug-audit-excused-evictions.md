@@ -1,5 +1,7 @@
 # The audit and chaos excused squeezed starts and evictions
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** Runs in which a start took another stream's air were passed.
 
 **Cause.** There were three allowances. A seat counted only on links whose relays kept running. Any change anywhere in the mesh explained a preemption. And bad air waived `squeezed` and `preemption` altogether.

@@ -1,5 +1,7 @@
 # Busy links stayed far under the optimum
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** With 48 streams of three kinds on one constant link, utility stayed at 87% of the optimum for good. Of 240 random busy trunks, 10 were under 95%, and the worst was at 67%.
 
 **The cause.** A group of many small streams was called fine-grained, and left to prices. But senders keep a layer down to a worth of 0.7, and the planner tries only the ten cheapest cuts, one at a time. So nothing

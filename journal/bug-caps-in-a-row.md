@@ -1,5 +1,7 @@
 # No cap was answered while caps kept coming
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** With a cap every 0.3 s on one stream, the first waited until they ceased.
 
 **The cause.** An answer waited for the stream's newest write, which always moved on.

@@ -1,5 +1,7 @@
 # Cloned origins stopped each other's streams
 
+**Found by** a second reader of the fix for [a killed origin](bug-a-killed-origin-keeps-its-air.md).
+
 **How it showed.** Two origins with one machine id, name and port reached one relay through tunnels. Each stopped the other's streams as strays.
 
 **Cause.** [The search for an earlier run's streams](bug-a-killed-origin-keeps-its-air.md) knew them only by their names.

@@ -1,5 +1,7 @@
 # A guard took one group for two when a conflict changed hands
 
+**Found by** the authors, as a suspicion, which the survey of `60a44b9` listed.
+
 **How it showed.** It was only suspected. A test now shows it: two of a guard's rivals conflict through one pair of relays and then through another, and the news of the new pair is lost for over 2 s.
 The guard then sees two groups of two where there is one of three, and could fill both.
 

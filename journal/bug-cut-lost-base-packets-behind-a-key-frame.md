@@ -1,5 +1,7 @@
 # A cut lost base packets behind a key frame
 
+**Found by** a third reader of the fix for [the valley test](bug-valley-test-failed-now-and-then.md).
+
 **How it showed.** An obedient sender sent a frame of 120 kB, and was cut from 4,000 to 1,000 kbps 0.3 s later. It lost 13 base packets, and 53 after a frame of 216 kB.
 
 **The cause.** The cut shortened the stream's queue from 250 kB to 64 kB with the frame still in it. The queue then refused every packet until it had drained that far.

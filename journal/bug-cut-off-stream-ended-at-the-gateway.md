@@ -1,5 +1,7 @@
 # A stream that was cut off stayed active, and ended at the gateway
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** When the gateway lost its route to a household, the stream stayed `active`. That happened behind a PPPoE, WireGuard or LTE uplink, and behind any uplink if the household's address was public.
 
 **The cause.** The address then matched the default route, which looks like the end of the mesh. The rule against that covered only private addresses, and only default routes with a gateway's address.

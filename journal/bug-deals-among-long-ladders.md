@@ -1,5 +1,7 @@
 # The search missed the optimum among long ladders
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** Eight streams on one link, four of them with 32 layers, stayed at 92.5% of the optimum for good. Of 500 small knapsacks, 3 were under 95%, and the worst was at 78%.
 
 **The cause.** The search drew new noise for every step down, so no move ever lowered one long ladder far. Its allowance of work also ignored the length of the ladders.

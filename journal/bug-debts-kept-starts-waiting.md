@@ -1,5 +1,7 @@
 # Starts waited for streams that were already back
 
+**Found by** the check from outside, and by the real-time test of a busy valley.
+
 **How it showed.** After a power cut, a restart or a pause nearby, a start into fairly full air waited 13 to 25 s, and longer with faults in a row, although every relay was back. It came with [the debts of restarted relays](bug-forgotten-seats.md).
 
 **Cause.** A debt is a figure with slack in it, rounded up, and counted at both ends of each link. The seats that came back never covered it, and a stream that was stopped meanwhile paid nothing. So only time ended it.

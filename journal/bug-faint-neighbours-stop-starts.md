@@ -1,5 +1,7 @@
 # Faint neighbours kept every start waiting in a village
 
+**Found by** a second reader of the fix for [silent neighbours](bug-silent-neighbours.md).
+
 **How it showed.** On 802.11, take `airfare village --seed 3 --relays 24 --churn --duration 75 --rician-db 6`, with r008 crashed at 15 s. Streams were served 75.7% of the time, and the slowest starts took 57 s.
 Before [starts left air for silent neighbours](bug-silent-neighbours.md), that was 98.9% and 9.9 s. The run begins as all relays boot. A village of 20 with no fast fading was as good as before.
 

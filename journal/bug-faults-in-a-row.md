@@ -1,5 +1,7 @@
 # Pauses or crashes in a row put off a stall
 
+**Found by** the survey of `60a44b9`, which listed it as already known. Who first saw it is not recorded.
+
 **How it showed.** Eight crashes in a row on one path were reported after 5.6 s, brief pauses of each relay after 4.3 s, and two pauses of the home after 3.25 s (chaos seed 1630001409 with `--policy silent`).
 A preempted stream could also stay `preempted` on a broken route, since suspicions are sent only for streams that run.
 

@@ -1,5 +1,7 @@
 # A household's flood of port 7401 took the relay's processor
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** 150,000 datagrams a second took half of a server's core, which a small board does not have. They also shared the socket's buffer with the neighbours' heartbeats.
 
 **The cause.** The relay listens on every interface, and dropped strays only after it had read them.

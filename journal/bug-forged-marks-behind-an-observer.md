@@ -1,5 +1,7 @@
 # A household behind an observing relay forged the base layer's mark
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** It marked an upload as a base layer, and a viewer further on lost 71% of its own base packets. Observing is what `airfare setup` chooses by default.
 
 **The cause.** Marks are cleared where traffic enters the mesh, and trusted from then on. A relay that observes clears nothing.

@@ -1,5 +1,7 @@
 # Forged sources took the gate past its memory limit
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** A household that sent from 65,536 sources took the gate and its `nft` to 293 MB. The service may have 200.
 
 **The cause.** The gate counted any source in a pool, up to 65,535 in each, and reads all the counters at once.

@@ -1,5 +1,7 @@
 # A start evicted a stream whose guard was away for a moment
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** A guard crashed for 0.6 s or was paused for 1.5 s, or a home booted 2.5 s after its neighbours. A start took the stalled stream's air, and the stream was preempted for good when it came back.
 The audit passed it, because it counted a seat only on links whose relays had kept running.
 

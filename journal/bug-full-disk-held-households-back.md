@@ -1,5 +1,7 @@
 # A full disk held households to the light rate
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** While the gateway's disk was full, a household got 100 to 140 kbps on a link of 100 Mbps.
 
 **The cause.** The gate renewed the light rate's lease while the relay was `ready`, although it could start no stream.

@@ -1,5 +1,7 @@
 # A gate ignored the order to stop
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** It went on renewing its lease after it was cancelled, and a test hung.
 
 **The cause.** In Python 3.11, `asyncio.wait_for` swallows a cancellation that comes just as its awaitable finishes.

@@ -1,5 +1,7 @@
 # A gate stopped an app's stream
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** A gate that started stopped a confirmed stream named `gate camera`, for good.
 
 **The cause.** It took every name that began with `gate ` for one that an earlier gate had left.

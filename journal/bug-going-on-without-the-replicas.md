@@ -1,5 +1,7 @@
 # After 300 s a home went on without its replicas, and overwrote them
 
+**Found by** the survey of `60a44b9`, which listed it as already known. Who first saw it is not recorded.
+
 **How it showed.** A home came back with an old or empty disk while its replicas were off for over five minutes. A stopped stream ran, a cap was lifted, or a confirmed start was `unknown`. The good copies were overwritten when they returned.
 
 **The cause.** The proof by abandonment resumed every followed stream from the newest copy within reach, which nothing had shown to be the last.

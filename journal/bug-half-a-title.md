@@ -1,5 +1,7 @@
 # `airfare ladder` published half a title
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** With a disk that was full for a moment, it reported success with 35 empty segments. Ctrl-C left a 15-minute film as one of 2:07.
 
 **Cause.** ffmpeg's DASH muxer ignores a full disk. The title was packed in place, and nothing was checked.

@@ -1,5 +1,7 @@
 # Heartbeats and cuts queued behind starts
 
+**Found by** the check from outside.
+
 **How it showed.** On a crowded machine, `make outside` stalled streams for up to 51 s across a relay with a tenth of a core (`flood-ahead-of-a-cut`), and for 35 s at a home with a fifth of one (`crowd-at-a-slow-home`).
 It was no regression. On quiet cores the same code kept the first run, and with 55% of those shares it was `ee63604`, the earlier code, that did worst.
 In the simulator, a slow home also kept a sender at a stale rate for 2.7 s after a fade, which is a wrong answer.

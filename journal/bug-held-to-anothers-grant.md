@@ -1,5 +1,7 @@
 # A stream was held to another's grant, or thinned with it
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** Two cameras sent to one recorder's port. The one that passed through the other's home got 502 of its 4,000 kbps. Thinning either one also dropped the other's layers, even its base layer.
 
 **The cause.** Both have the same address and port, which is all that the rules look at. Grants and thins were applied to every such packet.

@@ -1,5 +1,7 @@
 # Homes that share a /64 were taken for one
 
+**Found by** a second reader of the fix for [households with many addresses](bug-a-household-with-many-addresses.md).
+
 **How it showed.** With ten homes at `fd99::1` to `fd99::10`, as the lab numbers its rooftops, all got the one stream to whoever asked first. So their video
 crossed links with no reservation, and the whole mesh had one household's limits. An upgrade would have caused that without a word.
 

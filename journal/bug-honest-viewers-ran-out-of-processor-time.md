@@ -1,5 +1,7 @@
 # Honest viewers ran out of processor time
 
+**Found by** a second reader of the fix for [one address that stalled every viewer](bug-one-address-stalls-the-origin.md).
+
 **How it showed.** Three screens of one home watched a DASH channel with no timeline and a window of an hour, through real relays. Each got 21 of 40 segments
 in time, against 39 before [households had a budget](bug-one-address-stalls-the-origin.md).
 

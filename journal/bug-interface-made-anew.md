@@ -1,5 +1,7 @@
 # An interface that was made anew ended streams, or stayed deaf
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** After a driver was reloaded, a relay took streams to end at itself. After an MTU under 1,280 bytes, it heard no more beacons.
 
 **The cause.** A route through an interface with an unknown index looked like one to a LAN. A low MTU makes the kernel drop the interface's multicast memberships.

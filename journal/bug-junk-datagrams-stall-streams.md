@@ -1,5 +1,7 @@
 # Junk datagrams stalled streams
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** Junk at 20,000 datagrams a second stalled streams for up to 3.4 s.
 
 **Cause.** A datagram was authenticated only when its turn in the backlog came. Junk took a step's allowance, had a queue for each random tag, and filled the backlog, which then dropped real datagrams.

@@ -1,5 +1,7 @@
 # Four starts that are answered late
 
+**Found by** the survey of `60a44b9`, which listed a part of it as already known.
+
 The tests are in `tests/protocol/test_late_answers.py`. One case is mended, one in part, and the rest are expected failures.
 
 | case | why | what was done |

@@ -1,5 +1,7 @@
 # An attempt that was given up undid a later cap
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** A sender capped at 2000, retried, got `ok`, capped at 500 and got `ok`. The saved cap ended as 2000. In the same way, a start could be admitted after its retry was refused, or could disown its own acknowledged stream after a restart.
 
 **The cause.** Requests took effect in the order of their arrival. Linux delivers what a reset connection had sent, and a reset can be lost.

@@ -1,5 +1,7 @@
 # Chaos passed runs in which a start was late
 
+**Found by** a second reader of the fix for [silent neighbours](bug-silent-neighbours.md).
+
 **How it showed.** One run in twelve had a start that waited over 10 s beside an absent relay. The command exited 0, and nearly 30 such runs in the tests passed.
 
 **Cause.** The judge listed those starts apart, and nothing looked at the list. The excuse also had no end beside a dead relay, and it covered starts that plainly did not fit, which must be refused in time.

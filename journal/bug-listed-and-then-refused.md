@@ -1,5 +1,7 @@
 # A start that a crash interrupted got a misleading answer
 
+**Found by** the check from outside.
+
 **How it showed.** A home saved a start, its sender never got the `ok`, and the home crashed. Another stream took the air. Then one of two things happened.
 
 - The stream was listed, and the sender's retry with `unanswered` was refused (`start-asked-again-after-a-crash` and `start-asked-again-much-later` in `make outside`).

@@ -1,5 +1,7 @@
 # A live segment changed its number
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** HLS that was made from live DASH with `$Time$` names numbered one segment of sound 1818, and then 1798.
 
 **Cause.** The number was its time over the first listed segment's length, and AAC segments vary in length.

@@ -1,5 +1,7 @@
 # A lying relay could fill the map's memory
 
+**Found by:** not recorded.
+
 **How it showed.** In a test, one address that answered under a new name each time took 1 MB of the map's memory with each answer, and could have taken 4 MB or more, for 10,000 names.
 Fifty answers that never ended took 200 MB.
 

@@ -1,5 +1,7 @@
 # Missing rules were neither reported nor made again
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** With `nft` failing, the status said `shapes: true`, so the origin stopped pacing. A class or a rule that had failed once was never tried again, and a flushed table stayed empty.
 
 **The cause.** `shapes` looked only at the queues' roots. Failures were remembered as if they were final. The check asked only whether a chain existed, and `nft flush` leaves chains in place.

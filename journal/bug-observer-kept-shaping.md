@@ -1,5 +1,7 @@
 # A relay that was restarted to observe went on shaping
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** After a crash, and a restart with `observe_only`, the old rules stayed for good.
 
 **The cause.** Only a relay that shaped ever removed rules.

@@ -1,5 +1,7 @@
 # A relay that was catching up kept the rules from before its crash
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** It had crashed in a fade and lost its disk. A stream through it was granted 4,000 kbps and received 1,030, for up to 315 s.
 
 **The cause.** The enforcer did nothing until the relay had recovered its own streams, although it carries others' meanwhile.

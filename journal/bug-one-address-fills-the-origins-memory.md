@@ -1,5 +1,7 @@
 # One address filled the origin's memory
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** Requests for a two-hour film's `manifest.mpd?1`, `?2` and so on, in other spellings, took the origin to 1.7 GB in 70 s.
 
 **Cause.** Each spelling was another title, whose lists of segments were kept. The cache counted only the manifest's text.

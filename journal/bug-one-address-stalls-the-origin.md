@@ -1,5 +1,7 @@
 # One address stalled every viewer
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** 128 connections that asked for `/a/a/a/…/x.ts` cut a bystander from 3.8 to 0.05 Mbps. New screen names for a segment of a long
 plain playlist did the same.
 

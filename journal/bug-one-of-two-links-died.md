@@ -1,5 +1,7 @@
 # One of two links died, and no stall was reported
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** Two relays shared two links, and the one in use died silently. Nothing arrived, but the stream stayed `active` for 40 s.
 
 **The cause.** Heartbeats go out on every link to a neighbour, so the other link kept it alive.

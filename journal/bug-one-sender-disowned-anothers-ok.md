@@ -1,5 +1,7 @@
 # One sender disowned a start for which another had an `ok`
 
+**Found by** a second reader of the fix for [a start that the library disowned](bug-a-restarted-program-disowns-its-start.md).
+
 **How it showed.** A sender's `ok` was lost. A second one sent the same start, and got `ok`. The home crashed, the first sender's retry said `unanswered`, and the stream was refused and deleted.
 
 **The cause.** The home saved who had begun a stream, but not that anyone else had been answered.

@@ -1,5 +1,7 @@
 # One villager could freeze the village
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** By spelling a segment as `%68igh-01.m4s`, one villager left the others 3 of 20 segments. Eight spellings of a manifest took all
 eight channels. Asking for films' playlists halved everybody's picture.
 

@@ -1,5 +1,7 @@
 # One villager could take all of a village's channels
 
+**Found by** a second reader of the fix for [a frozen village](bug-one-villager-freezes-the-village.md).
+
 **How it showed.** A household that watched eight real channels left the neighbours' channel an eighth of the village's stream, or no place at all.
 
 **Cause.** The village took any channel for whoever asked first, and the town gives each an equal share.

@@ -1,5 +1,7 @@
 # A group stayed overloaded while its capacity slid
 
+**Found by** the survey of `60a44b9`, which listed it as already known. Who first saw it is not recorded.
+
 **How it showed.** On five hops of 150 ms, a capacity that fell by a fifth each second kept its group over 95% for 4.9 s. The audit passed that, because it gave every fall its own 2 s.
 
 **The cause.** A cut takes almost a second to reach the sender, and left at most 7% of the airtime free. The slide took more than that while each cut travelled.

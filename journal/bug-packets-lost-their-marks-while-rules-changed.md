@@ -1,5 +1,7 @@
 # Packets lost their marks while the rules changed
 
+**Found by** a third reader of the fix for [the valley test](bug-valley-test-failed-now-and-then.md).
+
 **How it showed.** A sender sent base packets as fast as it could through 590 changes of grant and thinning. Of 1,394,161, none was lost, but 2,996 left without their mark, as traffic with no grant.
 
 **The cause.** Each change deleted the classifier's table and made a new one. That is one transaction, but packets missed their stream's rule for about 40 microseconds around it.

@@ -1,5 +1,7 @@
 # A stranger could pass for the sender of a layered stream
 
+**Found by:** not recorded.
+
 **How it showed.** A household behind a stream's home sent to the stream's address and port. Its packets got the stream's class and marks, and used up the grant.
 
 **The cause.** A layered stream named no source, so its packets could come from any machine behind its home.

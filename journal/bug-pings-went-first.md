@@ -1,5 +1,7 @@
 # A household's pings came back as control traffic
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** A household pinged its relay with the mark CS6 and a forged source. The replies entered the mesh ahead of everything, and a viewer lost 17% of its base packets.
 
 **The cause.** Whatever the machine itself marked CS6 was trusted. Linux copies a request's mark into a reply, and marks its own ICMP errors CS6.

@@ -1,5 +1,7 @@
 # Some players give up in long outages (open)
 
+**Found by** the survey of `60a44b9`, which listed it as already known. Who first saw it is not recorded.
+
 **How it showed.** Shaka Player gives up a film after 10 to 20 s, hls.js a live channel after 30 s, and GStreamer sometimes after 30 s. They do the
 same with nginx.
 

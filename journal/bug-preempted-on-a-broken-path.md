@@ -1,5 +1,7 @@
 # A preempted stream was told `stalled` late
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** Under random faults on real relays, seven streams stayed `preempted` for over 3 s on a broken route. Their histories were not kept. In the simulator, a second relay that dies with the news of a break makes it 3.17 s.
 
 **Cause.** Suspicions warn a home of a break before it is declared, but hops sent them only for streams that held airtime.

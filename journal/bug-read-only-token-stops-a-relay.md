@@ -1,5 +1,7 @@
 # The read-only token could kill or stall a relay
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** 250 connections with unfinished headers took a relay to 513 MB, and 4,000 that asked for `/metrics` stalled its stream.
 
 **Cause.** The token made a connection fully trusted, with no limit on their number, their headers or the time that they took.

@@ -1,5 +1,7 @@
 # Recorded beacons kept two relays apart
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** A stranger who replayed an old beacon of each of two relays kept them from meeting after a restart.
 
 **The cause.** Until a neighbour had proved itself, only the last token heard under its name was echoed, and that was the recording's.

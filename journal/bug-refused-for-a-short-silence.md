@@ -1,5 +1,7 @@
 # Starts that fitted were refused beside a starved relay, or in bad air
 
+**Found by** the survey of `60a44b9`, which listed it as already known. Who first saw it is not recorded.
+
 **How it showed.** With relays that take 8 ms for every event, four starts were refused as `unreachable` on whole routes, one at a load of 4%. A burst of loss of a few seconds did the same.
 
 **Cause.** A refusal is final, but a home gave it once a break had stood for about 1 s. A starved relay is silent for longer than that, and then comes back.

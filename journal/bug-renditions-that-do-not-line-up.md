@@ -1,5 +1,7 @@
 # A change of rendition skipped or repeated seconds
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** With other packagers' titles the picture jumped, or ffmpeg lost the sound when the renditions had stereo and 5.1. A spliced live
 channel gave VLC a 501.
 

@@ -1,5 +1,7 @@
 # Replayed polls were answered
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** A stranger who replayed recorded polls made a relay send five times as much as it did itself.
 
 **Cause.** A relay must answer polls from an epoch that it has not verified, or two relays could never verify each other. It remembered only the last 64.

@@ -1,5 +1,7 @@
 # The routes can misjudge a /64 either way
 
+**Found by:** not recorded.
+
 **Open.**
 
 **How it showed.** With routes to a home's /64 and to two addresses of its rooftop, each address of that home is a household, so it can take any number of shares. No route is forgotten, so a rooftop

@@ -1,5 +1,7 @@
 # RTS/CTS stayed on after a restart
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** It stayed on with no hidden sender, which costs a tenth of the channel.
 
 **The cause.** A new process took it to be off, and so never turned it off.

@@ -1,5 +1,7 @@
 # Saved prices were dropped before they could be used
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** After a power cut, a relay whose neighbours booted 10 s later began from prices of zero, and erased its saved ones. A small price beside a large one was never saved.
 
 **The cause.** Saved prices lasted for 10 s from the relay's start, and were written only when their sum moved. The audit looked only at the sum, at the moment of loading.

@@ -1,5 +1,7 @@
 # Lost datagrams squeezed a start in
 
+**Found by** the survey of `60a44b9`, which listed it as already known. Who first saw it is not recorded.
+
 **How it showed.** Two links conflict, and have room for one base layer. Their control datagrams are lost for 1.5 s, even one way. A start on one is answered `ok` beside the stream on the other,
 the group runs at 111%, and a stream is preempted when the loss ends.
 

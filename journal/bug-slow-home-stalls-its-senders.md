@@ -1,5 +1,7 @@
 # A slow home stalled hundreds of streams on whole routes
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** With 30% of a core and 1,000 starts, a home had 258 to 1,358 stalls a run (`experiments/starve_a_home.py 0.7`), and answered late.
 
 **Cause.** Every stall was the sender's own. A busy home's event loop turns about ten times a second, and took one order from a WebSocket and one new connection in each turn. A sender stalls itself unless its

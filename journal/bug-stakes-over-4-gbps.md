@@ -1,5 +1,7 @@
 # Deals were wrong above 4.3 Gbps
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** With streams of several Gbps, utility stayed at 90%. The same mesh at a tenth of the rates reached the optimum.
 
 **The cause.** A stake gives the rate at which one stream would fill its group, in 32 bits of bps. A higher rate was clipped, so the deal left airtime unused.

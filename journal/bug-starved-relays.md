@@ -1,5 +1,7 @@
 # Starved relays stall streams on whole routes
 
+**Found by** the survey of `60a44b9`, which listed it as already known. Who first saw it is not recorded.
+
 **How it shows.** Among 60 relays that take 8 ms for every event, about 25 streams stall on whole routes, and answers are late. [Starts are no longer refused](bug-refused-for-a-short-silence.md).
 
 **Cause.** The busiest relay gets more events than it can handle, so its steps grow to 3 s. Its neighbours take it for dead, and it starts afresh.

@@ -1,5 +1,7 @@
 # A busy home forgot a stop after 16 s
 
+**Found by** the survey of `60a44b9`, which listed a part of it as already known.
+
 **How it showed.** Behind 512 later stops, a late start ran a stopped stream again. After a restart or a pause, the newest stop could be the first to go.
 
 **The cause.** A home made room by forgetting stops, and rebuilt their order from their slots.

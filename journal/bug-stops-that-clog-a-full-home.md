@@ -1,5 +1,7 @@
 # At a full home, stops of streams that never ran held up the rest
 
+**Found by** a second reader of the fixes for [forgotten stops](bug-stops-forgotten-early.md) and [streams that were closed at once](bug-streams-closed-at-once-are-not-stopped.md).
+
 **How it showed.** A home that remembers 8,192 streams tells starts to ask again. `send` gives up after 30 s and stops its stream, in case it was admitted, and that stop needs room too. Behind 256 such stops, the same client could not stop a running stream
 for up to ten minutes. And whenever the home had room again, those stops took it before any start could, each for another ten minutes.
 

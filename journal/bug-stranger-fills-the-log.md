@@ -1,5 +1,7 @@
 # A stranger could fill the log
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** Each request with `Expect: \xff` wrote a traceback of 1.3 kB.
 
 **Cause.** The log left out only two named kinds of the HTTP server's errors.

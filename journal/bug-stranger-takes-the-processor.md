@@ -1,5 +1,7 @@
 # A stranger with no token could take a relay's whole processor
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** 4,000 packets of one byte in each second filled a core, and stalled the stream of a relay with a quarter of one.
 
 **Cause.** The server searched up to 16 KiB for the end of the headers again after every byte. A stranger could also finish 1,024 requests in one turn of the loop, and `/healthz` builds the relay's status for each.

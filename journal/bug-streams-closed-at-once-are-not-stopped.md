@@ -1,5 +1,7 @@
 # Of 3,000 streams that were closed at once, half were never stopped
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** They held their air until they were abandoned, five minutes later.
 
 **The cause.** Each `send` opened a connection for its stop at the same moment, and gave up after 5 s.

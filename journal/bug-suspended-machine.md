@@ -1,5 +1,7 @@
 # A home whose machine had been suspended resumed its sender on a dead path
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** In the simulator, a home whose clock stood still for 20 s granted a rate for 0.6 s on a path that its neighbours had long given up.
 
 **Cause.** `time.monotonic` stops while a machine is suspended, so the relay did not see that it had been away.

@@ -1,5 +1,7 @@
 # The largest ledger was never recovered, and takes too much memory
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** With 4,000 sessions of the largest size, a home with an empty disk took 14 s to answer, and reached 215 MB. With 8,192, half of them stopped, it never answered at all, in the simulator too.
 
 **The cause.** A replica sent its whole copy at once. Past about 4,000 datagrams, the home dropped part of each attempt, and asked for all of it again.

@@ -1,5 +1,7 @@
 # The library kept an active rate through a stall
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** `sender.grant` stayed `active` for ever, or `send` yielded a rate that had been withdrawn seconds before.
 
 **The cause.** A `Sender` took grants from answers whether or not it was following: after `follow()` had failed, after a bare `cap()`, while its first subscription was still hanging, and after its context was left. And it queued 64 grants for a slow reader.

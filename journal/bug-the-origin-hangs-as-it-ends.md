@@ -1,5 +1,7 @@
 # The origin hung as it ended
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** Now and then it did not end, and stopped none of its streams.
 
 **Cause.** In Python 3.11, `asyncio.wait_for` loses a cancellation that comes in the turn in which its work ends.

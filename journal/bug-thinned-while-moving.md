@@ -1,5 +1,7 @@
 # A moving stream is thinned to nothing, and never told
 
+**Found by** the authors, as a suspicion, which the survey of `60a44b9` listed.
+
 **How it shows.** It was [only suspected](base-layers-at-the-edge.md#thinned-to-nothing-and-never-told), and a directed test has confirmed it. A stream is leaving a path of eight hops whose last link fades below its base layer. That path loses all datagrams for 0.8 s on the way down,
 and again on the way home. The last guard drops the stream's packets for up to 1.6 s, until the move, and its sender is `active` throughout. Had it stayed, it would have lost its packets for as long, and then been told `preempted`.
 

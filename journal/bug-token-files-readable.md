@@ -1,5 +1,7 @@
 # The files that take tokens could be read by all
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** The packages installed `origin.env` and `map.env` with mode 644.
 
 **The cause.** The build gave every file that mode, and left it to the operator to change it.

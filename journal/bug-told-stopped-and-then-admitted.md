@@ -1,5 +1,7 @@
 # A follower was told `stopped`, and the stream then ran
 
+**Found by:** not recorded.
+
 **How it showed.** A home restarted with a start that it had saved and not answered. Someone followed the stream, its sender's retry had it judged afresh, and it was admitted. The follower had been told `stopped`, which is final.
 
 **The cause.** The home issued that grant as the judgement began, so that the relay's shaper would forget the stream. Followers get the same grants.

@@ -1,5 +1,7 @@
 # A link in over 2,048 groups refused and preempted streams that fitted
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** A start took a neighbouring link from 1,458 groups to 2,187, and that link's stream was preempted, although no group was over 40%. Such a link also refused starts that fitted.
 
 **The cause.** The number of groups can grow exponentially. Beyond 2,048, a guard took its link and all its rivals for one group.

@@ -1,5 +1,7 @@
 # Two abandonments with one old disk undid a stop, and lost a start
 
+**Found by** a second reader of the fix for [going on without the replicas](bug-going-on-without-the-replicas.md).
+
 **How it showed.** A home went on by abandonment with two of its four neighbours, and confirmed a stop. Its disk was restored from before that, and it went on with the other two.
 When the first two came back, the stopped stream ran again. If the home restarted as they came back, a start that was confirmed after the second abandonment was lost.
 

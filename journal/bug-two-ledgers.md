@@ -1,5 +1,7 @@
 # A home chose the wrong one of two ledgers
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** A home went on from an empty disk, under a new ledger id. When its first disk was put back, or it lost its disk again, everything since was erased, with every relay up.
 
 **The cause.** A recovery preferred the id on the home's own disk, or else the higher version. Neither says which ledger is the later.

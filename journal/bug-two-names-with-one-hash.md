@@ -1,5 +1,7 @@
 # Two names with one hash
 
+**Found by** the survey of `60a44b9`, which listed a part of it as already known.
+
 **How it showed.** `roof73170` and `roof110799` have the same 32-bit tag. A relay that had both as neighbours ended with a `KeyError`. Three hops apart, each admitted a stream into the same air, and the group stayed overloaded for good. Nothing reported it.
 
 **The cause.** The second neighbour replaced the first in the table of tags. Further apart, a receiver did not pass on a link that it took for its guard's own, or for one that its guard reads itself, and a guard took its namesake's link for a stale copy of its own.

@@ -1,5 +1,7 @@
 # After two old disks, a retried start undoes its stop
 
+**Found by:** not recorded.
+
 **How it showed.** A stop is confirmed for a start that the home has not seen yet. The home's disk and one replica's then come back from before that stop, while the other replica is off.
 That one returns with the stop. A retry of the start is admitted all the same, and the stream runs.
 

@@ -1,5 +1,7 @@
 # Two old disks outvoted the right one
 
+**Found by** the survey of `60a44b9`, which listed it as already known. Who first saw it is not recorded.
+
 **How it showed.** After a power cut, a home's disk and one replica's had lost their last writes. The replica that had them booted 6 to 10 s later. A stopped stream ran again, for good, since its copy was overwritten.
 
 **The cause.** A quorum is proof against one old disk. The home waited only for replicas that were already up, and took a returning copy with a lower version for stale.

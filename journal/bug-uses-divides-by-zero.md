@@ -1,5 +1,7 @@
 # The radio could crash its relay by asking for the links' use
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** `Relay.uses` raised `ZeroDivisionError` if a rival link went down while a group was new and datagrams were waiting. The Linux radio calls it every 0.1 s, and an exception there ends the daemon.
 
 **Cause.** Between two steps a group can still have a link whose capacity is 0. The simulator never read a relay between steps.

@@ -1,5 +1,7 @@
 # The valley test failed now and then
 
+**Found by** the survey of `60a44b9`, which listed it as already known. Who first saw it is not recorded.
+
 **How it showed.** `test_valley.py` failed in about one run of four, and in 14 of 30 as six copies on four cores. Receivers got too little, or a greedy sender too much.
 
 **The cause.** There were three. The relay built its queues only as it began to grant, which took over 3 s on a busy machine. Its event loop read each interface under the kernel's network lock, and stood still while another program held that.

@@ -1,5 +1,7 @@
 # Viewers got video with no stream
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** While a relay that enforces grants was down, each new viewer got 2.5 Mbps. A household that had watched earlier got a held 200 in
 place of the 503 for no path.
 

@@ -1,5 +1,7 @@
 # A visitor could fill the map's memory
 
+**Found by** a reviewer. Which review it was is not recorded.
+
 **How it showed.** In a review: the map took any number of connections, each with a megabyte of unfinished headers.
 
 **Cause.** It ran its web server without the limits that the API and the origin have.

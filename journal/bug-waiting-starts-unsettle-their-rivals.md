@@ -1,5 +1,7 @@
 # Starts that waited beside a dead relay kept the picture low
 
+**Found by** a second reader of the fix for [silent neighbours](bug-silent-neighbours.md), in chaos run 5700141.
+
 **How it showed.** In chaos seed 5700141, utility fell to 82% of the optimum about every 10 s, in a steady state. It is new since [starts wait beside a silent neighbour](bug-silent-neighbours.md): that commit is the first at which the run fails.
 
 **The cause.** A home dropped a start that was undecided after 20 s, although its sender was still asking. The next retry applied anew. Until it reached the guard that kept it waiting, the hops before took it for a new rival, and lowered running streams to make room.

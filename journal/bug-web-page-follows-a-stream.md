@@ -1,5 +1,7 @@
 # A web page could follow a stream
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** A page in a browser on a relay with no token followed a stream's grants, which keeps the stream alive and lets the page give a false version.
 
 **Cause.** Only WebSockets were checked for a page's `Origin`.

@@ -1,5 +1,7 @@
 # Wrong bytes were served as a segment
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** With status 200, viewers got a playlist or a whole file after a redirect, a range that its file ended within, a multipart answer,
 or an `mdat` box with a wrong size.
 

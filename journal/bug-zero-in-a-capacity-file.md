@@ -1,5 +1,7 @@
 # A zero in a capacity file gave the bare figure
 
+**Found by** the survey of `60a44b9`.
+
 **How it showed.** `ridge 0` gave ridge the figure for all other neighbours, which may be far higher than its last.
 
 **The cause.** The reader dropped the line, so ridge seemed not to be listed.
