@@ -18,7 +18,7 @@ from tests.protocol.ledger.stars import (
     restore,
     star,
 )
-from tests.protocol.meshes import LADDERS, ask
+from tests.protocol.meshes import LADDERS, ask, start
 
 TRUSTED_AT = 61
 
@@ -75,3 +75,33 @@ def test_a_follower_of_the_forgotten_history_is_answered_above_the_version_that_
     simulation, seen = trusted_after_a_leap()
     grant = ask(simulation, "h", stream.Refresh("capped", seen)).grant
     assert (grant.state is not State.STOPPED, grant.version > seen) == (True, True)
+
+
+def restored_to_before_the_trust():
+    """h trusts its disk with only d, and takes a start. It is restored to before that, and goes on with x and y."""
+
+    class Each(Rooftop):
+        def __init__(self, name, trust_disk, **options):
+            super().__init__(name, trust_disk=trust_disk or (name == "h" and simulation.now == 11), **options)
+
+    faults = *crash(10, "hxy"), Restart(11, "h"), *crash(60, "hd"), *restart(61, "hxy")
+    last = Crash(120, "h"), Restart(120, "d"), Restart(121, "h")
+    simulation = Simulation(star("xyd", *faults, start(15, "hd", "trusted"), *last, duration_s=200), make_relay=Each)
+    old = backups(simulation, 9.9, "h")
+    if listing(simulation, 59) != {"trusted": None}:
+        pytest.fail("the start was never confirmed")
+    lose_senders(simulation, "trusted")
+    restore(simulation, 60.5, old)
+    return simulation
+
+
+def test_the_long_skip_does_not_pass_for_the_continuation_of_a_later_branch():
+    simulation = restored_to_before_the_trust()
+    simulation.run_until(110)
+    confirmed(simulation, stream.Start(stream.Stream("cam", "x", LADDERS["flat"], 0)))
+    assert "cam" in listing(simulation, 140)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the forgotten replicas cannot know of it")
+def test_a_backup_from_before_the_trust_loses_no_start():
+    assert listing(restored_to_before_the_trust(), 110) in (None, {"trusted": None})

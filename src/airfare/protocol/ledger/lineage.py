@@ -16,6 +16,13 @@ def branched(recovered: Manifest, random: int) -> Manifest:
     return replace(recovered, branches=(*recovered.branches, (recovered.fence, random))[-MAX_BRANCHES:])
 
 
+def branched_early(recovered: Manifest, random: int) -> Manifest:
+    """Dates a branch as if it had skipped only one leap, or it would pass for a descendant of its rivals."""
+    latest = max([recovered.version[0], *(since for since, _ in recovered.branches)])
+    early = replace(recovered, fence=min(recovered.fence, latest + INCARNATION_LEAP))
+    return replace(branched(early, random), fence=recovered.fence)
+
+
 def may_follow(later: Manifest, earlier: Manifest) -> bool:
     """Whether one manifest may know of the other's branch.
 
@@ -33,8 +40,10 @@ def outranks_from_another_branch(copy: Manifest, own: Manifest) -> bool:
 
 def has_gone_on_beside(own: Manifest, successor: Manifest) -> bool:
     """Whether a ledger has a branch that the one which claims to replace it never knew. Either may be the later."""
-    remembers_all = 0 < len(successor.branches) < MAX_BRANCHES
-    return _has_written_in_its_branch(own) and remembers_all and own.branches[-1] not in successor.branches
+    if not (_has_written_in_its_branch(own) and successor.branches):
+        return False
+    would_remember_it = len(successor.branches) < MAX_BRANCHES or successor.branches[0][0] <= own.branches[-1][0]
+    return would_remember_it and own.branches[-1] not in successor.branches
 
 
 def _has_written_in_its_branch(own: Manifest) -> bool:
