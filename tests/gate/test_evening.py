@@ -87,6 +87,9 @@ async def evening(mesh, stack, client):
     mesh.gateways[0].gate.wait()
     assert "timeout 10s" in mesh.gateways[0].namespace.run(f"nft list set {TABLE} lease")
     mesh.gateways[0].namespace.run(f"nft flush set {TABLE} lease")  # rather than wait for it to run out
+    for session in await client.sessions():  # Their grants would soon climb until nothing was left for anyone else.
+        if session.stream.name.startswith("gate ") and session.grant.state is not State.STOPPED:
+            await client.cap(session.stream.name, 2000)
     late = download(viewer)
     await eventually(nothing_holds_traffic_back, "traffic to flow without the gate")
 

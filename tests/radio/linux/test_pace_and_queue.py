@@ -1,20 +1,24 @@
 """The sizes that a real relay gives the kernel."""
 
+import asyncio
 import re
+import socket
 
 import pytest
 
 from airfare.model.stream import Match, Stream
-from tests.radio.linux.roofs import start, wait
+from airfare.radio.frames import NETWORK_CONTROL
+from airfare.radio.linux.shaping.classes import HEADERS, LEAST_KBPS, RESOLUTION, SMALL, UNGRANTED
+from tests.radio.linux.roofs import Marks, start, udp_socket, wait
 from tests.radio.linux.traffic import until
 
 pytestmark = pytest.mark.realtime
 
+SO_SNDBUFFORCE = 32
 IPERF_FRAMES = 1514 / 1472
 """What a link carries in frames, for each bit that `iperf3 -u` reports with full ones."""
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pace has 6% for headers, and is then rounded up")
 def test_a_paced_interface_sends_no_faster_than_its_radio(roofs):
     roofs.wire("a", "b", "channel = 36\nmbps = 6\nlearn = false")
     roofs.start()
@@ -45,3 +49,58 @@ def test_a_slow_streams_queue_holds_a_tenth_of_a_second(roofs):
 
     roofs.play("a", story)
     assert max(limits()) <= 0.1 * 500 * 125 * 1.06
+
+
+def rates_beside_a_stream_of_94_percent(roofs):
+    """What HTB guarantees to each class directly under the pace, by number, in kbps of frames."""
+    roofs.wire("a", "b", "channel = 36\nmbps = 6\nlearn = false")
+    roofs.route("ab")
+    roofs.start()
+
+    def rates():
+        listing = roofs["a"].namespace.run("tc class show dev to-b")
+        found = re.findall(r"class htb af:(\w+) parent af:1 .*? rate (\d+)Kbit", listing)
+        return {int(number, 16): int(kbps) for number, kbps in found}
+
+    async def story(client):
+        await start(client, Stream("s", roofs["b"].v4, ((1000, 50.0), (5640, 90.0)), 0, port=6000))
+        await until(lambda: round(5640 * HEADERS) in rates().values(), "its top layer")
+        await until(lambda: rates()[SMALL] < 100, "the other classes to make room")
+
+    roofs.play("a", story)
+    return rates()
+
+
+def test_what_a_flood_is_sure_of_fits_beside_a_stream_that_fills_its_link(roofs):
+    rates = rates_beside_a_stream_of_94_percent(roofs)
+    assert 5640 * HEADERS + rates[UNGRANTED] + rates[SMALL] + rates[RESOLUTION] <= 6000 * IPERF_FRAMES + LEAST_KBPS
+    assert rates[UNGRANTED] >= 0.01 * 6000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with its headers, the stream leaves less than that")
+def test_other_traffic_is_sure_of_5_percent_beside_a_stream_that_fills_its_link(roofs):
+    assert rates_beside_a_stream_of_94_percent(roofs)[UNGRANTED] >= 0.05 * 6000
+
+
+@pytest.mark.parametrize("version", ["v4", "v6"])
+def test_a_neighbours_address_is_resolved_although_other_traffic_has_filled_its_queue(roofs, version):
+    """That queue holds a minute of this link, and Linux gives up on a neighbour after 3 s."""
+    roofs.wire("a", "b", "mbps = 0.2")
+    roofs.route("ab")
+    a, b = roofs["a"].namespace, roofs["b"].namespace
+    b.run("ip address add fe80::b/64 dev to-a nodad preferred_lft 0")  # so that b never gives it away
+    a.run(f"ip route add {roofs['b'].v6} via fe80::b dev to-b")
+    roofs.start()
+    wait(lambda: re.search(r"rate 2\d\dKbit", a.run("tc class show dev to-b classid af:1")), "the pace")
+    wait(lambda: roofs.status("a").get("shapes"), "its rules")
+    a.run("tc qdisc replace dev to-b parent af:5 pfifo limit 1000")  # as on a kernel with no fq_codel
+    routing = Marks(roofs.stack, a, b, getattr(roofs["b"], version), 6002)
+    assert any(asyncio.run(routing.arriving(NETWORK_CONTROL)) for _ in range(100))
+    with udp_socket(a, roofs["b"].v4) as flood:
+        flood.setsockopt(socket.SOL_SOCKET, SO_SNDBUFFORCE, 2**25)
+        flood.sendto(b"", (roofs["b"].v4, 6001))
+        wait(lambda: "lladdr" in a.run("ip -4 neighbour show dev to-b"), "its next hop")
+        for _ in range(1000):
+            flood.sendto(bytes(1400), (roofs["b"].v4, 6001))
+    a.run("ip neighbour flush dev to-b")
+    assert any(asyncio.run(routing.arriving(NETWORK_CONTROL)) for _ in range(20))
