@@ -251,6 +251,20 @@ def test_a_relay_whose_plans_outlast_a_timeout_carries_fewer_streams_steadily_an
     assert Result.REFUSED not in {reply.result for reply in replies(lines)}
 
 
+NONE_RUNS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="see journal/bug-long-plans-stalled-every-stream-for-good.md"
+)
+
+
+@pytest.mark.parametrize("streams", [4, pytest.param(200, marks=NONE_RUNS)])
+def test_a_relay_that_is_too_slow_at_everything_for_its_streams_still_carries_some(streams):
+    starts = [start(0, "ac", f"s{n}", "tiny") for n in range(streams)]
+    scenario = mesh(["ab", "bc"], *starts, duration_s=60, ladders={"tiny": TINY})
+    simulation = Simulation(scenario, Hazards(processors=(SlowProcessor("b", begin=10, call_s=3e-4),)))
+    simulation.run_until(57)
+    assert any(simulation.grant(f"s{n}").state is State.ACTIVE for n in range(streams))
+
+
 def test_a_relay_whose_plans_take_1200_ms_does_not_start_afresh_again_and_again(monkeypatch):
     epochs, _ = with_plans_of_1200_ms(monkeypatch)
     assert len(epochs) <= 2
