@@ -1,6 +1,6 @@
 # A recovered stream queues behind starts
 
-**Found by** chaos run 8810033.
+**Found by** chaos run 8810033. A tester of the fixes for admission later saw it in 5 of 200 seeds, so the test plays all 200 again. They have passed since later changes to admission, none of which was aimed at this.
 
 The seeds that showed this pass since [such a stream may use its own seat](bug-a-recovered-stream-waits-for-its-own-seat.md). It still takes its turn among older starts.
 

@@ -10,6 +10,8 @@
 
 **Cost.** Starts near such a relay wait even if it had no streams: about 2 s on an emulated radio if all its neighbours are up, and 12 s on a rooftop.
 
+**A bug in the fix.** Chaos run 50016787 had a start wait 14 s. A neighbour that the relay met only later heard of the debt, but not that it was repaid. It is now told (`test_a_relay_that_has_lost_its_disk_tells_a_new_neighbour_that_it_owes_nothing`).
+
 **Limit.** If all those disks come back old, and not empty, they can still show too small a debt.
 
 **Test.** `test_after_a_power_cut_seats_are_kept_although_every_relay_near_them_has_lost_its_disk`.

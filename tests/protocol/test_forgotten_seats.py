@@ -116,3 +116,9 @@ def test_a_recovered_stream_that_nobody_follows_does_not_wait_for_its_own_seat()
     simulation.add(Crash(8, "a"), Restart(9, "a"))
     simulation.run_until(14)
     assert simulation.relay("a").session("s").grant.state is State.ACTIVE
+
+
+def test_a_relay_that_has_lost_its_disk_tells_a_new_neighbour_that_it_owes_nothing():
+    events = Crash(5, "b"), Restart(6, "b", "empty"), start(9.5, "aA")
+    _, lines = kept_promises(mesh(["aA", "bB"], *events, hears=(Hearing("a", "b", 1, ((9, 40),)),)))
+    assert rates(lines, "s")[0].t < 13

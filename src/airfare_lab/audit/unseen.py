@@ -64,7 +64,8 @@ def _unseen(run: Run, bases: BaseLoads, ends: Path, span: Span, asking: Signal) 
             had = Signal.of(bases.most_budgeted_at(relay, channel, (since, span[1])))
             if had.ever() or any(_may_hide_a_stream(run, end, relay, channel, span) for end in ends):
                 parts.append(when)
-            if had.ever() and _may_have_faded(run, relay, span[1]):
+            owes = had.ever() or _loses_its_disk(run, relay, (span[0] - BACK_S, span[1]))
+            if owes and _may_have_faded(run, relay, span[1]):
                 parts.append(back[relay])
             parts.append(lately * had if relay in ends else greatest([lately * had, when * share]))
     for relay in silent:  # a link that has just gone down keeps its seats

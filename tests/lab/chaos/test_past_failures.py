@@ -12,8 +12,8 @@ from tests.lab.chaos.lateness import check_promises, expect_late
 
 DIPS_FOR_LATE_STARTS = Path(__file__).with_name("trials") / "5700141.trial.json"
 TRIALS = sorted(set(Path(__file__).with_name("trials").glob("*.trial.json")) - {DIPS_FOR_LATE_STARTS})
-WITH_A_LATE_START = {52001368, 606600613, 606800014, 606902559, 607200210, 910504773, 911405481, 912302131, 913402145}
-"""A replay is exact, but a change to the protocol's datagrams can tip 61800085, 607200210 and 912600481 either way."""
+WITH_A_LATE_START = {52001368, 606600613, 606800014, 607200210, 910504773, 911405481, 912302131}
+"""A replay is exact, but a change to the protocol's datagrams can tip a run into this list or out of it."""
 
 
 @pytest.mark.parametrize("path", expect_late(TRIALS, WITH_A_LATE_START, lambda path: int(path.name.partition(".")[0])))
@@ -81,7 +81,7 @@ def test_a_stream_whose_home_died_with_its_ok_resumes_in_time_among_waiting_star
     assert not outcome.broken, outcome.describe()
 
 
-@pytest.mark.parametrize("seed", [48, 84])
+@pytest.mark.parametrize("seed", range(48, 248))
 def test_a_stream_whose_home_died_with_its_ok_resumes_in_time_whichever_datagrams_are_lost(seed):
     trial = load_trial(Path(__file__).with_name("never-followed") / "8810033.trial.json")
     assert "stall" not in replay(replace(trial, scenario=replace(trial.scenario, seed=seed))).broken

@@ -68,6 +68,11 @@ class Reopening:
         ours = self._digest if self._is_whole else VOID if has_grown else None
         peer.lane(Topic.FLOWS).feed.put(Reopened(self._hops, ours, self._digests.get(peer.name)), urgency)
 
+    def on_verified(self, peer: Peer) -> None:
+        """A neighbour that we meet late, or that has restarted, hears of our debt all the same."""
+        if self._hops == ALL and not peer.link and self._peers.clock.now < self._began_at + OWED_S:
+            self.introduce(peer)
+
     def on_changes(self, peer: Peer, changes: list[Change]) -> None:
         for key, entry in changes:
             if key == REOPENED:
@@ -90,7 +95,7 @@ class Reopening:
     def _review(self) -> None:
         hops = self._complete_hops()
         if hops == ALL:
-            self._finish(self._upstream or frozenset(), [peer for peer in self._peers if peer.channels])
+            self._finish(self._upstream or frozenset(), [peer for peer in self._peers if peer.channels or peer.epoch])
             return
         if hops > self._hops:
             self._hops = hops
