@@ -11,3 +11,6 @@
 **Cost.** Under such a load, quiet households keep up to 500 kbps of grant each. If the gate has all of its 2,000 streams, newcomers stay at the light rate until one ends.
 
 **Test.** `test_a_gate_keeps_quiet_streams_rather_than_fill_its_homes_memory_of_stops`, in `tests/gate/test_gate.py`.
+
+**A tester of this fix** filled the table again by restarting a gate with 2,000 streams, which stops them all. The gate now also counts the home's records, and starts nothing beyond 6,500. Its new households then stay at the light rate
+(`test_a_gate_starts_no_stream_while_its_home_is_nearly_full_of_an_earlier_gates_stops`).

@@ -81,6 +81,11 @@ def test_a_stream_runs_on_through_a_relay_that_pauses_again_and_again_for_900_ms
         assert states(stuttering(seed).finish()) == {State.ACTIVE}
 
 
+def test_it_runs_on_in_a_quarter_of_such_runs_at_least():
+    """It did in 2 of 40 while a pulse could wait through two pauses, and does in 16 to 18."""
+    assert sum(states(stuttering(seed).finish()) == {State.ACTIVE} for seed in range(40)) >= 10
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_a_pulse_that_has_waited_through_one_pause_does_not_wait_through_the_next(seed):
     """A neighbour may rightly give up on the relay, depending on its last heartbeat. But the lease must not end."""
