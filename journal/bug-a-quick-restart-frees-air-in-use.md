@@ -8,7 +8,8 @@
 The simulator showed the same at a rival of the restarted relay's own link, seven hops from the home.
 
 **Fix.** Such a stream keeps its reservation until the news of the break can have reached its sender, even if it has come through again meanwhile.
-And a relay raises nothing for 1.4 s after the restart of a neighbour that had streams on that channel.
+And a relay raises nothing for as long, which is 1.4 s at most, after the restart of a neighbour that had streams on that channel.
+A first version always waited 1.4 s, and made a start of chaos run 5 late.
 
 **Cost.** Starts, raises and resumptions beside a restarted relay can take that much longer.
 

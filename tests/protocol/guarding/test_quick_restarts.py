@@ -30,7 +30,7 @@ def most_kbps_together(where, down_s):
     for line in Simulation(scenario).finish():
         if isinstance(line, record.Rate):
             kbps[line.stream] = line.kbps
-            totals.append((line.t, sum(kbps.values()), kbps["far"] if "far" in kbps else 0))
+            totals.append((line.t, sum(kbps.values()), kbps.get("far", 0)))
     assert [far for t, _, far in totals if t < 30][-1] == 6000
     return max(total for _, total, _ in totals)
 
