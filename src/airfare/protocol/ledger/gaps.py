@@ -22,18 +22,28 @@ from collections.abc import Iterable, Set
 from msgspec.structs import replace
 
 from airfare.model.stream import NEVER_SAVED, Request, Start, State, Stream, Version, Why
-from airfare.protocol.constants import INCARNATION_LEAP
+from airfare.protocol.constants import INCARNATION_LEAP, MAX_GAPS
 from airfare.protocol.ledger.lineage import cannot_know_of, has_dropped_its_branches
 from airfare.protocol.wire import Gap, Manifest, Saved, name_hash
 
 
 def opened(recovered: Manifest, random: int, absent: Iterable[str], sessions: Iterable[Saved]) -> Manifest:
-    """Adds a gap. There is room for one more: the first that is still open, or else the last."""
     unused = [saved.notes.begun or NEVER_SAVED for saved in sessions if not (saved.end or saved.notes.in_use)]
     tags = tuple(sorted(map(name_hash, absent)))[:2]
     gap = Gap(recovered.fence, random, recovered.version, min([recovered.version, *unused]), tags)
-    earlier = [each for each in recovered.gaps if each.is_open][:1] or recovered.gaps[-1:]
-    return replace(recovered, gaps=(*earlier, gap))
+    return replace(recovered, gaps=(*_worth_keeping(recovered.gaps), gap))
+
+
+def _worth_keeping(earlier: tuple[Gap, ...]) -> list[Gap]:
+    """Makes room for a gap. The first that is open stays, or else the last, and then those that await a neighbour."""
+    first = [gap for gap in earlier if gap.is_open][:1] or list(earlier[-1:])
+    awaited = {tag for gap in first for tag in gap.absent}
+
+    def worth(gap: Gap) -> tuple[bool, ...]:
+        return gap in first, not awaited.issuperset(gap.absent), bool(gap.absent), gap.is_open
+
+    best = sorted(earlier, key=worth, reverse=True)[: MAX_GAPS - 1]  # Of equals, the earlier.
+    return [gap for gap in earlier if gap in best]
 
 
 def closed(own: Manifest) -> tuple[Gap, ...]:
