@@ -123,71 +123,137 @@ older ones use older names, and their figures are of the commits that they name.
 ## Bugs
 
 Each entry tells how a bug showed, its cause, the fix or the attempts that failed, and its test. [The known issues](../README.md#known-issues) say which are still open.
+It also says who found the bug. "The survey of `60a44b9`" is the reading and testing of that commit, with which the work on 1.1.0 began.
 
+- [A backup from before the upgrade lost confirmed changes](bug-a-backup-from-before-the-upgrade.md)
 - [After a rollback, one old disk overruled its own later history](bug-a-branch-dropped-by-a-rollback.md)
 - [A broken body filled a server's memory](bug-a-broken-body-fills-the-memory.md)
+- [A camera with a new address had a grant that its packets did not get](bug-a-camera-with-a-new-address.md)
 - [The origin left a cap in place that it thought had failed](bug-a-cap-that-the-origin-forgot.md)
-- [A cap that waits for a dead replica keeps a stream below the optimum](bug-a-cap-that-waits-misses-the-optimum.md)
-- [A cause names the wrong one of two relays with one hash](bug-a-cause-names-the-wrong-relay.md)
+- [A cap that waited for a dead replica kept a stream below the optimum](bug-a-cap-that-waits-misses-the-optimum.md)
+- [A cause named the wrong one of two relays with one hash](bug-a-cause-names-the-wrong-relay.md)
 - [A long chain of preempted streams resumes late](bug-a-chain-of-preempted-streams.md)
 - [A change of title could hang](bug-a-change-of-title-hangs.md)
+- [A clone stops the streams of an origin that is cut off](bug-a-clone-that-is-cut-off.md)
 - [A start was squeezed in beside a relay that crashed just after a fade](bug-a-crash-just-after-a-fade.md)
 - [One flipped bit made a disk old](bug-a-damaged-log.md)
+- [A debt under an old tag](bug-a-debt-under-an-old-tag.md)
+- [Utility dips just before a late start is admitted](bug-a-dip-before-a-late-start.md)
 - [Utility dips when a deal must change in a steady state](bug-a-dip-when-a-deal-changes.md)
+- [A copy of a disk from before its first boot lost every stream](bug-a-disk-that-still-said-new.md)
 - [A fade behind a paused relay reaches its sender late](bug-a-fade-behind-a-pause.md)
+- [A start was squeezed in after 20 s of loss, beside a link that had faded](bug-a-fade-late-in-a-loss.md)
+- [A start was squeezed in beside a link that had faded while its relays were down](bug-a-fade-that-nobody-saw.md)
+- [A start was squeezed in beside a link that had faded while its guard was away](bug-a-fade-that-only-the-receiver-saw.md)
 - [One false report disabled a home for good](bug-a-false-incarnation.md)
+- [A follower stayed ahead of its home once the absent copies were given up](bug-a-follower-ahead-of-an-old-branch.md)
 - [One follower stalled all of a restarted home's streams](bug-a-follower-with-a-false-version.md)
 - [A home believed the replicas that it had replaced](bug-a-forced-change-of-replicas.md)
+- [A household that was not on a stream's route could use its priority](bug-a-forger-off-the-route.md)
+- [Harmless power cuts pushed out the gap that mattered](bug-a-gap-was-pushed-out.md)
+- [A gate filled its relay's memory of stops](bug-a-gate-fills-the-memory-of-stops.md)
+- [A gate stopped a stream after 3 s, and not 15](bug-a-gate-forgets-the-first-burst.md)
+- [A group that does not exist](bug-a-group-that-does-not-exist.md)
+- [A large download was cut after a minute's outage](bug-a-held-download-is-cut.md)
 - [A hop's spare time went stale, and put off a stall](bug-a-hops-spare-time-goes-stale.md)
 - [A household's limits could be passed](bug-a-household-with-many-addresses.md)
 - [A replica with a hung disk blocked its home for good](bug-a-hung-replica.md)
 - [A killed origin's streams kept their air](bug-a-killed-origin-keeps-its-air.md)
+- [A camera had no grant for up to 5 s after its LAN came back](bug-a-lan-that-comes-back.md)
+- [A late attempt brought back a start that was never committed](bug-a-late-attempt-revived-a-start.md)
 - [A Latin-1 name ended the origin](bug-a-latin-1-name-ends-the-origin.md)
 - [A lease ended on a whole route](bug-a-lease-ends-on-a-whole-route.md)
+- [A history that had skipped far passed for a descendant of its rival](bug-a-long-skip-passed-for-a-descendant.md)
+- [A start that fitted was refused beside a neighbour that had long been starved](bug-a-long-starved-neighbour-refuses-a-start.md)
 - [A start was refused the moment that its lease ended](bug-a-lost-pulse-refuses-a-start.md)
+- [A stream that was stopped as lost went back into doubt](bug-a-lost-stream-in-doubt-again.md)
+- [A link that wobbles is planned below its lowest capacity](bug-a-margin-below-a-wobble.md)
+- [A missed start did not return for a follower that shows no version](bug-a-missed-start-needed-a-version.md)
+- [A neighbour's copy counted as read once its namesake's was](bug-a-namesakes-copy-counts-as-read.md)
 - [A pause just after a restart abandoned confirmed streams](bug-a-pause-counted-as-abandonment.md)
+- [A sender that was paused during its start applied an old grant](bug-a-paused-sender-applied-an-old-answer.md)
+- [A start that is then refused evicts a stream in a fade](bug-a-pending-start-evicts-in-a-fade.md)
+- [A stream that had just been started could not be listed while its home could save nothing](bug-a-plain-start-could-not-be-listed.md)
 - [A plan that takes over 1.05 s restarts its relay again and again](bug-a-plan-that-outlasts-a-timeout.md)
+- [A live playlist with tags before its first segment got 502](bug-a-playlist-with-early-tags.md)
+- [A pulse waited through two pauses](bug-a-pulse-waited-through-two-pauses.md)
+- [A quick restart in mid-path freed air that was still in use](bug-a-quick-restart-frees-air-in-use.md)
+- [Streams lost their marks behind a radio that rewrites MAC addresses](bug-a-radio-that-rewrites-mac-addresses.md)
 - [Two raises that crossed a fade were cut late](bug-a-raise-that-crosses-a-fade.md)
-- [A recorded warning of a clash is believed](bug-a-recorded-warning.md)
+- [A random tag is rolled back](bug-a-random-tag-is-rolled-back.md)
+- [A recorded warning of a clash was believed](bug-a-recorded-warning.md)
 - [A recovered stream that nobody followed evicted another](bug-a-recovered-start-evicts.md)
 - [A recovered stream queues behind starts](bug-a-recovered-stream-queues-behind-starts.md)
+- [A recovered stream waited for its own seat](bug-a-recovered-stream-waits-for-its-own-seat.md)
 - [A refusal had the cause `restarted`](bug-a-refusal-loses-its-cause.md)
+- [A firewall reload left a home that was catching up without its table](bug-a-reload-while-catching-up.md)
+- [A renamed only neighbour](bug-a-renamed-only-neighbour.md)
+- [A repeated start hid a follower](bug-a-repeated-start-hid-a-follower.md)
+- [A start was squeezed in beside a silent relay onto which a stream had been rerouted](bug-a-reroute-onto-a-silent-rival.md)
 - [The library disowned an acknowledged start](bug-a-restarted-program-disowns-its-start.md)
 - [A start that was brought back undid its own stop or cap](bug-a-restored-start-undoes-a-stop.md)
+- [A resumed download was spliced when the origin took it for another title's](bug-a-resume-is-spliced-across-titles.md)
 - [A resumed download was spliced from two renditions](bug-a-resumed-download-is-spliced.md)
-- [A resumed download can still be spliced](bug-a-resumed-download-is-still-spliced.md)
+- [A resumed download could still be spliced](bug-a-resumed-download-is-still-spliced.md)
 - [A retried start undid a stop that only an absent disk had](bug-a-retry-after-abandonment.md)
+- [A retry that two old disks had admitted ran for good](bug-a-retry-ran-for-good.md)
+- [A rival history from a rollback won while a second neighbour was down](bug-a-rival-beside-a-dead-neighbour.md)
+- [A home that is rolled back with many stops takes no start](bug-a-rollback-with-many-stops.md)
 - [A rooftop's own address divided its home](bug-a-rooftops-address-divides-its-home.md)
+- [A row of pauses prolonged a wait after it had ended](bug-a-row-of-pauses-prolonged-a-wait.md)
 - [A start was refused for a seat that was counted twice](bug-a-seat-counted-twice.md)
 - [A second screen name made many channels of one](bug-a-second-screen-name-multiplies-a-channel.md)
+- [A second screen took the first one's share](bug-a-second-screen-takes-the-firsts-share.md)
+- [A relay that has skipped a release does not notice its old neighbour](bug-a-skipped-release-goes-unnoticed.md)
+- [A slow stream's queue is longer than 0.1 s](bug-a-slow-streams-long-queue.md)
 - [A slow subscription stalled a new stream](bug-a-slow-subscription-stalls-a-new-stream.md)
+- [A stalled stream passed after a restart or a power cut](bug-a-stalled-stream-passes-after-a-restart.md)
 - [A start waited for ever beside a dead relay](bug-a-start-waits-for-ever.md)
+- [A refused start ran, because its number was given twice](bug-a-starts-number-given-twice.md)
 - [A stop was undone by its stream's start](bug-a-stop-that-was-not-saved.md)
-- [A stream stays late after a cut](bug-a-stream-stays-late-after-a-cut.md)
+- [A stream stayed late after a cut](bug-a-stream-stays-late-after-a-cut.md)
+- [A stream that nobody followed lost its rank in a crash, however long it had run](bug-a-stream-that-nobody-followed-lost-its-rank.md)
 - [A sudden fade on 802.11 costs base packets](bug-a-sudden-fade-on-wifi.md)
 - [A sender kept its rate after its machine had been suspended](bug-a-suspended-sender-keeps-its-rate.md)
+- [A table outlived a rollback, and cleared base layers' marks](bug-a-table-outlives-a-rollback.md)
 - [A test that timed pytest's garbage collection](bug-a-test-that-timed-the-collector.md)
 - [A tiny base layer crashed the next relay](bug-a-tiny-base-layer.md)
+- [A link that carried only unicasts was given up after 40 s](bug-a-twin-link-without-multicasts.md)
 - [A home issued a version below one that its sender had seen](bug-a-version-below-the-senders.md)
+- [A village turned the town's answers into wrong ones](bug-a-village-garbles-the-towns-answers.md)
 - [A village played the earlier broadcast](bug-a-village-plays-the-earlier-broadcast.md)
+- [A home lost a quorum that it already had](bug-a-vote-died-with-its-voter.md)
 - [A cap that waited for a commit undid a later one](bug-a-waiting-cap-lost-its-place.md)
+- [A start took the air of a stream whose route was withdrawn for a moment](bug-a-withdrawn-route-gives-up-its-seats.md)
+- [A ledger that had been left behind overruled the backup that went on](bug-an-abandoned-ledger-overruled-a-backup.md)
+- [The origin took an abandoned stream for an operator's stop](bug-an-abandoned-stream-passes-for-a-stop.md)
+- [A home with an empty disk issued a version that it had issued before](bug-an-empty-disk-repeated-a-leap.md)
 - [An ended lease began again on a dead route](bug-an-ended-lease-began-again.md)
+- [An idle home did not notice its pause](bug-an-idle-home-missed-its-pause.md)
 - [Two old disks that had missed a restart lost a stop, or undid a new cap](bug-an-incarnation-used-twice.md)
+- [One invalid name stalled all the streams of a client](bug-an-invalid-name-stalled-a-client.md)
 - [An old stop ended a later stream with the very same request](bug-an-old-stop-ends-a-later-stream.md)
+- [An outvoted voter undid later changes](bug-an-outvoted-voter-won-later.md)
 - [A start that was never answered evicted a stream](bug-an-unanswered-start-evicts.md)
 - [An admitted stream that fitted stayed stalled after its home's restart](bug-an-unfollowed-stream-stays-stalled.md)
+- [A screen got nothing at an unmanaged rate](bug-an-unmanaged-screen-gets-nothing.md)
 - [A home that is upgraded does not know which streams were followed](bug-an-upgraded-home-forgets-its-followers.md)
 - [The audit and chaos excused squeezed starts and evictions](bug-audit-excused-evictions.md)
 - [Busy links stayed far under the optimum](bug-busy-links-miss-the-optimum.md)
 - [No cap was answered while caps kept coming](bug-caps-in-a-row.md)
 - [The check from outside excused some breaches](bug-checker-excuses.md)
+- [Cloned origins stopped each other's streams](bug-cloned-origins-stop-each-others-streams.md)
 - [A guard took one group for two when a conflict changed hands](bug-conflict-among-rivals.md)
 - [A cut lost base packets behind a key frame](bug-cut-lost-base-packets-behind-a-key-frame.md)
 - [A stream that was cut off stayed active, and ended at the gateway](bug-cut-off-stream-ended-at-the-gateway.md)
 - [The search missed the optimum among long ladders](bug-deals-among-long-ladders.md)
+- [Starts waited for streams that were already back](bug-debts-kept-starts-waiting.md)
+- [The doctor missed a relay that could not write](bug-doctor-misses-a-failing-disk.md)
+- [A start evicted a stream after every disk near its link was lost](bug-every-nearby-disk-lost.md)
 - [Faint neighbours kept every start waiting in a village](bug-faint-neighbours-stop-starts.md)
 - [Pauses or crashes in a row put off a stall](bug-faults-in-a-row.md)
 - [A household's flood of port 7401 took the relay's processor](bug-flood-of-the-relays-port.md)
+- [A start was refused although another client had just followed its stream](bug-followed-and-then-refused.md)
 - [A household behind an observing relay forged the base layer's mark](bug-forged-marks-behind-an-observer.md)
 - [Forged sources took the gate past its memory limit](bug-forged-sources-filled-the-gate.md)
 - [A start evicted a stream whose guard was away for a moment](bug-forgotten-seats.md)
@@ -195,7 +261,9 @@ Each entry tells how a bug showed, its cause, the fix or the attempts that faile
 - [A gate ignored the order to stop](bug-gate-ignored-its-stop.md)
 - [A gate stopped an app's stream](bug-gate-stopped-an-apps-stream.md)
 - [After 300 s a home went on without its replicas, and overwrote them](bug-going-on-without-the-replicas.md)
+- [A half-copied film became half a title](bug-half-a-film-became-a-title.md)
 - [`airfare ladder` published half a title](bug-half-a-title.md)
+- [Heartbeats and cuts queued behind starts](bug-heartbeats-queued-behind-starts.md)
 - [A stream was held to another's grant, or thinned with it](bug-held-to-anothers-grant.md)
 - [Homes that share a /64 were taken for one](bug-homes-on-one-ipv6-prefix.md)
 - [Honest viewers ran out of processor time](bug-honest-viewers-ran-out-of-processor-time.md)
@@ -206,9 +274,14 @@ Each entry tells how a bug showed, its cause, the fix or the attempts that faile
 - [Four starts that are answered late](bug-late-answers-to-starts.md)
 - [An attempt that was given up undid a later cap](bug-late-caps.md)
 - [Chaos passed runs in which a start was late](bug-late-starts-passed-chaos.md)
+- [A start that a crash interrupted got a misleading answer](bug-listed-and-then-refused.md)
 - [A live segment changed its number](bug-live-segments-change-their-numbers.md)
+- [A relay whose plans outlasted a timeout never ran a stream again](bug-long-plans-stalled-every-stream-for-good.md)
 - [A lying relay could fill the map's memory](bug-lying-relay-fills-the-maps-memory.md)
+- [Thousands of waiting caps are answered late](bug-many-waiting-caps.md)
 - [Missing rules were neither reported nor made again](bug-missing-rules.md)
+- [nginx held a follower's grants back](bug-nginx-held-grants-back.md)
+- [The recipe for nginx counted all IPv4 homes as one](bug-nginx-joins-ipv4-homes.md)
 - [A relay that was restarted to observe went on shaping](bug-observer-kept-shaping.md)
 - [A relay that was catching up kept the rules from before its crash](bug-old-rules-while-catching-up.md)
 - [One address filled the origin's memory](bug-one-address-fills-the-origins-memory.md)
@@ -217,12 +290,15 @@ Each entry tells how a bug showed, its cause, the fix or the attempts that faile
 - [One of two links died, and no stall was reported](bug-one-of-two-links-died.md)
 - [One sender disowned a start for which another had an `ok`](bug-one-sender-disowned-anothers-ok.md)
 - [One villager could freeze the village](bug-one-villager-freezes-the-village.md)
+- [One villager could take all of a village's channels](bug-one-villager-takes-every-channel.md)
 - [A link that failed one way was reported after 3.27 s](bug-one-way-failure-stalls-late.md)
 - [A group stayed overloaded while its capacity slid](bug-overload-while-capacity-slides.md)
+- [A cap that another had overtaken got 503](bug-overtaken-caps-got-503.md)
 - [Packets lost their marks while the rules changed](bug-packets-lost-their-marks-while-rules-changed.md)
-- [A stranger can pass for the sender of a layered stream](bug-passing-for-a-sender.md)
+- [A stranger could pass for the sender of a layered stream](bug-passing-for-a-sender.md)
 - [A household's pings came back as control traffic](bug-pings-went-first.md)
-- [Some players give up in long outages](bug-players-give-up-in-long-outages.md)
+- [Some players give up in long outages (open)](bug-players-give-up-in-long-outages.md)
+- [A villager took all of the village's channels by reloading playlists](bug-playlists-take-a-villages-channels.md)
 - [A preempted stream was told `stalled` late](bug-preempted-on-a-broken-path.md)
 - [The read-only token could kill or stall a relay](bug-read-only-token-stops-a-relay.md)
 - [Recorded beacons kept two relays apart](bug-recorded-beacons.md)
@@ -232,8 +308,12 @@ Each entry tells how a bug showed, its cause, the fix or the attempts that faile
 - [The routes can misjudge a /64 either way](bug-routes-misjudge-a-64.md)
 - [RTS/CTS stayed on after a restart](bug-rts-stayed-on.md)
 - [Saved prices were dropped before they could be used](bug-saved-prices-are-dropped.md)
+- [A start took the air of a link that was down for a moment](bug-seats-on-a-link-that-is-down.md)
+- [`send` left its stream running when a proxy turned its WebSocket away](bug-send-left-its-stream-behind-a-proxy.md)
+- [`send` stopped another program's stream](bug-send-stopped-anothers-stream.md)
 - [Lost datagrams squeezed a start in](bug-silent-neighbours.md)
 - [A slow home stalled hundreds of streams on whole routes](bug-slow-home-stalls-its-senders.md)
+- [A title's sound was out of step with its picture](bug-sound-out-of-step.md)
 - [Deals were wrong above 4.3 Gbps](bug-stakes-over-4-gbps.md)
 - [Starved relays stall streams on whole routes](bug-starved-relays.md)
 - [A busy home forgot a stop after 16 s](bug-stops-forgotten-early.md)
@@ -242,21 +322,28 @@ Each entry tells how a bug showed, its cause, the fix or the attempts that faile
 - [A stranger with no token could take a relay's whole processor](bug-stranger-takes-the-processor.md)
 - [Of 3,000 streams that were closed at once, half were never stopped](bug-streams-closed-at-once-are-not-stopped.md)
 - [A home whose machine had been suspended resumed its sender on a dead path](bug-suspended-machine.md)
+- [The emulator hung on restarting a relay with a large old disk](bug-the-emulator-cuts-a-large-order.md)
 - [The largest ledger was never recovered, and takes too much memory](bug-the-largest-ledger.md)
 - [The library kept an active rate through a stall](bug-the-library-keeps-a-stale-rate.md)
+- [The map dropped the streams that a restarted home had yet to recover](bug-the-map-dropped-streams-in-doubt.md)
 - [The origin hung as it ended](bug-the-origin-hangs-as-it-ends.md)
 - [The origin showed a private video, and a password](bug-the-origin-shows-too-much.md)
+- [A paced interface sends faster than its radio](bug-the-pace-is-faster-than-the-radio.md)
+- [Some players got the wrong language](bug-the-wrong-language.md)
 - [A moving stream is thinned to nothing, and never told](bug-thinned-while-moving.md)
+- [Three chaos runs were late](bug-three-late-chaos-runs.md)
 - [The files that take tokens could be read by all](bug-token-files-readable.md)
 - [A follower was told `stopped`, and the stream then ran](bug-told-stopped-and-then-admitted.md)
-- [A link in over 2,048 groups preempted a stream that fitted](bug-too-many-groups.md)
+- [A link in over 2,048 groups refused and preempted streams that fitted](bug-too-many-groups.md)
+- [What a home confirmed after `--trust-disk` was undone](bug-trust-disk-began-no-branch.md)
 - [Two abandonments with one old disk undid a stop, and lost a start](bug-two-abandonments.md)
+- [Two boxes with one name](bug-two-boxes-with-one-name.md)
 - [A home chose the wrong one of two ledgers](bug-two-ledgers.md)
 - [Two names with one hash](bug-two-names-with-one-hash.md)
 - [After two old disks, a retried start undoes its stop](bug-two-old-disks-forget-a-stop.md)
 - [Two old disks outvoted the right one](bug-two-old-disks.md)
 - [A refusal takes just over 10 s when a fade catches two starts](bug-two-starts-in-a-fade.md)
-- [Two chaos runs fail, and are not traced](bug-two-untraced-chaos-runs.md)
+- [Two chaos runs failed, and were not traced at first](bug-two-untraced-chaos-runs.md)
 - [The radio could crash its relay by asking for the links' use](bug-uses-divides-by-zero.md)
 - [The valley test failed now and then](bug-valley-test-failed-now-and-then.md)
 - [One false ask made an honest relay's datagrams unreadable](bug-version-overflow.md)
