@@ -14,7 +14,7 @@ At that restart it threw away a cap and a start that it had confirmed 50 s after
 
 - A datagram to one neighbour carries our epoch if that neighbour has not addressed us for 5 s. The neighbour goes back to an earlier epoch once the later one is silent, and starts afresh,
   since its tables are out of step. It remembers 256 earlier epochs, and not one, because the second box may have restarted.
-- That alone would have lost data: the home overwrote what a replacement had confirmed meanwhile. So a home recovers its ledger again when a copy shows that another relay has taken it over by an exact proof.
+- That alone would have lost data: the home overwrote what a replacement had confirmed meanwhile. So a home recovers its ledger again when a copy shows that another relay has taken it over ([the rule](bug-a-home-overwrites-its-replacement.md)).
 - A second box founds no ledger by itself any more. `--new` no longer counts if a neighbour remembers the name, and the wait for abandonment does not run while beacons show a namesake.
 
 **The tests** are in `tests/protocol/test_same_name.py`.

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from airfare.model import stream
 from airfare.model.stream import Result, State
 from airfare.protocol.relay import Relay
-from airfare_lab.scenario import Crash, Restart
+from airfare_lab.scenario import Crash, Pause, Restart, Resume
 from airfare_lab.simulator import Simulation
 from tests.protocol.meshes import LADDERS, ask, epoch_of, link, mesh, rates, start
 
@@ -90,6 +90,26 @@ def test_a_box_that_takes_over_again_keeps_what_the_other_has_confirmed_meanwhil
     assert not [rate for rate in rates(simulation.finish(), "stopped") if rate.t > 25 and rate.kbps]
 
 
+def test_so_it_does_although_the_other_has_restarted_while_a_neighbour_was_off():
+    power_cut = Crash(15, "n"), Crash(15, "a"), Crash(15, "c"), Restart(16, "a"), Restart(16, "n"), Restart(35, "c")
+    away = Pause(9, "h"), Crash(50, "n"), Resume(60, "h")
+    simulation = two_boxes("abc", *away, *power_cut, Crash(75, "h"), Restart(76, "h"))
+    change(simulation, 42, "n")
+    assert listing(simulation, 74) == listing(simulation, 89) == CHANGED
+
+
+@pytest.mark.parametrize("setup", ["lost disk", "trusted"])
+@pytest.mark.parametrize("c_was_off", [False, True])
+def test_so_it_does_although_it_meets_one_neighbour_first(c_was_off, setup):
+    """The home has not read c's copy, if c was off when the home last started."""
+    boot = (Crash(4, "c"), Crash(4, "h"), Restart(4.5, "h"), Restart(9.5, "c")) if c_was_off else ()
+    late = Crash(30, "a"), Crash(30, "b"), Restart(47, "a"), Restart(47, "b")
+    events = *boot, Pause(9, "h"), Resume(35, "h"), Crash(30, "n"), *late, Crash(70, "h"), Restart(71, "h")
+    simulation = two_boxes("abc", *events, setup=setup)
+    change(simulation, 20, "n")
+    assert listing(simulation, 69) == listing(simulation, 89) == CHANGED
+
+
 def test_the_other_box_does_not_give_up_the_streams_of_a_home_that_is_running():
     """It finds enough voters to commit, and runs for longer than `abandon_after_s`. Then both lose their power."""
     simulation = two_boxes("ab", Crash(70, "n"), Crash(70, "h"), Restart(71, "h"))
@@ -102,6 +122,14 @@ def test_a_home_keeps_its_ledger_although_it_restarts_before_it_has_overwritten_
     simulation = two_boxes("a", *away, setup="trusted")
     change(simulation, 50)
     assert listing(simulation, 80) == CHANGED
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-home-overwrites-its-replacement.md")
+def test_a_home_keeps_what_a_trusted_box_has_confirmed_beside_one_of_its_three_neighbours():
+    simulation = two_boxes("a", Crash(30, "n"), setup="trusted")
+    simulation.run_until(20)
+    assert ask(simulation, "n", stream.Cap("capped", 1000)).result is Result.OK
+    assert listing(simulation, 60)["capped"] == 1000
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-renamed-only-neighbour.md")

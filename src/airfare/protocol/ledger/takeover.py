@@ -1,0 +1,36 @@
+"""Tells a running home that another box with its name has continued its ledger, so that it must recover again.
+
+Two kinds of copy are above a running home's own. One is of a history that its recovery overlooked, which lacks what the
+home has confirmed since: that copy is salvaged and overwritten. The other was written by a box that came after the
+home, and may have changes which that box has confirmed: nothing may overwrite it before an ordinary recovery.
+"""
+
+from airfare.protocol.constants import FORGOTTEN_LEAPS, INCARNATION_LEAP
+from airfare.protocol.ledger import gaps
+from airfare.protocol.ledger.quorum import has_read_quorum, named_in
+from airfare.protocol.wire import Manifest
+
+
+def is_shown_by(copy: Manifest, as_read: Manifest | None, own: Manifest, began_in: int) -> bool:
+    """`as_read` is the same neighbour's copy when this run last read it, and `began_in` its first incarnation."""
+    return _came_after(copy, as_read, own, began_in) and _continues(copy, own)
+
+
+def _came_after(copy: Manifest, as_read: Manifest | None, own: Manifest, began_in: int) -> bool:
+    """The home may already have fenced above the other box, so a version is not compared with its present fence."""
+    is_above = copy.version[0] > max(own.version[0], began_in)
+    if as_read is None:
+        knows_our_recovery = set(own.branches[-1:]) <= set(copy.branches) and not gaps.passed_by(copy, own)
+        return is_above and knows_our_recovery
+    return (is_above and copy.version[0] > as_read.version[0]) or copy.fence > max(as_read.fence, own.fence)
+
+
+def _continues(copy: Manifest, own: Manifest) -> bool:
+    """Whether the other box has the home's commits, and has kept it from making more.
+
+    One that has skipped far had no proof. Unless it has taken the home's replicas, the home may have gone on beside it.
+    """
+    is_ours = copy.ledger_id == own.ledger_id
+    if is_ours and max(copy.fence, copy.version[0]) < own.fence + FORGOTTEN_LEAPS * INCARNATION_LEAP:
+        return True
+    return (is_ours or copy.parent_id == own.ledger_id) and has_read_quorum(own.replicas, named_in(copy))
