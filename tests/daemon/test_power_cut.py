@@ -12,9 +12,11 @@ import pytest
 
 from airfare.daemon.shell import Shell, Tally
 from airfare.daemon.store import FILES, Store
-from airfare.model.stream import Cap, Result, Start, State, Stop, Stream
+from airfare.model.following import Order
+from airfare.model.stream import Cap, Refresh, Result, Start, State, Stop, Stream
 from airfare.protocol.clock import Clock
 from airfare.protocol.disk import Disk, load_stored_ledgers
+from airfare.protocol.ledger.recall import Recall
 from airfare.protocol.ports import Link, Survey
 from airfare.radio.base import Enforcer
 
@@ -139,6 +141,28 @@ def test_a_change_that_the_homes_disk_refuses_gets_no_ok(tmp_path):
             await until_ok(home, Start(NEWS))
             stores["a"]._writer.submit(stores["a"]._db.execute, "PRAGMA query_only = ON").result()
             assert (await home.ask(Stop("news"))).result is Result.UNAVAILABLE
+
+    asyncio.run(story())
+
+
+def test_a_home_that_recovers_again_is_told_of_the_senders_that_still_follow(tmp_path, monkeypatch):
+    """It waits for the neighbours of a second box with its name, and then gives up the streams that nobody follows."""
+    shown = []
+
+    async def story():
+        async with home_with_a_replica(tmp_path) as (home, _):
+            await until_ok(home, Start(NEWS))
+            with home.follower() as mailbox:
+                home.order(mailbox, Order(follow={1: Refresh("news")}))
+                while not (grants := (await mailbox.next()).grants):
+                    pass
+                monkeypatch.setattr(Recall, "attempt", lambda _: None)
+                monkeypatch.setattr(Recall, "on_request", lambda _, request: shown.append(request))
+                home.relay._roles.ledger.was_taken_over = True
+                ending = asyncio.create_task(home.end_abandoned(0.4))
+                while not any(isinstance(each, Refresh) and each.version >= grants[1].version for each in shown):
+                    await asyncio.sleep(0.1)
+                ending.cancel()
 
     asyncio.run(story())
 

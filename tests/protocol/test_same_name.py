@@ -25,6 +25,9 @@ class Box(Relay):
     def survey(self, now, survey):
         links = {name: each for name, each in survey.links.items() if name != "n"}
         hears = frozenset(each for each in survey.hears if each[0] != "n")
+        if self.name in "xyz" and "n" in survey.links:  # Only the other box is in their reach.
+            links["h"] = survey.links["n"]
+            hears |= {("h", links["h"].channel)}
         super().survey(now, replace(survey, links=links, hears=hears, has_namesake=self.is_copy))
 
     def poll(self, now):
@@ -108,6 +111,25 @@ def test_so_it_does_although_it_meets_one_neighbour_first(c_was_off, setup):
     simulation = two_boxes("abc", *events, setup=setup)
     change(simulation, 20, "n")
     assert listing(simulation, 69) == listing(simulation, 89) == CHANGED
+
+
+def beside_a_box_with_neighbours_of_its_own():
+    """That box makes x, y and z its voters, and is switched off."""
+    links = [link("ha", channel=1), link("hb", channel=2), link("na", channel=1, cost=9), link("nb", channel=2, cost=9)]
+    links += [link(f"n{name}", channel=n) for n, name in enumerate("xyz", 3)]
+    events = start(1, "hb", "capped", "news"), Crash(0, "n"), Restart(10, "n", "empty"), Crash(30, "n")
+    simulation = Simulation(mesh(links, *events, duration_s=200), make_relay=Box)
+    simulation.run_until(45)
+    return simulation
+
+
+def test_a_home_names_the_voters_of_the_other_box_that_it_cannot_reach():
+    assert beside_a_box_with_neighbours_of_its_own().relay("h").status().missing_voters == ("x", "y", "z")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-second-box-with-its-own-voters.md")
+def test_a_home_goes_on_although_it_cannot_reach_the_voters_of_the_other_box():
+    assert beside_a_box_with_neighbours_of_its_own().grant("capped").state is State.ACTIVE
 
 
 def test_the_other_box_does_not_give_up_the_streams_of_a_home_that_is_running():
