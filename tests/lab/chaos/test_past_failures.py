@@ -112,3 +112,24 @@ def test_a_run_that_was_late_is_in_time(seed, late):
     if outcome.broken.keys() - late:
         pytest.fail(outcome.describe())
     assert not outcome.broken, outcome.describe()
+
+
+UNTRACED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-seven-untraced-chaos-runs.md")
+
+
+def replay_untraced(seed, may_break):
+    outcome = replay(load_trial(Path(__file__).with_name("untraced") / f"{seed}.trial.json"))
+    if outcome.broken.keys() - may_break:
+        pytest.fail(outcome.describe())
+    return outcome.broken
+
+
+@UNTRACED
+def test_a_start_that_fits_is_not_refused_for_a_seat_that_is_about_to_expire():
+    assert not replay_untraced(50019888, {"refusal"})
+
+
+@UNTRACED
+def test_starts_and_resumptions_are_in_time_after_many_crashes():
+    seeds = 50001329, 50005252, 50016850, 50017152, 50019245, 50019298
+    assert not [seed for seed in seeds if replay_untraced(seed, {"answer", "stall", "recovery"})]
