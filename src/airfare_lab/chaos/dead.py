@@ -5,6 +5,7 @@ import math
 from airfare.model.stream import NEVER_SAVED
 from airfare.protocol.wire import Manifest
 from airfare_lab.audit.run import Run
+from airfare_lab.audit.signal import INSTANT_S
 from airfare_lab.audit.streams import History
 from airfare_lab.chaos.manifests import Manifests
 from airfare_lab.scenario import Crash, Fault, Heal, Partition, Pause, Restart, Resume
@@ -14,6 +15,9 @@ WAITING = "waiting"
 """Listed like a promise: the requests that wait for dead neighbours, because those may know of a later change."""
 REVIVED_AFTER_S = 0.001
 CATCHING_UP_S = 35.0
+MOST_VOTERS = 5
+JOINING_S = 5.0
+"""A neighbour is a voter, if there is room for it, once its link has worked for this long."""
 PROVING_S = 15.0
 """A restarted home has caught up once enough neighbours have worked for this long, which allows for a late boot."""
 
@@ -21,8 +25,29 @@ PROVING_S = 15.0
 def may_wait(run: Run, manifests: Manifests, stream: History, begin: float, end: float) -> bool:
     """Whether docs/ledger.md lets a request wait until its home's dead neighbours are back.
 
-    That depends on whom the home has named as voters, which is read from the disks. The rules are worked out afresh.
+    The scenario alone must allow it, or a home that names too few voters would excuse itself. So must the disks.
     """
+    return _scenario_allows_it(run, stream, begin, end) and _disks_call_for_it(run, manifests, stream, begin, end)
+
+
+def _scenario_allows_it(run: Run, stream: History, begin: float, end: float) -> bool:
+    """Whether so many neighbours are dead that even a home with all the voters that it should have might wait."""
+    air, home = run.air, stream.start.home
+    links = {name: air.working[link] for name, link in air.neighbours[home].items()}
+    dead = [name for name, link in links.items() if not link.always(begin, end)]
+    restarts = [(t, fault) for t, fault in air.faults if isinstance(fault, Restart) and t < end]
+    has_lost_a_disk = any(fault.disk != "kept" and fault.relay in (home, *links) for _, fault in restarts)
+    needed = 2 if len(links) > 2 else 1
+    if any(fault.relay == home and stream.opening.sent < t for t, fault in restarts):  # The dead may have its stream.
+        return len(dead) >= (1 if has_lost_a_disk else needed)
+    deaths = [max((t for _, t in links[name].spans() if t < end), default=0.0) for name in dead]
+    live = (link for name, link in links.items() if name not in dead)
+    sure_voters = sum(all(link.always(t - JOINING_S, t - INSTANT_S) for t in deaths) for link in live)
+    return len(dead) >= needed and (sure_voters < needed or len(dead) >= MOST_VOTERS - 1)
+
+
+def _disks_call_for_it(run: Run, manifests: Manifests, stream: History, begin: float, end: float) -> bool:
+    """Whether too few are left of the voters that the disks name. The rules are worked out afresh."""
     air, home = run.air, stream.start.home
     restarts = [t for t, fault in air.faults if isinstance(fault, Restart) and fault.relay == home and t < end]
     live = _live(run, home, begin, end)

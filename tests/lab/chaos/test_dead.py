@@ -51,3 +51,12 @@ def test_a_new_start_at_an_empty_home_waits_only_if_too_few_voters_are_left_for_
     manifests = Manifests(simulation)
     run = Run(simulation.scenario, simulation.finish())
     assert may_wait(run, manifests, run.streams["s"], 60, 90) is is_needed
+
+
+def test_a_home_that_names_too_few_voters_does_not_excuse_its_own_wait(monkeypatch):
+    monkeypatch.setattr("airfare.protocol.ledger.writer.VOTERS", 3)
+    simulation = play(star("xyzvd", *crash(20, "xy"), start(30, "hd"), duration_s=90))
+    manifests = Manifests(simulation)
+    run = Run(simulation.scenario, simulation.finish())
+    assert run.streams["s"].opening.answered > 90
+    assert not may_wait(run, manifests, run.streams["s"], 60, 90)
