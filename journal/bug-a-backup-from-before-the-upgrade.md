@@ -14,7 +14,7 @@ A copy past a gap also gives the stops and caps of streams that began under 1.0.
 
 **A tester of the fix** showed that two of three were still too few: 1.0.0 may have dropped those two after the backup, without their knowledge. Such a recovery now hears every replica.
 
-**What is left.** 1.0.0 may have gone on with none of the backup's replicas. If the others are off, the disks within reach are those of any ordinary upgrade, so nothing can be done.
+**What is left.** 1.0.0 may have gone on with none of the backup's replicas. If the others are off, the disks within reach are those of any ordinary upgrade, so the home goes on. What it can make good afterwards is in [bug-a-stranger-outranked-the-home.md](bug-a-stranger-outranked-the-home.md).
 
 **The cost.** The first start after an upgrade waits for every replica. If one has just died, the old streams stay stalled until it is back. With two of three replicas dead it takes no new streams, even if it has other neighbours. `--trust-disk` ends these waits.
 

@@ -159,7 +159,9 @@ def _recover(world: World, up: str) -> World:
     manifest = recovery.recovered(disks, proof, random, outvoted=outvoted)
     if outvoted or proof is Proof.ABANDONMENT:
         manifest = lineage.branched(manifest, random)
-    if recovery.may_have_missed_commits(disks, proof):
+    if may_have_missed_a_stranger := recovery.may_have_missed_a_stranger(disks, proof):
+        manifest = recovery.past_strangers(manifest)
+    if may_have_missed_a_stranger or recovery.may_have_missed_commits(disks, proof):
         manifest = gaps.opened(manifest, random, recovery.absent(disks), [saved] if saved else [])
     if proof is Proof.ABANDONMENT:
         manifest = doubt.with_unread(replace(manifest, gaps=gaps.closed(manifest)), disks)

@@ -31,7 +31,8 @@ def may_hold_more(copy: Manifest, recovered: Manifest) -> bool:
 
 def mended(ours: Saved, theirs: Saved, copy: Manifest, recovered: Manifest, gap: Gap | None = None) -> Saved:
     """Returns our record of a session, with a stop, a later cap or a sender that only the copy has."""
-    is_one_run = is_the_same_run(ours, theirs, copy) or (gap and _are_from_before(gap, ours, theirs, copy, recovered))
+    are_from_before = gap is not None and _are_from_before(gap, ours, theirs, copy, recovered)
+    is_one_run = is_the_same_run(ours, theirs, copy) or are_from_before
     if ours.end or ours.doubt or theirs.doubt or not is_one_run:
         return ours
     if theirs.end:
@@ -39,6 +40,8 @@ def mended(ours: Saved, theirs: Saved, copy: Manifest, recovered: Manifest, gap:
         cause = None if why is Why.CANCELLED else theirs.cause  # The stream may have had its `ok` since.
         return ours if why in (Why.ABANDONED, Why.LOST) else replace(ours, end=theirs.end, cause=cause)
     ours = replace(ours, notes=_with_senders_of(theirs.notes, ours.notes))
+    if are_from_before and ours.notes.cap_number is None and theirs.notes.cap_number is None:
+        return replace(ours, cap=theirs.cap)  # Release 1.0.0 numbers no cap, but the copy is the later version.
     is_comparable = copy.ledger_id == recovered.ledger_id and not cannot_know_of(copy, ours.notes.cap_number, recovered)
     # A copy with something to salvage has left our history by its last branch, even if a rollback has hidden that.
     unknown_from = recovered.branches[-1][0] if recovered.branches and not copy.branches else recovered.fence
