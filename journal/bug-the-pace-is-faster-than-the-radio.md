@@ -13,7 +13,7 @@
 **What was tried first.** The pace alone was rounded down. The run still lost 598 base packets, and `tests/gate/test_evening.py` failed in three runs of four, so that was undone.
 With the first two causes mended, the run still lost over 900 base packets although the radio's buffer stayed empty, which showed the third.
 
-**The fix.** The pace is the link's figure in full frames. It follows every fall, and a rise of over 3%. The rates of other traffic and of small packets shrink to what the streams' reservations leave.
+**The fix.** The pace is the link's figure in full frames. It follows every fall, and a rise of over 3%. The rates of other traffic and of small packets shrink to what the streams' reservations leave. At first that counted streams that borrow, which [delayed calls](bug-calls-wait-behind-downloads.md).
 ARP and neighbour discovery have their own class, which goes first but stays within the pace. The run then lost no base packet and no routing packet, and nothing stalled.
 
 **The cost.** A paced interface is 3 to 6% slower. In that run other traffic gets 4.4% of the link, and not the promised 5%, so the run still fails. Both promises cannot hold there: the stream's frames take 5,837 kbps, control and routing 61,

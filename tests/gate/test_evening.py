@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import time
+from functools import partial
 
 import pytest
 
@@ -27,6 +28,9 @@ SCRIPT = Script(
     trunks=(Trunk(("town", "ridge"), LINK_MBPS), Trunk(("ridge", "dale"), LINK_MBPS)),
     households=(Plan("dale", Habit.WATCH), *[Plan("dale", Habit.DOWNLOAD)] * 4),
 )
+SLOW_FIRST_HOP = (Trunk(("town", "dale"), 6),)
+SLOW_SECOND_HOP = (Trunk(("town", "ridge"), 50), Trunk(("ridge", "dale"), 6))
+CALL_S = 0.15
 
 
 async def gate_grants(client):
@@ -41,7 +45,7 @@ async def eventually(check, what):
         await asyncio.sleep(0.2)
 
 
-async def evening(mesh, stack, client):
+async def evening(mesh, stack, client, caps):
     def download(household, port=FILE_PORT):
         flow = Download(mesh.internet, household.namespace, household.address, port)
         return stack.enter_context(contextlib.closing(flow))
@@ -65,6 +69,9 @@ async def evening(mesh, stack, client):
         print(f"the call's worst delay is {max(delays):.3f} s")
         return max(delays) < 0.05
 
+    async def the_grants_have_climbed():
+        return sum(await gate_grants(client)) + LADDER[-1][0] > 0.92 * LINK_MBPS * 1000
+
     async def nothing_holds_traffic_back():
         return await late.kbps() > 2000
 
@@ -76,7 +83,8 @@ async def evening(mesh, stack, client):
     async with Sender(client, film.name) as sender:
         assert (await sender.start(film)).result is Result.OK
         await until(lambda: sender.grant.kbps == LADDER[-1][0], "the film's top layer")
-        await download(viewer, FILM_PORT).settles_at(LADDER[-1][0])
+        watching = download(viewer, FILM_PORT)
+        await watching.settles_at(LADDER[-1][0])
         await eventually(each_download_gets_its_grant, "each download to get its grant, and its share of the rest")
         call = Call(mesh.internet, others[0].namespace, others[0].address)
         talking = asyncio.create_task(call.talk())
@@ -87,6 +95,17 @@ async def evening(mesh, stack, client):
     mesh.gateways[0].gate.wait()
     assert "timeout 10s" in mesh.gateways[0].namespace.run(f"nft list set {TABLE} lease")
     mesh.gateways[0].namespace.run(f"nft flush set {TABLE} lease")  # rather than wait for it to run out
+    if not caps:
+        late = download(viewer)
+        await eventually(the_grants_have_climbed, "the gate's streams to reserve the rest of the link")
+        await late.kbps(3)  # for TCP to settle
+        others_kbps, film_kbps, *rest = await asyncio.gather(*(each.kbps(10) for each in (late, watching, *downloads)))
+        granted_kbps = sum(await gate_grants(client))
+        print(f"other traffic got {others_kbps}, the film {film_kbps}, and downloads {sum(rest)} of {granted_kbps}")
+        assert others_kbps >= 0.045 * LINK_MBPS * 1000  # 5% in frames is 4.9% in TCP's payload, less what it repeats
+        assert sum(rest) >= 0.9 * granted_kbps
+        assert film_kbps >= 0.95 * LADDER[-1][0]
+        return
     for session in await client.sessions():  # Their grants would soon climb until nothing was left for anyone else.
         if session.stream.name.startswith("gate ") and session.grant.state is not State.STOPPED:
             await client.cap(session.stream.name, 2000)
@@ -94,15 +113,65 @@ async def evening(mesh, stack, client):
     await eventually(nothing_holds_traffic_back, "traffic to flow without the gate")
 
 
-def test_a_film_and_a_call_are_protected_beside_four_downloads_that_never_ask(tmp_path):
+def play(tmp_path, script, story):
     async def run(mesh, stack):
         await mesh.start_airfare()
         async with Client(API) as client:
-            await evening(mesh, stack, client)
+            await story(mesh, stack, client)
 
     require()
     with contextlib.ExitStack() as stack:
-        mesh = Mesh(stack, tmp_path, SCRIPT)
+        mesh = Mesh(stack, tmp_path, script)
         mesh.route()
         with mesh.gateways[0].namespace.entered():
             asyncio.run(run(mesh, stack))
+
+
+def test_a_film_and_a_call_are_protected_beside_four_downloads_that_never_ask(tmp_path):
+    play(tmp_path, SCRIPT, partial(evening, caps=True))
+
+
+def test_other_traffic_has_5_percent_and_a_film_its_grant_on_a_link_that_downloads_have_filled(tmp_path):
+    play(tmp_path, SCRIPT, partial(evening, caps=False))
+
+
+def delays_of_a_call(tmp_path, trunks, at_their_start=False):
+    """In order, over 10 s beside four downloads."""
+    delays = []
+
+    async def story(mesh, stack, client):
+        async def the_link_is_reserved():
+            return sum(await gate_grants(client)) > 0.9 * 6000
+
+        if at_their_start and trunks is SLOW_SECOND_HOP:  # as on a kernel with no fq_codel
+            mesh.rooftops["ridge"].namespace.run("tc qdisc replace dev to-dale parent af:5 pfifo limit 1000")
+        for each in mesh.households:
+            stack.enter_context(contextlib.closing(Download(mesh.internet, each.namespace, each.address, FILE_PORT)))
+        if not at_their_start:
+            await eventually(the_link_is_reserved, "the downloads to reserve the link")
+            await asyncio.sleep(20)  # for the gate to see that they are downloads, and the queues to drain
+        call = Call(mesh.internet, mesh.households[0].namespace, mesh.households[0].address)
+        talking, since = asyncio.create_task(call.talk()), time.time()
+        await asyncio.sleep(11)
+        talking.cancel()
+        delays.extend(sorted(delay for at, delay in call.delays.items() if at < since + 10))
+        print(f"the call's median delay is {delays[len(delays) // 2]:.3f} s, and its worst {delays[-1]:.3f} s")
+
+    households = (Plan("dale", Habit.WATCH),) * 4
+    play(tmp_path, Script(duration_s=60, gateways=("town",), trunks=trunks, households=households), story)
+    return delays
+
+
+def test_a_call_does_not_wait_behind_downloads_at_the_gateway(tmp_path):
+    delays = delays_of_a_call(tmp_path, SLOW_FIRST_HOP, at_their_start=True)
+    assert delays[len(delays) * 9 // 10] < CALL_S
+
+
+def test_a_call_does_not_wait_behind_downloads_that_have_reserved_a_slow_link(tmp_path):
+    delays = delays_of_a_call(tmp_path, SLOW_SECOND_HOP)
+    assert delays[len(delays) * 9 // 10] < CALL_S
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="beyond the gateway, it shares a queue with their lanes")
+def test_a_call_does_not_wait_behind_downloads_that_are_starting(tmp_path):
+    assert delays_of_a_call(tmp_path, SLOW_SECOND_HOP, at_their_start=True)[-1] < CALL_S

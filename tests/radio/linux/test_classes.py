@@ -2,7 +2,23 @@
 
 import re
 
-from airfare.radio.linux.shaping.classes import CATCH_UP_CHECKS, LAYERED_QUEUE_BYTES, STREAMS, Classes, Shaper, class_id
+import pytest
+
+from airfare.model.stream import Borrowing
+from airfare.radio.linux.shaping.classes import (
+    CATCH_UP_CHECKS,
+    HOUSEHOLDS,
+    LAYERED_QUEUE_BYTES,
+    RESOLUTION,
+    ROOT,
+    SMALL,
+    STREAMS,
+    UNGRANTED,
+    Classes,
+    Pace,
+    Shaper,
+    class_id,
+)
 from airfare.radio.linux.shaping.lending import Loans
 from airfare.radio.settings import LightSettings
 
@@ -44,3 +60,27 @@ def test_a_sender_that_ignores_a_cut_gets_no_more_than_its_grant():
 def test_a_sender_that_keeps_its_queue_long_on_purpose_does_not_catch_up_for_ever():
     rates = rates_after_a_cut(overflowing=False)
     assert max(rates) == 562 and set(rates[CATCH_UP_CHECKS.stop :]) == {530}
+
+
+def rates_on_a_full_link(layered_kbps):
+    """What HTB guarantees to each class, when a download has reserved the rest of 95% of 20 Mbps."""
+    pace = Pace(20_000, layered_kbps, 19_000 - layered_kbps)
+    shapers = {
+        STREAMS.start: Shaper(pace.reserved_kbps, layered=True),
+        HOUSEHOLDS.start: Shaper(pace.yielding_kbps, False, Borrowing.LAST, "next"),
+    }
+    commands = "\n".join(Classes("mesh0", LightSettings()).change(pace, shapers, Loans()))
+    return {int(number, 16): int(kbps) for number, kbps in re.findall(r"classid af:(\w+) htb rate (\d+)", commands)}
+
+
+@pytest.mark.parametrize("layered_kbps", [1000, 7350, 16_000])
+def test_a_borrower_makes_room_for_small_packets_and_other_traffic_within_the_pace(layered_kbps):
+    rates = rates_on_a_full_link(layered_kbps)
+    assert rates[STREAMS.start] >= layered_kbps * FRAMING
+    assert rates[UNGRANTED] >= 0.05 * 20_000 and rates[SMALL] >= 0.1 * 20_000
+    assert sum(rates[each] for each in (STREAMS.start, HOUSEHOLDS.start, UNGRANTED, SMALL, RESOLUTION)) <= rates[ROOT]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it yields to small packets and other traffic")
+def test_a_borrower_is_sure_of_its_whole_grant_on_a_full_link():
+    assert rates_on_a_full_link(7350)[HOUSEHOLDS.start] >= 19_000 - 7350

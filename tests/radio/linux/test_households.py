@@ -264,9 +264,9 @@ def test_a_household_behind_an_observing_relay_cannot_pass_for_the_sender_of_a_l
     roofs.play("a", story)
 
 
-def rewrite_macs(rooftop, interface):
+def rewrite_macs(rooftop, interface, mac="02:00:00:00:00:99"):
     """As a bridged radio does in station mode without WDS."""
-    chain = f'type filter hook ingress device "{interface}" priority 0; ether saddr set 02:00:00:00:00:99;'
+    chain = f'type filter hook ingress device "{interface}" priority 0; ether saddr set {mac};'
     rooftop.namespace.feed("nft -f -", [f"table netdev radio {{ chain rewriting {{ {chain} }}; }}"])
 
 
@@ -285,5 +285,24 @@ def test_a_stream_keeps_its_marks_behind_a_radio_that_rewrites_mac_addresses(roo
             await comes_to_be_the_sender(roofs["a"].namespace, roofs["c"])
             forger = Marks(roofs.stack, roofs["a"].namespace, roofs["c"].namespace, roofs["c"].v4, PORT + 1)
             assert set(await forger.arriving(BASE, 10)) == {0}
+
+    roofs.play("a", story)
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the old address is kept for 5 s after it was last seen")
+def test_a_stream_has_its_marks_back_within_3_s_when_a_radio_that_rewrites_mac_addresses_is_replaced(roofs):
+    roofs.wire("a", "b"), roofs.wire("b", "c")
+    roofs.route("abc")
+    rewrite_macs(roofs["b"], "to-a")
+    roofs.start()
+
+    async def story(client):
+        async with at_the_top(client, "news", roofs["c"].v4):
+            await until(lambda: "00:00:99" in roofs["b"].namespace.run("nft list ruleset"), "the first radio")
+            await asyncio.sleep(2)
+            await comes_to_be_the_sender(roofs["a"].namespace, roofs["c"])
+            rewrite_macs(roofs["b"], "to-a", "02:00:00:00:00:98")  # The later rule has the last word.
+            async with asyncio.timeout(3):
+                await comes_to_be_the_sender(roofs["a"].namespace, roofs["c"])
 
     roofs.play("a", story)
