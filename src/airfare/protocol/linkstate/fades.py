@@ -29,7 +29,7 @@ _decode = msgpack.Decoder(list[tuple[tuple[int, int], float]]).decode
 
 class Fades:
     def __init__(self, peers: Peers, disk: Disk, on_change: Callable[[], None]) -> None:
-        self.left: ChannelLoads = ()  # in thousandths. A channel is missing if the disk does not know of it
+        self.left: ChannelLoads = ()  # in thousandths. A channel is missing if its fades are unknown
         self._peers, self._disk, self._on_change = peers, disk, on_change
         try:
             self._before: Capacities = dict(_decode(disk.image.get(DISK_KEY, b"\x90")))
@@ -56,7 +56,7 @@ class Fades:
         self.measure()
 
     def measure(self) -> None:
-        """Takes in the radio's readings. A link that is down has no seats, and so has not faded."""
+        """Takes in the radio's readings. A link that is down may have faded to anything before it went."""
         self._highest = {place: max(kbps, self._kbps(*place)) for place, kbps in self._highest.items()}
         if any(kbps > WOBBLE * self._saved.get(place, 0) for place, kbps in self._highest.items()):
             self._save()
@@ -69,6 +69,8 @@ class Fades:
             kbps = self._kbps(tag, channel)
             share = math.ceil(PERMILLE * kbps / before) if 0 < kbps < before else PERMILLE
             left[channel] = min(left.get(channel, PERMILLE), share)
+        for place in filter(self._is_down, self._before):
+            left.pop(place[1], None)
         if tuple(left.items()) != self.left:
             self.left = tuple(left.items())
             self._tell_alarm.within(BEAT_S)
@@ -88,6 +90,12 @@ class Fades:
     def _kbps(self, tag: int, channel: int) -> float:
         peer = self._peers.by_tag.get(tag)
         return peer.link.kbps if peer and peer.link and peer.link.channel == channel else 0
+
+    def _is_down(self, place: tuple[int, int]) -> bool:
+        """A link that the radio does not list is not down, since its other end may have yet to boot."""
+        tag, channel = place
+        peer = self._peers.by_tag.get(tag)
+        return bool(peer and peer.link and peer.link.channel == channel and not peer.link.kbps)
 
     def _tell(self) -> None:
         """Polls the neighbours for as long as a link is faded, because nothing acknowledges the figures in a poll."""

@@ -1,0 +1,79 @@
+"""A stream stalls on g-h-a-b-e, and a start on the rival link c-d does not fit beside it. The seat must outlast that."""
+
+from itertools import pairwise
+
+import pytest
+
+from airfare.model.stream import State
+from airfare_lab.scenario import Crash, Heal, Partition, Pause, Restart, Resume, Stop
+from tests.protocol.meshes import link, rates, start
+from tests.protocol.test_silent_neighbours import WRONG, admitted_at, play
+
+
+def chain(ends, hearing, *events, reroute_s=2, **mbps):
+    mbps = {"ab": 0.8} | mbps
+    hops = enumerate(map("".join, pairwise("ghabe")), 2)
+    links = [link("cd", 0.8), *(link(hop, mbps.get(hop, 40), channel=1 if hop == "ab" else n) for n, hop in hops)]
+    return play([hearing], (), (0, 0), start(0, ends, "old"), *events, links=links, reroute_s=reroute_s, duration_s=42)
+
+
+def down(since, until, mbps=0.8):
+    return (0, mbps), (since, 0), (until, mbps)
+
+
+def rival(t):
+    return start(t, "cd", "new", priority=5)
+
+
+def assert_that_the_stream_keeps_its_seat(broken, lines):
+    assert not admitted_at(lines, "new")
+    assert rates(lines, "old")[-1].state is State.ACTIVE
+    assert not broken & WRONG
+
+
+@pytest.mark.parametrize("hearing", ["ac", "bc"])
+@pytest.mark.parametrize("side", ["abcd", "habcd", "acd"])
+def test_between_the_end_of_a_partition_and_the_return_of_the_routes(side, hearing):
+    assert_that_the_stream_keeps_its_seat(*chain("ge", hearing, Partition(20, tuple(side)), Heal(25), rival(24)))
+
+
+def test_when_a_paused_relay_wakes_without_a_route():
+    events = Pause(20, "b"), Resume(26, "b"), rival(23.8)
+    assert_that_the_stream_keeps_its_seat(*chain("gb", "ac", *events, gh=down(20.7, 26.7, 40)))
+
+
+EARLIER = {
+    "a stream": (start(8, "cd", "small", "50"), Stop(13, "small")),
+    "a partition": (Partition(8, ("c", "d")), Heal(8.2)),
+}
+
+
+@pytest.mark.parametrize("events", EARLIER.values(), ids=EARLIER)
+def test_on_a_link_that_is_down_whatever_the_rival_has_had_before(events):
+    assert_that_the_stream_keeps_its_seat(*chain("he", "ac", *events, rival(24), ab=down(20, 27)))
+
+
+AWAY = {
+    "crash": (Crash(21, "a"), Restart(21.5, "a"), rival(23)),
+    "quick restart": (Crash(20.1, "a"), Restart(20.2, "a"), rival(23)),
+    "pause": (Pause(21, "a"), Resume(25, "a"), rival(25.2)),
+    "power cut": (Crash(20, "a"), Crash(20, "b"), Restart(22, "a"), Restart(22, "b"), rival(23)),
+}
+
+
+@pytest.mark.parametrize("reroute_s", [None, 2])
+@pytest.mark.parametrize("hearing", ["ac", "bc"])
+@pytest.mark.parametrize("events", AWAY.values(), ids=AWAY)
+def test_on_a_link_that_is_down_while_its_guard_restarts(events, hearing, reroute_s):
+    assert_that_the_stream_keeps_its_seat(*chain("he", hearing, *events, reroute_s=reroute_s, ab=down(20, 28)))
+
+
+def test_but_it_lapses_if_that_link_stays_down():
+    _, lines = chain("he", "ac", *AWAY["crash"], reroute_s=None, ab=((0, 0.8), (20, 0)))
+    assert 30 < admitted_at(lines, "new") < 36
+
+
+@pytest.mark.parametrize(("end", "hearing"), [("b", "bc"), ("a", "ac")])
+def test_on_a_link_that_has_faded_and_gone_down_while_one_end_was_away(end, hearing):
+    events, fading = (Crash(20, end), Restart(23, end), rival(22.3)), ((0, 10), (21.4, 0.8), (22.5, 0), (28.5, 0.8))
+    assert_that_the_stream_keeps_its_seat(*chain("he", hearing, *events, ab=fading))
