@@ -1,4 +1,4 @@
-"""A stream stalls on g-h-a-b-e, and a start on the rival link c-d does not fit beside it. The seat must outlast that."""
+"""A stream stalls on g-h-a-b-e, and keeps its seat against a start on the rival link c-d."""
 
 from itertools import pairwise
 
