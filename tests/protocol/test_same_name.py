@@ -6,7 +6,8 @@ from msgspec.structs import replace
 from airfare.model import stream
 from airfare.model.stream import Result, State
 from airfare.protocol.relay import Relay
-from airfare_lab.scenario import Crash, Pause, Restart, Resume
+from airfare.protocol.transport.peers import Peers
+from airfare_lab.scenario import Crash, Hearing, Pause, Restart, Resume
 from airfare_lab.simulator import Simulation
 from tests.protocol.meshes import LADDERS, ask, epoch_of, link, mesh, rates, start
 
@@ -160,3 +161,24 @@ def test_a_home_saves_again_after_its_only_neighbour_is_renamed():
     simulation = Simulation(mesh(links, start(1, "ha"), Crash(10, "a"), duration_s=400))
     simulation.run_until(330)
     assert ask(simulation, "h", stream.Stop("s")).result is Result.OK
+
+
+TWO_BOXES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-two-boxes-and-their-air.md")
+
+
+@pytest.mark.parametrize("is_on", [False, pytest.param(True, marks=TWO_BOXES)])
+def test_their_common_neighbour_squeezes_no_start_in_while_both_run(is_on):
+    links = link("hb", 0.9), link("ha", channel=2), link("ac", 0.9), link("na", channel=2, cost=9)
+    events = start(1, "hb"), Crash(0, "n"), *[Restart(10, "n", "empty")][:is_on], start(40, "ac", "late")
+    hears = Hearing("a", "h", 1), *[Hearing("a", "n", 1)][:is_on]
+    simulation = Simulation(mesh(links, *events, hears=hears, duration_s=100), make_relay=Box)
+    assert not [rate for rate in rates(simulation.finish(), "late") if rate.kbps]
+
+
+@TWO_BOXES
+def test_a_home_goes_on_once_the_other_box_is_off_although_their_neighbour_runs_1_0_0(monkeypatch):
+    """That release does not start afresh when it verifies an earlier epoch again."""
+    monkeypatch.setattr(Peers, "was_misled", property(lambda _: False, lambda *_: None), raising=False)
+    simulation = two_boxes("a", Crash(13, "n"))
+    simulation.run_until(60)
+    assert simulation.grant("via-a").state is State.ACTIVE
