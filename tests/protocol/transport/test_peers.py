@@ -7,8 +7,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from airfare.protocol.constants import HOP_S, PROBE_S, SILENCE_S, STALL_S
+from airfare.protocol.transport.datagram import Header
 from airfare.protocol.transport.feed import Urgency
-from airfare.protocol.transport.handshake import Trust
+from airfare.protocol.transport.handshake import Handshake, Trust
 from airfare.protocol.transport.liveness import PeerState
 from airfare.protocol.transport.message import Topic
 from airfare.protocol.wire import Capacity
@@ -142,3 +143,10 @@ def test_a_mirror_ends_equal_to_its_feed_whatever_is_lost_repeated_reordered_or_
     pair.delays = lambda sender: [0.15]
     pair.run(10)
     assert pair.peer_of("b").lane(Topic.VIEW).mirror.entries == feed.entries
+
+
+def test_an_answer_to_a_poll_from_before_the_last_proof_proves_no_epoch():
+    """It may be a recording of the neighbour's earlier life, played while the neighbour is down."""
+    handshake = Handshake()
+    handshake.on_proof(Header(tag=1, counter=1, epoch=7), last_poll=5)
+    assert not handshake.is_proof(5) and handshake.is_proof(6)
