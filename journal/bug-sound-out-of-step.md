@@ -14,3 +14,5 @@
 
 **A tester of this fix** found that it dropped a third of a recording whose size or channels change part-way, because ffmpeg then begins its filters again. The picture now has no such filter, and the sound is first made stereo in a file of its own
 (`test_a_recording_whose_size_and_channels_change_keeps_all_of_its_picture_and_sound`).
+
+The next tester found that a dropout of 2 s then put all later sound out of step, because a source whose tracks begin together had skipped that step. None skips it now (`test_the_sound_stays_in_step_after_a_dropout`). No tester has tried that last change.

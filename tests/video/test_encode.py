@@ -90,6 +90,12 @@ def test_a_recording_whose_size_and_channels_change_keeps_all_of_its_picture_and
     assert flash_and_beep(pack(video)) == pytest.approx((4, 4), abs=0.15)
 
 
+def test_the_sound_stays_in_step_after_a_dropout(tmp_path):
+    dropout = "-af", "aselect='not(between(t,1,3))'"
+    ffmpeg.run([*FLASH, *BEEP, *dropout, "-c:v", "libx264", "-c:a", "flac", str(tmp_path / "film.mkv")])
+    assert flash_and_beep(pack(tmp_path / "film.mkv")) == pytest.approx((4, 4), abs=0.15)
+
+
 def flash_and_beep(title):
     finders = "-map", "0:v:0", "-vf", "blackdetect=d=0.1", "-map", "0:a:0", "-af", "silencedetect=d=0.1"
     log = ffmpeg.run(["-copyts", "-i", str(title / "master.m3u8"), *finders, *ffmpeg.NOWHERE])
