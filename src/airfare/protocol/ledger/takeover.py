@@ -6,7 +6,6 @@ home, and may have changes which that box has confirmed: nothing may overwrite i
 """
 
 from airfare.protocol.constants import FORGOTTEN_LEAPS, INCARNATION_LEAP
-from airfare.protocol.ledger import gaps
 from airfare.protocol.ledger.quorum import has_read_quorum, named_in
 from airfare.protocol.wire import Manifest
 
@@ -20,7 +19,7 @@ def _came_after(copy: Manifest, as_read: Manifest | None, own: Manifest, began_i
     """The home may already have fenced above the other box, so a version is not compared with its present fence."""
     is_above = copy.version[0] > max(own.version[0], began_in)
     if as_read is None:
-        knows_our_recovery = set(own.branches[-1:]) <= set(copy.branches) and not gaps.passed_by(copy, own)
+        knows_our_recovery = any(since >= began_in for since, _ in _recoveries(own) & _recoveries(copy))
         return is_above and knows_our_recovery
     return (is_above and copy.version[0] > as_read.version[0]) or copy.fence > max(as_read.fence, own.fence)
 
@@ -32,5 +31,11 @@ def _continues(copy: Manifest, own: Manifest) -> bool:
     """
     is_ours = copy.ledger_id == own.ledger_id
     if is_ours and max(copy.fence, copy.version[0]) < own.fence + FORGOTTEN_LEAPS * INCARNATION_LEAP:
-        return True
+        # A branch that leaves no gap was begun by an abandonment, which is no proof either.
+        return {since for since, _ in set(copy.branches) - set(own.branches)} <= {gap.since for gap in copy.gaps}
     return (is_ours or copy.parent_id == own.ledger_id) and has_read_quorum(own.replicas, named_in(copy))
+
+
+def _recoveries(manifest: Manifest) -> set[tuple[int, int]]:
+    """Those that have left a mark, which only a history that descends from them can have."""
+    return {*manifest.branches, *((gap.since, gap.random) for gap in manifest.gaps)}
