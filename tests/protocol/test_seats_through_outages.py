@@ -73,6 +73,19 @@ def test_but_it_lapses_if_that_link_stays_down():
     assert 30 < admitted_at(lines, "new") < 36
 
 
+WAITS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-restart-by-a-long-dead-link.md")
+
+
+@pytest.mark.parametrize(
+    "events", [(), pytest.param((Crash(50, "a"), Restart(50.5, "a")), marks=WAITS)], ids=["running", "restarted"]
+)
+def test_a_small_start_is_answered_within_10_s_beside_a_link_that_has_long_been_down(events):
+    links = [link("ha", 40, channel=2), link("ab", down(10, 99, 10)), link("be", 40, channel=3), link("cd", 10)]
+    starts = start(0, "he", "old"), start(51.5, "cd", "new", "50")
+    _, lines = play(["ac"], (), (0, 0), *starts, *events, links=links, reroute_s=None, duration_s=70)
+    assert admitted_at(lines, "new") < 61.5
+
+
 @pytest.mark.parametrize(("end", "hearing"), [("b", "bc"), ("a", "ac")])
 def test_on_a_link_that_has_faded_and_gone_down_while_one_end_was_away(end, hearing):
     events, fading = (Crash(20, end), Restart(23, end), rival(22.3)), ((0, 10), (21.4, 0.8), (22.5, 0), (28.5, 0.8))

@@ -153,6 +153,24 @@ async def test_an_origin_that_does_not_know_the_title_still_serves_ranges_of_lon
             assert (await player.get(f"/{name}", headers=VLC | {"Range": "bytes=16-47"})).status == 206
 
 
+LIKE_A_SEGMENT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="see journal/bug-no-seeking-in-a-plain-ts-file.md"
+)
+
+
+@pytest.mark.parametrize("name", ["recording.mp4", pytest.param("recording.ts", marks=LIKE_A_SEGMENT)])
+@in_a_loop
+async def test_a_player_can_seek_in_a_long_recording_that_no_playlist_lists(title, name):
+    async def files(request):
+        return web.FileResponse(title / request.match_info["name"])
+
+    packets = b"G".ljust(188) * 80_000  # two minutes at 1 Mbps
+    (title / name).write_bytes(packets if name.endswith(".ts") else box(b"ftyp", b"") + box(b"mdat", packets))
+    async with server(files) as url, origin(url, Home()) as player:
+        response = await player.get(f"/{name}", headers={"User-Agent": "libmpv", "Range": "bytes=11280000-"})
+        assert response.status == 206
+
+
 @in_a_loop
 async def test_a_resumed_download_is_not_spliced_because_its_segment_has_left_the_live_window(channel):
     text = (channel / "manifest.mpd").read_text().replace('<S d="5"/>', "")

@@ -3,13 +3,14 @@
 import asyncio
 
 import pytest
+from aiohttp import web
 
 from airfare.model.stream import State, Why
 from airfare_video.viewers import reservation
 from airfare_video.viewers.audience import REVIEW_S
 from airfare_video.viewers.booking import Status, Terms
-from tests.video.home import Home, fetch, in_a_loop, origin, until, until_told
-from tests.video.titles import segment
+from tests.video.home import Home, fetch, in_a_loop, origin, server, until, until_told
+from tests.video.titles import segment, write_title
 
 
 async def report(player):
@@ -115,3 +116,31 @@ async def test_an_unmanaged_viewer_obeys_the_mesh_once_its_path_has_relays(title
         home.kbps, home.refusal = kbps, Why.FULL
         monkeypatch.setitem(reservation.ASK_AGAIN_S, Status.UNMANAGED, 0)
         await until_told(player, "Airfare-State", state)
+
+
+class IdleMesh(Home):
+    """It grants each stream its top layer."""
+
+    def _set(self, name, state, kbps=0, cause=None):
+        return super()._set(name, state, kbps and self.starts[name]["ladder"][-1][0], cause)
+
+
+HELD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-file-waits-after-a-low-film.md")
+
+
+@pytest.mark.parametrize("top_bps", [1_500_000, pytest.param(300_000, marks=HELD)])
+@in_a_loop
+async def test_a_player_that_goes_back_from_a_film_to_a_plain_file_is_not_held(tmp_path, top_bps):
+    async def files(request):
+        return web.FileResponse(tmp_path / request.match_info["name"])
+
+    (tmp_path / "clip.mp4").write_bytes(bytes(1000))
+    manifest = write_title(tmp_path / "film") / "manifest.mpd"
+    rates = manifest.read_text().replace("340000", "100000").replace("740000", "200000")
+    manifest.write_text(rates.replace("3100000", str(top_bps)))
+    async with server(files) as url, origin(url, home := IdleMesh(), terms=Terms(idle_s=600)) as player:
+        await fetch(player, "/clip.mp4")
+        await fetch(player, "/film/manifest.mpd")
+        await until(lambda: [start["ladder"][0][0] < 500 for start in home.running()] == [True])  # the film's stream
+        await fetch(player, "/film/low-01.m4s")
+        assert (await player.get("/clip.mp4")).headers["Airfare-State"] == "active"

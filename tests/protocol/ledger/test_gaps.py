@@ -206,6 +206,21 @@ def test_such_a_follower_keeps_no_start_of_that_name_waiting_and_is_denied_once_
     assert ask(simulation, "h", stream.Refresh("typo")).result is Result.UNKNOWN
 
 
+HELD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-an-unknown-name-is-held.md")
+
+
+@pytest.mark.parametrize(
+    ("back", "asked_early"),
+    [("hxyz", "typo"), ("hxz", "other"), pytest.param("hxz", "typo", marks=HELD)],
+    ids=["all are back", "not followed during the recovery", "followed during the recovery"],
+)
+def test_a_follower_of_an_unknown_name_is_told_so_once_its_home_has_recovered(back, asked_early):
+    simulation = play(star("xyz", *crash(10, "hxyz"), *restart(11, back), duration_s=90))
+    follow_like_curl(simulation, asked_early, 12, 40)
+    simulation.run_until(50)
+    assert ask(simulation, "h", stream.Refresh("typo")).result is Result.UNKNOWN
+
+
 def test_another_stream_that_has_taken_the_name_since_stays():
     simulation, back_at = outvoted(start_and_stop, 80)
     confirmed(simulation, stream.Start(stream.Stream("cam", "z", LADDERS["flat"], 60)))

@@ -7,8 +7,11 @@ import pytest
 from airfare.model.stream import Borrowing
 from airfare.radio.linux.shaping.classes import (
     CATCH_UP_CHECKS,
+    FRAME_BYTES,
+    GRANTED,
     HOUSEHOLDS,
     LAYERED_QUEUE_BYTES,
+    LAYERED_QUEUE_S,
     RESOLUTION,
     ROOT,
     SMALL,
@@ -84,3 +87,16 @@ def test_a_borrower_makes_room_for_small_packets_and_other_traffic_within_the_pa
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it yields to small packets and other traffic")
 def test_a_borrower_is_sure_of_its_whole_grant_on_a_full_link():
     assert rates_on_a_full_link(7350)[HOUSEHOLDS.start] >= 19_000 - 7350
+
+
+TOO_LONG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-layers-behind-downloads.md")
+
+
+@pytest.mark.parametrize("link_kbps", [50_000, pytest.param(10_000, marks=TOO_LONG)])
+def test_upper_layers_can_wait_no_longer_at_a_later_relay_than_at_their_first(link_kbps):
+    """There they share a queue with downloads, whose TCP fills it."""
+    classes = Classes("mesh0", LightSettings())
+    commands = "\n".join([*classes.build(), *classes.change(Pace(link_kbps), {}, Loans())])
+    queue, limit = re.findall(rf"qdisc .* parent {class_id(GRANTED)} (.*)limit (\d+)", commands)[-1]
+    room_bytes = int(limit) * (FRAME_BYTES if "pfifo" in queue else 1)
+    assert room_bytes / 125 / link_kbps <= LAYERED_QUEUE_S
