@@ -9,6 +9,7 @@ from airfare.protocol.relay import Relay
 from airfare.protocol.transport.peers import Peers
 from airfare_lab.scenario import Crash, Hearing, Pause, Restart, Resume
 from airfare_lab.simulator import Simulation
+from tests.protocol.ledger.stars import backups, restore
 from tests.protocol.meshes import LADDERS, ask, epoch_of, link, mesh, rates, start
 
 
@@ -112,6 +113,46 @@ def test_so_it_does_although_it_meets_one_neighbour_first(c_was_off, setup):
     simulation = two_boxes("abc", *events, setup=setup)
     change(simulation, 20, "n")
     assert listing(simulation, 69) == listing(simulation, 89) == CHANGED
+
+
+OVERWRITTEN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="see journal/bug-a-replacement-that-has-dropped-a-gap.md"
+)
+
+
+@pytest.mark.parametrize(
+    ("cuts", "serves_s"), [(1, 0), pytest.param(4, 0, marks=OVERWRITTEN), pytest.param(1, 660, marks=OVERWRITTEN)]
+)
+def test_a_home_keeps_the_start_of_a_replacement_that_has_been_through_power_cuts(cuts, serves_s):
+    """After each of them, c boots late."""
+    events, until = [Pause(9, "h")], 15 + 30 * cuts + serves_s
+    for t in range(15, 15 + 30 * cuts, 30):
+        events += [*(Crash(t, name) for name in "nac"), Restart(t + 1, "a"), Restart(t + 1, "n"), Restart(t + 20, "c")]
+    simulation = two_boxes("abc", *events, Crash(until + 8, "n"), Resume(until + 18, "h"), duration_s=until + 50)
+    simulation.run_until(until)
+    assert ask(simulation, "n", stream.Start(stream.Stream("fresh", "b", LADDERS["flat"], 0))).result is Result.OK
+    assert "fresh" in listing(simulation, until + 45)
+
+
+@pytest.mark.parametrize("off", ["", pytest.param("b", marks=OVERWRITTEN)], ids=["with both", "without one"])
+def test_a_home_keeps_the_start_of_a_replacement_that_has_its_disk_and_its_two_neighbours(off):
+    """The home is out of range meanwhile. Without b, the replacement goes on after `abandon_after_s`."""
+
+    class OutOfRange(Box):
+        def survey(self, now, survey):
+            is_copy, self.is_copy = self.is_copy, False
+            super().survey(now, survey)
+            self.is_copy = is_copy
+
+    links = link("ha", channel=1), link("hb", channel=2), link("na", channel=1, cost=9), link("nb", channel=2, cost=9)
+    away = Pause(9, "h"), Restart(10, "n"), *(each for name in off for each in (Crash(9, name), Restart(162, name)))
+    scenario = mesh(links, start(1, "ha"), Crash(0, "n"), *away, Crash(160, "n"), Resume(165, "h"), duration_s=200)
+    simulation = Simulation(scenario, make_relay=OutOfRange)
+    restore(simulation, 9.5, {"n": backups(simulation, 9.5, "h")["h"]})
+    simulation.run_until(90)
+    fresh = stream.Start(stream.Stream("fresh", "a", LADDERS["flat"], 0), waited_s=0.1)
+    assert ask(simulation, "n", fresh).result is Result.OK
+    assert "fresh" in listing(simulation, 190)
 
 
 def beside_a_box_with_neighbours_of_its_own():
