@@ -123,15 +123,14 @@ OVERWRITTEN = pytest.mark.xfail(
 @pytest.mark.parametrize(
     ("cuts", "serves_s"), [(1, 0), pytest.param(4, 0, marks=OVERWRITTEN), pytest.param(1, 660, marks=OVERWRITTEN)]
 )
-def test_a_home_keeps_the_start_of_a_replacement_that_has_been_through_power_cuts(cuts, serves_s):
+def test_a_home_keeps_the_changes_of_a_replacement_that_has_been_through_power_cuts(cuts, serves_s):
     """After each of them, c boots late."""
     events, until = [Pause(9, "h")], 15 + 30 * cuts + serves_s
     for t in range(15, 15 + 30 * cuts, 30):
         events += [*(Crash(t, name) for name in "nac"), Restart(t + 1, "a"), Restart(t + 1, "n"), Restart(t + 20, "c")]
     simulation = two_boxes("abc", *events, Crash(until + 8, "n"), Resume(until + 18, "h"), duration_s=until + 50)
-    simulation.run_until(until)
-    assert ask(simulation, "n", stream.Start(stream.Stream("fresh", "b", LADDERS["flat"], 0))).result is Result.OK
-    assert "fresh" in listing(simulation, until + 45)
+    change(simulation, until, "n")
+    assert listing(simulation, until + 45) == CHANGED
 
 
 @pytest.mark.parametrize("off", ["", pytest.param("b", marks=OVERWRITTEN)], ids=["with both", "without one"])
