@@ -96,6 +96,19 @@ def test_the_sound_stays_in_step_after_a_dropout(tmp_path):
     assert flash_and_beep(pack(tmp_path / "film.mkv")) == pytest.approx((4, 4), abs=0.15)
 
 
+CLOSED_UP = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-long-dropout-in-a-ts.md")
+
+
+@pytest.mark.parametrize("name", ["film.mkv", pytest.param("film.ts", marks=CLOSED_UP)])
+def test_the_sound_stays_in_step_after_a_dropout_of_12_s(tmp_path, name):
+    later = (word.replace("d=8", "d=16").replace("4,4.3", "14,14.3") for word in (*FLASH, *BEEP))
+    ffmpeg.run(
+        [*later, "-af", "aselect='not(between(t,1,13))'", "-c:v", "libx264", "-c:a", "ac3", str(tmp_path / name)]
+    )
+    flash, beep = flash_and_beep(pack(tmp_path / name))
+    assert beep == pytest.approx(flash, abs=0.15)
+
+
 def flash_and_beep(title):
     finders = "-map", "0:v:0", "-vf", "blackdetect=d=0.1", "-map", "0:a:0", "-af", "silencedetect=d=0.1"
     log = ffmpeg.run(["-copyts", "-i", str(title / "master.m3u8"), *finders, *ffmpeg.NOWHERE])
