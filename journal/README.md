@@ -137,6 +137,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A clone stops the streams of an origin that is cut off](bug-a-clone-that-is-cut-off.md)
 - [A start was squeezed in beside a relay that crashed just after a fade](bug-a-crash-just-after-a-fade.md)
 - [One flipped bit made a disk old](bug-a-damaged-log.md)
+- [A restarted guard repaid its debt with a seat on a link that was down](bug-a-debt-repaid-onto-a-link-that-is-down.md)
 - [A debt under an old tag](bug-a-debt-under-an-old-tag.md)
 - [Utility dips just before a late start is admitted](bug-a-dip-before-a-late-start.md)
 - [Utility dips when a deal must change in a steady state](bug-a-dip-when-a-deal-changes.md)
@@ -146,6 +147,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A start was squeezed in beside a link that had faded while its relays were down](bug-a-fade-that-nobody-saw.md)
 - [A start was squeezed in beside a link that had faded while its guard was away](bug-a-fade-that-only-the-receiver-saw.md)
 - [One false report disabled a home for good](bug-a-false-incarnation.md)
+- [A plain file waits for 15 s after a film of a low rate](bug-a-file-waits-after-a-low-film.md)
 - [A follower stayed ahead of its home once the absent copies were given up](bug-a-follower-ahead-of-an-old-branch.md)
 - [One follower stalled all of a restarted home's streams](bug-a-follower-with-a-false-version.md)
 - [A home believed the replicas that it had replaced](bug-a-forced-change-of-replicas.md)
@@ -155,6 +157,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A gate stopped a stream after 3 s, and not 15](bug-a-gate-forgets-the-first-burst.md)
 - [A group that does not exist](bug-a-group-that-does-not-exist.md)
 - [A large download was cut after a minute's outage](bug-a-held-download-is-cut.md)
+- [A home overwrites what its replacement has confirmed](bug-a-home-overwrites-its-replacement.md)
 - [A hop's spare time went stale, and put off a stall](bug-a-hops-spare-time-goes-stale.md)
 - [A household's limits could be passed](bug-a-household-with-many-addresses.md)
 - [A replica with a hung disk blocked its home for good](bug-a-hung-replica.md)
@@ -163,6 +166,8 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A late attempt brought back a start that was never committed](bug-a-late-attempt-revived-a-start.md)
 - [A Latin-1 name ended the origin](bug-a-latin-1-name-ends-the-origin.md)
 - [A lease ended on a whole route](bug-a-lease-ends-on-a-whole-route.md)
+- [A restarted relay took a link that had faded and gone down for one that had not faded](bug-a-link-faded-and-went-down-during-a-restart.md)
+- [The sound is early after a long dropout in a `.ts` recording](bug-a-long-dropout-in-a-ts.md)
 - [A history that had skipped far passed for a descendant of its rival](bug-a-long-skip-passed-for-a-descendant.md)
 - [A start that fitted was refused beside a neighbour that had long been starved](bug-a-long-starved-neighbour-refuses-a-start.md)
 - [A start was refused the moment that its lease ended](bug-a-lost-pulse-refuses-a-start.md)
@@ -189,7 +194,9 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A firewall reload left a home that was catching up without its table](bug-a-reload-while-catching-up.md)
 - [A renamed only neighbour](bug-a-renamed-only-neighbour.md)
 - [A repeated start hid a follower](bug-a-repeated-start-hid-a-follower.md)
+- [A home overwrites a replacement that has dropped a gap](bug-a-replacement-that-has-dropped-a-gap.md)
 - [A start was squeezed in beside a silent relay onto which a stream had been rerouted](bug-a-reroute-onto-a-silent-rival.md)
+- [Starts wait after a restart beside a link that has long been down](bug-a-restart-by-a-long-dead-link.md)
 - [The library disowned an acknowledged start](bug-a-restarted-program-disowns-its-start.md)
 - [A start that was brought back undid its own stop or cap](bug-a-restored-start-undoes-a-stop.md)
 - [A resumed download was spliced when the origin took it for another title's](bug-a-resume-is-spliced-across-titles.md)
@@ -198,10 +205,12 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A retried start undid a stop that only an absent disk had](bug-a-retry-after-abandonment.md)
 - [A retry that two old disks had admitted ran for good](bug-a-retry-ran-for-good.md)
 - [A rival history from a rollback won while a second neighbour was down](bug-a-rival-beside-a-dead-neighbour.md)
+- [A rival that had been busy before forgot the last capacity of a link that was down](bug-a-rival-forgot-the-capacity-of-a-link-that-is-down.md)
 - [A home that is rolled back with many stops takes no start](bug-a-rollback-with-many-stops.md)
 - [A rooftop's own address divided its home](bug-a-rooftops-address-divides-its-home.md)
 - [A row of pauses prolonged a wait after it had ended](bug-a-row-of-pauses-prolonged-a-wait.md)
 - [A start was refused for a seat that was counted twice](bug-a-seat-counted-twice.md)
+- [A second box with voters of its own](bug-a-second-box-with-its-own-voters.md)
 - [A second screen name made many channels of one](bug-a-second-screen-name-multiplies-a-channel.md)
 - [A second screen took the first one's share](bug-a-second-screen-takes-the-firsts-share.md)
 - [A relay that has skipped a release does not notice its old neighbour](bug-a-skipped-release-goes-unnoticed.md)
@@ -211,6 +220,8 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A start waited for ever beside a dead relay](bug-a-start-waits-for-ever.md)
 - [A refused start ran, because its number was given twice](bug-a-starts-number-given-twice.md)
 - [A stop was undone by its stream's start](bug-a-stop-that-was-not-saved.md)
+- [A neighbour that no disk named undid later changes, and its own were never salvaged](bug-a-stranger-outranked-the-home.md)
+- [A running home took an overlooked copy for its successor's](bug-a-stranger-passes-for-a-successor.md)
 - [A stream stayed late after a cut](bug-a-stream-stays-late-after-a-cut.md)
 - [A stream that nobody followed lost its rank in a crash, however long it had run](bug-a-stream-that-nobody-followed-lost-its-rank.md)
 - [A sudden fade on 802.11 costs base packets](bug-a-sudden-fade-on-wifi.md)
@@ -236,11 +247,15 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [An outvoted voter undid later changes](bug-an-outvoted-voter-won-later.md)
 - [A start that was never answered evicted a stream](bug-an-unanswered-start-evicts.md)
 - [An admitted stream that fitted stayed stalled after its home's restart](bug-an-unfollowed-stream-stays-stalled.md)
+- [A follower of an unknown name waits for ten minutes](bug-an-unknown-name-is-held.md)
 - [A screen got nothing at an unmanaged rate](bug-an-unmanaged-screen-gets-nothing.md)
 - [A home that is upgraded does not know which streams were followed](bug-an-upgraded-home-forgets-its-followers.md)
 - [The audit and chaos excused squeezed starts and evictions](bug-audit-excused-evictions.md)
 - [Busy links stayed far under the optimum](bug-busy-links-miss-the-optimum.md)
+- [Calls waited behind downloads, and other traffic lost its 5%](bug-calls-wait-behind-downloads.md)
+- [A call waits while downloads start](bug-calls-wait-while-downloads-start.md)
 - [No cap was answered while caps kept coming](bug-caps-in-a-row.md)
+- [Chaos let a home excuse its own wait](bug-chaos-believed-the-homes-voters.md)
 - [The check from outside excused some breaches](bug-checker-excuses.md)
 - [Cloned origins stopped each other's streams](bug-cloned-origins-stop-each-others-streams.md)
 - [A guard took one group for two when a conflict changed hands](bug-conflict-among-rivals.md)
@@ -274,14 +289,17 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [Four starts that are answered late](bug-late-answers-to-starts.md)
 - [An attempt that was given up undid a later cap](bug-late-caps.md)
 - [Chaos passed runs in which a start was late](bug-late-starts-passed-chaos.md)
+- [Upper layers wait behind downloads at a later relay](bug-layers-behind-downloads.md)
 - [A start that a crash interrupted got a misleading answer](bug-listed-and-then-refused.md)
 - [A live segment changed its number](bug-live-segments-change-their-numbers.md)
 - [A relay whose plans outlasted a timeout never ran a stream again](bug-long-plans-stalled-every-stream-for-good.md)
 - [A lying relay could fill the map's memory](bug-lying-relay-fills-the-maps-memory.md)
 - [Thousands of waiting caps are answered late](bug-many-waiting-caps.md)
+- [Marks are lost for some seconds when a bridged radio's address changes](bug-marks-are-lost-when-a-radio-is-replaced.md)
 - [Missing rules were neither reported nor made again](bug-missing-rules.md)
 - [nginx held a follower's grants back](bug-nginx-held-grants-back.md)
 - [The recipe for nginx counted all IPv4 homes as one](bug-nginx-joins-ipv4-homes.md)
+- [A player cannot seek in a plain `.ts` recording](bug-no-seeking-in-a-plain-ts-file.md)
 - [A relay that was restarted to observe went on shaping](bug-observer-kept-shaping.md)
 - [A relay that was catching up kept the rules from before its crash](bug-old-rules-while-catching-up.md)
 - [One address filled the origin's memory](bug-one-address-fills-the-origins-memory.md)
@@ -308,6 +326,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [The routes can misjudge a /64 either way](bug-routes-misjudge-a-64.md)
 - [RTS/CTS stayed on after a restart](bug-rts-stayed-on.md)
 - [Saved prices were dropped before they could be used](bug-saved-prices-are-dropped.md)
+- [A start took a stalled stream's air between a heal and the return of the routes](bug-seats-lost-between-a-heal-and-the-routes.md)
 - [A start took the air of a link that was down for a moment](bug-seats-on-a-link-that-is-down.md)
 - [`send` left its stream running when a proxy turned its WebSocket away](bug-send-left-its-stream-behind-a-proxy.md)
 - [`send` stopped another program's stream](bug-send-stopped-anothers-stream.md)
@@ -337,6 +356,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A link in over 2,048 groups refused and preempted streams that fitted](bug-too-many-groups.md)
 - [What a home confirmed after `--trust-disk` was undone](bug-trust-disk-began-no-branch.md)
 - [Two abandonments with one old disk undid a stop, and lost a start](bug-two-abandonments.md)
+- [Two boxes under one name mislead their common neighbour](bug-two-boxes-and-their-air.md)
 - [Two boxes with one name](bug-two-boxes-with-one-name.md)
 - [A home chose the wrong one of two ledgers](bug-two-ledgers.md)
 - [Two names with one hash](bug-two-names-with-one-hash.md)
@@ -344,6 +364,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [Two old disks outvoted the right one](bug-two-old-disks.md)
 - [A refusal takes just over 10 s when a fade catches two starts](bug-two-starts-in-a-fade.md)
 - [Two chaos runs failed, and were not traced at first](bug-two-untraced-chaos-runs.md)
+- [Chaos runs that are not traced](bug-untraced-chaos-runs.md)
 - [The radio could crash its relay by asking for the links' use](bug-uses-divides-by-zero.md)
 - [The valley test failed now and then](bug-valley-test-failed-now-and-then.md)
 - [One false ask made an honest relay's datagrams unreadable](bug-version-overflow.md)

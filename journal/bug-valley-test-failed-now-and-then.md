@@ -52,3 +52,5 @@ So a relay that is paused during a fade still loses base packets. `test_a_fade_c
 
 **The test.** `test_neither_a_thin_nor_a_lower_pace_waits_for_a_check_of_the_rules` and `test_a_thin_names_no_interface_by_its_index` in `tests/radio/linux/test_enforcer.py`, `tests/daemon/test_raises.py`, and `test_a_sender_hears_of_a_raise_only_once_the_kernel_has_it_and_of_a_cut_at_once` in `tests/radio/linux/test_rules.py`.
 `test_a_restarted_relay_changes_its_streams_classes_in_place_and_repeats_no_others`, `test_a_thin_does_not_wait_for_a_thread_that_is_waiting_for_the_network_lock` and `test_a_thin_does_not_wait_for_tc` in `tests/radio/linux/test_enforcer.py`, `test_the_first_grants_of_a_relay_that_has_just_started_are_enforced_at_once` in `tests/radio/linux/test_rules.py`, and `test_the_event_loop_never_waits_for_the_kernels_network_lock` in `tests/radio/linux/test_radio.py`.
+
+A tester noted that this niceness makes the test easier. With `VALLEY_NICE=0`, which gives the old conditions, it passed 30 times of 30 as six copies on four cores, at `40891cd`.

@@ -91,6 +91,21 @@ This table is of the ninth round. [The list of promises](../docs/promise-list.md
 | The library drops older grants | not checked | these clients are their own; what they are sent is checked |
 | Changes of hearing, jumping clocks, over 5% loss, 1,000 relays, bounded tables, 4,096 followers, forgetting after ten minutes or 512 sessions | not checked | left to chaos, the benchmarks and the other tests |
 
+## The same runs at `40891cd`
+
+All 162 runs were played on the last code, with seed 380947, 40 at a time on 24 cores, which were 63% busy. The host stole 0.71%. An author of the fixes started them, and the checks were not changed.
+They had 153,294 requests, 1,642 faults and 99 lost disks. 107 kept every promise, 45 were only late, none hung, and **10 had a wrong answer:**
+
+| runs | what was wrong |
+| --- | --- |
+| `two-old-disks-and-the-right-one-off`, `-long-off`, `two-old-disks-after-a-rollback`, `start-again-after-two-old-disks` | Confirmed changes were undone while the right disk was off. |
+| `late-cap-with-no-number` | It undid a later cap. |
+| `start-beside-a-loss-of-90-s`, `upper-layers-in-a-long-loss` | A squeezed start, and an overload. |
+| `flood-of-marked-packets` | Other traffic got under 5%. |
+| `unwritable`, `slow-processors` | Three streams were preempted although they fitted, at 82 to 94% by the checker's count. Their guards reported base loads of 133 to 350%. **That is not traced.** |
+
+The upgrade from the real 1.0.0, the rolling upgrade and the rollbacks were late, and had no wrong answer.
+
 ## The twelfth round
 
 This round too was by someone who wrote none of the code. **The check still fails.** The older runs were each played at least once, beside new ones in which faults overlap.

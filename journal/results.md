@@ -2,6 +2,46 @@
 
 ## Toward 1.1.0
 
+These are of the second round of fixes since `60a44b9`, whose last change of code is `40891cd`. Each figure names its commit.
+
+| check | result |
+| --- | --- |
+| [`make outside`](independent-check.md#the-same-runs-at-40891cd), at `40891cd`: 162 runs, 153,294 requests, 1,642 faults, 99 lost disks; 0.71% stolen | **It fails.** 107 runs kept every promise, 45 were late, none hung, and 10 had a wrong answer. Five of those undid a confirmed change, and two are not traced. The checker has lost its excuses since the first round |
+| [The 104 promises](../docs/promise-list.md) | 30 wrong, 18 late, 54 held in whole or in part, and 2 not checked |
+| Testers, on real processes | Three found 28 bugs, in the core, the clients and the operator's tools. Fourteen testers of fixes made about 60 more reports, many of them of regressions. **The last one still found lost data** |
+| 24,000 fresh chaos runs, on commits from `936e60f` to `99ccbaa` | 45 failed: 31 by a dip before a late start, **one by a wrong refusal**, and 13 by lateness or a wait with no end. None lost a change or squeezed a start in. 423 had a late start, and 277 waited for dead relays |
+| 600 more, at `40891cd` | 2 failed, by a dip in utility and by a wait. 10 had a late start, and 7 waited for dead relays |
+| `make verify`, at `40891cd` | 887 cases and 49 million states pass |
+| `make mutants`, at `f4bdba2` | **It fails.** Of 1,498, 23 survived. New tests kill 22 of those. "A second cut leaves no margin" is left, and not traced |
+| Long outages of the ledger, at `794b01f` | 2,000 of 2,000 random runs were right. The ledger has changed since |
+| `test_valley.py` as six copies on four cores, at `40891cd` | 30 of 30, with its relays at niceness 0, as at `60a44b9` |
+| `make players`, at `a8dc24c`, on five crowded cores | **It fails.** 53 cases passed, 9 failed as they do from nginx, and 4 failed otherwise. Played again at `40891cd`, three of those passed and one failed as from nginx |
+| The upgrade from the real 1.0.0, and rollbacks, at `40891cd` | No wrong answer, but late |
+
+What the fixes cost, simulated on seed 44. The new figures are of `02ba111`, and neither scenario broke a promise.
+
+| | `evening`, at `60a44b9` | after the first round | now | `faults`, at `60a44b9` | after the first round | now |
+| --- | --- | --- | --- | --- | --- | --- |
+| Picture | 0.9748 | 0.9711 | **0.956** | 0.9465 | 0.9293 | **0.9164** |
+| Switches a minute | 1.84 | 2.19 | **2.73** | | 5.12 | 5.36 |
+| The slowest 1% of starts, s | 3.68 | 3.71 | 3.70 | | 3.17 | 3.25 |
+| Control traffic, kbps: mean, and busiest relay | 7.1, 112 | 10.6, 244 | 11.4, 251 | 11.0 | 14.5, 307 | 16.7, 312 |
+| Syncs a minute | 5.7 | 10.9 | **21.4** | | 16.0 | 26.5 |
+
+### What is open
+
+[The known issues](../README.md#known-issues) have every open bug, and [the journal](README.md#bugs) has the attempts. The worst:
+
+- **Lost changes.** Two old disks while the right one is off; a backup that is mixed with `--trust-disk` or an abandonment; a second box under one name; a late request without a number.
+  **[A home that is left on can overwrite its replacement's changes](bug-a-replacement-that-has-dropped-a-gap.md). The last fix brought that back,** and was kept because the loss that it mends needs no second box. No further fix has been tried.
+- **Wrong answers.** A start can be squeezed in after 40 s of total loss, or beside two boxes with one name. Upper layers overload after 20 s of loss. Three preemptions and one refusal are not traced.
+- **Waits, which the fixes caused.** Starts wait about 43 s beside nearly any relay that has just died. One 802.11 village with a crash **served 48% of the wanted time,** where it had served 79%. Base loads in beacons might win much of that back, and are not built.
+- **Fault tests that are still easier than they were.** The outside check no longer has a start that is saved, listed and asked again. Four tests of interrupted starts now expect 503, with no expected failures of their own.
+  The test of a stuttering relay is an expected failure, beside a weaker twin. A late run would pass the chaos test of senders that hang up. Neither checker gives a seat to a stream whose link is down.
+- **Not run on this code:** 1,000 real relays, `make hwsim`, `make deb-test`, `make packets`, `make demo`, 1,000 busy trunks, and `make test` ten times or on 2 cores. The queues and tables have changed since `hwsim` and `deb-test` last passed.
+
+## After the first round of fixes
+
 These are of the first round of fixes since `60a44b9`. Each figure names its commit. Some small changes to the ledger came after the check from outside:
 [an undone shortcut](bug-two-old-disks-forget-a-stop.md), and [pauses that counted toward abandonment](bug-a-pause-counted-as-abandonment.md).
 
@@ -32,7 +72,7 @@ What the fixes cost, simulated on seed 44. The new figures are of `eef4f3f`.
 | Control traffic, kbps: mean, and busiest relay | 7.1, 112 | **10.6, 244** | 11.0 | 14.5, 307 |
 | Syncs a minute | 5.7 | **10.9** | | 16.0 |
 
-### What is open
+### What was open then
 
 [The known issues](../README.md#known-issues) have every open bug, and [the journal](README.md#bugs) has the attempts. The worst:
 

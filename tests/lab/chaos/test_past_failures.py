@@ -114,7 +114,7 @@ def test_a_run_that_was_late_is_in_time(seed, late):
     assert not outcome.broken, outcome.describe()
 
 
-UNTRACED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-seven-untraced-chaos-runs.md")
+UNTRACED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-untraced-chaos-runs.md")
 
 
 def replay_untraced(seed, may_break):
@@ -131,5 +131,5 @@ def test_a_start_that_fits_is_not_refused_for_a_seat_that_is_about_to_expire():
 
 @UNTRACED
 def test_starts_and_resumptions_are_in_time_after_many_crashes():
-    seeds = 50001329, 50005252, 50016850, 50017152, 50019245, 50019298
+    seeds = 50001329, 50005252, 50016850, 50017152, 50019245, 50019298, 51000087
     assert not [seed for seed in seeds if replay_untraced(seed, {"answer", "stall", "recovery"})]
