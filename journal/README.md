@@ -217,6 +217,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A slow stream's queue is longer than 0.1 s](bug-a-slow-streams-long-queue.md)
 - [A slow subscription stalled a new stream](bug-a-slow-subscription-stalls-a-new-stream.md)
 - [A stalled stream passed after a restart or a power cut](bug-a-stalled-stream-passes-after-a-restart.md)
+- [A start that a power cut interrupts is sometimes late](bug-a-start-in-a-power-cut-is-late.md)
 - [A start waited for ever beside a dead relay](bug-a-start-waits-for-ever.md)
 - [A refused start ran, because its number was given twice](bug-a-starts-number-given-twice.md)
 - [A stop was undone by its stream's start](bug-a-stop-that-was-not-saved.md)

@@ -11,6 +11,7 @@ These are of the second round of fixes since `60a44b9`, whose last change of cod
 | Testers, on real processes | Three found 28 bugs, in the core, the clients and the operator's tools. Fourteen testers of fixes made about 60 more reports, many of them of regressions. **The last one still found lost data** |
 | 24,000 fresh chaos runs, on commits from `936e60f` to `99ccbaa` | 45 failed: 31 by a dip before a late start, **one by a wrong refusal**, and 13 by lateness or a wait with no end. None lost a change or squeezed a start in. 423 had a late start, and 277 waited for dead relays |
 | 600 more, at `40891cd` | 2 failed, by a dip in utility and by a wait. 10 had a late start, and 7 waited for dead relays |
+| `make test` in a fresh clone, at `2a4e308` | **One of 4,434 tests failed,** by [a late start after a power cut](bug-a-start-in-a-power-cut-is-late.md). That outcome is now an expected failure. The whole suite had passed at `92304c4` |
 | `make verify`, at `40891cd` | 887 cases and 49 million states pass |
 | `make mutants`, at `f4bdba2` | **It fails.** Of 1,498, 23 survived. New tests kill 22 of those. "A second cut leaves no margin" is left, and not traced |
 | Long outages of the ledger, at `794b01f` | 2,000 of 2,000 random runs were right. The ledger has changed since |
