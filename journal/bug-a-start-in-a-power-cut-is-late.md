@@ -8,3 +8,6 @@
 
 **Test.** `test_a_busy_valley_keeps_every_promise_through_a_fade_and_a_power_cut` has its old limits and workload. A run whose only breach is the lateness of a start from the second before the cut is an expected failure, and any other breach fails.
 The mark cannot be strict, since most runs pass.
+
+**How often.** With twelve copies at once on 32 cores, three passed and eight failed in this way. In one the audit said that the same start "was admitted with no grant". That is not traced either, and still fails the test.
+A second reader checked the mark: no failure can pass, but it does not tell a late answer from none at all.
