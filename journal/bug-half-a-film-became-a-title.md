@@ -10,4 +10,4 @@
 
 **Test.** `test_a_half_copied_film_makes_no_title`, in `tests/video/test_encode.py`.
 
-**What is left.** A tester of this fix found that half an AVI or FLV file still passes: ffmpeg has no message that tells those from a whole file with a damaged packet. No fix was tried. `test_a_half_copied_avi_makes_no_title` is an expected failure.
+A tester of this fix found that [half an AVI or FLV file still passed](bug-half-an-avi-became-a-title.md).

@@ -5,7 +5,7 @@ import pytest
 from airfare.model.ladder import check_ladder
 from airfare_video.errors import VideoError
 from airfare_video.manifests import mp4
-from airfare_video.packager import ffmpeg
+from airfare_video.packager import ffmpeg, lengths
 from airfare_video.packager.encode import Encoder
 from tests.video.titles import read_title, steers_to_each_rendition
 
@@ -71,7 +71,7 @@ def test_sound_and_picture_stay_in_step_although_one_begins_later(tmp_path, late
     assert beep == pytest.approx(flash, abs=0.06)
 
 
-@pytest.mark.parametrize("name", ["film.mp4", "film.mkv"])
+@pytest.mark.parametrize("name", ["film.mp4", "film.mkv", "film.flv", "film.mxf"])
 def test_a_half_copied_film_makes_no_title(tmp_path, name):
     video = tmp_path / name
     ffmpeg.run(["-f", "lavfi", "-i", "testsrc2=s=160x90:d=8", "-movflags", "faststart", str(video)])
@@ -115,6 +115,21 @@ def flash_and_beep(title):
     return tuple(float(re.search(rf"{end}: ?([\d.]+)", log)[1]) for end in ("black_end", "silence_end"))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="see journal/bug-half-a-film-became-a-title.md")
 def test_a_half_copied_avi_makes_no_title(tmp_path):
     test_a_half_copied_film_makes_no_title(tmp_path, "film.avi")
+
+
+@pytest.mark.parametrize(
+    "muxer", ["avi", "avi -seekable 0", "flv", "flv -seekable 0", "flv -flvflags add_keyframe_index", "mxf"]
+)
+def test_a_whole_film_is_not_taken_for_a_half_copied_one(tmp_path, muxer):
+    ffmpeg.run([*FLASH, *BEEP, "-f", *muxer.split(), str(video := tmp_path / "film")])
+    assert flash_and_beep(pack(video)) == pytest.approx((4, 4), abs=0.15)
+
+
+def test_an_avi_of_several_parts_is_cut_short_if_its_last_part_is(tmp_path):
+    parts = b"".join(b"RIFF" + (1001).to_bytes(4, "little") + kind.ljust(1002) for kind in (b"AVI ", b"AVIX"))
+    (video := tmp_path / "film.avi").write_bytes(parts)
+    assert not lengths.is_cut_short(video)
+    video.write_bytes(parts[:1500])
+    assert lengths.is_cut_short(video)
