@@ -96,10 +96,7 @@ def test_the_sound_stays_in_step_after_a_dropout(tmp_path):
     assert flash_and_beep(pack(tmp_path / "film.mkv")) == pytest.approx((4, 4), abs=0.15)
 
 
-CLOSED_UP = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-long-dropout-in-a-ts.md")
-
-
-@pytest.mark.parametrize("name", ["film.mkv", pytest.param("film.ts", marks=CLOSED_UP)])
+@pytest.mark.parametrize("name", ["film.mkv", "film.ts"])
 def test_the_sound_stays_in_step_after_a_dropout_of_12_s(tmp_path, name):
     later = (word.replace("d=8", "d=16").replace("4,4.3", "14,14.3") for word in (*FLASH, *BEEP))
     ffmpeg.run(

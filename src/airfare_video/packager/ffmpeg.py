@@ -10,6 +10,7 @@ from pathlib import Path
 from airfare_video.errors import VideoError
 
 NOWHERE = ("-f", "null", "-")
+NO_OUTPUT = "Nothing was written into output file"
 
 
 @dataclass(frozen=True)
@@ -20,6 +21,14 @@ class Source:
     duration_s: float
     has_audio: bool
     sound_after_s: float = 0  # from its first picture to its first sound
+    start_s: float = 0  # the timestamp of its first picture
+    format: str = ""  # as ffmpeg names it
+    options: tuple[str, ...] = ()
+
+    @property
+    def input(self) -> list[str]:
+        """The arguments that read it."""
+        return [*self.options, "-i", str(self.path)]
 
 
 def executable() -> str:
@@ -34,7 +43,9 @@ def command(*arguments: str) -> list[str]:
     return [executable(), "-hide_banner", "-nostdin", "-nostats", "-y", *arguments]
 
 
-def run(arguments: Sequence[str], on_progress: Callable[[float], None] = lambda done_s: None) -> str:
+def run(
+    arguments: Sequence[str], on_progress: Callable[[float], None] = lambda done_s: None, *, needs_output: bool = True
+) -> str:
     """Returns ffmpeg's log. `on_progress` is told how many seconds of video are done."""
     with tempfile.TemporaryFile("w+", errors="replace") as log:
         with subprocess.Popen(
@@ -45,17 +56,18 @@ def run(arguments: Sequence[str], on_progress: Callable[[float], None] = lambda 
                     on_progress(int(done[1]) / 1e6)
         log.seek(0)
         text = log.read()
-    if process.returncode:
+    if process.returncode and (needs_output or NO_OUTPUT not in text):
         raise VideoError(f"ffmpeg failed: {''.join(text.splitlines()[-1:])}")
     return text
 
 
-def probe(path: Path) -> Source:
+def probe(path: Path, options: tuple[str, ...] = ()) -> Source:
     """The size is as displayed: after any rotation, and in square pixels."""
     path = path.resolve()
+    reading = [*options, "-i", str(path)]
     try:
-        log = _first_frame(path, "-map", "0:V:0", "-vf", "scale=iw*sar:ih,showinfo")
-        sound = _first_frame(path, "-map", "0:a:0", "-af", "ashowinfo") if ": Audio: " in log else None
+        log = _first_frame(*reading, "-map", "0:V:0", "-vf", "scale=iw*sar:ih,showinfo")
+        sound = _first_frame(*reading, "-map", "0:a:0", "-af", "ashowinfo") if ": Audio: " in log else None
     except VideoError as error:
         raise VideoError(f"{path} is not a video that can be read ({error})") from None
     size = re.search(r" s:(\d+)x(\d+) ", log)
@@ -64,11 +76,20 @@ def probe(path: Path) -> Source:
         raise VideoError(f"{path} has no picture, or no known length")
     hours, minutes, seconds = map(float, duration.groups())
     starts = [re.search(r" pts_time:(-?[\d.]+(e-?\d+)?)", each) for each in (log, sound or "")]
-    sound_after_s = float(starts[1][1]) - float(starts[0][1]) if starts[0] and starts[1] else 0
-    duration_s = 3600 * hours + 60 * minutes + seconds
-    return Source(path, int(size[1]), int(size[2]), duration_s, sound is not None, sound_after_s)
+    start_s = float(starts[0][1]) if starts[0] else 0
+    return Source(
+        path,
+        width=int(size[1]),
+        height=int(size[2]),
+        duration_s=3600 * hours + 60 * minutes + seconds,
+        has_audio=sound is not None,
+        sound_after_s=float(starts[1][1]) - start_s if starts[0] and starts[1] else 0,
+        start_s=start_s,
+        format=log.partition("Input #0, ")[2].partition(",")[0],
+        options=options,
+    )
 
 
-def _first_frame(path: Path, *options: str) -> str:
+def _first_frame(*arguments: str) -> str:
     """With the file's own timestamps, since ffmpeg would otherwise shift those of each track to 0."""
-    return run(["-copyts", "-i", str(path), *options, "-frames", "1", *NOWHERE])
+    return run(["-copyts", *arguments, "-frames", "1", *NOWHERE])

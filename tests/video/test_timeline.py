@@ -1,0 +1,74 @@
+"""Recordings whose timestamps jump. Each has a flash and a beep at one moment, after the jump."""
+
+import re
+
+import pytest
+
+from airfare_video.packager import ffmpeg
+from tests.video.test_encode import BEEP, FLASH, flash_and_beep, pack
+
+VIDEO, AUDIO = b"\0\0\1\xe0", b"\0\0\1\xc0"
+"""How their packets begin in a transport stream."""
+
+
+def record(path, length_s=18, *options):
+    """Its flash and beep come 2 s before its end."""
+    marks = f"{length_s - 2},{length_s - 1.7}"
+    inputs = (word.replace("d=8", f"d={length_s}").replace("4,4.3", marks) for word in (*FLASH, *BEEP))
+    codecs = ("-c:v", "libx264", "-g", "25", "-c:a", "aac") if path.suffix == ".ts" else ()
+    ffmpeg.run([*inputs, "-fps_mode", "passthrough", *codecs, *options, str(path)])
+    return path.read_bytes()
+
+
+def without(track, start_s, end_s):
+    select = f"select='not(between(t,{start_s},{end_s}))'"
+    return ("-vf", select) if track == "picture" else ("-af", f"a{select}")
+
+
+@pytest.mark.parametrize("name", ["film.ts", "film.mpg", "film.vob", "film.ogv"])
+@pytest.mark.parametrize("track", ["picture", "sound"])
+def test_a_long_dropout_of_one_track_is_kept(tmp_path, track, name):
+    record(tmp_path / name, 18, *without(track, 2, 14))
+    assert flash_and_beep(pack(tmp_path / name)) == pytest.approx((16, 16), abs=0.15)
+
+
+@pytest.mark.parametrize(("picture_s", "sound_s"), [(12, 12), (11, 13), (9.8, 10.4)])
+def test_dropouts_of_both_tracks_leave_them_in_step(tmp_path, picture_s, sound_s):
+    record(tmp_path / "film.ts", 18, *without("picture", 2, 2 + picture_s), *without("sound", 2, 2 + sound_s))
+    flash, beep = flash_and_beep(pack(tmp_path / "film.ts"))
+    assert beep == pytest.approx(flash, abs=0.15)
+
+
+@pytest.mark.parametrize("offsets_s", [(0, 3600), (3600, 0), (0, 0)], ids=["forwards", "backwards", "from the start"])
+def test_a_splice_is_closed_by_the_same_amount_in_both_tracks(tmp_path, offsets_s):
+    first_s, second_s = map(str, offsets_s)
+    first = record(tmp_path / "a.ts", 8, "-t", "4", "-output_ts_offset", first_s)
+    second = record(tmp_path / "b.ts", 6, "-af", "atrim=start=0.7", "-output_ts_offset", second_s)
+    (tmp_path / "film.ts").write_bytes(first + second)
+    assert flash_and_beep(pack(tmp_path / "film.ts")) == pytest.approx((8, 8), abs=0.2)
+
+
+@pytest.mark.parametrize("late", [("-vf", "trim=start=12"), ("-af", "atrim=start=12")], ids=["picture", "sound"])
+def test_a_track_may_begin_long_after_the_other(tmp_path, late):
+    record(tmp_path / "film.ts", 18, *late)
+    flash, beep = flash_and_beep(pack(tmp_path / "film.ts"))
+    assert beep == pytest.approx(flash, abs=0.15)
+
+
+def test_a_dropout_is_kept_while_the_clock_wraps_around(tmp_path):
+    record(tmp_path / "film.ts", 18, *without("sound", 2, 14), "-output_ts_offset", str(2**33 // 90_000 - 8))
+    assert flash_and_beep(pack(tmp_path / "film.ts")) == pytest.approx((16, 16), abs=0.15)
+
+
+@pytest.mark.parametrize(
+    ("track", "packets", "byte"),
+    [(VIDEO, [50], 2), (VIDEO, [150], 2), (AUDIO, [10], 2), (VIDEO, range(20, 320, 2), 1)],
+    ids=["picture early", "picture late", "sound", "many, and by minutes"],
+)
+def test_damaged_timestamps_shift_nothing(tmp_path, track, packets, byte):
+    content = bytearray(record(tmp_path / "film.ts", 18, "-bf", "0"))
+    headers = [found.start() for found in re.finditer(track, content)]
+    for packet in packets:
+        content[headers[packet] + 9 + byte] ^= 0x10
+    (tmp_path / "film.ts").write_bytes(content)
+    assert flash_and_beep(pack(tmp_path / "film.ts")) == pytest.approx((16, 16), abs=0.15)
