@@ -14,7 +14,10 @@ The tester's calls on 6 Mbps now wait at most 33 ms once the downloads have sett
 **What was tried first.** With only that, other traffic also took the small packets' unused 10% out of the downloads' grants. So while their rates are cut, it borrows after them.
 
 **The cost.** On a full link a borrower is no longer sure of its whole grant. Four downloads got 11,231 of their 11,600 kbps beside greedy other traffic.
-Beyond the first hop, they share a queue with other streams' upper layers, which can lose packets with them under a flood. Base layers have their own queue.
+Beyond the first hop, they then shared a queue with other streams' upper layers, which was [another bug](bug-layers-behind-downloads.md).
+
+**Why that cost cannot be avoided.** The brief has streams granted up to 95% of a link. The documents add that a grant is a floor, that other traffic always has 5%, and that small packets go first. With headers, the first two already come to over 100%, and any call is on top.
+If all of them send at once, one must yield. Letting calls and other traffic yield was the bug above. Downloads lose only time, and get back at once whatever the other two leave.
 
 **The tests.** In `tests/gate/test_evening.py`: `test_a_call_does_not_wait_behind_downloads_at_the_gateway`, `test_a_call_does_not_wait_behind_downloads_that_have_reserved_a_slow_link` and `test_other_traffic_has_5_percent_and_a_film_its_grant_on_a_link_that_downloads_have_filled`.
 `test_a_borrower_makes_room_for_small_packets_and_other_traffic_within_the_pace` checks the sum. `test_a_borrower_is_sure_of_its_whole_grant_on_a_full_link` is an expected failure.

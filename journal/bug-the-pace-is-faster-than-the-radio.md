@@ -17,7 +17,8 @@ With the first two causes mended, the run still lost over 900 base packets altho
 ARP and neighbour discovery have their own class, which goes first but stays within the pace. The run then lost no base packet and no routing packet, and nothing stalled.
 
 **The cost.** A paced interface is 3 to 6% slower. In that run other traffic gets 4.4% of the link, and not the promised 5%, so the run still fails. Both promises cannot hold there: the stream's frames take 5,837 kbps, control and routing 61,
-and 5% would be 310, on a link that carries 6,171. Base layers come first. In the same run, on busy cores, routing packets took just over the 0.02 s that it allows for two hops.
+and 5% would be 310, on a link that carries 6,171. Base layers come first. Guaranteeing the 5% all the same is the second cause above, which lost base packets. Nor is there another way in general: if those 94% are base layers, they fit, so the brief allows neither refusing them nor dropping their packets.
+In the same run, on busy cores, routing packets took just over the 0.02 s that it allows for two hops.
 
 **The tests.** In `tests/radio/linux/test_pace_and_queue.py`: `test_a_paced_interface_sends_no_faster_than_its_radio`, `test_what_a_flood_is_sure_of_fits_beside_a_stream_that_fills_its_link`
 and `test_a_neighbours_address_is_resolved_although_other_traffic_has_filled_its_queue`. `test_other_traffic_is_sure_of_5_percent_beside_a_stream_that_fills_its_link` is an expected failure.

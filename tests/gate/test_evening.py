@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import time
 from functools import partial
 
@@ -15,7 +16,8 @@ from airfare_lab.packets.receivers import Call
 from airfare_lab.packets.rooftop import API
 from airfare_lab.packets.script import Habit, Plan, Script, Trunk
 from tests.radio.linux.namespaces import require
-from tests.radio.linux.traffic import Download, until
+from tests.radio.linux.roofs import start
+from tests.radio.linux.traffic import Download, Traffic, until
 
 pytestmark = pytest.mark.realtime
 
@@ -172,6 +174,37 @@ def test_a_call_does_not_wait_behind_downloads_that_have_reserved_a_slow_link(tm
     assert delays[len(delays) * 9 // 10] < CALL_S
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="beyond the gateway, it shares a queue with their lanes")
 def test_a_call_does_not_wait_behind_downloads_that_are_starting(tmp_path):
     assert delays_of_a_call(tmp_path, SLOW_SECOND_HOP, at_their_start=True)[-1] < CALL_S
+
+
+@pytest.mark.parametrize("layers", [2, 6])
+def test_upper_layers_do_not_wait_behind_downloads_at_a_later_relay(tmp_path, layers):
+    """A copy with no grant takes its 5% there. The sixth layer has the same mark as the downloads."""
+    ladder = tuple((1200 * n / layers, 50.0 + n) for n in range(1, layers + 1))
+
+    async def story(mesh, stack, client):
+        async def the_link_is_reserved():
+            return sum(await gate_grants(client)) > 0.9 * 6000 - 1200
+
+        town, dale = mesh.gateways[0], mesh.rooftops["dale"]
+        async with Sender(client, "news") as sender:
+            await start(sender, Stream("news", dale.v4, ladder, time.time(), port=5004))
+            await until(lambda: sender.grant.kbps == 1200, "the top layer")
+            ends = [(mesh.internet, each.namespace, each.address) for each in mesh.households]
+            for each in *ends, (town.namespace, dale.namespace, dale.v4):
+                stack.enter_context(contextlib.closing(Download(*each, FILE_PORT, b"cubic")))
+            news = stack.enter_context(contextlib.closing(Traffic(town.namespace, dale.namespace, dale.v4, 5004)))
+            playing = asyncio.create_task(news.play(ladder, lambda: sender.grant.kbps))
+            await eventually(the_link_is_reserved, "the downloads to reserve the link")
+            await asyncio.sleep(20)  # for TCP to fill the queue
+            first = news.sent[layers - 1]
+            await asyncio.sleep(5)
+            playing.cancel()
+            await asyncio.sleep(1)
+        delays = sorted(news.delays_s(layers - 1, range(first, news.sent[layers - 1])))
+        print(f"the top layer's median delay is {delays[len(delays) // 2]:.3f} s, and its worst {delays[-1]:.3f} s")
+        assert delays[len(delays) * 9 // 10] < 0.1 and delays[-1] < math.inf
+
+    households = (Plan("dale", Habit.WATCH),) * 4
+    play(tmp_path, Script(duration_s=60, gateways=("town",), trunks=SLOW_SECOND_HOP, households=households), story)

@@ -8,7 +8,8 @@ import pytest
 
 from airfare.gate.household import Household
 from airfare.gate.settings import Pool
-from airfare.gate.table import VOICE_MARK, Counts, Table
+from airfare.gate.table import Counts, Table
+from airfare.model.marks import VOICE_MARK
 from airfare.radio.linux.enforcer import TcEnforcer
 from airfare.radio.linux.shaping.programs import succeeds
 from airfare.radio.settings import InterfaceSettings, LightSettings, LinuxSettings

@@ -89,12 +89,8 @@ def test_a_borrower_is_sure_of_its_whole_grant_on_a_full_link():
     assert rates_on_a_full_link(7350)[HOUSEHOLDS.start] >= 19_000 - 7350
 
 
-TOO_LONG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-layers-behind-downloads.md")
-
-
-@pytest.mark.parametrize("link_kbps", [50_000, pytest.param(10_000, marks=TOO_LONG)])
+@pytest.mark.parametrize("link_kbps", [50_000, 10_000])
 def test_upper_layers_can_wait_no_longer_at_a_later_relay_than_at_their_first(link_kbps):
-    """There they share a queue with downloads, whose TCP fills it."""
     classes = Classes("mesh0", LightSettings())
     commands = "\n".join([*classes.build(), *classes.change(Pace(link_kbps), {}, Loans())])
     queue, limit = re.findall(rf"qdisc .* parent {class_id(GRANTED)} (.*)limit (\d+)", commands)[-1]

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import socket
 import struct
 import threading
@@ -41,10 +42,12 @@ class Traffic:
         self._in.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMP, 1)
         self._in.bind(self._to)
         self.sent = Counter()  # by layer
+        self._sent_at = {}  # by layer and number
         self._arrivals = []  # wall time by the kernel's stamp, layer, number
 
     def send(self, layer, *, marked_as=None):
         self._out.setsockopt(*self._mark, traffic_class(layer if marked_as is None else marked_as))
+        self._sent_at[layer, self.sent[layer]] = time.time()
         with contextlib.suppress(OSError):  # no route
             self._out.sendto(_HEADER.pack(layer, self.sent[layer]).ljust(PAYLOAD_BYTES), self._to)
         self.sent[layer] += 1
@@ -78,6 +81,11 @@ class Traffic:
     def lost(self, layer, numbers):
         return set(numbers) - {number for _, of, number in self.arrivals() if of == layer}
 
+    def delays_s(self, layer, numbers):
+        """Infinite for a packet that was lost."""
+        arrived_at = {number: at for at, of, number in self.arrivals() if of == layer}
+        return [arrived_at.get(number, math.inf) - self._sent_at[layer, number] for number in numbers]
+
     async def layers_that_pass(self, layers):
         """Sends one packet of each."""
         before = len(self.arrivals())
@@ -94,13 +102,15 @@ class Traffic:
 class Download:
     """One greedy TCP connection, from one namespace to an address in another."""
 
-    def __init__(self, source, sink, address, port):
+    def __init__(self, source, sink, address, port, congestion_control=None):
         family = socket.AF_INET6 if ":" in address else socket.AF_INET
         with sink.entered(), socket.create_server((address, port), family=family) as listener:
             with source.entered():
                 self._out = socket.create_connection((address, port), timeout=30)
             self._in = listener.accept()[0]
         self._out.settimeout(None)
+        if congestion_control:
+            self._out.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, congestion_control)
         self.received = 0
         self._threads = [threading.Thread(target=work) for work in (self._send, self._receive)]
         for thread in self._threads:
