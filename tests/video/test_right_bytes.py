@@ -153,12 +153,7 @@ async def test_an_origin_that_does_not_know_the_title_still_serves_ranges_of_lon
             assert (await player.get(f"/{name}", headers=VLC | {"Range": "bytes=16-47"})).status == 206
 
 
-LIKE_A_SEGMENT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="see journal/bug-no-seeking-in-a-plain-ts-file.md"
-)
-
-
-@pytest.mark.parametrize("name", ["recording.mp4", pytest.param("recording.ts", marks=LIKE_A_SEGMENT)])
+@pytest.mark.parametrize("name", ["recording.mp4", "recording.ts"])
 @in_a_loop
 async def test_a_player_can_seek_in_a_long_recording_that_no_playlist_lists(title, name):
     async def files(request):
@@ -169,6 +164,65 @@ async def test_a_player_can_seek_in_a_long_recording_that_no_playlist_lists(titl
     async with server(files) as url, origin(url, Home()) as player:
         response = await player.get(f"/{name}", headers={"User-Agent": "libmpv", "Range": "bytes=11280000-"})
         assert response.status == 206
+
+
+def transport_stream(path, length_s, options=""):
+    encoding = f"-f lavfi -i testsrc2=s=64x36:r=10 -f lavfi -i sine -t {length_s} -c:v libx264 -g 10 {options}"
+    ffmpeg.run([*encoding.split(), str(path)])
+    return path.read_bytes()
+
+
+@pytest.mark.parametrize(
+    ("length_s", "options", "is_a_segment"),
+    [
+        (2, "", True),
+        (20, "-muxrate 4M", True),
+        (2, "-vn", True),
+        (20, f"-output_ts_offset {2**33 // 90_000 - 8}", True),
+        (40, "", False),
+        (40, "-vn", False),
+        (40, f"-output_ts_offset {2**33 // 90_000 - 8}", False),
+    ],
+)
+@in_a_loop
+async def test_a_restarted_origin_tells_a_segment_from_a_recording_by_its_timestamps(
+    tmp_path, length_s, options, is_a_segment
+):
+    async def files(request):
+        return web.FileResponse(tmp_path / request.match_info["name"])
+
+    whole = transport_stream(tmp_path / "some.ts", length_s, options)
+    async with server(files) as url, origin(url, Home()) as player:
+        response = await player.get("/some.ts", headers=VLC | {"Range": "bytes=1000-"})
+        assert (response.status, response.content_length) == (
+            (200, len(whole)) if is_a_segment else (206, len(whole) - 1000)
+        )
+
+
+@pytest.mark.parametrize(("has_just_restarted", "status"), [(False, 206), (True, 200)])
+@in_a_loop
+async def test_a_player_can_seek_in_a_short_recording_that_it_has_opened(tmp_path, has_just_restarted, status):
+    """Just after a restart, the request may be another player's, which holds a part of another rendition."""
+
+    async def files(request):
+        return web.FileResponse(tmp_path / request.match_info["name"])
+
+    transport_stream(tmp_path / "clip.ts", 2)
+    terms = Terms(began_at=time.monotonic() + 600) if has_just_restarted else Terms()
+    async with server(files) as url, origin(url, Home(), terms=terms) as player:
+        await fetch(player, "/clip.ts", headers=VLC | {"Range": "bytes=0-"})
+        assert (await player.get("/clip.ts", headers=VLC | {"Range": "bytes=1000-"})).status == status
+
+
+@in_a_loop
+async def test_no_other_rendition_is_sent_under_the_name_of_a_segment_that_could_pass_for_a_recording(tmp_path):
+    for name, size in (("low", "64x36"), ("high", "128x72")):
+        transport_stream(tmp_path / f"{name}.m3u8", 80, f"-s {size} -hls_time 40")
+    (tmp_path / "master.m3u8").write_text(MASTER)
+    (home := Home()).kbps = 500
+    async with origin(tmp_path, home) as player:
+        await fetch(player, "/master.m3u8", headers=VLC)
+        assert await fetch(player, "/high1.ts", headers=VLC) == (tmp_path / "high1.ts").read_bytes()
 
 
 @in_a_loop

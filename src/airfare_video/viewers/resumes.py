@@ -20,6 +20,8 @@ class Resumes:
         self._complete_from = forgot_at + RESUMED_WITHIN_S
         self.has_sent_unchosen = False
         """Whether a file went out as it is, under a name that the origin may later choose under."""
+        self.opened: str | None = None
+        """The latest file that was asked for from its beginning, and went out as it is."""
 
     @property
     def has_chosen(self) -> bool:
