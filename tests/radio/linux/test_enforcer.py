@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import json
 import re
+import select
 import socket
 import threading
 import time
@@ -22,7 +23,7 @@ from airfare.radio.linux import enforcer as enforcer_module
 from airfare.radio.linux.enforcer import Observer, TcEnforcer
 from airfare.radio.linux.wire import Wire
 from airfare.radio.settings import InterfaceSettings, LinuxSettings
-from tests.radio.linux.roofs import wrap
+from tests.radio.linux.roofs import udp_socket, wrap
 from tests.radio.linux.traffic import Download, Traffic, until
 
 pytestmark = pytest.mark.realtime
@@ -30,6 +31,7 @@ pytestmark = pytest.mark.realtime
 LADDER = ((500, 50.0), (1000, 60.0), (2000, 70.0), (4000, 80.0))
 SETTINGS = LinuxSettings((InterfaceSettings("mesh0"),))
 V4, V6, PORT = "10.0.0.2", "fd00::2", 5000
+UDP_SEGMENT = 103
 
 
 class Bench:
@@ -335,6 +337,22 @@ def test_tcp_gets_the_grant_of_the_narrowest_stream_that_matches_it(bench, monke
         await until(lambda: enforcer.delivered_kbps("film") == pytest.approx(4000, rel=0.1), "the delivered rate")
 
     monkeypatch.setattr(enforcer_module, "CHECK_S", 0.5)
+    bench.run(story)
+
+
+@pytest.mark.parametrize("mtu", [1500, 9000])
+def test_a_slow_streams_short_queue_takes_jumbo_frames_and_offloaded_packets(bench, mtu):
+    async def story(enforcer):
+        enforcer.resume([matched("slow", 250, protocol="udp", destination_port=PORT)])
+        await applied(enforcer)
+        with udp_socket(bench.here, V4) as source, udp_socket(bench.there, V4) as sink:
+            sink.bind((V4, PORT))
+            source.setsockopt(socket.SOL_UDP, UDP_SEGMENT, mtu - 28)
+            source.sendto(bytes(8000), (V4, PORT))
+            await until(lambda: select.select([sink], [], [], 0)[0], "its packet", 10)
+
+    for each in bench.here, bench.there:
+        each.run(f"ip link set mesh0 mtu {mtu}")
     bench.run(story)
 
 
