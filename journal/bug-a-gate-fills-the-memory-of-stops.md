@@ -12,5 +12,8 @@
 
 **Test.** `test_a_gate_keeps_quiet_streams_rather_than_fill_its_homes_memory_of_stops`, in `tests/gate/test_gate.py`.
 
-**A tester of this fix** filled the table again by restarting a gate with 2,000 streams, which stops them all. The gate now also counts the home's records, and starts nothing beyond 6,500. Its new households then stay at the light rate
+**A tester of this fix** filled the table again by restarting a gate with 2,000 streams, which stops them all. The gate now also counts the home's records, and starts nothing beyond 6,500. Its new households then stayed at the light rate
 (`test_a_gate_starts_no_stream_while_its_home_is_nearly_full_of_an_earlier_gates_stops`).
+
+Now the gate lets its lease run out while it has no room, as it does on a full disk, so they pass as traffic with no grant (`test_nothing_is_held_to_the_light_rate_while_the_home_has_no_room_for_a_gates_streams`). Their downloads then take airtime as if there were no gate.
+They still have no streams, and three promises leave no way round that: a gate that restarts stops its old streams at once, a stop is remembered for ten minutes, and a home's memory is bounded. A stopped name cannot run again, so reusing names saves nothing.

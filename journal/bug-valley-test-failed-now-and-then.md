@@ -48,6 +48,7 @@ It then passed 30 of 30 as six copies on four cores. The old code also passed so
 
 **What is left.** The kernel cannot protect base packets by itself here. The buffer that overflows is in the bridged radio, and the rooftop's interface looks the same whether the link has faded or not, so its queue must act alike in both cases.
 It could drop upper layers whenever the relay has been silent for half a second. That was rejected without a trial: it would lose packets of healthy streams at every hiccup, and would not help a relay that runs but is slow.
+No shorter time would do either: the test's buffer overflows in 0.3 s, and a deeper fade or a smaller buffer sooner, while a healthy relay can be silent for longer than that.
 So a relay that is paused during a fade still loses base packets. `test_a_fade_costs_no_base_packet_although_the_relay_before_it_is_paused` in `tests/radio/linux/test_rules.py` is expected to fail.
 
 **The test.** `test_neither_a_thin_nor_a_lower_pace_waits_for_a_check_of_the_rules` and `test_a_thin_names_no_interface_by_its_index` in `tests/radio/linux/test_enforcer.py`, `tests/daemon/test_raises.py`, and `test_a_sender_hears_of_a_raise_only_once_the_kernel_has_it_and_of_a_cut_at_once` in `tests/radio/linux/test_rules.py`.
