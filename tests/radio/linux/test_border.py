@@ -18,3 +18,13 @@ def trusts_the_radio(*shapes):
 def test_an_address_that_neighbours_share_is_trusted_only_if_they_all_shape():
     assert trusts_the_radio(True, True)
     assert not trusts_the_radio(True, False)
+
+
+def test_a_forged_datagram_neither_displaces_a_neighbour_nor_joins_one_whose_address_is_its_own():
+    own, forged = bytes([1] * 6), [bytes([n] * 6) for n in range(2, 9)]
+    for first, trusted in (own, {own}), (RADIO, {own, RADIO, forged[0]}):
+        border = Border(["air"], 7401)
+        border.note([Inlet("r", "air", own, True, bytes(16))], [])
+        border.note_macs({("air", bytes(16)): [first]})
+        border.note_macs({("air", bytes(16)): [*forged, first]})
+        assert {mac for mac in (own, RADIO, *forged) if mac.hex(":") in "".join(border.chains)} == trusted

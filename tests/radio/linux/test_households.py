@@ -289,7 +289,6 @@ def test_a_stream_keeps_its_marks_behind_a_radio_that_rewrites_mac_addresses(roo
     roofs.play("a", story)
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the old address is kept for 5 s after it was last seen")
 def test_a_stream_has_its_marks_back_within_3_s_when_a_radio_that_rewrites_mac_addresses_is_replaced(roofs):
     roofs.wire("a", "b"), roofs.wire("b", "c")
     roofs.route("abc")

@@ -50,7 +50,7 @@ class Border:
     def __init__(self, interfaces: Sequence[str], port: int) -> None:
         self._interfaces, self._port = interfaces, port
         self._told: tuple[Collection[Inlet], Collection[Crossing]] = (), ()
-        self._macs: dict[Origin, bytes] = {}
+        self._macs: dict[Origin, list[bytes]] = {}
         self._heard: tuple[list[Inlet], list[Crossing]] | None = None
         self.chains: list[str] = []
 
@@ -58,9 +58,20 @@ class Border:
     def awaits_macs(self) -> bool:
         return not _origins(self._told[0]) <= self._macs.keys()
 
+    @property
+    def sees_rewritten_macs(self) -> bool:
+        return bool(self._rewritten(self._told[0]))
+
     def note_macs(self, seen: Mapping[Origin, Sequence[bytes]]) -> bool:
-        """Like `note`. An address is kept for as long as it is still seen, or no other is."""
-        self._macs |= {origin: macs[0] for origin, macs in seen.items() if self._macs.get(origin) not in macs}
+        """Like `note`. An address is kept for as long as it is still seen, or no other is.
+
+        A rewritten one may have one more beside it, since its radio may have been replaced.
+        """
+        announced = {each.mac for each in self._told[0]}
+        for origin, macs in seen.items():
+            known = [mac for mac in self._macs.get(origin, ()) if mac in macs]
+            first, *others = dict.fromkeys([*known, *macs])
+            self._macs[origin] = [first] if first in announced else [first, *others[:1]]
         return bool(seen) and self.note(*self._told)
 
     def note(self, inlets: Collection[Inlet], crossings: Collection[Crossing]) -> bool:
@@ -77,7 +88,11 @@ class Border:
 
     def _rewritten(self, inlets: Collection[Inlet]) -> list[Inlet]:
         """Under the addresses that radios have given them. One that several share is trusted only if they all are."""
-        seen = [replace(each, mac=self._macs.get((each.interface, each.source), each.mac)) for each in inlets]
+        seen = [
+            replace(each, mac=mac)
+            for each in inlets
+            for mac in self._macs.get((each.interface, each.source), [each.mac])
+        ]
         announced = {(each.interface, each.mac) for each in inlets}
         doubted = {(each.interface, each.mac) for each in seen if not each.is_trusted}
         others = (each for each in seen if (each.interface, each.mac) not in announced)
