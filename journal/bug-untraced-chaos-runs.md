@@ -4,11 +4,10 @@
 
 | run | what broke | what is known |
 | --- | --- | --- |
-| 50019888 | **A start was refused, although base layers loaded its groups to 74%.** | Its guard counted a seat that was about to expire, which made 102%, and the seat outlasted the start's wait. Whose seat it was is not traced. |
 | 50016850 | A start had no answer for over two minutes. | Its home crashed 1.1 s after it was sent, and the air then shrank. It looks like [a start that was shown](bug-listed-and-then-refused.md), and has no room. |
 | 50017152 | A stream was still stalled 35 s after the last relay came back. | Its cap was changed several times just before a crash, and one disk came back old. |
 | 50019245, 50019298 | A stream resumed 4.7 s or more late, and 1.1 s late. | Both follow a power cut with an empty disk, and neither failed at `936e60f`. The new debt of a relay with an empty disk may be the cause. |
 | 51000087 | A start had no answer until a dead neighbour came back, six minutes after a power cut. | Its home had a live neighbour, so the judge does not excuse the wait. |
 | 50001329, 50005252 | A start was answered after 10.8 and 10.4 s. | One has slow processors, and the other a loss in one direction. |
 
-**Tests.** `test_a_start_that_fits_is_not_refused_for_a_seat_that_is_about_to_expire` and `test_starts_and_resumptions_are_in_time_after_many_crashes`, in `tests/lab/chaos/test_past_failures.py`, are expected failures.
+**Tests.** `test_starts_and_resumptions_are_in_time_after_many_crashes`, in `tests/lab/chaos/test_past_failures.py`, is an expected failure.

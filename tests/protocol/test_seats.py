@@ -25,6 +25,14 @@ def test_a_second_break_does_not_renew_the_seat_of_an_orphan():
     assert (last.result, last.t < 28) == (Result.OK, True)
 
 
+def test_nor_does_a_link_that_comes_back_without_the_relay_at_its_far_end():
+    flaps = (0, 40), (10, 0), (11.8, 40)
+    links = [link("ab", flaps), link("bc", channel=2), link("cd", 0.8, channel=3), link("aw", channel=4)]
+    events = start(0, "ad", "old"), Stop(10.1, "old"), Crash(11, "a"), start(15, "dc")
+    _, lines = kept_promises(mesh(links, *events, duration_s=30))
+    assert replies(lines)[-1].result is Result.OK
+
+
 def test_a_restarted_home_frees_the_seats_of_a_stream_that_it_is_told_to_stop():
     """The stop is saved just before the crash, so the stream never takes its path again."""
     links = [link("ab", channel=2), link("bc", channel=3), link("cd", 0.8)]

@@ -12,7 +12,7 @@ from tests.lab.chaos.lateness import check_promises, expect_late
 
 DIPS_FOR_LATE_STARTS = Path(__file__).with_name("trials") / "5700141.trial.json"
 TRIALS = sorted(set(Path(__file__).with_name("trials").glob("*.trial.json")) - {DIPS_FOR_LATE_STARTS})
-WITH_A_LATE_START = {52001368, 606600613, 606800014, 606902353, 910504773, 911405481, 912302131}
+WITH_A_LATE_START = {52001368, 606600613, 606800014, 910504773, 911405481, 912302131}
 """A replay is exact, but a change to the protocol's datagrams can tip a run into this list or out of it."""
 
 
@@ -124,7 +124,6 @@ def replay_untraced(seed, may_break):
     return outcome.broken
 
 
-@UNTRACED
 def test_a_start_that_fits_is_not_refused_for_a_seat_that_is_about_to_expire():
     assert not replay_untraced(50019888, {"refusal"})
 
