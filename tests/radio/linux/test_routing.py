@@ -2,9 +2,12 @@ from ipaddress import ip_address
 from types import SimpleNamespace
 from unittest.mock import Mock
 
-from airfare.radio.discovery import Self
+from airfare.radio.discovery import Discovery, Self
+from airfare.radio.frames import FrameKind
+from airfare.radio.linux.interface import Interface
 from airfare.radio.linux.kernel import KernelRoute
 from airfare.radio.linux.routing import FORGET_S, Routing
+from airfare.radio.settings import InterfaceSettings
 
 
 class Kernel:
@@ -48,3 +51,20 @@ def test_no_faint_relay_is_let_go_while_the_table_cannot_be_read():
     interface = Mock(faint_relays=lambda _: [Self("faint", 36, bytes(6), ())])
     Routing("a", Mock(routes=Mock(side_effect=TimeoutError)), [interface]).release_faint_relays(0)
     assert interface.neighbourhood.discovery.unneeded == set()
+
+
+def test_a_renamed_neighbour_takes_over_its_address_while_its_old_name_is_still_listed():
+    address, keys = ip_address("fe80::2"), [bytes(32)]
+    ours = Interface("a", InterfaceSettings("eth0", mbps=10), keys, observe_only=True)
+    ours.device = SimpleNamespace(index=1, mac=bytes(6), addresses=[ip_address("fe80::1")])
+    now = 0
+    for name in "old", "new", "old":
+        theirs = Discovery(name, keys)
+        for now in range(now + 3, now + 9):  # noqa: B020
+            for frame in ours.look_around(now, {}):
+                if frame.kind == FrameKind.BEACON:
+                    theirs.hear(now, ip_address("fe80::1").packed, frame.payload)
+            beacon = theirs.beacon(now, Self(name, None, bytes(6), (address.packed,)))
+            ours.neighbourhood.discovery.hear(now, address.packed, beacon)
+        assert ours.neighbour_at(address) == name
+    assert ours.neighbours.keys() == {"old", "new"}
