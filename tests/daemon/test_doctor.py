@@ -11,7 +11,8 @@ from typer.testing import CliRunner
 
 from airfare import __version__
 from airfare.cli import app
-from airfare.daemon.doctor import Level, _readiness
+from airfare.daemon.config import load_config
+from airfare.daemon.doctor import Level, _readiness, _shaping
 from airfare.model.status import RelayStatus
 from airfare_lab.harness.namespace import Namespace
 from tests.daemon.rooftops import AIRFARE, airfare, wait_for
@@ -168,3 +169,30 @@ def test_a_relay_that_cannot_write_is_a_fault():
     status = RelayStatus("a", True, {}, (), (), 0, {}, version=__version__, disk_failing=True)
     (finding,) = _readiness(SimpleNamespace(name="a"), status)
     assert finding.level is Level.FAIL and "cannot write" in finding.fact
+
+
+@pytest.mark.parametrize(
+    ("api", "complaint"),
+    [
+        ('read_token_file = "missing"', "api.read_token_file"),
+        ('token_file = "token"\nhost = "192.0.2.1"', "listen on"),
+        ('token_file = "token"\nhost = "10..9.0"', "listen on"),
+    ],
+)
+def test_settings_with_which_the_relay_will_not_start_are_failures(tmp_path, api, complaint):
+    require()
+    (tmp_path / "mesh.key").write_text("ab" * 32)
+    (tmp_path / "token").write_text("x" * 32)
+    top = 'name = "a"\nkey_file = "mesh.key"\ndata_dir = "data"\n[radio]\nkind = "emulated"\nport = 7401'
+    (config := tmp_path / "relay.toml").write_text(f"{top}\n[api]\n{api}")
+    with contextlib.closing(Namespace()) as here, here.entered():
+        relay, lines = airfare("relay", "--config", config), doctor(config).output.splitlines()
+    assert (relay.returncode, complaint in relay.stderr) == (2, True)
+    assert any(line.startswith("fail") and complaint in line for line in lines)
+
+
+@pytest.mark.parametrize("shapes", [True, False])
+def test_a_relay_that_should_shape_and_does_not_is_reported(tmp_path, shapes):
+    (tmp_path / "relay.toml").write_text(EXAMPLE.read_text().replace("observe_only = true", "observe_only = false"))
+    status = RelayStatus("a", True, {}, (), (), 0, {}, shapes=shapes)
+    assert bool(list(_shaping(load_config(tmp_path / "relay.toml"), status))) is not shapes

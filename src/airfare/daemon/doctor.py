@@ -5,6 +5,7 @@ import contextlib
 import ctypes
 import os
 import shutil
+import socket
 import tempfile
 import time
 from collections.abc import Iterator
@@ -23,6 +24,7 @@ from airfare.daemon.config import (
     load_config,
     read_keys,
     read_token,
+    read_tokens,
 )
 from airfare.daemon.permissions import check_permissions
 from airfare.daemon.setup import service_user
@@ -48,6 +50,7 @@ def examine(path: Path) -> Iterator[Finding]:
     yield from denied
     if not any(finding.subject == "key" for finding in denied):
         yield _key(config)
+    yield from _api_host(config.api.host)
     if isinstance(config.radio, LinuxSettings):
         yield from check_network(config.radio)
     yield _clock()
@@ -72,6 +75,16 @@ def _key(config: Config) -> Finding:
     if path.stat().st_mode & 0o007:
         return Finding(Level.WARN, "key", f"every user can reach {path}", f"chmod 640 {path}")
     return Finding(Level.OK, "key", f"{path} holds {'one key' if len(keys) == 1 else f'{len(keys)} keys'}")
+
+
+def _api_host(host: str) -> Iterator[Finding]:
+    try:
+        family, _, _, _, address = socket.getaddrinfo(host, 0, type=socket.SOCK_STREAM)[0]
+        with socket.socket(family) as probe:
+            probe.bind(address)
+    except (OSError, UnicodeError) as error:
+        mend = "Set api.host to an address of this machine, or to 0.0.0.0."
+        yield Finding(Level.FAIL, "config", f"nothing can listen on api.host {host}: {error}", mend)
 
 
 def _clock() -> Finding:
@@ -114,16 +127,17 @@ def _filesystem(folder: Path) -> str:
 
 def _daemon(config: Config) -> list[Finding]:
     try:
+        read_tokens(config.api)
         status = msgspec.json.decode(asyncio.run(_ask_relay(config, "/v1/status")), type=RelayStatus)
     except ConfigError as error:
         return [Finding(Level.FAIL, "relay", str(error), "Make a token with `airfare keygen FILE`.")]
     except aiohttp.ClientConnectorError:
         mend = "systemctl start airfare. If it stops again, `journalctl -u airfare` says why."
         return [Finding(Level.WARN, "relay", "it is not running", mend)]
-    except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError):
+    except (aiohttp.ClientError, TimeoutError, UnicodeError, msgspec.DecodeError):
         mend = "Restart the relay if its token has changed; otherwise another program has the port."
         return [Finding(Level.FAIL, "relay", f"what listens on api.port {config.api.port} gives no status", mend)]
-    faults = [*_neighbours(status, config.radio.port), *_readiness(config, status)]
+    faults = [*_neighbours(status, config.radio.port), *_readiness(config, status), *_shaping(config, status)]
     return faults or [Finding(Level.OK, "relay", f"ready, and hears {', '.join(sorted(status.neighbours))}")]
 
 
@@ -188,6 +202,12 @@ def _readiness(config: Config, status: RelayStatus) -> Iterator[Finding]:
     if status.short_of_processor:
         mend = "Stop other work on this machine, or use a faster one."
         yield Finding(Level.WARN, "relay", "it is short of processor time, and reacts more slowly", mend)
+
+
+def _shaping(config: Config, status: RelayStatus) -> Iterator[Finding]:
+    if isinstance(config.radio, LinuxSettings) and not (config.radio.observe_only or status.shapes):
+        mend = "Restart it if observe_only has changed. Otherwise its log says why: it needs tc, nft and CAP_NET_ADMIN."
+        yield Finding(Level.WARN, "relay", "it is not shaping streams to their grants", mend)
 
 
 def _hidden_senders(config: Config) -> Iterator[Finding]:
