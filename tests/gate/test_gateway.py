@@ -1,5 +1,6 @@
 """A real gate beside a real relay."""
 
+import asyncio
 import contextlib
 import json
 import os
@@ -11,6 +12,8 @@ from pathlib import Path
 
 import pytest
 
+from airfare.client import Client
+from airfare_lab.packets.rooftop import API
 from tests.radio.linux.namespaces import require
 from tests.radio.linux.roofs import PATIENCE_S, Roofs, wait
 from tests.radio.linux.traffic import Download, until
@@ -118,3 +121,29 @@ def test_a_household_that_may_use_the_whole_pool_cannot_take_the_gate_past_its_m
     print(f"{most:.0f} MB")
     assert most < 200
     assert 10_000 < counted(roofs["a"]) < 20_000
+
+
+def test_a_gate_takes_up_a_new_token_and_new_households_when_its_relay_is_restarted(roofs):
+    roofs.wire("a", "b")
+    host, viewer = roofs.household("b", "10.65.7.0/24")
+    roofs.route("ab", "10.65.7.0/24"), roofs.route("ba")
+    gateway, token = roofs["a"], "x" * 32
+    gateway.configure(GATE)
+    roofs.start()
+    gateway.start_gate()
+    wait(lambda: is_leased(gateway), "the gate")
+    (gateway.folder / "token").write_text(token)
+    gateway.configure(GATE.replace("10.64", "10.65") + '\n[api]\ntoken_file = "token"')
+    time.sleep(2)
+    assert "10.65." not in gateway.namespace.run("nft list ruleset")
+    roofs.crash("a")
+    gateway.start_relay()
+
+    async def story():
+        async with Client(API, token, patience_s=PATIENCE_S) as client, asyncio.timeout(PATIENCE_S):
+            with contextlib.closing(Download(gateway.namespace, host, viewer, 443)):
+                while not await client.sessions():
+                    await asyncio.sleep(0.2)
+
+    with gateway.namespace.entered():
+        asyncio.run(story())
