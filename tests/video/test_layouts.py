@@ -1,6 +1,7 @@
 """Titles that other packagers have made, played through the origin by ffmpeg."""
 
 import asyncio
+import re
 import subprocess
 from contextlib import asynccontextmanager
 
@@ -10,7 +11,7 @@ from aiohttp.test_utils import TestServer
 
 from airfare_video.packager import ffmpeg
 from airfare_video.viewers.chooser import Chooser
-from tests.video.home import Home, in_a_loop, origin, root
+from tests.video.home import Home, fetch, in_a_loop, origin, root
 from tests.video.layouts import FRAMES_PER_S, HEIGHTS, LAYOUTS, SECONDS, encoded
 
 RENDITIONS = [0, 2, 2, 1, 0, 2]
@@ -56,6 +57,56 @@ async def test_the_server_chosen_url_changes_rendition_and_every_frame_is_as_it_
         played = await frames(f"{root(player)}/film/master.auto.m3u8")
     originals = [await frames(encoded(renditions, LAYOUTS[name].codec, index)) for index in range(len(HEIGHTS))]
     assert played == [originals[RENDITIONS[frame // FRAMES_PER_S]][frame] for frame in range(SECONDS * FRAMES_PER_S)]
+
+
+@pytest.mark.parametrize("name", ["ffmpeg DASH, timeline", "ffmpeg DASH, no timeline", "Shaka DASH, named by time"])
+@in_a_loop
+async def test_ffmpeg_changes_rendition_on_the_ordinary_dash_url_too(renditions, tmp_path, monkeypatch, name):
+    monkeypatch.setattr(Chooser, "choose", lambda self, most: 2)
+    LAYOUTS[name].pack(renditions, tmp_path / "a $film & more")
+    async with serving(tmp_path, proxied=True) as player:
+        played = await frames(f"{root(player)}/a%20$film%20&%20more/master.mpd".replace("$", "%24"))
+    assert played == await frames(encoded(renditions, "h264", 2))
+
+
+@pytest.mark.parametrize("urls", ["from the manifest", "the files' own"])
+@pytest.mark.parametrize("event", ["a restart", "another film is opened"])
+@in_a_loop
+async def test_every_frame_is_as_it_was_encoded_although_the_origin_loses_track_of_the_player(
+    renditions, tmp_path, monkeypatch, event, urls
+):
+    """After a higher rendition, a segment of the lowest is decoded wrongly unless it has its parameters again."""
+
+    async def play(player, numbers):
+        return b"".join([await fetch(player, f"/film/{names[number]}", headers=as_ffmpeg) for number in numbers])
+
+    choices, as_ffmpeg = iter([2, 2, 2, 0, 0, 0]), {"User-Agent": "Lavf/59.27.100"}
+    monkeypatch.setattr(Chooser, "choose", lambda self, most: next(choices))
+    LAYOUTS["ffmpeg DASH, listed"].pack(renditions, film := tmp_path / "film")
+    (film / "other.mpd").write_text((film / "master.mpd").read_text().replace("chunk-", "other-"))
+    async with serving(tmp_path, proxied=True) as player:
+        manifest = (await fetch(player, "/film/master.mpd", headers=as_ffmpeg)).decode()
+        names = re.findall(r'media="([^"]+)' if urls == "from the manifest" else r'media="([^"?]+)', manifest)
+        received = await fetch(player, "/film/init-stream0.m4s", headers=as_ffmpeg) + await play(player, range(3))
+        if event == "another film is opened":
+            await fetch(player, "/film/other.mpd")
+            received += await play(player, range(3, 6))
+    if event == "a restart":
+        async with serving(tmp_path, proxied=True) as player:
+            received += await play(player, range(3, 6))
+    (tmp_path / "received.mp4").write_bytes(received)
+    low, high = [await frames(encoded(renditions, "h264", index)) for index in (0, 2)]
+    half = len(low) // 2
+    assert await frames(tmp_path / "received.mp4") == (high if urls == "from the manifest" else low)[:half] + low[half:]
+
+
+@in_a_loop
+async def test_naming_a_title_in_a_url_does_not_give_out_a_file_that_belongs_to_none(renditions, tmp_path):
+    LAYOUTS["ffmpeg DASH, timeline"].pack(renditions, tmp_path / "film")
+    (tmp_path / "private.mp4").write_text("secret")
+    async with serving(tmp_path, proxied=False) as player:
+        for title in "/film/master.mpd", "/film/../film/master.mpd", "film", "/private.mp4", "/%00%ff.mpd":
+            assert (await player.get(f"/private.mp4?airfare-segment-of={title}")).status == 404
 
 
 @pytest.mark.parametrize("name", [name for name in LAYOUTS if LAYOUTS[name].obstacle])

@@ -30,6 +30,8 @@ HTTPS_PORT = 443
 MAX_SID = 64
 KEY_OF = "airfare-key-of"
 """In the URL of a key: the playlist that names it."""
+SEGMENT_OF = "airfare-segment-of"
+"""In the URL of a segment whose rendition the origin chooses: its manifest. The player may never ask for that again."""
 IN_TOWN = "airfare-in-town"
 """In the URL of a channel that the viewer's village will not take, so that the town does not send it back there."""
 TCP_INFO_MIN_RTT = struct.Struct("148xI")
