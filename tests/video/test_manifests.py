@@ -110,3 +110,30 @@ def test_the_main_sound_of_a_dash_title_is_the_default():
     picture = '<AdaptationSet contentType="video"><Representation bandwidth="400000"/></AdaptationSet>'
     title = dash.read("/manifest.mpd", f"<MPD><Period>{picture}{sounds}</Period></MPD>".encode())
     assert [sound.language for sound in title.sounds] == ["en", "de"]
+
+
+TRICK_PLAY = f'<EssentialProperty schemeIdUri="{dash.TRICK_MODE}" value="1"/>'
+SWITCHES_TO_1 = f'<SupplementalProperty schemeIdUri="{dash.SWITCHING}" value="1"/>'
+
+
+@pytest.mark.parametrize(
+    ("sets", "renditions"),
+    [
+        ([(TRICK_PLAY, [50]), ("", [400, 800])], [400, 800]),
+        ([("", [400]), (TRICK_PLAY, [50])], [400]),
+        ([("", [400, 800]), ("", [100])], [400, 800]),
+        ([('<Role value="sign"/>', [100]), ('<Role value="main"/>', [400])], [400]),
+        ([('<Viewpoint value="stage"/>', [400]), ('<Viewpoint value="crowd"/>', [300])], [400]),
+        ([("", [800]), ("", [400])], [400, 800]),
+        ([(SWITCHES_TO_1, [400, 800]), ("", [1600, 3200]), ("", [100])], [400, 800, 1600, 3200]),
+    ],
+    ids=["trick play", "trick play beside one", "no roles", "a signer", "two cameras", "a set each", "switchable"],
+)
+def test_only_the_main_picture_of_a_dash_title_gives_its_renditions(sets, renditions):
+    text = ""
+    for number, (about, rates) in enumerate(sets):
+        listed = "".join(f'<Representation bandwidth="{1000 * kbps - 1}"/>' for kbps in rates)
+        text += f'<AdaptationSet id="{number}" contentType="video">{about}{listed}</AdaptationSet>'
+    title = dash.read("/manifest.mpd", f"<MPD><Period>{text}</Period></MPD>".encode())
+    assert list(title.media_kbps) == renditions
+    assert len(title.tracks) == sum(len(rates) for _, rates in sets)

@@ -1,0 +1,15 @@
+# Another picture passed for a rendition of the film
+
+**Found by** a tester of the clients and connectors.
+
+**How it showed.** For a DASH title with a track for fast forward, ffmpeg got 404 of the film's 500 frames, and the base layer was 100 kbps where the film needs 350. With a signer's picture in a second set, 100 frames were the signer's.
+
+**Cause.** The origin took the Representations of every video AdaptationSet for renditions of one picture.
+
+**Fix.** It leaves out sets for trick play, and takes the set whose role is `main`, or else the first. Other sets join that one only if it names them as switchable, or if all have one Representation each and the same labels, which is how ffmpeg packs renditions by default.
+
+**What cannot be told.** Two pictures with one rendition each and no `Role` or `Viewpoint` have just the manifest of two renditions that ffmpeg has packed, and are taken for those.
+
+**Cost.** If a title has a set for each codec, the origin chooses only within the first.
+
+**Test.** `test_only_the_main_picture_of_a_dash_title_gives_its_renditions` in `tests/video/test_manifests.py`.
