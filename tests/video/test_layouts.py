@@ -12,10 +12,11 @@ from aiohttp.test_utils import TestServer
 from airfare_video.packager import ffmpeg
 from airfare_video.viewers.chooser import Chooser
 from tests.video.home import Home, fetch, in_a_loop, origin, root
-from tests.video.layouts import FRAMES_PER_S, HEIGHTS, LAYOUTS, SECONDS, encoded
+from tests.video.layouts import CODECS, FRAMES_PER_S, HEIGHTS, LAYOUTS, SECONDS, encoded
 
 RENDITIONS = [0, 2, 2, 1, 0, 2]
 """Of each second, as the origin is made to choose them."""
+HEVC = f"{CODECS['hevc'].replace(' -tag:v hvc1', '')} -g {FRAMES_PER_S} -b:v:1 600k"
 
 
 @pytest.fixture(scope="module")
@@ -107,6 +108,38 @@ async def test_naming_a_title_in_a_url_does_not_give_out_a_file_that_belongs_to_
     async with serving(tmp_path, proxied=False) as player:
         for title in "/film/master.mpd", "/film/../film/master.mpd", "film", "/private.mp4", "/%00%ff.mpd":
             assert (await player.get(f"/private.mp4?airfare-segment-of={title}")).status == 404
+
+
+@pytest.mark.parametrize("states_codecs", [True, False], ids=["by the manifest", "by the segments"])
+@pytest.mark.parametrize(
+    ("higher", "status"), [("", 200), ("-c:a:1 ac3", 501), ("-c:a:1 mp3", 501), (f"-c:v:1 {HEVC}", 501)]
+)
+@in_a_loop
+async def test_transport_streams_with_other_codecs_do_not_stand_in_for_each_other(
+    renditions, tmp_path, monkeypatch, higher, status, states_codecs
+):
+    monkeypatch.setattr(Chooser, "choose", lambda self, most: most)
+    pack_two(renditions, tmp_path, "v:0,a:0 v:1,a:1", higher)
+    if not states_codecs:
+        (master := tmp_path / "master.m3u8").write_text(re.sub(',CODECS="[^"]*"', "", master.read_text()))
+    async with serving(tmp_path, proxied=True) as player:
+        assert (await player.get("/master.auto.m3u8")).status == status
+        assert len(await frames(f"{root(player)}/master.m3u8")) == SECONDS * FRAMES_PER_S
+
+
+@in_a_loop
+async def test_a_variant_with_only_sound_is_no_rendition_although_none_states_its_size(renditions, tmp_path):
+    pack_two(renditions, tmp_path, "v:0,a:0 v:1,a:1 a:2", "-map 0:a")
+    (master := tmp_path / "master.m3u8").write_text(re.sub(r",RESOLUTION=\w+", "", master.read_text()))
+    async with serving(tmp_path, proxied=True) as player:
+        assert len(await frames(f"{root(player)}/master.auto.m3u8")) == SECONDS * FRAMES_PER_S
+
+
+def pack_two(renditions, folder, variants, options):
+    inputs = (word for index in (0, 2) for word in ("-i", str(encoded(renditions, "h264", index))))
+    packing = f"-map 0:v -map 0:a -map 1:v -map 1:a -c copy {options} -hls_time 1 -hls_playlist_type vod"
+    naming = "-master_pl_name", "master.m3u8", "-var_stream_map", variants, str(folder / "%v.m3u8")
+    ffmpeg.run([*inputs, *packing.split(), *naming])
 
 
 @pytest.mark.parametrize("name", [name for name in LAYOUTS if LAYOUTS[name].obstacle])
