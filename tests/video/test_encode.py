@@ -130,3 +130,10 @@ def test_an_avi_of_several_parts_is_cut_short_if_its_last_part_is(tmp_path):
     assert not lengths.is_cut_short(video)
     video.write_bytes(parts[:1500])
     assert lengths.is_cut_short(video)
+
+
+def test_the_title_has_the_sources_default_sound(tmp_path):
+    other = (word.replace("4,4.3", "2,2.3") for word in BEEP)
+    tracks = "-map", "0", "-map", "1", "-map", "2", "-disposition:a:0", "0", "-disposition:a:1", "default"
+    ffmpeg.run([*FLASH, *other, *BEEP, *tracks, *CODECS, str(tmp_path / "film.mkv")])
+    assert flash_and_beep(pack(tmp_path / "film.mkv")) == pytest.approx((4, 4), abs=0.15)

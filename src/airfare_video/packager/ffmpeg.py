@@ -21,6 +21,7 @@ class Source:
     duration_s: float
     has_audio: bool
     sound_after_s: float = 0  # from its first picture to its first sound
+    sound: str = "a:0"  # which of its streams
     start_s: float = 0  # the timestamp of its first picture
     format: str = ""  # as ffmpeg names it
     options: tuple[str, ...] = ()
@@ -67,7 +68,9 @@ def probe(path: Path, options: tuple[str, ...] = ()) -> Source:
     reading = [*options, "-i", str(path)]
     try:
         log = _first_frame(*reading, "-map", "0:V:0", "-vf", "scale=iw*sar:ih,showinfo")
-        sound = _first_frame(*reading, "-map", "0:a:0", "-af", "ashowinfo") if ": Audio: " in log else None
+        default = re.search(r"^ +Stream #0:(\d+)\S*: Audio: .*\(default\)", log, re.MULTILINE)
+        stream = default[1] if default else "a:0"
+        sound = _first_frame(*reading, "-map", f"0:{stream}", "-af", "ashowinfo") if ": Audio: " in log else None
     except VideoError as error:
         raise VideoError(f"{path} is not a video that can be read ({error})") from None
     size = re.search(r" s:(\d+)x(\d+) ", log)
@@ -84,6 +87,7 @@ def probe(path: Path, options: tuple[str, ...] = ()) -> Source:
         duration_s=3600 * hours + 60 * minutes + seconds,
         has_audio=sound is not None,
         sound_after_s=float(starts[1][1]) - start_s if starts[0] and starts[1] else 0,
+        sound=stream,
         start_s=start_s,
         format=log.partition("Input #0, ")[2].partition(",")[0],
         options=options,

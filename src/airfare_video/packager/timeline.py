@@ -39,13 +39,13 @@ class Run:
 def steadied(source: Source, scratch: Path) -> Source:
     """The same file, to be read with other timestamps if its own jump. That takes files in the scratch folder."""
     tracks: tuple[list[Run], list[Run]] = [], []
-    for track, run in _runs(source.path) if source.format in FORMATS else ():
+    for track, run in _runs(source) if source.format in FORMATS else ():
         tracks[track].append(run)
         _place_last(tracks[track])
     if all(0 < run.start_s - last.end_s < JUMP_S for runs in tracks for last, run in pairwise(runs)):
         return source
     options = ["-copyts"]  # ffmpeg then closes no jump.
-    for name, runs in zip(("V:0", "a:0"), tracks, strict=True):
+    for name, runs in zip(("V:0", source.sound), tracks, strict=True):
         if runs:
             (script := scratch.resolve() / f"{name[0]}.setts").write_text(_filter(runs))  # too long for an argument
             options += [f"-/bsf:{name}", str(script)]
@@ -79,11 +79,11 @@ def _is_misplaced(before: Run, run: Run, after: Run) -> bool:
     return run.shift_s == before.shift_s and abs(run.start_s - before.end_s + after.start_s - run.end_s) < JITTER_S
 
 
-def _runs(path: Path) -> list[tuple[int, Run]]:
+def _runs(source: Source) -> list[tuple[int, Run]]:
     """Each with its track, in the order in which they begin in the file."""
     runs, packets = [], [0, 0]
     latest: list[Run | None] = [None, None]
-    for track, duration_s, at_s in _packets(path):
+    for track, duration_s, at_s in _packets(source):
         run, other = latest[track], latest[1 - track]
         if at_s is not None:
             if run is None or abs(at_s - run.end_s) > JITTER_S:
@@ -96,12 +96,12 @@ def _runs(path: Path) -> list[tuple[int, Run]]:
     return runs
 
 
-def _packets(path: Path) -> Iterator[tuple[int, float, float | None]]:
+def _packets(source: Source) -> Iterator[tuple[int, float, float | None]]:
     """In the file's order: 0 for picture or 1 for sound, the duration, and the decoding time if there is one."""
     # Each packet is dropped once it is listed, since a decoder's warnings would come in the middle of the listing.
     # At the file's end, ffmpeg then fails if a track has begun too late for it to have found its parameters.
-    listing = "-dump", "-copyts", "-bsf", "noise=drop=1", "-i", str(path), "-map", "0:V:0", "-map", "0:a:0?"
-    log = ffmpeg.run([*listing, *ffmpeg.NOWHERE], needs_output=False)
+    listing = "-dump", "-copyts", "-bsf", "noise=drop=1", "-i", str(source.path)
+    log = ffmpeg.run([*listing, "-map", "0:V:0", "-map", f"0:{source.sound}?", *ffmpeg.NOWHERE], needs_output=False)
     streams = _MAPPING.findall(log)
     for stream, duration_s, at_s in (packet.groups() for packet in _PACKET.finditer(log)):
         if stream in streams:
