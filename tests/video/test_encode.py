@@ -137,3 +137,13 @@ def test_the_title_has_the_sources_default_sound(tmp_path):
     tracks = "-map", "0", "-map", "1", "-map", "2", "-disposition:a:0", "0", "-disposition:a:1", "default"
     ffmpeg.run([*FLASH, *other, *BEEP, *tracks, *CODECS, str(tmp_path / "film.mkv")])
     assert flash_and_beep(pack(tmp_path / "film.mkv")) == pytest.approx((4, 4), abs=0.15)
+
+
+def test_a_layer_carries_the_busy_stretch_of_a_film_that_is_mostly_still(tmp_path):
+    scenes = "testsrc2=s=160x90:d=8,noise=c0s=60:c0f=t[busy];color=s=160x90:d=32[still];[busy][still]concat"
+    ffmpeg.run(["-filter_complex", scenes, "-preset", "ultrafast", "-crf", "5", str(tmp_path / "talk.mp4")])
+    folder = pack(tmp_path / "talk.mp4")
+    busy_kbps = sum((folder / f"chunk-stream0-{number:05}.m4s").stat().st_size for number in range(1, 5)) / 125 / 8
+    title, stated = read_title(folder), re.search(r"[:,]BANDWIDTH=(\d+)", (folder / "master.m3u8").read_text())
+    assert 250 < busy_kbps < min(title.media_kbps[0], int(stated[1]) / 1000)
+    assert title.ladder[0][0] <= 500
