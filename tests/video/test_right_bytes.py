@@ -54,6 +54,23 @@ async def server_chosen(player, manifest="/master.auto.m3u8"):
     return served
 
 
+@in_a_loop
+async def test_a_player_that_is_given_one_track_keeps_the_films_subtitles(tmp_path):
+    for name, size in (("low", "64x36"), ("high", "128x72")):
+        transport_stream(tmp_path / f"{name}.m3u8", 2, f"-s {size} -hls_time 1")
+    about = 'NAME="English, plain",LANGUAGE="en",FORCED=YES'
+    listed = f'#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID="t",{about},URI="en.m3u8"\n'
+    (tmp_path / "master.m3u8").write_text(MASTER.replace("RESOLUTION", 'SUBTITLES="t",RESOLUTION') + listed)
+    (tmp_path / "en.m3u8").write_text("#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXTINF:2,\nen.vtt\n#EXT-X-ENDLIST\n")
+    (tmp_path / "en.vtt").write_text("WEBVTT\n")
+    async with origin(tmp_path, Home()) as player:
+        master = await fetch(player, "/master.m3u8", headers=VLC)
+        found = re.search(f'TYPE=SUBTITLES,GROUP-ID="(.*)",{about},URI="(.*)"', master.decode())
+        assert found and f'SUBTITLES="{found[1]}"'.encode() in master and master.count(b"STREAM-INF") == 1
+        (url,) = urls_in(await fetch(player, f"/{found[2]}", headers=VLC))
+        assert await fetch(player, f"/{url}", headers=VLC) == b"WEBVTT\n"
+
+
 # A resumed download
 
 
