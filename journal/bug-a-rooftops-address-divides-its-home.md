@@ -11,6 +11,6 @@ that home for a household, so the home could again take any number of shares.
 would not do: an origin with one link has the same next hop for everything.
 
 **Cost.** A home whose rooftop announces two addresses in its /64 still needs `--households PREFIX=64`. Homes that share a /64 need `--households PREFIX=128` if the
-origin sees only the whole of it and one part. [Both are open bugs](bug-routes-misjudge-a-64.md).
+origin sees only the whole of it and one address. [The routes cannot tell these apart](bug-routes-misjudge-a-64.md).
 
 **Test.** `test_a_rooftops_own_address_does_not_divide_its_homes_64` in `tests/video/test_one_household.py`.
