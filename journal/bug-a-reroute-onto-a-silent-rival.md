@@ -18,7 +18,7 @@
 | slowest 1% of starts, s | 43 | 58 |
 | of the 19 starts of the first 2 s, answered within 10 s | 13 | 7 |
 
-Beacons that carry the base load would spare the starts beside a live neighbour, though not those beside a dead one. That has been sketched, but not tested.
+Most of that was won back by [asking other relays](bug-a-dead-relay-held-up-every-start.md).
 
 **Limit.** A relay may find a new neighbour in the silence.
 

@@ -18,7 +18,9 @@ An older test allows such a refusal 5 s, when the relay cannot yet be told from 
 
 **Limit.** A loss that lasts to that moment still refuses the start, and that cannot be helped in general. Take a path a-b-c on which nothing from c reaches b, and another on which c has died.
 a and b get the same inputs in both, whatever they ask, because no other relay hears c. The second must be answered within 10 s, and only `refused` is right there. So the first is refused too.
-Such a link could not have carried the stream at any time while the start was pending. Where c is busy and only b's datagrams are lost, or where c's beacons still arrive, b could tell the two apart and go on waiting. That has not been built.
+Such a link could not have carried the stream at any time while the start was pending. Where c is busy and only b's datagrams are lost, or where c's beacons still arrive, b could tell the two apart, as it could by [asking other relays](bug-a-dead-relay-held-up-every-start.md).
+But that does not help. Take a link that has failed one way for good. No stream can ever cross it, so the only right answer is `refused`, and it must come at some time. Until then b has the same inputs as in a loss that ends a moment later.
+So some loss refuses a start that would have fitted, whatever b knows of c. A longer wait only moves that bound, and makes every such refusal late.
 
 **Also open.** A relay says that it is behind after a pause too. If it then dies, starts toward it get `busy` for 10 s, and are refused 3 s after that. In chaos's seed 31000323 that took 14.6 s, with or without the second fix.
 A starved relay cannot be told from a dead one any sooner, but a single pause need not count as starvation. That has not been tried.

@@ -36,14 +36,14 @@ About one chaos run in twelve has a start that is late for this reason. A burst 
 
 ## What is still open
 
-Each has an expected failure in `test_silent_neighbours.py`.
+Each has an expected failure in `test_silent_neighbours.py`. The three wrong answers now happen only if no other relays join the two sides within four hops, because [a relay asks those](bug-a-dead-relay-held-up-every-start.md).
+The arguments below are for the case that is left, in which a guard has no such input.
 
 - **Late answers.** A start that needs more than its share waits beside a dead relay. A guard gets the same inputs, which are none, from a dead neighbour and from one that has just admitted half the air. So it cannot both answer in 10 s and be right:
   `ok` is wrong in the second case, and `refused` in the first.
   Nor can the share be larger for all. Two sides with the same history, cut off from each other, each get the inputs of a relay whose neighbour has died. Each admits whatever such a relay would, so that is at most half of the 95%, and 1/*k* of it with *k* sides.
   And a neighbour that had more than that may have it still. So a rule that treats all relays alike must keep these starts waiting, given only who is silent and its last base load. Asking others helps only if one of them hears the silent relay, and none hears a dead one.
-  More knowledge could spare two kinds of start, and neither is built. A silent relay all of whose possible partners are in touch with us can carry nothing unseen, but it may have found a new partner in the silence.
-  And two silent ends of one link are both left that link's load, but an idle relay does not know that they share it.
+  More knowledge could spare one kind of start, and that is not built: two silent ends of one link are both left that link's load, but an idle relay does not know that they share it.
 - **Upper layers.** After 20 s they take a silent neighbour's air, which leaves time to settle. From 30 s on, that cannot be helped: beside a dead relay the 5% demands that air, beside a live one the 95% forbids it, and the guard cannot tell which it has.
   Up to 30 s the two do not exclude each other: the 10 s from the thaw are for noticing the silence, and for raising and settling streams. Beacons that still arrive rule the dead relay out, and the air then stays frozen.
   A new base layer beside the silent side's upper layers [is held back for just as long](bug-a-fade-that-nobody-saw.md).

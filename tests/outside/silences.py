@@ -7,9 +7,10 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from .directed import BASE_ONLY, NEWS, chain, enter, mesh
+from .directed import BASE_ONLY, NEWS, chain, enter, link, mesh
 from .hard_air import intrude, rivals
 from .history import LEVER_S
+from .races import copies
 from .stage import Run, Stage
 from .timely import RESUME_S
 from .valley import Valley
@@ -80,6 +81,37 @@ async def fade_in_a_long_loss(stage: Stage) -> None:
                 await intrude(stage, f"c{n}", f"d{n}", loss, after_s=2.2)
 
     await asyncio.gather(*itertools.starmap(play, enumerate([0.1, 2, 8])))
+
+
+def with_a_way_round(valley: Valley) -> Valley:
+    """In each copy, w joins c to b on other channels."""
+    ways = copies(len(valley.hears), link("cw"), link("wb"))
+    return replace(mesh(*valley.links, *ways), hears=valley.hears)
+
+
+@on(with_a_way_round(rivals_with(3, a=10, c=2)))
+async def others_vouch_for_a_silent_rival(stage: Stage) -> None:
+    """The rival is dead or unheard. In the last copy its link fades in the silence, and no start fits."""
+
+    async def play(n: int, is_dead: bool, fades: bool) -> None:
+        await stage.admit(f"running{n}", f"b{n}", f"a{n}", BASE_ONLY)
+        await asyncio.sleep(RESUME_S + 3)
+
+        async def lose() -> None:
+            async with stage.saboteur.losing(*_both_ways(n)):
+                await asyncio.sleep(25)
+
+        silence = asyncio.create_task(stage.saboteur.crash([f"a{n}"], 25) if is_dead else lose())
+        await asyncio.sleep(2)
+        if fades:
+            async with stage.saboteur.faded(f"a{n}", f"b{n}", TO_A_CRAWL):
+                await intrude(stage, f"c{n}", f"d{n}", silence, after_s=2.2)
+        else:
+            await stage.admit(f"small{n}", f"c{n}", f"d{n}", BASE_ONLY)
+            stage.observe(not silence.done(), f"small{n} waited until the silence ended")
+            await silence
+
+    await asyncio.gather(play(0, True, False), play(1, False, False), play(2, False, True))
 
 
 @on(rivals(3))

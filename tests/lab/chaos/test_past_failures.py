@@ -12,7 +12,7 @@ from tests.lab.chaos.lateness import check_promises, expect_late
 
 DIPS_FOR_LATE_STARTS = Path(__file__).with_name("trials") / "5700141.trial.json"
 TRIALS = sorted(set(Path(__file__).with_name("trials").glob("*.trial.json")) - {DIPS_FOR_LATE_STARTS})
-WITH_A_LATE_START = {52001368, 606600613, 606800014, 910504773, 911405481, 912302131}
+WITH_A_LATE_START = {52001368, 606600613, 606800014, 910504773, 912302131}
 """A replay is exact, but a change to the protocol's datagrams can tip a run into this list or out of it."""
 
 

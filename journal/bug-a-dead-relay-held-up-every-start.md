@@ -1,0 +1,41 @@
+# A dead relay held up every start near it for 43 s
+
+**Found by** the author of the fix for [a reroute onto a silent rival](bug-a-reroute-onto-a-silent-rival.md), measuring what it cost.
+
+**How it showed.** A start, however small, waited about 43 s beside nearly any relay that had just died. In a simulated Wi-Fi village with one crash, the median start took 11.8 s.
+
+**Cause.** A silent neighbour's link may have faded, or a stream may have been rerouted onto it, and only its own datagrams could rule that out.
+In that village, 80% of the time for which a link held a start for that reason was due to the dead relay, and the rest to live neighbours that lose most datagrams. The shares held up almost none.
+
+**Fix.** A relay [asks the others](../docs/budgets.md#asking-the-others). A live neighbour answers through them. For a dead one, all the relays that it heard say what seats they keep on their links with it.
+The start then takes its share, by the same rule as before. A neighbour that answers is not taken for dead, so upper layers and starts keep out of its air [for as long as the loss lasts](bug-silent-neighbours.md#what-is-still-open).
+
+**Tests.** `tests/protocol/test_witnesses.py`, and the run `others-vouch-for-a-silent-rival` of `make outside`.
+
+Each figure is of one run of `airfare village --relays 24 --churn --duration 75 --rician-db 6`, with r008 crashed at 15 s. Without the crash, seed 3 served 87% before this fix.
+
+| | seed 3, before | after | seed 4, before | after |
+| --- | --- | --- | --- | --- |
+| wanted time that was served | 61% | 89% | 78% | 95% |
+| median start, s | 11.8 | 4.9 | 4.9 | 2.6 |
+| slowest 1% of starts, s | 56 | 23 | 57 | 11 |
+| air that control traffic took | 18.6% | 23.6% | 13.3% | 13.5% |
+
+**Cost.** Two new kinds of part and a new field in an echo, which release 1.0.0 skips. It neither answers an inquiry nor passes one on, so starts wait as before if it is a witness.
+An inquiry is flooded for four hops, once or twice a second while a start waits, and otherwise every 7 s. A relay that has testified can raise nothing for up to 2 s if its base load then rises by over 5%, or if the silent relay returns.
+
+## What was tried, or weighed
+
+- **Trusting a testimony until the start has its reservation.** On a path of eight hops, a fade in the next 0.4 s squeezed the start in. A later testimony now refuses a start that has reserved, and a start far from its home has its guard ask ten times a second.
+- **A plain flood, twice a second for any flow that applies.** It took 39% of the village's air, where control traffic had taken 19%. Relays now suppress copies on fast hops, ask less often there, and do not ask where no answer can help.
+- **A budget that a silent relay obeys by itself,** so that a small start always fits. That cannot be right. Let its link fade in the silence, so that its admitted stream needs more than the budget and still fits.
+  It must stop that stream, which stays admitted and keeps its seat. A start that is then admitted in the other share does not fit beside it, and one of the two is preempted when the loss ends. The fade can come just before any `ok`.
+- **Base loads in beacons.** They say nothing of a dead relay, and an emulated radio has none. A third relay's word covers the same live neighbours, unless no third relay hears them.
+
+## Still open
+
+- With no other way to the silent relay or to one of its witnesses, starts wait as before. So they do if a witness is dead too, or restarted under 12 s ago. The argument above shows that this cannot be helped when no way exists.
+- A start that does not fit beside the testified seats waits, and is not refused. One that needs more than its share still waits for 40 s, because the silent relay may return to the others and take its own share.
+- A testimony is up to 2 s old. If inquiries are lost just as the silent relay's link fades, or a stream is rerouted within the spare budget of a link to it, a start that is pending in those 2 s can be admitted although it no longer fits.
+  It did fit while it was pending. That has not been seen in any run.
+- A silent relay may find a new neighbour that no witness knows of.
