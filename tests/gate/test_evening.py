@@ -10,13 +10,13 @@ import pytest
 
 from airfare.client import Client, Sender
 from airfare.gate.table import TABLE
-from airfare.model.stream import Match, Result, State, Stream
+from airfare.model.stream import Borrowing, Match, Result, State, Stream
 from airfare_lab.packets.mesh import Mesh
 from airfare_lab.packets.receivers import Call
 from airfare_lab.packets.rooftop import API
 from airfare_lab.packets.script import Habit, Plan, Script, Trunk
 from tests.radio.linux.namespaces import require
-from tests.radio.linux.roofs import start
+from tests.radio.linux.roofs import start, udp_socket
 from tests.radio.linux.traffic import Download, Traffic, until
 
 pytestmark = pytest.mark.realtime
@@ -208,3 +208,38 @@ def test_upper_layers_do_not_wait_behind_downloads_at_a_later_relay(tmp_path, la
 
     households = (Plan("dale", Habit.WATCH),) * 4
     play(tmp_path, Script(duration_s=60, gateways=("town",), trunks=SLOW_SECOND_HOP, households=households), story)
+
+
+@pytest.mark.parametrize(
+    "trunks",
+    [(Trunk(("town", "dale"), 3),), (Trunk(("town", "ridge"), 50), Trunk(("ridge", "dale"), 3))],
+    ids=["first hop", "second hop"],
+)
+def test_a_flood_of_small_packets_takes_nothing_from_the_base_layer_of_a_film_that_borrows(tmp_path, trunks):
+    """A stranger on the internet sends each household as much as passes for calls, and a copy takes its own share."""
+    base_kbps = 2750
+
+    async def story(mesh, stack, client):
+        async def flood(out):
+            while True:
+                for each in mesh.households * 2:
+                    out.sendto(bytes(270), (each.address, 9))
+                await asyncio.sleep(0.02)
+
+        async def it_has_its_base_layer():
+            print(kbps := await watching.kbps(8))
+            return kbps >= 0.97 * base_kbps
+
+        viewer, town, dale = mesh.households[0], mesh.gateways[0], mesh.rooftops["dale"]
+        match = Match("tcp", destination_port=FILM_PORT, borrows=Borrowing.FIRST)
+        async with Sender(client, "film") as sender:
+            await start(sender, Stream("film", viewer.address, ((base_kbps, 50.0),), time.time(), match=match))
+            ends = (mesh.internet, viewer.namespace, viewer.address), (town.namespace, dale.namespace, dale.v4)
+            watching, _ = (stack.enter_context(contextlib.closing(Download(*each, FILM_PORT))) for each in ends)
+            flooding = asyncio.create_task(flood(stack.enter_context(udp_socket(mesh.internet, viewer.address))))
+            await asyncio.sleep(10)  # for the bursts to be used up
+            await eventually(it_has_its_base_layer, "the film to have its base layer")
+            flooding.cancel()
+
+    households = (Plan("dale", Habit.WATCH),) * 6
+    play(tmp_path, Script(duration_s=60, gateways=("town",), trunks=trunks, households=households), story)

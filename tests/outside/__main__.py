@@ -61,7 +61,9 @@ def parse() -> argparse.Namespace:
     parser.add_argument("runs", nargs="*", metavar="RUN", help=f"by default, all of: {', '.join(RUNS)}")
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="fixes the draws, not the timing")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)), help="runs at a time")
-    parser.add_argument("--folder", type=Path, help="a new one, for the records, disks and logs")
+    parser.add_argument(
+        "--folder", type=lambda text: Path(text).resolve(), help="a new one, for the records, disks and logs"
+    )
     parser.add_argument("--judge", type=Path, metavar="FOLDER", help="only judge the records of earlier runs")
     options = parser.parse_args()
     if unknown := set(options.runs).difference(RUNS):

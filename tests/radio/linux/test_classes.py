@@ -5,7 +5,9 @@ import re
 import pytest
 
 from airfare.model.stream import Borrowing
+from airfare.protocol.ports import Crossing
 from airfare.radio.linux.shaping.classes import (
+    BORROWING,
     CATCH_UP_CHECKS,
     FRAME_BYTES,
     GRANTED,
@@ -96,3 +98,13 @@ def test_upper_layers_can_wait_no_longer_at_a_later_relay_than_at_their_first(li
     queue, limit = re.findall(rf"qdisc .* parent {class_id(GRANTED)} (.*)limit (\d+)", commands)[-1]
     room_bytes = int(limit) * (FRAME_BYTES if "pfifo" in queue else 1)
     assert room_bytes / 125 / link_kbps <= LAYERED_QUEUE_S
+
+
+@pytest.mark.parametrize("link_kbps", [20_000, 12_000, 5000])
+def test_what_borrowers_are_sure_of_at_a_later_relay_leaves_room_for_a_layered_stream_even_in_a_fade(link_kbps):
+    news = Crossing("far", "news", "10.0.0.2", 5000, "previous", "next", 2, 4000, base_kbps=500)
+    film = Crossing("far", "film", "10.0.0.2", None, "previous", "next", 2, 15_000, borrows=True, base_kbps=6000)
+    commands = "\n".join(Classes("mesh0", LightSettings()).change(Pace(link_kbps).carrying([news, film]), {}, Loans()))
+    rates = {int(number, 16): int(kbps) for number, kbps in re.findall(r"classid af:(\w+) htb rate (\d+)", commands)}
+    assert 4000 * FRAMING + sum(rates[each] for each in (BORROWING, UNGRANTED, SMALL, RESOLUTION)) <= rates[ROOT]
+    assert rates[BORROWING] >= 6000 or link_kbps < 10_000
