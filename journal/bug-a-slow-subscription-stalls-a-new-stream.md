@@ -14,7 +14,7 @@
 
 **A third reader** found that release 1.0.0 decodes an answer with `slow`, and ignores the field.
 
-**Cost.** At such a home a stream begins later, by the time that its subscription takes. `start` waits for that, unless it would then take over 9.5 s.
+**Cost.** At such a home a stream begins later, by the time that its subscription takes. `start` waits for that, [even if it then takes over 10 s](bug-a-start-in-a-power-cut-is-late.md).
 
 **Still open.** A home that becomes slow only after its answer, or that is of release 1.0.0.
 

@@ -1,13 +1,31 @@
-# A start that a power cut interrupts is sometimes late
+# A start that a power cut interrupted was late
 
-**Found by** `make test`, in one run. It is open, and no fix has been tried.
+**Found by** `make test`, in the run of a busy valley on 60 real relays.
 
-**How it showed.** On 60 real relays, a start was sent 0.85 s before a power cut. It had no answer when the run ended, 14 s after the relays were back. Every other promise was kept.
+**How it showed.** A start was sent 0.85 s before a power cut, and often had no answer 14 s after the relays were back: in 8 of 12 runs on a busy machine. Once the audit said that it "was admitted with no grant".
 
-**Cause.** It is not traced. A start that was [saved and may have been shown](bug-listed-and-then-refused.md) is not refused, and waits for room, as does one beside [a restarted relay's debt](bug-debts-kept-starts-waiting.md).
+**Causes.** The start had never been saved, so it was not [one that may have been shown](bug-listed-and-then-refused.md). A trace of every guard on its path showed three things.
 
-**Test.** `test_a_busy_valley_keeps_every_promise_through_a_fade_and_a_power_cut` has its old limits and workload. A run whose only breach is the lateness of a start from the second before the cut is an expected failure, and any other breach fails.
-The mark cannot be strict, since most runs pass.
+1. **Its home owed air for a relay that was out of range.** The two had heard each other for a few seconds, long before. The home kept that relay's base load on its disk for good, and after a restart every saved figure is a [debt](bug-debts-kept-starts-waiting.md).
+   Only the debtor can say that its links have not faded, or that its streams are back, so every start at that home waited for the full 11.8 s. It depended on timing, because the figure for the start's own channel was only noted if a poll arrived just after the radio had lost its sender.
+2. **The count that repays the other debts took 4 s,** where it needs 1.4. Relays that have all just started are short of processor time, so they send in turns, and each of the nine steps waited for a turn.
+3. **The library returned `ok` before it had reported a grant.** It holds back the grant in a slow home's answer until its subscription begins, and `start` stopped waiting for that 9.5 s after it was called. An outage had used that time up.
 
-**How often.** With twelve copies at once on 32 cores, three passed and eight failed in this way. In one the audit said that the same start "was admitted with no grant". That is not traced either, and still fails the test.
-A second reader checked the mark: no failure can pass, but it does not tell a late answer from none at all.
+**Fix.**
+
+1. A neighbour's figure is saved only while the neighbour is in range on that channel. Its links conflict with ours only for that long.
+2. The count's messages wait for no turn.
+3. `start` always waits for that first grant, which takes 2.9 s at most.
+
+**Measured.** With two valleys of 60 relays on four cores, an answer is due at 32 s. With the first fix alone it came at 30.6 to 34.1 s, and with all of them at 29.2 to 32.5 s.
+
+**Cost.** A write when a neighbour with streams leaves the range, and one when it returns. A relay that takes turns sends the count's messages in four copies, and not two. At a starved home, `start` may return up to 2.9 s after the answer, even if that makes it late.
+
+**Limits.** A power cut within about 7 s of a neighbour's leaving still finds its figure on the disk. And a machine that is busy enough can still make this start late: with four more busy processes on those cores, three runs of four were, by under 0.8 s.
+
+**What failed.** Announcing a waiting start's base budget meanwhile saves a round of 0.7 s. But that raises its links' base loads, which later faults turn into debts, and a chaos run's start then took 20 s.
+
+**Weighed, and not built.** A link's base load is owed at both of its ends, and this start would have fitted beside it if it were counted once. The saved figures do not say which part two debtors share.
+
+**Tests.** `test_after_a_power_cut_nothing_is_owed_by_a_relay_that_had_gone_out_of_range` and `test_relays_that_are_short_of_processor_time_repay_their_debts_without_waiting_for_turns` in `tests/protocol/guarding/test_reopening.py`,
+`test_a_start_that_has_taken_long_still_returns_only_with_its_slow_homes_first_grant`, and `test_a_busy_valley_keeps_every_promise_through_a_fade_and_a_power_cut`, which again excuses nothing.

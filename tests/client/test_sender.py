@@ -357,3 +357,26 @@ def test_nor_is_the_first_grant_of_a_new_connection():
 
     grants, _ = seen([ok(1)], [[], while_paused(), [grant(3, state=State.STOPPED)]])
     assert [state for _, state, _ in grants] == ["active", "stalled", "stopped"]
+
+
+def test_a_start_that_has_taken_long_still_returns_only_with_its_slow_homes_first_grant(monkeypatch):
+    """After 9.5 s it used to return `ok` at once, before the sender had been told of any grant."""
+    monkeypatch.setattr("airfare.client.sender.SLOW_SUBSCRIPTION_S", 60)
+    monkeypatch.setattr("airfare.client.feed.QUIET_S", 60)
+    ask_to_start = Client.start
+
+    async def after_an_outage(*arguments, **options):
+        await asyncio.sleep(10)
+        return await ask_to_start(*arguments, **options)
+
+    async def run():
+        told = []
+        async with (
+            scripted_home([SLOW_OK], [[PAUSE, grant(2), SILENCE]]) as (client, _),
+            Sender(client, "news", told.append) as sender,
+        ):
+            await sender.start(NEWS)
+            return told.copy()
+
+    monkeypatch.setattr(Client, "start", after_an_outage)
+    assert asyncio.run(run()) == [grant(2)]

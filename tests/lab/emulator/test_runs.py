@@ -34,17 +34,8 @@ def test_a_busy_valley_keeps_every_promise_through_a_fade_and_a_power_cut(tmp_pa
     cut = [fault for site in plan.relays for fault in (Crash(20, site.id), Restart(22, site.id))]
     plan = replace(plan, events=tuple(sorted([*plan.events, *cut], key=lambda event: event.t)))
     lines = emulate(plan, tmp_path)
+    assert check(plan, lines) == {}
     assert sum(rate.state is State.ACTIVE for rate in last_rates(lines).values()) >= 5
-    broken = check(plan, lines)
-    if broken.keys() == {"answer"} and is_the_start_that_the_cut_interrupted(plan, broken["answer"]):
-        pytest.xfail("see journal/bug-a-start-in-a-power-cut-is-late.md")
-    assert broken == {}
-
-
-def is_the_start_that_the_cut_interrupted(plan, late):
-    """An open bug, which shows in only some runs. Such a run is an expected failure, and never a pass."""
-    names = [event.stream for event in plan.events if isinstance(event, Start) and 19 < event.t < 20]
-    return all(any(breach.what.startswith(f"the start of {name} ") for name in names) for breach in late)
 
 
 def test_every_kind_of_fault_costs_time_and_no_right_answer(tmp_path):

@@ -3,10 +3,13 @@
 from itertools import pairwise
 
 import pytest
+from msgspec.structs import replace
 
 from airfare.model.stream import State
+from airfare.protocol.constants import MAX_TURN_GAP_S
 from airfare.protocol.guarding.reopening import DISK_KEY
 from airfare.protocol.ports import Survey
+from airfare.protocol.transport.pace import Pace
 from airfare.radio import script
 from airfare_lab.audit import check
 from airfare_lab.scenario import Control, Crash, Hearing, Pause, Restart, Resume, Stop
@@ -102,3 +105,27 @@ def test_a_start_is_admitted_in_time_although_a_relay_that_sent_no_stream_stays_
 def test_a_start_that_only_just_fits_is_admitted_in_time_although_the_other_streams_home_stays_off_after_a_power_cut():
     lines = Simulation(far_from_its_home(*power_cut(EVERYONE[1:]), Crash(11, "h"), mbps=1.12)).finish()
     assert rates(lines, "newcomer")[0].t < 22.1
+
+
+@pytest.mark.parametrize("spans", [((0, 5),), ((0, 5), (40, 60))], ids=["for good", "for a while"])
+def test_after_a_power_cut_nothing_is_owed_by_a_relay_that_had_gone_out_of_range(spans):
+    """It cannot say that its streams are back, so starts used to wait until its debt had lapsed."""
+    cut = *(Crash(20, each) for each in "aAbB"), *(Restart(22, each) for each in "aAbB")
+    starts = start(0, "bB", "admitted"), start(22.1, "aA", "newcomer")
+    _, lines = kept_promises(mesh(["aA", "bB"], *starts, *cut, hears=(Hearing("a", "b", 1, spans),), duration_s=60))
+    assert rates(lines, "newcomer")[0].t < 27
+
+
+def test_the_seats_of_a_relay_that_has_come_back_into_range_are_kept_through_a_power_cut():
+    cut = *(Crash(25, each) for each in "aAbB"), *(Restart(26 if each in "aA" else 32, each) for each in "aAbB")
+    starts = start(0, "bB", "admitted"), start(26.1, "aA", "newcomer", priority=1)
+    hears = (Hearing("a", "b", 1, ((0, 5), (20, 60))),)
+    assert_the_seat_is_kept(mesh([link("aA", 0.9), link("bB", 0.9)], *starts, *cut, hears=hears, duration_s=60))
+
+
+def test_relays_that_are_short_of_processor_time_repay_their_debts_without_waiting_for_turns(monkeypatch):
+    """With a turn at each step of the count, the start took 8.3 s on average."""
+    monkeypatch.setattr(Pace, "on_wake", lambda pace, _: pace.on_asked(MAX_TURN_GAP_S))
+    scenario = far_from_its_home(*power_cut(EVERYONE), mbps=1.12)
+    runs = [Simulation(replace(scenario, seed=seed)).finish() for seed in range(8)]
+    assert sum(rates(lines, "newcomer")[0].t - 12.1 for lines in runs) / len(runs) < 7.7

@@ -89,6 +89,11 @@ class Reopening:
         return None if self._upstream is None else crc32(encode(sorted(self._upstream)))
 
     @property
+    def _count_urgency(self) -> Urgency:
+        """Relays that have all just started are busy, and would add the wait for a turn to each step of the count."""
+        return Urgency.URGENT if self._peers.pace.gap_s else Urgency.PROMPT
+
+    @property
     def _linked(self) -> dict[str, Peer]:
         return {peer.name: peer for peer in self._peers if peer.link}
 
@@ -100,7 +105,7 @@ class Reopening:
         if hops > self._hops:
             self._hops = hops
             for peer in self._linked.values():
-                self.introduce(peer)
+                self.introduce(peer, self._count_urgency)
         self._review_alarm.within(REOPENING_S)
 
     def _complete_hops(self) -> int:
@@ -144,7 +149,7 @@ class Reopening:
         self._hops, self._is_whole = ALL, True
         self._set_upstream(upstream | self._senders)
         for peer in *self._linked.values(), *bystanders:
-            self.introduce(peer)
+            self.introduce(peer, self._count_urgency)
         self._on_repaid(self._peers.tag, True)
 
     def _on_sender(self, name: str) -> None:

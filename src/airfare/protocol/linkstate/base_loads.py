@@ -6,7 +6,8 @@ so even an idle neighbour has it before a start may count on a higher one. It is
 - While a neighbour is silent, its streams may still be running.
 - A relay that has restarted has forgotten its seats, so it *owes* its old base load until their streams are back.
 
-The figures are saved, because a power cut restarts all the relays that knew them.
+The figures are saved, because a power cut restarts all the relays that knew them. A relay that has gone out of range is
+left out, since it is no rival, and could never tell us that its streams are back.
 """
 
 import math
@@ -54,6 +55,7 @@ class BaseLoads:
         except DecodeError as error:
             raise ValueError(f"the base loads are damaged: {error}") from None
         self._told: dict[int, dict[int, BaseLoad]] = {}  # by relay, and then by channel
+        self._in_range: dict[int, frozenset[int]] = {}  # by channel: the relays whose links conflict with ours
         self._debts: dict[Place, Debt] = {}
         self._fades_told: dict[int, dict[int, int]] = {}  # by relay, and then by channel
         self.fades = Fades(peers, disk, self._on_our_fades)
@@ -91,6 +93,13 @@ class BaseLoads:
     def on_beacons(self, faint: frozenset[str], beaconing: frozenset[str]) -> None:
         self.faint, self.beaconing = faint, beaconing
         self._on_debts()
+
+    def set_in_range(self, channel: int, tags: frozenset[int]) -> None:
+        before, self._in_range[channel] = self._in_range.get(channel, frozenset()), tags
+        if any(self.last_told(tag, channel) and (tag, channel) not in self._saved for tag in tags - before):
+            self._save_alarm.within(0)
+        elif any((tag, channel) in self._saved for tag in before - tags):
+            self._save_alarm.within(SAVE_PERIOD_S)
 
     def owe_everything(self, channel: int) -> None:
         """Called for each channel of a relay that has lost its disk, and so cannot tell what it owes."""
@@ -157,6 +166,7 @@ class BaseLoads:
             self._debts[new, channel] = self._debts.pop((old, channel))
         if old in self._told:
             self._told[new] = self._told.pop(old)
+        self._in_range = {channel: tags | {new} if old in tags else tags for channel, tags in self._in_range.items()}
         self._fades_told.pop(old, None)
         self.repaid -= {old, new}
         self.fades.retag(old, new)
@@ -194,9 +204,13 @@ class BaseLoads:
         saved = self._saved.get(place)
         return load.permille > (saved.permille if saved else 0)
 
+    def _is_near(self, tag: int, channel: int) -> bool:
+        return tag == self._peers.tag or tag in self._in_range.get(channel, ())
+
     def _save(self) -> None:
         """Saves the figures, rounded up. One that has fallen only a little stays as it is."""
         loads = {(tag, channel): load for tag, told in self._told.items() for channel, load in told.items()}
+        loads = {place: load for place, load in loads.items() if self._is_near(*place)}
         for place, debt in self._debts.items():
             told = loads.get(place, debt.load)
             loads[place] = debt.load._replace(permille=max(debt.load.permille, told.permille))
