@@ -155,6 +155,27 @@ def test_a_stream_that_nobody_follows_has_its_rank_after_a_crash_only_if_its_ok_
             wait_for(lambda: states() == ["active", "preempted"])
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="see journal/bug-a-stream-that-nobody-followed-lost-its-rank.md"
+)
+def test_a_start_whose_ok_a_proxy_has_lost_evicts_nobody_after_a_crash(tmp_path):
+    """The test is the proxy: it takes the `ok`, and the sender that it stands for asks again only much later."""
+    terms = {"ladder": [[15_000, 55]], "priority": 1, "asked_at": 1, "unanswered": True}
+    with chain(tmp_path) as (home, middle, _):
+        try:
+            assert home.start_stream("first", **terms)[0] == 200
+            time.sleep(ANSWERED_S + 4)
+            home.stop()
+            wait_for(lambda: middle.start_stream("other", ladder=terms["ladder"])[0] == 200, seconds=90)
+            home.start()
+            home.wait_until_ready()
+        except AssertionError as error:
+            pytest.fail(f"the case was not reached: {error}")
+        assert home.start_stream("first", **terms)[0] == 409
+        time.sleep(5)
+        assert middle.call("GET", "/v1/streams/other")[1]["grant"]["state"] == "active"
+
+
 @pytest.mark.parametrize("sender", ["plain", "the library"])
 def test_an_answer_counts_as_received_although_its_sender_closes_at_once(sender):
     async def run():

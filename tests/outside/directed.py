@@ -394,6 +394,29 @@ async def start_asked_again_long_after_a_hang_up(stage: Stage) -> None:
     await _lose_a_start_in_a_crash(stage, ASKED_LATE, hangs_up=True)
 
 
+@on(mesh(*chain("wab"), link("bc", 0.8)))
+async def start_listed_and_asked_again(stage: Stage) -> None:
+    """It is saved and listed, but its `ok` is lost. After the crash it must evict nobody, and be answered in time."""
+    stage.clients.say_unanswered = True
+    for trial, late_s in enumerate([0, 2, 10]):
+        first = stage.name(f"first{trial}", "a", "c", BASE_ONLY, priority=1)
+        errand, lost_ok = await stage.clients.ask_and_lose_the_answer(first, 4)
+        assert await lost_ok and stage.listed_at(first, "active"), "it was not saved and listed before its crash"
+        async with stage.saboteur.dead(["a"]):
+            await asyncio.sleep(18)
+            other = await stage.admit(f"other{trial}", "b", "c", BASE_ONLY)
+        with stage.expecting([other], "active"):
+            await asyncio.sleep(1 + late_s)
+            asked_at, again = stage.now(), stage.meanwhile(stage.ask_to_start(first, errand))
+            await asyncio.wait([again], timeout=2 * timely.ANSWER_S)
+            stage.in_time(stage.now() - asked_at, timely.ANSWER_S, f"the answer to {first.name}")
+        await stage.stop(other)
+        stage.observe(await again is not None, f"{first.name} was refused after it had been listed")
+        await stage.expect_active([first], after_s=RESUME_S, for_s=2)
+        await stage.stop(first)
+        await asyncio.sleep(5)
+
+
 async def _admit_after_a_long_recovery(stage: Stage, to: str, back_at: float) -> Stream:
     stream = await stage.admit("new", "h", to, NEWS)
     took_s = stage.now() - back_at

@@ -429,6 +429,20 @@ def test_a_start_whose_sender_has_gone_for_good_leaves_the_air_to_another():
     assert live(simulation) == {"other": None}
 
 
+WAITS_FOR_ROOM = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="see journal/bug-listed-and-then-refused.md"
+)
+
+
+@WAITS_FOR_ROOM
+def test_a_later_run_of_a_program_has_its_ok_at_once_without_room():
+    simulation = running()
+    assert ask(simulation, "a", Start(NEWS, unanswered=True, asker=1)).result is Result.OK
+    without_room_after_a_crash(simulation)
+    assert ask(simulation, "a", Start(NEWS, unanswered=True, asker=2)).result is Result.OK
+    assert live(simulation) == {"s": None}
+
+
 def test_a_later_run_of_a_program_does_not_disown_the_start_of_an_earlier_one():
     simulation = running()
     assert ask(simulation, "a", Start(NEWS, unanswered=True, asker=1)).result is Result.OK
@@ -437,12 +451,27 @@ def test_a_later_run_of_a_program_does_not_disown_the_start_of_an_earlier_one():
     assert live(simulation) == {"s": None}
 
 
-@pytest.mark.parametrize("after_the_crash", [False, True], ids=["before a crash", "after it"])
-@pytest.mark.parametrize(
+other_senders = pytest.mark.parametrize(
     "other",
     [Start(NEWS), Start(NEWS, unanswered=True, asker=2), Start(replace(NEWS, asked_at=2), unanswered=True, asker=1)],
     ids=["no asker", "another asker", "another time"],
 )
+
+
+@WAITS_FOR_ROOM
+@other_senders
+def test_another_sender_has_its_ok_at_once_after_a_crash_without_room(other):
+    simulation, first = running(), Start(NEWS, unanswered=True, asker=1)
+    ask(simulation, "a", first)
+    without_room_after_a_crash(simulation)
+    assert ask(simulation, "a", other).result is Result.OK
+    without_room_after_a_crash(simulation)
+    ask(simulation, "a", first)
+    assert live(simulation) == {"s": None}
+
+
+@pytest.mark.parametrize("after_the_crash", [False, True], ids=["before a crash", "after it"])
+@other_senders
 def test_a_sender_whose_ok_was_lost_does_not_disown_the_ok_of_another(other, after_the_crash):
     simulation, first = running(), Start(NEWS, unanswered=True, asker=1)
     ask(simulation, "a", first)
@@ -526,6 +555,23 @@ def test_the_follower_of_a_recovered_stream_is_not_told_stopped_when_its_start_i
     else:
         ok_once_there_is_room(simulation, request)
     assert grants[-1].state is State.ACTIVE and State.STOPPED not in {grant.state for grant in grants}
+
+
+@pytest.mark.parametrize("fault", ["no fault", "a pause"])
+@pytest.mark.parametrize("has_room", [True, pytest.param(False, marks=WAITS_FOR_ROOM)], ids=["admitted", "refused"])
+def test_the_follower_of_a_start_that_is_judged_afresh_is_told_stopped_only_if_that_is_refused(
+    has_room, fault, monkeypatch
+):
+    simulation, request = admitted(), Start(NEWS, unanswered=True)
+    simulation.add(*FAULTS["a crash"](simulation.now), *(() if has_room else [Crash(simulation.now, "c")]))
+    wait(simulation, 0.5)
+    assert ask(simulation, "a", Refresh("s")).grant.state is State.STALLED
+    grants = pushed_grants(simulation, monkeypatch)
+    send(simulation, request)
+    simulation.add(*FAULTS[fault](simulation.now + 0.05))
+    wait(simulation, 0.1)
+    assert insist(simulation, request).result is (Result.OK if has_room else Result.REFUSED)
+    assert {grant.state for grant in grants} == {State.ACTIVE if has_room else State.STOPPED}
 
 
 @pytest.mark.parametrize("has_room", [True, False], ids=["admitted", "refused"])

@@ -377,6 +377,21 @@ def test_a_start_that_was_never_answered_evicts_nobody_however_its_sender_comes_
     assert states(simulation.finish(), "other") == [State.ACTIVE]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-listed-and-then-refused.md")
+@pytest.mark.parametrize("late_s", [0.1, 2, 60])
+def test_nor_does_it_evict_anybody_with_the_grant_that_its_repeat_is_answered_with_at_once(late_s):
+    simulation, request = with_its_sender_away()
+    simulation.run_until(25 + late_s)
+    grant = ask(simulation, "a", replace(request, unanswered=False)).grant
+    assert grant
+    for crashes in (True, False, True):
+        if crashes:
+            simulation.add(Crash(simulation.now, "a"), Restart(simulation.now + 0.1, "a"))
+        wait(simulation, 2)
+        grant = ask(simulation, "a", stream.Refresh("s", grant.version)).grant
+    assert states(simulation.finish(), "other") == [State.ACTIVE]
+
+
 def answered_before_the_crash(followed):
     """As `saved_but_not_answered`, but the `ok` has arrived. Returns the version that came with it, too."""
     links = [link("ab", channel=2), link("bc", 0.8), link("aw", channel=3), link("bx", channel=4)]

@@ -35,8 +35,7 @@ def test_a_fixed_batch_of_busy_trunks_keeps_its_promises(seed):
 
 @pytest.mark.parametrize("seed", range(FIRST_FRESH_SEED, FIRST_FRESH_SEED + 8))
 def test_senders_that_hang_up_beside_onlookers_get_no_wrong_answer(seed):
-    """Only a start that is late for a known reason is let pass."""
-    assert not run(seed).broken
+    check_promises(run(seed))
 
 
 def test_a_run_goes_on_until_a_relay_that_nobody_remembers_has_answered():
