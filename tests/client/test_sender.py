@@ -350,6 +350,19 @@ def test_a_grant_that_came_with_its_start_while_the_sender_was_paused_is_not_app
     assert [state for _, state, _ in grants] == ["stalled", "stopped"]
 
 
+def test_a_rate_that_was_unread_when_its_reader_was_paused_is_not_handed_over():
+    async def run():
+        script = [[grant(2, 1000), SILENCE], [grant(3, state=State.STOPPED)]]
+        async with scripted_home([ok(1)], script) as (client, _), Sender(client, "news") as sender:
+            await sender.start(NEWS)
+            while sender.grant.version != grant(2).version:
+                await asyncio.sleep(0.01)
+            pause_this_process()
+            return [each.state async for each in sender]
+
+    assert asyncio.run(run()) == [State.STALLED, State.STOPPED]
+
+
 def test_nor_is_the_first_grant_of_a_new_connection():
     def while_paused():
         pause_this_process()
