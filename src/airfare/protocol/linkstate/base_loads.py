@@ -154,11 +154,22 @@ class BaseLoads:
         """A neighbour in the same epoch still advertises its seats. In a new one, it owes them."""
         self._note_fades(peer.tag, ())
         for channel, load in list(self._told.get(peer.tag, {}).items()):
+            if peer.channels and channel not in peer.channels:
+                self._follow_to_other_channels(peer, channel, load)
             if load.epoch == peer.epoch:
                 self._debts.pop((peer.tag, channel), None)
             else:
                 self._owe((peer.tag, channel), self._told[peer.tag].pop(channel)._replace(epoch=0))
             self._on_debts()
+
+    def _follow_to_other_channels(self, peer: Peer, old: int, load: BaseLoad) -> None:
+        """The link has changed its channel in a restart, so its streams will come back on the new one."""
+        ours = self._debts.get((self._peers.tag, old))
+        for channel in peer.channels:
+            if load.epoch != peer.epoch:
+                self._owe((peer.tag, channel), load._replace(epoch=0))
+            if ours:
+                self._owe((self._peers.tag, channel), ours.load, since=self._began_at)
 
     def retag(self, old: int, new: int) -> None:
         """Moves what a relay owes to its new tag, under which it will say that its streams are back."""
