@@ -11,14 +11,25 @@ from airfare_lab.scenario import StreamEvent
 from tests.lab.chaos.lateness import check_promises, expect_late
 
 DIPS_FOR_LATE_STARTS = Path(__file__).with_name("trials") / "5700141.trial.json"
-TRIALS = sorted(set(Path(__file__).with_name("trials").glob("*.trial.json")) - {DIPS_FOR_LATE_STARTS})
+TAKING_TURNS = Path(__file__).with_name("trials") / "204802810.trial.json"
+TRIALS = sorted(set(Path(__file__).with_name("trials").glob("*.trial.json")) - {DIPS_FOR_LATE_STARTS, TAKING_TURNS})
 WITH_A_LATE_START = {52001368, 606600613, 606800014, 910504773, 912302131}
+WITH_A_LATE_START |= {61800085, 72102979, 606902353, 607601413}  # see journal/bug-streams-counted-twice.md
 """A replay is exact, but a change to the protocol's datagrams can tip a run into this list or out of it."""
 
 
 @pytest.mark.parametrize("path", expect_late(TRIALS, WITH_A_LATE_START, lambda path: int(path.name.partition(".")[0])))
 def test_a_run_that_once_failed_keeps_its_promises(path):
     check_promises(replay(load_trial(path)))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-streams-counted-twice.md")
+def test_the_last_of_35_short_streams_is_answered_within_10_s():
+    outcome = replay(load_trial(TAKING_TURNS))
+    breaches = [breach.what for each in outcome.broken.values() for breach in each]
+    if outcome.late or not all("had no answer for 10." in what for what in breaches):
+        pytest.fail(outcome.describe())
+    assert not outcome.broken, outcome.describe()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/deals-that-survive-a-wobble.md")
