@@ -11,4 +11,4 @@ A shorter clip can be sought once this screen has opened it from its beginning, 
 
 **Cost.** A seek can cost the server two more requests. A clip of under about 35 s cannot be told from a segment, and so still goes whole, within 30 s of the origin's start, and at a screen for which the origin has chosen renditions in the last ten minutes.
 
-**Tests.** In `tests/video/test_right_bytes.py`: `test_a_player_can_seek_in_a_long_recording_that_no_playlist_lists`, and the three after it.
+**Tests.** In `tests/video/test_right_bytes.py`: `test_a_player_can_seek_in_a_long_recording_that_no_playlist_lists`, and the four after it. One of those is an expected failure, for a short clip just after the start: the same requests come from two players of which one resumes a segment, and need the other answer.

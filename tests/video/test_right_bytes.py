@@ -231,6 +231,13 @@ async def test_a_player_can_seek_in_a_short_recording_that_it_has_opened(tmp_pat
         assert (await player.get("/clip.ts", headers=VLC | {"Range": "bytes=1000-"})).status == status
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-no-seeking-in-a-plain-ts-file.md")
+def test_a_player_can_seek_in_a_short_recording_just_after_the_origins_start(tmp_path):
+    test_a_player_can_seek_in_a_short_recording_that_it_has_opened(
+        tmp_path=tmp_path, has_just_restarted=True, status=206
+    )
+
+
 @in_a_loop
 async def test_no_other_rendition_is_sent_under_the_name_of_a_segment_that_could_pass_for_a_recording(tmp_path):
     for name, size in (("low", "64x36"), ("high", "128x72")):
