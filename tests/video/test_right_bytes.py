@@ -183,6 +183,27 @@ async def test_a_player_can_seek_in_a_long_recording_that_no_playlist_lists(titl
         assert response.status == 206
 
 
+@pytest.mark.parametrize("way", ["two at once", "a title is opened above it"])
+@in_a_loop
+async def test_a_restarted_origin_goes_on_serving_the_ranges_of_a_film_that_it_does_not_know(title, way):
+    async def files(request):
+        return web.FileResponse(title / request.match_info["name"])
+
+    def part(name):
+        return fetch(player, f"/parts/{name}.mp4", headers={"Range": "bytes=10-19"})
+
+    (title / "parts").mkdir()
+    for name in "picture", "sound":
+        (title / f"parts/{name}.mp4").write_bytes(bytes(range(100)))
+    async with server(files) as url, origin(url, Home()) as player:
+        if way == "two at once":
+            await asyncio.gather(part("picture"), part("sound"))
+        else:
+            await part("picture")
+            await fetch(player, "/manifest.mpd", headers=VLC), await fetch(player, "/low-01.m4s", headers=VLC)
+        assert await part("picture") == await part("sound") == bytes(range(10, 20))
+
+
 def transport_stream(path, length_s, options=""):
     encoding = f"-f lavfi -i testsrc2=s=64x36:r=10 -f lavfi -i sine -t {length_s} -c:v libx264 -g 10 {options}"
     ffmpeg.run([*encoding.split(), str(path)])
