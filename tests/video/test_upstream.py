@@ -1,9 +1,13 @@
 """An origin in front of another server."""
 
 import asyncio
+import errno
+import itertools
+import os
 import posixpath
 import random
 import re
+import socket
 import tracemalloc
 from contextlib import aclosing, asynccontextmanager, suppress
 from urllib.parse import quote, unquote
@@ -16,6 +20,7 @@ from yarl import URL
 from airfare_video.errors import VideoError
 from airfare_video.manifests.title import Part
 from airfare_video.sources.server import Server
+from airfare_video.sources.village import held
 from tests.video.home import Home, fetch, in_a_loop, origin, root, until
 from tests.video.home import server as plain_server
 from tests.video.titles import segment
@@ -228,3 +233,25 @@ async def test_a_download_goes_on_after_the_server_has_hung_up_on_a_held_reader(
         with pytest.raises(VideoError):
             await read_all()
     assert read == (film if tags == "aaa" else film[:400])
+
+
+@pytest.mark.parametrize("code", [errno.ENETUNREACH, errno.EHOSTUNREACH])
+@in_a_loop
+async def test_a_village_waits_while_routing_has_no_path_to_its_town(monkeypatch, code):
+    async def town(request):
+        return web.Response(body=b"segment")
+
+    async def read():
+        async with upstream.open(Part("/1.m4s"), {}) as body:
+            return await body.whole(100)
+
+    def connect(tcp, address):
+        if next(attempts) < 3:
+            raise OSError(code, os.strerror(code))
+        return connect_truly(tcp, address)
+
+    attempts, connect_truly = itertools.count(), socket.socket.connect
+    monkeypatch.setattr(socket.socket, "connect", connect)
+    async with plain_server(town) as url, aclosing(Server(url)) as upstream:
+        assert await held(read) == b"segment"
+    assert next(attempts) == 4
