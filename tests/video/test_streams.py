@@ -20,7 +20,7 @@ from airfare_video.origin.asking import Places
 from airfare_video.origin.main import lasting_name
 from airfare_video.sources.folder import Folder
 from airfare_video.tasks import beside
-from airfare_video.viewers.booking import Booking, Bookings, Place, Terms
+from airfare_video.viewers.booking import Booking, Bookings, Place, Status, Terms
 from tests.video.home import Home, _reply, fetch, in_a_loop, origin, root, server, until, until_told
 from tests.video.titles import MANIFEST, segment, write_title
 
@@ -292,6 +292,33 @@ async def test_an_origin_does_not_stop_the_streams_of_a_clone_that_it_cannot_tel
             await asyncio.sleep(0.2)
         assert home.grants[followed.stream.name].state is State.ACTIVE
         await first.close()
+
+
+@pytest.mark.parametrize(("earlier_origin", "status"), [("ours", Status.ACTIVE), ("another", Status.REFUSED)])
+@in_a_loop
+async def test_a_viewer_is_not_refused_for_a_stream_that_its_restarted_origin_is_about_to_stop(
+    monkeypatch, earlier_origin, status
+):
+    def book(bookings):
+        return bookings.make(Place("10.0.0.1", None, 80, "10.0.0.1"), ((1000, 50),), 1, 0, lambda: None)
+
+    async def sessions():
+        await until(lambda: len(home.starts) == 2)  # The viewer is quicker than the search.
+        return await listed()
+
+    monkeypatch.setattr("airfare_video.viewers.booking.SWEEP_AFTER_S", (0, 0))
+    monkeypatch.setattr("airfare_video.viewers.booking.ROOM_MADE_S", 600)
+    async with TestServer((home := NarrowPath()).app) as relay, Client(str(relay.make_url(""))) as client:
+        earlier, present = (Bookings(client, Terms(origin=name)) for name in (earlier_origin, "ours"))
+        left, listed = book(earlier), client.sessions
+        await until(lambda: left.kbps)
+        monkeypatch.setattr(client, "sessions", sessions)
+        async with beside(present.stop_strays()):
+            await asyncio.sleep(0)
+            returning = book(present)
+            await until(lambda: returning.status is not Status.STARTING)
+        assert returning.status is status
+        await earlier.close(), await present.close()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-clone-that-is-cut-off.md")
