@@ -102,6 +102,25 @@ async def test_every_frame_is_as_it_was_encoded_although_the_origin_loses_track_
 
 
 @in_a_loop
+async def test_a_live_segment_that_is_not_listed_yet_is_decoded_rightly_after_a_higher_one(
+    renditions, tmp_path, monkeypatch
+):
+    async def get(name):
+        return await fetch(player, f"/film/{name}?airfare-segment-of=/film/master.mpd", headers={"User-Agent": "Lavf"})
+
+    monkeypatch.setattr(Chooser, "choose", lambda self, most: 2)
+    LAYOUTS["ffmpeg DASH, timeline"].pack(renditions, film := tmp_path / "film")
+    live = 'type="dynamic" availabilityStartTime="2020-01-01T00:00:00Z"'
+    text = (film / "master.mpd").read_text().replace('type="static"', live).replace('r="5"', 'r="2"')
+    (film / "master.mpd").write_text(text)
+    async with serving(tmp_path, proxied=True) as player:
+        names = "init-stream0.m4s", *(f"chunk-stream0-{number:05}.m4s" for number in range(1, 7))
+        (tmp_path / "received.mp4").write_bytes(b"".join([await get(name) for name in names]))
+    low, high = [await frames(encoded(renditions, "h264", index)) for index in (0, 2)]
+    assert await frames(tmp_path / "received.mp4") == high[: len(low) // 2] + low[len(low) // 2 :]
+
+
+@in_a_loop
 async def test_naming_a_title_in_a_url_does_not_give_out_a_file_that_belongs_to_none(renditions, tmp_path):
     LAYOUTS["ffmpeg DASH, timeline"].pack(renditions, tmp_path / "film")
     (tmp_path / "private.mp4").write_text("secret")
