@@ -13,3 +13,5 @@
 **What is left.** If the only neighbours that are up have never met the home, it is still taken for new. That is just what a new relay sees.
 
 **Test.** `test_a_copy_of_its_disk_from_before_its_first_boot_loses_no_stream`, in `tests/daemon/test_main.py`.
+
+**Since then.** Its streams [return](bug-two-histories.md) when a neighbour that has them does.

@@ -14,3 +14,5 @@ So if three gaps await neighbours and a fourth comes, one is dropped. That has a
 **The cost.** Up to 55 more bytes in a manifest. One with every list full, during a change of both replicas and voters, no longer fits in a datagram if all its names have about 60 bytes or more.
 
 **Tests.** `tests/protocol/ledger/test_many_gaps.py`.
+
+**Since then.** A start that was in use [returns](bug-two-histories.md) without its gap. A manifest that is too long for a datagram [is shortened](bug-a-manifest-that-did-not-fit.md).

@@ -24,3 +24,5 @@ The copies that caused a recovery count as read afterwards, so none causes a sec
 
 **What is left.** A box with no proof, beside fewer of the replicas, does not keep the home from committing. Then both may have confirmed changes, and the home keeps its own.
 So it does if that box never found the home's ledger. Yielding would lose the home's changes instead, and two ledgers cannot be merged.
+
+**Since then.** Two ledgers [are merged](bug-two-histories.md) after all, which mends what was left.

@@ -10,6 +10,6 @@
 Giving the lowest share instead also passed the test, but would have raised the debt itself, which recovered streams must leave too.
 
 **Cost.** Beside a restarted relay with such a link, every start waits until the link is back or the debt has ended, which is 12 s at most.
-That can add to other waits. In chaos run 606902353, which was in time, a start now waits for 21 s, so that run was an expected failure until [a seat stopped being renewed](bug-a-link-came-back-without-its-relay.md). Run 607200210, which was late, is now in time.
+That can add to other waits. In chaos run 606902353, which was in time, a start then waited for 21 s, so that run was an expected failure until [a seat stopped being renewed](bug-a-link-came-back-without-its-relay.md). Run 607200210, which was late, is now in time.
 
 **Test.** `test_on_a_link_that_has_faded_and_gone_down_while_one_end_was_away`, in `tests/protocol/test_seats_through_outages.py`.

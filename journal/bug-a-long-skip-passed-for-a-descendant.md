@@ -13,3 +13,5 @@ The same tester showed that [a ledger that was left behind](bug-an-abandoned-led
 And the restored backup lacks what was confirmed after `--trust-disk`: its replicas were never told, so their disks are those of an ordinary power cut.
 
 **Tests.** The last two in `tests/protocol/ledger/test_trusted_disks.py`, and the last in `test_proofs.py`.
+
+**Since then.** Whichever ledger wins, the other [is merged](bug-two-histories.md) into it. So the restored backup gets the later changes too, once a neighbour that has them is back.

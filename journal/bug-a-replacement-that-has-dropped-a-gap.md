@@ -8,6 +8,6 @@ In the simulator, one such power cut is enough if the cables go back over ten mi
 
 **The cause.** `takeover._continues` wants a gap for each new branch. But only three gaps are kept, each for ten minutes, while the branches stay. And an abandonment leaves no gap.
 
-**It is open.** No fix has been tried. One would ask, when a gap is missing, whether the copy names, or is held by, a read quorum of the home's replicas. It must not bring back the home's loss to a spare box that went on beside it.
+**The fix.** Not a fourth special case. A manifest now says exactly which writes it has, so the home yields if the copy has all its commits, and [merges it](bug-two-histories.md) otherwise.
 
-**The tests.** The last cases of `test_a_home_keeps_the_changes_of_a_replacement_that_has_been_through_power_cuts` and `test_a_home_keeps_the_start_of_a_replacement_that_has_its_disk_and_its_two_neighbours` are expected failures.
+**The tests.** The last cases of `test_a_home_keeps_the_changes_of_a_replacement_that_has_been_through_power_cuts` and `test_a_home_keeps_the_start_of_a_replacement_that_has_its_disk_and_its_two_neighbours` failed without it.

@@ -21,3 +21,5 @@ And a backup of 1.0.0, whose replicas had all been replaced since, never got the
 **The cost.** The first start after an upgrade now has a gap for ten minutes, and a write when that closes.
 
 **Tests.** `tests/protocol/ledger/test_unknown_neighbours.py`.
+
+**Since then.** A missed history that wins [is merged](bug-two-histories.md) with the home's own disk, which mends the first two points. The others need what 1.0.0 did not save.

@@ -13,3 +13,5 @@ At its next restart all were up, and every change since the backup was lost.
 Only the order in time tells the two apart. We chose this side because the bug needed only an ordinary restart at that moment, and the other needs a restored disk.
 
 **Test.** `test_a_ledger_that_an_empty_disk_began_does_not_overrule_what_the_backup_has_confirmed_since`, in `tests/protocol/ledger/test_diverged_histories.py`. The test after it is the other way round, and is expected to fail.
+
+**Since then.** The two [are merged](bug-two-histories.md), whichever wins, and that test passes.

@@ -23,3 +23,5 @@ At that restart it threw away a cap and a start that it had confirmed 50 s after
 
 **What is left.** A box that is started with `--trust-disk` does found a ledger. If the home restarts before it has overwritten that, it still yields to it.
 The disks are then the same as if the home had lost its disk, had gone on by `--trust-disk`, and had got the old disk back, in which case yielding is right. A home of release 1.0.0 stays cut off as before.
+
+**Since then.** A home that yields to such a box at a restart [merges its own disk](bug-two-histories.md), and so keeps its changes.

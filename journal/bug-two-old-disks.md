@@ -22,3 +22,5 @@ Nobody has followed it for twice `abandon_after_s` by then, so it would have bee
 **A second reader** found that the salvage could [end a later stream](bug-an-old-stop-ends-a-later-stream.md) or [undo a later cap](bug-an-incarnation-used-twice.md). Both are mended.
 
 **Tests.** `tests/protocol/ledger/test_two_old_disks.py`.
+
+**Since then.** A start that had been followed or capped [returns](bug-two-histories.md) with the right disk, however late that is, unless a stop of its name may have been forgotten.

@@ -87,6 +87,18 @@ def test_the_largest_session_in_doubt_fits_in_a_datagram():
     assert len(wire.encode(saved)) + MULTICAST_BYTES <= ROOM
 
 
+def test_so_it_does_with_its_stamps():
+    """They leave no room for a slot or an incarnation that no home can reach."""
+    count, host = 2**32 - 1, PREFIX.partition("/")[0]
+    version = count, count
+    longest = Stream(long("s"), long("d"), LONGEST, 1.5e9, -(2**31), 1.5, match=WIDEST, asked_from=host)
+    doubt = wire.Doubt(count, count, version, version, version, (2**53 - 1,) * MAX_AWAITED)
+    notes = wire.SenderNotes(2**53, (count, 2**53), True, count, version, True, count)
+    stopped = State.STOPPED, stream.Cause(stream.Why.ABANDONED)
+    saved = wire.Saved(2**16 - 1, longest, 999.5, *stopped, doubt, notes, version, version)
+    assert len(wire.encode(saved)) + MULTICAST_BYTES <= ROOM
+
+
 def test_so_does_that_of_a_layered_stream_with_all_its_senders():
     count, host = 2**32 - 1, f"{PREFIX.partition('/')[0]}%{'i' * 15}"
     version = count, count

@@ -115,14 +115,7 @@ def test_so_it_does_although_it_meets_one_neighbour_first(c_was_off, setup):
     assert listing(simulation, 69) == listing(simulation, 89) == CHANGED
 
 
-OVERWRITTEN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="see journal/bug-a-replacement-that-has-dropped-a-gap.md"
-)
-
-
-@pytest.mark.parametrize(
-    ("cuts", "serves_s"), [(1, 0), pytest.param(4, 0, marks=OVERWRITTEN), pytest.param(1, 660, marks=OVERWRITTEN)]
-)
+@pytest.mark.parametrize(("cuts", "serves_s"), [(1, 0), (4, 0), (1, 660)])
 def test_a_home_keeps_the_changes_of_a_replacement_that_has_been_through_power_cuts(cuts, serves_s):
     """After each of them, c boots late."""
     events, until = [Pause(9, "h")], 15 + 30 * cuts + serves_s
@@ -133,7 +126,7 @@ def test_a_home_keeps_the_changes_of_a_replacement_that_has_been_through_power_c
     assert listing(simulation, until + 45) == CHANGED
 
 
-@pytest.mark.parametrize("off", ["", pytest.param("b", marks=OVERWRITTEN)], ids=["with both", "without one"])
+@pytest.mark.parametrize("off", ["", "b"], ids=["with both", "without one"])
 def test_a_home_keeps_the_start_of_a_replacement_that_has_its_disk_and_its_two_neighbours(off):
     """The home is out of range meanwhile. Without b, the replacement goes on after `abandon_after_s`."""
 
@@ -179,7 +172,6 @@ def test_the_other_box_does_not_give_up_the_streams_of_a_home_that_is_running():
     assert listing(simulation, 85).keys() == {"via-a", "capped", "stopped"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-two-boxes-with-one-name.md")
 def test_a_home_keeps_its_ledger_although_it_restarts_before_it_has_overwritten_that_of_a_trusted_box():
     away = Crash(13, "n"), Crash(13, "a"), Crash(60, "h"), Restart(61, "a"), Restart(61, "h")
     simulation = two_boxes("a", *away, setup="trusted")
@@ -187,7 +179,6 @@ def test_a_home_keeps_its_ledger_although_it_restarts_before_it_has_overwritten_
     assert listing(simulation, 80) == CHANGED
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-home-overwrites-its-replacement.md")
 def test_a_home_keeps_what_a_trusted_box_has_confirmed_beside_one_of_its_three_neighbours():
     simulation = two_boxes("a", Crash(30, "n"), setup="trusted")
     simulation.run_until(20)

@@ -281,7 +281,6 @@ def test_a_ledger_that_an_empty_disk_began_does_not_overrule_what_the_backup_has
     assert listing(simulation, last_at + 20) == {"new": None}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the disks are those of the test above")
 def test_a_backup_does_not_overrule_the_ledger_that_an_empty_disk_has_begun_with_other_neighbours_since():
     """h goes on with x and y, and is backed up. It goes on with z and d from an empty disk. The backup is put back."""
     lost_at, last_at = 20 + SERVING_S + 20, 20 + 2 * SERVING_S + 60

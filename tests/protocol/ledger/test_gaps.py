@@ -281,8 +281,10 @@ def test_a_copy_that_is_only_stale_brings_back_no_stop_that_has_been_forgotten()
     assert ask(simulation, "h", CAM).grant.state is State.ACTIVE
 
 
-@pytest.mark.parametrize("follows_after_s", [10, 40], ids=["before it is found", "after"])
-def test_a_followed_start_returns_from_a_neighbour_that_no_disk_within_reach_knew_of(follows_after_s):
+@pytest.mark.parametrize(
+    ("follows_after_s", "listed"), [(10, {}), (40, {"new": None})], ids=["before it is found", "after"]
+)
+def test_a_followed_start_returns_from_a_neighbour_that_no_disk_within_reach_knew_of(follows_after_s, listed):
     """h is taken for new, and goes on with d. It loses its disk again, and finds x, which remembers an earlier time."""
     t = 17 + SERVES_WITHIN_S + 5
     first = *crash(16, "hx"), Restart(17, "h", "empty"), start(20, "hd", "new")
@@ -294,7 +296,7 @@ def test_a_followed_start_returns_from_a_neighbour_that_no_disk_within_reach_kne
     simulation.run_until(t + 1.01)
     discover(simulation, but="d")
     simulation.at(t + 25.01, lambda: discover(simulation))
-    assert listing(simulation, t + follows_after_s) == {}
+    assert listing(simulation, t + follows_after_s) == listed
     assert Result.UNKNOWN not in follow(simulation, follower, t + 50)
     assert listing(simulation, t + 70) == {"new": None}
 

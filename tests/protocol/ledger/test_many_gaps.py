@@ -79,7 +79,6 @@ def test_a_closed_gap_awaits_its_neighbour_through_power_cuts_from_which_another
     assert listing(simulation, simulation.now + 1) == {"first": None}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the old disks have two gaps that await y already")
 def test_a_start_returns_although_the_right_disk_has_missed_four_power_cuts():
     simulation = play(star("xyz", start(1, "hx", "first", "news"), duration_s=400))
     simulation.run_until(10)

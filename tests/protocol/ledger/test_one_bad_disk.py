@@ -394,7 +394,6 @@ def test_a_home_never_issues_a_version_below_one_that_a_sender_has_shown_it():
     assert issued == sorted(issued)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no disk that the home can reach has heard of d")
 def test_a_start_survives_when_the_only_neighbour_that_has_it_is_off_and_no_other_knows_of_that_one():
     """h is taken for new, and goes on with d. It loses its disk again, and finds x, which remembers an earlier time."""
     served = 17 + SERVES_WITHIN_S
@@ -413,7 +412,6 @@ def test_a_start_survives_when_the_only_neighbour_that_has_it_is_off_and_no_othe
     assert listing(simulation, served + 30) == {"new": None}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that is just what a new relay sees")
 def test_a_disk_that_still_says_new_loses_no_start_although_only_a_stranger_is_up():
     class Each(Rooftop):
         def __init__(self, name, trust_disk, **options):

@@ -23,15 +23,14 @@ from tests.protocol.meshes import ask, link, mesh, start
 
 RESTARTS = Crash(30, "h"), Restart(31, "h"), Crash(40, "h"), Restart(41, "h")
 WITH_A_LEAP = *crash(30, "hxdz"), *restart(31, "hxd"), Restart(50, "z")
-OUTRANKED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy on d has the higher version")
 
 
 @pytest.mark.parametrize(
     ("disk", "meanwhile"),
     [
         pytest.param("empty", RESTARTS, id="a census"),
-        pytest.param("empty", WITH_A_LEAP, id="a census, and d has seen a leap", marks=OUTRANKED),
-        pytest.param("old", RESTARTS, id="a quorum of all the old voters", marks=OUTRANKED),
+        pytest.param("empty", WITH_A_LEAP, id="a census, and d has seen a leap"),
+        pytest.param("old", RESTARTS, id="a quorum of all the old voters"),
     ],
 )
 def test_what_is_confirmed_after_two_lost_disks_outlasts_a_restart_at_which_the_stranger_is_back(disk, meanwhile):

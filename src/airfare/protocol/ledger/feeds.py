@@ -2,15 +2,34 @@
 
 from collections.abc import Iterable, Mapping
 
+from msgspec.structs import replace
+
+from airfare.protocol.ledger import doubt, history
 from airfare.protocol.ledger.recovery import credible
+from airfare.protocol.transport.datagram import ROOM
 from airfare.protocol.transport.feed import Feed, Mirror, Urgency
 from airfare.protocol.transport.message import Topic
 from airfare.protocol.transport.peer import Peer
-from airfare.protocol.wire import Kind, LedgerReport, Manifest, Saved
+from airfare.protocol.wire import Kind, LedgerReport, Manifest, Saved, encode
 
 MANIFEST = (Kind.MANIFEST, 0, 0)
 RECALL = (Kind.RECALL, 0, 0)
 REPORT = (Kind.REPORT, 0, 0)
+MANIFEST_ROOM = ROOM - 64  # which leaves room for a report around it, and for the message around that
+
+
+def within_a_datagram(manifest: Manifest) -> Manifest:
+    """Returns a manifest as it is sent. With many long names, copies have less of its past until the next that fits."""
+    while len(encode(manifest)) > MANIFEST_ROOM:
+        if len(manifest.terms) > 1:
+            manifest = history.shortened(manifest, len(manifest.terms) - 1)
+        elif len(manifest.unread) > 1:
+            manifest = replace(manifest, unread=(doubt.NOBODY,))
+        elif manifest.gaps:
+            manifest = replace(manifest, gaps=manifest.gaps[:-1])
+        else:
+            break  # Only a faulty neighbour's copy has so many names.
+    return manifest
 
 
 def report_of(neighbour: Peer) -> LedgerReport | None:

@@ -101,9 +101,10 @@ def may_replace(ours: Saved | None, gap: Gap) -> bool:
     return ours is None or (ours.end is not None and (ours.notes.stopped_in or 0) < gap.since)
 
 
-def with_its_stop_noted(stopped: Saved, own: Manifest) -> Saved:
-    is_open = any(gap.is_open for gap in own.gaps)
-    return replace(stopped, notes=replace(stopped.notes, stopped_in=own.fence)) if is_open else stopped
+def with_its_stop_noted(stopped: Saved, own: Manifest, may_be_a_repeat: bool = False) -> Saved:
+    """A repeated stop may be meant for a later stream of that name, which only another branch has."""
+    matters = any(gap.is_open for gap in own.gaps) or (may_be_a_repeat and bool(own.branches))
+    return replace(stopped, notes=replace(stopped.notes, stopped_in=own.fence)) if matters else stopped
 
 
 def counterpart(ours: Saved, theirs: Saved | None, copy: Manifest, gap: Gap, own: Manifest) -> Saved | None:

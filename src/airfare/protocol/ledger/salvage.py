@@ -39,7 +39,7 @@ def mended(ours: Saved, theirs: Saved, copy: Manifest, recovered: Manifest, gap:
         why = theirs.cause.why if theirs.cause else None
         cause = None if why is Why.CANCELLED else theirs.cause  # The stream may have had its `ok` since.
         return ours if why in (Why.ABANDONED, Why.LOST) else replace(ours, end=theirs.end, cause=cause)
-    ours = replace(ours, notes=_with_senders_of(theirs.notes, ours.notes))
+    ours = replace(ours, notes=with_senders_of(theirs.notes, ours.notes))
     if are_from_before and ours.notes.cap_number is None and theirs.notes.cap_number is None:
         return replace(ours, cap=theirs.cap)  # Release 1.0.0 numbers no cap, but the copy is the later version.
     is_comparable = copy.ledger_id == recovered.ledger_id and not cannot_know_of(copy, ours.notes.cap_number, recovered)
@@ -63,7 +63,7 @@ def _are_from_before(gap: Gap, ours: Saved, theirs: Saved, copy: Manifest, recov
     return are_undated and is_later and ours.stream.without_sender() == theirs.stream.without_sender()
 
 
-def _with_senders_of(theirs: SenderNotes, ours: SenderNotes) -> SenderNotes:
+def with_senders_of(theirs: SenderNotes, ours: SenderNotes) -> SenderNotes:
     missed = (each for each in theirs.repeated_from if each not in ours.repeated_from)
     return replace(ours, repeated_from=(*missed, *ours.repeated_from)[-MAX_REPEATERS:])
 
