@@ -22,4 +22,4 @@ And a backup of 1.0.0, whose replicas had all been replaced since, never got the
 
 **Tests.** `tests/protocol/ledger/test_unknown_neighbours.py`.
 
-**Since then.** A missed history that wins [is merged](bug-two-histories.md) with the home's own disk, which mends the first two points. The others need what 1.0.0 did not save.
+**Since then.** A missed history that wins [is merged](bug-two-histories.md) with the home's own disk, which mends the first two points. A follower that shows a version now brings back a start that 1.0.0 saved, as a recovery of that release would have. The third point stays.

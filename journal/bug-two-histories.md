@@ -29,7 +29,7 @@ While it is in doubt, the home's listing gives 503.
 **What is left.**
 
 - If both histories have capped one stream, or used one name, the one that goes on keeps its own. No fix is possible without a clock: the two sides never met, so their disks are the same whichever came first.
-  For the same reason, a stream that the recovered history has stopped as `abandoned` stays stopped. Its sender may have been told so.
+- A stream that the recovered history has stopped as `abandoned` stays stopped, even if a spare box did that while the home served it. After a restored backup, its sender may have been told so. Reviving it from the home's own disk has not been tried.
 - A start is not merged if the ledger may have forgotten a stop of its name, or after 12 restarts. A datagram holds only so much, and forgetting stops is what bounds a ledger. A larger filter would move the limit, and not remove it.
 - Release 1.0.0 drops the vector.
 

@@ -121,6 +121,19 @@ def test_two_boxes_lose_nothing_in_a_random_history(seed):
     assert not run.play(), "\n".join(run.story)
 
 
+def test_a_disk_keeps_its_start_although_it_yields_to_a_ledger_that_has_gone_on_five_times():
+    """h goes on with x, y and v from an empty disk, and has five power cuts. Its backup then goes on with z and d."""
+    simulation = play(star("xyzvd", *crash(16, "hzd"), Restart(17, "h", "empty"), duration_s=1000))
+    old = backups(simulation, 15, "h")
+    for t in range(100, 250, 30):
+        simulation.add(*crash(t, "hxyv"), *restart(t + 1, "hxv"), Restart(t + 20, "y"))
+    simulation.add(*crash(300, "hxyv"), *restart(301, "hzd"), Crash(400, "h"), *restart(400, "xyv"), Restart(401, "h"))
+    restore(simulation, 300.5, old)
+    simulation.run_until(380)
+    confirmed(simulation, replace(CAM, stream=replace(CAM.stream, to="d"), waited_s=0.1))
+    assert listing(simulation, 420) == {"cam": None}
+
+
 LEFT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-two-histories.md")
 
 
@@ -136,3 +149,10 @@ def test_a_start_is_merged_although_the_ledger_has_forgotten_many_stops():
     for n in range(500):
         own = forgot(own, changed(OURS, stream=replace(CAM.stream, name=f"other{n}"), end=State.STOPPED))
     assert after(None, NEW, own=own)
+
+
+@LEFT
+def test_a_restarted_home_keeps_a_stream_that_only_a_spare_box_has_abandoned():
+    """It has recovered that box's copy, and merges its own disk."""
+    abandoned = changed(OURS, end=State.STOPPED, cause=Cause(Why.ABANDONED))
+    assert not after(abandoned, OLD).end

@@ -76,7 +76,6 @@ def test_a_start_that_it_has_missed_returns_when_it_is_repeated():
     assert "cam" in simulation.relay("h").status().salvaged
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="release 1.0.0 does not note that a start had its `ok`")
 def test_a_start_that_a_backup_of_1_0_0_has_missed_returns_for_its_follower():
     simulation, follower = restored_after_all_its_replicas_were_replaced()
     simulation.run_until(120)

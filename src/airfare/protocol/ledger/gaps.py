@@ -93,7 +93,7 @@ def is_asked_for(missed: Saved, request: Request, seen: Version) -> bool:
     """Whether a request brings a missed start back. Only a retry may, unless it is sure that the start had its `ok`."""
     if isinstance(request, Start):
         return is_a_retry(request.stream, missed)
-    return missed.notes.in_use or (missed.notes.begun is not None and seen > missed.notes.begun)
+    return missed.notes.in_use or seen > (missed.notes.begun or NEVER_SAVED)  # Release 1.0.0 notes neither.
 
 
 def may_replace(ours: Saved | None, gap: Gap) -> bool:
