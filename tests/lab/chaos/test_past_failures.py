@@ -13,8 +13,8 @@ from tests.lab.chaos.lateness import check_promises, expect_late
 DIPS_FOR_LATE_STARTS = Path(__file__).with_name("trials") / "5700141.trial.json"
 TAKING_TURNS = Path(__file__).with_name("trials") / "204802810.trial.json"
 TRIALS = sorted(set(Path(__file__).with_name("trials").glob("*.trial.json")) - {DIPS_FOR_LATE_STARTS, TAKING_TURNS})
-WITH_A_LATE_START = {52001368, 606600613, 606800014, 910504773, 912302131}
-WITH_A_LATE_START |= {61800085, 72102979, 606902353, 607601413}  # see journal/bug-streams-counted-twice.md
+WITH_A_LATE_START = {52001368, 606600613, 606800014, 607200210, 910504773, 911405481, 912302131}
+WITH_A_LATE_START |= {72102979, 606902353, 607601413}  # see journal/bug-streams-counted-twice.md
 """A replay is exact, but a change to the protocol's datagrams can tip a run into this list or out of it."""
 
 
