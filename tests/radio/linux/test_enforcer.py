@@ -545,11 +545,11 @@ def test_a_thin_does_not_wait_for_a_thread_that_is_waiting_for_the_network_lock(
     bench.run(story)
 
 
-def crash_with(bench, each):
+def crash_with(bench, *sessions):
     async def crash():
         enforcer, applied = TcEnforcer(SETTINGS), asyncio.Event()
         await enforcer.open()
-        enforcer.resume([each])
+        enforcer.resume(sessions)
         enforcer.when_applied(applied.set)
         await applied.wait()
 
@@ -573,6 +573,23 @@ def test_a_restarted_relay_changes_its_streams_classes_in_place_and_repeats_no_o
 
     crash_with(bench, session(500))
     wrap("tc", f'echo "$script" >> {(commands := tmp_path / "commands")}', tmp_path, monkeypatch)
+    bench.run(story)
+
+
+def test_a_restarted_relay_never_shapes_one_stream_to_the_grant_of_another(bench, monkeypatch, tmp_path):
+    """It numbers their classes afresh, and `nft` is slow to replace the rules that have the old numbers."""
+
+    async def story(enforcer):
+        greedy = bench.traffic()
+        playing = asyncio.create_task(greedy.play(LADDER, lambda: 4000, marked_as=0))
+        began = time.time()
+        enforcer.resume([session(4000, port=PORT + 1), session(500)])
+        await applied(enforcer)
+        playing.cancel()
+        assert greedy.kbps(began, time.time()) < 1.5 * 500
+
+    crash_with(bench, session(500), session(4000, port=PORT + 1))
+    wrap("nft", 'case "$script" in *"chain leaving"*) sleep 1;; esac', tmp_path, monkeypatch)
     bench.run(story)
 
 
