@@ -42,7 +42,7 @@ groups:
           description: Run `airfare doctor` on it.
 
       - alert: DiskFailing
-        expr: increase(airfare_failed_syncs_total[10m]) > 0
+        expr: increase(airfare_failed_syncs_total[10m]) > 0 or airfare_disk_failing == 1
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} cannot save, so starts, stops and caps fail"

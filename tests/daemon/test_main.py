@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from airfare.daemon.config import load_config
 from airfare.daemon.main import raise_file_limit, running
+from airfare.daemon.metrics import render_metrics
 from airfare.daemon.shell import Tally
 from airfare.daemon.store import Store
 from airfare.model.stream import Cap, Result, Start, Stream
@@ -153,6 +154,17 @@ def test_the_key_is_rotated_while_the_mesh_runs(tmp_path):
         assert rooftops[0].start_stream("shut-out")[0] != 200
 
 
+def test_a_relay_that_is_told_to_reread_its_keys_while_it_starts_does_so(tmp_path):
+    with chain(tmp_path, names="ab") as (home, _):
+        home.stop()
+        home.start()
+        command = Path(f"/proc/{home.process.pid}/cmdline")
+        wait_for(lambda: b"airfare.daemon" in command.read_bytes())
+        home.process.send_signal(signal.SIGHUP)
+        wait_for(lambda: "read 1 keys" in home.log)
+        home.wait_until_ready()
+
+
 def test_a_token_guards_all_but_the_health_check(tmp_path):
     (tmp_path / "token").write_text("a long enough secret\n")
     with chain(tmp_path, api='token_file = "../token"') as (home, *_):
@@ -258,6 +270,7 @@ def test_a_disk_that_hangs_gives_no_ok_and_holds_up_no_cut(tmp_path, monkeypatch
             try:
                 capping = asyncio.create_task(shell.ask(Cap("news", 5000)))
                 await until(lambda: shell.trouble)
+                assert b"airfare_disk_failing 1" in render_metrics(shell)
                 shell.surveyed(replace(air.read()[0], links={"b": Link(0, 1000)}))
                 await until(lambda: shell.relay.session("news").grant.kbps == 500)
                 assert not capping.done() or capping.result().result is Result.UNAVAILABLE

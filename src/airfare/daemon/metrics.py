@@ -42,6 +42,7 @@ class _Metrics(Collector):
         yield GaugeMetricFamily(
             "airfare_missing_voters", "Absent relays without which it can save nothing", len(status.missing_voters)
         )
+        yield GaugeMetricFamily("airfare_disk_failing", "1 while its disk refuses writes or hangs", status.disk_failing)
         yield GaugeMetricFamily("airfare_streams_in_doubt", "Streams that wait for a copy", len(status.in_doubt))
         yield GaugeMetricFamily("airfare_followers", "Subscriptions to grants", shell.followers.count)
         yield GaugeMetricFamily("airfare_price", "Sum of the prices that it holds", status.price_total)
