@@ -6,21 +6,27 @@
 
 **Cause.** A guard ranked a start with the admitted streams as soon as any hop had reserved for it. It cannot tell whether the home has said `ok` meanwhile.
 
-**Fix, in part.**
+**The first fix** let a start count only once its guard had promised it upstream, and only when the 2 s, or a queue of 0.25 s, left no more time to hear its fate. In 400 simulated runs with a fade aimed at a pending start, 14 still evicted in vain, where 56 of 300 had.
+The check from outside then found three more, in `unwritable` and `slow-processors`. Their records show a start of a higher rank that was pending at each fade, and refused afterwards.
+One fade was so deep that the guard did not wait at all. In the other two a relay was short of processor time, so the guard had no wait, or the refusal took longer than it.
 
-- A start counts against admitted streams only once its guard has promised it upstream. Until then it cannot have been admitted.
-- Even then a guard waits to hear the start's fate, for as long as the 2 s and a queue of 0.25 s allow (`patience` in `kernel/preemption.py`). With no overload it waits for as long as that takes.
-- A home gives up a start's reservations as soon as a guard has no room for it, and rivals hear of an admission at once.
+**Fix.**
 
-In 400 simulated runs with a fade aimed at a pending start, on up to seven hops, 14 still evicted in vain. Before, 56 of 300 did.
+- A start counts against a running stream only once its guard has heard that it was admitted, however long that takes. If its home or its path fails, its flow stops contending, as any other does.
+- A home gives up a start's reservations as soon as a guard has no room for it. That refusal is urgent if the guard has promised the start, and so is the news of an admission that has crossed it.
+
+| simulated runs with a fade aimed at a pending start, a third of them on relays that take turns | evicted in vain | over 95% for more than 2 s |
+| --- | --- | --- |
+| 500 with the running streams' home near the fade, with the first fix | 44 | 0 |
+| the same, now | 0 | 2, by 0.08 s |
+| 300 with both homes three to six hops from it, with the first fix | 45 | 0 |
+| the same, now | 0 | 18, by up to 0.9 s |
+
+**Cost.** If the start was admitted, the preemption comes later, and may miss the 2 s by the time that news takes to the start's home and back. The link's queue grows meanwhile, by the start's base layer at most.
+No guard can have both. Take one that has promised a start, and a fade that leaves room for it or for a stream of lower rank. In one history the home saved the start quickly and said `ok`. In the other its disk was slower, and the refusal got there first.
+The guard's inputs are the same until news comes from the home. Before that, preempting the stream is wrong in the second history, preempting the start is wrong in the first, and waiting is late in the first. So it waits.
 
 **What failed.** At first an unpromised start did not count against other starts either. One that had been promised was then admitted beside it, and the second was squeezed in.
-Ranking every pending start last was [tried earlier](evicting-nobody-for-a-start.md), and preempts a start whose `ok` is on its way.
+Ranking every pending start last was [tried earlier](evicting-nobody-for-a-start.md), and preempts a start whose `ok` is on its way. A tighter estimate of the queue only took the 44 evictions to 35.
 
-**Cost.** If the start was admitted, the preemption comes later, though within the 2 s. Each start sends about one more prompt update on each link.
-
-**What is left, and why.** Take a guard that has promised a start, and a fade that leaves room for it or for a stream of lower rank. In one history the home saved the start quickly and said `ok`. In the other its disk was slower, and the refusal got there first.
-The guard's inputs are the same until news comes from the home. If it must decide before that, to keep the 2 s or a buffer, then preempting the stream is wrong in the second history, and anything else is wrong in the first.
-So this remains when the fade falls within the time that saving takes, and either stream's home is far away or the fade is deep. A learned capacity or a new conflict gets no wait either, as its age is not known. `airfare audit` does not see these evictions.
-
-**Tests.** `tests/protocol/test_pending_starts_in_a_fade.py`. The last is an expected failure.
+**Tests.** `tests/protocol/test_pending_starts_in_a_fade.py`. The one of the 2 s is an expected failure, and `test_it_ends_within_3_s` stands beside it.

@@ -405,6 +405,7 @@ async def start_listed_and_asked_again(stage: Stage) -> None:
         async with stage.saboteur.dead(["a"]):
             await asyncio.sleep(18)
             other = await stage.admit(f"other{trial}", "b", "c", BASE_ONLY)
+            await asyncio.sleep(1)
         with stage.expecting([other], "active"):
             await asyncio.sleep(1 + late_s)
             asked_at, again = stage.now(), stage.meanwhile(stage.ask_to_start(first, errand))

@@ -5,7 +5,11 @@ from itertools import pairwise
 import pytest
 
 from airfare.model.stream import Result, State
+from airfare.protocol.constants import MAX_TURN_GAP_S
+from airfare.protocol.transport.pace import Pace
+from airfare_lab.audit import check
 from airfare_lab.scenario import Hearing
+from airfare_lab.simulator import Simulation
 from tests.protocol.meshes import kept_promises, link, mesh, rates, replies, start
 
 
@@ -38,7 +42,42 @@ def test_nor_does_it_evict_a_stream_on_a_rival_link(at):
     assert not is_evicted_in_vain(links, "xy", "ah", hears=(Hearing("b", "y", 1),))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-pending-start-evicts-in-a-fade.md")
 def test_nor_does_it_if_its_home_is_too_far_away_to_be_asked_in_time():
     paths = (path_that_fades("abcdefg", "fg", 11.3 + n / 10, 0.8) for n in range(5))
     assert not any(is_evicted_in_vain(links, "fg", "ag") for links in paths)
+
+
+@pytest.mark.parametrize("at", [10.8 + n / 5 for n in range(12)])
+def test_nor_does_it_among_relays_that_are_short_of_processor_time(at, monkeypatch):
+    monkeypatch.setattr(Pace, "on_wake", lambda pace, _: pace.on_asked(MAX_TURN_GAP_S))
+    assert not is_evicted_in_vain(path_that_fades("abcd", "cd", at, 0.8), "cd", "ad")
+
+
+@pytest.mark.parametrize("at", [10.6 + n / 10 for n in range(12)])
+def test_nor_does_it_in_a_fade_so_deep_that_many_other_streams_must_go(at):
+    links = link("ab", channel=2), link("bc", ((0, 20), (at, 0.8)))
+    others = (start(0, ("bc", "cb")[n % 2], f"other{n}") for n in range(10))
+    starts = start(0, "cb", "old", priority=1), *others, start(10, "ac", "new", priority=5)
+    _, lines = kept_promises(mesh(links, *starts, duration_s=20))
+    assert rates(lines, "new") or State.PREEMPTED not in [rate.state for rate in rates(lines, "old")]
+
+
+def fades_as_a_far_start_is_admitted():
+    """Both streams' home is five hops from the link that fades."""
+    for at in (12.2 + n / 10 for n in range(12)):
+        starts = start(0, "ag", "old"), start(10, "ag", "new", priority=5)
+        scenario = mesh(path_that_fades("abcdefg", "fg", at, 0.8), *starts, duration_s=25)
+        lines = Simulation(scenario).finish()
+        yield at, lines, check(scenario, lines)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-pending-start-evicts-in-a-fade.md")
+def test_an_overload_ends_within_2_s_although_a_far_start_is_admitted_just_after_the_fade():
+    assert not any(broken for _, _, broken in fades_as_a_far_start_is_admitted())
+
+
+def test_it_ends_within_3_s():
+    for at, lines, broken in fades_as_a_far_start_is_admitted():
+        assert broken.keys() <= {"overload"}
+        if rates(lines, "new"):
+            assert next(rate.t for rate in rates(lines, "old") if rate.state is State.PREEMPTED) < at + 3

@@ -6,7 +6,7 @@ from random import Random
 import pytest
 
 from airfare.protocol.constants import COMEBACK_S, MAX_LOAD, RESUME_LIMIT, RESUME_S, ROOMY_LIMIT
-from airfare.protocol.kernel.preemption import Base, hold_down, patience, runs
+from airfare.protocol.kernel.preemption import Base, hold_down, runs
 
 GROUPS = 3
 
@@ -99,8 +99,3 @@ def test_a_hold_down_follows_a_second_preemption_and_leaves_time_to_come_back():
     assert hold_down(2, 1, 0.18) == pytest.approx(RESUME_S - COMEBACK_S)
     assert hold_down(2, 8, 0.18) == pytest.approx(RESUME_S - COMEBACK_S - 14 * 0.18)
     assert hold_down(2, 8, 1) == 0
-
-
-@pytest.mark.parametrize(("load", "wait_s"), [(0.97, 1.2), (1, 1.2), (1.1, 1.2), (1.5, 0.5)])
-def test_a_preemption_waits_only_while_the_queue_is_short_and_its_sender_can_be_told_in_time(load, wait_s):
-    assert patience(load, hops=2, hop_s=0.15) == pytest.approx(wait_s)

@@ -14,10 +14,7 @@ from typing import NamedTuple
 
 from airfare.protocol.constants import (
     COMEBACK_S,
-    CUT_BY_S,
     MAX_LOAD,
-    PATIENT_QUEUE_S,
-    QUEUE_LOAD,
     RESUME_LIMIT,
     RESUME_S,
     ROOMY_LIMIT,
@@ -43,16 +40,6 @@ class Base(NamedTuple):
 def hold_down(preemptions: int, hops: int, hop_s: float) -> float:
     """Returns how long a stream must have fitted before it resumes: `RESUME_S`, less the time that resuming takes."""
     return max(0, RESUME_S - COMEBACK_S - 2 * (hops - 1) * hop_s) if preemptions > 1 else 0
-
-
-def patience(load: float, hops: int, hop_s: float) -> float:
-    """Returns how long after a fade a stream's preemption may wait to see whether a pending start was admitted.
-
-    If it was, base layers take `load` of the airtime meanwhile. So the wait must end before the queues are long, and in
-    time to stop the stream's sender, which is `hops` away.
-    """
-    in_time_s = CUT_BY_S - hops * hop_s
-    return min(in_time_s, PATIENT_QUEUE_S / (load - QUEUE_LOAD)) if load > QUEUE_LOAD else in_time_s
 
 
 def runs(ranked: Iterable[Sequence[Base]]) -> list[bool]:
