@@ -320,6 +320,5 @@ def test_the_changes_that_are_confirmed_afterwards_stand_when_that_voter_is_back
     assert listing(simulation, 120) == {"capped": 1000}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a replica is given the time to boot")
 def test_that_voter_is_not_outvoted_if_it_boots_a_few_seconds_late():
     assert listing(with_a_spare_voter_outvoted(Restart(68, "d")), 67) is None
