@@ -21,6 +21,7 @@ A replica refuses a manifest that lacks a write of its copy, since the home may 
 - A repeated stop used to write nothing. So the other history's later stream of that name returned, although the stop was meant for it. A repeat is now written once, if the ledger has a branch or an open gap.
 - Waiting for all but one of the other history's voters ran a stopped stream, when one that had been read earlier had lost its disk. A merged start waits for them all.
 - At first the home read every neighbour again that had restarted. That cost a round trip each time, with no second box.
+- Remembering every stop that the ledger lacked blocked the name of a stream that it had stopped too, and long forgotten.
 - At first an exact proof ruled out the unseen writes of every earlier term. That lost a home's start to a trusted box which had restarted. It speaks only for the term that it recovered.
 
 **What it cost.** About 15 bytes of manifest for each of the last 12 incarnations, in every write and report, and about 16 bytes in each session. A merged stream whose sender has gone takes free air until it is abandoned.

@@ -60,6 +60,12 @@ def test_a_start_is_taken_unless_the_ledger_has_known_it_or_may_have_stopped_tha
     assert after(None, NEW, own=forgot(OWN, changed(SHARED, end=State.STOPPED))).doubt
 
 
+def test_a_stop_is_remembered_only_for_a_stream_that_the_ledger_has_never_known():
+    """Otherwise the ledger has stopped it too and forgotten it, and its name must stay free."""
+    assert after(None, replace(NEW, end=State.STOPPED)).end
+    assert after(None, changed(THEIRS, end=State.STOPPED)) is None
+
+
 def test_a_stale_copy_brings_back_no_stream_that_was_merged_and_has_been_forgotten():
     own = history.joined(OWN, COPY)
     for n in range(2 * MAX_TERMS):

@@ -70,7 +70,8 @@ def _amended(ours: Saved, theirs: Saved, we: Comparison, they: Comparison) -> Sa
 def _is_missed(theirs: Saved, we: Comparison, they: Comparison) -> bool:
     """Whether the ledger has never known this record. A start that was never committed may have been refused since."""
     if theirs.end:
-        return is_a_requested_stop(theirs) and not theirs.doubt and we.lacks(theirs.changed)
+        is_new = we.lacks(theirs.born) and not we.has_ruled_out(theirs.changed)
+        return is_new and is_a_requested_stop(theirs) and not theirs.doubt
     may_be_confirmed = theirs.notes.in_use or not we.has_ruled_out(theirs.born)
     is_known = theirs.doubt is None or theirs.doubt.known
     return (
