@@ -1,6 +1,6 @@
 # A voter that booted a few seconds late was outvoted
 
-**Found by** a tester of [the fix for two old disks](bug-two-old-disks.md).
+**Found by** a tester of the ledger's fixes, with [an outvoted voter](bug-an-outvoted-voter-won-later.md).
 
 **How it showed.** After a power cut, a home's disk and a neighbour's came back old. The right disk was at a voter that those did not list as a replica, and booted 7 s later. Meanwhile the home answered from the old disks.
 

@@ -10,6 +10,6 @@
 
 **The cost.** A power cut that leaves any voter dead raises the first number of the versions by 1,000.
 
-**What is left.** Such a voter is not given 12 s to boot, so the old disks' answers stand until it is back. Waiting for it would delay every restart after a power cut that leaves any voter dead, and has not been tried.
+**What was left.** Such a voter was not given 12 s to boot. [It now is](bug-a-late-voter-was-not-awaited.md).
 
-**Tests.** The two that use `with_a_spare_voter_outvoted`, in `tests/protocol/ledger/test_diverged_histories.py`. The second is expected to fail.
+**Tests.** The two that use `with_a_spare_voter_outvoted`, in `tests/protocol/ledger/test_diverged_histories.py`.
