@@ -72,3 +72,28 @@ def test_damaged_timestamps_shift_nothing(tmp_path, track, packets, byte):
         content[headers[packet] + 9 + byte] ^= 0x10
     (tmp_path / "film.ts").write_bytes(content)
     assert flash_and_beep(pack(tmp_path / "film.ts")) == pytest.approx((16, 16), abs=0.15)
+
+
+def test_joined_clips_keep_their_order_although_one_has_no_sound(tmp_path):
+    clips = (
+        record(tmp_path / "jingle.ts", 18, "-t", "5"),
+        record(tmp_path / "card.ts", 18, "-t", "8", "-an"),
+        record(tmp_path / "film.ts", 18),
+    )
+    (tmp_path / "all.ts").write_bytes(b"".join(clips))
+    assert flash_and_beep(pack(tmp_path / "all.ts")) == pytest.approx((29, 29), abs=0.25)
+
+
+def test_a_small_step_back_of_the_sounds_clock_is_closed_by_just_that_much(tmp_path):
+    content = bytearray(record(tmp_path / "film.ts", 18, "-muxrate", "500k"))
+    for field in [found.start() + 10 for found in re.finditer(AUDIO, content)][15:]:
+        bits = int.from_bytes(content[field : field + 4])  # two parts of 15 bits, each before a marker
+        ticks = (bits >> 17 << 15 | bits >> 1 & 0x7FFF) - round(0.15 * 90_000)
+        content[field : field + 4] = (ticks >> 15 << 17 | 1 << 16 | (ticks & 0x7FFF) << 1 | 1).to_bytes(4)
+    (tmp_path / "film.ts").write_bytes(content)
+    assert flash_and_beep(pack(tmp_path / "film.ts")) == pytest.approx((16, 16), abs=0.1)
+
+
+def test_a_long_still_at_the_beginning_keeps_its_length(tmp_path):
+    record(tmp_path / "film.ts", 18, *without("picture", 0.01, 13))
+    assert flash_and_beep(pack(tmp_path / "film.ts")) == pytest.approx((16, 16), abs=0.15)

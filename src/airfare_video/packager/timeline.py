@@ -19,6 +19,8 @@ FORMATS = "mpegts", "mpeg", "ogg"
 JUMP_S = 10.0
 """As in ffmpeg, a shorter gap is kept. Packets that are neighbours in a file are never this far apart in time."""
 JITTER_S = 0.1
+LEAD_S = 2.0
+"""The most by which one track runs ahead of the other in a file that is well made."""
 
 _MAPPING = re.compile(r"Stream #0:(\d+) -> #0:\d+ ")
 _PACKET = re.compile(r"stream #(\d+):\s+keyframe=\d\s+duration=(\S+)\s+dts=(\S+)")
@@ -62,16 +64,27 @@ def _place_last(runs: Sequence[Run]) -> None:
         return
     last = runs[-2]
     gap_s = run.start_s - last.end_s
-    other_goes_on = beside is not None and run.beside_at_s - JUMP_S < run.start_s < beside.end_s + JUMP_S
-    if beside and beside.shift_s != last.shift_s and abs(run.start_s - run.beside_at_s) < JUMP_S:
+    other_goes_on = beside is not None and beside.start_s - JUMP_S < run.start_s < beside.end_s + JUMP_S
+    if beside and beside.shift_s != last.shift_s and _joins(run, last, beside):
         run.shift_s = beside.shift_s  # It has joined the other track again.
     elif gap_s > 0 and (gap_s < JUMP_S or other_goes_on):
         run.shift_s = last.shift_s  # It is a dropout, and is kept.
     elif len(runs) > 2 and _is_misplaced(*runs[-3:]):
         run.shift_s, last.shift_s = last.shift_s, last.shift_s + gap_s
     else:
-        other_end_s = run.beside_at_s + beside.shift_s if beside else 0
+        other_end_s = beside.end_s + beside.shift_s if beside and _ends_there(beside, run) else 0
         run.shift_s = max(last.end_s + last.shift_s, other_end_s) - run.start_s
+
+
+def _ends_there(beside: Run, run: Run) -> bool:
+    """Whether the other track's run is over at about the place in the file where this one begins."""
+    return beside.end_s < run.beside_at_s + LEAD_S
+
+
+def _joins(run: Run, last: Run, beside: Run) -> bool:
+    """Whether it has the other track's clock. One that ended in an earlier clip may be near by chance."""
+    goes_back = run.start_s + beside.shift_s < last.end_s + last.shift_s - LEAD_S
+    return abs(run.start_s - run.beside_at_s) < JUMP_S and not (goes_back and _ends_there(beside, run))
 
 
 def _is_misplaced(before: Run, run: Run, after: Run) -> bool:
@@ -111,7 +124,8 @@ def _packets(source: Source) -> Iterator[tuple[int, float, float | None]]:
 def _filter(runs: Sequence[Run]) -> str:
     """A bitstream filter. A picture that is decoded before a jump and shown after it counts as shown before."""
     shift = f"{_lookup(runs)}/TB"
-    shown = f"if(eq(DTS,NOPTS)+lt(abs(PTS-DTS)*TB,{JUMP_S}),PTS,DTS)"
+    closes_a_jump = any(run.shift_s != runs[0].shift_s for run in runs)
+    shown = f"if(eq(DTS,NOPTS)+lt(abs(PTS-DTS)*TB,{JUMP_S}),PTS,DTS)" if closes_a_jump else "PTS"
     return f"setts=pts='if(eq(PTS,NOPTS),PTS,{shown}+{shift})':dts='if(eq(DTS,NOPTS),DTS,DTS+{shift})'"
 
 
