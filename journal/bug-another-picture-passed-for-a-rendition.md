@@ -10,6 +10,8 @@
 
 **What cannot be told.** Two pictures with one rendition each and no `Role` or `Viewpoint` have just the manifest of two renditions that ffmpeg has packed, and are taken for those.
 
-**Cost.** If a title has a set for each codec, the origin chooses only within the first.
+**Cost.** If a title has a set for each codec, the origin chooses only within the first. A player that picks another set gets it as it is, as from any server, and so may freeze in a fade.
 
 **Test.** `test_only_the_main_picture_of_a_dash_title_gives_its_renditions` in `tests/video/test_manifests.py`.
+
+**A tester of this fix** found that mpv picked a better picture in a second set, and was paced at the first set's top layer. The ladder now reaches such a picture too (the last test of that file).

@@ -137,3 +137,14 @@ def test_only_the_main_picture_of_a_dash_title_gives_its_renditions(sets, rendit
     title = dash.read("/manifest.mpd", f"<MPD><Period>{text}</Period></MPD>".encode())
     assert list(title.media_kbps) == renditions
     assert len(title.tracks) == sum(len(rates) for _, rates in sets)
+
+
+def test_the_ladder_carries_a_better_picture_in_another_set_that_a_player_may_pick():
+    sets = "".join(
+        '<AdaptationSet contentType="video">'
+        + "".join(f'<Representation bandwidth="{1000 * kbps - 1}"/>' for kbps in rates)
+        + "</AdaptationSet>"
+        for rates in ([400, 800], [100], [2400])
+    )
+    title = dash.read("/manifest.mpd", f"<MPD><Period>{sets}</Period></MPD>".encode())
+    assert [kbps for kbps, _ in title.ladder] == [500, 1000, 3000]
