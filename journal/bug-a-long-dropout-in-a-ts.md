@@ -17,5 +17,5 @@ Any other jump is closed, and the other track takes the same shift when it gets 
 
 **Tests.** `test_the_sound_stays_in_step_after_a_dropout_of_12_s[film.ts]` in `tests/video/test_encode.py`, and `tests/video/test_timeline.py`.
 
-**A tester of this fix** found three mistakes in it, which the last three tests of that file show. After a clip with no sound, the picture took the shift of the sound's long-ended run, and went back in time.
+**A tester of this fix** found three mistakes in it, which that file shows too. After a clip with no sound, the picture took the shift of the sound's long-ended run, and went back in time.
 A jump of one track alone was closed up to the other's place in the file, which is ahead. And a long still at the beginning was doubled.

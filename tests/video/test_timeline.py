@@ -97,3 +97,8 @@ def test_a_small_step_back_of_the_sounds_clock_is_closed_by_just_that_much(tmp_p
 def test_a_long_still_at_the_beginning_keeps_its_length(tmp_path):
     record(tmp_path / "film.ts", 18, *without("picture", 0.01, 13))
     assert flash_and_beep(pack(tmp_path / "film.ts")) == pytest.approx((16, 16), abs=0.15)
+
+
+def test_the_picture_stays_in_step_after_a_long_still_in_an_mp4_file(tmp_path):
+    record(tmp_path / "film.mp4", 20, *without("picture", 0.01, 15))
+    assert flash_and_beep(pack(tmp_path / "film.mp4")) == pytest.approx((18, 18), abs=0.15)
