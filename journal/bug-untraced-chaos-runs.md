@@ -4,7 +4,6 @@
 
 | run | what broke | what is known |
 | --- | --- | --- |
-| 50016850 | A start had no answer for over two minutes. | Its home crashed 1.1 s after it was sent, and the air then shrank. It looks like [a start that was shown](bug-listed-and-then-refused.md), and has no room. |
 | 50017152 | A stream was still stalled 35 s after the last relay came back. | The ledger is right. Its home crashed just as the start was committed, before anyone had followed it, and its sender shows no version. So it gets only free air, which is a known issue, and base layers fill its group. |
 | 50019245, 50019298 | A stream resumed 4.7 s or more late, and 1.1 s late. | Both follow a power cut with an empty disk, and neither failed at `936e60f`. The new debt of a relay with an empty disk may be the cause. |
 | 51000087 | A start had no answer until a dead neighbour came back, six minutes after a power cut. | It is the known wait of a home with two voters, for a start that was first sent before the restart. The link to its third neighbour first worked after the power cut, but the judge counts that one too, and so does not excuse the wait. |

@@ -354,6 +354,22 @@ def test_a_stream_that_was_shown_is_not_refused_although_its_ok_was_lost(look, a
     ok_once_there_is_room(simulation, Start(NEWS, unanswered=True))
 
 
+@pytest.mark.parametrize("asks_again", [True, False])
+@pytest.mark.parametrize("look", [Show("s"), Explain("s")], ids=["listed", "explained"])
+def test_a_look_just_after_the_restart_waits_for_a_sender_that_is_asking_again(look, asks_again):
+    simulation = admitted()
+    simulation.add(Crash(simulation.now, "a"), Crash(simulation.now, "c"), Restart(simulation.now + 1, "a"))
+    wait(simulation, 1.01)
+    seen = send(simulation, look)
+    while not simulation.relay("a").ready:
+        wait(simulation, 0.01)
+    wait(simulation, 0.5)
+    if asks_again:
+        assert insist(simulation, Start(NEWS, unanswered=True)).result is Result.REFUSED
+    wait(simulation, 6)
+    assert [reply.result is Result.OK for reply in seen] == [not asks_again]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-listed-and-then-refused.md")
 def test_the_start_of_a_stream_that_was_shown_is_answered_within_10_s_without_room():
     simulation = admitted()
