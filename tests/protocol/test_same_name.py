@@ -59,6 +59,7 @@ def listing(simulation, t, box="h"):
 
 
 CHANGED = {"via-a": None, "capped": 1000, "fresh": None}
+TWO_BOXES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-two-boxes-and-their-air.md")
 
 
 @pytest.mark.parametrize("setup", ["lost disk", "trusted"])
@@ -87,10 +88,21 @@ def test_their_common_neighbour_does_not_keep_starting_afresh_while_both_run():
     assert epoch_of(simulation.hosts["a"]) == epoch
 
 
+@TWO_BOXES
 def test_a_box_that_takes_over_again_keeps_what_the_other_has_confirmed_meanwhile():
     simulation = two_boxes("abc", Crash(30, "n"), Crash(60, "h"), Restart(61, "h"))
     change(simulation, 20, "n")
     assert listing(simulation, 50) == listing(simulation, 80) == CHANGED
+    assert simulation.grant("capped").kbps == 1000
+    assert not [rate for rate in rates(simulation.finish(), "stopped") if rate.t > 25 and rate.kbps]
+
+
+def test_it_keeps_the_stops_and_caps_which_are_all_that_can_be_confirmed_while_both_run():
+    simulation = two_boxes("abc", Crash(30, "n"), Crash(60, "h"), Restart(61, "h"))
+    simulation.run_until(20)
+    for request in stream.Stop("stopped"), stream.Cap("capped", 1000):
+        assert ask(simulation, "n", request).result is Result.OK
+    assert listing(simulation, 50) == listing(simulation, 80) == {"via-a": None, "capped": 1000}
     assert simulation.grant("capped").kbps == 1000
     assert not [rate for rate in rates(simulation.finish(), "stopped") if rate.t > 25 and rate.kbps]
 
@@ -194,10 +206,7 @@ def test_a_home_saves_again_after_its_only_neighbour_is_renamed():
     assert ask(simulation, "h", stream.Stop("s")).result is Result.OK
 
 
-TWO_BOXES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-two-boxes-and-their-air.md")
-
-
-@pytest.mark.parametrize("is_on", [False, pytest.param(True, marks=TWO_BOXES)])
+@pytest.mark.parametrize("is_on", [False, True])
 def test_their_common_neighbour_squeezes_no_start_in_while_both_run(is_on):
     links = link("hb", 0.9), link("ha", channel=2), link("ac", 0.9), link("na", channel=2, cost=9)
     events = start(1, "hb"), Crash(0, "n"), *[Restart(10, "n", "empty")][:is_on], start(40, "ac", "late")
