@@ -41,3 +41,51 @@ def test_a_seat_beyond_a_break_is_freed_when_its_stream_runs_on_a_longer_route()
     outage = link("ap", ((0, 100), (6, 0)), channel=2)
     _, lines = kept_promises(mesh([*links, outage], *events, ladders=LADDERS, reroute_s=2))
     assert rates(lines, "news")[0].t < 14
+
+
+def moving_behind(shared, count, ladder, *events):
+    """Streams from a to d move from b-c-d to b-p-d, when b-p comes up at 10 s."""
+    links = [link("ab", shared), link("bp", ((0, 0), (10, 100)), channel=2), *wires("pd", "bc", "aw")]
+    starts = [start(3, "ad", f"s{n}", "ladder") for n in range(count)]
+    links.append(link("cd", 100, 5, channel=3))
+    return kept_promises(mesh(links, *starts, *events, ladders=LADDERS | {"ladder": ladder}, reroute_s=2))[1]
+
+
+def states_and_last_path(lines, stream):
+    return {rate.state for rate in rates(lines, stream)}, "".join(rates(lines, stream)[-1].path)
+
+
+@pytest.mark.parametrize(
+    ("count", "ladder"), [(1, ((9000, 50.0),)), (8, ((1000, 50.0),)), (6, ((1000, 50.0), (1400, 70.0), (3000, 80.0)))]
+)
+def test_streams_move_without_a_stall_although_their_routes_share_a_full_link(count, ladder):
+    lines = moving_behind(10, count, ladder)
+    assert all(states_and_last_path(lines, f"s{n}") == ({State.ACTIVE}, "abpd") for n in range(count))
+
+
+@pytest.mark.parametrize("sent_at", [11.5, 12.2, 12.6, 13, 13.5])
+@pytest.mark.parametrize(("count", "result"), [(6, Result.OK), (7, Result.REFUSED)])
+def test_a_start_on_that_link_finds_each_of_them_there_once(count, result, sent_at):
+    lines = moving_behind(10, count, ((1000, 50.0),), start(sent_at, "ab", "news", "news"))
+    assert replies(lines)[-1].result is result
+
+
+@pytest.mark.parametrize("fades_at", [12, 12.4, 12.8, 13.2, 13.6])
+@pytest.mark.parametrize("mbps", [4, 7])
+def test_a_fade_of_that_link_during_the_move_is_handled_in_time(mbps, fades_at):
+    lines = moving_behind(((0, 10), (fades_at, mbps)), 6, ((1000, 50.0), (1400, 70.0), (3000, 80.0)))
+    assert sum(rates(lines, f"s{n}")[-1].state is State.ACTIVE for n in range(6)) == mbps - 1
+
+
+def test_streams_that_move_to_another_link_of_a_crowded_group_take_turns():
+    links = [link("ab", 10), link("ac", ((0, 0), (10, 10))), link("bd", 100, 5, channel=2), *wires("cd", "aw")]
+    starts = [start(3, "ad", f"s{n}", "ladder") for n in range(3)]
+    _, lines = kept_promises(mesh(links, *starts, ladders={"ladder": ((1800, 50.0),)}, reroute_s=2))
+    assert all(states_and_last_path(lines, f"s{n}") == ({State.ACTIVE}, "acd") for n in range(3))
+
+
+@pytest.mark.xfail(strict=True, reason="see journal/bug-a-moving-stream-was-its-own-rival.md")
+def test_a_stream_that_takes_most_of_a_group_moves_to_another_of_its_links_without_a_stall():
+    links = [link("ab", 10), link("ac", ((0, 0), (10, 10))), link("bd", 100, 5, channel=2), *wires("cd", "aw")]
+    _, lines = kept_promises(mesh(links, start(3, "ad", "s", "large"), ladders=LADDERS, reroute_s=2))
+    assert states_and_last_path(lines, "s") == ({State.ACTIVE}, "acd")
