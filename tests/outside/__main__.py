@@ -35,6 +35,7 @@ from . import (
     packets,
     programs,
     races,
+    reroutes,
     restarts,
     silences,
     television,
@@ -48,7 +49,7 @@ from .stage import Run, perform
 from .verdict import breaches, summary
 
 MODULES = drawn, upgrade, directed, races, disks, restarts, order, hard_air, silences, library, access, programs
-MODULES += overlaps, packets, gateway, television, crawls, limits, full_size
+MODULES += reroutes, overlaps, packets, gateway, television, crawls, limits, full_size
 RUNS = {run.name: run for module in MODULES for run in module.RUNS}
 PORTS_A_RUN = 64
 

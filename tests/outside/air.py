@@ -1,14 +1,16 @@
 """The promises about who gets the air: overload, admission, and the rule of preemption."""
 
+import math
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
+from itertools import accumulate, pairwise
 
 import numpy
 
 from .history import LEVER_S, History, Sighting, Story, breaks
-from .record import Case, Fault
+from .record import Case, Fault, Stream
 from .timely import RESUME_S, STALL_S
-from .valley import Pair, hops
+from .valley import REROUTE_S, Pair, hops
 
 MAX_LOAD = 0.95
 MUST_ADMIT = 0.9
@@ -30,7 +32,8 @@ def _loads_at(history: History, rates: Rates, t: float, grace_s: float = OVERLOA
     for path, kbps in rates:
         carried.update(history.valley.burden(path, kbps))
     best = history.best(carried, t - grace_s, t)
-    airtime = {link: kbps / best[link] for link, kbps in carried.items()}
+    best |= history.best([link for link in carried if not best[link]], t - SEAT_S - STALL_S, t)  # It has only seats.
+    airtime = {link: kbps / (best[link] or math.inf) for link, kbps in carried.items()}
     return {group: sum(airtime.get(link, 0) for link in group) for group in history.lasting_groups(t - grace_s, t)}
 
 
@@ -100,7 +103,8 @@ def _deafens(fault: Fault, relays: set[str]) -> bool:
 def _seats(history: History, story: Story, t: float) -> Rates:
     """Where a stream's base layer counts against a start.
 
-    One that has just stalled or been preempted keeps a seat on each link that is not down, whatever relay has failed.
+    One that has just stalled or been preempted keeps a seat on each link, whatever has failed. Once routing has
+    changed, a relay that is cut off or restarts cannot find the old path again, so only the links up to a break count.
     """
     last = story.last_active(t) if story.admitted <= t < story.over else None
     if last is None:
@@ -109,10 +113,10 @@ def _seats(history: History, story: Story, t: float) -> Rates:
     if active_until == t:
         return [(history.before_break(grant.path, t, t), story.stream.base)]
     since = active_until - STALL_S
-    if t - active_until > SEAT_S or story.stopping <= t or not history.route_steady(story.stream, since, t):
+    if t - active_until > SEAT_S or story.stopping <= t:
         return []
-    pairs = zip(grant.path, grant.path[1:], strict=False)
-    return [(pair, story.stream.base) for pair in pairs if min(history.capacities(frozenset(pair), since, t)) > 0]
+    is_rerouted = not history.route_steady(story.stream, since, t)
+    return [(history.before_break(grant.path, since, t) if is_rerouted else grant.path, story.stream.base)]
 
 
 def squeezed(history: History) -> Iterator[Case]:
@@ -178,11 +182,30 @@ def _worst_load(history: History, routes: Iterable[Sequence[str]], base: float, 
 def _base_load(
     history: History, story: Story, rivals: Iterable[Story], since: float, until: float, moving_s: float = 0
 ) -> float:
-    """A rival counts on every route that it may have had, from `moving_s` earlier."""
+    """The peak load of its groups. A stream counts on the worst route that it may have had, from `moving_s` earlier.
+
+    A rival that was cut off may have left seats behind, so its stop is not taken to make room for a later one.
+    """
     present = [s for s in rivals if s.requests[0].sent <= until and since <= s.over and s is not story]
-    rates = [(route, s.stream.base) for s in present for route in history.routes(s.stream, since - moving_s, until)]
-    routes = history.routes(story.stream, since - moving_s, until)
-    return _worst_load(history, routes, story.stream.base, rates, since, until)
+    routes = {s.stream.name: history.routes(s.stream, since - moving_s, until) for s in (story, *present)}
+    edges = []
+    for rival in present:
+        its_routes = [history.route(rival.stream), *routes[rival.stream.name]]
+        was_cut_off = any(history.broken(route, since - SEAT_S, until) for route in its_routes)
+        edges += [(rival.requests[0].sent, 1, rival), (math.inf if was_cut_off else rival.over, -1, rival)]
+    edges.sort(key=lambda edge: (edge[0], -edge[1]))
+
+    def peak(group: frozenset[Pair]) -> float:
+        worst = history.worst(group, since, until)
+
+        def airtime(stream: Stream) -> float:
+            return max(history.valley.load([(route, stream.base)], worst) for route in routes[stream.name])
+
+        return max(accumulate((sign * airtime(s.stream) for _, sign, s in edges), initial=airtime(story.stream)))
+
+    return max(
+        map(peak, {group for route in routes[story.stream.name] for group in history.groups_on(route)}), default=0
+    )
 
 
 def _admitted(history: History) -> list[Story]:
@@ -312,4 +335,32 @@ def _paths_run(story: Story, since: float, until: float) -> set[tuple[str, ...]]
     return {grant.path for grant in story.during(since, until) if grant and grant.state == "active"}
 
 
-PROMISES = (overload, long_overloads, squeezed, seated, admission, causes, preemption, resume)
+def moves(history: History) -> Iterator[Case]:
+    """When a link is repaired, no stream stalls if every base layer fits on its old and its new route at once."""
+    for name, story in history.stories.items() if history.valley.reroutes and not history.valley.harsh else ():
+        for (_, before), (t, grant) in pairwise(story.applied):
+            has_stalled = before and before.state == "active" and grant and grant.state == "stalled"
+            if has_stalled and _only_repairs(history, before.path, t - RESUME_S, t):
+                load = _load_on_all_routes(history, story, t - RESUME_S, t)
+                yield Case(t, load > MUST_ADMIT, f"{name} stalled as it moved, at {load:.1%}", late=True)
+
+
+def _only_repairs(history: History, path: Sequence[str], since: float, until: float) -> bool:
+    """Whether a path was whole in that time, and the only recent faults are fades that have ended."""
+    faults = list(history.faults(since - RESUME_S, until))
+    are_mended = all(fault.harm == "fade" and fault.ended + REROUTE_S / 2 < until for fault in faults)
+    is_whole = history.before_break(path, since, until) == path
+    return bool(faults) and are_mended and is_whole and history.routes_known(since, until)
+
+
+def _load_on_all_routes(history: History, story: Story, since: float, until: float) -> float:
+    """Each stream counts once on every link of every route that it may have had."""
+    rates: Rates = []
+    for other in history.stories.values():
+        if other.requests[0].sent <= until and since <= other.over:
+            links = {link for route in history.routes(other.stream, since, until) for link in pairwise(route)}
+            rates += [(link, other.stream.base) for link in links]
+    return _worst_load(history, history.routes(story.stream, since, until), 0, rates, since, until)
+
+
+PROMISES = (moves, overload, long_overloads, squeezed, seated, admission, causes, preemption, resume)

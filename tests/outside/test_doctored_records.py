@@ -343,6 +343,45 @@ def on_a_path_that_was_never_its_route(record: Record) -> None:
     retold(5, 23, Grant((1, 7), "active", 2000, ("a", "d", "c")))(record)
 
 
+def with_a_detour(record: Record, channel: int) -> None:
+    record.valley = Valley([*PATH], [*record.valley.links, Link("a", "c", channel, 10, 5)], [], reroutes=True)
+
+
+def ask_for_a_film(record: Record, t: float, kbps: int, result: str) -> None:
+    record.streams["film"] = Stream("film", "a", "b", [(kbps, 50.0)], 0, 1, t)
+    answer = ask(record, t, "start", result, stream="film").answer
+    if result == "ok":
+        answer["grant"] = to_builtins(Grant((1, 50), "active", kbps, ("a", "b"))) | {"stream": "film"}
+
+
+def refused_for_two_routes_of_one_stream(record: Record) -> None:
+    with_a_detour(record, channel=36)
+    record.faults.append(Fault("fade", ["b", "c"], 45, 60, factor=0))
+    ask_for_a_film(record, 50, 6500, "refused")
+
+
+def refused_for_streams_that_took_turns(record: Record) -> None:
+    ask_for_a_film(record, 78, 6500, "refused")
+    record.streams["next"] = replace(record.streams["news"], name="next")
+    ask(record, 77, "start", "ok", grant(20, 1000), stream="next").answer["grant"]["stream"] = "next"
+
+
+def squeezed_beside_a_stall(kbps: int, reroutes: bool) -> Callable[[Record], None]:
+    def doctor(record: Record) -> None:
+        if reroutes:
+            with_a_detour(record, channel=40)
+        record.faults[1] = Fault("fade", ["b", "c"], 20, 28, factor=0)
+        ask_for_a_film(record, 25, kbps, "ok")
+
+    return doctor
+
+
+def stalled_by_a_repair(record: Record) -> None:
+    record.valley = Valley([*PATH], [*record.valley.links, Link("a", "c", 40, 10, 1)], [], reroutes=True)
+    record.faults.append(Fault("fade", ["a", "c"], -60, 55, factor=0))
+    record.followings[0].grants[7:7] = [(57.5, grant(9, state="stalled"))]
+
+
 def expecting(expectation: Expectation) -> Callable[[Record], None]:
     return lambda record: record.expectations.append(expectation)
 
@@ -388,6 +427,11 @@ LIES = {
     "a cap that was given up and undoes a later one": (always.durability, undone_by_a_cap_that_was_given_up),
     "a needless refusal while routes change": (air.admission, beside_a_reroute(refused, 50)),
     "a needless preemption while routes change": (air.preemption, beside_a_reroute(preempted(11.5, FULL), 11)),
+    "a refusal for both routes of one stream": (air.admission, refused_for_two_routes_of_one_stream),
+    "a refusal for streams that took turns": (air.admission, refused_for_streams_that_took_turns),
+    "a start in the seat of a rerouted stream": (air.squeezed, squeezed_beside_a_stall(9000, reroutes=True)),
+    "a start in a seat on a link that is down": (air.squeezed, squeezed_beside_a_stall(8000, reroutes=False)),
+    "a stall for a move that had room": (air.moves, stalled_by_a_repair),
     "a stall for a replica's disk": (timely.service, stalled_after_catching_up),
     "a late cut": (air.overload, retold(3, 12.2, grant(5, 1000))),
     "a needless refusal": (air.admission, refused),

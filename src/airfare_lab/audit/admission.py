@@ -22,8 +22,8 @@ def refusal(run: Run, bases: BaseLoads) -> Iterator[Breach]:
     for stream in run.streams.values():
         span = stream.opening.sent - MEMORY_S, stream.opening.answered
         if stream.refused and stream.route.whole.always(*span):
-            admitted = (rival for rival in bases.rivals(stream, span) if not rival.refused)
-            load = bases.at_the_worst(stream, span, admitted)
+            admitted = [rival for rival in bases.rivals(stream, span) if not rival.refused]
+            load = bases.at_the_peak(stream, span, admitted, enough=ROOMY)
             if load <= ROOMY:
                 yield Breach(span[1], f"{stream.name} was refused, though base layers load its groups to {load:.3f}")
 
@@ -87,7 +87,10 @@ class Admissions:
         return {link: self._loads.airtime(link, its) for link, its in kbps.items()}
 
     def _seats(self, flow: Flow) -> Iterator[tuple[int, Signal]]:
-        """The kbps that are kept on each link for a stream that has just been stalled or preempted."""
+        """The kbps that are kept on each link for a stream that has just been stalled or preempted.
+
+        Once it has another route, that is only on the links that its home can still reach.
+        """
         stream, air = flow.stream, self._run.air
         routed = stream.route.paths.get(flow.path, NEVER) | ~greatest(stream.route.paths.values())  # or not at all
         for _, left in flow.on.spans():
@@ -95,7 +98,8 @@ class Admissions:
                 continue
             known_from = left - SEAT_KNOWN_S
             back = (~stream.active).true_until(left)
-            end = min(left + SEAT_S, back, stream.stop.sent, routed.true_until(known_from))
-            for link, stretch in air.crossings(flow.path):
-                kept = Signal.during(left, min(end, air.up[link].true_until(known_from)))
+            end, rerouted_at = min(left + SEAT_S, back, stream.stop.sent), routed.true_until(known_from)
+            for hop, (link, stretch) in enumerate(air.crossings(flow.path)):
+                owed_until = max(rerouted_at, air.whole(flow.path[: hop + 2]).true_until(known_from))
+                kept = Signal.during(left, min(end, owed_until, air.up[link].true_until(known_from)))
                 yield link, kept.scaled(stream.base_kbps * stretch)

@@ -1,7 +1,7 @@
 """How base layers would load a stream's groups over a span of time: at the worst, and at the best."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from functools import cache, cached_property
 from math import inf
 from typing import NamedTuple
@@ -14,6 +14,8 @@ from airfare_lab.audit.run import Run
 from airfare_lab.audit.signal import Signal, Span, combine, greatest, total
 from airfare_lab.audit.streams import History
 
+NEWS_S = 0.75  # a stream that has ended may be counted for this long, beside one that follows it
+ORPHANS_S = 15.0  # a stream may have seats on a path for this long after it broke, or stopped being its route
 BUDGET_SLACK = 0.04, 1.25  # a link's base budget is at most this much airtime, plus this factor times its base layers
 
 
@@ -56,6 +58,37 @@ class BaseLoads:
                     kbps[claim.stream] = max(kbps[claim.stream], claim.kbps)
             airtime[link] = sum(kbps.values()) / self._kbps_if_up[link].between(*span).min()
         return _fullest(groups, airtime)
+
+    def at_the_peak(self, stream: History, span: Span, rivals: Collection[History], enough: float) -> float:
+        """Like `at_the_worst`, but adds only streams that were there at one time, each on one path.
+
+        It stops as soon as it has found a load above `enough`.
+        """
+        peak = 0.0
+        for group in self.groups_of(stream, span):
+            lowest = {link: self._kbps_if_up[link].between(*span).min() for link in group}
+            steady, passing = max(self._airtimes(stream, span, lowest).values(), default=0), []
+            for rival in rivals:
+                airtimes = self._airtimes(rival, span, lowest)
+                if _may_have_left_seats(rival, span) or all(when.always(*span) for when in airtimes):
+                    steady += max(airtimes.values(), default=0)
+                else:
+                    passing.append(airtimes)
+            if steady > enough:
+                return steady
+            loads = (greatest(self._lately(when, NEWS_S).scaled(its) for when, its in each.items()) for each in passing)
+            if (peak := max(peak, steady + total(loads).between(*span).max())) > enough:
+                break
+        return peak
+
+    def _airtimes(self, stream: History, span: Span, kbps: dict[int, float]) -> dict[Signal, float]:
+        """Returns when a stream had each of its paths of the span, and its base layer's airtime on these links."""
+        crossings = self._run.air.crossings
+        return {
+            when: sum(stream.base_kbps * stretch / kbps[link] for link, stretch in crossings(path) if link in kbps)
+            for path, when in _paths(stream)
+            if when.ever(*span)
+        }
 
     def most_budgeted_at(self, relay: str, channel: int, span: Span) -> float:
         """Returns the most airtime that a relay's links on a channel can have budgeted for base layers in the span."""
@@ -130,6 +163,11 @@ def _paths(stream: History) -> Iterator[tuple[Path, Signal]]:
     """Yields the paths on which a stream reserved airtime or may have been asking for it, and when."""
     yield from stream.paths.items()
     yield from stream.wanted_routes.items()
+
+
+def _may_have_left_seats(stream: History, span: Span) -> bool:
+    lately = span[0] - ORPHANS_S, span[1]
+    return not stream.route.whole.always(*lately) or len(stream.route.number.between(*lately)) > 1
 
 
 def _fullest(groups: Iterable[Clique], airtime: dict[int, float]) -> float:

@@ -49,7 +49,8 @@ class Preemptions:
     def _why_needless(self, stream: History, t: float) -> str | None:
         if not self._had_a_cause(stream, t):
             return NO_CAUSE
-        load = self._bases.at_the_worst(stream, (_last_active(stream, t) - MEMORY_S, t), self._above(stream, t))
+        span = _last_active(stream, t) - MEMORY_S, t
+        load = self._bases.at_the_peak(stream, span, self._above(stream, t), enough=CEILING - ROUNDING)
         return f"it fits beside those that outrank it, at {load:.3f}" if load <= CEILING - ROUNDING else None
 
     def _above(self, stream: History, t: float, ranks_are_known: bool = True) -> list[History]:

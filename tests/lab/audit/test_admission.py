@@ -144,3 +144,35 @@ def test_a_start_that_is_stalled_in_the_instant_of_its_admission_is_judged_on_it
     story.start(10.01, "t", "abc", wait=0.02)
     story.tell(10.03, "t", State.STALLED)
     assert ("squeezed" in story.broken()) == broken
+
+
+@pytest.mark.parametrize(("second_asked", "broken"), [(7, set()), (8, {"refusal"})])
+def test_streams_that_never_ran_together_do_not_excuse_a_refusal(story, second_asked, broken):
+    story.link("ab", mbps=1.5)
+    story.start(1, "first", "ab")
+    story.stop(6, "first")
+    story.start(second_asked, "second", "ab")
+    story.start(10, "t", "ab", result="refused")
+    assert story.broken() == broken
+
+
+def test_a_stream_that_has_moved_excuses_a_refusal_on_only_one_of_its_paths(story):
+    story.reroute_s = 1
+    story.link("ab", mbps=1.5)
+    story.link("ac", (7, 1.5), mbps=0)
+    story.start(2, "s", "abc")
+    story.rate(9, "s", 500, path="ac")
+    story.start(10, "t", "ab", result="refused")
+    assert story.broken() == {"refusal"}
+
+
+def test_a_stream_keeps_its_seat_although_it_is_given_a_detour_with_no_room(story):
+    story.reroute_s = 1
+    story.link("ab", mbps=0.9)
+    story.link("bc", (5, 0), channel=1)
+    story.link("ac", channel=7, cost=5, mbps=0.3)
+    story.start(1, "s", "abc")
+    story.tell(6, "s", State.STALLED)
+    story.tell(7, "s", State.PREEMPTED)
+    story.start(10, "t", "ab")
+    assert story.broken() == {"squeezed"}
