@@ -27,6 +27,7 @@ An inquiry is flooded for four hops, once or twice a second while a start waits,
 ## What was tried, or weighed
 
 - **Trusting a testimony until the start has its reservation.** On a path of eight hops, a fade in the next 0.4 s squeezed the start in. A later testimony now refuses a start that has reserved, and a start far from its home has its guard ask ten times a second.
+- **Two copies of each inquiry, twice a second.** With 25% of all datagrams lost and a fade aimed just over 2 s before the `ok`, 4 starts of 120 on seven hops were squeezed in. With four copies five times a second, and a shorter life for a testimony, none of 800 was.
 - **A plain flood, twice a second for any flow that applies.** It took 39% of the village's air, where control traffic had taken 19%. Relays now suppress copies on fast hops, ask less often there, and do not ask where no answer can help.
 - **A budget that a silent relay obeys by itself,** so that a small start always fits. That cannot be right. Let its link fade in the silence, so that its admitted stream needs more than the budget and still fits.
   It must stop that stream, which stays admitted and keeps its seat. A start that is then admitted in the other share does not fit beside it, and one of the two is preempted when the loss ends. The fade can come just before any `ok`.
@@ -36,6 +37,6 @@ An inquiry is flooded for four hops, once or twice a second while a start waits,
 
 - With no other way to the silent relay or to one of its witnesses, starts wait as before. So they do if a witness is dead too, or restarted under 12 s ago. The argument above shows that this cannot be helped when no way exists.
 - A start that does not fit beside the testified seats waits, and is not refused. One that needs more than its share still waits for 40 s, because the silent relay may return to the others and take its own share.
-- A testimony is up to 2 s old. If inquiries are lost just as the silent relay's link fades, or a stream is rerouted within the spare budget of a link to it, a start that is pending in those 2 s can be admitted although it no longer fits.
-  It did fit while it was pending. That has not been seen in any run.
+- A testimony is up to 2 s old. If all inquiries are lost just as the silent relay's link fades, or a stream is rerouted within the spare budget of a link to it, a start that is pending in those 2 s can be admitted although it no longer fits.
+  No run has shown that since the copies were doubled.
 - A silent relay may find a new neighbour that no witness knows of.

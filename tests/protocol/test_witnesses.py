@@ -4,7 +4,7 @@ from itertools import pairwise
 
 import pytest
 
-from airfare_lab.scenario import Crash, Restart
+from airfare_lab.scenario import Control, Crash, Restart
 from tests.protocol.meshes import link, rates, replies, start
 from tests.protocol.test_silent_neighbours import BOTH_WAYS, WRONG, admitted_at, play
 
@@ -53,6 +53,17 @@ def test_nor_if_it_fades_just_after_the_testimony_and_the_starts_home_is_eight_h
     links += link("Aw", channel=2), link("wx", channel=3), link("xB", channel=4)
     events = start(0, "bB", "rival"), start(13, "sA", "ours", "400"), *([Crash(12, "b")] if dies else [])
     assert "squeezed" not in play(["Ab"], ["Ab", "bA"], (10, 25), *events, mbps=1, links=links)[0]
+
+
+@pytest.mark.parametrize(
+    ("seed", "pair", "fades_at"), [(16, "Ab", 17.37), (46, "ab", 20.8), (116, "Ab", 17.71), (117, "ab", 19.05)]
+)
+def test_nor_if_a_quarter_of_the_other_datagrams_are_lost_too(seed, pair, fades_at):
+    path = [link(ends, channel=channel) for channel, ends in enumerate(pairwise("pqraAstu"), 10) if ends != ("a", "A")]
+    links = *path, "aA", link(pair[0] + "w", channel=2), link("wB", channel=3), link("bB", ((0, 2), (fades_at, 0.6)))
+    starts = start(0, "bB", "rival"), start(14, "pu", "ours", "400")
+    more = {"mbps": 1, "links": links, "duration_s": 24, "seed": seed, "control": Control(150, 20, 0.25)}
+    assert "squeezed" not in play([pair], [pair, pair[::-1]], (6, 24), *starts, **more)[0]
 
 
 def test_no_start_is_squeezed_in_while_one_witness_cannot_be_reached():

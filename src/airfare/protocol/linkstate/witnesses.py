@@ -17,12 +17,14 @@ from airfare.protocol.clock import Alarm
 from airfare.protocol.constants import (
     BASE_LOAD_STEP,
     FAR_HOPS,
+    FAR_INQUIRY_GAP_S,
     INQUIRY_GAP_S,
     MAX_HEARD,
     PERMILLE,
     QUICK_INQUIRY_GAP_S,
     REQUEST_S,
     SLOW_INQUIRY_GAP_S,
+    TESTIMONY_GAPS,
     TESTIMONY_S,
 )
 from airfare.protocol.transport.message import Testimony
@@ -33,14 +35,17 @@ from airfare.protocol.transport.peers import Peers
 def inquiry_gap_s(waited_s: float, hops: int, has_demand: bool, is_fast: bool) -> float:
     """Returns how often to ask for a start. Floods are costly, and one that is overdue probably waits in vain."""
     if has_demand and hops >= FAR_HOPS:
+        return FAR_INQUIRY_GAP_S
+    if has_demand and not is_fast:
         return QUICK_INQUIRY_GAP_S
-    return SLOW_INQUIRY_GAP_S if is_fast or (waited_s > REQUEST_S and not has_demand) else INQUIRY_GAP_S
+    return SLOW_INQUIRY_GAP_S if is_fast or waited_s > REQUEST_S else INQUIRY_GAP_S
 
 
 class Word(NamedTuple):
     most: int  # the thousandths of the airtime that base layers may take
     seats: int  # the part that those of admitted streams do take
     until: float
+    number: int = 0  # of the inquiry
 
 
 @dataclass
@@ -57,13 +62,15 @@ class Case:
         self.asked_at = {each: at for each, at in self.asked_at.items() if now < at + TESTIMONY_S} | {number: now}
         self.last_asked_at = now
 
-    def take(self, testimony: Testimony, silent: int) -> bool:
+    def take(self, testimony: Testimony, silent: int, now: float, is_fast: bool) -> bool:
         """Returns whether it answers an open inquiry, and is the latest from its author."""
-        asked_at = self.asked_at.get(testimony.inquiry.number)
+        number = testimony.inquiry.number
+        asked_at = self.asked_at.get(number)
         last = self.own if testimony.author == silent else self.words.get(testimony.author)
-        if asked_at is None or (last and last.until > asked_at + TESTIMONY_S):
+        if asked_at is None or (last and last.number > number):
             return False
-        word = Word(max(testimony.base_load, testimony.seats), testimony.seats, asked_at + TESTIMONY_S)
+        until = min(asked_at + TESTIMONY_S, now + TESTIMONY_GAPS * (SLOW_INQUIRY_GAP_S if is_fast else INQUIRY_GAP_S))
+        word = Word(max(testimony.base_load, testimony.seats), testimony.seats, until, number)
         if testimony.author == silent:
             self.own = word
         elif last or len(self.words) <= MAX_HEARD:

@@ -24,13 +24,17 @@ def has_fast_hops(peers: Peers) -> bool:
     return mostly_fast([peer for peer in peers if peer.reachable])
 
 
+def _urgency(inquiry: Inquiry) -> Urgency:
+    return Urgency.URGENT if inquiry.urgent else Urgency.PROMPT
+
+
 def spread(peers: Peers, inquiry: Inquiry, may_flood: bool = True) -> None:
     silent = peers.by_name.get(inquiry.about)
     if silent and silent.reachable and not silent.late:
-        silent.post([inquiry], Urgency.PROMPT)
+        silent.post([inquiry], _urgency(inquiry))
         silent.check_if_quiet()
     elif may_flood and (others := [peer for peer in peers if peer.reachable and peer.tag not in inquiry.via]):
-        peers.send(others, (), [inquiry], Urgency.PROMPT)
+        peers.send(others, (), [inquiry], _urgency(inquiry))
 
 
 class Inquiries:
@@ -50,7 +54,7 @@ class Inquiries:
         if self._count(inquiry) > (OWN_ANSWERS if is_about_us else 1):
             return
         if testimony := self._testify(inquiry):
-            sender.post([testimony], Urgency.PROMPT)
+            sender.post([testimony], _urgency(inquiry))
         if is_about_us or len(inquiry.via) + 1 >= INQUIRY_HOPS:
             return
         onward = replace(inquiry, via=(*inquiry.via, sender.tag))
@@ -65,7 +69,7 @@ class Inquiries:
         if inquiry.epoch == self._peers.epoch:
             self._on_answer(testimony)
         elif inquiry.via and (peer := self._peers.by_tag.get(inquiry.via[-1])):
-            peer.post([replace(testimony, inquiry=replace(inquiry, via=inquiry.via[:-1]))], Urgency.PROMPT)
+            peer.post([replace(testimony, inquiry=replace(inquiry, via=inquiry.via[:-1]))], _urgency(inquiry))
 
     def _count(self, inquiry: Inquiry) -> int:
         self._copies[inquiry.epoch, inquiry.number] += 1
