@@ -21,6 +21,10 @@ One fade was so deep that the guard did not wait at all. In the other two a rela
 | the same, now | 0 | 2, by 0.08 s |
 | 300 with both homes three to six hops from it, with the first fix | 45 | 0 |
 | the same, now | 0 | 18, by up to 0.9 s |
+| 400 in which a relay on the start's path also pauses or restarts, with the first fix | 52 | 0 |
+| the same, now | 0 | 0 |
+
+One more run each of `unwritable` and `slow-processors`, on the same seed, had no wrong answer.
 
 **Cost.** If the start was admitted, the preemption comes later, and may miss the 2 s by the time that news takes to the start's home and back. The link's queue grows meanwhile, by the start's base layer at most.
 No guard can have both. Take one that has promised a start, and a fade that leaves room for it or for a stream of lower rank. In one history the home saved the start quickly and said `ok`. In the other its disk was slower, and the refusal got there first.

@@ -17,11 +17,12 @@
 2. The count's messages wait for no turn.
 3. `start` always waits for that first grant, which takes 2.9 s at most.
 
-**Measured.** With two valleys of 60 relays on four cores, an answer is due at 32 s. With the first fix alone it came at 30.6 to 34.1 s, and with all of them at 29.2 to 32.5 s.
+**Measured.** The answer is due at 32 s. With 60 relays on four cores of a busy machine, eight runs of eight passed, and it came at 28.5 to 29.3 s.
+With 120 relays and about four other busy processes on those cores, six runs of eight were still late, by up to 2.3 s. In the two that were traced no debt ran its full time, but the count and every hop were slow.
 
 **Cost.** A write when a neighbour with streams leaves the range, and one when it returns. A relay that takes turns sends the count's messages in four copies, and not two. At a starved home, `start` may return up to 2.9 s after the answer, even if that makes it late.
 
-**Limits.** A power cut within about 7 s of a neighbour's leaving still finds its figure on the disk. And a machine that is busy enough can still make this start late: with four more busy processes on those cores, three runs of four were, by under 0.8 s.
+**Limits.** A power cut within about 7 s of a neighbour's leaving still finds its figure on the disk.
 
 **What failed.** Announcing a waiting start's base budget meanwhile saves a round of 0.7 s. But that raises its links' base loads, which later faults turn into debts, and a chaos run's start then took 20 s.
 
