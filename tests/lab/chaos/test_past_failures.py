@@ -15,7 +15,7 @@ TAKING_TURNS = Path(__file__).with_name("trials") / "204802810.trial.json"
 LONG_BACKLOG = Path(__file__).with_name("trials") / "61800085.trial.json"
 TESTED_APART = {DIPS_FOR_LATE_STARTS, TAKING_TURNS, LONG_BACKLOG}
 TRIALS = sorted(set(Path(__file__).with_name("trials").glob("*.trial.json")) - TESTED_APART)
-WITH_A_LATE_START = {52001368, 606600613, 606800014, 607200210, 910504773, 911405481, 912302131}
+WITH_A_LATE_START = {52001368, 606600613, 606800014, 607200210, 910504773, 911405481}
 WITH_A_LATE_START |= {606902353, 607601413}  # see journal/bug-streams-counted-twice.md
 """A replay is exact, but a change to the protocol's datagrams can tip a run into this list or out of it."""
 
