@@ -21,6 +21,9 @@ Each figure is of one run, made before the life of a testimony was shortened, of
 | slowest 1% of starts, s | 56 | 23 | 57 | 11 |
 | air that control traffic took | 18.6% | 23.6% | 13.3% | 13.5% |
 
+With the shorter life, and other changes of the same release, seed 4 served 90%, its median start took 2.3 s, its slowest 20 s, and control traffic took 14.5% of the air. Seed 3 was not run again.
+Of the 200 chaos runs from seed 60000200, six have a late start, with or without inquiries.
+
 **Cost.** Two new kinds of part and a new field in an echo, which release 1.0.0 skips. It neither answers an inquiry nor passes one on, so starts wait as before if it is a witness.
 An inquiry is flooded for four hops, once or twice a second while a start waits, and otherwise every 7 s. A relay that has testified can raise nothing for up to 2 s if its base load then rises by over 5%, or if the silent relay returns.
 
