@@ -24,6 +24,9 @@ A replica refuses a manifest that lacks a write of its copy, since the home may 
 - Remembering every stop that the ledger lacked blocked the name of a stream that it had stopped too, and long forgotten.
 - At first an exact proof ruled out the unseen writes of every earlier term. That lost a home's start to a trusted box which had restarted. It speaks only for the term that it recovered.
 
+**A tester of this fix** found three faults, with one empty disk each. A stale copy ran a stopped stream, whose stop only a redirect hinted at. A stream that an abandonment had voided came back, and held its name. And a stream that began over 12 terms ago was not merged.
+An abandonment now counts a redirect's terms as known, a start of another stream no longer keeps a merged one in doubt, and a ledger that lists its whole past lacks everything of an unrelated one.
+
 **What it cost.** About 15 bytes of manifest for each of the last 12 incarnations, in every write and report, and about 16 bytes in each session. A merged stream whose sender has gone takes free air until it is abandoned.
 While it is in doubt, the home's listing gives 503.
 
@@ -32,6 +35,8 @@ While it is in doubt, the home's listing gives 503.
 - If both histories have capped one stream, or used one name, the one that goes on keeps its own. No fix is possible without a clock: the two sides never met, so their disks are the same whichever came first.
 - A stream that the recovered history has stopped as `abandoned` stays stopped, even if a spare box did that while the home served it. After a restored backup, its sender may have been told so. Reviving it from the home's own disk has not been tried.
 - A start is not merged if the ledger may have forgotten a stop of its name, or after 12 restarts. A datagram holds only so much, and forgetting stops is what bounds a ledger. A larger filter would move the limit, and not remove it.
+- A stop of a stream that is already `abandoned` keeps that cause, and so is not merged. No fix has been tried.
+- A stream that an abandonment has voided still returns with its copy. Leaving such starts out was tried, also for only the terms that the home knew of. That lost a second box's confirmed start in 3 of 160 random histories, whose copies look the same.
 - Release 1.0.0 drops the vector.
 
 **Tests.** `tests/protocol/ledger/test_merges.py`, and the twelve cases in the entries above that were expected failures. `tests/protocol/ledger/two_boxes.py` plays the random histories.

@@ -11,7 +11,18 @@ from airfare.protocol.ledger.merge import merged
 from airfare.protocol.ledger.takeover import is_shown_by
 from airfare.protocol.wire import Manifest, Saved, SenderNotes, Term
 from airfare_lab.scenario import Crash, Restart
-from tests.protocol.ledger.stars import backups, confirmed, crash, in_doubt, listing, play, restart, restore, star
+from tests.protocol.ledger.stars import (
+    backups,
+    confirmed,
+    crash,
+    in_doubt,
+    listing,
+    play,
+    replicas,
+    restart,
+    restore,
+    star,
+)
 from tests.protocol.ledger.test_gaps import CAM, outvoted, start_and_follow
 from tests.protocol.ledger.two_boxes import History
 from tests.protocol.meshes import ask
@@ -60,6 +71,12 @@ def test_a_start_is_taken_unless_the_ledger_has_known_it_or_may_have_stopped_tha
     assert after(None, NEW, own=forgot(OWN, changed(SHARED, end=State.STOPPED))).doubt
 
 
+@pytest.mark.parametrize("born", [None, (44, 1)], ids=["under 1.0.0", "in a term that is no longer listed"])
+def test_an_old_start_is_taken_by_a_ledger_that_has_nothing_in_common_with_the_copy(born):
+    assert after(None, replace(NEW, born=born), own=replace(OWN, terms=(Term(OURS, 2),))).doubt
+    assert after(None, replace(NEW, born=born)) is None
+
+
 def test_a_stop_is_remembered_only_for_a_stream_that_the_ledger_has_never_known():
     """Otherwise the ledger has stopped it too and forgotten it, and its name must stay free."""
     assert after(None, replace(NEW, end=State.STOPPED)).end
@@ -90,6 +107,45 @@ def test_it_does_not_if_that_name_was_stopped_meanwhile_and_the_stop_is_late():
     confirmed(simulation, CAM)
     confirmed(simulation, stream.Stop("cam"))
     assert listing(simulation, back_at + 10) == {"first": None}
+
+
+def test_a_stale_copy_brings_back_no_stream_that_only_redirects_know_of():
+    """One replica is off at the stop. h loses its disk, and goes on with the two voters that are not replicas."""
+    simulation = play(star("xyzvwd", duration_s=200))
+    simulation.run_until(10)
+    start_and_follow(simulation)
+    stale, *others = replicas(simulation, 12)
+    simulation.add(Crash(13, stale), Crash(20, others[0]), Restart(40, others[0]))
+    simulation.run_until(21)
+    confirmed(simulation, stream.Cap("cam", 1000))
+    simulation.add(Crash(50, others[1]), Restart(70, others[1]))
+    simulation.run_until(51)
+    confirmed(simulation, stream.Cap("cam", 2000))
+    last = replicas(simulation, 80)
+    confirmed(simulation, stream.Stop("cam"))
+    simulation.add(*crash(85, "h" + last), Restart(86, "h", "empty"), Restart(160, stale))
+    assert (listing(simulation, 170), in_doubt(simulation, 170)) == ({}, set())
+
+
+def test_another_start_of_its_name_does_not_keep_a_merged_stream_in_doubt():
+    faults = *crash(20, "hxyz"), Restart(21, "h", "empty"), Restart(100, "x")
+    simulation = play(star("xyzvd", *faults, duration_s=200))
+    simulation.run_until(10)
+    start_and_follow(simulation)
+    assert in_doubt(simulation, 105) == {"cam"}
+    while simulation.now < 150:
+        ask(simulation, "h", replace(CAM, stream=replace(CAM.stream, to="d")))
+        simulation.run_until(simulation.now + 1)
+    assert not in_doubt(simulation, 160)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-two-histories.md")
+def test_a_stream_that_an_abandonment_has_made_void_does_not_return():
+    faults = *crash(20, "hxyz"), Restart(21, "h", "empty"), *restart(100, "xyz")
+    simulation = play(star("xyzvd", *faults, duration_s=200))
+    simulation.run_until(10)
+    start_and_follow(simulation)
+    assert listing(simulation, 99) == listing(simulation, 120) == {}
 
 
 def test_a_start_from_a_stale_copy_does_not_run_before_the_copy_with_its_stop_is_read():
@@ -162,3 +218,9 @@ def test_a_restarted_home_keeps_a_stream_that_only_a_spare_box_has_abandoned():
     """It has recovered that box's copy, and merges its own disk."""
     abandoned = changed(OURS, end=State.STOPPED, cause=Cause(Why.ABANDONED))
     assert not after(abandoned, OLD).end
+
+
+@LEFT
+def test_a_stop_of_a_stream_that_was_abandoned_already_holds_in_the_other_history():
+    stopped = changed(THEIRS, end=State.STOPPED, cause=Cause(Why.ABANDONED), notes=SenderNotes(stopped_in=2))
+    assert after(OLD, stopped).end

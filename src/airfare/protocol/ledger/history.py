@@ -122,11 +122,13 @@ class Comparison:
         return is_old and not self._terms.keys().isdisjoint(self._others)
 
     def lacks(self, stamp: Stamp | None) -> bool:
-        if stamp is None or not self._terms:
+        if not self._terms:
             return False
-        if term := self._terms.get(stamp[0]):
+        if stamp and (term := self._terms.get(stamp[0])):
             return stamp[1] > term.writes
-        return stamp[0] in self._others and self._others[stamp[0]].incarnation > self._unlisted
+        if stamp and stamp[0] in self._others:
+            return self._others[stamp[0]].incarnation > self._unlisted
+        return not self._unlisted and self._terms.keys().isdisjoint(self._others)  # It lists all that it has known.
 
     def has_ruled_out(self, stamp: Stamp | None) -> bool:
         """Whether a write that it lacks was never committed, unless an exact proof was misled by two bad disks."""
