@@ -3,6 +3,7 @@
 import pytest
 
 from airfare.model.stream import Result, State
+from airfare_lab.scenario import Crash, Hearing, Restart
 from tests.protocol.meshes import kept_promises, link, mesh, rates, replies, start
 
 LADDERS = {"large": ((6000, 50.0),), "film": ((3500, 50.0),), "news": ((3000, 50.0),)}
@@ -89,3 +90,12 @@ def test_a_stream_that_takes_most_of_a_group_moves_to_another_of_its_links_witho
     links = [link("ab", 10), link("ac", ((0, 0), (10, 10))), link("bd", 100, 5, channel=2), *wires("cd", "aw")]
     _, lines = kept_promises(mesh(links, start(3, "ad", "s", "large"), ladders=LADDERS, reroute_s=2))
     assert states_and_last_path(lines, "s") == ({State.ACTIVE}, "acd")
+
+
+def test_a_start_beside_a_restarted_relay_does_not_wait_for_the_old_path_of_a_stream_that_is_back():
+    """The relay has no route at first. The stream then has a new path through it, where it is preempted."""
+    links = [link("ab", channel=2), link("bc", 10), link("cd", ((0, 40), (13, 1)), channel=3), link("xy", 10)]
+    events = start(3, "ad", "film", "large"), Crash(11.7, "b"), start(12.2, "xy", "news", "news"), Restart(14.9, "b")
+    more = {"ladders": LADDERS, "reroute_s": 2, "hears": (Hearing("x", "b", 1),)}
+    _, lines = kept_promises(mesh([*links, *wires("aw", "xz", "yv")], *events, **more))
+    assert rates(lines, "news")[0].t < 22.2
