@@ -8,4 +8,6 @@
 
 **Fix.** When a neighbour is verified on other channels than the one on which it had a base load, each end that has restarted owes its load on those too.
 
+A tester of that fix still squeezed a start in while the other end was not yet back. So a relay also owes, on all of its radios' channels, what it owed on a channel that none of them has any more.
+
 **Test.** `tests/protocol/linkstate/test_change_of_channel.py`. On real relays, the third start was then refused every time, and both streams resumed.

@@ -30,6 +30,9 @@ One more run each of `unwritable` and `slow-processors`, on the same seed, had n
 No guard can have both. Take one that has promised a start, and a fade that leaves room for it or for a stream of lower rank. In one history the home saved the start quickly and said `ok`. In the other its disk was slower, and the refusal got there first.
 The guard's inputs are the same until news comes from the home. Before that, preempting the stream is wrong in the second history, preempting the start is wrong in the first, and waiting is late in the first. So it waits.
 
+A tester of that fix had a start's guard fall silent just as it was admitted. The news never came, so a later fade overloaded the group for as long as the loss lasted.
+A start that a silent relay has promised therefore counts at once. If it was refused after all, a stream is preempted in vain until that relay is heard or forgotten. `test_a_start_that_was_admitted_as_its_guard_fell_silent_counts_in_a_later_fade` shows the first.
+
 **What failed.** At first an unpromised start did not count against other starts either. One that had been promised was then admitted beside it, and the second was squeezed in.
 Ranking every pending start last was [tried earlier](evicting-nobody-for-a-start.md), and preempts a start whose `ok` is on its way. A tighter estimate of the queue only took the 44 evictions to 35.
 

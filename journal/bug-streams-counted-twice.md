@@ -14,6 +14,8 @@ In the last two, a stream had seats on two paths, and both counted.
 
 **Fix.** A refusal now needs a load that the group really had. `Group.seats_from` counts each stream on the costliest of its paths, and `Group.vacated_since` gives the highest load at any one moment. Admission still leaves room for every seat on every path.
 
+A tester of that fix found that a seat of the past was priced at its link's present capacity, so a later fade still had a start refused. The past now counts at each link's best capacity.
+
 **Tests.** `tests/protocol/test_streams_count_once.py`.
 
 **Cost.** Starts that used to be refused now wait. In a backlog of 24 streams that each stop as soon as they are admitted, the last answer came after 11 to 24 s in 14 runs of 24.

@@ -10,6 +10,7 @@ from airfare.protocol.transport.pace import Pace
 from airfare_lab.audit import check
 from airfare_lab.scenario import Hearing
 from airfare_lab.simulator import Simulation
+from airfare_lab.simulator.hazards import Hazards, OneWayLoss
 from tests.protocol.meshes import kept_promises, link, mesh, rates, replies, start
 
 
@@ -81,3 +82,13 @@ def test_it_ends_within_3_s():
         assert broken.keys() <= {"overload"}
         if rates(lines, "new"):
             assert next(rate.t for rate in rates(lines, "old") if rate.state is State.PREEMPTED) < at + 3
+
+
+@pytest.mark.parametrize("at", [11 + n / 10 for n in range(8)])
+def test_a_start_that_was_admitted_as_its_guard_fell_silent_counts_in_a_later_fade(at):
+    links = link("ha", channel=2), link("ab", 1.25), link("xy", ((0, 1.25), (at + 0.3, 0.625)))
+    starts = start(0, "xy", "old"), start(10, "hb", "new", priority=5)
+    scenario = mesh(links, *starts, hears=(Hearing("a", "x", 1),), duration_s=25)
+    lines = Simulation(scenario, Hazards(losses=tuple(OneWayLoss(*way, at, 25, 1) for way in ("ax", "xa")))).finish()
+    if any(rate.kbps for rate in rates(lines, "new")):
+        assert [rate for rate in rates(lines, "old") if rate.state is State.PREEMPTED and rate.t < at + 3]

@@ -215,6 +215,15 @@ def test_their_common_neighbour_squeezes_no_start_in_while_both_run(is_on):
     assert not [rate for rate in rates(simulation.finish(), "late") if rate.kbps]
 
 
+def test_nor_does_one_that_knows_of_the_other_box_only_from_its_beacons():
+    class Warned(Relay):
+        def survey(self, now, survey):
+            super().survey(now, replace(survey, heard_twice=frozenset("h" if self.name == "a" else "")))
+
+    scenario = mesh(["ha", "ac"], start(5, "ac", "late"), duration_s=30)
+    assert not [rate for rate in rates(Simulation(scenario, make_relay=Warned).finish(), "late") if rate.kbps]
+
+
 @TWO_BOXES
 def test_a_home_goes_on_once_the_other_box_is_off_although_their_neighbour_runs_1_0_0(monkeypatch):
     """That release does not start afresh when it verifies an earlier epoch again."""

@@ -2,15 +2,15 @@
 
 import pytest
 
-from airfare_lab.scenario import Crash, Stop
+from airfare_lab.scenario import Crash, Hearing, Stop
 from airfare_lab.simulator import Simulation
 from tests.protocol.meshes import link, mesh, replies, start
 
-LADDERS = {"film": ((3500, 50.0),), "news": ((3000, 50.0),)}
+LADDERS = {"film": ((3500, 50.0),), "news": ((3000, 50.0),), "tiny": ((100, 50.0),)}
 
 
-def answer_to_the_news(links, *events):
-    scenario = mesh(links, *events, ladders=LADDERS, reroute_s=2, duration_s=70)
+def answer_to_the_news(links, *events, **more):
+    scenario = mesh(links, *events, ladders=LADDERS, reroute_s=2, duration_s=70, **more)
     place = next(place for place, event in enumerate(scenario.events) if getattr(event, "stream", None) == "news")
     return next(reply.result for reply in replies(Simulation(scenario).finish()) if reply.event == place)
 
@@ -45,3 +45,10 @@ def test_a_stream_that_is_moving_counts_on_one_of_its_paths(sent_at):
     links = [link("ap", ((0, 0), (10, 100)), channel=20), link("pd", 10), link("gd", 10), link("zd", 10)]
     links += wires("ab", "bc", "ce", "ef", "fg", "zy")
     assert answer_to_the_news(links, start(3, "ad", "film", "film"), start(sent_at, "zd", "news", "news")) == "ok"
+
+
+def test_a_stream_that_has_stopped_does_not_count_at_a_capacity_that_its_link_has_later():
+    links = [link("ab", 10), link("cd", 10), link("ce", ((0, 10), (25, 4))), *wires("cw", "cx")]
+    events = start(0, "ce", "film", "film"), start(0, "ab", "tiny", "tiny"), start(0, "ce", "other", "tiny")
+    events += Crash(12, "a"), start(14, "cd", "news", "news"), Stop(17, "film")
+    assert answer_to_the_news(links, *events, hears=(Hearing("a", "c", 1),)) == "ok"

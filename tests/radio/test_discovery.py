@@ -201,6 +201,18 @@ def test_two_relays_with_one_name_learn_of_it_from_a_relay_that_hears_both():
     assert duplicates(40, one, middle) == [{}, {}]
 
 
+def test_so_they_do_although_the_newer_one_always_has_the_later_proof():
+    one, middle, other = Peer("a"), Peer("m"), Peer("a", address=b"another")
+    meet(0, one, middle)
+    for now in range(1, 6):
+        middle.tell(now, other)
+        other.tell(now + 0.1, middle)
+        one.tell(now + 0.2, middle)
+        middle.tell(now + 0.5, one, other)
+        other.tell(now + 0.6, middle)
+    assert duplicates(6, middle) == [{"a": "m"}]
+
+
 def test_neither_a_restart_nor_a_recording_nor_our_own_beacon_is_a_duplicate_name():
     a, b = Peer("a"), Peer("b")
     recording = meet(0, a, b)[-1]

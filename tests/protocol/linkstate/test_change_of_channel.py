@@ -19,3 +19,11 @@ def test_each_end_that_has_restarted_owes_its_base_load_on_the_new_channel(its_e
     loads = BaseLoads(peers, Mock(image={DISK_KEY: msgpack.encode(saved)}), lambda: None)
     loads.on_verified(SimpleNamespace(tag=NEIGHBOUR, epoch=its_epoch, channels={NEW}))
     assert loads.owed(NEW) == dict.fromkeys(debtors, 800)
+
+
+@pytest.mark.parametrize(("channels", "owed"), [({NEW}, {US: 800}), ({OLD, NEW}, {})])
+def test_so_does_a_relay_whose_radio_has_changed_channel_before_its_neighbour_is_back(channels, owed):
+    peers = SimpleNamespace(clock=Clock(0), tag=US, by_tag={})
+    loads = BaseLoads(peers, Mock(image={DISK_KEY: msgpack.encode([((US, OLD), BaseLoad(3, 800))])}), lambda: None)
+    loads.on_channels(frozenset(channels))
+    assert loads.owed(NEW) == owed

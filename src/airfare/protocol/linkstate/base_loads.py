@@ -20,6 +20,7 @@ from airfare.protocol.clock import Alarm
 from airfare.protocol.constants import BASE_LOAD_STEP, OWED_S, PERMILLE, SAVE_PERIOD_S
 from airfare.protocol.disk import Disk
 from airfare.protocol.linkstate.fades import Fades
+from airfare.protocol.ports import MAX_RADIO_CHANNEL
 from airfare.protocol.transport.message import ChannelLoads, Poll
 from airfare.protocol.transport.peer import Peer
 from airfare.protocol.transport.peers import Peers
@@ -100,6 +101,13 @@ class BaseLoads:
             self._save_alarm.within(0)
         elif any((tag, channel) in self._saved for tag in before - tags):
             self._save_alarm.within(SAVE_PERIOD_S)
+
+    def on_channels(self, channels: frozenset[int]) -> None:
+        """What we owe on a channel that none of our radios has any more may come back on any that they have."""
+        for old, permille in self.our_debts():
+            for channel in channels if old <= MAX_RADIO_CHANNEL and old not in channels else ():
+                self._owe((self._peers.tag, channel), BaseLoad(0, permille), since=self._began_at)
+                self._on_debts()
 
     def owe_everything(self, channel: int) -> None:
         """Called for each channel of a relay that has lost its disk, and so cannot tell what it owes."""
