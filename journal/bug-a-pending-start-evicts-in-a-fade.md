@@ -26,7 +26,7 @@ One fade was so deep that the guard did not wait at all. In the other two a rela
 
 One more run each of `unwritable` and `slow-processors`, on the same seed, had no wrong answer.
 
-**Cost.** If the start was admitted, the preemption comes later, and may miss the 2 s by the time that news takes to the start's home and back. The link's queue grows meanwhile, by the start's base layer at most.
+**Cost.** If the start was admitted, the preemption comes later, and may miss the 2 s by the time that news takes to the start's home and back. On real relays, with eight hops of 180 ms, a tester saw it come 4.1 s after the fade, where it had taken 1.5 s. The link's queue grows meanwhile, by the start's base layer at most.
 No guard can have both. Take one that has promised a start, and a fade that leaves room for it or for a stream of lower rank. In one history the home saved the start quickly and said `ok`. In the other its disk was slower, and the refusal got there first.
 The guard's inputs are the same until news comes from the home. Before that, preempting the stream is wrong in the second history, preempting the start is wrong in the first, and waiting is late in the first. So it waits.
 

@@ -9,3 +9,4 @@
 **Fix.** `airfare relay` blocks the signal, and the daemon takes it once it has a handler. It is still fatal while the command line is being parsed, and systemd then starts the relay again with the new keys.
 
 **Test.** `test_a_relay_that_is_told_to_reread_its_keys_while_it_starts_does_so` in `tests/daemon/test_main.py`.
+`test_so_does_one_that_is_told_at_once`, for the first 0.2 s, is an expected failure.

@@ -165,6 +165,16 @@ def test_a_relay_that_is_told_to_reread_its_keys_while_it_starts_does_so(tmp_pat
         home.wait_until_ready()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-reload-killed-a-starting-relay.md")
+def test_so_does_one_that_is_told_at_once(tmp_path):
+    with chain(tmp_path, names="ab") as (home, _):
+        home.stop()
+        home.start()
+        home.process.send_signal(signal.SIGHUP)
+        wait_for(lambda: home.process.poll() is not None or "read 1 keys" in home.log)
+        assert home.process.poll() is None
+
+
 def test_a_token_guards_all_but_the_health_check(tmp_path):
     (tmp_path / "token").write_text("a long enough secret\n")
     with chain(tmp_path, api='token_file = "../token"') as (home, *_):

@@ -8,7 +8,7 @@ from airfare.model.stream import Result, State
 from airfare.protocol.constants import MAX_TURN_GAP_S
 from airfare.protocol.transport.pace import Pace
 from airfare_lab.audit import check
-from airfare_lab.scenario import Hearing
+from airfare_lab.scenario import Control, Hearing
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.hazards import Hazards, OneWayLoss
 from tests.protocol.meshes import kept_promises, link, mesh, rates, replies, start
@@ -92,3 +92,12 @@ def test_a_start_that_was_admitted_as_its_guard_fell_silent_counts_in_a_later_fa
     lines = Simulation(scenario, Hazards(losses=tuple(OneWayLoss(*way, at, 25, 1) for way in ("ax", "xa")))).finish()
     if any(rate.kbps for rate in rates(lines, "new")):
         assert [rate for rate in rates(lines, "old") if rate.state is State.PREEMPTED and rate.t < at + 3]
+
+
+@pytest.mark.parametrize("at", [12.6 + n / 5 for n in range(10)])
+def test_on_the_longest_and_slowest_path_such_an_overload_ends_within_4500_ms(at):
+    starts = start(0, "ai", "old"), start(10, "ai", "new", priority=5)
+    scenario = mesh(path_that_fades("abcdefghi", "hi", at, 0.8), *starts, control=Control(180, 20), duration_s=25)
+    lines = Simulation(scenario).finish()
+    preempted_at = [rate.t for rate in rates(lines, "old") if rate.state is State.PREEMPTED]
+    assert preempted_at[0] < at + 4.5 if rates(lines, "new") else not preempted_at

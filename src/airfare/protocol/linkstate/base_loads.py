@@ -6,8 +6,8 @@ so even an idle neighbour has it before a start may count on a higher one. It is
 - While a neighbour is silent, its streams may still be running.
 - A relay that has restarted has forgotten its seats, so it *owes* its old base load until their streams are back.
 
-The figures are saved, because a power cut restarts all the relays that knew them. A relay that has gone out of range is
-left out, since it is no rival, and could never tell us that its streams are back.
+The figures are saved, because a power cut restarts all the relays that knew them. A relay that has gone out of range
+owes its figure only if it is heard again, since otherwise it could never say that its streams are back.
 """
 
 import math
@@ -26,6 +26,7 @@ from airfare.protocol.transport.peer import Peer
 from airfare.protocol.transport.peers import Peers
 
 DISK_KEY = "base loads"
+AWAY_KEY = "base loads out of range"
 
 
 class BaseLoad(NamedTuple):
@@ -53,6 +54,7 @@ class BaseLoads:
         self._began_at = peers.clock.now
         try:
             self._saved = dict(_decode(disk.image.get(DISK_KEY, b"\x90")))
+            self._saved_away = dict(_decode(disk.image.get(AWAY_KEY, b"\x90")))
         except DecodeError as error:
             raise ValueError(f"the base loads are damaged: {error}") from None
         self._told: dict[int, dict[int, BaseLoad]] = {}  # by relay, and then by channel
@@ -64,10 +66,17 @@ class BaseLoads:
         self.beaconing: frozenset[str] = frozenset()  # the others that it knows to be alive
         self._expiry = Alarm(peers.clock, self._expire)
         self._save_alarm = Alarm(peers.clock, self._save)
-        for (tag, channel), load in self._saved.items():
-            self._owe((tag, channel), load)
-            if tag != peers.tag and load.epoch:
-                self._told.setdefault(tag, {})[channel] = load
+        self._away = dict(self._saved_away)  # the figures from before our start that nobody owes yet
+        if self._away:
+            self._expiry.by(self._began_at + OWED_S)
+        for place, load in self._saved.items():
+            self._recall(place, load)
+
+    def _recall(self, place: Place, load: BaseLoad) -> None:
+        tag, channel = place
+        self._owe(place, load)
+        if tag != self._peers.tag and load.epoch:
+            self._told.setdefault(tag, {}).setdefault(channel, load)
 
     def last_told(self, tag: int, channel: int) -> int:
         load = self._told.get(tag, {}).get(channel)
@@ -97,6 +106,9 @@ class BaseLoads:
 
     def set_in_range(self, channel: int, tags: frozenset[int]) -> None:
         before, self._in_range[channel] = self._in_range.get(channel, frozenset()), tags
+        for place in [place for place in self._away if place[1] == channel and place[0] in tags]:
+            self._recall(place, self._away.pop(place))
+            self._expiry.within(0)
         if any(self.last_told(tag, channel) and (tag, channel) not in self._saved for tag in tags - before):
             self._save_alarm.within(0)
         elif any((tag, channel) in self._saved for tag in before - tags):
@@ -214,7 +226,10 @@ class BaseLoads:
         self._debts = {place: debt for place, debt in self._debts.items() if debt.until > now}
         for tag in self._told.keys() - self._peers.by_tag.keys() - {self._peers.tag}:
             del self._told[tag]
-        self._expiry.by(min([debt.until for debt in self._debts.values()], default=math.inf))
+        if now >= self._began_at + OWED_S:
+            self._away = {}
+        ends = [debt.until for debt in self._debts.values()] + [self._began_at + OWED_S] * bool(self._away)
+        self._expiry.by(min(ends, default=math.inf))
         self._save()
         self._on_debts()
 
@@ -229,6 +244,11 @@ class BaseLoads:
     def _save(self) -> None:
         """Saves the figures, rounded up. One that has fallen only a little stays as it is."""
         loads = {(tag, channel): load for tag, told in self._told.items() for channel, load in told.items()}
+        away = self._away | {place: load for place, load in loads.items() if not self._is_near(*place)}
+        away = {place: load for place, load in sorted(away.items()) if place not in self._debts}
+        if away != self._saved_away:
+            self._saved_away = away
+            self._disk.put(AWAY_KEY, list(away.items()) or None)
         loads = {place: load for place, load in loads.items() if self._is_near(*place)}
         for place, debt in self._debts.items():
             told = loads.get(place, debt.load)
