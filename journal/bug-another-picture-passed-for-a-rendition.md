@@ -6,11 +6,11 @@
 
 **Cause.** The origin took the Representations of every video AdaptationSet for renditions of one picture.
 
-**Fix.** It leaves out sets for trick play, and takes the set whose role is `main`, or else the first. Other sets join that one only if it names them as switchable, or if all have one Representation each and the same labels, which is how ffmpeg packs renditions by default.
+**Fix.** It leaves out sets for trick play, and takes the set whose role is `main`, or else the first. Other sets join that one if it names them as switchable, or if they have the same labels and [look like more of its ladder](bug-a-film-in-two-sets-was-refused.md).
 
 **What cannot be told.** Two pictures with one rendition each and no `Role` or `Viewpoint` have just the manifest of two renditions that ffmpeg has packed, and are taken for those.
 
-**Cost.** If a title has a set for each codec, the origin chooses only within the first. A player that picks another set gets it as it is, as from any server, and so may freeze in a fade.
+**Cost.** A player that picks another picture gets it as it is, as from any server, and so may freeze in a fade.
 
 **Test.** `test_only_the_main_picture_of_a_dash_title_gives_its_renditions` in `tests/video/test_manifests.py`.
 

@@ -148,3 +148,30 @@ def test_the_ladder_carries_a_better_picture_in_another_set_that_a_player_may_pi
     )
     title = dash.read("/manifest.mpd", f"<MPD><Period>{sets}</Period></MPD>".encode())
     assert [kbps for kbps, _ in title.ladder] == [500, 1000, 3000]
+
+
+SD, HD = {180: 200, 360: 500}, {720: 2500, 1080: 4000}  # kbps by height
+MAIN = '<Role value="main"/>'
+
+
+@pytest.mark.parametrize(
+    ("sets", "renditions"),
+    [
+        ([("", "avc1", SD), ("", "avc1", HD)], [200, 500, 2500, 4000]),
+        ([("", "avc1", HD), ("", "avc1", SD)], [200, 500, 2500, 4000]),
+        ([("", "avc1", SD), (MAIN, "avc1", HD)], [200, 500, 2500, 4000]),
+        ([("", "avc1", {720: 2500}), ("", "avc1", SD)], [200, 500, 2500]),
+        ([("", "hvc1", HD), ("", "avc1", {180: 200, 720: 3000})], [200, 2500, 3000, 4000]),
+        ([('<Role value="sign"/>', "avc1", SD), ("", "avc1", HD)], [2500, 4000]),
+        ([("", "avc1", SD), ("", "avc1", {180: 150, 360: 600})], [200, 500]),
+        ([("", "avc1", SD), ("", "avc1", {90: 100})], [200, 500]),
+    ],
+    ids=["SD first", "HD first", "HD is main", "one in HD", "two codecs", "signer first", "two cameras", "an inset"],
+)
+def test_sets_that_split_one_picture_by_size_or_codec_all_give_renditions(sets, renditions):
+    text = ""
+    for about, codec, rates in sets:
+        listed = "".join(f'<Representation height="{h}" bandwidth="{1000 * kbps - 1}"/>' for h, kbps in rates.items())
+        text += f'<AdaptationSet contentType="video" codecs="{codec}">{about}{listed}</AdaptationSet>'
+    title = dash.read("/manifest.mpd", f"<MPD><Period>{text}</Period></MPD>".encode())
+    assert list(title.media_kbps) == renditions
