@@ -10,6 +10,7 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer
 
 from airfare_video.packager import ffmpeg
+from airfare_video.sources.catalogue import FRESH_S
 from airfare_video.viewers.chooser import Chooser
 from tests.video.home import Home, fetch, in_a_loop, origin, root
 from tests.video.layouts import CODECS, FRAMES_PER_S, HEIGHTS, LAYOUTS, SECONDS, encoded
@@ -118,6 +119,36 @@ async def test_a_live_segment_that_is_not_listed_yet_is_decoded_rightly_after_a_
         (tmp_path / "received.mp4").write_bytes(b"".join([await get(name) for name in names]))
     low, high = [await frames(encoded(renditions, "h264", index)) for index in (0, 2)]
     assert await frames(tmp_path / "received.mp4") == high[: len(low) // 2] + low[len(low) // 2 :]
+
+
+FORGOTTEN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="see journal/bug-a-live-manifest-changed-its-tracks.md"
+)
+
+
+@pytest.mark.parametrize(
+    ("first", "then", "restarts"),
+    [("even", "odd", False), ("odd", "even", False), pytest.param("even", "odd", True, marks=FORGOTTEN)],
+)
+@in_a_loop
+async def test_a_live_manifest_keeps_its_number_of_tracks_while_an_odd_cut_passes(
+    renditions, tmp_path, first, then, restarts
+):
+    async def tracks(player, cuts):
+        (film / "master.mpd").write_text(texts[cuts])
+        await asyncio.sleep(2 * FRESH_S)
+        return (await fetch(player, "/film/master.mpd", headers={"User-Agent": "Lavf"})).count(b" height=")
+
+    LAYOUTS["ffmpeg DASH, timeline"].pack(renditions, film := tmp_path / "film")
+    live = 'type="dynamic" availabilityStartTime="2020-01-01T00:00:00Z"'
+    even = (film / "master.mpd").read_text().replace('type="static"', live)
+    cuts = re.search(r'<S t="0" d="(\d+)" r="5" />', even)
+    length = int(cuts[1])
+    late = f'<S t="0" d="{length + length // 5}"/><S d="{length - length // 5}"/><S d="{length}" r="3"/>'
+    texts = {"even": even, "odd": even.replace(cuts[0], late, 1)}
+    async with serving(tmp_path, proxied=True) as player, serving(tmp_path, proxied=True) as restarted:
+        before = await tracks(player, first)
+        assert await tracks(restarted if restarts else player, then) == before == (1 if first == "even" else 3)
 
 
 @in_a_loop
