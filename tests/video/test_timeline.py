@@ -102,3 +102,17 @@ def test_a_long_still_at_the_beginning_keeps_its_length(tmp_path):
 def test_the_picture_stays_in_step_after_a_long_still_in_an_mp4_file(tmp_path):
     record(tmp_path / "film.mp4", 20, *without("picture", 0.01, 15))
     assert flash_and_beep(pack(tmp_path / "film.mp4")) == pytest.approx((18, 18), abs=0.15)
+
+
+@pytest.mark.parametrize(
+    ("name", "programme_s", "advert_s"),
+    [("film.ts", 3600, 0), ("film.ts", 100, 0), ("film.ts", 9000, 50), ("film.ts", 90_000, 0), ("film.vob", 3600, 0)],
+)
+def test_an_advert_on_an_earlier_clock_is_not_taken_for_a_wrap(tmp_path, name, programme_s, advert_s):
+    clips = (
+        record(tmp_path / name, 18, "-t", "4", "-output_ts_offset", str(programme_s)),
+        record(tmp_path / name, 18, "-t", "5", "-output_ts_offset", str(advert_s)),
+        record(tmp_path / name, 6, "-output_ts_offset", str(programme_s + 4)),
+    )
+    (tmp_path / name).write_bytes(b"".join(clips))
+    assert flash_and_beep(pack(tmp_path / name)) == pytest.approx((13, 13), abs=0.25)

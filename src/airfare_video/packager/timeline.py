@@ -21,7 +21,10 @@ JUMP_S = 10.0
 JITTER_S = 0.1
 LEAD_S = 2.0
 """The most by which one track runs ahead of the other in a file that is well made."""
+LIKE_A_WRAP_S = 0.9 * 2**33 / 90_000
+"""ffmpeg takes a jump back of about an MPEG clock's whole range for a wrap, and closes it even with `-copyts`."""
 
+_DOUBLING = "setts=pts='if(eq(PTS,NOPTS),PTS,2*PTS)':dts='if(eq(DTS,NOPTS),DTS,2*DTS)',"
 _MAPPING = re.compile(r"Stream #0:(\d+) -> #0:\d+ ")
 _PACKET = re.compile(r"stream #(\d+):\s+keyframe=\d\s+duration=(\S+)\s+dts=(\S+)")
 
@@ -44,12 +47,16 @@ def steadied(source: Source, scratch: Path) -> Source:
     for track, run in _runs(source) if source.format in FORMATS else ():
         tracks[track].append(run)
         _place_last(tracks[track])
-    if all(0 < run.start_s - last.end_s < JUMP_S for runs in tracks for last, run in pairwise(runs)):
+    gaps_s = [run.start_s - last.end_s for runs in tracks for last, run in pairwise(runs)]
+    if all(0 < gap_s < JUMP_S for gap_s in gaps_s):
         return source
     options = ["-copyts"]  # ffmpeg then closes no jump.
+    if is_halved := source.format != "ogg" and min(gaps_s) < -LIKE_A_WRAP_S:
+        options += ["-itsscale", "0.5"]  # No jump looks like a wrap then. The filter doubles the times again.
     for name, runs in zip(("V:0", source.sound), tracks, strict=True):
         if runs:
-            (script := scratch.resolve() / f"{name[0]}.setts").write_text(_filter(runs))  # too long for an argument
+            script = scratch.resolve() / f"{name[0]}.setts"  # It is too long for an argument.
+            script.write_text((_DOUBLING if is_halved else "") + _filter(runs))
             options += [f"-/bsf:{name}", str(script)]
     steady = ffmpeg.probe(source.path, tuple(options))
     end_s = max(runs[-1].end_s + runs[-1].shift_s for runs in tracks if runs)
