@@ -89,6 +89,31 @@ async def test_only_subtitles_that_can_be_served_as_text_are_listed_for_such_a_p
         assert await fetch(player, "/en.webvtt", headers=VLC) == b"WEBVTT\n"
 
 
+@in_a_loop
+async def test_subtitles_are_read_together_and_one_that_stalls_does_not_hold_up_the_film(tmp_path):
+    async def answer(request):
+        if not request.path.startswith("/text"):
+            return web.FileResponse(tmp_path / request.match_info["name"])
+        asked.add(request.path)
+        if len(asked) == 3:
+            all_asked.set()
+        await (ended if request.path == "/text0.m3u8" else all_asked).wait()
+        return web.Response(text="#EXTM3U\n#EXTINF:2,\ntext.vtt\n#EXT-X-ENDLIST\n")
+
+    asked, all_asked, ended = set(), asyncio.Event(), asyncio.Event()
+    for name, size in (("low", "64x36"), ("high", "128x72")):
+        transport_stream(tmp_path / f"{name}.m3u8", 2, f"-s {size} -hls_time 1")
+    listed = "".join(f'#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID="t",NAME="text{n}",URI="text{n}.m3u8"\n' for n in range(3))
+    (tmp_path / "master.m3u8").write_text(MASTER.replace("RESOLUTION", 'SUBTITLES="t",RESOLUTION') + listed)
+    async with server(answer) as url, origin(url, Home()) as player:
+        try:
+            master = await asyncio.wait_for(fetch(player, "/master.m3u8", headers=VLC), 15)
+        finally:
+            all_asked.set()
+            ended.set()
+    assert re.findall(rb'NAME="(text\d)"', master) == [b"text1", b"text2"]
+
+
 # A resumed download
 
 
