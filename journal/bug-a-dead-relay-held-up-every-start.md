@@ -25,7 +25,8 @@ With the shorter life, and other changes of the same release, seed 4 served 90%,
 Of the 200 chaos runs from seed 60000200, six have a late start, with or without inquiries.
 
 **Cost.** Two new kinds of part and a new field in an echo, which release 1.0.0 skips. It neither answers an inquiry nor passes one on, so starts wait as before if it is a witness.
-An inquiry is flooded for four hops, once or twice a second while a start waits, and otherwise every 7 s. A relay that has testified can raise nothing for up to 2 s if its base load then rises by over 5%, or if the silent relay returns.
+An inquiry is flooded for four hops, once or twice a second while a start waits, and otherwise every 7 s. With 16 relays in earshot, 3 dead and 10 starts waiting, the busiest sent 147 kbps of its 400 on hops of 150 ms, and 36 kbps on fast ones.
+Emulated relays send a broadcast once for each neighbour, which made that about 670 kbps on the loopback interface. A relay that has testified can raise nothing for up to 2 s if its base load then rises by over 5%, or if the silent relay returns.
 
 ## What was tried, or weighed
 
@@ -39,6 +40,7 @@ An inquiry is flooded for four hops, once or twice a second while a start waits,
 ## Still open
 
 - With no other way to the silent relay or to one of its witnesses, starts wait as before. So they do if a witness is dead too, or restarted under 12 s ago. The argument above shows that this cannot be helped when no way exists.
+- A tester found [wrong answers](bug-upper-layers-beside-an-unheard-relay.md) and [a hang](bug-a-start-waited-beside-an-idle-unheard-relay.md) in this fix, and faults [beside 1.0.0](bug-a-testimony-for-the-older-release.md) and [just after a fade](bug-a-testimony-from-before-the-start.md). Those are mended.
 - A start that does not fit beside the testified seats waits, and is not refused. One that needs more than its share still waits for 40 s, because the silent relay may return to the others and take its own share.
 - A testimony is up to 2 s old. If all inquiries are lost just as the silent relay's link fades, or a stream is rerouted within the spare budget of a link to it, a start that is pending in those 2 s can be admitted although it no longer fits.
   No run has shown that since the copies were doubled.

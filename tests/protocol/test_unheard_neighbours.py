@@ -3,12 +3,13 @@
 import pytest
 
 from airfare.protocol.transport.peers import Peers
-from airfare_lab.scenario import Control, Crash
-from tests.protocol.meshes import link, start
-from tests.protocol.test_silent_neighbours import BOTH_WAYS, WRONG, admitted_at
-from tests.protocol.test_witnesses import around
+from airfare_lab.scenario import Control, Crash, Restart, Stop
+from tests.protocol.meshes import link, rates, replies, start
+from tests.protocol.test_silent_neighbours import BOTH_WAYS, SIZES, WRONG, admitted_at, play
+from tests.protocol.test_witnesses import WAY_ROUND, around
 
 FAST = Control(5, 1)
+LAYERED = SIZES | {"layered": ((50, 10.0), (400, 60.0), (800, 95.0))}
 
 
 def run_the_older_release(monkeypatch, name):
@@ -37,3 +38,78 @@ def test_a_start_is_not_admitted_on_a_testimony_from_before_it_was_sent(fades_at
     events += (start(fades_at + 0.2, "aA", "ours", "300", priority=5),)
     more = {"rival": link("bB", ((0, 1), (fades_at, 0.06))), "pair": pair, "control": FAST}
     assert not around([pair, pair[::-1]], (10, 25), *events, **more)[0] & WRONG
+
+
+@pytest.mark.parametrize("pair", ["ab", "Ab"])
+def test_the_air_of_a_stream_that_stops_in_the_silence_goes_to_starts_and_upper_layers(pair):
+    events = start(0, "bB", "rival", "800"), start(2, "aA", "running", "layered"), Stop(13, "rival")
+    events += (start(30, "aA", "ours", "200"),)
+    broken, lines = around([pair, pair[::-1]], (10, 70), *events, pair=pair, ladders=LAYERED)
+    assert not broken & {*WRONG, "answer"}
+    assert [rate.kbps for rate in rates(lines, "running") if rate.t < 30][-1] == 800
+    assert [rate.kbps for rate in rates(lines, "running") if rate.t < 70][-1] == 400
+
+
+@pytest.mark.parametrize("pair", ["ab", "Ab"])
+@pytest.mark.parametrize("rival", [None, "200"], ids=["idle", "busy"])
+def test_a_start_that_needs_more_than_its_share_is_admitted_within_55_s_if_it_fits(rival, pair):
+    events = *([start(0, "bB", "rival", rival)] if rival else []), start(11, "aA", "ours", "600")
+    broken, lines = around([pair, pair[::-1]], (10, 90), *events, pair=pair)
+    assert not broken & WRONG
+    assert admitted_at(lines, "ours") < 11 + 55
+
+
+@pytest.mark.parametrize("control", [FAST, Control(150, 20)], ids=["fast", "slow"])
+@pytest.mark.parametrize("later_s", [0, 0.1, 0.4, 1, 2.5, 6])
+@pytest.mark.parametrize("size", ["400", "600"])
+def test_only_one_of_two_starts_that_do_not_fit_together_is_then_admitted(size, later_s, control):
+    events = start(0, "aA", "tiny", "50"), start(0, "bB", "small", "50")
+    events += start(55, "aA", "ours", "600"), start(55 + later_s, "bB", "rival", size)
+    broken, lines = around(BOTH_WAYS, (10, 90), *events, control=control)
+    assert not broken & WRONG
+    assert min(admitted_at(lines, name) or 999 for name in ("ours", "rival")) < 90
+
+
+@pytest.mark.parametrize("pair", ["ab", "aB", "Ab", "AB"])
+@pytest.mark.parametrize("ways", [(1, -1), (1,), (-1,)], ids=["both ways", "from us", "to us"])
+def test_upper_layers_make_way_for_a_start_on_the_other_side(ways, pair):
+    events = start(0, "bB", "rival", "layered"), start(16, "aA", "ours", "400")
+    broken, _ = around([pair[::way] for way in ways], (10, 50), *events, pair=pair, ladders=LAYERED)
+    assert not broken & {*WRONG, "answer"}
+
+
+@pytest.mark.parametrize("off", ["b", "w"])
+def test_no_start_is_squeezed_in_once_a_relay_that_was_given_up_can_be_reached_again(off):
+    events = start(0, "aA", "tiny", "50"), Crash(10, off), Restart(55, off)
+    events += start(70, "bB", "rival", "400"), start(82, "aA", "ours", "800", priority=5)
+    assert not around(BOTH_WAYS, (10, 95), *events)[0] & WRONG
+
+
+def overloads_with_no_way_round_until(back_at):
+    events = start(0, "bB", "rival", "layered"), start(3, "aA", "ours", "layered")
+    events += Crash(20, "w"), Restart(back_at, "w")
+    broken, lines = around(BOTH_WAYS, (10, 80), *events, ladders=LAYERED)
+    kbps = [[rate.kbps for rate in rates(lines, name) if rate.t < back_at + 10][-1] for name in ("ours", "rival")]
+    return "overload" in broken, sum(kbps) > 950
+
+
+def test_budgets_do_not_thaw_if_the_way_round_is_back_in_time():
+    assert overloads_with_no_way_round_until(28.5) == (False, False)
+
+
+@pytest.mark.parametrize("back_at", [36, 60])
+def test_an_overload_ends_when_the_way_round_is_back(back_at):
+    assert not overloads_with_no_way_round_until(back_at)[1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-resumption-beside-a-silent-rival.md")
+def test_a_preempted_stream_does_not_resume_into_the_air_of_an_unheard_rival():
+    events = start(0, "aA", "ours", "400"), start(4, "bB", "rival", "400", priority=5)
+    links = link("aA", ((0, 1), (8, 0.5))), "bB", *WAY_ROUND
+    assert "overload" not in play(["ab"], BOTH_WAYS, (10, 22), *events, mbps=1, links=links)[0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a testimony refuses only a start that has reserved")
+def test_a_start_that_does_not_fit_is_refused_within_55_s():
+    _, lines = around(BOTH_WAYS, (10, 80), start(0, "bB", "rival", "800"), start(11, "aA", "ours", "300"))
+    assert replies(lines)[-1].t < 11 + 55

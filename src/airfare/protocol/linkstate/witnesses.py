@@ -6,11 +6,14 @@ Otherwise, each of its streams crosses a link to a relay that it hears. Once all
 seats they keep on their links with it, there can be no others.
 
 Such a testimony counts for a short time from when it was asked for, and its author raises nothing beyond it meanwhile.
+
+Two live relays that cannot hear each other also exchange *usages* in this way, and fit their upper layers to them.
 """
 
 import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from random import Random
 from typing import NamedTuple
 
 from airfare.protocol.clock import Alarm
@@ -20,7 +23,9 @@ from airfare.protocol.constants import (
     FAR_INQUIRY_GAP_S,
     INQUIRY_GAP_S,
     MAX_HEARD,
+    MAX_LOAD,
     PERMILLE,
+    PRESUMED_DEAD_S,
     QUICK_INQUIRY_GAP_S,
     REQUEST_S,
     SLOW_INQUIRY_GAP_S,
@@ -48,12 +53,26 @@ class Word(NamedTuple):
     number: int = 0  # of the inquiry
 
 
+class Usage(NamedTuple):
+    """What the streams and starts on a relay's links take, with at least a base layer for each."""
+
+    permille: int
+    has_upper_layers: bool
+
+    def must_yield_to(self, permille: int) -> bool:
+        return self.has_upper_layers and self.permille + permille > MAX_LOAD * PERMILLE
+
+
 @dataclass
 class Case:
     """What we have been told of one neighbour since it fell silent."""
 
+    opened_at: float
+    alive_at: float  # when it last asked or answered, or else fell silent
+    answered_at: float  # the same, for answers alone
     asked_at: dict[int, float] = field(default_factory=dict)  # by the number of each inquiry that is open
     last_asked_at: float = -math.inf
+    backs_off_until: float = -math.inf
     own: Word | None = None  # what it last said itself
     words: dict[int, Word] = field(default_factory=dict)  # by witness
     witnesses: set[int] | None = None  # all that it hears, according to any of them
@@ -72,22 +91,36 @@ class Case:
         until = min(asked_at + TESTIMONY_S, now + TESTIMONY_GAPS * (SLOW_INQUIRY_GAP_S if is_fast else INQUIRY_GAP_S))
         word = Word(max(testimony.base_load, testimony.seats), testimony.seats, until, number)
         if testimony.author == silent:
-            self.own = word
+            self._back_off_if_it_asks_for_air(word, silent, now)
+            self.own = word._replace(until=now) if testimony.makes_way or now < self.backs_off_until else word
+            self.alive_at = self.answered_at = now
         elif last or len(self.words) <= MAX_HEARD:
             self.words[testimony.author] = word
         if testimony.hears is not None and len(self.witnesses or ()) <= MAX_HEARD:
             self.witnesses = {*(self.witnesses or ()), *testimony.hears}
         return True
 
-    def bound(self, now: float) -> Word | None:
+    def is_old(self, now: float) -> bool:
+        """Whether a dead neighbour would have been given up, so that a live one is left only what it says it takes."""
+        return now >= self.opened_at + PRESUMED_DEAD_S
+
+    def _back_off_if_it_asks_for_air(self, word: Word, silent: int, now: float) -> None:
+        """Without shares, two starts could ask for the same air, and give it up for each other, in step for ever."""
+        if self.is_old(now) and self.own and word.most > self.own.most + BASE_LOAD_STEP:
+            self.backs_off_until = now + Random(silent ^ word.number).uniform(0, 2 * TESTIMONY_S)
+
+    def has_own_word(self, now: float) -> bool:
+        return self.own is not None and now < self.own.until
+
+    def bound(self, now: float, last_told: int) -> Word | None:
         """Returns the most airtime that the neighbour's base layers can take now, if that is known."""
-        if self.own and now < self.own.until:
+        if self.own and self.has_own_word(now):
             return self.own._replace(most=min(self.own.most + BASE_LOAD_STEP, PERMILLE))
         if self.witnesses is None or not self.words.keys() >= self.witnesses:
             return None
         until = min([self.words[each].until for each in self.witnesses], default=-math.inf)
         seats = min(sum([word.seats for word in self.words.values() if now < word.until]), PERMILLE)
-        return Word(seats, seats, until) if now < until else None
+        return Word(max(seats, last_told), seats, until) if now < until else None
 
 
 class Promises:
