@@ -8,6 +8,7 @@
 
 **Fix.** When a neighbour is verified on other channels than the one on which it had a base load, each end that has restarted owes its load on those too.
 
-A tester of that fix still squeezed a start in while the other end was not yet back. So a relay also owes, on all of its radios' channels, what it owed on a channel that none of them has any more.
+A tester of that fix still squeezed a start in while the other end was not yet back. Moving only the debts of channels that it no longer has failed too, when two radios swapped theirs.
+So a relay saves the channel of each radio, and if any has changed it owes the sum of its debts on all of them.
 
 **Test.** `tests/protocol/linkstate/test_change_of_channel.py`. On real relays, the third start was then refused every time, and both streams resumed.

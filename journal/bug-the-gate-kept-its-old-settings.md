@@ -6,7 +6,8 @@
 
 **Cause.** The gate read the file and the token once, and nothing restarts it with its relay.
 
-**Fix.** The gate reads its files twice a second. Once they hold other valid settings, and the relay stops answering, it stops its streams and begins again with those.
+**Fix.** The gate reads its files every second. Once they hold other valid settings, and the relay's status has their digest (`gate_digest`), it stops its streams and begins again with those. It logs settings that it cannot use, and `airfare doctor` fails them.
+At first it took a relay that did not answer for one that was restarting. A tester of that fix showed that a paused gate then missed the change, and that a paused relay had the gate take a new token too soon.
 `PartOf=` in its unit was rejected: every crash of the relay would then stop every household's stream.
 
 **Test.** `test_a_gate_takes_up_a_new_token_and_new_households_when_its_relay_is_restarted` in `tests/gate/test_gateway.py`.

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import json
 import os
+import signal
 import socket
 import struct
 import subprocess
@@ -136,11 +137,16 @@ def test_a_gate_takes_up_a_new_token_and_new_households_when_its_relay_is_restar
     gateway.configure(GATE.replace("10.64", "10.65") + '\n[api]\ntoken_file = "token"')
     time.sleep(2)
     assert "10.65." not in gateway.namespace.run("nft list ruleset")
+    gateway.gate.send_signal(signal.SIGSTOP)  # so that it never sees its relay away
     roofs.crash("a")
     gateway.start_relay()
 
     async def story():
         async with Client(API, token, patience_s=PATIENCE_S) as client, asyncio.timeout(PATIENCE_S):
+            try:
+                await client.status()
+            finally:
+                gateway.gate.send_signal(signal.SIGCONT)
             with contextlib.closing(Download(gateway.namespace, host, viewer, 443)):
                 while not await client.sessions():
                     await asyncio.sleep(0.2)

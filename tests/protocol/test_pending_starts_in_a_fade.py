@@ -84,14 +84,24 @@ def test_it_ends_within_3_s():
             assert next(rate.t for rate in rates(lines, "old") if rate.state is State.PREEMPTED) < at + 3
 
 
+@pytest.mark.parametrize("end", "ab")
 @pytest.mark.parametrize("at", [11 + n / 10 for n in range(8)])
-def test_a_start_that_was_admitted_as_its_guard_fell_silent_counts_in_a_later_fade(at):
-    links = link("ha", channel=2), link("ab", 1.25), link("xy", ((0, 1.25), (at + 0.3, 0.625)))
+def test_a_start_that_was_admitted_as_its_guard_fell_silent_counts_in_a_later_fade(at, end, fade_after_s=0.3):
+    links = link("ha", channel=2), link("ab", 1.25), link("xy", ((0, 1.25), (at + fade_after_s, 0.625)))
     starts = start(0, "xy", "old"), start(10, "hb", "new", priority=5)
-    scenario = mesh(links, *starts, hears=(Hearing("a", "x", 1),), duration_s=25)
-    lines = Simulation(scenario, Hazards(losses=tuple(OneWayLoss(*way, at, 25, 1) for way in ("ax", "xa")))).finish()
+    scenario = mesh(links, *starts, hears=(Hearing(end, "x", 1),), duration_s=25)
+    losses = OneWayLoss(end, "x", at, 25, 1), OneWayLoss("x", end, at, 25, 1)
+    lines = Simulation(scenario, Hazards(losses=losses)).finish()
     if any(rate.kbps for rate in rates(lines, "new")):
-        assert [rate for rate in rates(lines, "old") if rate.state is State.PREEMPTED and rate.t < at + 3]
+        assert [
+            rate for rate in rates(lines, "old") if rate.state is State.PREEMPTED and rate.t < at + fade_after_s + 2.7
+        ]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-pending-start-evicts-in-a-fade.md")
+def test_so_does_one_whose_promise_was_lost():
+    for at in (10.3 + n / 10 for n in range(7)):
+        test_a_start_that_was_admitted_as_its_guard_fell_silent_counts_in_a_later_fade(at, "a", fade_after_s=1.5)
 
 
 @pytest.mark.parametrize("at", [12.6 + n / 5 for n in range(10)])

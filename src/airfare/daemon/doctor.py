@@ -21,6 +21,7 @@ from airfare.daemon.config import (
     SERVICE_CONFIG,
     Config,
     ConfigError,
+    gate_setup,
     load_config,
     read_keys,
     read_token,
@@ -51,6 +52,7 @@ def examine(path: Path) -> Iterator[Finding]:
     if not any(finding.subject == "key" for finding in denied):
         yield _key(config)
     yield from _api_host(config.api.host)
+    yield from _gate(config)
     if isinstance(config.radio, LinuxSettings):
         yield from check_network(config.radio)
     yield _clock()
@@ -79,12 +81,20 @@ def _key(config: Config) -> Finding:
 
 def _api_host(host: str) -> Iterator[Finding]:
     try:
-        family, _, _, _, address = socket.getaddrinfo(host, 0, type=socket.SOCK_STREAM)[0]
+        family, _, _, _, address = socket.getaddrinfo(host or "0.0.0.0", 0, type=socket.SOCK_STREAM)[0]
         with socket.socket(family) as probe:
             probe.bind(address)
     except (OSError, UnicodeError) as error:
         mend = "Set api.host to an address of this machine, or to 0.0.0.0."
         yield Finding(Level.FAIL, "config", f"nothing can listen on api.host {host}: {error}", mend)
+
+
+def _gate(config: Config) -> Iterator[Finding]:
+    try:
+        if config.gate:
+            gate_setup(config)
+    except ConfigError as error:
+        yield Finding(Level.FAIL, "config", str(error), "See docs/gate.md.")
 
 
 def _clock() -> Finding:

@@ -7,7 +7,7 @@ import pytest
 from msgspec import msgpack
 
 from airfare.protocol.clock import Clock
-from airfare.protocol.linkstate.base_loads import DISK_KEY, BaseLoad, BaseLoads
+from airfare.protocol.linkstate.base_loads import CHANNELS_KEY, DISK_KEY, BaseLoad, BaseLoads
 
 US, NEIGHBOUR, OLD, NEW = 1, 2, 36, 40
 
@@ -21,9 +21,12 @@ def test_each_end_that_has_restarted_owes_its_base_load_on_the_new_channel(its_e
     assert loads.owed(NEW) == dict.fromkeys(debtors, 800)
 
 
-@pytest.mark.parametrize(("channels", "owed"), [({NEW}, {US: 800}), ({OLD, NEW}, {})])
-def test_so_does_a_relay_whose_radio_has_changed_channel_before_its_neighbour_is_back(channels, owed):
-    peers = SimpleNamespace(clock=Clock(0), tag=US, by_tag={})
-    loads = BaseLoads(peers, Mock(image={DISK_KEY: msgpack.encode([((US, OLD), BaseLoad(3, 800))])}), lambda: None)
-    loads.on_channels(frozenset(channels))
+@pytest.mark.parametrize(
+    ("before", "now", "owed"),
+    [((OLD,), (NEW,), {US: 800}), ((OLD, NEW), (NEW, OLD), {US: 800}), ((OLD, NEW), (OLD, NEW), {})],
+)
+def test_so_does_a_relay_whose_radio_has_changed_channel_before_its_neighbour_is_back(before, now, owed):
+    image = {DISK_KEY: msgpack.encode([((US, OLD), BaseLoad(3, 800))]), CHANNELS_KEY: msgpack.encode(before)}
+    loads = BaseLoads(SimpleNamespace(clock=Clock(0), tag=US, by_tag={}), Mock(image=image), lambda: None)
+    loads.on_channels(now)
     assert loads.owed(NEW) == owed

@@ -20,12 +20,12 @@ from airfare.protocol.clock import Alarm
 from airfare.protocol.constants import BASE_LOAD_STEP, OWED_S, PERMILLE, SAVE_PERIOD_S
 from airfare.protocol.disk import Disk
 from airfare.protocol.linkstate.fades import Fades
-from airfare.protocol.ports import MAX_RADIO_CHANNEL
 from airfare.protocol.transport.message import ChannelLoads, Poll
 from airfare.protocol.transport.peer import Peer
 from airfare.protocol.transport.peers import Peers
 
 DISK_KEY = "base loads"
+CHANNELS_KEY = "channels"
 AWAY_KEY = "base loads out of range"
 
 
@@ -55,6 +55,7 @@ class BaseLoads:
         try:
             self._saved = dict(_decode(disk.image.get(DISK_KEY, b"\x90")))
             self._saved_away = dict(_decode(disk.image.get(AWAY_KEY, b"\x90")))
+            self._channels = msgpack.decode(disk.image.get(CHANNELS_KEY, b"\x90"), type=tuple[int, ...])
         except DecodeError as error:
             raise ValueError(f"the base loads are damaged: {error}") from None
         self._told: dict[int, dict[int, BaseLoad]] = {}  # by relay, and then by channel
@@ -114,12 +115,18 @@ class BaseLoads:
         elif any((tag, channel) in self._saved for tag in before - tags):
             self._save_alarm.within(SAVE_PERIOD_S)
 
-    def on_channels(self, channels: frozenset[int]) -> None:
-        """What we owe on a channel that none of our radios has any more may come back on any that they have."""
-        for old, permille in self.our_debts():
-            for channel in channels if old <= MAX_RADIO_CHANNEL and old not in channels else ():
-                self._owe((self._peers.tag, channel), BaseLoad(0, permille), since=self._began_at)
-                self._on_debts()
+    def on_channels(self, channels: tuple[int, ...]) -> None:
+        """If our radios' channels have changed, the streams that we owe air may come back on any of them."""
+        if channels == self._channels:
+            return
+        owed = sum([permille for channel, permille in self.our_debts() if channel in self._channels])
+        if owed:
+            for channel in channels:
+                self._owe((self._peers.tag, channel), BaseLoad(0, min(owed, PERMILLE)), since=self._began_at)
+            self._save()
+            self._on_debts()
+        self._channels = channels
+        self._disk.put(CHANNELS_KEY, channels)
 
     def owe_everything(self, channel: int) -> None:
         """Called for each channel of a relay that has lost its disk, and so cannot tell what it owes."""
