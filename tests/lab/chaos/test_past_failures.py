@@ -157,3 +157,8 @@ def test_a_start_that_somebody_asks_about_while_its_home_catches_up_is_answered(
 def test_starts_and_resumptions_are_in_time_after_many_crashes():
     seeds = 50001329, 50005252, 50017152, 50019245, 50019298, 51000087
     assert not [seed for seed in seeds if replay_untraced(seed, {"answer", "stall", "recovery"})]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-an-only-voter-died.md")
+def test_a_home_saves_with_its_live_neighbour_although_its_only_voter_died_before_that_one_could_vote():
+    assert "recovery" not in replay_untraced(70006364, {"optimum", "recovery", "answer"})
