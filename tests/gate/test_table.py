@@ -115,6 +115,15 @@ def test_the_light_rate_and_the_voice_mark_last_only_as_long_as_the_lease(play, 
     play(Pool("10.0.0.0/8", 24), story)
 
 
+def test_a_call_is_marked_under_a_lease_that_slows_nothing(play):
+    async def story(bench, enforcer, table):
+        await table.renew_lease(slows=False)
+        assert bench.mark_on_arrival(PORT, 0) == VOICE_MARK
+        assert "expires" not in bench.here.run("nft list set inet airfare_gate lease")
+
+    play(Pool("10.0.0.0/8", 24), story)
+
+
 def test_the_gates_rules_come_back_after_its_table_is_flushed(play):
     async def story(bench, enforcer, table):
         bench.here.run("nft flush table inet airfare_gate")
