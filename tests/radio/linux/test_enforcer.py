@@ -356,6 +356,30 @@ def test_a_slow_streams_short_queue_takes_jumbo_frames_and_offloaded_packets(ben
     bench.run(story)
 
 
+OUTSIZES_THE_QUEUE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="all its segments are queued at once")
+
+
+@pytest.mark.parametrize("kbps", [300, 500, pytest.param(2000, marks=OUTSIZES_THE_QUEUE)])
+def test_an_offloaded_burst_of_a_fifth_of_a_second_arrives_whole(bench, kbps):
+    async def story(enforcer):
+        def all_have_arrived():
+            with contextlib.suppress(BlockingIOError):
+                while True:
+                    arrived.extend(sink.recv(65_536))
+            return len(arrived) == len(burst)
+
+        burst, arrived = bytes(kbps * 125 // 5), bytearray()
+        enforcer.resume([matched("quic", kbps, protocol="udp", destination_port=PORT)])
+        await applied(enforcer)
+        with udp_socket(bench.here, V4) as source, udp_socket(bench.there, V4) as sink:
+            sink.bind((V4, PORT))
+            source.setsockopt(socket.SOL_UDP, UDP_SEGMENT, 1200)
+            source.sendto(burst, (V4, PORT))
+            await until(all_have_arrived, "the whole burst", 10)
+
+    bench.run(story)
+
+
 def test_only_granted_traffic_enters_the_mesh_with_a_mark(bench):
     async def story(enforcer):
         enforcer.resume([session(500), matched("quic", 500, protocol="udp", destination_port=PORT + 1)])

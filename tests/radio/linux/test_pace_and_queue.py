@@ -31,11 +31,8 @@ def test_a_paced_interface_sends_no_faster_than_its_radio(roofs):
     assert pace_kbps() <= 6000 * IPERF_FRAMES
 
 
-TWO_FRAMES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the queue always has room for two frames")
-
-
-@pytest.mark.parametrize("kbps", [500, 230, pytest.param(200, marks=TWO_FRAMES)])
-def test_a_slow_streams_queue_holds_a_tenth_of_a_second(roofs, kbps):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the queue always has room for ten frames")
+def test_a_slow_streams_queue_holds_a_tenth_of_a_second(roofs):
     roofs.wire("a", "b")
     roofs.route("ab")
     roofs.start()
@@ -46,12 +43,12 @@ def test_a_slow_streams_queue_holds_a_tenth_of_a_second(roofs, kbps):
 
     async def story(client):
         await start(
-            client, Stream("s", roofs["b"].v4, ((kbps, 50.0),), 0, match=Match(protocol="udp", destination_port=6000))
+            client, Stream("s", roofs["b"].v4, ((500, 50.0),), 0, match=Match(protocol="udp", destination_port=6000))
         )
         await until(limits, "its queue")
 
     roofs.play("a", story)
-    assert max(limits()) <= 0.1 * kbps * 125 * 1.06
+    assert max(limits()) <= 0.1 * 500 * 125 * 1.06
 
 
 def rates_beside_a_stream_of_94_percent(roofs):
