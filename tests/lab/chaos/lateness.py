@@ -1,5 +1,7 @@
 """A run in which a start is late never passes. It is an expected failure, if it is listed and within the new bound."""
 
+import re
+
 import pytest
 
 LATE = pytest.mark.xfail(
@@ -19,3 +21,18 @@ def check_promises(outcome):
     assert not outcome.broken, outcome.describe()
     if outcome.late:
         raise TimeoutError(outcome.late[0].what)
+
+
+def breaches_within(outcome, **most_s):
+    """Returns what a run has broken. Fails even a marked test if that is another promise, or is later than `most_s`.
+
+    A breach that lasts until the run ends gives no time. It is allowed only if its bound is None.
+    """
+    for promise, breaches in outcome.broken.items():
+        if promise not in most_s:
+            pytest.fail(outcome.describe())
+        for breach in breaches if most_s[promise] is not None else ():
+            seconds = re.search(r" for ([\d.]+) s", breach.what)
+            if not seconds or float(seconds[1]) > most_s[promise]:
+                pytest.fail(outcome.describe())
+    return outcome.broken

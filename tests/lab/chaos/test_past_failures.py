@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from airfare_lab.chaos import replay
 from airfare_lab.chaos.trial import load_trial
 from airfare_lab.scenario import StreamEvent
-from tests.lab.chaos.lateness import check_promises, expect_late
+from tests.lab.chaos.lateness import breaches_within, check_promises, expect_late
 
 DIPS_FOR_LATE_STARTS = Path(__file__).with_name("trials") / "5700141.trial.json"
 TAKING_TURNS = Path(__file__).with_name("trials") / "204802810.trial.json"
@@ -37,9 +37,7 @@ def test_the_last_of_35_short_streams_is_answered_within_10_s():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-dead-relay-held-up-every-start.md")
 def test_the_last_of_the_short_streams_that_piled_up_during_crashes_is_answered_in_time():
     outcome = replay(load_trial(LONG_BACKLOG))
-    if outcome.broken.keys() - {"answer"}:
-        pytest.fail(outcome.describe())
-    assert not outcome.broken, outcome.describe()
+    assert not breaches_within(outcome, answer=35), outcome.describe()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/deals-that-survive-a-wobble.md")
@@ -117,48 +115,49 @@ def test_no_start_is_squeezed_in_beside_a_relay_that_crashes_just_after_its_link
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-refused-for-a-short-silence.md")
 def test_a_start_is_refused_in_time_although_the_dead_relay_on_its_route_was_paused_just_before_it_died():
     outcome = replay(load_trial(Path(__file__).with_name("behind-and-then-dead") / "31000323.trial.json"))
-    if outcome.broken.keys() - {"answer"}:
-        pytest.fail(outcome.describe())
-    assert not outcome.broken, outcome.describe()
+    assert not breaches_within(outcome, answer=16), outcome.describe()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-three-late-chaos-runs.md")
 @pytest.mark.parametrize(
     ("seed", "late"),
-    [(50009413, {"stall", "recovery"}), (50009766, {"base"}), (50014187, {"answer"})],
+    [(50009413, {"stall": 5, "recovery": None}), (50009766, {"base": 3}), (50014187, {"answer": 15})],
     ids=["debt", "cut", "starts"],
 )
 def test_a_run_that_was_late_is_in_time(seed, late):
     outcome = replay(load_trial(Path(__file__).with_name("late-news") / f"{seed}.trial.json"))
-    if outcome.broken.keys() - late:
-        pytest.fail(outcome.describe())
-    assert not outcome.broken, outcome.describe()
+    assert not breaches_within(outcome, **late), outcome.describe()
 
 
 UNTRACED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-untraced-chaos-runs.md")
 
 
-def replay_untraced(seed, may_break):
+def replay_untraced(seed, **most_s):
     outcome = replay(load_trial(Path(__file__).with_name("untraced") / f"{seed}.trial.json"))
-    if outcome.broken.keys() - may_break:
-        pytest.fail(outcome.describe())
-    return outcome.broken
+    return breaches_within(outcome, **most_s)
 
 
 def test_a_start_that_fits_is_not_refused_for_a_seat_that_is_about_to_expire():
-    assert not replay_untraced(50019888, {"refusal"})
+    assert not replay_untraced(50019888)
 
 
 def test_a_start_that_somebody_asks_about_while_its_home_catches_up_is_answered():
-    assert not replay_untraced(50016850, set())
+    assert not replay_untraced(50016850)
 
 
 @UNTRACED
 def test_starts_and_resumptions_are_in_time_after_many_crashes():
-    seeds = 50001329, 50005252, 50017152, 50019245, 50019298, 51000087
-    assert not [seed for seed in seeds if replay_untraced(seed, {"answer", "stall", "recovery"})]
+    bounds = {
+        50001329: {"answer": 12},
+        50005252: {"answer": 12},
+        50017152: {"stall": 25, "recovery": None},
+        50019245: {"stall": 5},
+        50019298: {"stall": 5},
+        51000087: {"recovery": None},
+    }
+    assert not [seed for seed, most_s in bounds.items() if replay_untraced(seed, **most_s)]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-an-only-voter-died.md")
 def test_a_home_saves_with_its_live_neighbour_although_its_only_voter_died_before_that_one_could_vote():
-    assert "recovery" not in replay_untraced(70006364, {"optimum", "recovery", "answer"})
+    assert "recovery" not in replay_untraced(70006364, optimum=None, recovery=None, answer=None)

@@ -379,3 +379,45 @@ def test_rivals_meet_even_if_they_never_hear_each_other_for_a_whole_round_trip()
         bench.toggle_hearing("ab")
         bench.wait(0.3)
     assert bench.sees("a", "bB") == 0
+
+
+def restart_and_repay(bench, name):
+    """These relays have no disks, so none would find out by itself that all its streams are back."""
+    bench.boot(name)
+    bench.wait(1)
+    roles = bench.relays[name]._roles
+    roles._reopening._finish(frozenset(), list(roles.peers))
+    bench.wait(1)
+
+
+def in_doubt_beside_a_repaid_debt():
+    """Only the receiver hears x, which has restarted and repaid. Then it finds y, whose datagrams are lost."""
+    bench = Bench(["aA", "xX", "yY"], ["Ax"])
+    ours = bench.open("aA")
+    bench.open("xX").announce(500, base=300)
+    bench.wait(1)
+    restart_and_repay(bench, "x")
+    ours.announce(500)
+    bench.wait(0.5)
+    assert (ours.usable, ours.repaid) == (500, {tag_of("x")})
+    bench.lost = lambda way, message: way == "yA"
+    bench.toggle_hearing("Ay")
+    bench.wait(0.2)
+    assert ours.usable == 0
+    return bench, ours
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-starts-that-are-late-after-an-outage.md")
+def test_a_repaid_debt_needs_no_second_round_after_the_receiver_has_been_in_doubt():
+    bench, ours = in_doubt_beside_a_repaid_debt()
+    bench.lost = lambda way, message: False
+    bench.wait(1)
+    assert (ours.usable, ours.absences.repaid, ours.repaid) == (500, {tag_of("x")}, {tag_of("x")})
+
+
+def test_a_repaid_debt_needs_a_second_round_if_the_debtor_has_restarted_again_meanwhile():
+    bench, ours = in_doubt_beside_a_repaid_debt()
+    restart_and_repay(bench, "x")
+    bench.lost = lambda way, message: False
+    bench.wait(1)
+    assert (ours.usable, ours.absences.repaid, ours.repaid) == (500, {tag_of("x")}, set())
