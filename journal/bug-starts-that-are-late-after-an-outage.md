@@ -18,8 +18,9 @@ The last three were in time with their own seeds, and were not traced.
 | 607200210 | 62.1 | 64.6 | It queues behind another start until a neighbour crashes at 45.3. It leaves room for that one, first as silent and then as a debtor, until 53.8. A second has died at 53.6, and is left 48% until about 63, while seats take 64% and the start needs 13%. |
 | 61800085 | 44.0 | 44.9 | Its home restarts at 21.0, and the debts hold it until 25.3. It then queues behind short streams. At the end each takes about 45% of the group, and one is admitted and stopped every 1.25 s. |
 | 204802810 | 10.66 | 10.68 | No fault. From 4.4 to 10.2 it queues behind short streams, in the groups of two channels. |
+| 606600613 | 27.0 | 41.1 | The last restart is at 17.0. One debtor neither repays nor says how far its links have faded, so it is left all the air until its debt lapses, at about 28. The start then queues behind short streams until 40.0. |
 
-So a restart takes 4 to 5 s of the 10, and the backlog that has built up in the outage takes the rest. In none of these did a debt lapse and begin again.
+So a restart takes 4 to 5 s of the 10, or all of them if a debt has to lapse, and the backlog that has built up in the outage takes the rest. In none of these did a debt lapse and begin again.
 
 **The repaid debt that counts again.** A receiver withdraws its echo whenever it is in doubt, which can be just because an idle neighbour has turned busy. The echo also lists the debts near it, and which are repaid.
 So the guard forgets that a round has confirmed a repayment. When the echo is back, it leaves the whole debt free until another round has ended, and starts give up what they had reserved.
