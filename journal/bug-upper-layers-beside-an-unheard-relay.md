@@ -15,7 +15,7 @@ The two also exchange [usages](../docs/budgets.md#asking-the-others). Each cuts 
 
 **What failed.** A usage first lapsed after 2 s unless its author was silent. A busy relay may take 10 s to notice the silence of one that was idle, and it raised again meanwhile. It now checks at once.
 
-**Tests.** In `tests/protocol/test_unheard_neighbours.py`: `test_no_start_is_squeezed_in_once_a_relay_that_was_given_up_can_be_reached_again`, `test_an_overload_ends_when_the_way_round_is_back` and `test_upper_layers_make_way_for_a_start_on_the_other_side`.
+**Tests.** In `tests/protocol/test_unheard_neighbours.py`: `test_no_start_is_squeezed_in_once_a_relay_that_was_given_up_can_be_reached_again`, `test_budgets_do_not_thaw_if_the_way_round_is_back_in_time`, `test_an_overload_ends_when_the_way_round_is_back` and `test_upper_layers_make_way_for_a_start_on_the_other_side`.
 Of 60 random runs of starts and stops in a loss of 90 s, 8 overloaded the channel before. None of 120 did after.
 
 **Cost.** Two more fields each in an inquiry, a testimony and an echo. A dead relay that an emulated radio still hears is asked about every 7 s for good.

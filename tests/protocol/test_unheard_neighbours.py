@@ -80,9 +80,9 @@ def test_upper_layers_make_way_for_a_start_on_the_other_side(ways, pair):
 
 @pytest.mark.parametrize("off", ["b", "w"])
 def test_no_start_is_squeezed_in_once_a_relay_that_was_given_up_can_be_reached_again(off):
-    events = start(0, "aA", "tiny", "50"), Crash(10, off), Restart(55, off)
-    events += start(70, "bB", "rival", "400"), start(82, "aA", "ours", "800", priority=5)
-    assert not around(BOTH_WAYS, (10, 95), *events)[0] & WRONG
+    events = start(0, "aA", "tiny", "50"), start(0, "bB", "small", "50"), Crash(10, off), Restart(60, off)
+    events += start(75, "bB", "rival", "300"), start(87, "aA", "ours", "800", priority=5)
+    assert not around(BOTH_WAYS, (10, 100), *events)[0] & WRONG
 
 
 def overloads_with_no_way_round_until(back_at):
@@ -94,7 +94,7 @@ def overloads_with_no_way_round_until(back_at):
 
 
 def test_budgets_do_not_thaw_if_the_way_round_is_back_in_time():
-    assert overloads_with_no_way_round_until(28.5) == (False, False)
+    assert overloads_with_no_way_round_until(29.5) == (False, False)
 
 
 @pytest.mark.parametrize("back_at", [36, 60])
