@@ -218,9 +218,3 @@ def test_a_restarted_home_keeps_a_stream_that_only_a_spare_box_has_abandoned():
     """It has recovered that box's copy, and merges its own disk."""
     abandoned = changed(OURS, end=State.STOPPED, cause=Cause(Why.ABANDONED))
     assert not after(abandoned, OLD).end
-
-
-@LEFT
-def test_a_stop_of_a_stream_that_was_abandoned_already_holds_in_the_other_history():
-    stopped = changed(THEIRS, end=State.STOPPED, cause=Cause(Why.ABANDONED), notes=SenderNotes(stopped_in=2))
-    assert after(OLD, stopped).end

@@ -84,6 +84,11 @@ def is_a_requested_stop(saved: Saved) -> bool:
     return saved.end is not None and not (saved.cause and saved.cause.why in (Why.ABANDONED, Why.LOST))
 
 
+def stopped_again(saved: Saved, why: Why | None) -> Saved:
+    """Turns an abandonment into a requested stop, which holds in every history."""
+    return replace(saved, cause=None) if saved.end and why is None and not is_a_requested_stop(saved) else saved
+
+
 def with_a_forgotten_stop(own: Manifest, stopped: Saved, stamp: Stamp) -> Manifest:
     """`stamp` names the present write, which stands in if the stop's own term is not listed."""
     if not (is_a_requested_stop(stopped) or stopped.notes.stopped_in):
@@ -144,7 +149,7 @@ def may_have_forgotten(name: str, one: Comparison, other: Comparison) -> bool:
 
 
 def _orders(saved: Saved) -> tuple[object, ...]:
-    return saved.cap, saved.notes.cap_number, saved.end, saved.notes.stopped_in
+    return saved.cap, saved.notes.cap_number, saved.end, is_a_requested_stop(saved), saved.notes.stopped_in
 
 
 def _terms(manifest: Manifest) -> dict[int, Term]:

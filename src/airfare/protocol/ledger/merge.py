@@ -6,7 +6,8 @@
     a cap that the ledger lacks                         takes it, unless it has a cap that the copy lacks
     a start that the ledger lacks                       takes it, unless it has used that name since, or may have
 
-Such a start is in doubt until the copy's voters have been read, since one of them may have its stop.
+Such a start is in doubt until the copy's voters have been read, since one of them may have its stop. Until then
+the home has not run it, so it also ends if a later copy has it as abandoned, or no longer has it.
 """
 
 from collections.abc import Iterable, Mapping
@@ -28,13 +29,16 @@ class Merged(NamedTuple):
 def merged(sessions: Iterable[Saved], own: Manifest, copied: Mapping[str, Saved], copy: Manifest) -> Merged:
     we, they = Comparison(own, copy), Comparison(copy, own)
     by_name, result = {saved.stream.name: saved for saved in sessions}, Merged([], [])
-    for name, ours in by_name.items():
+    for name, before in by_name.items():
         theirs = copied.get(name)
+        ours = _as_the_copy_left_it(before, theirs, copy, they)
         if theirs and _is_one_stream(ours, theirs):
-            after = doubt.with_voters_of(copy, _amended(ours, theirs, we, they))
-        elif ours.doubt and not doubt.is_of_a_merge(ours.doubt):
+            after = _amended(ours, theirs, we, they)
+        elif ours.doubt and not (doubt.is_of_a_merge(ours.doubt) and ours.doubt.known):
             if not (ours.doubt.known or doubt.needs_sessions(ours, copy)) and theirs and _is_missed(theirs, we, they):
                 result.added.append(doubt.of_a_merge(theirs, copy, own, ours.doubt))
+            elif ours != before:
+                result.amended.append(ours)
             continue
         elif they.has(ours.born) and not ours.end and may_have_forgotten(name, they, we):
             after = replace(ours, end=State.STOPPED)
@@ -42,12 +46,24 @@ def merged(sessions: Iterable[Saved], own: Manifest, copied: Mapping[str, Saved]
             after = ours
         if theirs and _is_missed(theirs, we, they) and _gives_way(after, ours, they) and not theirs.end:
             result.added.append(doubt.of_a_merge(theirs, copy, own))
-        elif after != ours:
+        elif after != before:
             result.amended.append(after)
     for name, theirs in copied.items():
         if name not in by_name and _is_missed(theirs, we, they):
             result.added.append(theirs if theirs.end else doubt.of_a_merge(theirs, copy, own))
     return result
+
+
+def _as_the_copy_left_it(ours: Saved, theirs: Saved | None, copy: Manifest, they: Comparison) -> Saved:
+    """Brings a merged start that is still in doubt up to date, as if the later of two copies had come back first."""
+    is_in_the_copy = theirs is not None and _is_one_stream(ours, theirs)
+    if not (ours.doubt and doubt.is_of_a_merge(ours.doubt) and (is_in_the_copy or they.has(ours.born))):
+        return ours
+    if not (ours.end or is_in_the_copy):  # It was refused, or has ended long ago. A later stream may have its name.
+        ours = replace(ours, doubt=replace(ours.doubt, known=False))
+    elif theirs and theirs.end and not (ours.end or is_a_requested_stop(theirs)) and they.has(ours.changed):
+        ours = replace(ours, end=theirs.end, cause=theirs.cause, changed=theirs.changed)
+    return doubt.with_voters_of(copy, ours)
 
 
 def _is_one_stream(ours: Saved, theirs: Saved) -> bool:
