@@ -243,3 +243,39 @@ def test_a_flood_of_small_packets_takes_nothing_from_the_base_layer_of_a_film_th
 
     households = (Plan("dale", Habit.WATCH),) * 6
     play(tmp_path, Script(duration_s=60, gateways=("town",), trunks=trunks, households=households), story)
+
+
+def test_a_film_keeps_its_base_layer_at_a_later_relay_beside_other_films_downloads_and_small_packets(tmp_path):
+    base_kbps = 3000
+
+    async def story(mesh, stack, client):
+        async def flood(out):
+            while True:
+                for each in mesh.households * 2:
+                    out.sendto(bytes(270), (each.address, 9))
+                await asyncio.sleep(0.02)
+
+        def download(household, port):
+            flow = Download(mesh.internet, household.namespace, household.address, port, b"cubic")
+            return stack.enter_context(contextlib.closing(flow))
+
+        async def it_has_its_base_layer():
+            print(kbps := await watching.kbps(12))
+            return kbps >= 0.97 * base_kbps
+
+        viewer = mesh.households[0]
+        match = Match("tcp", destination_port=FILM_PORT, borrows=Borrowing.FIRST)
+        async with contextlib.AsyncExitStack() as senders:
+            for each, kbps in zip(mesh.households, (base_kbps, 400, 400, 400), strict=False):
+                sender = await senders.enter_async_context(Sender(client, each.address))
+                await start(sender, Stream(each.address, each.address, ((kbps, 50.0),), time.time(), match=match))
+            watching, *_ = [download(each, FILM_PORT) for each in mesh.households[:4]]
+            for each in mesh.households[:5]:
+                download(each, FILE_PORT)
+            flooding = asyncio.create_task(flood(stack.enter_context(udp_socket(mesh.internet, viewer.address))))
+            await asyncio.sleep(20)  # for the downloads to have streams, and to fill the queue
+            await eventually(it_has_its_base_layer, "the film to have its base layer")
+            flooding.cancel()
+
+    households = (Plan("dale", Habit.WATCH),) * 6
+    play(tmp_path, Script(duration_s=60, gateways=("town",), trunks=SLOW_SECOND_HOP, households=households), story)

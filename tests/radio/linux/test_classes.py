@@ -9,6 +9,7 @@ from airfare.protocol.ports import Crossing
 from airfare.radio.linux.shaping.classes import (
     BORROWING,
     CATCH_UP_CHECKS,
+    FILMS,
     FRAME_BYTES,
     GRANTED,
     HOUSEHOLDS,
@@ -108,3 +109,18 @@ def test_what_borrowers_are_sure_of_at_a_later_relay_leaves_room_for_a_layered_s
     rates = {int(number, 16): int(kbps) for number, kbps in re.findall(r"classid af:(\w+) htb rate (\d+)", commands)}
     assert 4000 * FRAMING + sum(rates[each] for each in (BORROWING, UNGRANTED, SMALL, RESOLUTION)) <= rates[ROOT]
     assert rates[BORROWING] >= 6000 or link_kbps < 10_000
+
+
+@pytest.mark.parametrize("link_kbps", [20_000, 12_000, 5000])
+def test_each_passing_film_is_sure_of_its_own_base_layer_but_leaves_room_for_a_layered_stream_in_a_fade(link_kbps):
+    news = Crossing("far", "news", "10.0.0.2", 5000, "previous", "next", 2, 4000, base_kbps=500)
+    borrowers = [
+        Crossing("far", to, to, None, "previous", "next", 2, 5000, borrows=True, base_kbps=base_kbps)
+        for to, base_kbps in (("10.0.0.3", 4000), ("10.0.0.4", 2000), ("10.0.0.5", 1))
+    ]
+    pace = Pace(link_kbps).carrying([news, *borrowers], {"10.0.0.3": FILMS[0], "10.0.0.4": FILMS[1]})
+    commands = "\n".join(Classes("mesh0", LightSettings()).change(pace, {}, Loans()))
+    rates = {int(number, 16): int(kbps) for number, kbps in re.findall(r"classid af:(\w+) htb rate (\d+)", commands)}
+    sharing = *FILMS[:2], BORROWING, UNGRANTED, SMALL, RESOLUTION
+    assert 4000 * FRAMING + sum(rates[each] for each in sharing) <= rates[ROOT]
+    assert (rates[FILMS[0]] >= 4000 and rates[FILMS[1]] >= 2000) or link_kbps < 10_000
