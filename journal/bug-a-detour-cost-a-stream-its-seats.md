@@ -11,7 +11,8 @@ That mends a second fault too: the comparison missed a detour with more hops tha
 A reservation on the new path would not do as a sign, since the first hops reserve before they hear that a later one has no room.
 
 At first this made starts beside a restarted relay wait 5 s longer: the relay did not say that its streams were back while an old path stood there with no route. It now goes by the stream's later path.
+Chaos runs 70006752 and 70007006 showed the same fault: a recovered stream that nobody followed waited for its own old path, and stalled for 11 s. Both are in `tests/lab/chaos/trials`.
 
-**The tests** are the first three, and the last, in `tests/protocol/test_changed_routes.py`.
+**The tests** are the first three, and the one for a restarted relay, in `tests/protocol/test_changed_routes.py`.
 
 **What it cost.** A byte in each flow's state, and one more update when a stream resumes. The old route's air is kept from starts for up to 10.5 s. Only one old path is kept: the one that the stream left first.

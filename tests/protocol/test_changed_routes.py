@@ -99,3 +99,38 @@ def test_a_start_beside_a_restarted_relay_does_not_wait_for_the_old_path_of_a_st
     more = {"ladders": LADDERS, "reroute_s": 2, "hears": (Hearing("x", "b", 1),)}
     _, lines = kept_promises(mesh([*links, *wires("aw", "xz", "yv")], *events, **more))
     assert rates(lines, "news")[0].t < 22.2
+
+
+@pytest.mark.parametrize("sent_at", [25, 28])
+def test_a_stream_that_was_preempted_long_ago_keeps_no_seat_on_a_route_that_it_leaves(sent_at):
+    old = [link("ab", 10), link("bd", ((0, 10), (6, 2)), 5, channel=2)]
+    new = [link("ac", 10, channel=3), link("cd", ((0, 0), (20, 2)), channel=4)]
+    events = start(3, "ad", "film", "large"), start(sent_at, "ab", "news", "large")
+    _, lines = kept_promises(mesh([*old, *new, *wires("aw")], *events, ladders=LADDERS, reroute_s=2))
+    assert replies(lines)[-1].result is Result.OK
+    assert replies(lines)[-1].t < sent_at + 2
+
+
+@pytest.mark.parametrize(("ladder", "result"), [("news", Result.OK), ("too much", Result.REFUSED)])
+def test_a_stream_that_is_preempted_on_its_new_route_has_one_seat_in_a_group_that_both_routes_cross(ladder, result):
+    group = [link(ends, 10) for ends in ("ab", "ac", "az")]
+    beyond = [link("bd", 100, 5, channel=2), link("cd", ((0, 0), (10, 2)), channel=3), *wires("aw")]
+    events = start(3, "ad", "film", "film"), start(13.5, "az", "news", ladder)
+    ladders = LADDERS | {"too much": ((6500, 50.0),)}
+    _, lines = kept_promises(mesh([*group, *beyond], *events, ladders=ladders, reroute_s=2))
+    assert replies(lines)[-1].result is result
+    assert replies(lines)[-1].t < 17
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-preempted-stream-had-two-seats.md")
+def test_it_has_one_seat_there_although_its_routes_cross_that_group_at_different_hops():
+    group = [link(ends, 10) for ends in ("ab", "ce", "az")]
+    beyond = [link("bd", 100, 5, channel=2), link("ed", ((0, 0), (10, 2)), channel=3), *wires("aw", "ac")]
+    events = start(3, "ad", "film", "film"), start(13.5, "az", "news", "news")
+    kept_promises(mesh([*group, *beyond], *events, ladders=LADDERS, reroute_s=2, hears=(Hearing("a", "c", 1),)))
+
+
+def test_a_stream_that_was_preempted_long_ago_keeps_no_seat_beyond_a_break_once_it_has_another_route():
+    lines = beside_a_thin_detour("qd", ((0, 100), (5, 2), (20, 0)), sent_at=22.5)
+    assert replies(lines)[-1].result is Result.OK
+    assert replies(lines)[-1].t < 25

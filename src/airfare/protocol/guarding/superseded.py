@@ -2,7 +2,7 @@
 
 A home's news cannot cross a break, and after a restart the home does not even know its old paths. But its next path
 usually passes nearby. A seat is owed only to a stream that was admitted and has not run since, so it is void once a
-later head-end carries its stream, or was opened while the stream was not admitted.
+later head-end carries its stream, or was opened while the stream was not admitted or had long ceased to run.
 """
 
 from collections import defaultdict
@@ -28,4 +28,5 @@ def superseded(flows: Iterable[Flow], demand: Demand) -> list[Flow]:
 
 
 def _supersedes(later: Competitor) -> bool:
-    return later.terms.waited_s is not None or any(state.sending for state in later.states.values())
+    is_owed_no_seat = later.terms.waited_s is not None or later.terms.lapsed
+    return is_owed_no_seat or any(state.sending for state in later.states.values())
