@@ -133,12 +133,17 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A cap that waited for a dead replica kept a stream below the optimum](bug-a-cap-that-waits-misses-the-optimum.md)
 - [A cause named the wrong one of two relays with one hash](bug-a-cause-names-the-wrong-relay.md)
 - [A long chain of preempted streams resumes late](bug-a-chain-of-preempted-streams.md)
+- [The origin changed codec in the middle of a transport stream](bug-a-change-of-codec-in-a-transport-stream.md)
 - [A change of title could hang](bug-a-change-of-title-hangs.md)
 - [A clone stops the streams of an origin that is cut off](bug-a-clone-that-is-cut-off.md)
+- [An upgraded replica kept the copy that 1.0.0 had cut short](bug-a-copy-stayed-as-1-0-0-had-left-it.md)
 - [A start was squeezed in beside a relay that crashed just after a fade](bug-a-crash-just-after-a-fade.md)
 - [One flipped bit made a disk old](bug-a-damaged-log.md)
+- [A dead relay held up every start near it for 43 s](bug-a-dead-relay-held-up-every-start.md)
 - [A restarted guard repaid its debt with a seat on a link that was down](bug-a-debt-repaid-onto-a-link-that-is-down.md)
+- [What a restarted relay owed stayed on its old channel](bug-a-debt-stayed-on-the-old-channel.md)
 - [A debt under an old tag](bug-a-debt-under-an-old-tag.md)
+- [A detour with no room costs a stream its air](bug-a-detour-cost-a-stream-its-seats.md)
 - [Utility dips just before a late start is admitted](bug-a-dip-before-a-late-start.md)
 - [Utility dips when a deal must change in a steady state](bug-a-dip-when-a-deal-changes.md)
 - [A copy of a disk from before its first boot lost every stream](bug-a-disk-that-still-said-new.md)
@@ -148,6 +153,8 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A start was squeezed in beside a link that had faded while its guard was away](bug-a-fade-that-only-the-receiver-saw.md)
 - [One false report disabled a home for good](bug-a-false-incarnation.md)
 - [A plain file waits for 15 s after a film of a low rate](bug-a-file-waits-after-a-low-film.md)
+- [A film with SD and HD in two sets was refused, or froze](bug-a-film-in-two-sets-was-refused.md)
+- [A film waited for all of its subtitles](bug-a-film-waited-for-its-subtitles.md)
 - [A follower stayed ahead of its home once the absent copies were given up](bug-a-follower-ahead-of-an-old-branch.md)
 - [One follower stalled all of a restarted home's streams](bug-a-follower-with-a-false-version.md)
 - [A home believed the replicas that it had replaced](bug-a-forced-change-of-replicas.md)
@@ -160,27 +167,39 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A home overwrites what its replacement has confirmed](bug-a-home-overwrites-its-replacement.md)
 - [A hop's spare time went stale, and put off a stall](bug-a-hops-spare-time-goes-stale.md)
 - [A household's limits could be passed](bug-a-household-with-many-addresses.md)
+- [A hung disk raised no alert](bug-a-hung-disk-raised-no-alert.md)
 - [A replica with a hung disk blocked its home for good](bug-a-hung-replica.md)
 - [A killed origin's streams kept their air](bug-a-killed-origin-keeps-its-air.md)
 - [A camera had no grant for up to 5 s after its LAN came back](bug-a-lan-that-comes-back.md)
 - [A late attempt brought back a start that was never committed](bug-a-late-attempt-revived-a-start.md)
+- [A voter that booted a few seconds late was outvoted](bug-a-late-voter-was-not-awaited.md)
 - [A Latin-1 name ended the origin](bug-a-latin-1-name-ends-the-origin.md)
+- [A layer had its film's average rate](bug-a-layer-had-the-average-rate.md)
 - [A lease ended on a whole route](bug-a-lease-ends-on-a-whole-route.md)
+- [A link that came back without its relay renewed a seat](bug-a-link-came-back-without-its-relay.md)
 - [A restarted relay took a link that had faded and gone down for one that had not faded](bug-a-link-faded-and-went-down-during-a-restart.md)
+- [A listing just after a restart kept a start waiting for minutes](bug-a-listing-came-before-the-retry.md)
+- [A live manifest changed its number of tracks](bug-a-live-manifest-changed-its-tracks.md)
 - [The sound is early after a long dropout in a `.ts` recording](bug-a-long-dropout-in-a-ts.md)
 - [A history that had skipped far passed for a descendant of its rival](bug-a-long-skip-passed-for-a-descendant.md)
 - [A start that fitted was refused beside a neighbour that had long been starved](bug-a-long-starved-neighbour-refuses-a-start.md)
 - [A start was refused the moment that its lease ended](bug-a-lost-pulse-refuses-a-start.md)
 - [A stream that was stopped as lost went back into doubt](bug-a-lost-stream-in-doubt-again.md)
+- [A manifest could be too long for a datagram](bug-a-manifest-that-did-not-fit.md)
 - [A link that wobbles is planned below its lowest capacity](bug-a-margin-below-a-wobble.md)
 - [A missed start did not return for a follower that shows no version](bug-a-missed-start-needed-a-version.md)
+- [A moving stream is its own rival](bug-a-moving-stream-was-its-own-rival.md)
 - [A neighbour's copy counted as read once its namesake's was](bug-a-namesakes-copy-counts-as-read.md)
+- [A neighbour in a crash loop keeps a stream from resuming](bug-a-neighbour-in-a-crash-loop.md)
 - [A pause just after a restart abandoned confirmed streams](bug-a-pause-counted-as-abandonment.md)
+- [A slow reader that was paused got a rate that had lapsed](bug-a-paused-reader-got-a-lapsed-rate.md)
 - [A sender that was paused during its start applied an old grant](bug-a-paused-sender-applied-an-old-answer.md)
 - [A start that is then refused evicts a stream in a fade](bug-a-pending-start-evicts-in-a-fade.md)
 - [A stream that had just been started could not be listed while its home could save nothing](bug-a-plain-start-could-not-be-listed.md)
 - [A plan that takes over 1.05 s restarts its relay again and again](bug-a-plan-that-outlasts-a-timeout.md)
 - [A live playlist with tags before its first segment got 502](bug-a-playlist-with-early-tags.md)
+- [A preempted stream went on blaming a group that had room](bug-a-preempted-stream-blamed-the-wrong-group.md)
+- [A stream that is preempted on its new route has two seats in one group](bug-a-preempted-stream-had-two-seats.md)
 - [A pulse waited through two pauses](bug-a-pulse-waited-through-two-pauses.md)
 - [A quick restart in mid-path freed air that was still in use](bug-a-quick-restart-frees-air-in-use.md)
 - [Streams lost their marks behind a radio that rewrites MAC addresses](bug-a-radio-that-rewrites-mac-addresses.md)
@@ -191,7 +210,9 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A recovered stream queues behind starts](bug-a-recovered-stream-queues-behind-starts.md)
 - [A recovered stream waited for its own seat](bug-a-recovered-stream-waits-for-its-own-seat.md)
 - [A refusal had the cause `restarted`](bug-a-refusal-loses-its-cause.md)
+- [A reload killed a relay that was starting](bug-a-reload-killed-a-starting-relay.md)
 - [A firewall reload left a home that was catching up without its table](bug-a-reload-while-catching-up.md)
+- [A renamed neighbour was unreachable for 35 s](bug-a-renamed-neighbour-was-unreachable.md)
 - [A renamed only neighbour](bug-a-renamed-only-neighbour.md)
 - [A repeated start hid a follower](bug-a-repeated-start-hid-a-follower.md)
 - [A home overwrites a replacement that has dropped a gap](bug-a-replacement-that-has-dropped-a-gap.md)
@@ -202,24 +223,31 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A resumed download was spliced when the origin took it for another title's](bug-a-resume-is-spliced-across-titles.md)
 - [A resumed download was spliced from two renditions](bug-a-resumed-download-is-spliced.md)
 - [A resumed download could still be spliced](bug-a-resumed-download-is-still-spliced.md)
+- [A preempted stream resumes into the air of a silent rival](bug-a-resumption-beside-a-silent-rival.md)
 - [A retried start undid a stop that only an absent disk had](bug-a-retry-after-abandonment.md)
 - [A retry that two old disks had admitted ran for good](bug-a-retry-ran-for-good.md)
+- [A stream that came back preempted a bystander that fitted](bug-a-returning-stream-preempted-a-bystander.md)
 - [A rival history from a rollback won while a second neighbour was down](bug-a-rival-beside-a-dead-neighbour.md)
 - [A rival that had been busy before forgot the last capacity of a link that was down](bug-a-rival-forgot-the-capacity-of-a-link-that-is-down.md)
+- [The command for a rollback removed the origin and the map](bug-a-rollback-removed-the-origin.md)
 - [A home that is rolled back with many stops takes no start](bug-a-rollback-with-many-stops.md)
 - [A rooftop's own address divided its home](bug-a-rooftops-address-divides-its-home.md)
 - [A row of pauses prolonged a wait after it had ended](bug-a-row-of-pauses-prolonged-a-wait.md)
 - [A start was refused for a seat that was counted twice](bug-a-seat-counted-twice.md)
+- [A stream that was preempted long ago keeps a seat on the route that it leaves](bug-a-seat-for-a-stream-long-preempted.md)
 - [A second box with voters of its own](bug-a-second-box-with-its-own-voters.md)
 - [A second screen name made many channels of one](bug-a-second-screen-name-multiplies-a-channel.md)
 - [A second screen took the first one's share](bug-a-second-screen-takes-the-firsts-share.md)
 - [A relay that has skipped a release does not notice its old neighbour](bug-a-skipped-release-goes-unnoticed.md)
 - [A slow stream's queue is longer than 0.1 s](bug-a-slow-streams-long-queue.md)
 - [A slow subscription stalled a new stream](bug-a-slow-subscription-stalls-a-new-stream.md)
+- [A stale copy ran a start that had been refused](bug-a-stale-copy-ran-a-refused-start.md)
 - [A stalled stream passed after a restart or a power cut](bug-a-stalled-stream-passes-after-a-restart.md)
-- [A start that a power cut interrupts is sometimes late](bug-a-start-in-a-power-cut-is-late.md)
+- [A start that a power cut interrupted was late](bug-a-start-in-a-power-cut-is-late.md)
+- [A start waited without end beside an idle relay that only others heard](bug-a-start-waited-beside-an-idle-unheard-relay.md)
 - [A start waited for ever beside a dead relay](bug-a-start-waits-for-ever.md)
 - [A refused start ran, because its number was given twice](bug-a-starts-number-given-twice.md)
+- [A stop of an abandoned stream was not merged](bug-a-stop-of-an-abandoned-stream-was-not-merged.md)
 - [A stop was undone by its stream's start](bug-a-stop-that-was-not-saved.md)
 - [A neighbour that no disk named undid later changes, and its own were never salvaged](bug-a-stranger-outranked-the-home.md)
 - [A running home took an overlooked copy for its successor's](bug-a-stranger-passes-for-a-successor.md)
@@ -229,35 +257,46 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A sender kept its rate after its machine had been suspended](bug-a-suspended-sender-keeps-its-rate.md)
 - [A table outlived a rollback, and cleared base layers' marks](bug-a-table-outlives-a-rollback.md)
 - [A test that timed pytest's garbage collection](bug-a-test-that-timed-the-collector.md)
+- [A relay testified for a link that release 1.0.0 guards](bug-a-testimony-for-the-older-release.md)
+- [A start was admitted on a testimony from before it was sent](bug-a-testimony-from-before-the-start.md)
 - [A tiny base layer crashed the next relay](bug-a-tiny-base-layer.md)
 - [A link that carried only unicasts was given up after 40 s](bug-a-twin-link-without-multicasts.md)
 - [A home issued a version below one that its sender had seen](bug-a-version-below-the-senders.md)
 - [A village turned the town's answers into wrong ones](bug-a-village-garbles-the-towns-answers.md)
 - [A village played the earlier broadcast](bug-a-village-plays-the-earlier-broadcast.md)
+- [A village gave 502 once routing had withdrawn the path to its town](bug-a-village-with-no-route-gave-502.md)
+- [A void stream held its name after a merge](bug-a-void-stream-held-its-name.md)
 - [A home lost a quorum that it already had](bug-a-vote-died-with-its-voter.md)
 - [A cap that waited for a commit undid a later one](bug-a-waiting-cap-lost-its-place.md)
 - [A start took the air of a stream whose route was withdrawn for a moment](bug-a-withdrawn-route-gives-up-its-seats.md)
 - [A ledger that had been left behind overruled the backup that went on](bug-an-abandoned-ledger-overruled-a-backup.md)
 - [The origin took an abandoned stream for an operator's stop](bug-an-abandoned-stream-passes-for-a-stop.md)
+- [A spliced advert made a title of 25 hours](bug-an-advert-passed-for-a-wrap.md)
 - [A home with an empty disk issued a version that it had issued before](bug-an-empty-disk-repeated-a-leap.md)
 - [An ended lease began again on a dead route](bug-an-ended-lease-began-again.md)
 - [An idle home did not notice its pause](bug-an-idle-home-missed-its-pause.md)
 - [Two old disks that had missed a restart lost a stop, or undid a new cap](bug-an-incarnation-used-twice.md)
 - [One invalid name stalled all the streams of a client](bug-an-invalid-name-stalled-a-client.md)
+- [An offloaded burst loses its end](bug-an-offloaded-burst-loses-its-end.md)
 - [An old stop ended a later stream with the very same request](bug-an-old-stop-ends-a-later-stream.md)
+- [A home whose only voter dies saves nothing](bug-an-only-voter-died.md)
 - [An outvoted voter undid later changes](bug-an-outvoted-voter-won-later.md)
 - [A start that was never answered evicted a stream](bug-an-unanswered-start-evicts.md)
 - [An admitted stream that fitted stayed stalled after its home's restart](bug-an-unfollowed-stream-stays-stalled.md)
 - [A follower of an unknown name waits for ten minutes](bug-an-unknown-name-is-held.md)
+- [A live segment that was not listed yet was garbled](bug-an-unlisted-live-segment-was-garbled.md)
 - [A screen got nothing at an unmanaged rate](bug-an-unmanaged-screen-gets-nothing.md)
 - [A home that is upgraded does not know which streams were followed](bug-an-upgraded-home-forgets-its-followers.md)
+- [Another picture passed for a rendition of the film](bug-another-picture-passed-for-a-rendition.md)
 - [The audit and chaos excused squeezed starts and evictions](bug-audit-excused-evictions.md)
 - [Busy links stayed far under the optimum](bug-busy-links-miss-the-optimum.md)
+- [Calls lost their priority while a gate's home had no room](bug-calls-lost-their-place-at-a-full-home.md)
 - [Calls waited behind downloads, and other traffic lost its 5%](bug-calls-wait-behind-downloads.md)
 - [A call waits while downloads start](bug-calls-wait-while-downloads-start.md)
 - [No cap was answered while caps kept coming](bug-caps-in-a-row.md)
 - [Chaos let a home excuse its own wait](bug-chaos-believed-the-homes-voters.md)
 - [The check from outside excused some breaches](bug-checker-excuses.md)
+- [The checkers excuse too much around a reroute](bug-checkers-added-up-rivals.md)
 - [Cloned origins stopped each other's streams](bug-cloned-origins-stop-each-others-streams.md)
 - [A guard took one group for two when a conflict changed hands](bug-conflict-among-rivals.md)
 - [A cut lost base packets behind a key frame](bug-cut-lost-base-packets-behind-a-key-frame.md)
@@ -265,6 +304,9 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [The search missed the optimum among long ladders](bug-deals-among-long-ladders.md)
 - [Starts waited for streams that were already back](bug-debts-kept-starts-waiting.md)
 - [The doctor missed a relay that could not write](bug-doctor-misses-a-failing-disk.md)
+- [`airfare doctor` passed a relay that would not start, or did not shape](bug-doctor-passed-a-relay-that-would-not-start.md)
+- [A rollback made a stream of a placeholder, and the next upgrade brought old doubts back](bug-doubts-across-a-rollback.md)
+- [Downloads took a film's base layer at a later relay](bug-downloads-took-a-films-base-layer.md)
 - [A start evicted a stream after every disk near its link was lost](bug-every-nearby-disk-lost.md)
 - [Faint neighbours kept every start waiting in a village](bug-faint-neighbours-stop-starts.md)
 - [Pauses or crashes in a row put off a stall](bug-faults-in-a-row.md)
@@ -274,11 +316,13 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [Forged sources took the gate past its memory limit](bug-forged-sources-filled-the-gate.md)
 - [A start evicted a stream whose guard was away for a moment](bug-forgotten-seats.md)
 - [A full disk held households to the light rate](bug-full-disk-held-households-back.md)
+- [A film became garbage once the origin had lost track of its player](bug-garbage-after-the-origin-forgot-a-player.md)
 - [A gate ignored the order to stop](bug-gate-ignored-its-stop.md)
 - [A gate stopped an app's stream](bug-gate-stopped-an-apps-stream.md)
 - [After 300 s a home went on without its replicas, and overwrote them](bug-going-on-without-the-replicas.md)
 - [A half-copied film became half a title](bug-half-a-film-became-a-title.md)
 - [`airfare ladder` published half a title](bug-half-a-title.md)
+- [Half an AVI, FLV or MXF file became half a title](bug-half-an-avi-became-a-title.md)
 - [Heartbeats and cuts queued behind starts](bug-heartbeats-queued-behind-starts.md)
 - [A stream was held to another's grant, or thinned with it](bug-held-to-anothers-grant.md)
 - [Homes that share a /64 were taken for one](bug-homes-on-one-ipv6-prefix.md)
@@ -319,12 +363,14 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [Some players give up in long outages (open)](bug-players-give-up-in-long-outages.md)
 - [A villager took all of the village's channels by reloading playlists](bug-playlists-take-a-villages-channels.md)
 - [A preempted stream was told `stalled` late](bug-preempted-on-a-broken-path.md)
+- [A film's byte ranges got 404 after the origin's restart](bug-ranges-got-404-after-a-restart.md)
 - [The read-only token could kill or stall a relay](bug-read-only-token-stops-a-relay.md)
 - [Recorded beacons kept two relays apart](bug-recorded-beacons.md)
 - [Starts that fitted were refused beside a starved relay, or in bad air](bug-refused-for-a-short-silence.md)
+- [A viewer was refused for its own stream of the origin's earlier run](bug-refused-for-its-own-old-stream.md)
 - [A change of rendition skipped or repeated seconds](bug-renditions-that-do-not-line-up.md)
 - [Replayed polls were answered](bug-replayed-polls.md)
-- [The routes can misjudge a /64 either way](bug-routes-misjudge-a-64.md)
+- [The routes can misjudge a /64](bug-routes-misjudge-a-64.md)
 - [RTS/CTS stayed on after a restart](bug-rts-stayed-on.md)
 - [Saved prices were dropped before they could be used](bug-saved-prices-are-dropped.md)
 - [A start took a stalled stream's air between a heal and the return of the routes](bug-seats-lost-between-a-heal-and-the-routes.md)
@@ -333,22 +379,29 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [`send` stopped another program's stream](bug-send-stopped-anothers-stream.md)
 - [Lost datagrams squeezed a start in](bug-silent-neighbours.md)
 - [A slow home stalled hundreds of streams on whole routes](bug-slow-home-stalls-its-senders.md)
+- [A flood of small packets took part of a film's base layer](bug-small-packets-took-a-films-base-layer.md)
 - [A title's sound was out of step with its picture](bug-sound-out-of-step.md)
 - [Deals were wrong above 4.3 Gbps](bug-stakes-over-4-gbps.md)
+- [Saved runs that flip between "in time" and a wait of 22 s](bug-starts-that-are-late-after-an-outage.md)
 - [Starved relays stall streams on whole routes](bug-starved-relays.md)
 - [A busy home forgot a stop after 16 s](bug-stops-forgotten-early.md)
 - [At a full home, stops of streams that never ran held up the rest](bug-stops-that-clog-a-full-home.md)
 - [A stranger could fill the log](bug-stranger-fills-the-log.md)
 - [A stranger with no token could take a relay's whole processor](bug-stranger-takes-the-processor.md)
 - [Of 3,000 streams that were closed at once, half were never stopped](bug-streams-closed-at-once-are-not-stopped.md)
+- [Starts were refused for streams that were counted twice](bug-streams-counted-twice.md)
+- [After a crash, one stream was shaped to another's grant](bug-streams-swapped-classes-after-a-crash.md)
 - [A home whose machine had been suspended resumed its sender on a dead path](bug-suspended-machine.md)
 - [The emulator hung on restarting a relay with a large old disk](bug-the-emulator-cuts-a-large-order.md)
+- [The gate kept its old settings](bug-the-gate-kept-its-old-settings.md)
 - [The largest ledger was never recovered, and takes too much memory](bug-the-largest-ledger.md)
 - [The library kept an active rate through a stall](bug-the-library-keeps-a-stale-rate.md)
 - [The map dropped the streams that a restarted home had yet to recover](bug-the-map-dropped-streams-in-doubt.md)
 - [The origin hung as it ended](bug-the-origin-hangs-as-it-ends.md)
 - [The origin showed a private video, and a password](bug-the-origin-shows-too-much.md)
 - [A paced interface sends faster than its radio](bug-the-pace-is-faster-than-the-radio.md)
+- [The packager took the first sound track, and not the default](bug-the-packager-took-the-first-sound.md)
+- [The picture was late after a long still](bug-the-picture-was-late-after-a-still.md)
 - [Some players got the wrong language](bug-the-wrong-language.md)
 - [A moving stream is thinned to nothing, and never told](bug-thinned-while-moving.md)
 - [Three chaos runs were late](bug-three-late-chaos-runs.md)
@@ -357,8 +410,9 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A link in over 2,048 groups refused and preempted streams that fitted](bug-too-many-groups.md)
 - [What a home confirmed after `--trust-disk` was undone](bug-trust-disk-began-no-branch.md)
 - [Two abandonments with one old disk undid a stop, and lost a start](bug-two-abandonments.md)
-- [Two boxes under one name mislead their common neighbour](bug-two-boxes-and-their-air.md)
+- [Two boxes under one name misled their common neighbour](bug-two-boxes-and-their-air.md)
 - [Two boxes with one name](bug-two-boxes-with-one-name.md)
+- [Of two histories of a ledger, one was always lost](bug-two-histories.md)
 - [A home chose the wrong one of two ledgers](bug-two-ledgers.md)
 - [Two names with one hash](bug-two-names-with-one-hash.md)
 - [After two old disks, a retried start undoes its stop](bug-two-old-disks-forget-a-stop.md)
@@ -366,13 +420,16 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A refusal takes just over 10 s when a fade catches two starts](bug-two-starts-in-a-fade.md)
 - [Two chaos runs failed, and were not traced at first](bug-two-untraced-chaos-runs.md)
 - [Chaos runs that are not traced](bug-untraced-chaos-runs.md)
+- [Two relays took the same air although others joined them](bug-upper-layers-beside-an-unheard-relay.md)
 - [The radio could crash its relay by asking for the links' use](bug-uses-divides-by-zero.md)
 - [The valley test failed now and then](bug-valley-test-failed-now-and-then.md)
 - [One false ask made an honest relay's datagrams unreadable](bug-version-overflow.md)
 - [Viewers got video with no stream](bug-video-with-no-stream.md)
 - [A visitor could fill the map's memory](bug-visitor-fills-the-maps-memory.md)
+- [VLC lost an HLS film's subtitles](bug-vlc-lost-the-subtitles.md)
 - [Starts that waited beside a dead relay kept the picture low](bug-waiting-starts-unsettle-their-rivals.md)
 - [A home waited twice for dead replicas](bug-waiting-twice-for-dead-replicas.md)
 - [A web page could follow a stream](bug-web-page-follows-a-stream.md)
+- [`why` showed a cap that was not saved](bug-why-showed-an-unsaved-cap.md)
 - [Wrong bytes were served as a segment](bug-wrong-bytes-as-a-segment.md)
 - [A zero in a capacity file gave the bare figure](bug-zero-in-a-capacity-file.md)
