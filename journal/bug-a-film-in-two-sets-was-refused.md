@@ -11,3 +11,5 @@
 **What cannot be told.** A later set with no label and one small picture may be a signer's or the film's lowest rendition. It is left out, since a wrong picture is worse than a higher base layer. A second camera with no label, in other sizes or another codec, passes for renditions. A `Role`, a `Viewpoint` or the property `adaptation-set-switching` settles either case.
 
 **Test.** `test_sets_that_split_one_picture_by_size_or_codec_all_give_renditions` in `tests/video/test_manifests.py`.
+
+**Expected to fail,** for what is still open: `test_a_second_camera_with_no_label_gives_no_renditions` and `test_a_later_set_with_only_the_films_smallest_picture_gives_a_rendition`.

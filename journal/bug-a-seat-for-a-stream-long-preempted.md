@@ -12,3 +12,5 @@ That alone left the same refusal beyond a break, where the home's news cannot re
 **The tests** are the two named `test_a_stream_that_was_preempted_long_ago_...` in `tests/protocol/test_changed_routes.py`.
 
 **What it cost.** A byte in each path's terms. If the stream had run in the 10.5 s before its new path was opened, or no guard there sees that path, a seat beyond a break still lasts for 10.5 s from the break.
+
+**Expected to fail,** for what is still open: `test_nor_does_it_keep_one_there_if_no_guard_there_sees_its_new_route`.

@@ -11,3 +11,5 @@
 **The cost.** Two runs of `nft` a second behind such a radio. There, a stranger on the mesh link who forges a neighbour's datagram has its own address trusted at once. Before, it had to be the first to be seen after the table was written.
 
 **The tests.** `test_a_stream_has_its_marks_back_within_3_s_when_a_radio_that_rewrites_mac_addresses_is_replaced` and `test_a_forged_datagram_neither_displaces_a_neighbour_nor_joins_one_whose_address_is_its_own`.
+
+**Expected to fail,** for what is still open: `test_a_forged_address_is_not_trusted_beside_a_rewritten_one_that_is_still_seen`.

@@ -393,3 +393,26 @@ def test_a_start_that_has_taken_long_still_returns_only_with_its_slow_homes_firs
 
     monkeypatch.setattr(Client, "start", after_an_outage)
     assert asyncio.run(run()) == [grant(2)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-start-in-a-power-cut-is-late.md")
+def test_a_start_that_a_starved_home_answers_after_9_s_returns_within_10_s(monkeypatch):
+    """The first grant comes 2 s after the answer. A busy machine can only make that later."""
+    monkeypatch.setattr("airfare.client.feed.QUIET_S", 60)
+    ask_to_start = Client.start
+
+    async def slowly(*arguments, **options):
+        await asyncio.sleep(9)
+        return await ask_to_start(*arguments, **options)
+
+    async def run():
+        async with (
+            scripted_home([SLOW_OK], [[*[PAUSE] * 20, grant(2), SILENCE]]) as (client, _),
+            Sender(client, "news", lambda _: None) as sender,
+        ):
+            began_at = time.monotonic()
+            await sender.start(NEWS)
+            return time.monotonic() - began_at
+
+    monkeypatch.setattr(Client, "start", slowly)
+    assert asyncio.run(run()) <= 10

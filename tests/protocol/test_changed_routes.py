@@ -134,3 +134,13 @@ def test_a_stream_that_was_preempted_long_ago_keeps_no_seat_beyond_a_break_once_
     lines = beside_a_thin_detour("qd", ((0, 100), (5, 2), (20, 0)), sent_at=22.5)
     assert replies(lines)[-1].result is Result.OK
     assert replies(lines)[-1].t < 25
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-seat-for-a-stream-long-preempted.md")
+def test_nor_does_it_keep_one_there_if_no_guard_there_sees_its_new_route():
+    old = [link("ab", 100), link("bp", ((0, 100), (5, 2), (20, 0)), channel=2), link("pq", 10, channel=3)]
+    new = [link("ac", 100, 5, channel=4), link("ce", 2, channel=5), *wires("ed", "qr", "rd", "aw", "px")]
+    events = start(0, "ad", "film", "large"), start(22.5, "pq", "news", "large", priority=1)
+    _, lines = kept_promises(mesh([*old, *new], *events, ladders=LADDERS, reroute_s=2))
+    assert replies(lines)[-1].result is Result.OK
+    assert replies(lines)[-1].t < 25

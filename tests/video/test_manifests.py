@@ -175,3 +175,15 @@ def test_sets_that_split_one_picture_by_size_or_codec_all_give_renditions(sets, 
         text += f'<AdaptationSet contentType="video" codecs="{codec}">{about}{listed}</AdaptationSet>'
     title = dash.read("/manifest.mpd", f"<MPD><Period>{text}</Period></MPD>".encode())
     assert list(title.media_kbps) == renditions
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-film-in-two-sets-was-refused.md")
+@pytest.mark.parametrize("camera", [("", "avc1", HD), ("", "hvc1", {180: 150, 360: 600})], ids=["sizes", "codec"])
+def test_a_second_camera_with_no_label_gives_no_renditions(camera):
+    test_sets_that_split_one_picture_by_size_or_codec_all_give_renditions([("", "avc1", SD), camera], [200, 500])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-film-in-two-sets-was-refused.md")
+def test_a_later_set_with_only_the_films_smallest_picture_gives_a_rendition():
+    sets = [("", "avc1", HD), ("", "avc1", {360: 500})]
+    test_sets_that_split_one_picture_by_size_or_codec_all_give_renditions(sets, [500, 2500, 4000])

@@ -116,3 +116,41 @@ def test_an_advert_on_an_earlier_clock_is_not_taken_for_a_wrap(tmp_path, name, p
     )
     (tmp_path / name).write_bytes(b"".join(clips))
     assert flash_and_beep(pack(tmp_path / name)) == pytest.approx((13, 13), abs=0.25)
+
+
+MISPLACED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="see journal/bug-three-recordings-that-are-packed-out-of-step.md"
+)
+
+
+@MISPLACED
+def test_a_step_back_of_the_sounds_clock_just_before_the_end_shifts_nothing(tmp_path):
+    content = bytearray(record(tmp_path / "film.ts", 18, "-t", "16.6", "-muxrate", "400k"))
+    for field in [found.start() + 10 for found in re.finditer(AUDIO, content)]:
+        bits = int.from_bytes(content[field : field + 4])
+        if (ticks := bits >> 17 << 15 | bits >> 1 & 0x7FFF) > 16.5 * 90_000:  # The clock begins at 1.4 s.
+            ticks -= round(0.15 * 90_000)
+            content[field : field + 4] = (ticks >> 15 << 17 | 1 << 16 | (ticks & 0x7FFF) << 1 | 1).to_bytes(4)
+    (tmp_path / "film.ts").write_bytes(content)
+    assert flash_and_beep(pack(tmp_path / "film.ts")) == pytest.approx((16, 16), abs=0.2)
+
+
+@MISPLACED
+def test_joined_clips_stay_in_step_although_one_has_no_picture(tmp_path):
+    clips = (
+        record(tmp_path / "jingle.ts", 18, "-t", "5"),
+        record(tmp_path / "talk.ts", 18, "-t", "8", "-vn", "-streamid", "0:257"),
+        record(tmp_path / "film.ts", 18),
+    )
+    (tmp_path / "all.ts").write_bytes(b"".join(clips))
+    assert flash_and_beep(pack(tmp_path / "all.ts")) == pytest.approx((29, 29), abs=0.25)
+
+
+@MISPLACED
+def test_a_joined_clip_that_begins_with_a_long_still_keeps_its_length(tmp_path):
+    clips = (
+        record(tmp_path / "jingle.ts", 18, "-t", "5"),
+        record(tmp_path / "film.ts", 20, *without("picture", 0.01, 15)),
+    )
+    (tmp_path / "all.ts").write_bytes(b"".join(clips))
+    assert flash_and_beep(pack(tmp_path / "all.ts")) == pytest.approx((23, 23), abs=0.25)

@@ -1,5 +1,7 @@
 """Whose marks are trusted behind a radio that rewrites MAC addresses."""
 
+import pytest
+
 from airfare.radio.linux.interface import Inlet
 from airfare.radio.linux.shaping.border import Border
 
@@ -28,3 +30,14 @@ def test_a_forged_datagram_neither_displaces_a_neighbour_nor_joins_one_whose_add
         border.note_macs({("air", bytes(16)): [first]})
         border.note_macs({("air", bytes(16)): [*forged, first]})
         assert {mac for mac in (own, RADIO, *forged) if mac.hex(":") in "".join(border.chains)} == trusted
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="see journal/bug-marks-are-lost-when-a-radio-is-replaced.md"
+)
+def test_a_forged_address_is_not_trusted_beside_a_rewritten_one_that_is_still_seen():
+    border, origin, forged = Border(["air"], 7401), ("air", bytes(16)), bytes([2] * 6)
+    border.note([Inlet("r", "air", bytes([1] * 6), True, bytes(16))], [])
+    border.note_macs({origin: [RADIO]})
+    border.note_macs({origin: [RADIO, forged]})
+    assert not any(forged.hex(":") in line and line.endswith("accept") for line in border.chains)

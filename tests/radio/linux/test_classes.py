@@ -26,6 +26,7 @@ from airfare.radio.linux.shaping.classes import (
     class_id,
 )
 from airfare.radio.linux.shaping.lending import Loans
+from airfare.radio.linux.shaping.limits import Limits
 from airfare.radio.settings import LightSettings
 
 FRAMING = 1242 / 1200  # of UDP over IPv4
@@ -124,3 +125,25 @@ def test_each_passing_film_is_sure_of_its_own_base_layer_but_leaves_room_for_a_l
     sharing = *FILMS[:2], BORROWING, UNGRANTED, SMALL, RESOLUTION
     assert 4000 * FRAMING + sum(rates[each] for each in sharing) <= rates[ROOT]
     assert (rates[FILMS[0]] >= 4000 and rates[FILMS[1]] >= 2000) or link_kbps < 10_000
+
+
+def films_classes(*addresses):
+    """Those that a later relay gives to the flows of films that pass through it, one to each address."""
+    limits = Limits()
+    limits.cross(
+        [
+            Crossing("far", f"film{n}", to, None, "previous", "next", 2, 5000, borrows=True, base_kbps=1500)
+            for n, to in enumerate(addresses)
+        ]
+    )
+    return {flow: rule.film_number for flow, rule in limits.plan().rules.items() if rule.film_number}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-downloads-took-a-films-base-layer.md")
+def test_two_films_to_one_address_have_a_class_each_at_a_later_relay():
+    assert len(set(films_classes("10.0.0.3", "10.0.0.3").values())) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-downloads-took-a-films-base-layer.md")
+def test_a_films_class_at_a_later_relay_takes_more_than_tcp():
+    assert {flow.protocol for flow in films_classes("10.0.0.3")} - {"tcp"}
