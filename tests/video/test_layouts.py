@@ -121,6 +121,16 @@ async def test_a_live_segment_that_is_not_listed_yet_is_decoded_rightly_after_a_
     assert await frames(tmp_path / "received.mp4") == high[: len(low) // 2] + low[len(low) // 2 :]
 
 
+def live_manifests(film):
+    """With the renditions cut alike, and with one key frame late."""
+    live = 'type="dynamic" availabilityStartTime="2020-01-01T00:00:00Z"'
+    even = (film / "master.mpd").read_text().replace('type="static"', live)
+    cuts = re.search(r'<S t="0" d="(\d+)" r="5" />', even)
+    length = int(cuts[1])
+    late = f'<S t="0" d="{length + length // 5}"/><S d="{length - length // 5}"/><S d="{length}" r="3"/>'
+    return {"even": even, "odd": even.replace(cuts[0], late, 1)}
+
+
 FORGOTTEN = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="see journal/bug-a-live-manifest-changed-its-tracks.md"
 )
@@ -140,15 +150,23 @@ async def test_a_live_manifest_keeps_its_number_of_tracks_while_an_odd_cut_passe
         return (await fetch(player, "/film/master.mpd", headers={"User-Agent": "Lavf"})).count(b" height=")
 
     LAYOUTS["ffmpeg DASH, timeline"].pack(renditions, film := tmp_path / "film")
-    live = 'type="dynamic" availabilityStartTime="2020-01-01T00:00:00Z"'
-    even = (film / "master.mpd").read_text().replace('type="static"', live)
-    cuts = re.search(r'<S t="0" d="(\d+)" r="5" />', even)
-    length = int(cuts[1])
-    late = f'<S t="0" d="{length + length // 5}"/><S d="{length - length // 5}"/><S d="{length}" r="3"/>'
-    texts = {"even": even, "odd": even.replace(cuts[0], late, 1)}
+    texts = live_manifests(film)
     async with serving(tmp_path, proxied=True) as player, serving(tmp_path, proxied=True) as restarted:
         before = await tracks(player, first)
         assert await tracks(restarted if restarts else player, then) == before == (1 if first == "even" else 3)
+
+
+@pytest.mark.parametrize(("first", "then"), [("even", "odd"), ("odd", "even")])
+@in_a_loop
+async def test_gstreamer_is_sent_to_hls_by_a_channels_present_cuts(renditions, tmp_path, first, then):
+    LAYOUTS["ffmpeg DASH, timeline"].pack(renditions, film := tmp_path / "film")
+    texts = live_manifests(film)
+    async with serving(tmp_path, proxied=True) as player:
+        for cuts in (first, then):
+            (film / "master.mpd").write_text(texts[cuts])
+            await asyncio.sleep(2 * FRESH_S)
+            async with player.get("/film/master.mpd", headers={"User-Agent": "GStreamer"}) as answer:
+                assert (answer.status, bool(answer.history)) == (200, cuts == "even")
 
 
 @in_a_loop
