@@ -6,7 +6,7 @@
 
 **Cause.** The origin read each subtitle playlist in turn, with no bound, to see whether it could serve it.
 
-**Fix.** It reads them all at once, and leaves out those that have not come within 3 s.
+**Fix.** It reads them all at once, and leaves out those that have not come within 3 s. [A later fix](bug-many-subtitles-were-left-out.md) reads six at a time.
 
 **Cost.** Such a player lacks those languages until it opens the film again, and has only a film's first 64.
 

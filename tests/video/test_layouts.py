@@ -121,6 +121,25 @@ async def test_a_live_segment_that_is_not_listed_yet_is_decoded_rightly_after_a_
     assert await frames(tmp_path / "received.mp4") == high[: len(low) // 2] + low[len(low) // 2 :]
 
 
+STAYS_LOW = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="see journal/bug-a-film-in-two-codecs-stayed-at-its-lowest.md"
+)
+
+
+@pytest.mark.parametrize("scale", [1, pytest.param(2, marks=STAYS_LOW)], ids=["same pictures", "larger pictures"])
+@in_a_loop
+async def test_a_player_with_one_track_is_not_left_a_codec_in_which_it_cannot_step_up(renditions, tmp_path, scale):
+    LAYOUTS["ffmpeg DASH, timeline"].pack(renditions, film := tmp_path / "film")
+    text = (film / "master.mpd").read_text()
+    listed = "".join(f'<Representation id="v{h}" height="{scale * h}" bandwidth="{9_000_000 + h}"/>' for h in HEIGHTS)
+    other = f'<AdaptationSet contentType="video" codecs="vp09">{listed}</AdaptationSet>'
+    (film / "master.mpd").write_text(text.replace("</Period>", other + "</Period>"))
+    async with serving(tmp_path, proxied=True) as player:
+        given = await fetch(player, "/film/master.mpd", headers={"User-Agent": "mpv"})
+        assert given.count(b" height=") == 1 and b"vp09" not in given
+        assert b"vp09" in await fetch(player, "/film/master.mpd", headers={"User-Agent": "Mozilla"})
+
+
 def live_manifests(film):
     """With the renditions cut alike, and with one key frame late."""
     live = 'type="dynamic" availabilityStartTime="2020-01-01T00:00:00Z"'

@@ -114,6 +114,48 @@ async def test_subtitles_are_read_together_and_one_that_stalls_does_not_hold_up_
     assert re.findall(rb'NAME="(text\d)"', master) == [b"text1", b"text2"]
 
 
+@in_a_loop
+async def test_many_subtitles_are_all_listed_from_a_server_that_allows_ten_connections(tmp_path):
+    async def answer(request):
+        if not request.path.startswith("/text"):
+            return web.FileResponse(tmp_path / request.match_info["name"])
+        if connections.locked():
+            raise web.HTTPServiceUnavailable
+        async with connections:
+            await asyncio.sleep(0.1)
+        return web.Response(text="#EXTM3U\n#EXTINF:2,\ntext.vtt\n#EXT-X-ENDLIST\n")
+
+    connections = asyncio.Semaphore(10)
+    for name, size in (("low", "64x36"), ("high", "128x72")):
+        transport_stream(tmp_path / f"{name}.m3u8", 2, f"-s {size} -hls_time 1")
+    listed = "".join(f'#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID="t",NAME="{n}",URI="text{n}.m3u8"\n' for n in range(30))
+    (tmp_path / "master.m3u8").write_text(MASTER.replace("RESOLUTION", 'SUBTITLES="t",RESOLUTION') + listed)
+    async with server(answer) as url, origin(url, Home()) as player:
+        assert (await fetch(player, "/master.m3u8", headers=VLC)).count(b"TYPE=SUBTITLES") == 30
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-vlc-starts-late-with-many-subtitles.md")
+@in_a_loop
+async def test_a_subtitle_segment_costs_a_slow_server_one_answer(tmp_path):
+    async def answer(request):
+        asked.append(request.path)
+        return web.FileResponse(tmp_path / request.match_info["name"])
+
+    asked = []
+    for name, size in (("low", "64x36"), ("high", "128x72")):
+        transport_stream(tmp_path / f"{name}.m3u8", 2, f"-s {size} -hls_time 1")
+    listed = '#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID="t",NAME="en",URI="en.m3u8"\n'
+    (tmp_path / "master.m3u8").write_text(MASTER.replace("RESOLUTION", 'SUBTITLES="t",RESOLUTION') + listed)
+    (tmp_path / "en.m3u8").write_text("#EXTM3U\n#EXTINF:2,\nen.vtt\n#EXT-X-ENDLIST\n")
+    (tmp_path / "en.vtt").write_text("WEBVTT\n")
+    async with server(answer) as url, origin(url, Home()) as player:
+        await fetch(player, "/master.m3u8", headers=VLC)
+        await asyncio.sleep(2 * catalogue.FRESH_S)
+        asked.clear()
+        await fetch(player, "/en.vtt", headers=VLC)
+    assert asked == ["/en.vtt"]
+
+
 # A resumed download
 
 
