@@ -35,5 +35,5 @@ With 120 relays and about four other busy processes on those cores, six runs of 
 
 **Found by** a tester of the fix. A neighbour left the range, came back while this relay was off, and was down or unheard at its restart. Nothing was saved of its base load, so a start took its stream's air.
 
-The figures of relays that are out of range are now saved apart, and are owed if the radio hears them within 12 s of the start. `test_so_are_those_of_one_that_came_back_into_range_while_we_were_off`, in `tests/protocol/guarding/test_reopening.py`, shows it.
+The figures of relays that are out of range are now saved apart, and are owed when the radio hears them again. At first they were dropped 12 s after a start, so a tester showed the same with one more restart. `test_so_are_those_of_one_that_came_back_into_range_while_we_were_off`, in `tests/protocol/guarding/test_reopening.py`, shows it.
 A relay that has come back and died again before the restart is not heard, and then has no more protection than one that was never in range.

@@ -123,8 +123,9 @@ def test_the_seats_of_a_relay_that_has_come_back_into_range_are_kept_through_a_p
     assert_the_seat_is_kept(mesh([link("aA", 0.9), link("bB", 0.9)], *starts, *cut, hears=hears, duration_s=60))
 
 
-def test_so_are_those_of_one_that_came_back_into_range_while_we_were_off():
-    faults = Crash(20, "a"), Crash(29.9, "b"), Restart(30, "a"), Restart(36, "b")
+@pytest.mark.parametrize("earlier", [(), (Crash(7, "a"), Restart(7.5, "a"))], ids=["once", "twice"])
+def test_so_are_those_of_one_that_came_back_into_range_while_we_were_off(earlier):
+    faults = *earlier, Crash(20, "a"), Crash(29.9, "b"), Restart(30, "a"), Restart(36, "b")
     starts = start(0, "bB", "admitted"), start(30.1, "aA", "newcomer", priority=1)
     hears = (Hearing("a", "b", 1, ((0, 5), (25, 60))),)
     links = link("aA", 2.5), link("bB", 0.625)

@@ -68,8 +68,6 @@ class BaseLoads:
         self._expiry = Alarm(peers.clock, self._expire)
         self._save_alarm = Alarm(peers.clock, self._save)
         self._away = dict(self._saved_away)  # the figures from before our start that nobody owes yet
-        if self._away:
-            self._expiry.by(self._began_at + OWED_S)
         for place, load in self._saved.items():
             self._recall(place, load)
 
@@ -228,15 +226,12 @@ class BaseLoads:
         self._expiry.by(until)
 
     def _expire(self) -> None:
-        """Ends the debts that are due, and forgets the saved figures of relays that the radio has not found again."""
+        """Ends the debts that are due, and sets aside the figures of relays that the radio has not found again."""
         now = self._peers.clock.now
         self._debts = {place: debt for place, debt in self._debts.items() if debt.until > now}
         for tag in self._told.keys() - self._peers.by_tag.keys() - {self._peers.tag}:
-            del self._told[tag]
-        if now >= self._began_at + OWED_S:
-            self._away = {}
-        ends = [debt.until for debt in self._debts.values()] + [self._began_at + OWED_S] * bool(self._away)
-        self._expiry.by(min(ends, default=math.inf))
+            self._away |= {(tag, channel): load for channel, load in self._told.pop(tag).items()}
+        self._expiry.by(min([debt.until for debt in self._debts.values()], default=math.inf))
         self._save()
         self._on_debts()
 
