@@ -144,6 +144,20 @@ def test_two_films_to_one_address_have_a_class_each_at_a_later_relay():
     assert len(set(films_classes("10.0.0.3", "10.0.0.3").values())) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-downloads-took-a-films-base-layer.md")
 def test_a_films_class_at_a_later_relay_takes_more_than_tcp():
     assert {flow.protocol for flow in films_classes("10.0.0.3")} - {"tcp"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-films-in-the-queue-of-upper-layers.md")
+def test_a_film_to_a_prefix_has_its_class_at_a_later_relay():
+    """Its `match` names 10.0.0.0/24, but a crossing tells only its `to`."""
+    assert any(flow.destination.prefixlen == 24 for flow in films_classes("10.0.0.3"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-many-films-wait-at-a-later-relay.md")
+def test_the_queues_of_many_passing_films_hold_half_a_second_of_the_link_together():
+    numbers = {f"10.0.0.{n}": FILMS[n] for n in range(16)}
+    films = [Crossing("far", to, to, None, "previous", "next", 1, 250, borrows=True, base_kbps=250) for to in numbers]
+    commands = "\n".join(Classes("mesh0", LightSettings()).change(Pace(6000).carrying(films, numbers), {}, Loans()))
+    limits = [re.search(rf"parent {class_id(each)} .*limit (\d+)", commands)[1] for each in numbers.values()]
+    assert sum(map(int, limits)) / 125 / 6000 <= LAYERED_QUEUE_S

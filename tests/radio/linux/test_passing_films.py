@@ -1,0 +1,58 @@
+"""Real relays: which class a later relay gives to packets with the mark that films share with fifth layers."""
+
+import asyncio
+import re
+import socket
+import time
+
+import pytest
+
+from airfare.model.marks import traffic_class
+from airfare.model.stream import Borrowing, Match, Stream
+from airfare.radio.linux.shaping.classes import BORROWING, FILMS, GRANTED, class_id
+from tests.radio.linux.roofs import PORT, start, udp_socket
+from tests.radio.linux.traffic import until
+
+pytestmark = pytest.mark.realtime
+
+SUBNET = "10.64.1.0/24"
+FILM_PORT, PACKETS, PACKET_BYTES = 443, 100, 1200
+
+
+@pytest.mark.parametrize(
+    ("is_to_the_viewer", "port", "expected"),
+    [(True, FILM_PORT, FILMS[0]), (False, FILM_PORT, BORROWING), (True, PORT, GRANTED)],
+    ids=["udp-film", "film-to-a-prefix", "fifth-layer"],
+)
+def test_a_film_never_shares_the_queue_of_upper_layers_at_a_later_relay(roofs, is_to_the_viewer, port, expected):
+    roofs.wire("a", "b"), roofs.wire("b", "c")
+    _, viewer = roofs.household("c", SUBNET)
+    roofs.route("abc"), roofs.route("abc", SUBNET)
+    roofs.start()
+    later = roofs["b"].namespace
+
+    def sent_bytes():
+        counted = re.search(r"Sent (\d+)", later.run(f"tc -s class show dev to-c classid {class_id(expected)}"))
+        return int(counted[1]) if counted else 0
+
+    def knows_both():
+        rules = later.run("nft list table inet airfare")
+        has_class = class_id(FILMS[0]) in later.run("tc class show dev to-c")
+        return has_class and class_id(FILMS[0]) in rules and (port != PORT or f"{PORT} : goto by_layer" in rules)
+
+    async def story(client):
+        match = Match("udp", destination=SUBNET, destination_port=FILM_PORT, borrows=Borrowing.FIRST)
+        to = viewer if is_to_the_viewer else "10.64.1.77"
+        await start(client, Stream("film", to, ((1500, 50.0),), time.time(), match=match))
+        ladder = tuple((400 * n, 50.0 + n) for n in range(1, 6))
+        await start(client, Stream("news", viewer, ladder, time.time(), port=PORT))
+        await until(knows_both, "the later relay's rules", 30)
+        before = sent_bytes()
+        with udp_socket(roofs["a"].namespace, viewer) as out:
+            out.setsockopt(socket.IPPROTO_IP, socket.IP_TOS, traffic_class(4))
+            for _ in range(2 * PACKETS):
+                out.sendto(bytes(PACKET_BYTES), (viewer, port))
+                await asyncio.sleep(0.01)
+        assert sent_bytes() - before >= PACKETS * PACKET_BYTES
+
+    roofs.play("a", story)
