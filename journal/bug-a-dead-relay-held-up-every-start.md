@@ -40,7 +40,7 @@ Emulated relays send a broadcast once for each neighbour, which made that about 
 ## Still open
 
 - With no other way to the silent relay or to one of its witnesses, starts wait as before. So they do if a witness is dead too, or restarted under 12 s ago. The argument above shows that this cannot be helped when no way exists.
-- A tester found [wrong answers](bug-upper-layers-beside-an-unheard-relay.md) and [a hang](bug-a-start-waited-beside-an-idle-unheard-relay.md) in this fix, and faults [beside 1.0.0](bug-a-testimony-for-the-older-release.md) and [just after a fade](bug-a-testimony-from-before-the-start.md). Those are mended.
+- A tester found [wrong answers](bug-upper-layers-beside-an-unheard-relay.md) and [a hang](bug-a-start-waited-beside-an-idle-unheard-relay.md) in this fix, and faults [beside 1.0.0](bug-a-testimony-for-the-older-release.md) and [just after a fade](bug-a-testimony-from-before-the-start.md). Their entries say what is left of them.
 - A start that does not fit beside the testified seats waits, and is not refused. One that needs more than its share still waits for 40 s, because the silent relay may return to the others and take its own share.
 - A testimony is up to 2 s old. If all inquiries are lost just as the silent relay's link fades, or a stream is rerouted within the spare budget of a link to it, a start that is pending in those 2 s can be admitted although it no longer fits.
   No run has shown that since the copies were doubled.

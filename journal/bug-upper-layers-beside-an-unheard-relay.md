@@ -18,5 +18,9 @@ The two also exchange [usages](../docs/budgets.md#asking-the-others). Each cuts 
 **Tests.** In `tests/protocol/test_unheard_neighbours.py`: `test_no_start_is_squeezed_in_once_a_relay_that_was_given_up_can_be_reached_again`, `test_budgets_do_not_thaw_if_the_way_round_is_back_in_time`, `test_an_overload_ends_when_the_way_round_is_back` and `test_upper_layers_make_way_for_a_start_on_the_other_side`.
 Of 60 random runs of starts and stops in a loss of 90 s, 8 overloaded the channel before. None of 120 did after.
 
-**Cost.** Two more fields each in an inquiry, a testimony and an echo. A dead relay that an emulated radio still hears is asked about every 7 s for good.
+**Cost.** Two more fields each in an inquiry and a testimony, and one in an echo. A dead relay that an emulated radio still hears is asked about every 7 s for good.
 When both relays cut for each other, they cut more than is needed, and stay there until the loss ends or one has no streams.
+
+**Still open.** A tester of this fix rerouted a stream of 40% beside an unheard relay's upper layers. Its base layer ran at once, and the channel was at 130% for 7 s, until the next inquiry told of it.
+Asking at once when a usage rises was not built. `test_upper_layers_make_way_in_time_for_a_stream_that_is_rerouted_beside_an_unheard_relay` is an expected failure.
+By reading, the cut then leaves out [third links](bug-a-start-beside-unheard-layers-and-a-third-link.md), so with one of those the overload can last as long as the loss.

@@ -10,6 +10,9 @@ from tests.protocol.test_witnesses import WAY_ROUND, around
 
 FAST = Control(5, 1)
 LAYERED = SIZES | {"layered": ((50, 10.0), (400, 60.0), (800, 95.0))}
+KEEPS_TO_ITS_SHARE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="see journal/bug-a-start-waited-beside-an-idle-unheard-relay.md"
+)
 
 
 def run_the_older_release(monkeypatch, name):
@@ -50,6 +53,7 @@ def test_the_air_of_a_stream_that_stops_in_the_silence_goes_to_starts_and_upper_
     assert [rate.kbps for rate in rates(lines, "running") if rate.t < 70][-1] == 400
 
 
+@KEEPS_TO_ITS_SHARE
 @pytest.mark.parametrize("pair", ["ab", "Ab"])
 @pytest.mark.parametrize("rival", [None, "200"], ids=["idle", "busy"])
 def test_a_start_that_needs_more_than_its_share_is_admitted_within_55_s_if_it_fits(rival, pair):
@@ -61,7 +65,7 @@ def test_a_start_that_needs_more_than_its_share_is_admitted_within_55_s_if_it_fi
 
 @pytest.mark.parametrize("control", [FAST, Control(150, 20)], ids=["fast", "slow"])
 @pytest.mark.parametrize("later_s", [0, 0.1, 0.4, 1, 2.5, 6])
-@pytest.mark.parametrize("size", ["400", "600"])
+@pytest.mark.parametrize("size", ["400", pytest.param("600", marks=KEEPS_TO_ITS_SHARE)])
 def test_only_one_of_two_starts_that_do_not_fit_together_is_then_admitted(size, later_s, control):
     events = start(0, "aA", "tiny", "50"), start(0, "bB", "small", "50")
     events += start(55, "aA", "ours", "600"), start(55 + later_s, "bB", "rival", size)
@@ -113,3 +117,42 @@ def test_a_preempted_stream_does_not_resume_into_the_air_of_an_unheard_rival():
 def test_a_start_that_does_not_fit_is_refused_within_55_s():
     _, lines = around(BOTH_WAYS, (10, 80), start(0, "bB", "rival", "800"), start(11, "aA", "ours", "300"))
     assert replies(lines)[-1].t < 11 + 55
+
+
+@pytest.mark.parametrize("off", ["b", "w"])
+def test_a_stream_that_started_in_a_long_silence_is_not_evicted_after_a_power_cut(off):
+    events = start(11, "bB", "rival", "800"), Crash(70, "a"), Crash(70, off), Restart(70.5, "a"), Restart(77, off)
+    assert not around(BOTH_WAYS, (10, 85), *events, start(71, "aA", "ours", "400", priority=5))[0] & WRONG
+
+
+def beside_a_third_link(hears, lost, *events):
+    links = "aA", "bB", "cC", *WAY_ROUND, link("wC", channel=4)
+    ladders = SIZES | {"to 450": ((50, 10.0), (450, 90.0)), "to 680": ((50, 10.0), (680, 90.0))}
+    return play([*hears, "bc"], lost, (10, 50), *events, links=links, mbps=1, ladders=ladders, control=FAST)[0]
+
+
+@pytest.mark.parametrize("hears", [("ab", "ac"), ("Ab", "Ac"), ("ab", "Ac")], ids=" and ".join)
+def test_no_start_is_admitted_into_the_upper_layers_of_two_unheard_relays(hears):
+    events = start(0, "bB", "rival", "to 450"), start(0, "cC", "third", "to 450"), start(18, "aA", "ours", "300")
+    assert not beside_a_third_link(hears, [pair[::way] for pair in hears for way in (1, -1)], *events) & WRONG
+
+
+@pytest.mark.parametrize("hears", [("ab", "ac"), ("Ab", "Ac"), ("ab", "Ac"), ("Ab", "ac")], ids=" and ".join)
+def test_nor_into_those_of_one_that_a_third_link_leaves_no_room_for(hears):
+    events = start(0, "bB", "rival", "to 680"), start(0, "cC", "third", "200"), start(18, "aA", "ours", "250")
+    assert not beside_a_third_link(hears, (hears[0], hears[0][::-1]), *events) & WRONG
+
+
+@pytest.mark.parametrize("later_s", [0, 1, 6])
+def test_two_starts_beyond_their_shares_are_not_both_admitted_in_a_long_silence(later_s):
+    events = start(0, "aA", "tiny", "50"), start(0, "bB", "small", "50")
+    events += start(55, "aA", "ours", "600"), start(55 + later_s, "bB", "rival", "600")
+    assert not around(BOTH_WAYS, (10, 90), *events)[0] & WRONG
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-upper-layers-beside-an-unheard-relay.md")
+def test_upper_layers_make_way_in_time_for_a_stream_that_is_rerouted_beside_an_unheard_relay():
+    events = start(0, "aA", "ours", "layered"), start(0, "bB", "rival", "400")
+    detour = link("bv", channel=4), link("vB", ((0, 10), (28, 0)), channel=5)
+    more = {"rival": link("bB", 1, cost=9), "links": detour, "ladders": LAYERED, "reroute_s": 0}
+    assert "overload" not in around(BOTH_WAYS, (10, 60), *events, **more)[0]

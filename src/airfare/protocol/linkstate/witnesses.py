@@ -13,7 +13,6 @@ Two live relays that cannot hear each other also exchange *usages* in this way, 
 import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from random import Random
 from typing import NamedTuple
 
 from airfare.protocol.clock import Alarm
@@ -25,7 +24,6 @@ from airfare.protocol.constants import (
     MAX_HEARD,
     MAX_LOAD,
     PERMILLE,
-    PRESUMED_DEAD_S,
     QUICK_INQUIRY_GAP_S,
     REQUEST_S,
     SLOW_INQUIRY_GAP_S,
@@ -67,12 +65,10 @@ class Usage(NamedTuple):
 class Case:
     """What we have been told of one neighbour since it fell silent."""
 
-    opened_at: float
     alive_at: float  # when it last asked or answered, or else fell silent
     answered_at: float  # the same, for answers alone
     asked_at: dict[int, float] = field(default_factory=dict)  # by the number of each inquiry that is open
     last_asked_at: float = -math.inf
-    backs_off_until: float = -math.inf
     own: Word | None = None  # what it last said itself
     words: dict[int, Word] = field(default_factory=dict)  # by witness
     witnesses: set[int] | None = None  # all that it hears, according to any of them
@@ -91,23 +87,13 @@ class Case:
         until = min(asked_at + TESTIMONY_S, now + TESTIMONY_GAPS * (SLOW_INQUIRY_GAP_S if is_fast else INQUIRY_GAP_S))
         word = Word(max(testimony.base_load, testimony.seats), testimony.seats, until, number)
         if testimony.author == silent:
-            self._back_off_if_it_asks_for_air(word, silent, now)
-            self.own = word._replace(until=now) if testimony.makes_way or now < self.backs_off_until else word
+            self.own = word._replace(until=now) if testimony.makes_way else word
             self.alive_at = self.answered_at = now
         elif last or len(self.words) <= MAX_HEARD:
             self.words[testimony.author] = word
         if testimony.hears is not None and len(self.witnesses or ()) <= MAX_HEARD:
             self.witnesses = {*(self.witnesses or ()), *testimony.hears}
         return True
-
-    def is_old(self, now: float) -> bool:
-        """Whether a dead neighbour would have been given up, so that a live one is left only what it says it takes."""
-        return now >= self.opened_at + PRESUMED_DEAD_S
-
-    def _back_off_if_it_asks_for_air(self, word: Word, silent: int, now: float) -> None:
-        """Without shares, two starts could ask for the same air, and give it up for each other, in step for ever."""
-        if self.is_old(now) and self.own and word.most > self.own.most + BASE_LOAD_STEP:
-            self.backs_off_until = now + Random(silent ^ word.number).uniform(0, 2 * TESTIMONY_S)
 
     def has_own_word(self, now: float) -> bool:
         return self.own is not None and now < self.own.until
