@@ -10,4 +10,4 @@
 But a tester of that fix found that it [lost half of an offloaded burst](bug-an-offloaded-burst-loses-its-end.md) at 300 and 500 kbps, which had arrived whole. Loss is worse than delay.
 Room for one frame was tried too, and CUBIC then got 73% of 200 kbps at a round trip of 150 ms. Under 115 kbps even one frame takes over 0.1 s.
 
-**The test.** `test_a_slow_streams_queue_holds_a_tenth_of_a_second` is an expected failure.
+**The test.** `test_a_slow_streams_queue_holds_a_tenth_of_a_second` is an expected failure. `test_a_slow_streams_queue_holds_ten_frames` checks the bound that is kept.

@@ -161,3 +161,10 @@ def test_the_queues_of_many_passing_films_hold_half_a_second_of_the_link_togethe
     commands = "\n".join(Classes("mesh0", LightSettings()).change(Pace(6000).carrying(films, numbers), {}, Loans()))
     limits = [re.search(rf"parent {class_id(each)} .*limit (\d+)", commands)[1] for each in numbers.values()]
     assert sum(map(int, limits)) / 125 / 6000 <= LAYERED_QUEUE_S
+
+
+@pytest.mark.parametrize("kbps", [500, 230, 200])
+def test_a_slow_streams_queue_holds_ten_frames(kbps):
+    shapers = {STREAMS.start: Shaper(kbps, layered=False)}
+    commands = "\n".join(Classes("mesh0", LightSettings()).change(None, shapers, Loans()))
+    assert int(re.search(rf"parent {class_id(STREAMS.start)} .*limit (\d+)", commands)[1]) == 10 * FRAME_BYTES
