@@ -4,18 +4,29 @@ import pytest
 from msgspec.structs import replace
 
 from airfare.model import stream
-from airfare.model.stream import Cause, State, Why
-from airfare.protocol.constants import REMEMBER_S
+from airfare.model.stream import Cause, Result, State, Why
+from airfare.protocol.constants import MAX_TERMS, REMEMBER_S
 from airfare.protocol.ledger import doubt, history
 from airfare.protocol.wire import name_hash
 from airfare_lab.scenario import Crash, Restart
-from tests.protocol.ledger.stars import confirmed, crash, in_doubt, listing, play, replicas, restart, star
+from tests.protocol.ledger.stars import (
+    SERVES_WITHIN_S,
+    confirmed,
+    crash,
+    in_doubt,
+    listing,
+    play,
+    replicas,
+    restart,
+    star,
+)
 from tests.protocol.ledger.test_gaps import CAM, start_and_follow
 from tests.protocol.ledger.test_merges import COPY, NEW, OWN, THEIRS, after
 from tests.protocol.meshes import ask, link, mesh
 
 MERGED = doubt.of_a_merge(NEW, COPY, OWN)
 JOINED, LATER = history.joined(OWN, COPY), replace(COPY, version=(2, 20))
+OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-what-only-a-redirect-knows.md")
 
 
 @pytest.mark.parametrize("away_s", [0, REMEMBER_S + 20], ids=["abandoned", "and forgotten"])
@@ -70,8 +81,7 @@ def test_a_stop_of_a_stream_that_was_abandoned_already_holds_in_the_other_histor
     assert after(running, stopped, own, ledger.manifest).end
 
 
-@pytest.mark.parametrize("order", ["abc", "bac", "bca"])
-def test_a_stopped_stream_waits_for_the_voters_that_only_a_redirect_names(order):
+def stopped_behind_redirects():
     """a misses the stop, by when p, q and r are the replicas. h goes on with g, which it had never met."""
     links = [link(f"h{name}", 90 - n, channel=n + 1) for n, name in enumerate("abcpqrg")]
     simulation = play(mesh(links, *crash(0, "pqrg"), Crash(13, "a"), *restart(14, "pqr"), duration_s=300))
@@ -84,10 +94,91 @@ def test_a_stopped_stream_waits_for_the_voters_that_only_a_redirect_names(order)
         confirmed(simulation, stream.Cap("cam", 1000 + t))
     assert replicas(simulation, 70) == "pqr"
     confirmed(simulation, stream.Stop("cam"))
-    returns = [Restart(160 + 5 * n, name) for n, name in enumerate(order)]
-    simulation.add(*crash(80, "hbcpqr"), *restart(81, "hg", "empty"), *returns, *restart(185, "pqr"))
+    simulation.add(*crash(80, "hbcpqr"), *restart(81, "hg", "empty"), *restart(185, "pqr"))
+    return simulation
+
+
+@pytest.mark.parametrize("order", ["abc", "bac", "bca"])
+def test_a_stopped_stream_waits_for_the_voters_that_only_a_redirect_names(order):
+    simulation = stopped_behind_redirects()
+    simulation.add(*(Restart(160 + 5 * n, name) for n, name in enumerate(order)))
     assert not listing(simulation, 180)
     assert listing(simulation, 200) == {}
+
+
+@OPEN
+def test_a_stopped_stream_waits_although_the_home_has_restarted_since_it_read_the_redirects():
+    simulation = stopped_behind_redirects()
+    simulation.add(*restart(150, "bc"), Crash(160, "h"), Restart(161, "h"), Restart(170, "a"))
+    assert not listing(simulation, 180)
+    assert listing(simulation, 200) == {}
+
+
+@pytest.mark.parametrize("restarts", [2, MAX_TERMS + 1])
+def test_a_refused_start_does_not_run_however_often_the_home_had_restarted(restarts):
+    """x has the start, whose answer is lost. Its repeat is refused, as x is off. h later goes on with v and d."""
+    simulation = play(star("xyzvd", *crash(0, "vd"), duration_s=400))
+    simulation.run_until(30)
+    confirmed(simulation, unanswered_since(29.9, simulation))
+    simulation.add(*crash(simulation.now + 0.5, "hx"), Restart(simulation.now + 1, "h"))
+    simulation.run_until(simulation.now + 2)
+    while (result := ask(simulation, "h", unanswered_since(29.9, simulation)).result) is Result.UNAVAILABLE:
+        simulation.run_until(simulation.now + 1)
+    assert result is Result.REFUSED
+    assert simulation.now < 60
+    for t in range(60, 60 + 10 * restarts, 10):
+        simulation.add(Crash(t, "h"), Restart(t + 1, "h"))
+    simulation.add(*crash(200, "hyz"), Restart(201, "h", "empty"), *restart(201, "vd"))
+    simulation.add(Restart(280, "x"), Restart(285, "y"), Restart(290, "z"))
+    assert listing(simulation, 300) == {}
+
+
+@pytest.mark.parametrize("restarts", [2, MAX_TERMS + 1])
+def test_nor_does_a_stream_whose_stop_has_been_forgotten(restarts):
+    simulation = play(star("xyzvd", *crash(0, "vd"), Crash(35, "x"), duration_s=1100))
+    simulation.run_until(30)
+    confirmed(simulation, replace(CAM, stream=replace(CAM.stream, to="y")))
+    confirmed(simulation, stream.Cap("cam", 2000))
+    for t in range(40, 40 + 10 * restarts, 10):
+        simulation.add(Crash(t, "h"), Restart(t + 1, "h"))
+    simulation.run_until(40 + 10 * restarts)
+    confirmed(simulation, stream.Stop("cam"))
+    simulation.add(*crash(900, "hyz"), Restart(901, "h", "empty"), *restart(901, "vd"))
+    simulation.add(Restart(980, "x"), Restart(985, "y"), Restart(990, "z"))
+    assert listing(simulation, 1000) == {}
+
+
+@OPEN
+def test_a_forgotten_stop_holds_although_no_copy_lists_the_term_of_the_start():
+    """h restarts 13 times before x goes off, and 13 times after."""
+    simulation = play(star("xyzvd", *crash(0, "vd"), Crash(200, "x"), duration_s=1300))
+    simulation.run_until(30)
+    confirmed(simulation, replace(CAM, stream=replace(CAM.stream, to="y")))
+    confirmed(simulation, stream.Cap("cam", 2000))
+    for t in *range(40, 170, 10), *range(210, 340, 10):
+        simulation.add(Crash(t, "h"), Restart(t + 1, "h"))
+    simulation.run_until(345)
+    confirmed(simulation, stream.Stop("cam"))
+    simulation.add(*crash(1100, "hyz"), Restart(1101, "h", "empty"), *restart(1101, "vd"))
+    simulation.add(Restart(1180, "x"), Restart(1185, "y"), Restart(1190, "z"))
+    assert listing(simulation, 1200) == {}
+
+
+def unanswered_since(t, simulation, start=CAM):
+    return replace(start, unanswered=True, waited_s=simulation.now - t)
+
+
+@pytest.mark.parametrize("to", ["v", pytest.param("x", marks=OPEN)], ids=["another body", "the same body"])
+def test_a_new_start_waits_only_until_the_void_stream_of_its_name_is_abandoned(to):
+    faults = *crash(20, "hxyz"), Restart(21, "h", "empty"), Restart(100, "x")
+    simulation = play(star("xyzvd", *faults, duration_s=300))
+    simulation.run_until(10)
+    start_and_follow(simulation)
+    simulation.run_until(106)
+    start = replace(CAM, stream=replace(CAM.stream, to=to))
+    while ask(simulation, "h", unanswered_since(105, simulation, start)).result is not Result.OK:
+        assert simulation.now < 105 + SERVES_WITHIN_S
+        simulation.run_until(simulation.now + 1)
 
 
 def test_a_merged_stream_that_nobody_follows_leaves_its_name_free():

@@ -135,6 +135,11 @@ class Comparison:
             return self._others[stamp[0]].incarnation > self._unlisted
         return not self._unlisted and self._terms.keys().isdisjoint(self._others)  # It lists all that it has known.
 
+    def is_far_past(self, stamp: Stamp | None) -> bool:
+        """Whether a write's term, which only the other lists, is below all that this one still lists."""
+        term = self._others.get(stamp[0]) if stamp else None
+        return term is not None and term.id not in self._terms and term.incarnation <= self._unlisted
+
     def has_ruled_out(self, stamp: Stamp | None) -> bool:
         """Whether a write that it lacks was never committed, unless an exact proof was misled by two bad disks."""
         return stamp is not None and stamp[0] in self._terms and self._terms[stamp[0]].is_over

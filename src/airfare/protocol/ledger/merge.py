@@ -57,7 +57,8 @@ def merged(sessions: Iterable[Saved], own: Manifest, copied: Mapping[str, Saved]
 def _as_the_copy_left_it(ours: Saved, theirs: Saved | None, copy: Manifest, they: Comparison) -> Saved:
     """Brings a merged start that is still in doubt up to date, as if the later of two copies had come back first."""
     is_in_the_copy = theirs is not None and _is_one_stream(ours, theirs)
-    if not (ours.doubt and doubt.is_of_a_merge(ours.doubt) and (is_in_the_copy or they.has(ours.born))):
+    has_known_it = is_in_the_copy or they.has(ours.born) or they.is_far_past(ours.born)
+    if not (ours.doubt and doubt.is_of_a_merge(ours.doubt) and has_known_it):
         return ours
     if not (ours.end or is_in_the_copy):  # It was refused, or has ended long ago. A later stream may have its name.
         ours = replace(ours, doubt=replace(ours.doubt, known=False))
