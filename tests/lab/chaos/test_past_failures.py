@@ -147,6 +147,8 @@ def test_starts_and_resumptions_are_in_time_after_many_crashes():
         50019245: {"stall": 5},
         50019298: {"stall": 5},
         51000087: {"recovery": None},
+        71000422: {"stall": 26},
+        71001764: {"resume": None},
     }
     assert not [seed for seed, most_s in bounds.items() if replay_untraced(seed, **most_s)]
 
