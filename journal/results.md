@@ -2,6 +2,51 @@
 
 ## Toward 1.1.0
 
+These are of the third round of fixes since `60a44b9`. Each figure names its commit. Small repairs to the ledger, admission, the queues and the origin came after `06eaeef`, and no tester has tried those.
+
+| check | result |
+| --- | --- |
+| [`make outside`](independent-check.md) | OUTSIDE |
+| Testers, on real processes | Three found 30 bugs, in the core, the clients and the operator's tools. Eleven testers of fixes made 49 more reports, many of them of regressions. **The last ones still found lost data and wrong answers** |
+| 10,800 fresh chaos runs, on commits from `b4368f7` to `e8085b3` | 21 failed: 11 by a dip in utility, nearly all just before a late start, and 10 by lateness. None lost a change, squeezed a start in or refused one wrongly. 151 had a late start, and 107 waited for dead relays |
+| 1,000 fresh busy trunks, at `21a32c3` | All kept every promise |
+| 1,000 real relays, at `640f750`, on a machine that had other work; about 1% stolen | **It fails.** 24 starts were late, 7 had their `ok` before their first grant, and the picture was 0.811. The same evening, simulated, broke nothing and had 0.924. The missing grants have [probably been mended](bug-a-start-in-a-power-cut-is-late.md), but the run has not been repeated |
+| `make verify`, at `21a32c3` | 887 cases and 49 million states pass. **They do not model the merge of two histories** |
+| Long outages of the ledger | 2,000 of 2,000 random runs were right at `6d016c7`, and 300 of 300 at `b96c919` |
+| `make hwsim`, `make deb`, and `make deb-test` for amd64, at `06eaeef` | All pass. One earlier `deb-test` failed on crowded cores. The queues have changed once since |
+| `test_valley.py` as six copies on four cores, at `df6d3e6` | 30 of 30. It was 28 of 30 just before that fix |
+| `make players`, at about `8a47584`, on seven crowded cores | **It fails.** 55 cases passed, 9 failed as they do from nginx, and 2 live ones froze too long in the fade. The origin has changed since |
+| `make demo` and `make packets`, just before `df6d3e6` | Both passed. Two later runs of `storm` failed because ns-3 fell behind |
+
+What the fixes cost, simulated on seed 44. The new figures are of `473bb16`, and neither scenario broke a promise.
+
+| | `evening`, at `60a44b9` | after the second round | now | `faults`, at `60a44b9` | after the second round | now |
+| --- | --- | --- | --- | --- | --- | --- |
+| Picture | 0.9748 | 0.956 | 0.961 | 0.9465 | 0.9164 | 0.923 |
+| Switches a minute | 1.84 | 2.73 | 2.45 | | 5.36 | 5.28 |
+| The slowest 1% of starts, s | 3.68 | 3.70 | 3.67 | | 3.25 | 3.27 |
+| Control traffic, kbps: mean, and busiest relay | 7.1, 112 | 11.4, 251 | 11.4, 247 | 11.0 | 16.7, 312 | 17.0, 308 |
+| Syncs a minute | 5.7 | 21.4 | 21.8 | | 26.5 | 26.0 |
+
+Most of the fall in picture on `evening` is the price of [one fix for the 2 s](bug-overload-while-capacity-slides.md), which took it from 0.972 to 0.960.
+A Wi-Fi village with a crash [served 89% and 90%](bug-a-dead-relay-held-up-every-start.md) on two seeds, where it had served 61% and 78%. That was before the fix was narrowed, and has not been measured since.
+
+### What is open
+
+[The known issues](../README.md#known-issues) have every open bug, and [the journal](README.md#bugs) has the attempts. The worst:
+
+- **Lost or undone changes.** Two old disks, while the right one is off. Two histories that conflict or parted long ago. A rollback while a stream is in doubt. A late request without a number.
+  [After one empty disk and an abandonment, a stale copy can run a stopped or refused stream.](bug-what-only-a-redirect-knows.md) The merge brought that in, and was kept because it mends several losses.
+- **Wrong answers.** A start can be squeezed in after 40 s of total loss with no way round. A stream that resumes or is rerouted beside an unheard relay can overload the air. A seat beyond a break can still get a start refused.
+  At a later relay, films to one address share a queue, and can fall under their base layers. Some unusual DASH titles and `.ts` sources come out wrong.
+- **Lateness that the fixes caused.** A start that needs more than its share waits 43 s beside a dead relay, and until the loss ends beside one that only others hear. A backlog of short streams can take 35 s, where its last starts used to be refused.
+  An overload can last 4.1 s if a far start is admitted in a fade.
+- **Fault tests that became expected failures,** each beside a twin or with a bound: the backlog of short streams; several saved chaos runs and starts that were sent in an outage; a start beside two boxes with one name; the 2 s at a far start; a void stream that returns in doubt.
+  The emulator's power cut is as strict again as at `60a44b9`.
+- **Not run on this code:** `make mutants`, 1,000 real relays on a quiet machine, 20,000 chaos runs on one commit, `make deb-test` for arm64, and `make test` ten times or on 2 cores.
+
+## After the second round of fixes
+
 These are of the second round of fixes since `60a44b9`, whose last change of code is `40891cd`. Each figure names its commit.
 
 | check | result |
@@ -29,7 +74,7 @@ What the fixes cost, simulated on seed 44. The new figures are of `02ba111`, and
 | Control traffic, kbps: mean, and busiest relay | 7.1, 112 | 10.6, 244 | 11.4, 251 | 11.0 | 14.5, 307 | 16.7, 312 |
 | Syncs a minute | 5.7 | 10.9 | **21.4** | | 16.0 | 26.5 |
 
-### What is open
+### What was open after it
 
 [The known issues](../README.md#known-issues) have every open bug, and [the journal](README.md#bugs) has the attempts. The worst:
 
