@@ -153,6 +153,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A start was squeezed in beside a link that had faded while its guard was away](bug-a-fade-that-only-the-receiver-saw.md)
 - [One false report disabled a home for good](bug-a-false-incarnation.md)
 - [A plain file waits for 15 s after a film of a low rate](bug-a-file-waits-after-a-low-film.md)
+- [A film in two codecs stayed at its lowest rendition](bug-a-film-in-two-codecs-stayed-at-its-lowest.md)
 - [A film with SD and HD in two sets was refused, or froze](bug-a-film-in-two-sets-was-refused.md)
 - [A film waited for all of its subtitles](bug-a-film-waited-for-its-subtitles.md)
 - [A follower stayed ahead of its home once the absent copies were given up](bug-a-follower-ahead-of-an-old-branch.md)
@@ -243,6 +244,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A slow subscription stalled a new stream](bug-a-slow-subscription-stalls-a-new-stream.md)
 - [A stale copy ran a start that had been refused](bug-a-stale-copy-ran-a-refused-start.md)
 - [A stalled stream passed after a restart or a power cut](bug-a-stalled-stream-passes-after-a-restart.md)
+- [A start was admitted into an unheard relay's upper layers beside a third link](bug-a-start-beside-unheard-layers-and-a-third-link.md)
 - [A start that a power cut interrupted was late](bug-a-start-in-a-power-cut-is-late.md)
 - [A start waited without end beside an idle relay that only others heard](bug-a-start-waited-beside-an-idle-unheard-relay.md)
 - [A start waited for ever beside a dead relay](bug-a-start-waits-for-ever.md)
@@ -251,6 +253,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A stop was undone by its stream's start](bug-a-stop-that-was-not-saved.md)
 - [A neighbour that no disk named undid later changes, and its own were never salvaged](bug-a-stranger-outranked-the-home.md)
 - [A running home took an overlooked copy for its successor's](bug-a-stranger-passes-for-a-successor.md)
+- [A stream that was admitted beyond its share was evicted](bug-a-stream-beyond-its-share-was-evicted.md)
 - [A stream stayed late after a cut](bug-a-stream-stays-late-after-a-cut.md)
 - [A stream that nobody followed lost its rank in a crash, however long it had run](bug-a-stream-that-nobody-followed-lost-its-rank.md)
 - [A sudden fade on 802.11 costs base packets](bug-a-sudden-fade-on-wifi.md)
@@ -310,6 +313,8 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A start evicted a stream after every disk near its link was lost](bug-every-nearby-disk-lost.md)
 - [Faint neighbours kept every start waiting in a village](bug-faint-neighbours-stop-starts.md)
 - [Pauses or crashes in a row put off a stall](bug-faults-in-a-row.md)
+- [Some films filled the queue of upper layers](bug-films-in-the-queue-of-upper-layers.md)
+- [Films to one address share a queue at later relays](bug-films-to-one-address-share-a-queue.md)
 - [A household's flood of port 7401 took the relay's processor](bug-flood-of-the-relays-port.md)
 - [A start was refused although another client had just followed its stream](bug-followed-and-then-refused.md)
 - [A household behind an observing relay forged the base layer's mark](bug-forged-marks-behind-an-observer.md)
@@ -320,6 +325,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A gate ignored the order to stop](bug-gate-ignored-its-stop.md)
 - [A gate stopped an app's stream](bug-gate-stopped-an-apps-stream.md)
 - [After 300 s a home went on without its replicas, and overwrote them](bug-going-on-without-the-replicas.md)
+- [GStreamer was held to an earlier player's decision](bug-gstreamer-was-held-to-an-old-decision.md)
 - [A half-copied film became half a title](bug-half-a-film-became-a-title.md)
 - [`airfare ladder` published half a title](bug-half-a-title.md)
 - [Half an AVI, FLV or MXF file became half a title](bug-half-an-avi-became-a-title.md)
@@ -339,6 +345,8 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A live segment changed its number](bug-live-segments-change-their-numbers.md)
 - [A relay whose plans outlasted a timeout never ran a stream again](bug-long-plans-stalled-every-stream-for-good.md)
 - [A lying relay could fill the map's memory](bug-lying-relay-fills-the-maps-memory.md)
+- [Many films wait long at a later relay](bug-many-films-wait-at-a-later-relay.md)
+- [A film with many subtitles lost most of them](bug-many-subtitles-were-left-out.md)
 - [Thousands of waiting caps are answered late](bug-many-waiting-caps.md)
 - [Marks are lost for some seconds when a bridged radio's address changes](bug-marks-are-lost-when-a-radio-is-replaced.md)
 - [Missing rules were neither reported nor made again](bug-missing-rules.md)
@@ -405,6 +413,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [Some players got the wrong language](bug-the-wrong-language.md)
 - [A moving stream is thinned to nothing, and never told](bug-thinned-while-moving.md)
 - [Three chaos runs were late](bug-three-late-chaos-runs.md)
+- [Three kinds of recording are packed out of step](bug-three-recordings-that-are-packed-out-of-step.md)
 - [The files that take tokens could be read by all](bug-token-files-readable.md)
 - [A follower was told `stopped`, and the stream then ran](bug-told-stopped-and-then-admitted.md)
 - [A link in over 2,048 groups refused and preempted streams that fitted](bug-too-many-groups.md)
@@ -427,9 +436,11 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [Viewers got video with no stream](bug-video-with-no-stream.md)
 - [A visitor could fill the map's memory](bug-visitor-fills-the-maps-memory.md)
 - [VLC lost an HLS film's subtitles](bug-vlc-lost-the-subtitles.md)
+- [VLC starts late with many subtitles behind a slow server](bug-vlc-starts-late-with-many-subtitles.md)
 - [Starts that waited beside a dead relay kept the picture low](bug-waiting-starts-unsettle-their-rivals.md)
 - [A home waited twice for dead replicas](bug-waiting-twice-for-dead-replicas.md)
 - [A web page could follow a stream](bug-web-page-follows-a-stream.md)
+- [What only a redirect knows of](bug-what-only-a-redirect-knows.md)
 - [`why` showed a cap that was not saved](bug-why-showed-an-unsaved-cap.md)
 - [Wrong bytes were served as a segment](bug-wrong-bytes-as-a-segment.md)
 - [A zero in a capacity file gave the bare figure](bug-zero-in-a-capacity-file.md)

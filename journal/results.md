@@ -36,7 +36,7 @@ A Wi-Fi village with a crash [served 89% and 90%](bug-a-dead-relay-held-up-every
 [The known issues](../README.md#known-issues) have every open bug, and [the journal](README.md#bugs) has the attempts. The worst:
 
 - **Lost or undone changes.** Two old disks, while the right one is off. Two histories that conflict or parted long ago. A rollback while a stream is in doubt. A late request without a number.
-  [After one empty disk and an abandonment, a stale copy can run a stopped or refused stream.](bug-what-only-a-redirect-knows.md) The merge brought that in, and was kept because it mends several losses.
+  [After one empty disk and an abandonment, a stale copy can run a stopped stream.](bug-what-only-a-redirect-knows.md) The merge brought that in, and was kept because it mends several losses.
 - **Wrong answers.** A start can be squeezed in after 40 s of total loss with no way round. A stream that resumes or is rerouted beside an unheard relay can overload the air. A seat beyond a break can still get a start refused.
   At a later relay, films to one address share a queue, and can fall under their base layers. Some unusual DASH titles and `.ts` sources come out wrong.
 - **Lateness that the fixes caused.** A start that needs more than its share waits 43 s beside a dead relay, and until the loss ends beside one that only others hear. A backlog of short streams can take 35 s, where its last starts used to be refused.
