@@ -325,6 +325,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A gate ignored the order to stop](bug-gate-ignored-its-stop.md)
 - [A gate stopped an app's stream](bug-gate-stopped-an-apps-stream.md)
 - [After 300 s a home went on without its replicas, and overwrote them](bug-going-on-without-the-replicas.md)
+- [GStreamer died at a live manifest's refresh](bug-gstreamer-died-at-a-refresh.md)
 - [GStreamer was held to an earlier player's decision](bug-gstreamer-was-held-to-an-old-decision.md)
 - [A half-copied film became half a title](bug-half-a-film-became-a-title.md)
 - [`airfare ladder` published half a title](bug-half-a-title.md)

@@ -185,7 +185,7 @@ async def test_gstreamer_is_sent_to_hls_by_a_channels_present_cuts(renditions, t
             (film / "master.mpd").write_text(texts[cuts])
             await asyncio.sleep(2 * FRESH_S)
             async with player.get("/film/master.mpd", headers={"User-Agent": "GStreamer"}) as answer:
-                assert (answer.status, bool(answer.history)) == (200, cuts == "even")
+                assert answer.status == 200 and (await answer.text()).startswith("#EXTM3U") == (cuts == "even")
 
 
 @in_a_loop

@@ -34,6 +34,8 @@ SEGMENT_OF = "airfare-segment-of"
 """In the URL of a segment whose rendition the origin chooses: its manifest. The player may never ask for that again."""
 IN_TOWN = "airfare-in-town"
 """In the URL of a channel that the viewer's village will not take, so that the town does not send it back there."""
+AS_DASH = "airfare-as-dash"
+"""In the URL of a live manifest that GStreamer plays as DASH, so that it is not sent on to HLS at a refresh."""
 TCP_INFO_MIN_RTT = struct.Struct("148xI")
 """Where Linux's `tcp_info` has the shortest round trip, in microseconds."""
 _PATH = re.compile(f"(?P<prefix>{PREFIX})(?P<path>/.*)")
