@@ -163,6 +163,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [Harmless power cuts pushed out the gap that mattered](bug-a-gap-was-pushed-out.md)
 - [A gate filled its relay's memory of stops](bug-a-gate-fills-the-memory-of-stops.md)
 - [A gate stopped a stream after 3 s, and not 15](bug-a-gate-forgets-the-first-burst.md)
+- [A restarted gate stopped its old streams one at a time](bug-a-gate-stopped-its-old-streams-in-turn.md)
 - [A group that does not exist](bug-a-group-that-does-not-exist.md)
 - [A large download was cut after a minute's outage](bug-a-held-download-is-cut.md)
 - [A home overwrites what its replacement has confirmed](bug-a-home-overwrites-its-replacement.md)
