@@ -401,6 +401,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [Of 3,000 streams that were closed at once, half were never stopped](bug-streams-closed-at-once-are-not-stopped.md)
 - [Starts were refused for streams that were counted twice](bug-streams-counted-twice.md)
 - [After a crash, one stream was shaped to another's grant](bug-streams-swapped-classes-after-a-crash.md)
+- [Subtitles kept a playlist past GStreamer's timeout](bug-subtitles-outlasted-gstreamers-patience.md)
 - [A home whose machine had been suspended resumed its sender on a dead path](bug-suspended-machine.md)
 - [The emulator hung on restarting a relay with a large old disk](bug-the-emulator-cuts-a-large-order.md)
 - [The gate kept its old settings](bug-the-gate-kept-its-old-settings.md)

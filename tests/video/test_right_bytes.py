@@ -134,6 +134,23 @@ async def test_many_subtitles_are_all_listed_from_a_server_that_allows_ten_conne
         assert (await fetch(player, "/master.m3u8", headers=VLC)).count(b"TYPE=SUBTITLES") == 30
 
 
+@in_a_loop
+async def test_subtitles_from_a_slow_server_do_not_keep_a_playlist_past_gstreamers_patience(tmp_path):
+    async def answer(request):
+        await asyncio.sleep(delays_s.pop() if delays_s else 2 * request.path.startswith("/text"))
+        if request.path.startswith("/text"):
+            return web.Response(text="#EXTM3U\n#EXTINF:2,\ntext.vtt\n#EXT-X-ENDLIST\n")
+        return web.FileResponse(tmp_path / request.match_info["name"])
+
+    delays_s = [3.5, 3.5]
+    for name, size in (("low", "64x36"), ("high", "128x72")):
+        transport_stream(tmp_path / f"{name}.m3u8", 2, f"-s {size} -hls_time 1")
+    listed = "".join(f'#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID="t",NAME="{n}",URI="text{n}.m3u8"\n' for n in range(40))
+    (tmp_path / "master.m3u8").write_text(MASTER.replace("RESOLUTION", 'SUBTITLES="t",RESOLUTION') + listed)
+    async with server(answer) as url, origin(url, Home()) as player, asyncio.timeout(15):
+        assert b"TYPE=SUBTITLES" in await fetch(player, "/master.m3u8", headers={"User-Agent": "GStreamer"})
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-vlc-starts-late-with-many-subtitles.md")
 @in_a_loop
 async def test_a_subtitle_segment_costs_a_slow_server_one_answer(tmp_path):

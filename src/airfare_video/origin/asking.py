@@ -3,6 +3,7 @@
 import re
 import socket
 import struct
+import time
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from ipaddress import IPv4Address, IPv4Network, IPv6Address, IPv6Network, ip_address, ip_network
@@ -53,6 +54,7 @@ class Ask:
     prefix: str  # of the URL's path; it says who is asking, so the URLs in an answer keep it
     ref: str
     credentials: Mapping[str, str]  # headers for the source, which decides who may watch
+    came_at: float = field(default_factory=time.monotonic)
 
     @property
     def part(self) -> Part:
