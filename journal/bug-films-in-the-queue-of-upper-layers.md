@@ -8,7 +8,7 @@
 
 **The fix.** A film's class takes any protocol, and whatever else has mark 3 goes with the other borrowers. A relay picks out the streams that have a fifth layer by their addresses and ports, as it did for a sixth.
 
-**The cost.** A later relay now changes its rules when a stream gains or loses its fifth layer, and not its sixth. Until it has, as for a moment after a route changes, that layer shares a queue with borrowers.
+**The cost.** A later relay now changes its rules when a stream gains or loses its fifth layer, and not its sixth. Until it has, as for a moment after a route changes, that layer shares a queue with borrowers. [A later fix](bug-a-raise-to-a-fifth-layer-waited-behind-downloads.md) goes by the ladder.
 
 **What is left.** A later relay does not know a film's `match`. So one whose packets go to another address than its `to` shares the queue of downloads, while its own class is idle, and is not sure of its base layer. `test_a_film_to_a_prefix_has_its_class_at_a_later_relay` is expected to fail.
 

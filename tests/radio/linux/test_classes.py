@@ -144,6 +144,13 @@ def test_two_films_to_one_address_have_a_class_each_at_a_later_relay():
     assert len(set(films_classes("10.0.0.3", "10.0.0.3").values())) == 2
 
 
+@pytest.mark.parametrize(("ladder_layers", "is_known"), [(4, False), (5, True)])
+def test_a_later_relay_is_ready_for_a_fifth_layer_before_the_stream_is_raised_to_it(ladder_layers, is_known):
+    limits = Limits()
+    limits.cross([Crossing("far", "news", "10.0.0.2", 5000, "previous", "next", 4, 800, ladder_layers=ladder_layers)])
+    assert any(rule.has_all_marks for rule in limits.plan().rules.values()) == is_known
+
+
 def test_a_films_class_at_a_later_relay_takes_more_than_tcp():
     assert {flow.protocol for flow in films_classes("10.0.0.3")} - {"tcp"}
 
