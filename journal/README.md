@@ -155,6 +155,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A plain file waits for 15 s after a film of a low rate](bug-a-file-waits-after-a-low-film.md)
 - [A film in two codecs stayed at its lowest rendition](bug-a-film-in-two-codecs-stayed-at-its-lowest.md)
 - [A film with SD and HD in two sets was refused, or froze](bug-a-film-in-two-sets-was-refused.md)
+- [A film whose file was half zeros became half a title](bug-a-film-that-was-half-zeros-became-a-title.md)
 - [A film waited for all of its subtitles](bug-a-film-waited-for-its-subtitles.md)
 - [A follower stayed ahead of its home once the absent copies were given up](bug-a-follower-ahead-of-an-old-branch.md)
 - [One follower stalled all of a restarted home's streams](bug-a-follower-with-a-false-version.md)
@@ -265,6 +266,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A relay testified for a link that release 1.0.0 guards](bug-a-testimony-for-the-older-release.md)
 - [A start was admitted on a testimony from before it was sent](bug-a-testimony-from-before-the-start.md)
 - [A tiny base layer crashed the next relay](bug-a-tiny-base-layer.md)
+- [A title froze where its sound or its picture ended](bug-a-title-froze-where-one-track-ended.md)
 - [A link that carried only unicasts was given up after 40 s](bug-a-twin-link-without-multicasts.md)
 - [A home issued a version below one that its sender had seen](bug-a-version-below-the-senders.md)
 - [A village turned the town's answers into wrong ones](bug-a-village-garbles-the-towns-answers.md)

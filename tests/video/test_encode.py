@@ -147,3 +147,50 @@ def test_a_layer_carries_the_busy_stretch_of_a_film_that_is_mostly_still(tmp_pat
     title, stated = read_title(folder), re.search(r"[:,]BANDWIDTH=(\d+)", (folder / "master.m3u8").read_text())
     assert 250 < busy_kbps < min(title.media_kbps[0], int(stated[1]) / 1000)
     assert title.ladder[0][0] <= 500
+
+
+@pytest.mark.parametrize(
+    ("name", "until"),
+    [("film.mp4", 1), ("film.mkv", 1), ("film.avi", 1), ("film.flv", 1), ("film.mp4", 0.8), ("film.mkv", 0.8)],
+)
+def test_a_half_copied_film_makes_no_title_although_its_file_has_its_full_size(tmp_path, name, until):
+    ffmpeg.run(["-f", "lavfi", "-i", "testsrc2=s=160x90:d=8", *BEEP, "-movflags", "faststart", str(tmp_path / name)])
+    content = bytearray((video := tmp_path / name).read_bytes())
+    first, end = len(content) // 2, int(until * len(content))
+    content[first:end] = bytes(end - first)
+    video.write_bytes(content)
+    with pytest.raises(VideoError, match="ends too soon"):
+        pack(video)
+
+
+@pytest.mark.parametrize("name", ["film.mp4", "film.mkv", "film.avi"])
+def test_a_whole_film_that_is_padded_with_zeros_makes_a_title(tmp_path, name):
+    ffmpeg.run([*FLASH, *BEEP, str(video := tmp_path / name)])
+    video.write_bytes(video.read_bytes() + bytes(100_000))
+    assert flash_and_beep(pack(video)) == pytest.approx((4, 4), abs=0.15)
+
+
+@pytest.mark.parametrize("name", ["film.mp4", "film.mkv", "film.ts"])
+@pytest.mark.parametrize(("picture_s", "sound_s"), [(12, 4), (4, 12), (0.12, 12)])
+def test_both_tracks_last_to_the_films_end_although_one_ends_early(tmp_path, picture_s, sound_s, name):
+    sources = f"-f lavfi -i testsrc2=s=160x90:d={picture_s} -f lavfi -i sine=d={sound_s}"
+    ffmpeg.run([*sources.split(), *CODECS, str(tmp_path / name)])
+    tracks = read_title(pack(tmp_path / name)).tracks
+    lengths_s = [sum(each.duration_s for each in track.playlist(0).segments) for track in tracks]
+    assert lengths_s == pytest.approx([12, 12], abs=0.5)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="see journal/bug-a-film-that-was-half-zeros-became-a-title.md"
+)
+def test_an_avi_with_a_hole_in_the_middle_makes_no_title(tmp_path):
+    test_a_half_copied_film_makes_no_title_although_its_file_has_its_full_size(tmp_path, "film.avi", 0.8)
+
+
+def test_the_last_slide_of_a_talk_is_held_for_as_long_as_the_sound_lasts(tmp_path):
+    sources = "-f lavfi -i testsrc2=s=160x90:d=6 -f lavfi -i sine=d=12"
+    slides = "-vf select='lt(n,3)+eq(n,40)+eq(n,130)' -fps_mode vfr"
+    ffmpeg.run([*sources.split(), *slides.split(), str(tmp_path / "talk.webm")])
+    tracks = read_title(pack(tmp_path / "talk.webm")).tracks
+    lengths_s = [sum(each.duration_s for each in track.playlist(0).segments) for track in tracks]
+    assert lengths_s == pytest.approx([12, 12], abs=0.5)

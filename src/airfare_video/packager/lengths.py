@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import BinaryIO
 
 HEAD_BYTES = 65_536
+TAIL_BYTES = 4096
 
 _NOT_FILLED_IN = 0xFFFFFFFF
 """The size in an AVI file that was written to a pipe."""
@@ -17,6 +18,12 @@ def is_cut_short(path: Path) -> bool:
     """False if the file states no length, as a live recording does not."""
     with path.open("rb") as file:
         return path.stat().st_size < _least_bytes(file)
+
+
+def ends_in_zeros(path: Path) -> bool:
+    with path.open("rb") as file:
+        file.seek(max(0, path.stat().st_size - TAIL_BYTES))
+        return not any(file.read())
 
 
 def _least_bytes(file: BinaryIO) -> float:

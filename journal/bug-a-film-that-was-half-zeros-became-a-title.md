@@ -1,0 +1,16 @@
+# A film whose file was half zeros became half a title
+
+**Found by** a tester of `airfare ladder`.
+
+**How it showed.** Some copies give a file its full size first. With its second half still zeros, a film of 12 s became a title of 6 s, with success, from MP4, Matroska, WebM and AVI.
+
+**Cause.** [The earlier check](bug-half-a-film-became-a-title.md) noticed only a file that is too short.
+
+**Fix.** A film is refused if its picture ends over 1 s early and the file ends in zeros, or if over 1 s of picture is missing anywhere and ffmpeg has met zeros in place of a frame.
+Neither sign would do alone: a picture may end before its sound, and a whole file may be padded.
+
+**Cost.** A damaged film with such a hole is refused too. So is a whole one whose picture ends early, if the last thing in its file is uncompressed silence. Copying it into Matroska gets round that.
+
+**What is left.** ffmpeg names zeros only in Matroska, WebM, and H.264 or HEVC in MP4. In another format, a hole in the middle passes for a dropout, and the picture stands still there. `test_an_avi_with_a_hole_in_the_middle_makes_no_title` is expected to fail.
+
+**Tests.** `test_a_half_copied_film_makes_no_title_although_its_file_has_its_full_size` and `test_a_whole_film_that_is_padded_with_zeros_makes_a_title` in `tests/video/test_encode.py`.
