@@ -211,7 +211,8 @@ class Pulses:
     def _allowance_for(self, peer: Peer) -> float:
         """The extra time that the failure detector gives a hop that is faster, slower or lossier than promised."""
         slower_s = peer.timing.silence_s - SILENCE_S
-        return peer.trips.spare_s + slower_s + peer.liveness.loss_allowance.seconds(self._peers.clock.now)
+        lossier_s = peer.liveness.loss_allowance.seconds(self._peers.clock.now, peer.trips.fast)
+        return peer.trips.spare_s + slower_s + lossier_s
 
     def _send_our_own(self) -> None:
         """A short path has time to spare, so it gets every second pulse."""

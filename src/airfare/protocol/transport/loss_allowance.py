@@ -9,6 +9,8 @@ from typing import NamedTuple
 from airfare.protocol.constants import (
     ALLOWANCE_PER_LAPSE_S,
     BEAT_S,
+    GOOD_AIR_ALLOWANCE_S,
+    GOOD_AIR_S,
     LAPSE_MEMORY_S,
     LOST_PROBE_LAPSES,
     MAX_LOSS_ALLOWANCE_S,
@@ -34,9 +36,10 @@ class LossAllowance:
         self._beat_at = math.inf  # of the last heartbeat, unless something since explains a gap after it
         self._open_probes: dict[int, Probe] = {}  # by number
 
-    def seconds(self, now: float) -> float:
+    def seconds(self, now: float, is_fast: bool) -> float:
         unusual = max(0, self.lapses(now) - USUAL_LAPSES)
-        return min(unusual * ALLOWANCE_PER_LAPSE_S, MAX_LOSS_ALLOWANCE_S)
+        is_bad_still = is_fast or now < self._counted_at + GOOD_AIR_S
+        return min(unusual * ALLOWANCE_PER_LAPSE_S, MAX_LOSS_ALLOWANCE_S if is_bad_still else GOOD_AIR_ALLOWANCE_S)
 
     def on_overdue(self, lost_at: float) -> None:
         """Notes that a datagram is overdue. If it arrives before `lost_at`, it counts as delayed and not as lost."""
