@@ -63,6 +63,25 @@ def test_a_start_that_needs_more_than_its_share_is_admitted_within_55_s_if_it_fi
     assert admitted_at(lines, "ours") < 11 + 55
 
 
+@pytest.mark.parametrize("pair", ["ab", "Ab"])
+@pytest.mark.parametrize("rival", [None, "200"], ids=["idle", "busy"])
+def test_it_is_admitted_within_10_s_of_the_end_of_the_loss(rival, pair):
+    events = *([start(0, "bB", "rival", rival)] if rival else []), start(11, "aA", "ours", "600")
+    broken, lines = around([pair, pair[::-1]], (10, 90), *events, pair=pair)
+    assert not broken & WRONG
+    assert admitted_at(lines, "ours") < 90 + 10
+
+
+@pytest.mark.parametrize("control", [FAST, Control(150, 20)], ids=["fast", "slow"])
+@pytest.mark.parametrize("later_s", [0, 0.1, 0.4, 1, 2.5, 6])
+def test_one_of_two_starts_beyond_their_shares_is_admitted_within_10_s_of_the_end_of_the_loss(later_s, control):
+    events = start(0, "aA", "tiny", "50"), start(0, "bB", "small", "50")
+    events += start(55, "aA", "ours", "600"), start(55 + later_s, "bB", "rival", "600")
+    broken, lines = around(BOTH_WAYS, (10, 90), *events, control=control)
+    assert not broken & WRONG
+    assert min(admitted_at(lines, name) or 999 for name in ("ours", "rival")) < 90 + 10
+
+
 @pytest.mark.parametrize("control", [FAST, Control(150, 20)], ids=["fast", "slow"])
 @pytest.mark.parametrize("later_s", [0, 0.1, 0.4, 1, 2.5, 6])
 @pytest.mark.parametrize("size", ["400", pytest.param("600", marks=KEEPS_TO_ITS_SHARE)])
