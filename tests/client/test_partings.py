@@ -4,9 +4,11 @@ import asyncio
 from contextlib import aclosing
 
 import pytest
+from aiohttp.test_utils import TestServer
 
 from airfare.client import Client, Unreachable, send
 from airfare.model.stream import Grant, Reply, Result, State, Stream
+from tests.video.home import Home, in_a_loop
 
 pytestmark = pytest.mark.realtime
 
@@ -93,6 +95,26 @@ def test_it_does_not_wait_that_long_for_a_home_that_is_down(monkeypatch):
             return [client.stop_soon(str(n)) for n in range(300)]
 
     assert all(stop.cancelled() for stop in asyncio.run(run()))
+
+
+@in_a_loop
+async def test_it_waits_for_a_single_stop_while_the_home_says_to_ask_again(monkeypatch):
+    for name in "sender.PARTING_S", "partings.PARTING_S":
+        monkeypatch.setattr(f"airfare.client.{name}", 0.05)
+    home = Home()
+    home.fails_stops = True
+    async with TestServer(home.app) as relay, Client(str(relay.make_url(""))) as client:
+        await start_and_close(client, "news")
+        asyncio.get_running_loop().call_later(1, setattr, home, "fails_stops", False)
+    assert not home.running()
+
+
+@in_a_loop
+async def test_it_gives_up_a_single_stop_soon_if_the_home_is_down(monkeypatch):
+    monkeypatch.setattr("airfare.client.partings.PARTING_S", 0.05)
+    async with asyncio.timeout(60), Client("127.0.0.1:9") as client:
+        stop = client.stop_soon("news")
+    assert stop.cancelled()
 
 
 def test_a_stream_is_stopped_while_a_full_home_puts_off_the_stops_of_hundreds_that_never_ran():

@@ -363,6 +363,22 @@ def test_a_rate_that_was_unread_when_its_reader_was_paused_is_not_handed_over():
     assert asyncio.run(run()) == [State.STALLED, State.STOPPED]
 
 
+def test_nor_is_it_the_grant_in_force_just_after_the_pause():
+    async def run():
+        script = [[grant(2, 1000), SILENCE], [grant(3, 2000), SILENCE]]
+        async with scripted_home([ok(1)], script) as (client, _), Sender(client, "news") as sender:
+            await sender.start(NEWS)
+            while sender.grant.version != grant(2).version:
+                await asyncio.sleep(0.01)
+            pause_this_process()
+            at_once = sender.grant
+            async for _ in sender:
+                if sender.grant.version == grant(3).version:
+                    return at_once.state, at_once.kbps, sender.grant.kbps
+
+    assert asyncio.run(run()) == (State.STALLED, 0, 2000)
+
+
 def test_nor_is_the_first_grant_of_a_new_connection():
     def while_paused():
         pause_this_process()

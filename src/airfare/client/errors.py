@@ -15,6 +15,10 @@ class Unreachable(ClientError):
     """There was no definite answer. The request may or may not have taken effect."""
 
 
+class Busy(Unreachable):
+    """The relay itself answered that it is too busy, or that the mesh has yet to decide."""
+
+
 class Rejected(ClientError):
     """The relay rejected the request, so nothing changed."""
 

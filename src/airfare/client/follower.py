@@ -11,6 +11,11 @@ Each method that returns a grant returns the change to report, or None if there 
 from airfare.model.stream import Cause, Grant, Refresh, Reply, Result, State, Why
 
 
+def stalled(grant: Grant) -> Grant:
+    """Returns what a sender applies in place of a grant that it can no longer trust."""
+    return Grant(grant.stream, grant.version, State.STALLED, cause=Cause(Why.UNREACHABLE))
+
+
 class Follower:
     """Tracks which grant the sender of one stream should apply."""
 
@@ -50,7 +55,7 @@ class Follower:
         self._lost, self._asking = True, False
         if self.grant.state is State.STALLED:
             return None
-        self.grant = Grant(self.stream, self.grant.version, State.STALLED, cause=Cause(Why.UNREACHABLE))
+        self.grant = stalled(self.grant)
         return self.grant
 
     def refresh(self) -> Refresh | None:

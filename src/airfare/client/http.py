@@ -15,12 +15,12 @@ import aiohttp
 import msgspec
 from yarl import URL
 
-from airfare.client.errors import ATTEMPT_S, ClientError, Rejected, Unreachable, pause
+from airfare.client.errors import ATTEMPT_S, Busy, ClientError, Rejected, Unreachable, pause
 from airfare.client.feed import GrantFeed
 from airfare.client.partings import Partings
 from airfare.model.ladder import Kbps
 from airfare.model.status import Problem, RelayStatus, SessionStatus
-from airfare.model.stream import Reply, Stream
+from airfare.model.stream import BUSY, Reply, Stream
 
 CLOSING_S = 0.1  # for a WebSocket's closing handshake, which a silent home never finishes
 REPLY_STATUSES = (200, 404, 409, 410, 422, 428)
@@ -173,12 +173,20 @@ class Client:
 
     def _failure(self, status: int, answer: bytes) -> ClientError:
         if status >= 500 or status in PASSING_STATUSES:
-            return Unreachable(f"{self.url} cannot answer yet: it may be busy, catching up, or unable to save")
+            kind = Busy if _says_busy(answer) else Unreachable
+            return kind(f"{self.url} cannot answer yet: it may be busy, catching up, or unable to save")
         try:
             problem = msgspec.json.decode(answer, type=Problem)
         except msgspec.DecodeError:
             return Rejected(f"{self.url} answered HTTP {status}")
         return Rejected(f"{problem.field}: {problem.error}")
+
+
+def _says_busy(answer: bytes) -> bool:
+    try:
+        return msgspec.json.decode(answer, type=Reply).cause == BUSY.cause
+    except msgspec.DecodeError:
+        return False
 
 
 def _abrupt_socket(address: aiohttp.AddrInfoType) -> socket.socket:

@@ -6,11 +6,11 @@ from contextlib import suppress
 
 from aiohttp import ClientConnectorError
 
-from airfare.client.errors import Rejected, Unreachable, pause
+from airfare.client.errors import RETRY_S, Rejected, Unreachable, pause
 
-PARTING_S = 5.0  # how long a sender waits for its stop, and a client that is closing for any stop to be answered
+PARTING_S = 5.0  # how long a sender waits for its stop, and a closing client for a home that has not answered
 QUEUED_S = 20.0  # or this long, if some stops have had to queue. A home may take 15 s to replace a replica
-SWAMPED_S = 120.0  # or this long, if the home still takes connections. It may be minutes behind with so many streams
+SWAMPED_S = 120.0  # or this long, if the home says to ask again, or still takes connections with so many streams
 PERSIST_S = 600.0  # by then the relay itself has ended a stream that nobody follows
 AT_ONCE = 256  # each takes a connection, and a process may often have only 1,024
 
@@ -23,11 +23,13 @@ class Partings:
         self._progress_at = 0.0  # when a stop was last added or answered
         self._has_queued = False  # since there were last none
         self._is_down = False  # whether the latest attempt that failed could not even connect
+        self._is_silent = False  # whether it had no answer at all
 
     def add(self, stop: Callable[[], Awaitable[object]]) -> "asyncio.Task[None]":
         """`stop` makes one attempt."""
         task = asyncio.create_task(self._persist(stop))
         self._has_queued = len(self._tasks) >= AT_ONCE or (self._has_queued and bool(self._tasks))
+        self._is_silent = self._is_silent and bool(self._tasks)
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
         self._progress_at = asyncio.get_running_loop().time()
@@ -38,7 +40,7 @@ class Partings:
         loop = asyncio.get_running_loop()
         try:
             while self._tasks and (left_s := self._give_up_at - loop.time()) > 0:
-                await asyncio.wait(self._tasks, timeout=min(left_s, PARTING_S))
+                await asyncio.wait(self._tasks, timeout=min(left_s, RETRY_S))
         finally:
             for task in self._tasks:
                 task.cancel()
@@ -47,7 +49,7 @@ class Partings:
     @property
     def _give_up_at(self) -> float:
         if not self._has_queued:
-            return self._progress_at + PARTING_S
+            return self._progress_at + (PARTING_S if self._is_silent else SWAMPED_S)
         return self._progress_at + (QUEUED_S if self._is_down else SWAMPED_S)
 
     async def _persist(self, stop: Callable[[], Awaitable[object]]) -> None:
@@ -66,6 +68,7 @@ class Partings:
                 await stop()
             except Unreachable as error:
                 self._is_down = isinstance(error.__cause__, ClientConnectorError)
+                self._is_silent = error.__cause__ is not None
                 await pause()
                 return False
             return True
