@@ -136,6 +136,8 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [The origin changed codec in the middle of a transport stream](bug-a-change-of-codec-in-a-transport-stream.md)
 - [A change of title could hang](bug-a-change-of-title-hangs.md)
 - [A clone stops the streams of an origin that is cut off](bug-a-clone-that-is-cut-off.md)
+- [A closing client gave up its stop while its home was catching up](bug-a-closing-client-gave-up-its-stop.md)
+- [A start was told `conflict` because of one that was then refused](bug-a-conflict-with-a-start-that-was-refused.md)
 - [An upgraded replica kept the copy that 1.0.0 had cut short](bug-a-copy-stayed-as-1-0-0-had-left-it.md)
 - [A start was squeezed in beside a relay that crashed just after a fade](bug-a-crash-just-after-a-fade.md)
 - [One flipped bit made a disk old](bug-a-damaged-log.md)
@@ -175,6 +177,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A killed origin's streams kept their air](bug-a-killed-origin-keeps-its-air.md)
 - [A camera had no grant for up to 5 s after its LAN came back](bug-a-lan-that-comes-back.md)
 - [A late attempt brought back a start that was never committed](bug-a-late-attempt-revived-a-start.md)
+- [A crash was reported late after bad air had ended](bug-a-late-stall-after-bad-air.md)
 - [A voter that booted a few seconds late was outvoted](bug-a-late-voter-was-not-awaited.md)
 - [A Latin-1 name ended the origin](bug-a-latin-1-name-ends-the-origin.md)
 - [A layer had its film's average rate](bug-a-layer-had-the-average-rate.md)
@@ -242,6 +245,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A second box with voters of its own](bug-a-second-box-with-its-own-voters.md)
 - [A second screen name made many channels of one](bug-a-second-screen-name-multiplies-a-channel.md)
 - [A second screen took the first one's share](bug-a-second-screen-takes-the-firsts-share.md)
+- [The origin dropped a server's request for a password](bug-a-servers-challenge-was-dropped.md)
 - [A relay that has skipped a release does not notice its old neighbour](bug-a-skipped-release-goes-unnoticed.md)
 - [A slow stream's queue is longer than 0.1 s](bug-a-slow-streams-long-queue.md)
 - [A slow subscription stalled a new stream](bug-a-slow-subscription-stalls-a-new-stream.md)
@@ -380,12 +384,14 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [The read-only token could kill or stall a relay](bug-read-only-token-stops-a-relay.md)
 - [Recorded beacons kept two relays apart](bug-recorded-beacons.md)
 - [Starts that fitted were refused beside a starved relay, or in bad air](bug-refused-for-a-short-silence.md)
+- [A start was refused for a stream that had stopped 21 s before](bug-refused-for-a-stream-that-had-long-stopped.md)
 - [A viewer was refused for its own stream of the origin's earlier run](bug-refused-for-its-own-old-stream.md)
 - [A change of rendition skipped or repeated seconds](bug-renditions-that-do-not-line-up.md)
 - [Replayed polls were answered](bug-replayed-polls.md)
 - [The routes can misjudge a /64](bug-routes-misjudge-a-64.md)
 - [RTS/CTS stayed on after a restart](bug-rts-stayed-on.md)
 - [Saved prices were dropped before they could be used](bug-saved-prices-are-dropped.md)
+- [Screens that had left took turns with the stream, while the real viewer waited](bug-screens-that-left-took-turns.md)
 - [A start took a stalled stream's air between a heal and the return of the routes](bug-seats-lost-between-a-heal-and-the-routes.md)
 - [A start took the air of a link that was down for a moment](bug-seats-on-a-link-that-is-down.md)
 - [`send` left its stream running when a proxy turned its WebSocket away](bug-send-left-its-stream-behind-a-proxy.md)
@@ -408,9 +414,11 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A home whose machine had been suspended resumed its sender on a dead path](bug-suspended-machine.md)
 - [The emulator hung on restarting a relay with a large old disk](bug-the-emulator-cuts-a-large-order.md)
 - [The gate kept its old settings](bug-the-gate-kept-its-old-settings.md)
+- [Just after a pause, `sender.grant` was a rate that had been withdrawn](bug-the-grant-in-force-just-after-a-pause.md)
 - [The largest ledger was never recovered, and takes too much memory](bug-the-largest-ledger.md)
 - [The library kept an active rate through a stall](bug-the-library-keeps-a-stale-rate.md)
 - [The map dropped the streams that a restarted home had yet to recover](bug-the-map-dropped-streams-in-doubt.md)
+- [Beside a dead relay, viewers were told that the origin cannot reach its own](bug-the-origin-blamed-its-own-relay.md)
 - [The origin hung as it ended](bug-the-origin-hangs-as-it-ends.md)
 - [The origin showed a private video, and a password](bug-the-origin-shows-too-much.md)
 - [A paced interface sends faster than its radio](bug-the-pace-is-faster-than-the-radio.md)

@@ -5,6 +5,7 @@ from ipaddress import ip_network
 from pathlib import Path
 
 import pytest
+from aiohttp import ClientSession, web
 from aiohttp.test_utils import TestClient, TestServer
 from yarl import URL
 
@@ -13,11 +14,13 @@ from airfare.model.stream import State
 from airfare_video.origin import playback
 from airfare_video.origin.app import Origin, Settings
 from airfare_video.origin.asking import Places
+from airfare_video.origin.main import serve
 from airfare_video.sources import catalogue
 from airfare_video.sources.folder import Folder
+from airfare_video.tasks import beside
 from airfare_video.viewers.booking import Terms
 from airfare_video.viewers.chooser import Chooser
-from tests.video.home import Home, fetch, in_a_loop, origin, root, until, until_told
+from tests.video.home import Home, fetch, in_a_loop, origin, root, server, until, until_told
 from tests.video.titles import box, init, segment
 
 ANN = {"CMCD": 'br=340,cid="a,sid=\\"not this\\"",sid="ann",su'}
@@ -350,6 +353,27 @@ async def test_an_origin_with_no_relay_is_unhealthy_and_does_not_tell_viewers_th
 
 
 @in_a_loop
+async def test_nor_does_one_whose_relay_says_to_ask_again_tell_them_that_it_has_no_relay(title):
+    home = Home()
+    home.busy_answers = 1
+    async with TestServer(home.app) as relay, Client(str(relay.make_url("")), patience_s=0) as client:
+        app = Origin(Folder(title), client, Settings()).app()
+        async with TestClient(TestServer(app)) as player:
+            answer = await player.get("/small.m4s")
+            assert answer.status == 503 and "cannot take another video" in await answer.text()
+
+
+@in_a_loop
+async def test_a_viewer_is_served_although_the_home_says_to_ask_again_for_over_30_s(title):
+    home, said = Home(), asyncio.Queue()
+    home.busy_answers = 140
+    async with TestServer(home.app) as relay, ClientSession() as player:
+        serving = serve(str(title), str(relay.make_url("")), None, Settings(), ("127.0.0.1", 0), said.put_nowait)
+        async with beside(serving), player.get((await said.get()).split()[-1] + "/small.m4s") as answer:
+            assert answer.status == 200
+
+
+@in_a_loop
 async def test_far_away_ffmpeg_gets_each_track_of_a_live_channel_as_one_file_that_follows_it(channel, monkeypatch):
     def padded(content):
         return content + box(b"free", bytes(2 * playback.LEAST_BYTES_PER_S - len(content) - 8))
@@ -365,3 +389,13 @@ async def test_far_away_ffmpeg_gets_each_track_of_a_live_channel_as_one_file_tha
         (channel / "new").write_text((channel / "manifest.mpd").read_text().replace('r="7"', 'r="8"'))
         (channel / "new").rename(channel / "manifest.mpd")
         assert await endless.content.readexactly(8) == b"the next"
+
+
+@in_a_loop
+async def test_a_servers_challenge_for_a_password_reaches_the_player():
+    async def answer(request):
+        return web.Response(status=401, headers={"WWW-Authenticate": 'Basic realm="tv"'})
+
+    async with server(answer) as url, origin(url, Home()) as player:
+        response = await player.get("/master.m3u8")
+        assert (response.status, response.headers.get("WWW-Authenticate")) == (401, 'Basic realm="tv"')

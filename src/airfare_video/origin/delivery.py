@@ -68,7 +68,7 @@ class Report(msgspec.Struct, frozen=True):
             message = LOW_PICTURE if household.share(viewer) < viewer.top_kbps and not household.is_shaped else ""
         if status is Status.PREEMPTED and household.reservation.status is Status.ACTIVE:
             message = OTHER_SCREENS
-        if status is Status.REFUSED and not (cause and cause.why is Why.FULL):
+        if status is Status.REFUSED and not (cause and cause.why in (Why.FULL, Why.BUSY)):
             message = NO_PATH if cause else NO_RELAY
         return cls(status, message, round(household.share(viewer)), cause)
 

@@ -3,6 +3,8 @@
 import asyncio
 import math
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 from airfare.model.ladder import Kbps
 from airfare_video.manifests.title import Title
@@ -33,6 +35,7 @@ class Viewer:
         """Likewise, of media."""
         self.began_at = self.seen_at
         """When it last began to watch, or was last held or kept below its grant."""
+        self.held_requests = 0
         self.sent_bytes = 0
         """Since its use was last measured."""
         self.use_kbps = 0.0
@@ -46,6 +49,14 @@ class Viewer:
     @property
     def top_kbps(self) -> Kbps:
         return self.bid.ladder[-1][0]
+
+    @contextmanager
+    def holding(self) -> Iterator[None]:
+        self.held_requests += 1
+        try:
+            yield
+        finally:
+            self.held_requests -= 1
 
     def opens_title(self, idle_s: float) -> bool:
         """Call it for each manifest. A player that only keeps a live manifest fresh may be paused."""
