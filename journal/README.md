@@ -372,6 +372,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [One villager could freeze the village](bug-one-villager-freezes-the-village.md)
 - [One villager could take all of a village's channels](bug-one-villager-takes-every-channel.md)
 - [A link that failed one way was reported after 3.27 s](bug-one-way-failure-stalls-late.md)
+- [A change of rendition garbled a title with open GOPs](bug-open-gops-were-garbled.md)
 - [A group stayed overloaded while its capacity slid](bug-overload-while-capacity-slides.md)
 - [A cap that another had overtaken got 503](bug-overtaken-caps-got-503.md)
 - [Packets lost their marks while the rules changed](bug-packets-lost-their-marks-while-rules-changed.md)

@@ -90,6 +90,7 @@ async def test_a_player_that_does_not_adapt_is_moved_to_a_lower_transcoding_in_a
         home.kbps, player.headers["User-Agent"] = 3000, "libmpv"
         (playlist,) = urls_in(await fetch(player, master := f"{FILM}/master.m3u8?{QUERY}"))
         segments = urls_in(await fetch(player, playlist))
+        assert not any(tmp_path.iterdir()), "something was transcoded before the player asked for it"
         before = await fetch(player, segments[2])
         home.grant(State.ACTIVE, 1000)
         await until_told(player, "CMSD-Dynamic", "mb=800", master)

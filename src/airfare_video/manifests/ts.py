@@ -1,5 +1,6 @@
 """The little that an origin needs to know about the inside of MPEG-TS (ISO/IEC 13818-1)."""
 
+import re
 from collections.abc import Container, Iterator
 
 PACKET_BYTES, TICKS_PER_S = 188, 90_000
@@ -9,6 +10,8 @@ ALL_MEDIA = (0xBD, *range(0xC0, 0xF0))
 
 _SYNC, _BEGINS_UNIT, _HAS_ADAPTATION, _HAS_TIME = 0x47, 0x40, 0x20, 0x80
 _PROGRAM_MAP, _METADATA = 0x02, (0x15, 0x86)  # the id of a table; the types of ID3 and of SCTE 35
+_CODECS = {0x1B: "H.264", 0x24: "HEVC"}  # by the type of a stream
+_NAL_HEADER = re.compile(rb"\x00\x00\x01([\x00-\x7f])")  # A PES header has a higher byte there.
 _WRAPS_AFTER_S = 2**33 / TICKS_PER_S
 
 
@@ -34,16 +37,40 @@ def stream_types(head: bytes) -> list[int] | None:
     return None
 
 
+def picture_codec(head: bytes) -> str:
+    """Empty unless it is H.264 or HEVC."""
+    return next((_CODECS[each] for each in stream_types(head) or () if each in _CODECS), "")
+
+
+def unit_headers(head: bytes) -> list[int]:
+    """For H.264 and HEVC: the first byte of each NAL unit of the picture in these packets."""
+    track, picture = None, b""
+    for packet in _packets(head):
+        payload, its_track = _payload(packet), int.from_bytes(packet[1:3]) & 0x1FFF
+        if track is None and packet[1] & _BEGINS_UNIT and payload[:3] == b"\0\0\1" and len(payload) > 8:
+            if payload[3] in PICTURES:
+                track, picture = its_track, payload[9 + payload[8] :]
+        elif its_track == track:
+            picture += payload
+    return [found[1][0] for found in _NAL_HEADER.finditer(picture)]
+
+
 def apart_s(one_s: float, other_s: float) -> float:
     return min((one_s - other_s) % _WRAPS_AFTER_S, (other_s - one_s) % _WRAPS_AFTER_S)
 
 
 def _units(head: bytes) -> Iterator[bytes]:
     """The beginning of each table, and of each frame or group of frames."""
-    for offset in range(0, len(head) - PACKET_BYTES + 1, PACKET_BYTES):
-        packet = head[offset : offset + PACKET_BYTES]
-        if packet[0] == _SYNC and packet[1] & _BEGINS_UNIT:
-            yield packet[5 + packet[4] if packet[3] & _HAS_ADAPTATION else 4 :]
+    return (_payload(packet) for packet in _packets(head) if packet[1] & _BEGINS_UNIT)
+
+
+def _packets(head: bytes) -> Iterator[bytes]:
+    offsets = range(0, len(head) - PACKET_BYTES + 1, PACKET_BYTES)
+    return (head[offset : offset + PACKET_BYTES] for offset in offsets if head[offset] == _SYNC)
+
+
+def _payload(packet: bytes) -> bytes:
+    return packet[5 + packet[4] if packet[3] & _HAS_ADAPTATION else 4 :]
 
 
 def _length(field: bytes) -> int:
