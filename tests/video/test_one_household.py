@@ -283,6 +283,17 @@ async def test_one_ipv6_prefix_cannot_lock_new_viewers_out(title, monkeypatch):
         assert (await player.head("/small.m4s", headers={"X-Forwarded-For": "fd00:1::1"})).status == 200
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-two-ports-give-two-streams.md")
+@in_a_loop
+async def test_an_address_has_one_stream_for_all_its_packets_although_its_proxy_listens_on_two_ports(title):
+    async with origin(title, home := Home(), PLACES) as player:
+        for port in 443, 80:
+            headers = {"X-Forwarded-For": "10.0.0.9", "X-Forwarded-Port": str(port)}
+            await fetch(player, f"/screen/{port}/low-01.m4s", headers=headers)
+        assert len(home.running()) == 1
+        assert home.running()[0]["match"].get("source_port") not in (443, 80), "the other's packets are not in it"
+
+
 # A household with many addresses
 
 
