@@ -249,6 +249,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A relay that has skipped a release does not notice its old neighbour](bug-a-skipped-release-goes-unnoticed.md)
 - [A slow stream's queue is longer than 0.1 s](bug-a-slow-streams-long-queue.md)
 - [A slow subscription stalled a new stream](bug-a-slow-subscription-stalls-a-new-stream.md)
+- [A spare box's abandonment stopped a stream that the home was serving](bug-a-spare-abandoned-a-live-stream.md)
 - [A stale copy ran a start that had been refused](bug-a-stale-copy-ran-a-refused-start.md)
 - [A stalled stream passed after a restart or a power cut](bug-a-stalled-stream-passes-after-a-restart.md)
 - [A start was admitted into an unheard relay's upper layers beside a third link](bug-a-start-beside-unheard-layers-and-a-third-link.md)
@@ -433,6 +434,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A follower was told `stopped`, and the stream then ran](bug-told-stopped-and-then-admitted.md)
 - [A link in over 2,048 groups refused and preempted streams that fitted](bug-too-many-groups.md)
 - [What a home confirmed after `--trust-disk` was undone](bug-trust-disk-began-no-branch.md)
+- [After twelve restarts, two histories could not be compared](bug-twelve-restarts.md)
 - [Two abandonments with one old disk undid a stop, and lost a start](bug-two-abandonments.md)
 - [Two boxes under one name misled their common neighbour](bug-two-boxes-and-their-air.md)
 - [Two boxes with one name](bug-two-boxes-with-one-name.md)

@@ -34,7 +34,9 @@ While it is in doubt, the home's listing gives 503.
 
 - If both histories have capped one stream, or used one name, the one that goes on keeps its own. No fix is possible without a clock: the two sides never met, so their disks are the same whichever came first.
 - A stream that the recovered history has stopped as `abandoned` stays stopped, even if a spare box did that while the home served it. No safe fix is possible. The home's disk is then bit for bit a backup of a home that went on, abandoned the stream and told its sender so. Reviving it would give a wrong answer after a single old disk.
+  That holds only if the home has restarted and has written nothing since they parted. [The other cases are fixed](bug-a-spare-abandoned-a-live-stream.md).
 - A start is not merged if the ledger may have forgotten a stop of its name, or after 12 restarts. A datagram holds only so much, and forgetting stops is what bounds a ledger. A larger filter would move the limit, and not remove it.
+  [Ordinary restarts no longer count](bug-twelve-restarts.md).
 - A stream that an abandonment has voided still returns with its copy. Leaving such starts out was tried, also for only the terms that the home knew of. That lost a second box's confirmed start in 3 of 160 random histories, whose copies look the same.
 - Release 1.0.0 drops the vector.
 

@@ -25,14 +25,20 @@
 **Tests.** `test_a_refused_start_does_not_run_however_often_the_home_had_restarted` and `test_nor_does_a_stream_whose_stop_has_been_forgotten`, in `tests/protocol/ledger/test_stale_copies.py`.
 
 **Cost.** A start in doubt is also dropped by the copy of a third history that has restarted 12 times. That start was lost already if the copies came back in the other order. A third history that has passed through release 1.0.0, at a higher incarnation, drops it too.
+[Spans](bug-twelve-restarts.md) have since narrowed that to a third history that has used the same incarnation.
 
-## Still open
+## A stopped stream ran again if the home had restarted since it read the redirects
 
-Each has an expected failure in `tests/protocol/ledger/test_stale_copies.py`.
+**How it showed.** The home read two redirects, overwrote them, and restarted. A stale copy then returned. Its stream ran until the last replicas, which had the stop, were back.
 
-- **A stopped stream runs again** if the home is restarted after it has read the redirects, and before the stale copy returns. It runs until the last replicas are back (`test_a_stopped_stream_waits_although_the_home_has_restarted_since_it_read_the_redirects`).
-  `with_later_voters` looks only at what was read in this run, and the redirects are overwritten meanwhile. The voters that they name should be saved, which needs a new field: `Manifest.unread` is emptied after ten minutes, and holds up new starts.
-- **A forgotten stop is still undone** if the stream had also outlived about 12 restarts before the replica went off (`test_a_forgotten_stop_holds_although_no_copy_lists_the_term_of_the_start`). The author of the fix above found this by trying it.
-  No manifest then lists the term of the birth, and a stamp does not hold its incarnation. Without that, a later copy cannot be told from one of before the birth, and a wrong guess would lose a confirmed start.
-- **A new start with the same body as a void stream gets 503,** and so does the listing, for as long as it is asked while a voter is dead (`test_a_new_start_waits_only_until_the_void_stream_of_its_name_is_abandoned`).
-  `doubt.is_followed_by` takes it for a repeat, although its `waited_s` shows that it is new. No fix has been tried. A merged stream is not always void, so giving its name to such a start could lose a confirmed cap.
+**Cause.** The voters that the redirects named were kept only in memory.
+
+**Fix.** The manifest keeps a *referral* to each of them (`ledger/referrals.py`), until that neighbour has been read or the redirect's writes have been merged. The write that erases a redirect carries its referrals, so they outlast the loss of the home's disk too.
+`Manifest.unread` would not do: it is emptied after ten minutes, and holds up new starts.
+
+**Cost.** A new field, of about 22 bytes for each such neighbour. One that never returns stays in it. With over 12, or too many for a datagram, a merged start from before the redirects waits until it is stopped or abandoned, or for `--trust-disk`.
+
+**Tests.** `test_a_stopped_stream_waits_although_the_home_has_restarted_since_it_read_the_redirects` and the four after it, in `tests/protocol/ledger/test_stale_copies.py`.
+A tester found the same loss after a pause of the home, and when the redirects no longer listed the term of the start. `test_redirects.py` has those.
+
+The forgotten stop of a stream whose term no copy lists is in [an entry of its own](bug-twelve-restarts.md), and so is [a new start with the same body as a void stream](bug-a-void-stream-held-its-name.md).

@@ -1,11 +1,11 @@
 import pytest
 from msgspec.structs import replace
 
-from airfare.protocol.constants import MAX_AWAITED, MAX_BRANCHES, MAX_GAPS, MAX_TERMS
+from airfare.protocol.constants import MAX_AWAITED, MAX_BRANCHES, MAX_GAPS, MAX_SPANS, MAX_TERMS
 from airfare.protocol.ledger.feeds import within_a_datagram
 from airfare.protocol.transport.datagram import ROOM
 from airfare.protocol.transport.packing import MULTICAST_BYTES
-from airfare.protocol.wire import DiskState, Gap, LedgerReport, Manifest, Term, encode
+from airfare.protocol.wire import DiskState, Gap, LedgerReport, Manifest, Referral, Term, encode
 from airfare_lab.scenario import Crash, Restart
 from tests.protocol.ledger.stars import crash, listing, play, restart
 from tests.protocol.meshes import link, mesh, start
@@ -26,6 +26,15 @@ def largest(name_bytes):
 def test_a_manifest_with_every_list_full_fits_in_a_datagram(name_bytes):
     report = LedgerReport(within_a_datagram(largest(name_bytes)), DiskState.SYNCED)
     assert len(encode(report)) + MULTICAST_BYTES <= ROOM
+
+
+@pytest.mark.parametrize("name_bytes", [20, 40, 64])
+def test_so_does_one_that_has_all_its_spans_and_referrals_too(name_bytes):
+    spans = tuple((70_000 + 2000 * n, 71_000 + 2000 * n) for n in range(MAX_SPANS))
+    referrals = (Referral(2**52, (100_000, 2**40), 2**32),) * MAX_AWAITED
+    sent = within_a_datagram(replace(largest(name_bytes), spans=spans, referrals=referrals))
+    assert sent.referrals
+    assert len(encode(LedgerReport(sent, DiskState.SYNCED))) + MULTICAST_BYTES <= ROOM
 
 
 def test_it_loses_nothing_with_names_of_20_bytes_and_only_terms_with_names_of_40():

@@ -7,7 +7,7 @@ from airfare.model import stream
 from airfare.model.stream import Cause, Result, State, Why
 from airfare.protocol.constants import MAX_TERMS, REMEMBER_S
 from airfare.protocol.ledger import history
-from airfare.protocol.ledger.merge import merged
+from airfare.protocol.ledger.merge import merged, revived
 from airfare.protocol.ledger.takeover import is_shown_by
 from airfare.protocol.wire import Manifest, Saved, SenderNotes, Term
 from airfare_lab.scenario import Crash, Restart
@@ -233,8 +233,8 @@ def test_a_start_is_merged_although_the_ledger_has_forgotten_many_stops():
     assert after(None, NEW, own=own)
 
 
-@LEFT
 def test_a_restarted_home_keeps_a_stream_that_only_a_spare_box_has_abandoned():
     """It has recovered that box's copy, and merges its own disk."""
     abandoned = changed(OURS, end=State.STOPPED, cause=Cause(Why.ABANDONED))
-    assert not after(abandoned, OLD).end
+    [kept] = revived([abandoned], OWN, [OLD], COPY)
+    assert not kept.end

@@ -5,11 +5,12 @@ from msgspec.structs import replace
 
 from airfare.model import stream
 from airfare.model.stream import Cause, Result, State, Why
-from airfare.protocol.constants import MAX_TERMS, REMEMBER_S
-from airfare.protocol.ledger import doubt, history
+from airfare.protocol.constants import MAX_AWAITED, MAX_TERMS, REMEMBER_S
+from airfare.protocol.ledger import doubt, history, referrals
 from airfare.protocol.wire import name_hash
-from airfare_lab.scenario import Crash, Restart
+from airfare_lab.scenario import Crash, Pause, Restart, Resume
 from tests.protocol.ledger.stars import (
+    ABANDON_AFTER_S,
     SERVES_WITHIN_S,
     confirmed,
     crash,
@@ -21,12 +22,11 @@ from tests.protocol.ledger.stars import (
     star,
 )
 from tests.protocol.ledger.test_gaps import CAM, start_and_follow
-from tests.protocol.ledger.test_merges import COPY, NEW, OWN, THEIRS, after
+from tests.protocol.ledger.test_merges import COPY, NEW, OLD, OURS, OWN, THEIRS, after, changed
 from tests.protocol.meshes import ask, link, mesh
 
 MERGED = doubt.of_a_merge(NEW, COPY, OWN)
 JOINED, LATER = history.joined(OWN, COPY), replace(COPY, version=(2, 20))
-OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-what-only-a-redirect-knows.md")
 
 
 @pytest.mark.parametrize("away_s", [0, REMEMBER_S + 20], ids=["abandoned", "and forgotten"])
@@ -106,12 +106,47 @@ def test_a_stopped_stream_waits_for_the_voters_that_only_a_redirect_names(order)
     assert listing(simulation, 200) == {}
 
 
-@OPEN
 def test_a_stopped_stream_waits_although_the_home_has_restarted_since_it_read_the_redirects():
     simulation = stopped_behind_redirects()
     simulation.add(*restart(150, "bc"), Crash(160, "h"), Restart(161, "h"), Restart(170, "a"))
     assert not listing(simulation, 180)
     assert listing(simulation, 200) == {}
+
+
+def test_it_waits_although_the_home_has_lost_its_disk_again():
+    simulation = stopped_behind_redirects()
+    simulation.add(*restart(150, "bc"), Crash(160, "h"), Restart(161, "h", "empty"), Restart(170, "a"))
+    assert not any(listing(simulation, t) for t in range(171, 230))
+    assert listing(simulation, 230) == {}
+    assert not simulation.relay("h")._roles.ledger.manifest.referrals
+
+
+def referred_to(*voters):
+    redirect = replace(COPY, voters=voters, redirect=True)
+    return replace(OWN, referrals=referrals.after_reading(redirect, OWN))
+
+
+def test_a_start_does_not_wait_for_the_voters_of_a_redirect_from_before_it():
+    later = replace(MERGED, notes=replace(MERGED.notes, begun=LATER.version))
+    assert doubt.with_later_voters(later, referred_to("p")) == later
+    assert name_hash("p") in doubt.with_later_voters(MERGED, referred_to("p")).doubt.awaited
+
+
+def test_nor_once_the_writes_that_the_redirect_knew_of_have_been_merged():
+    assert referrals.after_reading(LATER, history.joined(referred_to("p"), LATER)) == ()
+
+
+def test_too_many_voters_are_never_taken_for_read():
+    redirect = replace(COPY, voters=tuple(f"q{n}" for n in range(MAX_AWAITED // 2)), redirect=True)
+    [only] = referrals.after_reading(redirect, referred_to(*(f"p{n}" for n in range(MAX_AWAITED // 2))))
+    assert only.neighbour == doubt.NOBODY
+
+
+def test_a_stop_holds_in_a_third_history_although_the_one_that_merged_it_had_abandoned_the_stream():
+    abandoned = changed(OURS, end=State.STOPPED, cause=Cause(Why.ABANDONED))
+    merged = after(abandoned, changed(THEIRS, end=State.STOPPED))
+    third = replace(OWN, terms=(OWN.terms[0], replace(OWN.terms[1], id=44)))
+    assert after(OLD, merged, third, JOINED).end
 
 
 @pytest.mark.parametrize("restarts", [2, MAX_TERMS + 1])
@@ -148,7 +183,6 @@ def test_nor_does_a_stream_whose_stop_has_been_forgotten(restarts):
     assert listing(simulation, 1000) == {}
 
 
-@OPEN
 def test_a_forgotten_stop_holds_although_no_copy_lists_the_term_of_the_start():
     """h restarts 13 times before x goes off, and 13 times after."""
     simulation = play(star("xyzvd", *crash(0, "vd"), Crash(200, "x"), duration_s=1300))
@@ -168,7 +202,7 @@ def unanswered_since(t, simulation, start=CAM):
     return replace(start, unanswered=True, waited_s=simulation.now - t)
 
 
-@pytest.mark.parametrize("to", ["v", pytest.param("x", marks=OPEN)], ids=["another body", "the same body"])
+@pytest.mark.parametrize("to", ["v", "x"], ids=["another body", "the same body"])
 def test_a_new_start_waits_only_until_the_void_stream_of_its_name_is_abandoned(to):
     faults = *crash(20, "hxyz"), Restart(21, "h", "empty"), Restart(100, "x")
     simulation = play(star("xyzvd", *faults, duration_s=300))
@@ -189,3 +223,27 @@ def test_a_merged_stream_that_nobody_follows_leaves_its_name_free():
     assert in_doubt(simulation, 105) == {"cam"}
     simulation.run_until(130)
     confirmed(simulation, replace(CAM, stream=replace(CAM.stream, to="d"), waited_s=0.1))
+
+
+def test_it_does_so_although_the_home_was_paused_after_the_other_start_had_asked():
+    faults = *crash(20, "hxyz"), Restart(21, "h", "empty"), Restart(100, "x"), Pause(120, "h"), Resume(125, "h")
+    simulation = play(star("xyzvd", *faults, duration_s=200))
+    simulation.run_until(10)
+    start_and_follow(simulation)
+    simulation.run_until(106)
+    start = replace(CAM, stream=replace(CAM.stream, to="d"), waited_s=0.1)
+    assert ask(simulation, "h", start).result is Result.UNAVAILABLE
+    simulation.run_until(115 + ABANDON_AFTER_S)
+    assert ask(simulation, "h", start).result is Result.OK
+
+
+def test_a_new_start_with_the_same_body_does_not_take_the_name_of_a_stream_with_a_cap():
+    start = replace(CAM, unanswered=True)
+    assert doubt.waits_for_the_name(start, MERGED, is_new=True)
+    assert not doubt.waits_for_the_name(start, replace(MERGED, cap=500), is_new=True)
+    assert not doubt.waits_for_the_name(start, MERGED, is_new=False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-void-stream-held-its-name.md")
+def test_a_new_start_with_the_same_body_waits_only_so_long_for_a_void_stream_with_a_cap():
+    assert doubt.waits_for_the_name(replace(CAM, unanswered=True), replace(MERGED, cap=500), is_new=True)

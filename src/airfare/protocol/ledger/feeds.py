@@ -4,7 +4,7 @@ from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
-from airfare.protocol.ledger import doubt, history
+from airfare.protocol.ledger import doubt, history, referrals
 from airfare.protocol.ledger.recovery import credible
 from airfare.protocol.transport.datagram import ROOM
 from airfare.protocol.transport.feed import Feed, Mirror, Urgency
@@ -25,6 +25,10 @@ def within_a_datagram(manifest: Manifest) -> Manifest:
             manifest = history.shortened(manifest, len(manifest.terms) - 1)
         elif len(manifest.unread) > 1:
             manifest = replace(manifest, unread=(doubt.NOBODY,))
+        elif len(manifest.referrals) > 1:
+            manifest = replace(manifest, referrals=referrals.summed_up(manifest.referrals))
+        elif manifest.spans:
+            manifest = replace(manifest, spans=())
         elif manifest.gaps:
             manifest = replace(manifest, gaps=manifest.gaps[:-1])
         else:

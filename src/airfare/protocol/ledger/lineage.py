@@ -56,6 +56,13 @@ def cannot_know_of(copy: Manifest, change: Version | None, own: Manifest) -> boo
     return not may_follow(copy, Manifest(branches=until_then))
 
 
+def had_the_same_past(copy: Manifest, change: Version | None, own: Manifest) -> bool:
+    """Whether a copy surely has every branch that led to a change. Neither side may have forgotten any."""
+    until_then = {branch for branch in own.branches if change and branch[0] <= change[0]}
+    are_complete = max(len(copy.branches), len(own.branches)) < MAX_BRANCHES
+    return copy.ledger_id == own.ledger_id and are_complete and until_then <= set(copy.branches)
+
+
 def has_dropped_its_branches(copy: Manifest, change: Version | None, own: Manifest) -> bool:
     """Whether a change was made in a branch, and the copy has none. It is a rival, or release 1.0.0 has written it."""
     return not copy.branches and any(change and branch[0] <= change[0] for branch in own.branches)

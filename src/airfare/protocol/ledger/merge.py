@@ -15,10 +15,11 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from airfare.model.stream import State, Why
+from airfare.model.stream import NEVER_SAVED, State, Version, Why
 from airfare.protocol.ledger import doubt, salvage
 from airfare.protocol.ledger.history import Comparison, is_a_requested_stop, may_have_forgotten
-from airfare.protocol.wire import Manifest, Saved
+from airfare.protocol.ledger.lineage import had_the_same_past
+from airfare.protocol.wire import Manifest, Saved, Stamp
 
 
 class Merged(NamedTuple):
@@ -40,7 +41,7 @@ def merged(sessions: Iterable[Saved], own: Manifest, copied: Mapping[str, Saved]
             elif ours != before:
                 result.amended.append(ours)
             continue
-        elif they.has(ours.born) and not ours.end and may_have_forgotten(name, they, we):
+        elif _has_known(copy, ours, own) and not ours.end and may_have_forgotten(name, they, we):
             after = replace(ours, end=State.STOPPED)
         else:
             after = ours
@@ -54,17 +55,56 @@ def merged(sessions: Iterable[Saved], own: Manifest, copied: Mapping[str, Saved]
     return result
 
 
+def updated(in_doubt: Iterable[Saved], own: Manifest, copied: Mapping[str, Saved], copy: Manifest) -> list[Saved]:
+    """Applies a copy that is too old to be merged to the starts that were merged earlier, and are still in doubt."""
+    starts = [saved for saved in in_doubt if saved.doubt and doubt.is_of_a_merge(saved.doubt)]
+    pairs = [(saved, copied[saved.stream.name]) for saved in starts if saved.stream.name in copied]
+    same = {theirs.stream.name: theirs for ours, theirs in pairs if _is_one_stream(ours, theirs)}
+    return merged(starts, own, same, copy).amended
+
+
+def revived(sessions: Iterable[Saved], own: Manifest, served: Iterable[Saved], disk: Manifest) -> list[Saved]:
+    """Returns the streams that the home's own box was serving, while the recovered history abandoned them."""
+    we, they = Comparison(own, disk), Comparison(disk, own)
+    by_name, result = {saved.stream.name: saved for saved in sessions}, []
+    for theirs in (saved for saved in served if saved.notes.in_use and not (saved.end or saved.doubt)):
+        ours = by_name.get(theirs.stream.name)
+        if ours is None:
+            if we.has(theirs.born, theirs.notes.begun) and not may_have_forgotten(theirs.stream.name, we, they):
+                result.append(theirs)
+        elif ours.end and not (ours.doubt or is_a_requested_stop(ours)) and _is_one_stream(ours, theirs):
+            result.append(theirs if we.lacks(theirs.changed) else replace(ours, end=None, cause=None))
+    return [doubt.of_a_revival(saved, disk, own) for saved in result]
+
+
 def _as_the_copy_left_it(ours: Saved, theirs: Saved | None, copy: Manifest, they: Comparison) -> Saved:
     """Brings a merged start that is still in doubt up to date, as if the later of two copies had come back first."""
-    is_in_the_copy = theirs is not None and _is_one_stream(ours, theirs)
-    has_known_it = is_in_the_copy or they.has(ours.born) or they.is_far_past(ours.born)
-    if not (ours.doubt and doubt.is_of_a_merge(ours.doubt) and has_known_it):
+    if not (ours.doubt and doubt.is_of_a_merge(ours.doubt)):
         return ours
+    ledger_id, incarnation = ours.doubt.found_in
+
+    def has_known(stamp: Stamp | None, made_in: Version | None) -> bool:
+        """Another ledger may have used the same incarnations, so they date a write only within its own."""
+        dates = (made_in, incarnation) if ledger_id in (copy.ledger_id, copy.parent_id) else (None, 0)
+        return they.has(stamp, made_in) or they.is_far_past(stamp, *dates)
+
+    is_in_the_copy = theirs is not None and _is_one_stream(ours, theirs)
+    if not (is_in_the_copy or has_known(ours.born, ours.notes.begun)):
+        return ours
+    if doubt.is_of_a_revival(ours):
+        return doubt.with_voters_of(copy, ours)
+    has_our_change = has_known(ours.changed, ours.notes.cap_number)
     if not (ours.end or is_in_the_copy):  # It was refused, or has ended long ago. A later stream may have its name.
         ours = replace(ours, doubt=replace(ours.doubt, known=False))
-    elif theirs and theirs.end and not (ours.end or is_a_requested_stop(theirs)) and they.has(ours.changed):
+    elif theirs and theirs.end and not (ours.end or is_a_requested_stop(theirs)) and has_our_change:
         ours = replace(ours, end=theirs.end, cause=theirs.cause, changed=theirs.changed)
     return doubt.with_voters_of(copy, ours)
+
+
+def _has_known(copy: Manifest, ours: Saved, own: Manifest) -> bool:
+    """Whether the copy's history had a stream's start, even if the two no longer list any term in common."""
+    they, begun = Comparison(copy, own), ours.notes.begun
+    return they.has(ours.born, begun) or (had_the_same_past(copy, begun, own) and they.went_through(ours.born, begun))
 
 
 def _is_one_stream(ours: Saved, theirs: Saved) -> bool:
@@ -72,13 +112,18 @@ def _is_one_stream(ours: Saved, theirs: Saved) -> bool:
 
 
 def _amended(ours: Saved, theirs: Saved, we: Comparison, they: Comparison) -> Saved:
-    if ours.end or not we.lacks(theirs.changed):
-        return ours
-    if is_a_requested_stop(theirs):
+    """A requested stop also replaces an abandonment, which would not hold in a third history."""
+    is_the_same_run = ours.born or we.lacks(theirs.changed) or (theirs.changed and not we.has(theirs.changed))
+    if is_the_same_run and is_a_requested_stop(theirs) and not is_a_requested_stop(ours):
         cause = None if theirs.cause and theirs.cause.why is Why.CANCELLED else theirs.cause
         return replace(ours, end=theirs.end, cause=cause, changed=theirs.changed)
     is_later = ours.changed == ours.born or they.has(ours.changed)
-    if theirs.end or not is_later:
+    is_merged = ours.doubt is not None and doubt.is_of_a_merge(ours.doubt)  # so that we have given it no cap
+    has_a_higher_number = (theirs.notes.cap_number or NEVER_SAVED) > (ours.notes.cap_number or NEVER_SAVED)
+    is_due = (is_later and we.lacks(theirs.changed)) or (
+        is_merged and has_a_higher_number and not we.has(theirs.changed)
+    )
+    if ours.end or theirs.end or not is_due:
         return ours
     notes = replace(salvage.with_senders_of(theirs.notes, ours.notes), cap_number=theirs.notes.cap_number)
     return replace(ours, cap=theirs.cap, notes=notes, changed=theirs.changed)
@@ -86,16 +131,16 @@ def _amended(ours: Saved, theirs: Saved, we: Comparison, they: Comparison) -> Sa
 
 def _is_missed(theirs: Saved, we: Comparison, they: Comparison) -> bool:
     """Whether the ledger has never known this record. A start that was never committed may have been refused since."""
+    lacks_its_start = we.lacks(theirs.born, theirs.notes.begun)
     if theirs.end:
-        is_new = we.lacks(theirs.born) and not we.has_ruled_out(theirs.changed)
+        is_new = lacks_its_start and not we.has_ruled_out(theirs.changed)
         return is_new and is_a_requested_stop(theirs) and not theirs.doubt
     may_be_confirmed = theirs.notes.in_use or not we.has_ruled_out(theirs.born)
     is_known = theirs.doubt is None or theirs.doubt.known
-    return (
-        we.lacks(theirs.born) and may_be_confirmed and is_known and not may_have_forgotten(theirs.stream.name, we, they)
-    )
+    return lacks_its_start and may_be_confirmed and is_known and not may_have_forgotten(theirs.stream.name, we, they)
 
 
 def _gives_way(after: Saved, before: Saved, they: Comparison) -> bool:
     """Whether a stream of the ledger's had ended before the copy's stream of that name began."""
-    return after.end is not None and they.has(before.changed if before.end else before.born)
+    knows_of_it = they.has(before.changed) if before.end else they.has(before.born, before.notes.begun)
+    return after.end is not None and knows_of_it

@@ -1,0 +1,79 @@
+"""A spare box with the home's backup abandons a stream, whose sender follows it at the home's own box meanwhile."""
+
+import pytest
+
+from airfare.model import stream
+from airfare.model.stream import Result, State, Why
+from airfare.protocol.constants import REMEMBER_S
+from airfare_lab.scenario import Crash, Restart
+from airfare_lab.simulator import Simulation
+from tests.protocol.ledger.stars import backups, confirmed, listing, restore
+from tests.protocol.ledger.two_boxes import ABANDON_AFTER_S, Box
+from tests.protocol.meshes import LADDERS, ask, link, mesh
+
+CAM = stream.Start(stream.Stream("cam", "a", LADDERS["flat"], 0), waited_s=0.1)
+ABANDON = stream.Stop("cam", Why.ABANDONED)
+
+
+def spare_has_run(neighbours, *requests, until=100):
+    """The spare, n, has the cables of b and c from 20 s. Returns the last version that the home's follower saw."""
+    links = []
+    for channel, name in enumerate(neighbours, 1):
+        moved = name in "bc"
+        links.append(link(f"h{name}", ((0, 90), (20, 0), (until + 2, 90)) if moved else 90, channel=channel))
+        links.append(link(f"n{name}", ((0, 0), (22, 90 * moved), (until, 0)), channel=channel))
+    simulation = Simulation(mesh(links, Crash(0, "n"), Restart(23, "n"), duration_s=999), make_relay=Box)
+    simulation.run_until(10)
+    confirmed(simulation, CAM)
+    confirmed(simulation, stream.Cap("cam", 1000))
+    restore(simulation, 21, {"n": backups(simulation, 15, "h")["h"]})
+    simulation.run_until(80)
+    seen = ask(simulation, "h", stream.Refresh("cam")).grant.version
+    if not simulation.relay("n").session("cam").grant.state.final:  # or else its recovery has abandoned it
+        requests = ABANDON, *requests
+    for request in requests:
+        assert ask(simulation, "n", request).result is Result.OK
+    simulation.add(Crash(until, "n"))
+    return simulation, seen
+
+
+@pytest.mark.parametrize("until", [100, 100 + REMEMBER_S], ids=["remembered", "forgotten"])
+@pytest.mark.parametrize(("neighbours", "restarts"), [("abc", False), ("abcd", False), ("abcd", True)])
+def test_the_stream_goes_on_with_its_cap_once_the_spare_is_off(neighbours, restarts, until):
+    simulation, seen = spare_has_run(neighbours, until=until)
+    if restarts:
+        simulation.add(Crash(until, "h"), Restart(until + 3, "h"))
+    simulation.run_until(until + 10)
+    confirmed(simulation, stream.Refresh("cam", seen))
+    assert listing(simulation, until + 25) == {"cam": 1000}
+
+
+@pytest.mark.parametrize("until", [100, 100 + REMEMBER_S], ids=["remembered", "forgotten"])
+def test_it_does_not_if_it_was_also_stopped_there(until):
+    simulation, seen = spare_has_run("abc", stream.Stop("cam"), until=until)
+    simulation.run_until(until + 10)
+    ask(simulation, "h", stream.Refresh("cam", seen))
+    assert listing(simulation, until + 25) == {}
+
+
+def test_it_does_not_run_if_nobody_follows_it():
+    simulation, _ = spare_has_run("abc")
+    assert not any(listing(simulation, t) for t in range(110, 120 + ABANDON_AFTER_S))
+    assert listing(simulation, 120 + ABANDON_AFTER_S) == {}
+
+
+def test_nor_for_a_follower_that_the_spare_has_told_of_its_end():
+    simulation, _ = spare_has_run("abc")
+    told = ask(simulation, "n", stream.Refresh("cam")).grant
+    assert told.state is State.STOPPED
+    simulation.run_until(110)
+    assert ask(simulation, "h", stream.Refresh("cam", told.version)).grant.state is State.STOPPED
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-spare-abandoned-a-live-stream.md")
+def test_it_goes_on_although_the_home_has_restarted_with_a_disk_that_could_be_a_backup():
+    simulation, seen = spare_has_run("abc")
+    simulation.add(Crash(100, "h"), Restart(103, "h"))
+    simulation.run_until(110)
+    ask(simulation, "h", stream.Refresh("cam", seen))
+    assert listing(simulation, 125) == {"cam": 1000}
