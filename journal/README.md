@@ -246,6 +246,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A second screen name made many channels of one](bug-a-second-screen-name-multiplies-a-channel.md)
 - [A second screen took the first one's share](bug-a-second-screen-takes-the-firsts-share.md)
 - [The origin dropped a server's request for a password](bug-a-servers-challenge-was-dropped.md)
+- [A key whose URL is signed anew in each playlist got 404](bug-a-signed-key-was-not-found.md)
 - [A relay that has skipped a release does not notice its old neighbour](bug-a-skipped-release-goes-unnoticed.md)
 - [A slow stream's queue is longer than 0.1 s](bug-a-slow-streams-long-queue.md)
 - [A slow subscription stalled a new stream](bug-a-slow-subscription-stalls-a-new-stream.md)

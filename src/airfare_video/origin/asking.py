@@ -31,6 +31,8 @@ HTTPS_PORT = 443
 MAX_SID = 64
 KEY_OF = "airfare-key-of"
 """In the URL of a key: the playlist that names it."""
+KEY_SEAL = "airfare-key-seal"
+"""In the URL of a key: proof that a playlist has named it. The next reading may have another signature in its query."""
 SEGMENT_OF = "airfare-segment-of"
 """In the URL of a segment whose rendition the origin chooses: its manifest. The player may never ask for that again."""
 IN_TOWN = "airfare-in-town"
