@@ -458,6 +458,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [VLC starts late with many subtitles behind a slow server](bug-vlc-starts-late-with-many-subtitles.md)
 - [Starts that waited beside a dead relay kept the picture low](bug-waiting-starts-unsettle-their-rivals.md)
 - [A home waited twice for dead replicas](bug-waiting-twice-for-dead-replicas.md)
+- [`airfare stream watch` exited with 2 for an unknown stream](bug-watching-an-unknown-stream-exited-with-2.md)
 - [A web page could follow a stream](bug-web-page-follows-a-stream.md)
 - [What only a redirect knows of](bug-what-only-a-redirect-knows.md)
 - [`why` showed a cap that was not saved](bug-why-showed-an-unsaved-cap.md)

@@ -226,6 +226,12 @@ def test_the_commands_work_a_stream(home):
     assert run("stream", "stop", "nobody") == (1, "nobody is not a stream of this relay\n")
 
 
+def test_watching_an_unknown_stream_exits_with_1_as_that_is_the_relays_answer(home):
+    done = airfare("stream", "watch", "typo", "--relay", home.url)
+    assert (done.returncode, done.stdout) == (1, "typo is not a stream of this relay\n")
+    assert airfare("stream", "watch", "x" * 65, "--relay", home.url).returncode == 2
+
+
 numbers = st.integers() | st.floats() | st.sampled_from([0, 1e-300, 1e-6, 1e7, 1e308, 2**63, 2**64])
 values = st.recursive(st.none() | st.booleans() | numbers | st.text(max_size=70), st.lists, max_leaves=8)
 ladders = st.lists(st.tuples(numbers, numbers), max_size=3).map(sorted)

@@ -113,16 +113,22 @@ def list_(relay: Home = HOME, token: Token = None, as_json: AsJson = False) -> N
 def watch_(name: Name, relay: Home = HOME, token: Token = None, as_json: AsJson = False) -> None:
     """Print a stream's grants as they change, until it is stopped. Ctrl-C leaves it running."""
     from airfare.client import Sender
+    from airfare.client.errors import UnknownStream
 
-    async def follow(client: "Client") -> None:
+    async def follow(client: "Client") -> Result:
         await client.status()
         async with Sender(client, name) as sender:
             sender.follow()
-            async for grant in sender:
-                words = f"{time.strftime('%X')} {name} is {grant_words(grant)}"
-                typer.echo(msgspec.json.encode(grant) if as_json else words)
+            try:
+                async for grant in sender:
+                    words = f"{time.strftime('%X')} {name} is {grant_words(grant)}"
+                    typer.echo(msgspec.json.encode(grant) if as_json else words)
+            except UnknownStream:
+                return Result.UNKNOWN
+        return Result.OK
 
-    _call(relay, token, follow)
+    if (result := _call(relay, token, follow)) is not Result.OK:
+        _show(name, Reply(result), as_json)
 
 
 def why(name: Name, relay: Home = HOME, token: Token = None, as_json: AsJson = False) -> None:

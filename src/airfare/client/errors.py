@@ -23,6 +23,10 @@ class Rejected(ClientError):
     """The relay rejected the request, so nothing changed."""
 
 
+class UnknownStream(Rejected):
+    """The relay answered a follower that it has no such stream."""
+
+
 async def pause() -> None:
     """Sleeps between two attempts, with jitter so that the senders of a restarted relay do not all retry at once."""
     await asyncio.sleep(RETRY_S * uniform(0.5, 1.5))
