@@ -364,6 +364,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [nginx held a follower's grants back](bug-nginx-held-grants-back.md)
 - [The recipe for nginx counted all IPv4 homes as one](bug-nginx-joins-ipv4-homes.md)
 - [A player cannot seek in a plain `.ts` recording](bug-no-seeking-in-a-plain-ts-file.md)
+- [In DASH with no timeline, renditions that were cut differently passed for aligned](bug-nominal-durations-hid-other-cuts.md)
 - [A relay that was restarted to observe went on shaping](bug-observer-kept-shaping.md)
 - [A relay that was catching up kept the rules from before its crash](bug-old-rules-while-catching-up.md)
 - [One address filled the origin's memory](bug-one-address-fills-the-origins-memory.md)
