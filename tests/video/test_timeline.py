@@ -4,6 +4,7 @@ import re
 
 import pytest
 
+from airfare_video.errors import VideoError
 from airfare_video.packager import ffmpeg
 from tests.video.test_encode import BEEP, FLASH, flash_and_beep, pack
 
@@ -118,12 +119,6 @@ def test_an_advert_on_an_earlier_clock_is_not_taken_for_a_wrap(tmp_path, name, p
     assert flash_and_beep(pack(tmp_path / name)) == pytest.approx((13, 13), abs=0.25)
 
 
-MISPLACED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="see journal/bug-three-recordings-that-are-packed-out-of-step.md"
-)
-
-
-@MISPLACED
 def test_a_step_back_of_the_sounds_clock_just_before_the_end_shifts_nothing(tmp_path):
     content = bytearray(record(tmp_path / "film.ts", 18, "-t", "16.6", "-muxrate", "400k"))
     for field in [found.start() + 10 for found in re.finditer(AUDIO, content)]:
@@ -135,7 +130,6 @@ def test_a_step_back_of_the_sounds_clock_just_before_the_end_shifts_nothing(tmp_
     assert flash_and_beep(pack(tmp_path / "film.ts")) == pytest.approx((16, 16), abs=0.2)
 
 
-@MISPLACED
 def test_joined_clips_stay_in_step_although_one_has_no_picture(tmp_path):
     clips = (
         record(tmp_path / "jingle.ts", 18, "-t", "5"),
@@ -146,7 +140,6 @@ def test_joined_clips_stay_in_step_although_one_has_no_picture(tmp_path):
     assert flash_and_beep(pack(tmp_path / "all.ts")) == pytest.approx((29, 29), abs=0.25)
 
 
-@MISPLACED
 def test_a_joined_clip_that_begins_with_a_long_still_keeps_its_length(tmp_path):
     clips = (
         record(tmp_path / "jingle.ts", 18, "-t", "5"),
@@ -154,3 +147,30 @@ def test_a_joined_clip_that_begins_with_a_long_still_keeps_its_length(tmp_path):
     )
     (tmp_path / "all.ts").write_bytes(b"".join(clips))
     assert flash_and_beep(pack(tmp_path / "all.ts")) == pytest.approx((23, 23), abs=0.25)
+
+
+@pytest.mark.parametrize("is_first", [True, False])
+def test_a_long_still_in_joined_clips_is_not_replaced_by_the_picture_after_it(tmp_path, is_first):
+    film = record(tmp_path / "film.ts", 18, *without("picture", 0.01, 15.99))  # The flash ends the still.
+    jingle = record(tmp_path / "jingle.ts", 18, "-t", "5")
+    (tmp_path / "all.ts").write_bytes(film + jingle if is_first else jingle + film)
+    assert flash_and_beep(pack(tmp_path / "all.ts")) == pytest.approx((16, 16) if is_first else (21, 21), abs=0.25)
+
+
+def test_joined_clips_return_to_an_earlier_clock_after_one_with_no_picture(tmp_path):
+    clips = (
+        record(tmp_path / "jingle.ts", 18, "-t", "5", "-output_ts_offset", "3600"),
+        record(tmp_path / "talk.ts", 18, "-t", "8", "-vn", "-streamid", "0:257"),
+        record(tmp_path / "film.ts", 6),
+    )
+    (tmp_path / "all.ts").write_bytes(b"".join(clips))
+    assert flash_and_beep(pack(tmp_path / "all.ts")) == pytest.approx((17, 17), abs=0.25)
+
+
+def test_joined_clips_are_refused_if_only_one_track_shows_the_join(tmp_path):
+    """The second clip's picture begins just where the first one's clock has ended."""
+    clips = record(tmp_path / "a.ts", 18, "-t", "8"), record(tmp_path / "b.ts", 14, "-vf", "trim=start=8")
+    (tmp_path / "all.ts").write_bytes(b"".join(clips))
+    with pytest.raises(VideoError, match="contradict each other after about 8 s"):
+        pack(tmp_path / "all.ts")
+    assert not any((tmp_path / "title").iterdir())
