@@ -136,6 +136,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [The origin changed codec in the middle of a transport stream](bug-a-change-of-codec-in-a-transport-stream.md)
 - [A change of title could hang](bug-a-change-of-title-hangs.md)
 - [A clone stops the streams of an origin that is cut off](bug-a-clone-that-is-cut-off.md)
+- [A resume with a closed range got the rest of another rendition](bug-a-closed-range-was-spliced.md)
 - [A closing client gave up its stop while its home was catching up](bug-a-closing-client-gave-up-its-stop.md)
 - [A start was told `conflict` because of one that was then refused](bug-a-conflict-with-a-start-that-was-refused.md)
 - [An upgraded replica kept the copy that 1.0.0 had cut short](bug-a-copy-stayed-as-1-0-0-had-left-it.md)
@@ -243,6 +244,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A start was refused for a seat that was counted twice](bug-a-seat-counted-twice.md)
 - [A stream that was preempted long ago keeps a seat on the route that it leaves](bug-a-seat-for-a-stream-long-preempted.md)
 - [A second box with voters of its own](bug-a-second-box-with-its-own-voters.md)
+- [A second camera with no label was shown in place of the first](bug-a-second-camera-with-no-label.md)
 - [A second screen name made many channels of one](bug-a-second-screen-name-multiplies-a-channel.md)
 - [A second screen took the first one's share](bug-a-second-screen-takes-the-firsts-share.md)
 - [The origin dropped a server's request for a password](bug-a-servers-challenge-was-dropped.md)
@@ -431,7 +433,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [Some players got the wrong language](bug-the-wrong-language.md)
 - [A moving stream is thinned to nothing, and never told](bug-thinned-while-moving.md)
 - [Three chaos runs were late](bug-three-late-chaos-runs.md)
-- [Three kinds of recording are packed out of step](bug-three-recordings-that-are-packed-out-of-step.md)
+- [Three kinds of recording were packed out of step](bug-three-recordings-that-are-packed-out-of-step.md)
 - [The files that take tokens could be read by all](bug-token-files-readable.md)
 - [A follower was told `stopped`, and the stream then ran](bug-told-stopped-and-then-admitted.md)
 - [A link in over 2,048 groups refused and preempted streams that fitted](bug-too-many-groups.md)

@@ -8,8 +8,9 @@
 
 **Fix.** VLC, mpv and ffmpeg are not shown a set that only repeats the picture in another codec.
 
-**Cost.** They must be able to decode the lowest rendition's codec. A second camera with no label, in another codec and at a lower rate, now hides the first from them.
+**Cost.** They must be able to decode the main set's codec, which [the lowest rendition now always has](bug-a-second-camera-with-no-label.md). They do not get larger pictures that only another codec has.
 
-**Still open.** A set in another codec stays if it has larger pictures, and all stay for a browser, which may lack a codec. A player with one track that picks such a set keeps to its lowest rendition. The cure is to choose within the codec of the segment that is asked for, which was not tried.
+**Still open.** All sets stay for a browser, which may lack a codec. A far or village browser has one track in each, and keeps to the lowest if it picks another codec. That costs picture, and gives no wrong bytes.
+Choosing within each codec would need a ladder for each, and a village would fetch each one's copies. That was not built, and no test shows it.
 
-**Test.** `test_a_player_with_one_track_is_not_left_a_codec_in_which_it_cannot_step_up` in `tests/video/test_layouts.py`. Its case with larger pictures is expected to fail.
+**Test.** `test_a_player_with_one_track_is_not_left_a_codec_in_which_it_cannot_step_up` in `tests/video/test_layouts.py`.

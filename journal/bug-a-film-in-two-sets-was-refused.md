@@ -8,8 +8,7 @@
 
 **Fix.** A set with the main one's labels gives renditions again if it has another codec, or only larger pictures, or several pictures that are all smaller. So does any such set if the main one has a single rendition.
 
-**What cannot be told.** A later set with no label and one small picture may be a signer's or the film's lowest rendition. It is left out, since a wrong picture is worse than a higher base layer. A second camera with no label, in other sizes or another codec, passes for renditions. A `Role`, a `Viewpoint` or the property `adaptation-set-switching` settles either case.
+**Undone in part.** That rule [showed a second camera in place of the first](bug-a-second-camera-with-no-label.md), which is worse, and the two manifests are the same. Sets that differ in size now need the property `adaptation-set-switching`.
+mpv no longer freezes, since it is not shown the other set. A film with its HD set first, and without that property, is refused on a slow link again.
 
-**Test.** `test_sets_that_split_one_picture_by_size_or_codec_all_give_renditions` in `tests/video/test_manifests.py`.
-
-**Expected to fail,** for what is still open: `test_a_second_camera_with_no_label_gives_no_renditions` and `test_a_later_set_with_only_the_films_smallest_picture_gives_a_rendition`.
+**Test.** `test_sets_that_split_one_picture_by_size_or_codec_all_give_renditions` in `tests/video/test_manifests.py` is expected to fail.

@@ -10,6 +10,10 @@
 
 **Cost.** A viewer who joins while the cuts differ keeps all the tracks, and so chooses for itself, until the origin forgets it.
 
-**Still open.** A restarted origin decides anew, and a refresh does not show what the player holds. Deciding only from what never changes would survive a restart, but would hold every such player at the lowest rendition of a channel whose cuts always differ. That was weighed, and not built.
+**A second fix.** A restarted origin decided anew, since a refresh does not show what the player holds. Now ffmpeg and mpv always get one track of a live DASH channel, however it is cut.
+So they keep to the lowest rendition of a channel for which the origin can never choose, such as one that is encrypted or whose cuts always differ.
 
-**Test.** `test_a_live_manifest_keeps_its_number_of_tracks_while_an_odd_cut_passes` in `tests/video/test_layouts.py`. Its case with a restart is expected to fail.
+**Still open.** The manifest of an event that has ended is that of a film. If the origin restarts just before a player's last refresh, and the recording has an odd cut, that refresh lists all the tracks.
+Giving one track for every such film would hold all of them at their lowest rendition, and the two requests are the same.
+
+**Test.** `test_a_live_manifest_keeps_its_number_of_tracks_while_an_odd_cut_passes` in `tests/video/test_layouts.py`. `test_the_last_refresh_of_an_event_keeps_its_number_of_tracks_after_a_restart` is expected to fail.

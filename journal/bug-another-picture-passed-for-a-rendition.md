@@ -6,7 +6,7 @@
 
 **Cause.** The origin took the Representations of every video AdaptationSet for renditions of one picture.
 
-**Fix.** It leaves out sets for trick play, and takes the set whose role is `main`, or else the first. Other sets join that one if it names them as switchable, or if they have the same labels and [look like more of its ladder](bug-a-film-in-two-sets-was-refused.md).
+**Fix.** It leaves out sets for trick play, and takes the set whose role is `main`, or else the first. Other sets join that one if it names them as switchable, and in [two other cases](bug-a-second-camera-with-no-label.md).
 
 **What cannot be told.** Two pictures with one rendition each and no `Role` or `Viewpoint` have just the manifest of two renditions that ffmpeg has packed, and are taken for those.
 

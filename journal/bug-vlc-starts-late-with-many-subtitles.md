@@ -6,6 +6,8 @@
 
 **Cause.** Before its first picture, VLC fetches a playlist and two segments of each language, in turn. For each of those the origin reads the manifests again, since it trusts them for only 0.25 s.
 
-**Still open.** No fix was tried, for lack of time. Trusting a finished film's manifests for longer would help, but a film that is replaced must still be noticed.
+**Fix, in part.** The origin [no longer chooses under a file's own name](bug-a-closed-range-was-spliced.md), so it has no need to read the manifests for a subtitle's segment. That costs the server one answer.
 
-**Test.** `test_a_subtitle_segment_costs_a_slow_server_one_answer` in `tests/video/test_right_bytes.py` is expected to fail.
+**Still open.** Each language's playlist still has the title's manifest read again, and VLC's start has not been timed since. It costs time, and gives no wrong bytes. Trusting a finished film's manifests for longer was not built, since a film that is replaced would be served by its old list of segments meanwhile.
+
+**Test.** `test_a_subtitle_segment_costs_a_slow_server_one_answer` in `tests/video/test_right_bytes.py`. No test shows the rest.

@@ -9,11 +9,13 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
+from airfare_video.manifests import dash
 from airfare_video.packager import ffmpeg
 from airfare_video.sources.catalogue import FRESH_S
 from airfare_video.viewers.chooser import Chooser
 from tests.video.home import Home, fetch, in_a_loop, origin, root
 from tests.video.layouts import CODECS, FRAMES_PER_S, HEIGHTS, LAYOUTS, SECONDS, encoded
+from tests.video.titles import OF_TITLE, init, segment
 
 RENDITIONS = [0, 2, 2, 1, 0, 2]
 """Of each second, as the origin is made to choose them."""
@@ -121,12 +123,7 @@ async def test_a_live_segment_that_is_not_listed_yet_is_decoded_rightly_after_a_
     assert await frames(tmp_path / "received.mp4") == high[: len(low) // 2] + low[len(low) // 2 :]
 
 
-STAYS_LOW = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="see journal/bug-a-film-in-two-codecs-stayed-at-its-lowest.md"
-)
-
-
-@pytest.mark.parametrize("scale", [1, pytest.param(2, marks=STAYS_LOW)], ids=["same pictures", "larger pictures"])
+@pytest.mark.parametrize("scale", [1, 2], ids=["same pictures", "larger pictures"])
 @in_a_loop
 async def test_a_player_with_one_track_is_not_left_a_codec_in_which_it_cannot_step_up(renditions, tmp_path, scale):
     LAYOUTS["ffmpeg DASH, timeline"].pack(renditions, film := tmp_path / "film")
@@ -140,6 +137,32 @@ async def test_a_player_with_one_track_is_not_left_a_codec_in_which_it_cannot_st
         assert b"vp09" in await fetch(player, "/film/master.mpd", headers={"User-Agent": "Mozilla"})
 
 
+@pytest.mark.parametrize(
+    ("codec", "scale", "rate"),
+    [("avc1", 10, 10), ("avc1", 0.1, 0.1), ("hvc1", 1, 0.1)],
+    ids=["larger", "smaller", "another codec"],
+)
+@in_a_loop
+async def test_a_second_camera_with_no_label_is_not_shown_in_place_of_the_first(title, monkeypatch, codec, scale, rate):
+    listed = ""
+    for name, height, bandwidth in ("crowd", 270, 340_000), ("CROWD", 360, 740_000):
+        listed += (
+            f'<Representation id="{name}" height="{round(scale * height)}" bandwidth="{round(rate * bandwidth)}"/>'
+        )
+        (title / f"init-{name}.m4s").write_bytes(init(name, codec.encode()))
+        (title / f"{name}-02.m4s").write_bytes(segment(name, 2))
+    camera = f'<AdaptationSet contentType="video" codecs="{codec}">{listed}</AdaptationSet></Period>'
+    (manifest := title / "manifest.mpd").write_text(manifest.read_text().replace("</Period>", camera))
+    monkeypatch.setattr(Chooser, "choose", lambda self, most: choice)
+    async with serving(title, proxied=False) as player:
+        player.headers["User-Agent"] = "mpv"
+        given = await fetch(player, "/manifest.mpd")
+        assert b'id="low"' in given and b"crowd" not in given.lower()
+        for choice in range(len(dash.read("/manifest.mpd", manifest.read_bytes()).renditions)):  # noqa: B007
+            for url in f"/low-02.m4s{OF_TITLE}", "/manifest.mpd.track-auto-2.m4s":
+                assert b"crowd" not in (await fetch(player, url)).lower()
+
+
 def live_manifests(film):
     """With the renditions cut alike, and with one key frame late."""
     live = 'type="dynamic" availabilityStartTime="2020-01-01T00:00:00Z"'
@@ -150,29 +173,38 @@ def live_manifests(film):
     return {"even": even, "odd": even.replace(cuts[0], late, 1)}
 
 
-FORGOTTEN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="see journal/bug-a-live-manifest-changed-its-tracks.md"
-)
-
-
-@pytest.mark.parametrize(
-    ("first", "then", "restarts"),
-    [("even", "odd", False), ("odd", "even", False), pytest.param("even", "odd", True, marks=FORGOTTEN)],
-)
+@pytest.mark.parametrize(("first", "then"), [("even", "odd"), ("odd", "even")])
+@pytest.mark.parametrize(("agent", "restarts"), [("VLC", False), ("Lavf", False), ("Lavf", True), ("mpv", True)])
 @in_a_loop
 async def test_a_live_manifest_keeps_its_number_of_tracks_while_an_odd_cut_passes(
-    renditions, tmp_path, first, then, restarts
+    renditions, tmp_path, first, then, agent, restarts
 ):
     async def tracks(player, cuts):
         (film / "master.mpd").write_text(texts[cuts])
         await asyncio.sleep(2 * FRESH_S)
-        return (await fetch(player, "/film/master.mpd", headers={"User-Agent": "Lavf"})).count(b" height=")
+        return (await fetch(player, "/film/master.mpd", headers={"User-Agent": agent})).count(b" height=")
 
     LAYOUTS["ffmpeg DASH, timeline"].pack(renditions, film := tmp_path / "film")
     texts = live_manifests(film)
     async with serving(tmp_path, proxied=True) as player, serving(tmp_path, proxied=True) as restarted:
         before = await tracks(player, first)
-        assert await tracks(restarted if restarts else player, then) == before == (1 if first == "even" else 3)
+        assert (
+            await tracks(restarted if restarts else player, then)
+            == before
+            == (3 if (agent, first) == ("VLC", "odd") else 1)
+        )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-live-manifest-changed-its-tracks.md")
+@in_a_loop
+async def test_the_last_refresh_of_an_event_keeps_its_number_of_tracks_after_a_restart(renditions, tmp_path):
+    LAYOUTS["ffmpeg DASH, timeline"].pack(renditions, film := tmp_path / "film")
+    live, tracks = live_manifests(film)["odd"], []
+    for text in live, live.replace('type="dynamic"', 'type="static"'):
+        (film / "master.mpd").write_text(text)
+        async with serving(tmp_path, proxied=True) as player:
+            tracks.append((await fetch(player, "/film/master.mpd", headers={"User-Agent": "Lavf"})).count(b" height="))
+    assert tracks == [1, 1]
 
 
 @pytest.mark.parametrize(("first", "then"), [("even", "odd"), ("odd", "even")])

@@ -154,6 +154,47 @@ SD, HD = {180: 200, 360: 500}, {720: 2500, 1080: 4000}  # kbps by height
 MAIN = '<Role value="main"/>'
 
 
+def renditions_of(sets):
+    text = ""
+    for about, codec, rates in sets:
+        listed = "".join(f'<Representation height="{h}" bandwidth="{1000 * kbps - 1}"/>' for h, kbps in rates.items())
+        text += f'<AdaptationSet contentType="video" codecs="{codec}">{about}{listed}</AdaptationSet>'
+    return list(dash.read("/manifest.mpd", f"<MPD><Period>{text}</Period></MPD>".encode()).media_kbps)
+
+
+@pytest.mark.parametrize(
+    ("sets", "renditions"),
+    [
+        ([('<Role value="sign"/>', "avc1", SD), ("", "avc1", HD)], [2500, 4000]),
+        ([("", "avc1", SD), ("", "avc1", {180: 150, 360: 600})], [200, 500]),
+        ([("", "avc1", SD), ("", "avc1", {90: 100})], [200, 500]),
+        ([("", "avc1", SD), ("", "avc1", HD)], [200, 500]),
+        ([("", "avc1", HD), ("", "avc1", SD)], [2500, 4000]),
+        ([("", "avc1", {720: 2500}), ("", "avc1", SD)], [2500]),
+    ],
+    ids=["signer first", "two cameras", "an inset", "larger", "smaller", "one in HD"],
+)
+def test_a_second_camera_with_no_label_gives_no_renditions(sets, renditions):
+    assert renditions_of(sets) == renditions
+
+
+@pytest.mark.parametrize(
+    ("sets", "renditions"),
+    [
+        ([("", "hvc1", HD), ("", "avc1", {720: 3000, 1080: 5000})], [2500, 3000, 4000, 5000]),
+        ([("", "avc1", SD), ("", "hvc1", {180: 150, 360: 400})], [200, 400, 500]),
+    ],
+)
+def test_a_player_is_offered_another_codec_but_the_lowest_rendition_is_the_main_sets(sets, renditions):
+    assert renditions_of(sets) == renditions
+
+
+CANNOT_BE_TOLD = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="see journal/bug-a-second-camera-with-no-label.md"
+)
+
+
+@CANNOT_BE_TOLD
 @pytest.mark.parametrize(
     ("sets", "renditions"),
     [
@@ -162,28 +203,22 @@ MAIN = '<Role value="main"/>'
         ([("", "avc1", SD), (MAIN, "avc1", HD)], [200, 500, 2500, 4000]),
         ([("", "avc1", {720: 2500}), ("", "avc1", SD)], [200, 500, 2500]),
         ([("", "hvc1", HD), ("", "avc1", {180: 200, 720: 3000})], [200, 2500, 3000, 4000]),
-        ([('<Role value="sign"/>', "avc1", SD), ("", "avc1", HD)], [2500, 4000]),
-        ([("", "avc1", SD), ("", "avc1", {180: 150, 360: 600})], [200, 500]),
-        ([("", "avc1", SD), ("", "avc1", {90: 100})], [200, 500]),
+        ([("", "avc1", HD), ("", "avc1", {360: 500})], [500, 2500, 4000]),
     ],
-    ids=["SD first", "HD first", "HD is main", "one in HD", "two codecs", "signer first", "two cameras", "an inset"],
+    ids=["SD first", "HD first", "HD is main", "one in HD", "two codecs", "one small picture"],
 )
 def test_sets_that_split_one_picture_by_size_or_codec_all_give_renditions(sets, renditions):
-    text = ""
-    for about, codec, rates in sets:
-        listed = "".join(f'<Representation height="{h}" bandwidth="{1000 * kbps - 1}"/>' for h, kbps in rates.items())
-        text += f'<AdaptationSet contentType="video" codecs="{codec}">{about}{listed}</AdaptationSet>'
-    title = dash.read("/manifest.mpd", f"<MPD><Period>{text}</Period></MPD>".encode())
-    assert list(title.media_kbps) == renditions
+    assert renditions_of(sets) == renditions
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-film-in-two-sets-was-refused.md")
-@pytest.mark.parametrize("camera", [("", "avc1", HD), ("", "hvc1", {180: 150, 360: 600})], ids=["sizes", "codec"])
-def test_a_second_camera_with_no_label_gives_no_renditions(camera):
-    test_sets_that_split_one_picture_by_size_or_codec_all_give_renditions([("", "avc1", SD), camera], [200, 500])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-film-in-two-sets-was-refused.md")
-def test_a_later_set_with_only_the_films_smallest_picture_gives_a_rendition():
-    sets = [("", "avc1", HD), ("", "avc1", {360: 500})]
-    test_sets_that_split_one_picture_by_size_or_codec_all_give_renditions(sets, [500, 2500, 4000])
+@CANNOT_BE_TOLD
+@pytest.mark.parametrize(
+    ("sets", "renditions"),
+    [
+        ([("", "avc1", {360: 500}), ("", "avc1", {720: 2500})], [500]),
+        ([("", "avc1", SD), ("", "hvc1", {180: 150, 360: 600})], [200, 500]),
+    ],
+    ids=["one rendition each", "another codec"],
+)
+def test_nor_does_a_second_camera_that_is_packed_just_as_renditions_usually_are(sets, renditions):
+    assert renditions_of(sets) == renditions

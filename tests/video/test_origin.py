@@ -21,7 +21,7 @@ from airfare_video.tasks import beside
 from airfare_video.viewers.booking import Terms
 from airfare_video.viewers.chooser import Chooser
 from tests.video.home import Home, fetch, in_a_loop, origin, root, server, until, until_told
-from tests.video.titles import box, init, segment
+from tests.video.titles import OF_TITLE, box, init, segment
 
 ANN = {"CMCD": 'br=340,cid="a,sid=\\"not this\\"",sid="ann",su'}
 PLAYBIN = {"User-Agent": "GStreamer souphttpsrc 1.22.0 libsoup/3.2.3", "icy-metadata": "1"}
@@ -152,13 +152,17 @@ async def test_a_player_that_does_not_adapt_gets_one_track_in_the_rendition_that
     monkeypatch.setattr("airfare_video.viewers.chooser.STEADY_SEGMENTS", 0)
     async with origin(title, home := Home()) as player:
         home.kbps, vlc = 1000, {"User-Agent": "VLC/3.0.21 LibVLC/3.0.21"}
-        assert await fetch(player, "/high-02.m4s", headers=vlc) == segment("middle", 2)
-        assert await fetch(player, "/high-02.m4s", headers=vlc | {"Range": "bytes=9-"}) == segment("middle", 2)[9:]
-        assert await fetch(player, "/low-03.m4s", headers=vlc) == segment("middle", 3)
+        assert await fetch(player, f"/high-02.m4s{OF_TITLE}", headers=vlc) == segment("middle", 2)
+        assert (
+            await fetch(player, f"/high-02.m4s{OF_TITLE}", headers=vlc | {"Range": "bytes=9-"})
+            == segment("middle", 2)[9:]
+        )
+        assert await fetch(player, f"/low-03.m4s{OF_TITLE}", headers=vlc) == segment("middle", 3)
         assert (await fetch(player, "/manifest.mpd", headers=vlc)).count(b"height=") == 1
         assert (await fetch(player, "/manifest.m3u8", headers=vlc)).count(b"STREAM-INF") == 1
         assert await fetch(player, "/sound-03.m4s", headers=vlc) == segment("sound", 3)
         assert await fetch(player, "/high-04.m4s") == segment("high", 4)
+        assert await fetch(player, "/high-05.m4s", headers=vlc) == segment("high", 5)
 
 
 @in_a_loop
@@ -169,7 +173,7 @@ async def test_a_browser_that_only_seemed_far_away_is_not_left_with_its_one_lowe
         home.kbps, player.headers["User-Agent"] = 1000, "Mozilla/5.0 Chrome/140.0"
         assert (await fetch(player, "/manifest.mpd")).count(b"height=") == 1
         monkeypatch.setattr(playback, "FAR_S", 60)
-        assert await fetch(player, "/low-03.m4s") == segment("middle", 3)
+        assert await fetch(player, f"/low-03.m4s{OF_TITLE}") == segment("middle", 3)
 
 
 def test_after_an_outage_the_lowest_rendition_refills_the_buffer_however_often_the_player_asked_meanwhile():

@@ -19,9 +19,10 @@ from airfare_video.sources import catalogue
 from airfare_video.viewers.booking import Terms
 from airfare_video.viewers.chooser import Chooser
 from tests.video.home import Home, fetch, in_a_loop, origin, root, server, until_told
-from tests.video.titles import MASTER, box, segment
+from tests.video.titles import MASTER, OF_TITLE, box, segment
 
 VLC = {"User-Agent": "VLC/3.0.21 LibVLC/3.0.21"}
+OF_MASTER = OF_TITLE.replace("manifest.mpd", "master.m3u8")
 
 
 @pytest.fixture(autouse=True)
@@ -151,7 +152,6 @@ async def test_subtitles_from_a_slow_server_do_not_keep_a_playlist_past_gstreame
         assert b"TYPE=SUBTITLES" in await fetch(player, "/master.m3u8", headers={"User-Agent": "GStreamer"})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-vlc-starts-late-with-many-subtitles.md")
 @in_a_loop
 async def test_a_subtitle_segment_costs_a_slow_server_one_answer(tmp_path):
     async def answer(request):
@@ -184,10 +184,10 @@ async def test_a_download_that_is_resumed_after_the_origins_restart_is_not_splic
     async with server(files) as url:
         async with origin(url, Home()) as player:
             await fetch(player, "/manifest.mpd", headers=VLC)  # It lists only the lowest rendition.
-            first_part = (await fetch(player, "/low-02.m4s", headers=VLC))[:26]
+            first_part = (await fetch(player, f"/low-02.m4s{OF_TITLE}", headers=VLC))[:26]
             assert first_part == segment("high", 2)[:26]
         async with origin(url, Home()) as player:
-            held = await resumed(player, "/low-02.m4s", first_part, VLC)
+            held = await resumed(player, f"/low-02.m4s{OF_TITLE}", first_part, VLC)
     assert held in (None, segment("low", 2), segment("middle", 2), segment("high", 2))
 
 
@@ -209,14 +209,14 @@ async def test_a_resumed_download_is_not_spliced_because_a_second_player_came_by
     shutil.copy(title / "manifest.mpd", title / "other.mpd")
     async with origin(title, home := Home()) as player:
         await fetch(player, "/manifest.mpd", headers=VLC)
-        first_part = (await fetch(player, "/low-02.m4s", headers=VLC))[:26]
+        first_part = (await fetch(player, f"/low-02.m4s{OF_TITLE}", headers=VLC))[:26]
         assert first_part == segment("high", 2)[:26]
         home.grant(State.ACTIVE, 500)
         await until_told(player, "CMSD-Dynamic", "mb=389")
         await fetch(player, "/other.mpd", headers=VLC)
         home.grant(State.ACTIVE, 1000)
         assert await fetch(player, "/other.mpd.track-auto-2.m4s", headers=VLC) != segment("high", 2)
-        held = await resumed(player, "/low-02.m4s", first_part, VLC)
+        held = await resumed(player, f"/low-02.m4s{OF_TITLE}", first_part, VLC)
     assert held in (None, *(segment(rendition, 2) for rendition in ("low", "middle", "high")))
 
 
@@ -228,20 +228,30 @@ async def test_a_resumed_download_is_not_spliced_because_it_began_before_the_tit
     async with server(files) as url, origin(url, Home()) as player:
         first_part = (await fetch(player, "/low-02.m4s", headers=VLC))[:26]
         await fetch(player, "/manifest.mpd", headers=VLC)
-        while await fetch(player, "/low-02.m4s", headers=VLC) == segment("low", 2):
+        while await fetch(player, f"/low-02.m4s{OF_TITLE}", headers=VLC) == segment("low", 2):
             await asyncio.sleep(0.05)
         held = await resumed(player, "/low-02.m4s", first_part, VLC)
     assert held in (None, *(segment(rendition, 2) for rendition in ("low", "middle", "high")))
 
 
-LIKE_A_LISTED_ONE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="see journal/bug-a-resume-is-spliced-across-titles.md"
-)
+@pytest.mark.parametrize("query", ["", OF_TITLE], ids=["its own name", "the manifest's URL"])
+@pytest.mark.parametrize("cut", [26, 40])
+@in_a_loop
+async def test_a_download_that_is_resumed_with_a_closed_range_after_a_restart_is_not_spliced(title, query, cut):
+    async def files(request):
+        return web.FileResponse(title / request.match_info["name"])
+
+    async with server(files) as url:
+        async with origin(url, Home()) as player:
+            await fetch(player, "/manifest.mpd", headers=VLC)
+            whole = await fetch(player, f"/low-02.m4s{query}", headers=VLC)
+        async with origin(url, Home()) as player:
+            rest = await player.get(f"/low-02.m4s{query}", headers=VLC | {"Range": f"bytes={cut}-{len(whole) - 1}"})
+            held = (whole[:cut] if rest.status == 206 else b"") + await rest.read()
+    assert held in (segment("low", 2), segment("high", 2))
 
 
-@pytest.mark.parametrize(
-    "way", ["another suffix", "another film is open", pytest.param("a closed range", marks=LIKE_A_LISTED_ONE)]
-)
+@pytest.mark.parametrize("way", ["another suffix", "another film is open"])
 @in_a_loop
 async def test_a_restarted_origin_that_does_not_know_the_title_sends_a_resumed_segment_whole(title, way):
     async def files(request):
@@ -252,8 +262,7 @@ async def test_a_restarted_origin_that_does_not_know_the_title_sends_a_resumed_s
     async with server(files) as url, origin(url, Home()) as player:
         if way == "another film is open":
             await fetch(player, "/manifest.mpd", headers=VLC)
-        rest = "bytes=26-40" if way == "a closed range" else "bytes=26-"
-        response = await player.get(f"/{name}", headers=VLC | {"Range": rest})
+        response = await player.get(f"/{name}", headers=VLC | {"Range": "bytes=26-"})
         assert (response.status, await response.read()) == (200, whole)
 
 
@@ -354,6 +363,18 @@ async def test_a_player_can_seek_in_a_short_recording_that_it_has_opened(tmp_pat
         assert (await player.get("/clip.ts", headers=VLC | {"Range": "bytes=1000-"})).status == status
 
 
+@in_a_loop
+async def test_a_player_can_seek_in_a_short_recording_after_a_film_whose_renditions_were_chosen(title):
+    async def files(request):
+        return web.FileResponse(title / request.match_info["name"])
+
+    transport_stream(title / "clip.ts", 2)
+    async with server(files) as url, origin(url, Home()) as player:
+        assert await fetch(player, f"/low-02.m4s{OF_TITLE}", headers=VLC) == segment("high", 2)
+        await fetch(player, "/clip.ts", headers=VLC | {"Range": "bytes=0-"})
+        assert (await player.get("/clip.ts", headers=VLC | {"Range": "bytes=1000-"})).status == 206
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-no-seeking-in-a-plain-ts-file.md")
 def test_a_player_can_seek_in_a_short_recording_just_after_the_origins_start(tmp_path):
     test_a_player_can_seek_in_a_short_recording_that_it_has_opened(
@@ -369,7 +390,7 @@ async def test_no_other_rendition_is_sent_under_the_name_of_a_segment_that_could
     (home := Home()).kbps = 500
     async with origin(tmp_path, home) as player:
         await fetch(player, "/master.m3u8", headers=VLC)
-        assert await fetch(player, "/high1.ts", headers=VLC) == (tmp_path / "high1.ts").read_bytes()
+        assert await fetch(player, f"/high1.ts{OF_MASTER}", headers=VLC) == (tmp_path / "high1.ts").read_bytes()
 
 
 @in_a_loop
@@ -378,12 +399,12 @@ async def test_a_resumed_download_is_not_spliced_because_its_segment_has_left_th
     (channel / "manifest.mpd").write_text(text)
     async with origin(channel, Home()) as player:
         await fetch(player, "/manifest.mpd", headers=VLC)
-        first_part = (await fetch(player, "/low-02.m4s", headers=VLC))[:26]
+        first_part = (await fetch(player, f"/low-02.m4s{OF_TITLE}", headers=VLC))[:26]
         assert first_part == segment("high", 2)[:26]
         later = text.replace('t="0"', 't="40"').replace('timescale="10"', 'timescale="10" startNumber="3"')
         (channel / "manifest.mpd").write_text(later)
         await asyncio.sleep(1.2 * catalogue.FRESH_S)
-        held = await resumed(player, "/low-02.m4s", first_part, VLC)
+        held = await resumed(player, f"/low-02.m4s{OF_TITLE}", first_part, VLC)
     assert held in (None, segment("low", 2), segment("high", 2))
 
 
@@ -399,13 +420,13 @@ async def test_a_resumed_download_is_not_spliced_because_the_timestamps_cannot_b
     home.kbps = 500
     async with origin(tmp_path, home) as player:
         await fetch(player, "/master.m3u8", headers=VLC)
-        assert await fetch(player, "/high1.ts", headers=VLC) == low
+        assert await fetch(player, f"/high1.ts{OF_MASTER}", headers=VLC) == low
         (tmp_path / "high3.ts").rename(tmp_path / "away")
         await asyncio.sleep(1.2 * catalogue.FRESH_S)
-        assert await resumed(player, "/high1.ts", low[:1000], VLC) in (None, low, high)
+        assert await resumed(player, f"/high1.ts{OF_MASTER}", low[:1000], VLC) in (None, low, high)
         (tmp_path / "away").rename(tmp_path / "high3.ts")
         await asyncio.sleep(1.2 * catalogue.FRESH_S)
-        assert await resumed(player, "/high1.ts", high[:1000], VLC) in (None, low, high)
+        assert await resumed(player, f"/high1.ts{OF_MASTER}", high[:1000], VLC) in (None, low, high)
 
 
 @in_a_loop
@@ -417,13 +438,13 @@ async def test_a_download_that_has_left_the_live_window_is_not_spliced_after_a_s
             (channel / f"{name}-{number:02}.m4s").write_bytes(segment(name, number))
     async with origin(channel, Home(), terms=Terms(idle_s=600)) as player:
         await fetch(player, "/manifest.mpd", headers=VLC)
-        first_part = (await fetch(player, "/low-02.m4s", headers=VLC))[:26]
+        first_part = (await fetch(player, f"/low-02.m4s{OF_TITLE}", headers=VLC))[:26]
         for number in range(3, 21):
             await fetch(player, f"/low-{number:02}.m4s", headers={"User-Agent": "mpv"})
         later = text.replace('t="0"', 't="40"').replace('timescale="10"', 'timescale="10" startNumber="3"')
         (channel / "manifest.mpd").write_text(later)
         await asyncio.sleep(1.2 * catalogue.FRESH_S)
-        held = await resumed(player, "/low-02.m4s", first_part, VLC)
+        held = await resumed(player, f"/low-02.m4s{OF_TITLE}", first_part, VLC)
     assert held in (None, segment("low", 2), segment("middle", 2), segment("high", 2))
 
 
@@ -439,17 +460,17 @@ async def test_a_resumed_download_is_not_spliced_because_it_began_while_the_time
     home.kbps = 500
     async with origin(tmp_path, home, terms=Terms(idle_s=600)) as player:
         await fetch(player, "/master.m3u8", headers=VLC)
-        await fetch(player, "/low1.ts", headers=VLC)
+        await fetch(player, f"/low1.ts{OF_MASTER}", headers=VLC)
         (tmp_path / "high3.ts").rename(tmp_path / "away")
         await asyncio.sleep(1.2 * catalogue.FRESH_S)
-        first_part = (await fetch(player, "/high1.ts", headers=VLC))[:1000]
+        first_part = (await fetch(player, f"/high1.ts{OF_MASTER}", headers=VLC))[:1000]
         (tmp_path / "away").rename(tmp_path / "high3.ts")
         await asyncio.sleep(1.2 * catalogue.FRESH_S)
-        held = await resumed(player, "/high1.ts", first_part, VLC)
+        held = await resumed(player, f"/high1.ts{OF_MASTER}", first_part, VLC)
     assert held in (None, low, high)
 
 
-@pytest.mark.parametrize("url", ["/low-02.m4s", "/manifest.mpd.track-auto-2.m4s"])
+@pytest.mark.parametrize("url", [f"/low-02.m4s{OF_TITLE}", "/manifest.mpd.track-auto-2.m4s"])
 @in_a_loop
 async def test_a_download_is_not_spliced_because_a_second_player_is_quicker_to_ask_after_the_origins_restart(
     title, url

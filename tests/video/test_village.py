@@ -20,7 +20,7 @@ from airfare_video.sources.source import Body
 from airfare_video.sources.village import RENDITION
 from airfare_video.viewers.booking import Terms
 from tests.video.home import Home, fetch, in_a_loop, origin, root, until
-from tests.video.titles import MANIFEST, segment
+from tests.video.titles import MANIFEST, OF_TITLE, segment
 
 PLACES = Places(proxies=[ip_network("127.0.0.1")])
 """The test speaks for viewers at many addresses."""
@@ -47,7 +47,7 @@ class Valley:
 
     async def tune_in(self, house: str) -> None:
         await fetch(self.player, "/manifest.mpd", headers={"X-Forwarded-For": house})
-        await self.watch(house, "high-01.m4s")
+        await self.watch(house, f"high-01.m4s{OF_TITLE}")
 
     async def publish(self) -> int:
         """Lists another segment, and gives its number once the village has fetched it."""
@@ -113,7 +113,7 @@ async def test_a_village_fetches_one_copy_ahead_of_its_viewers_as_one_stream_wei
         for house in houses:
             await it.tune_in(house)
         number = await it.publish()
-        assert {await it.watch(house, f"high-0{number}.m4s") for house in houses} == {segment("high", number)}
+        assert {await it.watch(house, f"high-0{number}.m4s{OF_TITLE}") for house in houses} == {segment("high", number)}
         assert await it.watch(houses[0], f"manifest.mpd.track-auto-{number}.m4s") == segment("high", number)
         assert await it.watch(houses[0], f"sound-0{number}.m4s") == segment("sound", number)
         assert OPENED.count(f"/high-0{number}.m4s") == OPENED.count(f"/sound-0{number}.m4s") == 1
@@ -183,10 +183,21 @@ async def test_a_villager_with_a_low_grant_gets_the_lowest_rendition_and_lowers_
         it.village.kbps = 1000
         await it.tune_in("10.1.0.2")
         number = await it.publish()
-        assert await it.watch("10.1.0.1", f"middle-0{number}.m4s") == segment("high", number)
-        assert await it.watch("10.1.0.2", f"middle-0{number}.m4s") == segment("low", number)
+        assert await it.watch("10.1.0.1", f"middle-0{number}.m4s{OF_TITLE}") == segment("high", number)
+        assert await it.watch("10.1.0.2", f"middle-0{number}.m4s{OF_TITLE}") == segment("low", number)
         copy = await it.villager.get("/high-01.m4s?copy=2", headers={"X-Forwarded-For": "10.1.0.2"})
         assert str(copy.url).startswith(root(it.player))
+
+
+@in_a_loop
+async def test_a_files_own_name_gives_its_own_bytes_and_a_higher_one_comes_from_the_town(channel):
+    async with valley(channel) as it:
+        await until_the_village_is(True, it)
+        await it.tune_in("10.1.0.1")
+        number = await it.publish()
+        for name, served_by in ("low", it.villager), ("middle", it.player):
+            answer = await it.villager.get(f"/{name}-0{number}.m4s", headers={"X-Forwarded-For": "10.1.0.1"})
+            assert await answer.read() == segment(name, number) and str(answer.url).startswith(root(served_by))
 
 
 @in_a_loop

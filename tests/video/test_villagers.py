@@ -17,7 +17,7 @@ from airfare_video.sources.village import AUDIENCE, IS_CHANNEL
 from airfare_video.viewers import household, requests
 from tests.video.home import in_a_loop, root, until
 from tests.video.test_village import OPENED, list_segments, quick, until_the_village_is, valley  # noqa: F401
-from tests.video.titles import MASTER, box, segment, write_title
+from tests.video.titles import MASTER, OF_TITLE, box, segment, write_title
 
 ANN, MALLORY = "10.1.0.1", "10.1.0.66"
 
@@ -49,7 +49,7 @@ async def test_one_villager_cannot_fill_the_villages_stream_with_copies_of_a_seg
         await it.tune_in(ANN)
         await it.tune_in(MALLORY)
         OPENED.clear()
-        urls = [URL(f"{root(it.villager)}/{spelled('high-01', n)}.m4s", encoded=True) for n in range(1, 41)]
+        urls = [URL(f"{root(it.villager)}/{spelled('high-01', n)}.m4s{OF_TITLE}", encoded=True) for n in range(1, 41)]
         await asyncio.gather(*(it.villager.head(url, headers={"X-Forwarded-For": MALLORY}) for url in urls))
     assert len([ref for ref in OPENED if unquote(ref) == "/high-01.m4s"]) <= 1
 
@@ -191,7 +191,7 @@ async def test_inquiries_that_the_town_keeps_waiting_hold_up_no_channel(channel,
         await asyncio.sleep(0.2)
         monkeypatch.setattr(requests, "REQUEST_S", 0)
         number = await it.publish()
-        assert await it.watch(ANN, f"low-0{number}.m4s") == segment("high", number)
+        assert await it.watch(ANN, f"low-0{number}.m4s{OF_TITLE}") == segment("high", number)
         for task in costly:
             task.cancel()
 

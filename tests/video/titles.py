@@ -29,6 +29,8 @@ low.m3u8
 #EXT-X-STREAM-INF:BANDWIDTH=3000000,RESOLUTION=1280x720
 high.m3u8
 """
+OF_TITLE = "?airfare-segment-of=/manifest.mpd"
+"""A manifest with one track adds it to each segment's URL. Under such a URL the origin chooses the rendition."""
 
 
 def write_title(folder: Path, live: bool = False) -> Path:

@@ -27,7 +27,6 @@ class Viewer:
         self.bid = bid
         self.chooser = Chooser(forgot_at)
         self.turn = asyncio.Lock()  # held by the one of its downloads that waits at the pacer
-        self.given_one_track: tuple[str, ...] = ()  # a user agent for which the origin must now go on choosing
         self.can_have_one_track: bool | None = None  # as first decided, if its player refreshes the manifest
         self.seen_at = time.monotonic()
         """When it last asked for anything, or took bytes."""
