@@ -325,6 +325,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A start evicted a stream after every disk near its link was lost](bug-every-nearby-disk-lost.md)
 - [Faint neighbours kept every start waiting in a village](bug-faint-neighbours-stop-starts.md)
 - [Pauses or crashes in a row put off a stall](bug-faults-in-a-row.md)
+- [ffmpeg showed a side picture in place of the film](bug-ffmpeg-showed-a-side-picture.md)
 - [Some films filled the queue of upper layers](bug-films-in-the-queue-of-upper-layers.md)
 - [Films to one address share a queue at later relays](bug-films-to-one-address-share-a-queue.md)
 - [A household's flood of port 7401 took the relay's processor](bug-flood-of-the-relays-port.md)
