@@ -186,6 +186,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A link that came back without its relay renewed a seat](bug-a-link-came-back-without-its-relay.md)
 - [A restarted relay took a link that had faded and gone down for one that had not faded](bug-a-link-faded-and-went-down-during-a-restart.md)
 - [A listing just after a restart kept a start waiting for minutes](bug-a-listing-came-before-the-retry.md)
+- [A live channel in two codecs changed its set](bug-a-live-channel-changed-its-set.md)
 - [A live manifest changed its number of tracks](bug-a-live-manifest-changed-its-tracks.md)
 - [The sound is early after a long dropout in a `.ts` recording](bug-a-long-dropout-in-a-ts.md)
 - [A history that had skipped far passed for a descendant of its rival](bug-a-long-skip-passed-for-a-descendant.md)

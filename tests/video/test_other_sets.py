@@ -30,7 +30,7 @@ async def test_a_player_that_picks_the_largest_picture_is_shown_only_the_film(ti
             assert b'id="low"' in given and b'id="sound"' in given and (b"other1" in given) == has_the_other
 
 
-@pytest.mark.parametrize("label", ["", pytest.param(SWITCHES, marks=OPEN)], ids=["apart", "switchable"])
+@pytest.mark.parametrize("label", ["", SWITCHES], ids=["apart", "switchable"])
 def test_a_live_manifest_keeps_its_set_when_another_codec_becomes_the_lowest(label):
     for bandwidth in 345_000, 335_000:
         text = with_another_set("dynamic", "hvc1", bandwidth).replace('64001f">', f'64001f">{label}')
