@@ -32,7 +32,11 @@ The guard's inputs are the same until news comes from the home. Before that, pre
 
 A tester of that fix had a start's guard fall silent just as it was admitted. The news never came, so a later fade overloaded the group for as long as the loss lasted.
 A start that a silent relay has promised therefore counts at once. If it was refused after all, a stream is preempted in vain until that relay is heard or forgotten. `test_a_start_that_was_admitted_as_its_guard_fell_silent_counts_in_a_later_fade` shows the first.
-If the silence also hides the promise, the overload still lasts as long as the loss (`test_so_does_one_whose_promise_was_lost`, an expected failure). The guard then sees just what it sees when that relay has crashed with a start pending, and preempting would be wrong there.
+If the silence also hides the promise, the two now find that out [through other relays](bug-a-resumption-beside-a-silent-rival.md) (`test_a_start_whose_promise_was_lost_counts_in_a_later_fade`).
+
+**With no way round, that cannot be fixed** (`test_so_does_one_whose_promise_was_lost`, an expected failure). The guard gets the same datagrams whether the silent relay went on to admit the start, or crashed with it pending.
+Its stream must be preempted in the first history, and must run in the second (`test_one_whose_guard_crashes_at_that_moment_instead_evicts_nobody`). Counting every start that had asked for airtime at a silent relay was tried: it passes the first test and fails the second.
+One more message before the `ok` would not help, because that message could be the last to get through, and its sender cannot know.
 
 **What failed.** At first an unpromised start did not count against other starts either. One that had been promised was then admitted beside it, and the second was squeezed in.
 Ranking every pending start last was [tried earlier](evicting-nobody-for-a-start.md), and preempts a start whose `ok` is on its way. A tighter estimate of the queue only took the 44 evictions to 35.

@@ -13,4 +13,6 @@ That alone left the same refusal beyond a break, where the home's news cannot re
 
 **What it cost.** A byte in each path's terms. If the stream had run in the 10.5 s before its new path was opened, or no guard there sees that path, a seat beyond a break still lasts for 10.5 s from the break.
 
-**Expected to fail,** for what is still open: `test_nor_does_it_keep_one_there_if_no_guard_there_sees_its_new_route`.
+**Where no guard sees the new path,** a start was still refused for that seat. The relay there gets the same inputs if the stream has no other route, and then the seat is owed for 10 s from the stall. So it cannot free the seat, but it need not refuse.
+An orphan that has promised no layers for 10.5 s now has the standing `UNCERTAIN`, for which starts only wait (`test_a_start_waits_for_that_seat_to_lapse_and_is_not_refused`). The answer comes about 12 s after the break, which on a long path can be over 10 s after the start.
+`test_nor_does_it_keep_one_there_if_no_guard_there_sees_its_new_route` wants it sooner, and stays an expected failure.

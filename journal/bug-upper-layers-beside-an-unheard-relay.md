@@ -21,6 +21,4 @@ Of 60 random runs of starts and stops in a loss of 90 s, 8 overloaded the channe
 **Cost.** Two more fields each in an inquiry and a testimony, and one in an echo. A dead relay that an emulated radio still hears is asked about every 7 s for good.
 When both relays cut for each other, they cut more than is needed, and stay there until the loss ends or one has no streams.
 
-**Still open.** A tester of this fix rerouted a stream of 40% beside an unheard relay's upper layers. Its base layer ran at once, and the channel was at 130% for 7 s, until the next inquiry told of it.
-Asking at once when a usage rises was not built. `test_upper_layers_make_way_in_time_for_a_stream_that_is_rerouted_beside_an_unheard_relay` is an expected failure.
-By reading, the cut then leaves out [third links](bug-a-start-beside-unheard-layers-and-a-third-link.md), so with one of those the overload can last as long as the loss.
+A tester of this fix found that [a reroute still overloaded the air](bug-a-reroute-beside-unheard-layers.md).

@@ -144,3 +144,13 @@ def test_nor_does_it_keep_one_there_if_no_guard_there_sees_its_new_route():
     _, lines = kept_promises(mesh([*old, *new], *events, ladders=LADDERS, reroute_s=2))
     assert replies(lines)[-1].result is Result.OK
     assert replies(lines)[-1].t < 25
+
+
+@pytest.mark.parametrize("sent_at", [22.2, 22.5, 25])
+def test_a_start_waits_for_that_seat_to_lapse_and_is_not_refused(sent_at):
+    old = [link("ab", 100), link("bp", ((0, 100), (5, 2), (20, 0)), channel=2), link("pq", 10, channel=3)]
+    new = [link("ac", 100, 5, channel=4), link("ce", 2, channel=5), *wires("ed", "qr", "rd", "aw", "px")]
+    events = start(0, "ad", "film", "large"), start(sent_at, "pq", "news", "large", priority=1)
+    _, lines = kept_promises(mesh([*old, *new], *events, ladders=LADDERS, reroute_s=2))
+    assert replies(lines)[-1].result is Result.OK
+    assert 30 < replies(lines)[-1].t < sent_at + 10

@@ -8,7 +8,7 @@ from airfare.model.stream import Result, State
 from airfare.protocol.constants import MAX_TURN_GAP_S
 from airfare.protocol.transport.pace import Pace
 from airfare_lab.audit import check
-from airfare_lab.scenario import Control, Hearing
+from airfare_lab.scenario import Control, Crash, Hearing
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.hazards import Hazards, OneWayLoss
 from tests.protocol.meshes import kept_promises, link, mesh, rates, replies, start
@@ -102,6 +102,15 @@ def test_a_start_that_was_admitted_as_its_guard_fell_silent_counts_in_a_later_fa
 def test_so_does_one_whose_promise_was_lost():
     for at in (10.3 + n / 10 for n in range(7)):
         test_a_start_that_was_admitted_as_its_guard_fell_silent_counts_in_a_later_fade(at, "a", fade_after_s=1.5)
+
+
+@pytest.mark.parametrize("at", [10.3 + n / 10 for n in range(5)])
+def test_one_whose_guard_crashes_at_that_moment_instead_evicts_nobody(at):
+    """The guard of the running stream gets the same datagrams as in the test before."""
+    links = link("ha", channel=2), link("ab", 1.25), link("xy", ((0, 1.25), (at + 1.5, 0.625)))
+    events = start(0, "xy", "old"), start(10, "hb", "new", priority=5), Crash(at, "a")
+    lines = Simulation(mesh(links, *events, hears=(Hearing("a", "x", 1),), duration_s=25)).finish()
+    assert [rate.state for rate in rates(lines, "old")] == [State.ACTIVE]
 
 
 @pytest.mark.parametrize("at", [12.6 + n / 5 for n in range(10)])

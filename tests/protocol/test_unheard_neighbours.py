@@ -125,7 +125,6 @@ def test_an_overload_ends_when_the_way_round_is_back(back_at):
     assert not overloads_with_no_way_round_until(back_at)[1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-resumption-beside-a-silent-rival.md")
 def test_a_preempted_stream_does_not_resume_into_the_air_of_an_unheard_rival():
     events = start(0, "aA", "ours", "400"), start(4, "bB", "rival", "400", priority=5)
     links = link("aA", ((0, 1), (8, 0.5))), "bB", *WAY_ROUND
@@ -169,7 +168,6 @@ def test_two_starts_beyond_their_shares_are_not_both_admitted_in_a_long_silence(
     assert not around(BOTH_WAYS, (10, 90), *events)[0] & WRONG
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-upper-layers-beside-an-unheard-relay.md")
 def test_upper_layers_make_way_in_time_for_a_stream_that_is_rerouted_beside_an_unheard_relay():
     events = start(0, "aA", "ours", "layered"), start(0, "bB", "rival", "400")
     detour = link("bv", channel=4), link("vB", ((0, 10), (28, 0)), channel=5)

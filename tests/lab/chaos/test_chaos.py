@@ -19,7 +19,7 @@ def first_failure(promise):
     return next((outcome for outcome in map(run, range(1, 400)) if promise in outcome.broken), None)
 
 
-@pytest.mark.parametrize("seed", expect_late(range(1, 121), late={35, 54}))
+@pytest.mark.parametrize("seed", expect_late(range(1, 121), late={35}))
 def test_a_fixed_batch_keeps_its_promises(seed):
     outcome = run(seed)
     scenario.check(outcome.scenario)

@@ -1,0 +1,183 @@
+"""Admitted streams share the air by rank with those of a live relay that is heard only by the way round through w."""
+
+import pytest
+
+from airfare.model.stream import State
+from airfare.protocol.constants import MAX_ROSTER_BYTES
+from airfare.protocol.linkstate import rosters
+from airfare.protocol.wire import Listed, encode
+from airfare_lab.scenario import Control, Crash, Hearing, Stop
+from airfare_lab.simulator.hazards import Hazards, OneWayLoss
+from tests.protocol.meshes import chain, kept_promises, link, mesh, rates, start
+from tests.protocol.test_silent_neighbours import BOTH_WAYS, SIZES, WRONG, play
+from tests.protocol.test_unheard_neighbours import FAST, LAYERED
+from tests.protocol.test_witnesses import WAY_ROUND
+
+PAIRS = pytest.mark.parametrize("pair", ["ab", "aB", "Ab", "AB"])
+HOPS = pytest.mark.parametrize("control", [FAST, Control(150, 20)], ids=["fast", "slow"])
+OPEN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="see journal/bug-a-resumption-beside-a-silent-rival.md"
+)
+OURS, RIVAL = start(0, "aA", "ours", "400"), start(4, "bB", "rival", "400", priority=5)
+
+
+def unheard(pair, ours, rival, *events, links=(), until=50, **more):
+    """The links aA and bB have these capacities, and the pair loses its datagrams from 10 s on."""
+    links = link("aA", ours, cost=9), link("bB", rival, cost=9), *WAY_ROUND, *links
+    return play([pair], [pair, pair[::-1]], (10, until), *events, links=links, **more)
+
+
+def states(lines, name):
+    return [(rate.state, rate.t) for rate in rates(lines, name)]
+
+
+@HOPS
+@PAIRS
+def test_a_preempted_stream_resumes_when_the_unheard_rival_stops_and_not_before(pair, control):
+    broken, lines = unheard(pair, ((0, 1), (8, 0.5)), 1, OURS, RIVAL, Stop(30, "rival"), control=control)
+    assert not broken
+    assert [t for state, t in states(lines, "ours") if state is State.ACTIVE][1] > 30
+
+
+@PAIRS
+@pytest.mark.parametrize("dies_at", [10, 12, 25])
+def test_it_resumes_within_10_s_if_that_rival_dies(dies_at, pair):
+    _, lines = unheard(pair, ((0, 1), (8, 0.5)), 1, OURS, RIVAL, Crash(dies_at, pair[1]))
+    state, t = states(lines, "ours")[-1]
+    assert state is State.ACTIVE
+    assert t < dies_at + 10
+
+
+@HOPS
+@PAIRS
+@pytest.mark.parametrize("fades_at", [11.5, 14, 35])
+@pytest.mark.parametrize("fading", ["ours", "rival"])
+def test_a_fade_in_the_silence_preempts_the_stream_of_lower_rank_until_it_is_over(fading, fades_at, pair, control):
+    capacities = {"ours": 1, "rival": 1} | {fading: ((0, 1), (fades_at, 0.5), (fades_at + 12, 1))}
+    broken, lines = unheard(pair, *capacities.values(), OURS, RIVAL, until=60, control=control)
+    assert not broken
+    assert [state for state, _ in states(lines, "ours")] == [State.ACTIVE, State.PREEMPTED, State.ACTIVE]
+    assert [state for state, _ in states(lines, "rival")] == [State.ACTIVE]
+
+
+def fade_as_the_loss_begins(pair, control):
+    """Yields how long the preemption takes if the rival's link fades, and if both do."""
+    for ours, rival in (1, ((0, 1), (10.1, 0.5))), [((0, 4), (10.1, 0.7))] * 2:
+        broken, lines = unheard(pair, ours, rival, OURS, RIVAL, control=control)
+        assert broken <= {"overload"}
+        assert [state for state, _ in states(lines, "ours")] == [State.ACTIVE, State.PREEMPTED]
+        yield rates(lines, "ours")[-1].t - 10.1
+
+
+@HOPS
+@PAIRS
+def test_a_fade_just_as_the_loss_begins_preempts_it_within_3_s(pair, control):
+    assert max(fade_as_the_loss_begins(pair, control)) < 3
+
+
+@OPEN
+def test_a_fade_just_as_the_loss_begins_preempts_it_within_2_s():
+    assert max(fade_as_the_loss_begins("ab", FAST)) < 2
+
+
+@HOPS
+@PAIRS
+@pytest.mark.parametrize("later_s", [0, 0.2, 0.6])
+def test_only_the_better_of_two_preempted_streams_resumes_if_both_links_recover_together(later_s, pair, control):
+    ours, rival = ((0, 1), (8, 0.3), (20, 0.7)), ((0, 1), (8, 0.3), (20 + later_s, 0.7))
+    broken, lines = unheard(pair, ours, rival, OURS, RIVAL, control=control)
+    assert not broken
+    assert [states(lines, name)[-1][0] for name in ("ours", "rival")] == [State.PREEMPTED, State.ACTIVE]
+
+
+@PAIRS
+@pytest.mark.parametrize("until", [30, 30.4, 30.8])
+def test_the_end_of_the_loss_preempts_no_stream_that_runs_in_the_air_of_a_preempted_one(until, pair):
+    small = start(2, "aA", "small", "200")
+    _, lines = unheard(pair, ((0, 4), (15, 0.6)), 1, OURS, small, RIVAL, until=until)
+    assert states(lines, "small")[-1][0] is State.ACTIVE
+    assert states(lines, "small")[-1][1] < 25
+
+
+@PAIRS
+def test_the_rule_holds_among_more_streams_than_a_roster_can_list(pair):
+    starts = [start(n / 20, ("aA", "bB")[n % 2], f"stream {n:02}", "50") for n in range(70)]
+    fading = (0, 4), (20, 1.5)
+    broken, lines = unheard(pair, fading, fading, *starts)
+    assert broken <= {"overload", "queue"}  # It takes several rosters.
+    after_6_s = [[state for state, t in states(lines, each.stream) if t < 26][-1] for each in starts]
+    assert after_6_s == [State.ACTIVE] * 28 + [State.PREEMPTED] * 42
+
+
+@pytest.mark.parametrize("name_bytes", [3, 64])
+def test_a_shortened_roster_keeps_all_the_airtime_and_raises_no_streams_rank(name_bytes):
+    ranked = [Listed(-(2**31), n, f"{n:0{name_bytes}}", 2**50, 0.002, 0.002) for n in range(400)]
+    roster = rosters._shortened(ranked)
+    assert len(encode(roster)) <= MAX_ROSTER_BYTES
+    assert list(roster[1:]) == ranked[1 - len(roster) :]
+    assert (roster[0].name, sum(each.contending for each in roster)) == (ranked[-len(roster)].name, pytest.approx(0.8))
+
+
+@pytest.mark.parametrize("count", range(10, 22))
+def test_a_roster_of_preempted_streams_is_no_longer_when_it_has_been_read(count):
+    starts = [start(n / 20, "aA", f"stream {n:02}", "50") for n in range(count)]
+    links = link("aA", ((0, 4), (20, 0.1))), "bB", *WAY_ROUND
+    scenario = mesh(links, *starts, start(0, "bB"), hears=(Hearing("a", "b", 1),), ladders=SIZES, duration_s=25)
+    kept_promises(scenario, hazards=Hazards(losses=tuple(OneWayLoss(*way, 10, 25, 1) for way in BOTH_WAYS)))
+
+
+def detour(fails_at):
+    return link("bv", channel=4), link("vB", ((0, 10), (fails_at, 0)), channel=5)
+
+
+@HOPS
+@PAIRS
+@pytest.mark.parametrize("at", [12, 16, 28, 45])
+@pytest.mark.parametrize("hops", [1, 6])
+def test_a_rerouted_stream_waits_until_the_sender_of_unheard_upper_layers_has_slowed_down(hops, at, pair, control):
+    path = "pqrsta"[-hops:]
+    upstream = [link(each.a + each.b, channel=channel) for channel, each in enumerate(chain(path), 10)]
+    events = start(0, path[0] + "A", "ours", "layered"), start(0, "bB", "rival", "400")
+    more = {"links": (*detour(at), *upstream), "ladders": LAYERED, "reroute_s": 0, "control": control}
+    broken, lines = unheard(pair, 1, 1, *events, until=60, **more)
+    assert not broken & {*WRONG, "resume"}
+    assert states(lines, "rival")[-1][1] < at + 10
+
+
+@PAIRS
+def test_it_waits_for_a_stream_of_lower_rank_to_be_preempted_too(pair):
+    events = start(0, "aA", "ours", "800"), RIVAL
+    broken, lines = unheard(pair, 1, 1, *events, links=detour(20), reroute_s=0)
+    assert not broken
+    assert [states(lines, name)[-1][0] for name in ("ours", "rival")] == [State.PREEMPTED, State.ACTIVE]
+
+
+@pytest.mark.parametrize("pair", ["ab", "Ab"])
+def test_upper_layers_make_way_for_it_beside_a_third_link(pair):
+    links = "aA", link("bB", 1, cost=9), "cC", *WAY_ROUND, *detour(20), link("Cx", channel=6)
+    events = start(0, "aA", "ours", "to 600"), start(0, "cC", "third", "300"), start(0, "bB", "rival", "300")
+    more = {"links": links, "mbps": 1, "reroute_s": 0, "ladders": SIZES | {"to 600": ((50, 10.0), (600, 90.0))}}
+    assert not play([pair, "ac", "bc"], [pair, pair[::-1]], (10, 50), *events, **more)[0] & WRONG
+
+
+@pytest.mark.parametrize("at", [10.3 + n / 10 for n in range(7)])
+def test_a_start_whose_promise_was_lost_counts_in_a_later_fade(at):
+    links = link("ha", channel=2), link("aA", 1.25), link("bB", ((0, 1.25), (at + 1.5, 0.625))), link("aw", channel=4)
+    starts = start(0, "bB", "old"), start(10, "hA", "new", priority=5)
+    broken, _ = play(["ab"], BOTH_WAYS, (at, 25), *starts, links=(*links, link("wB", channel=3)))
+    assert not broken & WRONG
+
+
+@OPEN
+def test_a_preempted_stream_does_not_resume_into_the_air_of_a_rival_that_no_other_relay_can_reach():
+    links = link("aA", ((0, 1), (8, 0.5))), "bB"
+    assert "overload" not in play(["ab"], BOTH_WAYS, (10, 22), OURS, RIVAL, mbps=1, links=links)[0]
+
+
+@OPEN
+def test_a_fade_preempts_a_stream_that_only_two_unheard_rivals_together_leave_no_room_for():
+    links = link("aA", ((0, 1), (20, 0.7))), "bB", "cC", *WAY_ROUND, link("wC", channel=4)
+    starts = [start(t, ends, ends, "300") for t, ends in enumerate(("bB", "cC", "aA"))]
+    assert (
+        "overload" not in play(["ab", "ac", "bc"], ["ab", "ba", "ac", "ca"], (10, 40), *starts, mbps=1, links=links)[0]
+    )
