@@ -22,7 +22,7 @@ Afterwards the result is checked. If a long run lies over an earlier one, or the
 **Found on the way,** by packing random joins of two to four clips with stills, dropouts, missing tracks and other clocks. After a clip with only sound, a return to another clock could make a title of 25 hours.
 And in any joined recording with B-frames, a still of over 10 s showed the picture that follows it. Both are fixed.
 
-**Cost.** Of 236 such joins, 73 were out of step before. Now none is, 4 are refused, and 3 are in step but a few seconds too long. Of 1,200 ordinary recordings with losses, flipped bits or a splice, one is refused, whose picture was 2.6 s late before.
+**Cost.** Of 236 such joins, 74 were out of step before. Now none is, 4 are refused, and 3 are in step but a few seconds too long. Of 1,200 ordinary recordings with losses, flipped bits or a splice, one is refused, whose picture was 2.6 s late before.
 The check is no proof: when clips' clocks meet by chance, a file's timestamps may fit a wrong reading as well as the right one.
 A gap of under 10 s between two clips' clocks is kept, as ffmpeg keeps it, since it cannot be told from a loss of signal.
 
