@@ -9,11 +9,10 @@ from typing import NamedTuple
 from airfare.protocol.constants import (
     ALLOWANCE_PER_LAPSE_S,
     BEAT_S,
-    GOOD_AIR_ALLOWANCE_S,
-    GOOD_AIR_S,
     LAPSE_MEMORY_S,
     LOST_PROBE_LAPSES,
     MAX_LOSS_ALLOWANCE_S,
+    SLOW_LOSS_ALLOWANCE_S,
     USUAL_LAPSES,
 )
 
@@ -38,8 +37,7 @@ class LossAllowance:
 
     def seconds(self, now: float, is_fast: bool) -> float:
         unusual = max(0, self.lapses(now) - USUAL_LAPSES)
-        is_bad_still = is_fast or now < self._counted_at + GOOD_AIR_S
-        return min(unusual * ALLOWANCE_PER_LAPSE_S, MAX_LOSS_ALLOWANCE_S if is_bad_still else GOOD_AIR_ALLOWANCE_S)
+        return min(unusual * ALLOWANCE_PER_LAPSE_S, MAX_LOSS_ALLOWANCE_S if is_fast else SLOW_LOSS_ALLOWANCE_S)
 
     def on_overdue(self, lost_at: float) -> None:
         """Notes that a datagram is overdue. If it arrives before `lost_at`, it counts as delayed and not as lost."""
