@@ -110,6 +110,23 @@ async def test_it_waits_for_a_single_stop_while_the_home_says_to_ask_again(monke
 
 
 @in_a_loop
+async def test_and_through_a_restart_of_that_home(monkeypatch):
+    class RestartingHome(Client):
+        async def _try_to_stop(self, name, asker):
+            await asyncio.sleep(next(waits_s))
+            if error := next(errors):
+                raise error from error.__cause__
+
+    monkeypatch.setattr("airfare.client.partings.PARTING_S", 2)
+    reset = Unreachable("no answer")
+    reset.__cause__ = ConnectionResetError()
+    waits_s, errors = iter([2, 0, 0.5]), iter([Unreachable("busy"), reset, None])
+    async with RestartingHome("127.0.0.1:9") as client:
+        stop = client.stop_soon("news")
+    assert not stop.cancelled()
+
+
+@in_a_loop
 async def test_it_gives_up_a_single_stop_soon_if_the_home_is_down(monkeypatch):
     monkeypatch.setattr("airfare.client.partings.PARTING_S", 0.05)
     async with asyncio.timeout(60), Client("127.0.0.1:9") as client:

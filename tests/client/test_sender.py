@@ -379,6 +379,37 @@ def test_nor_is_it_the_grant_in_force_just_after_the_pause():
     assert asyncio.run(run()) == (State.STALLED, 0, 2000)
 
 
+def test_nor_is_it_handed_to_a_program_that_read_its_grant_while_it_blocked_its_loop():
+    async def run():
+        async with scripted_home([ok(1)], [[grant(2, 1000), SILENCE]]) as (client, _), Sender(client, "news") as sender:
+            await sender.start(NEWS)
+            while sender.grant.version != grant(2).version:
+                await asyncio.sleep(0.01)
+            for _ in range(20):
+                time.sleep(QUIET_S / 10)
+                in_force = sender.grant
+            return in_force.kbps, (await anext(aiter(sender))).kbps
+
+    assert asyncio.run(run()) == (0, 0)
+
+
+def test_nor_is_the_grant_that_came_with_a_cap_in_the_pause_applied():
+    async def cap(name, kbps):
+        pause_this_process()
+        return ok(3)
+
+    async def run():
+        async with scripted_home([ok(1)], [[grant(2, 1000), SILENCE]]) as (client, _), Sender(client, "news") as sender:
+            await sender.start(NEWS)
+            while sender.grant.version != grant(2).version:
+                await asyncio.sleep(0.01)
+            client.cap = cap
+            await sender.cap(500)
+            return sender.grant.state
+
+    assert asyncio.run(run()) is State.STALLED
+
+
 def test_nor_is_the_first_grant_of_a_new_connection():
     def while_paused():
         pause_this_process()

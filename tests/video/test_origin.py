@@ -368,6 +368,17 @@ async def test_nor_does_one_whose_relay_says_to_ask_again_tell_them_that_it_has_
 
 
 @in_a_loop
+async def test_an_origin_ends_soon_although_its_home_cannot_save_its_stops(title):
+    home, said = Home(), asyncio.Queue()
+    home.fails_stops = True
+    async with asyncio.timeout(60), TestServer(home.app) as relay, ClientSession() as player:
+        serving = serve(str(title), str(relay.make_url("")), None, Settings(), ("127.0.0.1", 0), said.put_nowait)
+        async with beside(serving), player.get((await said.get()).split()[-1] + "/small.m4s") as answer:
+            assert answer.status == 200
+    assert home.failed_stops
+
+
+@in_a_loop
 async def test_a_viewer_is_served_although_the_home_says_to_ask_again_for_over_30_s(title):
     home, said = Home(), asyncio.Queue()
     home.busy_answers = 140
@@ -398,8 +409,10 @@ async def test_far_away_ffmpeg_gets_each_track_of_a_live_channel_as_one_file_tha
 @in_a_loop
 async def test_a_servers_challenge_for_a_password_reaches_the_player():
     async def answer(request):
-        return web.Response(status=401, headers={"WWW-Authenticate": 'Basic realm="tv"'})
+        return web.Response(
+            status=401, headers=[("WWW-Authenticate", "Negotiate"), ("WWW-Authenticate", 'Basic realm="tv"')]
+        )
 
     async with server(answer) as url, origin(url, Home()) as player:
         response = await player.get("/master.m3u8")
-        assert (response.status, response.headers.get("WWW-Authenticate")) == (401, 'Basic realm="tv"')
+        assert (response.status, response.headers.get("WWW-Authenticate")) == (401, 'Basic realm="tv", Negotiate')

@@ -17,7 +17,7 @@ from yarl import URL
 
 from airfare.client.errors import ATTEMPT_S, Busy, ClientError, Rejected, Unreachable, pause
 from airfare.client.feed import GrantFeed
-from airfare.client.partings import Partings
+from airfare.client.partings import PUT_OFF_S, Partings
 from airfare.model.ladder import Kbps
 from airfare.model.status import Problem, RelayStatus, SessionStatus
 from airfare.model.stream import BUSY, Reply, Stream
@@ -32,7 +32,10 @@ Answer = TypeVar("Answer")
 class Client:
     """Talks to one relay, the home of its streams. It retries for `patience_s`, or for ever if that is None."""
 
-    def __init__(self, url: str, token: str | None = None, patience_s: float | None = 30) -> None:
+    def __init__(
+        self, url: str, token: str | None = None, patience_s: float | None = 30, *, closing_s: float = PUT_OFF_S
+    ) -> None:
+        """Closing waits `closing_s` for a few stops that the relay puts off."""
         self.url = (url if "://" in url else f"http://{url}").rstrip("/")
         self._patience_s = math.inf if patience_s is None else patience_s
         self._sockets: WeakSet[socket.socket] = WeakSet()
@@ -42,7 +45,7 @@ class Client:
             timeout=aiohttp.ClientTimeout(),
             cookie_jar=aiohttp.DummyCookieJar(),
         )
-        self._partings = Partings()
+        self._partings = Partings(closing_s)
         self.feed = GrantFeed(self._open_websocket)
         """The one connection on which all of this client's senders follow their streams."""
 

@@ -13,6 +13,7 @@ from pathlib import Path
 from yarl import URL
 
 from airfare.client import Client
+from airfare.client.partings import PARTING_S
 from airfare.serving import serving
 from airfare_video.errors import VideoError
 from airfare_video.origin.app import Origin, Settings
@@ -36,7 +37,8 @@ async def serve(
     stop = asyncio.Event()
     for number in (signal.SIGINT, signal.SIGTERM):
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
-    async with _source(where, settings) as source, Client(relay, token, PATIENCE_S) as client:
+    # The next run stops what this one leaves, so it need not wait for a relay that cannot save.
+    async with _source(where, settings) as source, Client(relay, token, PATIENCE_S, closing_s=PARTING_S) as client:
         terms = replace(settings.terms, origin=lasting_name(client.url, *address), began_at=time.monotonic())
         origin = Origin(source, client, replace(settings, terms=terms))
         async with serving(origin.app(), *address, public=origin.public) as port, beside(origin.stop_strays()):
