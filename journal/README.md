@@ -159,6 +159,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A film in two codecs stayed at its lowest rendition](bug-a-film-in-two-codecs-stayed-at-its-lowest.md)
 - [A film with SD and HD in two sets was refused, or froze](bug-a-film-in-two-sets-was-refused.md)
 - [A film whose file was half zeros became half a title](bug-a-film-that-was-half-zeros-became-a-title.md)
+- [A film to a household's second address was not sure of its base layer](bug-a-film-to-a-second-address.md)
 - [A film waited for all of its subtitles](bug-a-film-waited-for-its-subtitles.md)
 - [A follower stayed ahead of its home once the absent copies were given up](bug-a-follower-ahead-of-an-old-branch.md)
 - [One follower stalled all of a restarted home's streams](bug-a-follower-with-a-false-version.md)

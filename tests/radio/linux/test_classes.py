@@ -155,6 +155,16 @@ def test_a_films_class_at_a_later_relay_takes_more_than_tcp():
     assert {flow.protocol for flow in films_classes("10.0.0.3")} - {"tcp"}
 
 
+def test_a_film_has_its_class_at_a_later_relay_for_every_address_of_an_ipv6_household():
+    classes = {str(flow.destination): number for flow, number in films_classes("fd00:1::3", "fd00:2::3").items()}
+    assert classes["fd00:1::/64"] == classes["fd00:1::3/128"] != classes["fd00:2::/64"] == classes["fd00:2::3/128"]
+
+
+def test_films_to_homes_that_share_a_64_keep_a_class_each():
+    classes = {str(flow.destination): number for flow, number in films_classes("fd00:1::3", "fd00:1::4").items()}
+    assert classes == {"fd00:1::3/128": FILMS[0], "fd00:1::4/128": FILMS[1]}
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-films-in-the-queue-of-upper-layers.md")
 def test_a_film_to_a_prefix_has_its_class_at_a_later_relay():
     """Its `match` names 10.0.0.0/24, but a crossing tells only its `to`."""

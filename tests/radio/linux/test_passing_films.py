@@ -56,3 +56,32 @@ def test_a_film_never_shares_the_queue_of_upper_layers_at_a_later_relay(roofs, i
         assert sent_bytes() - before >= PACKETS * PACKET_BYTES
 
     roofs.play("a", story)
+
+
+def test_a_film_to_a_second_ipv6_address_is_sent_in_its_class(roofs):
+    prefix, first, viewer = "fd64:1::/64", "fd64:1::1", "fd64:1::2"
+    roofs.wire("a", "b"), roofs.wire("b", "c")
+    roofs["b"].namespace.set("ipv6/conf/all/forwarding", 1)
+    for address in first, viewer:
+        roofs["c"].namespace.run(f"ip address add {address}/128 dev lo")
+    for here, there in "ab", "bc":
+        roofs[there].namespace.run(f"ip address add fe80::{there}/64 dev to-{here} nodad")
+        roofs[here].namespace.run(f"ip route add {prefix} via fe80::{there} dev to-{there}")
+    roofs.start()
+    later, film = roofs["b"].namespace, class_id(FILMS[0])
+
+    def has_class():
+        return film in later.run("tc class show dev to-c") and film in later.run("nft list table inet airfare")
+
+    async def story(client):
+        match = Match("udp", destination=prefix, destination_port=FILM_PORT, borrows=Borrowing.FIRST)
+        await start(client, Stream("film", first, ((1500, 50.0),), time.time(), match=match))
+        await until(has_class, "the later relay's rules", 30)
+        with udp_socket(roofs["a"].namespace, viewer) as out:
+            for _ in range(2 * PACKETS):
+                out.sendto(bytes(PACKET_BYTES), (viewer, FILM_PORT))
+                await asyncio.sleep(0.01)
+        counted = re.search(r"Sent (\d+)", later.run(f"tc -s class show dev to-c classid {film}"))
+        assert int(counted[1]) >= PACKETS * PACKET_BYTES
+
+    roofs.play("a", story)
