@@ -11,7 +11,8 @@ The origin books one stream for an IPv6 household's /64, and its `to` is the add
 It needs nothing of other relays.
 
 **What was tried.** A new field in a stream's terms carried the `destination` of its `match`. With real relays, a film to an IPv4 prefix then had its class.
-But the field adds a byte for every stream, which can change the course of the recorded chaos runs. Two tests of those failed beside it and were not traced, so it was left out.
+But the field adds a byte for every stream, which changes the course of the recorded chaos runs. Three that are in time without it then had a start answered after 22 to 25 s,
+among them seeds 61800085 and 911405481. They were not traced, so it was left out.
 
 **What is left.** Other prefixes: an IPv4 one or a /56 from `--households`, and households whose rooftop is named with `--subnet`, if that is outside their /64.
 So is a third address of a /64 to which two films go by different addresses. `test_a_film_to_a_prefix_has_its_class_at_a_later_relay` is expected to fail.
