@@ -129,8 +129,8 @@ def running(replicas, voters, former="", former_voters=""):
 
 
 def after_finding(state, reachable, long_gone="", unreported=""):
-    """The manifest when no more steps are due, if no disk has synced anything."""
-    reports = {name: Manifest() for name in reachable if name not in unreported}
+    """The manifest when no more steps are due, if no disk has synced anything since the recovery."""
+    reports = {name: RECOVERED for name in reachable if name not in unreported}
     seen = view(Manifest(), reachable, **reports)._replace(long_gone=long_gone)
     while (after := advance(state, seen)) is not state:
         state = after
@@ -186,6 +186,21 @@ def test_one_of_three_voters_is_dropped_when_it_is_long_gone():
 
 def test_only_a_neighbour_that_has_reported_becomes_a_voter_or_a_replica():
     assert after_finding(running("xy", "xy"), "axy", unreported="a") == running("xy", "xy").manifest
+
+
+@pytest.mark.parametrize(
+    "theirs", [Manifest(), Manifest(4), replace(RECOVERED, ledger_id=7), on_disk(RECOVERED, DiskState.WRITING)]
+)
+def test_a_neighbour_that_is_no_replica_becomes_a_voter_only_once_it_has_synced_a_version_of_this_ledger(theirs):
+    state = running("xyz", "xyz")
+    assert advance(state, view(FIRST, "axyz", a=theirs)) is state
+    assert advance(state, view(FIRST, "axyz", a=RECOVERED)).manifest.voters == ("a", *XYZ)
+
+
+def test_two_voters_become_three_only_once_both_have_stored_the_new_replicas():
+    state = running("xyz", "xy")
+    assert advance(state, view(FIRST, "xyz", x=RECOVERED, y=FIRST, z=FIRST)) is state
+    assert advance(state, view(FIRST, "xyz", x=FIRST, y=FIRST, z=FIRST)).manifest.voters == XYZ
 
 
 def test_voters_do_not_change_during_a_fence_or_another_change_or_to_a_set_that_could_not_commit():

@@ -1,0 +1,41 @@
+"""A home gains neighbours. That must not leave it less able to outlast a fault than it was before."""
+
+import pytest
+
+from airfare.model import stream
+from airfare.model.stream import Result
+from airfare.protocol.constants import ROLLBACK_S
+from airfare_lab.scenario import Crash, Restart
+from tests.protocol.ledger.stars import NOTICING_S, crash, listing, play, restart
+from tests.protocol.meshes import ask, link, mesh, start
+
+RENAMED_AT = 20
+
+
+@pytest.mark.parametrize("killed_at", [14 + tenths / 10 for tenths in range(3, 48, 4)])
+def test_a_home_with_a_dead_neighbour_recovers_although_it_is_killed_just_after_gaining_three(killed_at):
+    later = [link(f"h{name}", ((0, 0), (14, 90))) for name in "pqr"]
+    installation = *crash(0, "pqr"), *crash(13, "ah"), *restart(14, "pqrh")
+    kill = Crash(killed_at, "h"), Restart(killed_at + 0.5, "h")
+    simulation = play(mesh(["ha", "hb", "hc", *later], start(1, "hb"), *installation, *kill))
+    assert listing(simulation, killed_at + 0.5 + ROLLBACK_S + NOTICING_S) == {"s": None}
+
+
+def with_a_renamed_neighbour(off_s, *events):
+    """The idle x comes back as n. Like a real radio, h's lists the old name for 40 s more."""
+    old = link("hx", ((0, 40), (RENAMED_AT + 40, 0)), channel=2)
+    new = link("hn", ((0, 0), (RENAMED_AT + off_s, 40)), channel=2)
+    scenario = mesh([old, new, link("hy")], start(1, "hy"), Crash(RENAMED_AT, "x"), *events, duration_s=300)
+    return play(scenario, undiscovered="x")
+
+
+@pytest.mark.parametrize("off_s", [1, 4, 30, 60])
+def test_a_home_with_two_neighbours_outlives_one_although_the_other_was_renamed(off_s):
+    simulation = with_a_renamed_neighbour(off_s, Crash(90 + off_s, "y"))
+    simulation.run_until(90 + off_s + ROLLBACK_S + NOTICING_S)
+    assert ask(simulation, "h", stream.Stop("s")).result is Result.OK
+
+
+def test_a_home_with_an_empty_disk_does_not_wait_for_the_old_name_of_a_neighbour():
+    simulation = with_a_renamed_neighbour(4, Crash(90, "h"), Restart(91, "h", "empty"))
+    assert listing(simulation, 96) == {"s": None}
