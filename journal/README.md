@@ -222,6 +222,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A refusal had the cause `restarted`](bug-a-refusal-loses-its-cause.md)
 - [A reload killed a relay that was starting](bug-a-reload-killed-a-starting-relay.md)
 - [A firewall reload left a home that was catching up without its table](bug-a-reload-while-catching-up.md)
+- [A renamed neighbour's old name stayed a voter](bug-a-renamed-neighbour-stayed-a-voter.md)
 - [A renamed neighbour was unreachable for 35 s](bug-a-renamed-neighbour-was-unreachable.md)
 - [A renamed only neighbour](bug-a-renamed-only-neighbour.md)
 - [A repeated start hid a follower](bug-a-repeated-start-hid-a-follower.md)
@@ -321,6 +322,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A stream that was cut off stayed active, and ended at the gateway](bug-cut-off-stream-ended-at-the-gateway.md)
 - [The search missed the optimum among long ladders](bug-deals-among-long-ladders.md)
 - [Starts waited for streams that were already back](bug-debts-kept-starts-waiting.md)
+- [`airfare doctor` reported dead idle neighbours as heard](bug-doctor-heard-dead-idle-neighbours.md)
 - [The doctor missed a relay that could not write](bug-doctor-misses-a-failing-disk.md)
 - [`airfare doctor` passed a relay that would not start, or did not shape](bug-doctor-passed-a-relay-that-would-not-start.md)
 - [A rollback made a stream of a placeholder, and the next upgrade brought old doubts back](bug-doubts-across-a-rollback.md)
@@ -367,6 +369,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [Thousands of waiting caps are answered late](bug-many-waiting-caps.md)
 - [Marks are lost for some seconds when a bridged radio's address changes](bug-marks-are-lost-when-a-radio-is-replaced.md)
 - [Missing rules were neither reported nor made again](bug-missing-rules.md)
+- [A home that was killed just after it gained neighbours waited for a dead one](bug-new-voters-had-no-vote.md)
 - [nginx held a follower's grants back](bug-nginx-held-grants-back.md)
 - [The recipe for nginx counted all IPv4 homes as one](bug-nginx-joins-ipv4-homes.md)
 - [A player cannot seek in a plain `.ts` recording](bug-no-seeking-in-a-plain-ts-file.md)
@@ -402,6 +405,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [RTS/CTS stayed on after a restart](bug-rts-stayed-on.md)
 - [Saved prices were dropped before they could be used](bug-saved-prices-are-dropped.md)
 - [Screens that had left took turns with the stream, while the real viewer waited](bug-screens-that-left-took-turns.md)
+- [Saved prices never expired](bug-saved-prices-never-expired.md)
 - [A start took a stalled stream's air between a heal and the return of the routes](bug-seats-lost-between-a-heal-and-the-routes.md)
 - [A start took the air of a link that was down for a moment](bug-seats-on-a-link-that-is-down.md)
 - [`send` left its stream running when a proxy turned its WebSocket away](bug-send-left-its-stream-behind-a-proxy.md)
@@ -443,6 +447,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A link in over 2,048 groups refused and preempted streams that fitted](bug-too-many-groups.md)
 - [What a home confirmed after `--trust-disk` was undone](bug-trust-disk-began-no-branch.md)
 - [After twelve restarts, two histories could not be compared](bug-twelve-restarts.md)
+- [`--trust-disk` was ignored on a damaged store without a word](bug-trust-disk-on-a-damaged-store.md)
 - [Two abandonments with one old disk undid a stop, and lost a start](bug-two-abandonments.md)
 - [Two boxes under one name misled their common neighbour](bug-two-boxes-and-their-air.md)
 - [Two boxes with one name](bug-two-boxes-with-one-name.md)

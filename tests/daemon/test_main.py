@@ -67,6 +67,7 @@ def test_a_damaged_store_is_set_aside_and_recovered_from_replicas(tmp_path):
         home.wait_until_ready()
         assert home.live_streams() == {"kept": 1000}
         assert (home.folder / "disk/damaged-airfare.db").exists()
+        assert "--trust-disk does not apply to a damaged store" in home.log
 
 
 def test_a_full_disk_gives_an_error_until_there_is_room(tmp_path):

@@ -10,6 +10,7 @@ import pytest
 
 from airfare.model.ladder import MAX_LAYERS
 from airfare.model.stream import Result, Start, State, Stream
+from airfare.protocol.constants import UNUSED_PRICE_S
 from airfare_lab.record import Prices
 from airfare_lab.scenario import Crash, Restart, Stop
 from airfare_lab.simulator import Simulation
@@ -121,3 +122,41 @@ def test_a_small_price_is_saved_beside_a_large_one():
     _, lines = kept_promises(mesh(links, *starts, Crash(100, "a"), Restart(101, "a"), duration_s=110))
     loaded = next(line for line in lines if isinstance(line, Prices) and line.relay == "a" and line.t > 100)
     assert loaded.channels.keys() == {1, 2}
+
+
+def stopped_while_b_is_down(*events):
+    starts = [start(0, "ac", f"s{n}", "news") for n in range(4)]
+    stops = [Stop(32, f"s{n}") for n in range(4)]
+    links = link("ab", 10), link("bc", 10), link("ad"), link("ae")
+    simulation = Simulation(mesh(links, *starts, Crash(30, "b"), *stops, Restart(38, "b"), *events, duration_s=4000))
+    simulation.run_until(40)
+    assert simulation.relay("b").price_total > 0
+    return simulation
+
+
+def test_a_saved_price_that_no_stream_comes_back_to_is_forgotten_on_the_disk_too():
+    simulation = stopped_while_b_is_down(Crash(UNUSED_PRICE_S + 60, "b"), Restart(UNUSED_PRICE_S + 61, "b"))
+    for t in UNUSED_PRICE_S + 45, UNUSED_PRICE_S + 62:
+        simulation.run_until(t)
+        assert simulation.relay("b").price_total == 0
+
+
+@pytest.mark.xfail(strict=True, reason="see journal/bug-saved-prices-never-expired.md")
+def test_so_it_is_although_a_neighbour_is_gone_for_good():
+    simulation = stopped_while_b_is_down(Crash(35, "c"))
+    simulation.run_until(3700)
+    assert simulation.relay("b").price_total == 0
+
+
+@pytest.mark.parametrize("late", "ac", ids=["the home, on another channel", "the receiver"])
+def test_saved_prices_do_not_expire_while_a_neighbour_has_yet_to_boot(late):
+    starts = [start(0, "ac", f"s{n}", "news") for n in range(3)]
+    back_at = 2 * UNUSED_PRICE_S
+    power_cut = [each for r in "abc" for each in (Crash(40, r), Restart(back_at if r == late else 41, r))]
+    simulation = Simulation(mesh([link("ab", channel=2), link("bc", 6)], *starts, *power_cut, duration_s=back_at + 60))
+    simulation.run_until(39.9)
+    before = price_in_force(simulation, "b")
+    simulation.run_until(back_at)
+    while simulation.grant("s0").state is not State.ACTIVE and simulation.now < back_at + 50:
+        wait(simulation, 0.05)
+    assert price_in_force(simulation, "b") > before / 2 > 0
