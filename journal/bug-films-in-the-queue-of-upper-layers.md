@@ -10,6 +10,6 @@
 
 **The cost.** A later relay now changes its rules when a stream gains or loses its fifth layer, and not its sixth. Until it has, as for a moment after a route changes, that layer shares a queue with borrowers. [A later fix](bug-a-raise-to-a-fifth-layer-waited-behind-downloads.md) goes by the ladder.
 
-**What is left.** A later relay does not know a film's `match`. So one whose packets go to another address than its `to` shares the queue of downloads, while its own class is idle, and is not sure of its base layer. `test_a_film_to_a_prefix_has_its_class_at_a_later_relay` is expected to fail. [A later fix](bug-a-film-to-a-second-address.md) covers an IPv6 household's /64.
+**What was left.** A later relay did not know a film's `match`. So one whose packets went to another address than its `to` shared the queue of downloads, while its own class was idle, and was not sure of its base layer. [A later fix](bug-a-film-to-a-second-address.md) tells it.
 
 **The tests.** `test_a_film_never_shares_the_queue_of_upper_layers_at_a_later_relay` and `test_a_films_class_at_a_later_relay_takes_more_than_tcp`.

@@ -2,12 +2,15 @@
 
 from itertools import pairwise
 
+from msgspec.structs import replace
+
 from airfare.model import stream
 from airfare.model.ladder import MAX_LAYERS
 from airfare.model.stream import MAX_HOPS, MAX_NAME_BYTES, Result, State, Stream
 from airfare.protocol import wire
 from airfare.protocol.constants import MAX_AWAITED, MAX_HEARD, MAX_REPEATERS
 from airfare.protocol.transport.datagram import ROOM
+from airfare.protocol.transport.feed import DELTA_ROOM
 from airfare.protocol.transport.packing import MULTICAST_BYTES
 from airfare_lab.scenario import Control, Crash, Hearing, Restart, Start
 from airfare_lab.simulator import Simulation
@@ -107,3 +110,11 @@ def test_so_does_that_of_a_layered_stream_with_all_its_senders():
     notes = wire.SenderNotes(2**53, (2**53, 2**53), True, count, version, True, count, (host,) * MAX_REPEATERS)
     saved = wire.Saved(count, longest, 999.5, State.STOPPED, stream.Cause(stream.Why.ABANDONED), doubt, notes)
     assert len(wire.encode(saved)) + MULTICAST_BYTES <= ROOM
+
+
+def test_the_largest_open_fits_in_a_datagram_with_its_destination():
+    count, rates = 2**32 - 1, tuple(kbps for kbps, _ in LONGEST)
+    slopes = (wire.to_log_scale(1e9),) * (len(rates) - 1)
+    terms = wire.Terms(long("h"), long("s"), long("d"), None, -(2**31), 1.5e9, rates, slopes, count, True, 2**16 - 1)
+    terms = replace(terms, destination=PREFIX)
+    assert len(wire.encode(wire.Open(count, count, terms, (long("r"),) * stream.MAX_HOPS))) <= DELTA_ROOM

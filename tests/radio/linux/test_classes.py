@@ -127,12 +127,12 @@ def test_each_passing_film_is_sure_of_its_own_base_layer_but_leaves_room_for_a_l
     assert (rates[FILMS[0]] >= 4000 and rates[FILMS[1]] >= 2000) or link_kbps < 10_000
 
 
-def films_classes(*addresses):
+def films_classes(*addresses, destination=None):
     """Those that a later relay gives to the flows of films that pass through it, one to each address."""
     limits = Limits()
     limits.cross(
         [
-            Crossing("far", f"film{n}", to, None, "previous", "next", 2, 5000, borrows=True, base_kbps=1500)
+            Crossing("far", f"film{n}", to, None, "previous", "next", 2, 5000, True, 1500, destination=destination)
             for n, to in enumerate(addresses)
         ]
     )
@@ -165,10 +165,23 @@ def test_films_to_homes_that_share_a_64_keep_a_class_each():
     assert classes == {"fd00:1::3/128": FILMS[0], "fd00:1::4/128": FILMS[1]}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-films-in-the-queue-of-upper-layers.md")
 def test_a_film_to_a_prefix_has_its_class_at_a_later_relay():
-    """Its `match` names 10.0.0.0/24, but a crossing tells only its `to`."""
-    assert any(flow.destination.prefixlen == 24 for flow in films_classes("10.0.0.3"))
+    classes = films_classes("10.0.0.3", destination="10.0.0.0/24")
+    assert {str(flow.destination): number for flow, number in classes.items()} == {
+        "10.0.0.3/32": FILMS[0],
+        "10.0.0.0/24": FILMS[0],
+    }
+
+
+@pytest.mark.parametrize("destination", ["10.0.0.0/24", "10.0.0.4", "10.0.0.3/24", "::::"])
+def test_a_destination_that_two_films_share_or_that_is_invalid_leaves_each_its_own_class(destination):
+    assert films_classes("10.0.0.3", "10.0.0.4", destination=destination) == films_classes("10.0.0.3", "10.0.0.4")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-film-to-a-second-address.md")
+def test_two_films_to_one_prefix_by_different_addresses_have_a_class_for_the_rest_of_it():
+    classes = films_classes("10.0.0.3", "10.0.0.4", destination="10.0.0.0/24")
+    assert any(flow.destination.prefixlen == 24 for flow in classes)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-many-films-wait-at-a-later-relay.md")

@@ -9,7 +9,7 @@ import pytest
 
 from airfare.model.marks import traffic_class
 from airfare.model.stream import Borrowing, Match, Stream
-from airfare.radio.linux.shaping.classes import BORROWING, FILMS, GRANTED, class_id
+from airfare.radio.linux.shaping.classes import FILMS, GRANTED, class_id
 from tests.radio.linux.roofs import PORT, start, udp_socket
 from tests.radio.linux.traffic import until
 
@@ -21,7 +21,7 @@ FILM_PORT, PACKETS, PACKET_BYTES = 443, 100, 1200
 
 @pytest.mark.parametrize(
     ("is_to_the_viewer", "port", "expected"),
-    [(True, FILM_PORT, FILMS[0]), (False, FILM_PORT, BORROWING), (True, PORT, GRANTED)],
+    [(True, FILM_PORT, FILMS[0]), (False, FILM_PORT, FILMS[0]), (True, PORT, GRANTED)],
     ids=["udp-film", "film-to-a-prefix", "fifth-layer"],
 )
 def test_a_film_never_shares_the_queue_of_upper_layers_at_a_later_relay(roofs, is_to_the_viewer, port, expected):
