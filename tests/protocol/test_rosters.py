@@ -181,3 +181,19 @@ def test_a_fade_preempts_a_stream_that_only_two_unheard_rivals_together_leave_no
     assert (
         "overload" not in play(["ab", "ac", "bc"], ["ab", "ba", "ac", "ca"], (10, 40), *starts, mbps=1, links=links)[0]
     )
+
+
+@OPEN
+@pytest.mark.parametrize(("count", "name_bytes"), [(6, 64), (18, 3)])
+def test_a_stream_that_ranks_among_those_which_a_roster_sums_up_is_preempted(count, name_bytes):
+    small = [start(2 + n / 20, "bB", f"{n:0{name_bytes}}", "50") for n in range(count)]
+    large = start(0, "bB", "rival", "950", priority=2), start(1, "aA", "ours", "400", priority=1)
+    broken, _ = unheard("ab", ((0, 4), (20, 0.5)), 3, *large, *small)
+    assert "overload" not in broken
+
+
+@OPEN
+def test_a_fade_preempts_beside_a_third_link_that_hears_only_the_other_end_of_the_unheard_rivals_link():
+    links = link("aA", ((0, 1), (20, 0.7))), "bB", "cC", *WAY_ROUND, link("Cx", channel=4)
+    starts = [start(t, ends, ends, "300") for t, ends in enumerate(("bB", "cC", "aA"))]
+    assert "overload" not in play(["ab", "ac", "Bc"], BOTH_WAYS, (10, 40), *starts, mbps=1, links=links)[0]
