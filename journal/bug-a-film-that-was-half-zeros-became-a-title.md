@@ -9,7 +9,9 @@
 **Fix.** A film is refused if its picture ends over 1 s early and the file ends in zeros, or if over 1 s of picture is missing anywhere and ffmpeg has met zeros in place of a frame.
 Neither sign would do alone: a picture may end before its sound, and a whole file may be padded.
 
-**Cost.** A damaged film with such a hole is refused too. So is a whole one whose picture ends early, if the last thing in its file is uncompressed silence. Copying it into Matroska gets round that.
+**Cost.** A damaged film with such a hole is refused too.
+
+**What failed.** A tester found that the first version refused a whole film with a last slide, if its file ended in padding or in uncompressed silence. Now the file must also list pictures that were not decoded, or both its tracks must end early (`test_so_does_one_whose_uncompressed_sound_ends_in_silence`).
 
 **What is left.** ffmpeg names zeros only in Matroska, WebM, and H.264 or HEVC in MP4. In another format, a hole in the middle passes for a dropout, and the picture stands still there. `test_an_avi_with_a_hole_in_the_middle_makes_no_title` is expected to fail.
 

@@ -170,6 +170,23 @@ def test_a_whole_film_that_is_padded_with_zeros_makes_a_title(tmp_path, name):
     assert flash_and_beep(pack(video)) == pytest.approx((4, 4), abs=0.15)
 
 
+@pytest.mark.parametrize(("rate", "picture_s"), [(10, 1), (0.5, 6)], ids=["a short picture", "slides"])
+def test_so_does_one_whose_uncompressed_sound_ends_in_silence(tmp_path, rate, picture_s):
+    sources = f"-f lavfi -i testsrc2=s=160x90:r={rate}:d={picture_s} -f lavfi -i sine=d=3 -af apad=whole_dur=6"
+    ffmpeg.run([*sources.split(), "-c:a", "pcm_s16le", "-movflags", "faststart", str(tmp_path / "film.mov")])
+    assert read_title(pack(tmp_path / "film.mov")).tracks
+
+
+@pytest.mark.parametrize("codec", ["mjpeg", "prores", "libx264"])
+def test_but_a_half_copied_one_does_not(tmp_path, codec):
+    sources = f"-f lavfi -i testsrc2=s=160x90:d=8 -f lavfi -i sine=d=8 -c:v {codec} -c:a pcm_s16le -movflags faststart"
+    ffmpeg.run([*sources.split(), str(video := tmp_path / "film.mov")])
+    content = video.read_bytes()
+    video.write_bytes(content[: len(content) // 2].ljust(len(content), b"\0"))
+    with pytest.raises(VideoError, match="ends too soon"):
+        pack(video)
+
+
 @pytest.mark.parametrize("name", ["film.mp4", "film.mkv", "film.ts"])
 @pytest.mark.parametrize(("picture_s", "sound_s"), [(12, 4), (4, 12), (0.12, 12)])
 def test_both_tracks_last_to_the_films_end_although_one_ends_early(tmp_path, picture_s, sound_s, name):
