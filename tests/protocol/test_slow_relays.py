@@ -106,6 +106,13 @@ def test_a_flood_of_starts_across_a_slow_relay_stalls_none_of_the_streams_that_r
     assert states(lines) == {State.ACTIVE}
 
 
+def test_such_a_flood_is_answered_in_time_although_it_comes_in_a_steady_state():
+    backbone = [link(ends, 1000, channel=n) for n, ends in enumerate(pairwise("abc"))]
+    starts = [start(0 if n < 5 else 15, "ac", f"s{n}", "tiny") for n in range(305)]
+    scenario = mesh(backbone, *starts, duration_s=26, ladders={"tiny": TINY})
+    kept_promises(scenario, hazards=Hazards(processors=(SlowProcessor("b", begin=14, call_s=1e-5),)))
+
+
 @pytest.mark.parametrize("ends", ["ac", "ca"])
 def test_a_cut_overtakes_a_flood_of_starts_that_a_slow_relay_has_yet_to_read(ends):
     """The flood comes from the home's side, or from the same neighbour as the cut."""
