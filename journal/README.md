@@ -148,6 +148,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A debt under an old tag](bug-a-debt-under-an-old-tag.md)
 - [A detour with no room costs a stream its air](bug-a-detour-cost-a-stream-its-seats.md)
 - [A viewer who was refused again and again kept a steady mesh from its optimum](bug-a-refused-viewer-cost-the-optimum.md)
+- [A dead relay that was heard for a moment held up a start](bug-a-dead-relay-heard-for-a-moment.md)
 - [Utility dips just before a late start is admitted](bug-a-dip-before-a-late-start.md)
 - [Utility dips when a deal must change in a steady state](bug-a-dip-when-a-deal-changes.md)
 - [A copy of a disk from before its first boot lost every stream](bug-a-disk-that-still-said-new.md)

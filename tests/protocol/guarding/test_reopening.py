@@ -132,6 +132,22 @@ def test_so_are_those_of_one_that_came_back_into_range_while_we_were_off(earlier
     assert_the_seat_is_kept(mesh(links, *starts, *faults, hears=hears, duration_s=60))
 
 
+def beside_a_relay_that_left_the_range_and_died(heard, *events):
+    faults = start(0, "bB", "admitted"), Crash(19, "b"), Crash(19, "a"), Restart(20, "a")
+    links = link("aA", 2.5), link("bB", 0.625)
+    return mesh(links, *faults, *events, hears=(Hearing("a", "b", 1, ((0, 6), *heard)),), duration_s=90)
+
+
+def test_a_start_is_admitted_in_time_although_such_a_relay_is_heard_for_a_moment_long_after_it_died():
+    _, lines = kept_promises(beside_a_relay_that_left_the_range_and_died([(60, 60.5)], start(60.6, "aA", "newcomer")))
+    assert rates(lines, "newcomer")[0].t < 70.6
+
+
+def test_its_seats_are_kept_once_more_if_it_is_then_heard_again():
+    events = start(67.5, "aA", "newcomer", priority=1), Restart(69, "b")
+    assert_the_seat_is_kept(beside_a_relay_that_left_the_range_and_died([(60, 60.5), (67, 90)], *events))
+
+
 def test_relays_that_are_short_of_processor_time_repay_their_debts_without_waiting_for_turns(monkeypatch):
     """With a turn at each step of the count, the start took 8.3 s on average."""
     monkeypatch.setattr(Pace, "on_wake", lambda pace, _: pace.on_asked(MAX_TURN_GAP_S))

@@ -7,7 +7,7 @@ so even an idle neighbour has it before a start may count on a higher one. It is
 - A relay that has restarted has forgotten its seats, so it *owes* its old base load until their streams are back.
 
 The figures are saved, because a power cut restarts all the relays that knew them. A relay that has gone out of range
-owes its figure only if it is heard again, since otherwise it could never say that its streams are back.
+owes its figure only while it is heard again, since otherwise it could never say that its streams are back.
 """
 
 import math
@@ -68,6 +68,7 @@ class BaseLoads:
         self._expiry = Alarm(peers.clock, self._expire)
         self._save_alarm = Alarm(peers.clock, self._save)
         self._away = dict(self._saved_away)  # the figures from before our start that nobody owes yet
+        self._heard_again: set[Place] = set()  # those that are owed now, unless their relay has been verified since
         for place, load in self._saved.items():
             self._recall(place, load)
 
@@ -85,13 +86,17 @@ class BaseLoads:
         """Returns the thousandths of a channel's airtime that each relay owes, at its links' present capacities."""
         return {
             tag: min(math.ceil(PERMILLE * debt.load.permille / (self._left(tag, channel) or PERMILLE)), PERMILLE)
-            for (tag, its), debt in self._debts.items()
-            if its == channel
+            for tag, debt in self._debts_on(channel).items()
         }
 
     def unmeasured(self, channel: int) -> set[int]:
         """Returns the relays that owe airtime, and have not said how far their links have faded."""
-        return {tag for tag, its in self._debts if its == channel and not self._left(tag, channel)}
+        return {tag for tag in self._debts_on(channel) if not self._left(tag, channel)}
+
+    def _debts_on(self, channel: int) -> dict[int, Debt]:
+        """Omits the relays that were out of range at our start, and have left it again without a word."""
+        gone = {place for place in self._heard_again if not self._is_near(*place)}
+        return {tag: debt for (tag, its), debt in self._debts.items() if its == channel and (tag, its) not in gone}
 
     def _left(self, tag: int, channel: int) -> int:
         return self._fades_told.get(tag, {}).get(channel, 0)
@@ -107,6 +112,9 @@ class BaseLoads:
         before, self._in_range[channel] = self._in_range.get(channel, frozenset()), tags
         for place in [place for place in self._away if place[1] == channel and place[0] in tags]:
             self._recall(place, self._away.pop(place))
+            self._heard_again.add(place)
+            self._expiry.within(0)
+        if any((tag, channel) in self._heard_again for tag in before ^ tags):
             self._expiry.within(0)
         if any(self.last_told(tag, channel) and (tag, channel) not in self._saved for tag in tags - before):
             self._save_alarm.within(0)
@@ -178,6 +186,7 @@ class BaseLoads:
     def on_verified(self, peer: Peer) -> None:
         """A neighbour in the same epoch still advertises its seats. In a new one, it owes them."""
         self._note_fades(peer.tag, ())
+        self._heard_again = {place for place in self._heard_again if place[0] != peer.tag}
         for channel, load in list(self._told.get(peer.tag, {}).items()):
             if peer.channels and channel not in peer.channels:
                 self._follow_to_other_channels(peer, channel, load)
@@ -229,6 +238,7 @@ class BaseLoads:
         """Ends the debts that are due, and sets aside the figures of relays that the radio has not found again."""
         now = self._peers.clock.now
         self._debts = {place: debt for place, debt in self._debts.items() if debt.until > now}
+        self._heard_again.intersection_update(self._debts)
         for tag in self._told.keys() - self._peers.by_tag.keys() - {self._peers.tag}:
             self._away |= {(tag, channel): load for channel, load in self._told.pop(tag).items()}
         self._expiry.by(min([debt.until for debt in self._debts.values()], default=math.inf))
