@@ -142,13 +142,12 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [An upgraded replica kept the copy that 1.0.0 had cut short](bug-a-copy-stayed-as-1-0-0-had-left-it.md)
 - [A start was squeezed in beside a relay that crashed just after a fade](bug-a-crash-just-after-a-fade.md)
 - [One flipped bit made a disk old](bug-a-damaged-log.md)
+- [A dead relay that was heard for a moment held up a start](bug-a-dead-relay-heard-for-a-moment.md)
 - [A dead relay held up every start near it for 43 s](bug-a-dead-relay-held-up-every-start.md)
 - [A restarted guard repaid its debt with a seat on a link that was down](bug-a-debt-repaid-onto-a-link-that-is-down.md)
 - [What a restarted relay owed stayed on its old channel](bug-a-debt-stayed-on-the-old-channel.md)
 - [A debt under an old tag](bug-a-debt-under-an-old-tag.md)
 - [A detour with no room costs a stream its air](bug-a-detour-cost-a-stream-its-seats.md)
-- [A viewer who was refused again and again kept a steady mesh from its optimum](bug-a-refused-viewer-cost-the-optimum.md)
-- [A dead relay that was heard for a moment held up a start](bug-a-dead-relay-heard-for-a-moment.md)
 - [Utility dips just before a late start is admitted](bug-a-dip-before-a-late-start.md)
 - [Utility dips when a deal must change in a steady state](bug-a-dip-when-a-deal-changes.md)
 - [A copy of a disk from before its first boot lost every stream](bug-a-disk-that-still-said-new.md)
@@ -222,6 +221,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A recovered stream queues behind starts](bug-a-recovered-stream-queues-behind-starts.md)
 - [A recovered stream waited for its own seat](bug-a-recovered-stream-waits-for-its-own-seat.md)
 - [A refusal had the cause `restarted`](bug-a-refusal-loses-its-cause.md)
+- [A viewer who was refused again and again kept a steady mesh from its optimum](bug-a-refused-viewer-cost-the-optimum.md)
 - [A reload killed a relay that was starting](bug-a-reload-killed-a-starting-relay.md)
 - [A firewall reload left a home that was catching up without its table](bug-a-reload-while-catching-up.md)
 - [A renamed neighbour's old name stayed a voter](bug-a-renamed-neighbour-stayed-a-voter.md)
@@ -255,6 +255,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A second camera with no label was shown in place of the first](bug-a-second-camera-with-no-label.md)
 - [A second screen name made many channels of one](bug-a-second-screen-name-multiplies-a-channel.md)
 - [A second screen took the first one's share](bug-a-second-screen-takes-the-firsts-share.md)
+- [A second start let the first into an unheard relay's upper layers](bug-a-second-start-lifted-the-wait-for-unheard-layers.md)
 - [The origin dropped a server's request for a password](bug-a-servers-challenge-was-dropped.md)
 - [A key whose URL is signed anew in each playlist got 404](bug-a-signed-key-was-not-found.md)
 - [A relay that has skipped a release does not notice its old neighbour](bug-a-skipped-release-goes-unnoticed.md)

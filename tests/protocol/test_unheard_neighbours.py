@@ -161,6 +161,17 @@ def test_nor_into_those_of_one_that_a_third_link_leaves_no_room_for(hears):
     assert not beside_a_third_link(hears, (hears[0], hears[0][::-1]), *events) & WRONG
 
 
+@pytest.mark.parametrize("control", [FAST, Control(150, 20)], ids=["fast", "slow"])
+@pytest.mark.parametrize("hears", [("ab", "ac"), ("Ab", "Ac"), ("ab", "Ac"), ("Ab", "ac")], ids=" and ".join)
+def test_a_second_start_does_not_let_the_first_into_those_layers(hears, control):
+    links = "aA", "bB", "cC", *WAY_ROUND, link("wC", channel=4)
+    ladders = SIZES | {"to 680": ((50, 10.0), (600, 85.0), (680, 90.0))}
+    events = start(0, "bB", "rival", "to 680"), start(0, "cC", "third", "200")
+    events += start(18, "aA", "ours", "250"), start(24, "aA", "second", "50")
+    more = {"links": links, "mbps": 1, "ladders": ladders, "control": control}
+    assert not play([*hears, "bc"], (hears[0], hears[0][::-1]), (10, 45), *events, **more)[0] & WRONG
+
+
 @pytest.mark.parametrize("later_s", [0, 1, 6])
 def test_two_starts_beyond_their_shares_are_not_both_admitted_in_a_long_silence(later_s):
     events = start(0, "aA", "tiny", "50"), start(0, "bB", "small", "50")

@@ -49,6 +49,7 @@ class Word(NamedTuple):
     seats: int  # the part that those of admitted streams do take
     until: float
     number: int = 0  # of the inquiry
+    is_bare: bool = False  # its author does not fit beside the asker and has nothing to cut, so it has no upper layers
 
 
 class Usage(NamedTuple):
@@ -87,7 +88,8 @@ class Case:
         until = min(asked_at + TESTIMONY_S, now + TESTIMONY_GAPS * (SLOW_INQUIRY_GAP_S if is_fast else INQUIRY_GAP_S))
         word = Word(max(testimony.base_load, testimony.seats), testimony.seats, until, number)
         if testimony.author == silent:
-            self.own = word._replace(until=now) if testimony.makes_way else word
+            is_bare = testimony.usage + testimony.inquiry.usage > MAX_LOAD * PERMILLE
+            self.own = word._replace(until=now) if testimony.makes_way else word._replace(is_bare=is_bare)
             self.alive_at = self.answered_at = now
         elif last or len(self.words) <= MAX_HEARD:
             self.words[testimony.author] = word
@@ -97,6 +99,9 @@ class Case:
 
     def has_own_word(self, now: float) -> bool:
         return self.own is not None and now < self.own.until
+
+    def is_bare(self, now: float) -> bool:
+        return self.own is not None and self.own.is_bare and self.has_own_word(now)
 
     def bound(self, now: float, last_told: int) -> Word | None:
         """Returns the most airtime that the neighbour's base layers can take now, if that is known."""
