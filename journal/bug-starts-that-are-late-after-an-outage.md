@@ -35,5 +35,5 @@ The debts and the share of a silent neighbour are what keeps a start from being 
 **Tests.** `test_a_repaid_debt_needs_no_second_round_after_the_receiver_has_been_in_doubt` is an expected failure, and the test after it shows what a cure must keep.
 The runs are in `tests/lab/chaos/test_past_failures.py` and `tests/protocol/test_late_answers.py`.
 
-The inquiries that came with [rosters](bug-a-resumption-beside-a-silent-rival.md) tipped three runs into lateness, and three out of it. Two of the first are the saved runs 71900579 (25.4 s) and 911405481 (21.7 s).
+The inquiries that came with [rosters](bug-a-resumption-beside-a-silent-rival.md) tipped three runs into lateness, and three out of it. Two of the first are the saved runs 71900579 (25.4 s) and 911405481 (21.7 s). Later changes to the protocol tipped 71900579 back into time, which was chance and no cure.
 With three other seeds each, those two were late in six of six runs before that change, by up to 27.2 s, and in four of six after it.

@@ -12,8 +12,7 @@ from tests.lab.chaos.lateness import breaches_within, check_promises, expect_lat
 
 DIPS_FOR_LATE_STARTS = Path(__file__).with_name("trials") / "5700141.trial.json"
 TAKING_TURNS = Path(__file__).with_name("trials") / "204802810.trial.json"
-PILED_UP = Path(__file__).with_name("trials") / "71900579.trial.json"
-TESTED_APART = {DIPS_FOR_LATE_STARTS, TAKING_TURNS, PILED_UP}
+TESTED_APART = {DIPS_FOR_LATE_STARTS, TAKING_TURNS}
 TRIALS = sorted(set(Path(__file__).with_name("trials").glob("*.trial.json")) - TESTED_APART)
 WITH_A_LATE_START = {52001368, 606600613, 606800014, 910504773, 911405481}
 WITH_A_LATE_START |= {606902353, 607601413}  # see journal/bug-streams-counted-twice.md
@@ -32,11 +31,6 @@ def test_the_last_of_35_short_streams_is_answered_within_10_s():
     if outcome.late or not all("had no answer for 10." in what for what in breaches):
         pytest.fail(outcome.describe())
     assert not outcome.broken, outcome.describe()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-starts-that-are-late-after-an-outage.md")
-def test_starts_that_pile_up_while_a_relay_is_paused_and_the_next_loses_its_disk_are_answered_in_time():
-    assert not breaches_within(replay(load_trial(PILED_UP)), answer=26)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/deals-that-survive-a-wobble.md")
