@@ -177,6 +177,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A household's limits could be passed](bug-a-household-with-many-addresses.md)
 - [A hung disk raised no alert](bug-a-hung-disk-raised-no-alert.md)
 - [A replica with a hung disk blocked its home for good](bug-a-hung-replica.md)
+- [A joined recording with a clip of slides was refused](bug-a-joined-clip-of-slides-was-refused.md)
 - [A killed origin's streams kept their air](bug-a-killed-origin-keeps-its-air.md)
 - [A camera had no grant for up to 5 s after its LAN came back](bug-a-lan-that-comes-back.md)
 - [A late attempt brought back a start that was never committed](bug-a-late-attempt-revived-a-start.md)
@@ -259,6 +260,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [The origin dropped a server's request for a password](bug-a-servers-challenge-was-dropped.md)
 - [A key whose URL is signed anew in each playlist got 404](bug-a-signed-key-was-not-found.md)
 - [A relay that has skipped a release does not notice its old neighbour](bug-a-skipped-release-goes-unnoticed.md)
+- [Behind a slow server the first manifest took twice as long](bug-a-slow-servers-first-manifest.md)
 - [A slow stream's queue is longer than 0.1 s](bug-a-slow-streams-long-queue.md)
 - [A slow subscription stalled a new stream](bug-a-slow-subscription-stalls-a-new-stream.md)
 - [A spare box's abandonment stopped a stream that the home was serving](bug-a-spare-abandoned-a-live-stream.md)
@@ -286,6 +288,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A title froze where its sound or its picture ended](bug-a-title-froze-where-one-track-ended.md)
 - [A link that carried only unicasts was given up after 40 s](bug-a-twin-link-without-multicasts.md)
 - [A home issued a version below one that its sender had seen](bug-a-version-below-the-senders.md)
+- [A village asked for its better copy before that was listed](bug-a-village-asked-too-soon.md)
 - [A village turned the town's answers into wrong ones](bug-a-village-garbles-the-towns-answers.md)
 - [A village played the earlier broadcast](bug-a-village-plays-the-earlier-broadcast.md)
 - [A village gave 502 once routing had withdrawn the path to its town](bug-a-village-with-no-route-gave-502.md)
@@ -298,6 +301,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A spliced advert made a title of 25 hours](bug-an-advert-passed-for-a-wrap.md)
 - [A home with an empty disk issued a version that it had issued before](bug-an-empty-disk-repeated-a-leap.md)
 - [An ended lease began again on a dead route](bug-an-ended-lease-began-again.md)
+- [An H.264 ladder was dropped if a dearer HEVC set came first](bug-an-h264-ladder-was-dropped.md)
 - [An idle home did not notice its pause](bug-an-idle-home-missed-its-pause.md)
 - [Two old disks that had missed a restart lost a stop, or undid a new cap](bug-an-incarnation-used-twice.md)
 - [One invalid name stalled all the streams of a client](bug-an-invalid-name-stalled-a-client.md)
@@ -366,6 +370,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [Chaos passed runs in which a start was late](bug-late-starts-passed-chaos.md)
 - [Upper layers wait behind downloads at a later relay](bug-layers-behind-downloads.md)
 - [A start that a crash interrupted got a misleading answer](bug-listed-and-then-refused.md)
+- [ffmpeg, mpv and villages stayed at the lowest rendition of ordinary live channels](bug-live-channels-stayed-at-their-lowest.md)
 - [A live segment changed its number](bug-live-segments-change-their-numbers.md)
 - [A relay whose plans outlasted a timeout never ran a stream again](bug-long-plans-stalled-every-stream-for-good.md)
 - [A lying relay could fill the map's memory](bug-lying-relay-fills-the-maps-memory.md)

@@ -8,7 +8,7 @@
 
 **Fix.** VLC, mpv and ffmpeg are not shown a set that only repeats the picture in another codec.
 
-**Cost.** They must be able to decode the main set's codec, which [the lowest rendition now always has](bug-a-second-camera-with-no-label.md). They do not get larger pictures that only another codec has.
+**Cost.** They must be able to decode [the codec of the smallest picture](bug-an-h264-ladder-was-dropped.md). They do not get larger pictures that only another codec has.
 
 **Still open.** All sets stay for a browser, which may lack a codec. A far or village browser has one track in each, and keeps to the lowest if it picks another codec. That costs picture, and gives no wrong bytes.
 Choosing within each codec would need a ladder for each, and a village would fetch each one's copies. That was not built, and no test shows it.

@@ -14,5 +14,6 @@ Neither sign would do alone: a picture may end before its sound, and a whole fil
 **What failed.** A tester found that the first version refused a whole film with a last slide, if its file ended in padding or in uncompressed silence. Now the file must also list pictures that were not decoded, or both its tracks must end early (`test_so_does_one_whose_uncompressed_sound_ends_in_silence`).
 
 **What is left.** ffmpeg names zeros only in Matroska, WebM, and H.264 or HEVC in MP4. In another format, a hole in the middle passes for a dropout, and the picture stands still there. `test_an_avi_with_a_hole_in_the_middle_makes_no_title` is expected to fail.
+A `.ts` file states no length, so one whose second half is zeros packs as a short film. It has the same bytes as a whole recording that is padded with zeros, which a refusal would turn away too. `test_a_transport_stream_whose_second_half_is_zeros_makes_no_title` is expected to fail.
 
 **Tests.** `test_a_half_copied_film_makes_no_title_although_its_file_has_its_full_size` and `test_a_whole_film_that_is_padded_with_zeros_makes_a_title` in `tests/video/test_encode.py`.

@@ -6,9 +6,9 @@
 
 **Cause.** The origin kept the set with the lowest rate, and picked it anew at each refresh.
 
-**Fix.** Since [the fix for a second camera](bug-a-second-camera-with-no-label.md), it keeps the main set. That now holds too if the manifest says that a player may switch to the other codec's. In the same case VLC plays on, and ffmpeg has no errors.
+**Fix.** Since [the fix for a second camera](bug-a-second-camera-with-no-label.md), it keeps a set that does not depend on the rates ([which one](bug-an-h264-ladder-was-dropped.md)). That now holds too if the manifest says that a player may switch to the other codec's. In the same case VLC plays on, and ffmpeg has no errors.
 
-**Cost.** Such a title's base layer is that of its main set, although the other codec's may be smaller.
+**Cost.** Such a title's base layer is that of this set, although the other codec's may be smaller.
 
 **Still open.** The other codec's rendition counts as one of the title's only while its rate is above the lowest. The origin's HLS numbers the sound after the renditions, so the sound's number changes then. GStreamer, which is sent on to HLS, showed under half of its frames in such a run.
 Leaving out other codecs only while a channel is live was considered, but would change the number at the end of every such event. The cure is to number sounds apart from renditions, which changes the URLs that players hold across an upgrade.

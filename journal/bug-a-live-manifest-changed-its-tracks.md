@@ -11,7 +11,7 @@
 **Cost.** A viewer who joins while the cuts differ keeps all the tracks, and so chooses for itself, until the origin forgets it.
 
 **A second fix.** A restarted origin decided anew, since a refresh does not show what the player holds. Now ffmpeg and mpv always get one track of a live DASH channel, however it is cut.
-So they keep to the lowest rendition of a channel for which the origin can never choose, such as one that is encrypted or whose cuts always differ.
+So they keep to the lowest rendition of a channel whose cuts always differ. [A later fix](bug-live-channels-stayed-at-their-lowest.md) gives them all the tracks where the encoding rules out a choice.
 
 **Still open.** The manifest of an event that has ended is that of a film. If the origin restarts just before a player's last refresh, and the recording has an odd cut, that refresh lists all the tracks.
 Giving one track for every such film would hold all of them at their lowest rendition, and the two requests are the same.

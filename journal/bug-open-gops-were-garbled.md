@@ -9,7 +9,7 @@
 **Fix.** It reads the beginning of one segment of each rendition: a film's second, or once a minute a channel's last but one. A rendition whose first picture there is not an IDR (or in HEVC a BLA) is never chosen.
 If that leaves only the lowest, or is the lowest, the server-chosen URL answers 501, and the player chooses from the ordinary manifest.
 
-**Cost.** The first opening of a title takes two more short reads. They are left out with `--other-bitrates`, since each would start a transcoding, so such a server is trusted to make closed GOPs. With open GOPs, VLC, mpv and ffmpeg are no longer steered, and a village has only the lowest rendition.
+**Cost.** The first opening of a title takes two more short reads. They are left out with `--other-bitrates`, since each would start a transcoding, so such a server is trusted to make closed GOPs. With open GOPs, VLC, mpv and ffmpeg are no longer steered, and a village fetches each rendition that its players ask for.
 
 **What is left.** One segment speaks for all, and one that cannot be read counts as closed until it can. A title that has open GOPs only elsewhere is still garbled there. Reading every segment before the one ahead of it is sent would cure that, for one more read each.
 `test_a_title_whose_gops_are_open_only_later_is_left_to_the_player_too` is expected to fail.

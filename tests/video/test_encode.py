@@ -204,6 +204,13 @@ def test_an_avi_with_a_hole_in_the_middle_makes_no_title(tmp_path):
     test_a_half_copied_film_makes_no_title_although_its_file_has_its_full_size(tmp_path, "film.avi", 0.8)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="see journal/bug-a-film-that-was-half-zeros-became-a-title.md"
+)
+def test_a_transport_stream_whose_second_half_is_zeros_makes_no_title(tmp_path):
+    test_a_half_copied_film_makes_no_title_although_its_file_has_its_full_size(tmp_path, "film.ts", 1)
+
+
 def test_the_last_slide_of_a_talk_is_held_for_as_long_as_the_sound_lasts(tmp_path):
     sources = "-f lavfi -i testsrc2=s=160x90:d=6 -f lavfi -i sine=d=12"
     slides = "-vf select='lt(n,3)+eq(n,40)+eq(n,130)' -fps_mode vfr"

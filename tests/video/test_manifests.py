@@ -181,11 +181,17 @@ def test_a_second_camera_with_no_label_gives_no_renditions(sets, renditions):
 @pytest.mark.parametrize(
     ("sets", "renditions"),
     [
-        ([("", "hvc1", HD), ("", "avc1", {720: 3000, 1080: 5000})], [2500, 3000, 4000, 5000]),
+        ([("", "hvc1", HD), ("", "avc1", {720: 3000, 1080: 5000})], [3000, 4000, 5000]),
+        ([("", "hvc1", {720: 2500}), ("", "avc1", SD)], [200, 500, 2500]),
+        ([("", "hvc1", {720: 2500}), ("", "avc1", {720: 2400})], [2400, 2500]),
+        ([("", "avc1", HD), ("", "hvc1", SD)], [200, 500, 2500, 4000]),
+        ([("", "hvc1", HD), ("", "avc1", {180: 200, 720: 3000})], [200, 2500, 3000, 4000]),
         ([("", "avc1", SD), ("", "hvc1", {180: 150, 360: 400})], [200, 400, 500]),
     ],
 )
-def test_a_player_is_offered_another_codec_but_the_lowest_rendition_is_the_main_sets(sets, renditions):
+def test_a_player_is_offered_another_codec_and_the_lowest_rendition_is_the_smallest_picture_or_else_h264(
+    sets, renditions
+):
     assert renditions_of(sets) == renditions
 
 
@@ -202,10 +208,9 @@ CANNOT_BE_TOLD = pytest.mark.xfail(
         ([("", "avc1", HD), ("", "avc1", SD)], [200, 500, 2500, 4000]),
         ([("", "avc1", SD), (MAIN, "avc1", HD)], [200, 500, 2500, 4000]),
         ([("", "avc1", {720: 2500}), ("", "avc1", SD)], [200, 500, 2500]),
-        ([("", "hvc1", HD), ("", "avc1", {180: 200, 720: 3000})], [200, 2500, 3000, 4000]),
         ([("", "avc1", HD), ("", "avc1", {360: 500})], [500, 2500, 4000]),
     ],
-    ids=["SD first", "HD first", "HD is main", "one in HD", "two codecs", "one small picture"],
+    ids=["SD first", "HD first", "HD is main", "one in HD", "one small picture"],
 )
 def test_sets_that_split_one_picture_by_size_or_codec_all_give_renditions(sets, renditions):
     assert renditions_of(sets) == renditions
@@ -217,8 +222,9 @@ def test_sets_that_split_one_picture_by_size_or_codec_all_give_renditions(sets, 
     [
         ([("", "avc1", {360: 500}), ("", "avc1", {720: 2500})], [500]),
         ([("", "avc1", SD), ("", "hvc1", {180: 150, 360: 600})], [200, 500]),
+        ([("", "hvc1", HD), ("", "avc1", SD)], [2500, 4000]),
     ],
-    ids=["one rendition each", "another codec"],
+    ids=["one rendition each", "another codec", "smaller in another codec"],
 )
 def test_nor_does_a_second_camera_that_is_packed_just_as_renditions_usually_are(sets, renditions):
     assert renditions_of(sets) == renditions

@@ -1,11 +1,14 @@
 """In an open GOP, a segment's first frames refer to the segment before, so no other rendition may follow that."""
 
+import asyncio
+import re
 from dataclasses import replace
 
 import pytest
+from aiohttp import web
 
 from airfare_video.viewers.chooser import Chooser
-from tests.video.home import fetch, in_a_loop, root
+from tests.video.home import Home, fetch, in_a_loop, origin, root, server
 from tests.video.layouts import CODECS, HEIGHTS, LAYOUTS, encoded
 from tests.video.test_layouts import frames, live_manifests, serving
 
@@ -62,3 +65,72 @@ async def test_a_title_whose_gops_are_open_only_later_is_left_to_the_player_too(
     LAYOUTS["ffmpeg HLS, fMP4"].pack(tmp_path, tmp_path / "film")
     async with serving(tmp_path, proxied=True) as player:
         assert (await player.get("/film/master.auto.m3u8")).status == 501
+
+
+async def tracks_for_ffmpeg(folder, *texts):
+    """Each manifest is asked of an origin that has just started."""
+    tracks = []
+    for text in texts:
+        (folder / "film/master.mpd").write_text(text)
+        async with serving(folder, proxied=True) as player:
+            tracks.append((await fetch(player, "/film/master.mpd", headers={"User-Agent": "Lavf"})).count(b" height="))
+    return tracks
+
+
+@pytest.mark.parametrize("obstacle", ["open GOPs", "WebM", "encryption"])
+@in_a_loop
+async def test_ffmpeg_always_has_all_tracks_of_a_channel_whose_encoding_leaves_no_choice(
+    tmp_path, monkeypatch, obstacle
+):
+    if obstacle == "open GOPs":
+        monkeypatch.setitem(CODECS, "h264", OPEN["h264"])
+    LAYOUTS["ffmpeg DASH, timeline"].pack(tmp_path, film := tmp_path / "film")
+    edits = {
+        "WebM": ("video/mp4", "video/webm"),
+        "encryption": ("</AdaptationSet>", "<ContentProtection/></AdaptationSet>"),
+    }
+    texts = (text.replace(*edits.get(obstacle, ("", ""))) for text in live_manifests(film).values())
+    assert await tracks_for_ffmpeg(tmp_path, *texts) == [len(HEIGHTS)] * 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-live-channels-stayed-at-their-lowest.md")
+@in_a_loop
+async def test_ffmpeg_keeps_its_number_of_tracks_after_a_restart_although_the_gops_could_not_be_read(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setitem(CODECS, "h264", OPEN["h264"])
+    LAYOUTS["ffmpeg DASH, timeline"].pack(tmp_path, film := tmp_path / "film")
+    text = live_manifests(film)["even"]
+    before, after = await tracks_for_ffmpeg(tmp_path, text.replace('media="', 'media="not-yet-'), text)
+    assert before == after
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-live-channels-stayed-at-their-lowest.md")
+@in_a_loop
+async def test_ffmpeg_has_all_tracks_of_a_channel_whose_renditions_are_never_cut_alike(tmp_path):
+    LAYOUTS["ffmpeg DASH, timeline"].pack(tmp_path, film := tmp_path / "film")
+    text = re.sub("<S .*?/>", '<S t="0" d="99999" r="2"/>', live_manifests(film)["even"], count=1)
+    assert await tracks_for_ffmpeg(tmp_path, text) == [len(HEIGHTS)]
+
+
+@in_a_loop
+async def test_a_village_leaves_a_channel_with_open_gops_to_the_player(tmp_path, monkeypatch):
+    monkeypatch.setitem(CODECS, "h264", OPEN["h264"])
+    LAYOUTS["ffmpeg DASH, timeline"].pack(tmp_path, film := tmp_path / "film")
+    (film / "master.mpd").write_text(live_manifests(film)["even"])
+    async with origin(film, Home()) as town, origin(root(town), Home(), village_cache_bytes=32_000_000) as villager:
+        assert (await fetch(villager, "/master.mpd")).count(b" height=") == len(HEIGHTS)
+
+
+@in_a_loop
+async def test_a_slow_server_is_asked_for_two_renditions_at_once(tmp_path):
+    async def answer(request):
+        if request.path.endswith(".m4s"):
+            async with asyncio.timeout(10):
+                await pairs.wait()
+        return web.FileResponse(tmp_path / "film" / request.match_info["name"])
+
+    pairs = asyncio.Barrier(2)
+    LAYOUTS["ffmpeg DASH, timeline"].pack(tmp_path, tmp_path / "film")
+    async with server(answer) as url, origin(url, Home()) as player:
+        assert (await fetch(player, "/master.mpd", headers={"User-Agent": "VLC"})).count(b" height=") == 1

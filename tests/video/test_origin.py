@@ -171,8 +171,10 @@ async def test_a_browser_that_only_seemed_far_away_is_not_left_with_its_one_lowe
     monkeypatch.setattr(playback, "FAR_S", -1)
     async with origin(title, home := Home()) as player:
         home.kbps, player.headers["User-Agent"] = 1000, "Mozilla/5.0 Chrome/140.0"
-        assert (await fetch(player, "/manifest.mpd")).count(b"height=") == 1
+        given = await fetch(player, "/manifest.mpd")
+        assert given.count(b"height=") == 1 and f".m4s{OF_TITLE}".encode() in given
         monkeypatch.setattr(playback, "FAR_S", 60)
+        assert (await fetch(player, "/manifest.mpd")).count(b"height=") == 3
         assert await fetch(player, f"/low-03.m4s{OF_TITLE}") == segment("middle", 3)
 
 

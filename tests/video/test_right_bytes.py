@@ -22,7 +22,8 @@ from tests.video.home import Home, fetch, in_a_loop, origin, root, server, until
 from tests.video.titles import MASTER, OF_TITLE, box, segment
 
 VLC = {"User-Agent": "VLC/3.0.21 LibVLC/3.0.21"}
-OF_MASTER = OF_TITLE.replace("manifest.mpd", "master.m3u8")
+CHOSEN_TS = "/master.m3u8.track-auto-1.ts"
+"""As the playlist that the origin writes names the second segment."""
 
 
 @pytest.fixture(autouse=True)
@@ -234,6 +235,31 @@ async def test_a_resumed_download_is_not_spliced_because_it_began_before_the_tit
     assert held in (None, *(segment(rendition, 2) for rendition in ("low", "middle", "high")))
 
 
+@in_a_loop
+async def test_a_resumed_download_is_not_spliced_because_it_began_before_its_segment_was_listed(channel):
+    text, url = (channel / "manifest.mpd").read_text().replace('<S d="5"/>', ""), f"/low-09.m4s{OF_TITLE}"
+    (channel / "manifest.mpd").write_text(text)
+    async with origin(channel, Home(), terms=Terms(idle_s=600)) as player:
+        await fetch(player, "/manifest.mpd", headers=VLC)
+        first_part = (await fetch(player, url, headers=VLC))[:26]
+        assert first_part == segment("low", 9)[:26]
+        (channel / "manifest.mpd").write_text(text.replace('r="7"', 'r="8"'))
+        await asyncio.sleep(1.2 * catalogue.FRESH_S)
+        assert await fetch(player, url, headers={"User-Agent": "mpv"}) == segment("high", 9)
+        held = await resumed(player, url, first_part, VLC)
+    assert held in (None, segment("low", 9), segment("high", 9))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-closed-range-was-spliced.md")
+@in_a_loop
+async def test_a_download_that_is_resumed_with_a_closed_range_across_the_upgrade_is_not_spliced(title):
+    whole = segment("high", 2)  # as release 1.0.0 sent it under the name of the lowest rendition's file
+    async with origin(title, Home()) as player:
+        rest = await player.get("/low-02.m4s", headers=VLC | {"Range": f"bytes=26-{len(whole) - 1}"})
+        held = (whole[:26] if rest.status == 206 else b"") + await rest.read()
+    assert held in (segment("low", 2), whole)
+
+
 @pytest.mark.parametrize("query", ["", OF_TITLE], ids=["its own name", "the manifest's URL"])
 @pytest.mark.parametrize("cut", [26, 40])
 @in_a_loop
@@ -390,7 +416,10 @@ async def test_no_other_rendition_is_sent_under_the_name_of_a_segment_that_could
     (home := Home()).kbps = 500
     async with origin(tmp_path, home) as player:
         await fetch(player, "/master.m3u8", headers=VLC)
-        assert await fetch(player, f"/high1.ts{OF_MASTER}", headers=VLC) == (tmp_path / "high1.ts").read_bytes()
+        assert await fetch(player, "/high1.ts", headers=VLC) == (high := (tmp_path / "high1.ts").read_bytes())
+        assert await fetch(player, CHOSEN_TS, headers=VLC) == (low := (tmp_path / "low1.ts").read_bytes())
+    async with origin(tmp_path, Home()) as restarted:
+        assert await resumed(restarted, CHOSEN_TS, low[:1000], VLC) in (low, high)
 
 
 @in_a_loop
@@ -416,17 +445,15 @@ async def test_a_resumed_download_is_not_spliced_because_the_timestamps_cannot_b
         await asyncio.to_thread(ffmpeg.run, [*f"{encoding} {packing}".split(), str(tmp_path / f"{name}.m3u8")])
     (tmp_path / "master.m3u8").write_text(MASTER)
     low, high = ((tmp_path / f"{name}1.ts").read_bytes() for name in ("low", "high"))
-    home = Home()
-    home.kbps = 500
-    async with origin(tmp_path, home) as player:
+    async with origin(tmp_path, Home()) as player:
         await fetch(player, "/master.m3u8", headers=VLC)
-        assert await fetch(player, f"/high1.ts{OF_MASTER}", headers=VLC) == low
+        assert await fetch(player, CHOSEN_TS, headers=VLC) == high
         (tmp_path / "high3.ts").rename(tmp_path / "away")
         await asyncio.sleep(1.2 * catalogue.FRESH_S)
-        assert await resumed(player, f"/high1.ts{OF_MASTER}", low[:1000], VLC) in (None, low, high)
+        assert await resumed(player, CHOSEN_TS, high[:1000], VLC) in (None, low, high)
         (tmp_path / "away").rename(tmp_path / "high3.ts")
         await asyncio.sleep(1.2 * catalogue.FRESH_S)
-        assert await resumed(player, f"/high1.ts{OF_MASTER}", high[:1000], VLC) in (None, low, high)
+        assert await resumed(player, CHOSEN_TS, low[:1000], VLC) in (None, low, high)
 
 
 @in_a_loop
@@ -439,8 +466,9 @@ async def test_a_download_that_has_left_the_live_window_is_not_spliced_after_a_s
     async with origin(channel, Home(), terms=Terms(idle_s=600)) as player:
         await fetch(player, "/manifest.mpd", headers=VLC)
         first_part = (await fetch(player, f"/low-02.m4s{OF_TITLE}", headers=VLC))[:26]
+        assert first_part == segment("high", 2)[:26]
         for number in range(3, 21):
-            await fetch(player, f"/low-{number:02}.m4s", headers={"User-Agent": "mpv"})
+            await fetch(player, f"/low-{number:02}.m4s{OF_TITLE}", headers={"User-Agent": "mpv"})
         later = text.replace('t="0"', 't="40"').replace('timescale="10"', 'timescale="10" startNumber="3"')
         (channel / "manifest.mpd").write_text(later)
         await asyncio.sleep(1.2 * catalogue.FRESH_S)
@@ -456,17 +484,16 @@ async def test_a_resumed_download_is_not_spliced_because_it_began_while_the_time
         await asyncio.to_thread(ffmpeg.run, [*f"{encoding} {packing}".split(), str(tmp_path / f"{name}.m3u8")])
     (tmp_path / "master.m3u8").write_text(MASTER)
     low, high = ((tmp_path / f"{name}1.ts").read_bytes() for name in ("low", "high"))
-    home = Home()
-    home.kbps = 500
-    async with origin(tmp_path, home, terms=Terms(idle_s=600)) as player:
+    async with origin(tmp_path, Home(), terms=Terms(idle_s=600)) as player:
         await fetch(player, "/master.m3u8", headers=VLC)
-        await fetch(player, f"/low1.ts{OF_MASTER}", headers=VLC)
+        assert await fetch(player, "/master.m3u8.track-auto-0.ts", headers=VLC) == (tmp_path / "high0.ts").read_bytes()
         (tmp_path / "high3.ts").rename(tmp_path / "away")
         await asyncio.sleep(1.2 * catalogue.FRESH_S)
-        first_part = (await fetch(player, f"/high1.ts{OF_MASTER}", headers=VLC))[:1000]
+        first_part = (await fetch(player, CHOSEN_TS, headers=VLC))[:1000]
+        assert first_part == low[:1000] != high[:1000]
         (tmp_path / "away").rename(tmp_path / "high3.ts")
         await asyncio.sleep(1.2 * catalogue.FRESH_S)
-        held = await resumed(player, f"/high1.ts{OF_MASTER}", first_part, VLC)
+        held = await resumed(player, CHOSEN_TS, first_part, VLC)
     assert held in (None, low, high)
 
 
@@ -509,8 +536,9 @@ async def test_a_download_is_not_spliced_because_the_origin_forgot_it_before_a_s
 @in_a_loop
 async def test_a_sound_segment_is_still_resumed_by_a_player_for_which_the_origin_chooses(channel):
     async with origin(channel, Home(), terms=Terms(began_at=time.monotonic())) as player:
-        await fetch(player, "/low-02.m4s", headers=VLC)
-        assert await fetch(player, "/sound-02.m4s", headers=VLC | {"Range": "bytes=9-"}) == segment("sound", 2)[9:]
+        assert await fetch(player, f"/low-02.m4s{OF_TITLE}", headers=VLC) == segment("high", 2)
+        rest = await fetch(player, f"/sound-02.m4s{OF_TITLE}", headers=VLC | {"Range": "bytes=9-"})
+        assert rest == segment("sound", 2)[9:]
 
 
 # Renditions that do not line up

@@ -174,3 +174,15 @@ def test_joined_clips_are_refused_if_only_one_track_shows_the_join(tmp_path):
     with pytest.raises(VideoError, match="contradict each other after about 8 s"):
         pack(tmp_path / "all.ts")
     assert not any((tmp_path / "title").iterdir())
+
+
+@pytest.mark.parametrize("rate", [1, 0.5, 0.2])
+def test_joined_clips_stay_in_step_although_one_is_of_slides(tmp_path, rate):
+    """With B-frames, slides are decoded two slides before they are shown."""
+    flash = f"color=black:s=160x90:r={rate}:d=30,drawbox=color=white:t=fill:enable='between(t,9.9,10.1)'"
+    beep = "sine=d=30,volume=0:enable='not(between(t,10,10.3))'"
+    inputs = "-f", "lavfi", "-i", flash, "-f", "lavfi", "-i", beep
+    ffmpeg.run([*inputs, "-c:v", "libx264", "-c:a", "aac", str(tmp_path / "slides.ts")])
+    jingle = record(tmp_path / "jingle.ts", 18, "-t", "12")
+    (tmp_path / "all.ts").write_bytes(jingle + (tmp_path / "slides.ts").read_bytes() + jingle)
+    assert flash_and_beep(pack(tmp_path / "all.ts")) == pytest.approx((22, 22), abs=0.25)

@@ -124,6 +124,21 @@ async def test_a_village_fetches_one_copy_ahead_of_its_viewers_as_one_stream_wei
 
 
 @in_a_loop
+async def test_a_village_waits_for_a_better_copy_that_is_listed_after_the_lowest(channel):
+    async with valley(channel) as it:
+        await until_the_village_is(True, it)
+        await it.tune_in("10.1.0.1")
+        await it.publish()
+        own = '><SegmentTemplate><SegmentTimeline><S t="0" d="20" r="3"/></SegmentTimeline></SegmentTemplate>'
+        text = (channel / "manifest.mpd").read_text().replace('r="3"', 'r="4"')
+        (channel / "new").write_text(text.replace('height="720"/>', f'height="720"{own}</Representation>'))
+        (channel / "new").rename(channel / "manifest.mpd")
+        await until(lambda: "/sound-05.m4s" in OPENED and "/low-05.m4s" in OPENED)
+        number = await it.publish()
+        assert await it.watch("10.1.0.1", f"low-0{number}.m4s{OF_TITLE}") == segment("high", number)
+
+
+@in_a_loop
 async def test_a_village_reads_ahead_of_a_viewer_who_begins_before_the_segments_that_it_has(channel):
     async with valley(channel) as it:
         list_segments(channel, 9)

@@ -27,6 +27,8 @@ LEAD_S = 2.0
 """The most by which one track runs ahead of the other in a file that is well made."""
 HELD_S, HELD_PACKETS = 0.5, 16
 """The most by which a decoder, or ffmpeg as it reads, holds a picture back. Across a still, only the count holds."""
+SLIDE_LEAD_S = 1.5
+"""With B-frames, a clip of one slide a second is decoded 2 s before it is shown. It must not be placed by that time."""
 LIKE_A_WRAP_S = 0.9 * 2**33 / 90_000
 """ffmpeg takes a jump back of about an MPEG clock's whole range for a wrap, and closes it even with `-copyts`."""
 
@@ -189,7 +191,7 @@ def _runs(source: Source) -> list[tuple[int, Run]]:
 def _from_first_pictures(packets: Iterable[Packet]) -> Iterator[Packet]:
     """Makes a joined clip begin when its first picture is shown.
 
-    If that is a still and there are B-frames, the encoder has it decoded as long before as it lasts. Within a clip,
+    If that is a still or a slide and there are B-frames, the encoder has it decoded seconds before. Within a clip,
     a picture is decoded just after the last, or when an earlier one is shown.
     """
     recent_s: deque[float] = deque(maxlen=2 * HELD_PACKETS)  # the times at which the clip's next may be decoded
@@ -198,7 +200,8 @@ def _from_first_pictures(packets: Iterable[Packet]) -> Iterator[Packet]:
         track, is_key, duration_s, decoded_s, shown_s, _ = packet
         if track == 0 and decoded_s is not None and shown_s is not None:
             follows = not recent_s or any(abs(decoded_s - at_s) <= JITTER_S for at_s in recent_s)
-            if is_key and shown_s > decoded_s + max(HELD_S, HELD_PACKETS * duration_s) and not follows:
+            usual_lead_s = min(max(HELD_S, HELD_PACKETS * duration_s), SLIDE_LEAD_S)
+            if is_key and shown_s > decoded_s + usual_lead_s and not follows:
                 begins_s = shown_s
                 yield packet._replace(decoded_s=begins_s, duration_s=0, begins_a_clip=True)
             elif decoded_s < begins_s <= shown_s:
@@ -228,7 +231,8 @@ def _filter(runs: Sequence[Run]) -> str:
     """A bitstream filter. A picture that is decoded before a closed jump and shown after it counts as shown before."""
     shift = f"{_lookup(runs, lambda run: f'({run.shift_s:.3f})')}/TB"
     closes_a_jump = any(run.shift_s != runs[0].shift_s for run in runs)
-    is_true = f"eq(DTS,NOPTS)+lt(abs(PTS-DTS)*TB,{JUMP_S})+{_lookup(runs, _is_before_a_still)}"
+    is_held_slide = f"between(PTS-DTS,0,{HELD_PACKETS}*DURATION)"
+    is_true = f"eq(DTS,NOPTS)+lt(abs(PTS-DTS)*TB,{JUMP_S})+{is_held_slide}+{_lookup(runs, _is_before_a_still)}"
     shown = f"if({is_true},PTS,DTS)" if closes_a_jump else "PTS"
     return f"setts=pts='if(eq(PTS,NOPTS),PTS,{shown}+{shift})':dts='if(eq(DTS,NOPTS),DTS,DTS+{shift})'"
 

@@ -27,7 +27,8 @@ class Viewer:
         self.bid = bid
         self.chooser = Chooser(forgot_at)
         self.turn = asyncio.Lock()  # held by the one of its downloads that waits at the pacer
-        self.can_have_one_track: bool | None = None  # as first decided, if its player refreshes the manifest
+        self.has_one_track: dict[bool, bool] = {}
+        """As first decided for a manifest that is refreshed, by whether the player is ffmpeg or mpv."""
         self.seen_at = time.monotonic()
         """When it last asked for anything, or took bytes."""
         self.fetched_at = self.seen_at
