@@ -67,10 +67,10 @@ def after_an_outage(seed):
 
 @pytest.mark.parametrize("seed", expect_late([1, 2, 3], late={1, 2}))
 def test_a_start_that_was_first_sent_in_an_outage_is_answered_in_time(seed):
-    check_promises(after_an_outage(seed))
+    check_promises(after_an_outage(seed), most_s=25)
 
 
 @pytest.mark.parametrize("seed", expect_late([911305654, 1, 2, 3], late={1, 2}))
 def test_a_start_is_answered_in_time_although_its_sender_does_not_say_how_long_it_has_waited(seed, monkeypatch):
     monkeypatch.setattr("airfare_lab.simulator.driver.replace", lambda request, **_: request)
-    check_promises(after_an_outage(seed))
+    check_promises(after_an_outage(seed), most_s=25)

@@ -1,5 +1,6 @@
 """A run in which a start is late never passes. It is an expected failure, if it is listed and within the new bound."""
 
+import math
 import re
 
 import pytest
@@ -16,9 +17,14 @@ def expect_late(cases, late, name=lambda case: case):
     return [pytest.param(case, marks=[LATE] if name(case) in late else [], id=str(name(case))) for case in cases]
 
 
-def check_promises(outcome):
-    """A start that is later than the known issue allows breaks a promise, and so fails even in a run that is marked."""
+def check_promises(outcome, most_s=math.inf):
+    """A start that is later than the known issue allows breaks a promise, and so fails even in a run that is marked.
+
+    So does one that has waited for over `most_s` since it was first sent.
+    """
     assert not outcome.broken, outcome.describe()
+    waits_s = [float(seconds) for late in outcome.late for seconds in re.findall(r" for ([\d.]+) s", late.what)]
+    assert max(waits_s, default=0) <= most_s, outcome.describe()
     if outcome.late:
         raise TimeoutError(outcome.late[0].what)
 

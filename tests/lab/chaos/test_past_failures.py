@@ -14,6 +14,7 @@ DIPS_FOR_LATE_STARTS = Path(__file__).with_name("trials") / "5700141.trial.json"
 TAKING_TURNS = Path(__file__).with_name("trials") / "204802810.trial.json"
 TESTED_APART = {DIPS_FOR_LATE_STARTS, TAKING_TURNS}
 TRIALS = sorted(set(Path(__file__).with_name("trials").glob("*.trial.json")) - TESTED_APART)
+BESIDE_DEAD_RELAYS = "52001368.", "606600613."
 WITH_A_LATE_START = {52001368, 606600613, 606800014, 910504773, 911405481}
 WITH_A_LATE_START |= {606902353, 607601413}  # see journal/bug-streams-counted-twice.md
 """A replay is exact, but a change to the protocol's datagrams can tip a run into this list or out of it."""
@@ -21,7 +22,7 @@ WITH_A_LATE_START |= {606902353, 607601413}  # see journal/bug-streams-counted-t
 
 @pytest.mark.parametrize("path", expect_late(TRIALS, WITH_A_LATE_START, lambda path: int(path.name.partition(".")[0])))
 def test_a_run_that_once_failed_keeps_its_promises(path):
-    check_promises(replay(load_trial(path)))
+    check_promises(replay(load_trial(path)), most_s=45 if path.name.startswith(BESIDE_DEAD_RELAYS) else 30)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-streams-counted-twice.md")
