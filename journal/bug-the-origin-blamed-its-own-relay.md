@@ -6,8 +6,8 @@
 
 **Cause.** The home says to ask again for up to a minute [beside a dead relay](bug-silent-neighbours.md). The origin gave up after 30 s, and took that for a relay that does not answer.
 
-**Fix.** It asks for 70 s. If the last answer was `busy`, the viewer is told that the mesh cannot take the video just now.
+**Fix.** It asks for 70 s while the home answers `busy`. If the last answer was `busy`, the viewer is told that the mesh cannot take the video just now.
 
-**Cost.** If its relay really is down, a new viewer is told so after 70 s, and not 30.
+**What failed.** At first it asked for 70 s even if the relay was down. Two runs of `make outside` then had a viewer with no answer for 40 s (`test_a_client_that_waits_long_for_a_busy_relay_does_not_for_one_that_is_down`).
 
 **Test.** `test_a_viewer_is_served_although_the_home_says_to_ask_again_for_over_30_s` and the test before it, in `tests/video/test_origin.py`.

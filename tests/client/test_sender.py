@@ -337,6 +337,15 @@ def test_one_that_it_only_puts_off_subscribes_again(status):
     assert [state for _, state, _ in grants] == ["active", "stalled", "active", "stopped"]
 
 
+def test_a_client_that_waits_long_for_a_busy_relay_does_not_for_one_that_is_down():
+    async def run():
+        async with asyncio.timeout(30), Client("127.0.0.1:9", patience_s=0, busy_s=70) as client:
+            await client.start(NEWS)
+
+    with pytest.raises(Unreachable):
+        asyncio.run(run())
+
+
 def pause_this_process():
     time.sleep(QUIET_S + 0.1)
 

@@ -30,3 +30,8 @@ def test_nor_is_one_whose_heartbeats_arrive():
 
 def test_nor_is_one_on_a_radio_that_has_no_beacons():
     assert is_reported_alive()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing is asked of a neighbour whose beacons are lost")
+def test_nor_is_a_live_one_whose_beacons_are_all_lost():
+    assert is_reported_alive(proves_life=True)

@@ -218,6 +218,7 @@ async def test_gstreamer_is_sent_to_hls_by_a_channels_present_cuts(renditions, t
             await asyncio.sleep(2 * FRESH_S)
             async with player.get("/film/master.mpd", headers={"User-Agent": "GStreamer"}) as answer:
                 assert answer.status == 200 and (await answer.text()).startswith("#EXTM3U") == (cuts == "even")
+                assert answer.url.path.endswith(".m3u8") == (cuts == "even")
 
 
 @in_a_loop

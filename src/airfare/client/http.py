@@ -32,12 +32,22 @@ Answer = TypeVar("Answer")
 class Client:
     """Talks to one relay, the home of its streams. It retries for `patience_s`, or for ever if that is None."""
 
+    # `busy_s` gains the answer to a start that waits beside a dead relay. Off because `patience_s` promises an end.
+    # Set it where a person waits, who should hear sooner that the relay is down. See
+    # journal/bug-the-origin-blamed-its-own-relay.md.
     def __init__(
-        self, url: str, token: str | None = None, patience_s: float | None = 30, *, closing_s: float = PUT_OFF_S
+        self,
+        url: str,
+        token: str | None = None,
+        patience_s: float | None = 30,
+        *,
+        busy_s: float = 0,
+        closing_s: float = PUT_OFF_S,
     ) -> None:
-        """Closing waits `closing_s` for a few stops that the relay puts off."""
+        """It retries for `busy_s` while the relay answers `busy`. Closing waits `closing_s` for a few put-off stops."""
         self.url = (url if "://" in url else f"http://{url}").rstrip("/")
         self._patience_s = math.inf if patience_s is None else patience_s
+        self._busy_s = max(busy_s, self._patience_s)
         self._sockets: WeakSet[socket.socket] = WeakSet()
         self._http = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0, socket_factory=self._new_socket),
@@ -145,12 +155,12 @@ class Client:
 
     async def _retry(self, attempt: Callable[[], Awaitable[Answer]]) -> Answer:
         loop = asyncio.get_running_loop()
-        give_up_at = loop.time() + self._patience_s
+        began_at = loop.time()
         while True:
             try:
                 return await attempt()
-            except Unreachable:
-                if loop.time() >= give_up_at:
+            except Unreachable as error:
+                if loop.time() >= began_at + (self._busy_s if isinstance(error, Busy) else self._patience_s):
                     raise
             await pause()
 

@@ -23,7 +23,7 @@ from airfare_video.sources.source import Source
 from airfare_video.tasks import beside
 
 MACHINE_ID = Path("/etc/machine-id")
-PATIENCE_S = 70.0
+BUSY_S = 70.0
 """Beside a relay that has just died, a home may say for a minute to ask again for a start."""
 THREAD_SWITCH_S = 0.0005
 """How long a thread that works on a long manifest may keep the event loop waiting, at each of its system calls."""
@@ -38,7 +38,7 @@ async def serve(
     for number in (signal.SIGINT, signal.SIGTERM):
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
     # The next run stops what this one leaves, so it need not wait for a relay that cannot save.
-    async with _source(where, settings) as source, Client(relay, token, PATIENCE_S, closing_s=PARTING_S) as client:
+    async with _source(where, settings) as source, Client(relay, token, busy_s=BUSY_S, closing_s=PARTING_S) as client:
         terms = replace(settings.terms, origin=lasting_name(client.url, *address), began_at=time.monotonic())
         origin = Origin(source, client, replace(settings, terms=terms))
         async with serving(origin.app(), *address, public=origin.public) as port, beside(origin.stop_strays()):

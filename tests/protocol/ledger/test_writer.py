@@ -208,6 +208,8 @@ def test_voters_do_not_change_during_a_fence_or_another_change_or_to_a_set_that_
     assert after_finding(fencing, "axyz") == fencing.manifest
     assert after_finding(running("xyz", "xyz", "", "xy")._replace(committed=(0, 0)), "axyz").voters == XYZ
     assert after_finding(running("x", "xy", "xy")._replace(committed=(0, 0)), "abx").voters == ("x", "y")
+    uncommitted = running("x", "xy", "xy")._replace(committed=(0, 0))
+    assert advance(uncommitted, view(Manifest(), "abx", a=FIRST, b=FIRST, x=FIRST)).manifest.voters == ("x", "y")
 
 
 def test_a_change_of_voters_ends_once_it_is_committed_and_no_redirect_is_offered_before():

@@ -2,6 +2,7 @@
 
 import pytest
 
+from airfare.protocol.ports import Crossing
 from airfare.radio.linux.interface import Inlet
 from airfare.radio.linux.shaping.border import Border
 
@@ -41,3 +42,11 @@ def test_a_forged_address_is_not_trusted_beside_a_rewritten_one_that_is_still_se
     border.note_macs({origin: [RADIO]})
     border.note_macs({origin: [RADIO, forged]})
     assert not any(forged.hex(":") in line and line.endswith("accept") for line in border.chains)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-film-to-a-second-address.md")
+def test_an_observing_neighbours_marks_count_toward_every_address_of_a_film():
+    border = Border(["air"], 7401)
+    film = Crossing("far", "film", "10.0.0.3", None, "r", "next", 2, 5000, True, 1500, destination="10.0.0.0/24")
+    border.note([Inlet("r", "air", bytes([1] * 6), False, bytes(16))], [film])
+    assert "10.0.0.0/24" in "".join(border.chains)
