@@ -129,6 +129,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [After a rollback, one old disk overruled its own later history](bug-a-branch-dropped-by-a-rollback.md)
 - [A broken body filled a server's memory](bug-a-broken-body-fills-the-memory.md)
 - [A camera with a new address had a grant that its packets did not get](bug-a-camera-with-a-new-address.md)
+- [A spare box's cap was lost after it had restarted 13 times](bug-a-cap-after-thirteen-restarts.md)
 - [The origin left a cap in place that it thought had failed](bug-a-cap-that-the-origin-forgot.md)
 - [A cap that waited for a dead replica kept a stream below the optimum](bug-a-cap-that-waits-misses-the-optimum.md)
 - [A cause named the wrong one of two relays with one hash](bug-a-cause-names-the-wrong-relay.md)
@@ -178,6 +179,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A hung disk raised no alert](bug-a-hung-disk-raised-no-alert.md)
 - [A replica with a hung disk blocked its home for good](bug-a-hung-replica.md)
 - [A joined recording with a clip of slides was refused](bug-a-joined-clip-of-slides-was-refused.md)
+- [A spare box's cap or stop was lost over a term that only the home still listed](bug-a-kept-end-hid-a-stop.md)
 - [A killed origin's streams kept their air](bug-a-killed-origin-keeps-its-air.md)
 - [A camera had no grant for up to 5 s after its LAN came back](bug-a-lan-that-comes-back.md)
 - [A late attempt brought back a start that was never committed](bug-a-late-attempt-revived-a-start.md)
@@ -237,6 +239,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A resumed download was spliced when the origin took it for another title's](bug-a-resume-is-spliced-across-titles.md)
 - [A resumed download was spliced from two renditions](bug-a-resumed-download-is-spliced.md)
 - [A resumed download could still be spliced](bug-a-resumed-download-is-still-spliced.md)
+- [After a rollback to an unreleased build, a revived stream stays in doubt](bug-a-rollback-awaits-a-follower.md)
 - [A shortened roster hid an overload](bug-a-roster-that-was-shortened.md)
 - [A third link was left out beside a roster](bug-a-roster-and-a-third-link.md)
 - [A rerouted stream overloaded the air beside an unheard relay](bug-a-reroute-beside-unheard-layers.md)
@@ -268,6 +271,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A stalled stream passed after a restart or a power cut](bug-a-stalled-stream-passes-after-a-restart.md)
 - [A start was admitted into an unheard relay's upper layers beside a third link](bug-a-start-beside-unheard-layers-and-a-third-link.md)
 - [A start that a power cut interrupted was late](bug-a-start-in-a-power-cut-is-late.md)
+- [A spare box's copy stopped a stream that had begun under release 1.0.0](bug-a-start-of-1-0-0-has-no-date.md)
 - [A start waited without end beside an idle relay that only others heard](bug-a-start-waited-beside-an-idle-unheard-relay.md)
 - [A start waited for ever beside a dead relay](bug-a-start-waits-for-ever.md)
 - [A refused start ran, because its number was given twice](bug-a-starts-number-given-twice.md)

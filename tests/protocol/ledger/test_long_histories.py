@@ -10,7 +10,7 @@ from airfare.model.stream import State
 from airfare.protocol.constants import INCARNATION_LEAP, KEPT_ENDS, MAX_TERMS, STRANGERS_SKIP
 from airfare.protocol.ledger import doubt, history, merge
 from airfare.protocol.ledger.history import Comparison
-from airfare.protocol.wire import Manifest, SenderNotes, Term
+from airfare.protocol.wire import Manifest, SenderNotes, Term, name_hash
 from airfare_lab.scenario import Crash, Restart
 from tests.protocol.ledger.stars import confirmed, crash, listing, play, restart, star
 from tests.protocol.ledger.test_gaps import start_and_follow
@@ -146,3 +146,82 @@ def test_a_merged_start_is_not_dropped_by_another_ledger_that_has_used_the_same_
     copy, other = restarted(begun, MANY, ids=5), restarted(Manifest(ledger_id=6), skip=INCARNATION_LEAP, ids=6)
     merged = doubt.of_a_merge(started_in(begun), copy, FIRST)
     assert after(merged, None, history.joined(FIRST, copy), restarted(other, 2 * MANY, ids=6)) == merged
+
+
+def upgraded(writes, skip, ids):
+    """Recovers a copy that release 1.0.0 has left in its first incarnation."""
+    left = Manifest(1, (1, writes), ("x",))
+    return restarted(history.inherited(left, left, is_exact=False), skip=skip, ids=ids)
+
+
+def with_cam_forgotten(copy):
+    copy = written(copy)
+    return forgot(copy, replace(started_in(copy), end=State.STOPPED))
+
+
+OF_1_0_0 = replace(OLD, born=None, changed=None, notes=SenderNotes())
+HOME, SPARE = upgraded(9, STRANGERS_SKIP, OURS), upgraded(4, INCARNATION_LEAP, 5)
+UNDATED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="see journal/bug-a-start-of-1-0-0-has-no-date.md"
+)
+
+
+def test_a_stream_goes_on_that_began_under_1_0_0_after_the_spares_backup():
+    """The spare has forgotten the stop of another stream, which may have had its name."""
+    assert not after(OF_1_0_0, None, HOME, with_cam_forgotten(SPARE)).end
+
+
+@UNDATED
+def test_it_goes_on_although_an_earlier_copy_of_that_spare_has_been_merged():
+    assert not after(OF_1_0_0, None, history.joined(HOME, SPARE), with_cam_forgotten(SPARE)).end
+
+
+@UNDATED
+def test_a_forgotten_stop_of_a_stream_from_1_0_0_holds_although_the_histories_share_no_term():
+    assert after(OF_1_0_0, None, HOME, with_cam_forgotten(upgraded(9, INCARNATION_LEAP, 5))).end
+
+
+def capped_in(copy, saved, kbps):
+    notes = replace(saved.notes, cap_number=copy.version)
+    return replace(saved, cap=kbps, notes=notes, changed=history.stamp_of(copy.version, copy))
+
+
+CAPPED = capped_in(FIRST, started_in(replace(FIRST, version=(1, 3))), 2000)
+
+
+def home_and_spare(skips):
+    """With as many skips as there are kept ends, the spare's own skip makes it drop a term that the home keeps."""
+    backup = restarted(restarted(FIRST, skips, STRANGERS_SKIP), MAX_TERMS + 2 - skips)
+    return restarted(backup), restarted(backup, skip=INCARNATION_LEAP, ids=5)
+
+
+@pytest.mark.parametrize("skips", [0, KEPT_ENDS - 1, KEPT_ENDS])
+def test_a_spares_cap_and_forgotten_stop_hold_however_often_the_home_had_skipped_before(skips):
+    own, copy = home_and_spare(skips)
+    assert after(CAPPED, capped_in(copy, CAPPED, 700), own, copy).cap == 700
+    assert after(CAPPED, None, own, with_cam_forgotten(copy)).end
+
+
+def test_a_forgotten_stop_holds_although_a_kept_end_has_displaced_the_term_of_the_start():
+    begun = restarted(FIRST, skip=INCARNATION_LEAP)
+    copy = with_cam_forgotten(restarted(begun, MAX_TERMS - 1, ids=5))
+    assert after(started_in(begun), None, restarted(begun, skip=INCARNATION_LEAP), copy).end
+
+
+@pytest.mark.parametrize("is_trusted", [False, True])
+def test_a_spares_cap_replaces_an_earlier_one_however_often_the_spare_has_restarted_since(is_trusted):
+    spare = restarted(FIRST, skip=INCARNATION_LEAP, ids=5, is_trusted=is_trusted)
+    home, later, capped = restarted(FIRST), restarted(spare, MANY, ids=5), capped_in(spare, CAPPED, 700)
+    assert after(CAPPED, capped, home, later).cap == 700
+    assert after(capped, CAPPED, later, home).cap == 700
+
+
+def test_a_cap_under_1_0_0_is_not_replaced_by_one_from_before_the_rollback():
+    before = restarted(HOME)
+    own = restarted(history.inherited(before, replace(before, terms=(), version=(before.fence + 1, 1)), False), skip=2)
+    assert after(replace(OF_1_0_0, cap=700), capped_in(before, OF_1_0_0, 2000), own, before).cap == 700
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-rollback-awaits-a-follower.md")
+def test_a_revived_stream_awaits_only_neighbours_so_that_an_earlier_build_can_end_its_doubt():
+    assert set(doubt.of_a_revival(OLD, FIRST, GONE_ON).doubt.awaited) == {name_hash("x")}

@@ -180,7 +180,9 @@ class Comparison:
     def has(self, stamp: Stamp | None, begun: Version | None = None) -> bool:
         if stamp and (term := self._terms.get(stamp[0])):
             return stamp[1] <= term.writes
-        if (stamp and stamp[0] in self._others) or self.lacks(stamp, begun):
+        theirs = self._others.get(stamp[0]) if stamp else None
+        is_recent = theirs and theirs.incarnation > self._other_unlisted  # or else it is listed only as a kept end
+        if is_recent or self.lacks(stamp, begun):
             return False
         if stamp is None and not _overlap(self._spans, [(0, 0)]):
             return False  # Only a history that has passed through release 1.0.0 has writes with no stamp.
@@ -205,14 +207,16 @@ class Comparison:
         return incarnation > 0 and not is_listed and _overlap(self._spans, [(incarnation, incarnation)])
 
     def went_through(self, stamp: Stamp | None, begun: Version | None) -> bool:
-        """Whether it has dropped a write's incarnation and the next, so that it did not split off there.
+        """Whether it has dropped a write's incarnation and has had the next, so that it did not split off there.
 
-        A span from 0 stands for a past that is not known. Two histories that have the same one parted after it.
+        A span from 0 stands for a past that is not known. Two histories that have the same one may have parted in it.
         """
-        if stamp is None:
-            return _overlap(self._spans, [(0, 0)]) and self._spans[:1] == self._other_spans[:1]
+        if stamp is None or stamp[0] in self._terms:
+            return False
         incarnation = self._incarnation_of(stamp, begun)
-        return stamp[0] not in self._terms and any(0 < first <= incarnation < last for first, last in self._spans)
+        known = [span for span in self._spans if span[0] > 0]
+        had = [*known, *map(_span_of, self._terms.values())]
+        return _overlap(known, [(incarnation, incarnation)]) and _overlap(had, [(incarnation + 1, incarnation + 1)])
 
     def _incarnation_of(self, stamp: Stamp | None, begun: Version | None) -> int:
         """Returns 0 if it is not known."""
