@@ -200,6 +200,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A stream that was stopped as lost went back into doubt](bug-a-lost-stream-in-doubt-again.md)
 - [A manifest could be too long for a datagram](bug-a-manifest-that-did-not-fit.md)
 - [A link that wobbles is planned below its lowest capacity](bug-a-margin-below-a-wobble.md)
+- [The largest merged session no longer fitted in a datagram](bug-a-merged-session-outgrew-its-datagram.md)
 - [A missed start did not return for a follower that shows no version](bug-a-missed-start-needed-a-version.md)
 - [A moving stream is its own rival](bug-a-moving-stream-was-its-own-rival.md)
 - [A neighbour's copy counted as read once its namesake's was](bug-a-namesakes-copy-counts-as-read.md)
@@ -232,6 +233,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A renamed only neighbour](bug-a-renamed-only-neighbour.md)
 - [A repeated start hid a follower](bug-a-repeated-start-hid-a-follower.md)
 - [A home overwrites a replacement that has dropped a gap](bug-a-replacement-that-has-dropped-a-gap.md)
+- [A rerouted stream overloaded the air beside an unheard relay](bug-a-reroute-beside-unheard-layers.md)
 - [A start was squeezed in beside a silent relay onto which a stream had been rerouted](bug-a-reroute-onto-a-silent-rival.md)
 - [Starts wait after a restart beside a link that has long been down](bug-a-restart-by-a-long-dead-link.md)
 - [The library disowned an acknowledged start](bug-a-restarted-program-disowns-its-start.md)
@@ -239,19 +241,18 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A resumed download was spliced when the origin took it for another title's](bug-a-resume-is-spliced-across-titles.md)
 - [A resumed download was spliced from two renditions](bug-a-resumed-download-is-spliced.md)
 - [A resumed download could still be spliced](bug-a-resumed-download-is-still-spliced.md)
-- [After a rollback to an unreleased build, a revived stream stays in doubt](bug-a-rollback-awaits-a-follower.md)
-- [A shortened roster hid an overload](bug-a-roster-that-was-shortened.md)
-- [A third link was left out beside a roster](bug-a-roster-and-a-third-link.md)
-- [A rerouted stream overloaded the air beside an unheard relay](bug-a-reroute-beside-unheard-layers.md)
 - [A preempted stream resumes into the air of a silent rival](bug-a-resumption-beside-a-silent-rival.md)
 - [A retried start undid a stop that only an absent disk had](bug-a-retry-after-abandonment.md)
 - [A retry that two old disks had admitted ran for good](bug-a-retry-ran-for-good.md)
 - [A stream that came back preempted a bystander that fitted](bug-a-returning-stream-preempted-a-bystander.md)
 - [A rival history from a rollback won while a second neighbour was down](bug-a-rival-beside-a-dead-neighbour.md)
 - [A rival that had been busy before forgot the last capacity of a link that was down](bug-a-rival-forgot-the-capacity-of-a-link-that-is-down.md)
+- [After a rollback to an unreleased build, a revived stream stays in doubt](bug-a-rollback-awaits-a-follower.md)
 - [The command for a rollback removed the origin and the map](bug-a-rollback-removed-the-origin.md)
 - [A home that is rolled back with many stops takes no start](bug-a-rollback-with-many-stops.md)
 - [A rooftop's own address divided its home](bug-a-rooftops-address-divides-its-home.md)
+- [A third link was left out beside a roster](bug-a-roster-and-a-third-link.md)
+- [A shortened roster hid an overload](bug-a-roster-that-was-shortened.md)
 - [A row of pauses prolonged a wait after it had ended](bug-a-row-of-pauses-prolonged-a-wait.md)
 - [A start was refused for a seat that was counted twice](bug-a-seat-counted-twice.md)
 - [A stream that was preempted long ago keeps a seat on the route that it leaves](bug-a-seat-for-a-stream-long-preempted.md)
@@ -418,8 +419,8 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [The routes can misjudge a /64](bug-routes-misjudge-a-64.md)
 - [RTS/CTS stayed on after a restart](bug-rts-stayed-on.md)
 - [Saved prices were dropped before they could be used](bug-saved-prices-are-dropped.md)
-- [Screens that had left took turns with the stream, while the real viewer waited](bug-screens-that-left-took-turns.md)
 - [Saved prices never expired](bug-saved-prices-never-expired.md)
+- [Screens that had left took turns with the stream, while the real viewer waited](bug-screens-that-left-took-turns.md)
 - [A start took a stalled stream's air between a heal and the return of the routes](bug-seats-lost-between-a-heal-and-the-routes.md)
 - [A start took the air of a link that was down for a moment](bug-seats-on-a-link-that-is-down.md)
 - [`send` left its stream running when a proxy turned its WebSocket away](bug-send-left-its-stream-behind-a-proxy.md)
@@ -460,8 +461,8 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A follower was told `stopped`, and the stream then ran](bug-told-stopped-and-then-admitted.md)
 - [A link in over 2,048 groups refused and preempted streams that fitted](bug-too-many-groups.md)
 - [What a home confirmed after `--trust-disk` was undone](bug-trust-disk-began-no-branch.md)
-- [After twelve restarts, two histories could not be compared](bug-twelve-restarts.md)
 - [`--trust-disk` was ignored on a damaged store without a word](bug-trust-disk-on-a-damaged-store.md)
+- [After twelve restarts, two histories could not be compared](bug-twelve-restarts.md)
 - [Two abandonments with one old disk undid a stop, and lost a start](bug-two-abandonments.md)
 - [Two boxes under one name misled their common neighbour](bug-two-boxes-and-their-air.md)
 - [Two boxes with one name](bug-two-boxes-with-one-name.md)

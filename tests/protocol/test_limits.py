@@ -2,6 +2,7 @@
 
 from itertools import pairwise
 
+import pytest
 from msgspec.structs import replace
 
 from airfare.model import stream
@@ -9,6 +10,7 @@ from airfare.model.ladder import MAX_LAYERS
 from airfare.model.stream import MAX_HOPS, MAX_NAME_BYTES, Result, State, Stream
 from airfare.protocol import wire
 from airfare.protocol.constants import MAX_AWAITED, MAX_HEARD, MAX_REPEATERS
+from airfare.protocol.ledger.doubt import _awaiting
 from airfare.protocol.transport.datagram import ROOM
 from airfare.protocol.transport.feed import DELTA_ROOM
 from airfare.protocol.transport.packing import MULTICAST_BYTES
@@ -96,6 +98,19 @@ def test_so_it_does_with_its_stamps():
     version = count, count
     longest = Stream(long("s"), long("d"), LONGEST, 1.5e9, -(2**31), 1.5, match=WIDEST, asked_from=host)
     doubt = wire.Doubt(count, count, version, version, version, (2**53 - 1,) * MAX_AWAITED)
+    notes = wire.SenderNotes(2**53, (count, 2**53), True, count, version, True, count)
+    stopped = State.STOPPED, stream.Cause(stream.Why.ABANDONED)
+    saved = wire.Saved(2**16 - 1, longest, 999.5, *stopped, doubt, notes, version, version)
+    assert len(wire.encode(saved)) + MULTICAST_BYTES <= ROOM
+
+
+@pytest.mark.parametrize("absent", range(MAX_AWAITED - 2, MAX_AWAITED + 1))
+def test_and_after_a_merge(absent):
+    count, host = 2**32 - 1, PREFIX.partition("/")[0]
+    version = count, count
+    longest = Stream(long("s"), long("d"), LONGEST, 1.5e9, -(2**31), 1.5, match=WIDEST, asked_from=host)
+    merged = wire.Doubt(count, count, version, version, version, (), found_in=version, served_until=version)
+    doubt = _awaiting(merged, {2**53 - 1 - n for n in range(absent)})
     notes = wire.SenderNotes(2**53, (count, 2**53), True, count, version, True, count)
     stopped = State.STOPPED, stream.Cause(stream.Why.ABANDONED)
     saved = wire.Saved(2**16 - 1, longest, 999.5, *stopped, doubt, notes, version, version)
