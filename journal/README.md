@@ -241,6 +241,10 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A resumed download was spliced when the origin took it for another title's](bug-a-resume-is-spliced-across-titles.md)
 - [A resumed download was spliced from two renditions](bug-a-resumed-download-is-spliced.md)
 - [A resumed download could still be spliced](bug-a-resumed-download-is-still-spliced.md)
+- [A third link's second fade in a loss was heeded late](bug-a-second-fade-beside-an-unheard-relay.md)
+- [A shortened roster hid an overload](bug-a-roster-that-was-shortened.md)
+- [A third link was left out beside a roster](bug-a-roster-and-a-third-link.md)
+- [A rerouted stream overloaded the air beside an unheard relay](bug-a-reroute-beside-unheard-layers.md)
 - [A preempted stream resumes into the air of a silent rival](bug-a-resumption-beside-a-silent-rival.md)
 - [A retried start undid a stop that only an absent disk had](bug-a-retry-after-abandonment.md)
 - [A retry that two old disks had admitted ran for good](bug-a-retry-ran-for-good.md)

@@ -21,6 +21,8 @@ Of 240 random runs with fades, reroutes and crashes during such a loss, 89 overl
 **Cost.** Beside a silent relay that had streams, a stream takes up to 2 s longer to resume, or 4 s if that relay answers. A relay floods up to three more inquiries for each piece of news, of up to 500 more bytes, and one a second while a live neighbour's base layers and its own nearly fill the air.
 What that costs a whole valley in picture and control traffic has not been measured.
 
+A tester then found overloads that [a shortened roster](bug-a-roster-that-was-shortened.md) and [a third link](bug-a-roster-and-a-third-link.md) hid. Those entries have what is left of them.
+
 **Still open,** with an expected failure each in `test_rosters.py`:
 
 - **With no way round, no fix is possible.** The guard gets the same inputs, which are none, from a rival that still sends and from one that has died. Beside the dead one its stream must run within 10 s, and beside the live one it must not.

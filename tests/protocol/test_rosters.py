@@ -183,17 +183,145 @@ def test_a_fade_preempts_a_stream_that_only_two_unheard_rivals_together_leave_no
     )
 
 
-@OPEN
+@PAIRS
 @pytest.mark.parametrize(("count", "name_bytes"), [(6, 64), (18, 3)])
-def test_a_stream_that_ranks_among_those_which_a_roster_sums_up_is_preempted(count, name_bytes):
+def test_a_stream_that_ranks_among_those_which_a_roster_sums_up_is_preempted(count, name_bytes, pair):
     small = [start(2 + n / 20, "bB", f"{n:0{name_bytes}}", "50") for n in range(count)]
     large = start(0, "bB", "rival", "950", priority=2), start(1, "aA", "ours", "400", priority=1)
-    broken, _ = unheard("ab", ((0, 4), (20, 0.5)), 3, *large, *small)
-    assert "overload" not in broken
+    broken, lines = unheard(pair, ((0, 4), (20, 0.5)), 3, *large, *small)
+    assert not broken
+    assert [state for state, _ in states(lines, "ours")] == [State.ACTIVE, State.PREEMPTED]
+
+
+def among_long_rosters(count):
+    starts = [start(n / 20, ("aA", "bB")[n % 2], f"{n:064}", "50") for n in range(count)]
+    fading = (0, 8), (20, count / 30)
+    broken, lines = unheard("ab", fading, fading, *starts)
+    return broken, [states(lines, each.stream) for each in starts]
+
+
+@pytest.mark.parametrize("count", [40, 100])
+def test_the_rule_holds_within_5_s_when_both_rosters_sum_up_more_than_fits(count):
+    broken, histories = among_long_rosters(count)
+    running = int(0.95 * count / 30 / 0.05)
+    assert broken <= {"overload", "queue"}
+    assert [each[-1][0] for each in histories] == [State.ACTIVE] * running + [State.PREEMPTED] * (count - running)
+    assert max(each[-1][1] for each in histories) < 25
 
 
 @OPEN
-def test_a_fade_preempts_beside_a_third_link_that_hears_only_the_other_end_of_the_unheard_rivals_link():
-    links = link("aA", ((0, 1), (20, 0.7))), "bB", "cC", *WAY_ROUND, link("Cx", channel=4)
-    starts = [start(t, ends, ends, "300") for t, ends in enumerate(("bB", "cC", "aA"))]
-    assert "overload" not in play(["ab", "ac", "Bc"], BOTH_WAYS, (10, 40), *starts, mbps=1, links=links)[0]
+def test_the_rule_holds_within_2_s_when_both_rosters_sum_up_more_than_fits():
+    assert "overload" not in among_long_rosters(100)[0]
+
+
+def uneven(streams, pair, ours, rival, **more):
+    """Each stream is its sender and its kbps, in order of rank. The links aA and bB fade to these capacities."""
+    each = [(word[0], word[1:]) for word in streams.split()]
+    starts = [start(n / 20, home + home.upper(), f"{n:064}", kbps) for n, (home, kbps) in enumerate(each)]
+    links = link("aA", ((0, 4), (20, ours))), link("bB", ((0, 4), (20, rival))), link("cC", 4), link("Cx", channel=5)
+    more |= {"links": (*links, *WAY_ROUND), "ladders": SIZES | {"20": ((20, 50.0),)}, "duration_s": 40}
+    return play([pair, "ac", "bc"], [pair, pair[::-1]], (10, 40), *starts, **more)
+
+
+def beside_a_large_stream_that_is_shut_out():
+    streams = (
+        "b100 b600 b20 a900 a20 a50 b50 a100 b20 b100 b20 a50 b50 "
+        "b300 b50 b300 b20 a100 b20 b20 a20 b20 b20 b50 b20 a20"
+    )
+    return uneven(streams, "ab", 1.06, 1.64, control=FAST)
+
+
+def test_the_streams_that_rank_next_below_a_large_one_that_is_shut_out_resume_among_long_rosters():
+    broken, lines = beside_a_large_stream_that_is_shut_out()
+    assert "preemption" not in broken
+    assert [states(lines, f"{n:064}")[-1][0] for n in (3, 7, 11)] == [State.PREEMPTED, State.ACTIVE, State.ACTIVE]
+
+
+@OPEN
+def test_all_streams_that_fit_resume_among_long_rosters_and_no_overload_returns():
+    assert not beside_a_large_stream_that_is_shut_out()[0]
+
+
+@OPEN
+def test_all_streams_that_fit_resume_among_long_rosters_on_slow_hops():
+    streams = (
+        "b100 c100 b600 a20 b50 a20 a20 b20 a20 b300 b100 b300 a50 b20 a20 a20 b20 a20 b20 b20 "
+        "a300 a20 a20 a50 a100 b20 a50 a100 a50 a100 b100 c20 b20 a20 b20 a20 a20 b20 b100 b20"
+    )
+    assert "resume" not in uneven(streams, "Ab", 1.09, 1.71, control=Control(150, 20))[0]
+
+
+def beside_a_third_link(hears, fading, *more, rival="bB", until=50):
+    """Three links conflict, and after a fade of one of them the stream on aA does not fit."""
+    links = [link(each, fading.get(each, 1)) for each in ("aA", "bB", "cC")]
+    links += *WAY_ROUND, link("Cx", channel=4), link("vb", 100)
+    starts = start(0, rival, "rival", "250"), start(1, "cC", "third", "250"), start(2, "aA", "ours", "250", priority=-1)
+    broken, lines = play(["ab", *hears], BOTH_WAYS, (10, 50), *starts, *more, links=links)
+    return broken, [state for state, t in states(lines, "ours") if t < until]
+
+
+FADE = (0, 1), (20, 0.45)
+
+
+@pytest.mark.parametrize("rival", ["bB", "Bb", "vB"])
+@pytest.mark.parametrize("fading", ["aA", "bB"])
+@pytest.mark.parametrize("hears", [("ac", "Bc"), ("Ac", "BC")])
+def test_a_fade_preempts_beside_a_third_link_that_hears_only_the_other_end_of_the_unheard_rivals_link(
+    hears, fading, rival
+):
+    hears = (*hears, "vc") if rival == "vB" else hears
+    assert beside_a_third_link(hears, {fading: FADE}, rival=rival) == (set(), [State.ACTIVE, State.PREEMPTED])
+
+
+@pytest.mark.parametrize("rival", ["bB", "Bb"])
+@pytest.mark.parametrize("hears", [("ac", "Bc"), ("Ac", "BC")])
+@pytest.mark.parametrize("at", [12, 20, 24, 31])
+def test_a_fade_of_that_third_link_itself_preempts_within_10_s(at, hears, rival):
+    broken, history = beside_a_third_link(hears, {"cC": ((0, 1), (at, 0.45))}, rival=rival, until=at + 10)
+    assert broken <= {"overload"}
+    assert history == [State.ACTIVE, State.PREEMPTED]
+
+
+@OPEN
+def test_a_fade_of_that_third_link_itself_preempts_within_2_s():
+    assert not beside_a_third_link(["Ac", "BC"], {"cC": FADE})[0]
+
+
+@pytest.mark.parametrize("hears", [("ac", "Bc"), ("Ac", "BC")])
+@pytest.mark.parametrize("fading", ["aA", "bB", "cC"])
+@pytest.mark.parametrize("at", [24, 29])
+def test_upper_layers_make_way_beside_that_third_link(at, fading, hears):
+    links = [link(each, ((0, 1), (at, 0.7)) if each == fading else 1) for each in ("aA", "bB", "cC")]
+    links += *WAY_ROUND, link("Cx", channel=4)
+    starts = start(0, "aA", "ours", "to 400"), start(0, "bB", "rival", "250"), start(0, "cC", "third", "250")
+    ladders = SIZES | {"to 400": ((50, 10.0), (400, 90.0))}
+    assert not play(["ab", *hears], BOTH_WAYS, (10, 50), *starts, links=links, ladders=ladders)[0] & WRONG
+
+
+def beside_two_of_the_rivals_links(count):
+    """The third link hears the other ends of both, and the stream on aA would fit without either."""
+    links = link("aA", ((0, 2), (20, 1))), "bB", "bv", "cC", *WAY_ROUND, link("Cx", channel=4)
+    starts = [start(n / 20, ("bB", "bv")[n % 2], f"{n:064}", "small") for n in range(count)]
+    starts += start(1, "cC", "third", "500"), start(2, "aA", "ours", "400")
+    ladders = SIZES | {"small": ((800 // count, 50.0),)}
+    return play(["ab", "ac", "Bc", "vc"], BOTH_WAYS, (10, 40), *starts, mbps=2, links=links, ladders=ladders)[0]
+
+
+def test_a_fade_preempts_beside_a_third_link_that_hears_the_other_ends_of_two_of_the_rivals_links():
+    assert not beside_two_of_the_rivals_links(2)
+
+
+@OPEN
+def test_it_does_so_too_if_the_roster_sums_up_streams_of_both_links():
+    assert "overload" not in beside_two_of_the_rivals_links(20)
+
+
+def test_a_third_link_that_hears_the_other_end_of_another_of_its_links_preempts_nobody():
+    small = start(3, "bv", "small", "50")
+    assert beside_a_third_link(["ac", "vc"], {"aA": FADE}, small) == (set(), [State.ACTIVE])
+
+
+@pytest.mark.parametrize("after_s", [5, 6, 7, 8])
+def test_a_second_fade_of_a_third_link_preempts_in_time(after_s):
+    fading = {"cC": ((0, 1), (17, 0.6), (19, 1), (19 + after_s, 0.45))}
+    assert beside_a_third_link(["ac", "bc"], fading) == (set(), [State.ACTIVE, State.PREEMPTED])

@@ -9,10 +9,12 @@ the neighbour's answer shows room for it. A dead neighbour never answers, so eve
 """
 
 import math
-from collections.abc import Iterable, Mapping
+from bisect import bisect_left
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from itertools import groupby, pairwise, zip_longest
 from types import MappingProxyType
-from typing import NamedTuple
+from typing import NamedTuple, TypeAlias
 
 from msgspec.structs import replace
 
@@ -30,8 +32,12 @@ from airfare.protocol.constants import (
     SLOW_INQUIRY_GAP_S,
     TESTIMONY_S,
 )
+from airfare.protocol.kernel import preemption
 from airfare.protocol.linkstate.demand import BusyLink, Competitor
-from airfare.protocol.wire import Listed, Roster, Standing, encode
+from airfare.protocol.wire import Listed, Roster, Standing, Terms, encode, ends_of
+
+PathRank: TypeAlias = tuple[int, float, str, int]
+"""A stream's rank, and the id of one of its paths."""
 
 
 class Unheard(NamedTuple):
@@ -70,39 +76,81 @@ def waiting_on(link: BusyLink) -> list[Competitor]:
     ]
 
 
-def roster_of(links: Iterable[BusyLink]) -> Roster:
-    """Lists the admitted streams on these links, best first."""
-    listed: dict[Competitor, Listed] = {}
+def rank_of(stream: Terms | Listed) -> PathRank:
+    return -stream.priority, stream.asked_at, stream.name, stream.path_id
+
+
+def partners_in(roster: Roster) -> list[int]:
+    return sorted({each.partner for each in roster if each.partner is not None})
+
+
+def roster_of(author: int, links: Iterable[BusyLink], theirs: Roster) -> Roster:
+    """Lists the admitted streams on each of a relay's links, best first, for a reader whose own roster is `theirs`."""
+    listed = []
     for link in links:
+        partner = sum(ends_of(link.id)) - author
         for competitor, state in link.flows.values():
             if state.standing >= Standing.NEW:
-                terms, airtime = competitor.terms, competitor.terms.rates[0] / link.capacity
-                entry = listed.get(competitor) or Listed(terms.priority, terms.asked_at, terms.name, terms.path_id)
-                listed[competitor] = _with_more(entry, airtime, airtime if state.contends else 0)
-    return _shortened([listed[each] for each in sorted(listed, key=lambda competitor: competitor.rank)])
+                terms, airtime = competitor.terms, min(competitor.terms.rates[0] / link.capacity, 1.0)
+                stream = terms.priority, float(terms.asked_at), terms.name, terms.path_id
+                listed.append(Listed(*stream, airtime, airtime if state.contends else 0.0, partner))
+    listed.sort(key=rank_of)
+    if _fits(listed):
+        return tuple(listed)
+    return _shortened([_summed(list(entries)) for _, entries in groupby(listed, rank_of)], theirs)
 
 
-def _shortened(ranked: list[Listed]) -> Roster:
-    """Makes a roster fit. Streams that do not contend go first, and then the best are summed at the worst rank of them.
+def _shortened(ranked: list[Listed], theirs: Roster = ()) -> Roster:
+    """Makes a roster fit. Streams that do not contend go first, and then runs of the others are summed.
 
-    So nobody gives way to a stream of lower rank. And the last stream in an overload is still preempted, which brings
-    the next ones into view.
+    A sum has the worst rank in its run, so nobody gives way to a stream of lower rank. The best stream that does not
+    contend stays, or the reader would sum across its rank again, and it would seem to fit.
     """
-    if len(encode(ranked)) <= MAX_ROSTER_BYTES:
+    if _fits(ranked):
         return tuple(ranked)
-    best, worst = [each for each in ranked if each.contending], list[Listed]()
-    while best and len(encode([*best[-2:], *worst])) <= MAX_ROSTER_BYTES:
-        worst.insert(0, best.pop())
-    if not best:
-        return tuple(worst)
-    others = sum([each.contending for each in best[:-1]])
-    return _with_more(best[-1], others, others), *worst
+    best_shut_out = [each for each in ranked if not each.contending][:1]
+    ranked = [each for each in ranked if each.contending]
+    roster, ends = tuple(best_shut_out), {0}
+    for end in (len(ranked), *_ends_of_runs(ranked, theirs)):
+        if end not in ends:
+            ends.add(end)
+            sums = [_summed(ranked[first:last]) for first, last in pairwise(sorted(ends))]
+            longer = tuple(sorted(sums + best_shut_out, key=rank_of))
+            if not _fits(longer):
+                break
+            roster = longer
+    return roster
 
 
-def _with_more(entry: Listed, airtime: float, contending: float) -> Listed:
+def _ends_of_runs(ranked: list[Listed], theirs: Roster) -> Iterator[int]:
+    """Yields the places at which a run should end, the most useful first.
+
+    The reader needs the exact airtime above each of its streams, and most of all where the air runs out. Its own sums
+    can make that place seem further down than it is. So runs also end above it, and each exchange comes nearer.
+    One also ends at the reader's best stream that is shut out, so that it stays out.
+    """
+    ranks, both = [rank_of(each) for each in ranked], sorted([*ranked, *theirs], key=rank_of)
+    verdicts = preemption.runs([preemption.Base(each.airtime, each.contending, preempted=False)] for each in both)
+    shut_out = [each for each, runs in zip(both, verdicts, strict=True) if not runs]
+    first = min(shut_out, key=lambda each: not each.contending, default=None)
+    full_at = bisect_left(ranks, rank_of(first)) if first else len(ranked)
+    places = sorted({bisect_left(ranks, rank_of(each)) for each in theirs}, key=lambda place: abs(place - full_at))
+    above = [full_at - 2**power for power in range(1, full_at.bit_length())] if first else []
+    yield full_at
+    yield from [bisect_left(ranks, rank_of(each)) for each in shut_out if each not in ranked][:1]
+    yield from (place for pair in zip_longest(places, above) for place in pair if place is not None)
+    yield from sorted(range(len(ranked)), key=lambda place: abs(place - full_at))
+
+
+def _summed(run: list[Listed]) -> Listed:
     """Its figures are all floats, since a reader would make them so, and the roster would then be longer."""
-    airtime, contending = min(entry.airtime + airtime, 1.0), min(entry.contending + contending, 1.0)
-    return replace(entry, asked_at=float(entry.asked_at), airtime=airtime, contending=contending)
+    airtime, contending = sum([each.airtime for each in run]), sum([each.contending for each in run])
+    partner = run[0].partner if len({each.partner for each in run}) == 1 else None
+    return replace(run[-1], airtime=min(airtime, 1.0), contending=min(contending, 1.0), partner=partner)
+
+
+def _fits(roster: Sequence[Listed]) -> bool:
+    return len(encode(roster)) <= MAX_ROSTER_BYTES
 
 
 @dataclass
@@ -121,9 +169,11 @@ class Exchange:
 
     def review(self, ours: OurSide, theirs: TheirSide, now: float) -> None:
         """Notes whether the neighbour must hear from us."""
+        was_crowded = self._is_crowded
         self.ours, self.theirs = ours, theirs
+        has_filled = theirs.lives and self._is_crowded and not was_crowded
         waiting = ours.waiting if theirs.may_be_sending else frozenset()
-        if self._has_news or waiting.difference(self.waiting):
+        if self._has_news or has_filled or waiting.difference(self.waiting):
             self.told, self.tries = ours, NEWS_TRIES
             self.first_news_at, self.last_news_at = min(self.first_news_at, now), now
         self.waiting = {each: self.waiting.get(each, now) for each in waiting}
