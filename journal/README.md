@@ -241,10 +241,6 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A resumed download was spliced when the origin took it for another title's](bug-a-resume-is-spliced-across-titles.md)
 - [A resumed download was spliced from two renditions](bug-a-resumed-download-is-spliced.md)
 - [A resumed download could still be spliced](bug-a-resumed-download-is-still-spliced.md)
-- [A third link's second fade in a loss was heeded late](bug-a-second-fade-beside-an-unheard-relay.md)
-- [A shortened roster hid an overload](bug-a-roster-that-was-shortened.md)
-- [A third link was left out beside a roster](bug-a-roster-and-a-third-link.md)
-- [A rerouted stream overloaded the air beside an unheard relay](bug-a-reroute-beside-unheard-layers.md)
 - [A preempted stream resumes into the air of a silent rival](bug-a-resumption-beside-a-silent-rival.md)
 - [A retried start undid a stop that only an absent disk had](bug-a-retry-after-abandonment.md)
 - [A retry that two old disks had admitted ran for good](bug-a-retry-ran-for-good.md)
@@ -262,6 +258,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A stream that was preempted long ago keeps a seat on the route that it leaves](bug-a-seat-for-a-stream-long-preempted.md)
 - [A second box with voters of its own](bug-a-second-box-with-its-own-voters.md)
 - [A second camera with no label was shown in place of the first](bug-a-second-camera-with-no-label.md)
+- [A third link's second fade in a loss was heeded late](bug-a-second-fade-beside-an-unheard-relay.md)
 - [A second screen name made many channels of one](bug-a-second-screen-name-multiplies-a-channel.md)
 - [A second screen took the first one's share](bug-a-second-screen-takes-the-firsts-share.md)
 - [A second start let the first into an unheard relay's upper layers](bug-a-second-start-lifted-the-wait-for-unheard-layers.md)
