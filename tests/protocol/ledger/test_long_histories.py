@@ -216,6 +216,15 @@ def test_a_spares_cap_replaces_an_earlier_one_however_often_the_spare_has_restar
     assert after(capped, CAPPED, later, home).cap == 700
 
 
+@pytest.mark.parametrize("restarts", [3, 13])
+@pytest.mark.parametrize("past", ["a skip", "many restarts"])
+def test_a_homes_cap_outlasts_an_earlier_one_of_a_spare_however_often_the_home_has_restarted_since(past, restarts):
+    backup = restarted(FIRST, skip=INCARNATION_LEAP) if past == "a skip" else restarted(FIRST, MANY)
+    home, spare = restarted(backup), restarted(backup, skip=INCARNATION_LEAP, ids=5)
+    ours, theirs = capped_in(home, CAPPED, 700), capped_in(spare, CAPPED, 3000)
+    assert after(ours, theirs, restarted(home, restarts), spare).cap == 700
+
+
 def test_a_cap_under_1_0_0_is_not_replaced_by_one_from_before_the_rollback():
     before = restarted(HOME)
     own = restarted(history.inherited(before, replace(before, terms=(), version=(before.fence + 1, 1)), False), skip=2)

@@ -120,7 +120,7 @@ def _amended(ours: Saved, theirs: Saved, we: Comparison, they: Comparison) -> Sa
     is_later = ours.changed == ours.born or they.has(ours.changed)
     is_merged = ours.doubt is not None and doubt.is_of_a_merge(ours.doubt)  # so that we have given it no cap
     has_a_higher_number = (theirs.notes.cap_number or NEVER_SAVED) > (ours.notes.cap_number or NEVER_SAVED)
-    may_be_later = is_merged or (ours.changed is not None and not they.lacks(ours.changed))
+    may_be_later = is_merged or (ours.changed is not None and not they.lacks(ours.changed, ours.notes.cap_number))
     is_due = (is_later and we.lacks(theirs.changed)) or (
         may_be_later and has_a_higher_number and not we.has(theirs.changed)
     )
