@@ -307,6 +307,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A spliced advert made a title of 25 hours](bug-an-advert-passed-for-a-wrap.md)
 - [A home with an empty disk issued a version that it had issued before](bug-an-empty-disk-repeated-a-leap.md)
 - [An ended lease began again on a dead route](bug-an-ended-lease-began-again.md)
+- [An H.264 ladder lost to a codec in which the origin cannot choose](bug-an-h264-ladder-lost-to-another-codec.md)
 - [An H.264 ladder was dropped if a dearer HEVC set came first](bug-an-h264-ladder-was-dropped.md)
 - [An idle home did not notice its pause](bug-an-idle-home-missed-its-pause.md)
 - [Two old disks that had missed a restart lost a stop, or undid a new cap](bug-an-incarnation-used-twice.md)
@@ -345,6 +346,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A start evicted a stream after every disk near its link was lost](bug-every-nearby-disk-lost.md)
 - [Faint neighbours kept every start waiting in a village](bug-faint-neighbours-stop-starts.md)
 - [Pauses or crashes in a row put off a stall](bug-faults-in-a-row.md)
+- [ffmpeg bypasses a village if it opens a channel's DASH manifest at the town](bug-ffmpeg-bypasses-a-village.md)
 - [ffmpeg showed a side picture in place of the film](bug-ffmpeg-showed-a-side-picture.md)
 - [Some films filled the queue of upper layers](bug-films-in-the-queue-of-upper-layers.md)
 - [Films to one address share a queue at later relays](bug-films-to-one-address-share-a-queue.md)

@@ -113,6 +113,14 @@ async def test_ffmpeg_has_all_tracks_of_a_channel_whose_renditions_are_never_cut
     assert await tracks_for_ffmpeg(tmp_path, text) == [len(HEIGHTS)]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-live-channels-stayed-at-their-lowest.md")
+@in_a_loop
+async def test_ffmpeg_is_not_left_to_take_the_largest_picture_of_a_channel_with_open_gops(tmp_path, monkeypatch):
+    monkeypatch.setitem(CODECS, "h264", OPEN["h264"])
+    LAYOUTS["ffmpeg DASH, timeline"].pack(tmp_path, film := tmp_path / "film")
+    assert await tracks_for_ffmpeg(tmp_path, live_manifests(film)["even"]) == [1]
+
+
 @in_a_loop
 async def test_a_village_leaves_a_channel_with_open_gops_to_the_player(tmp_path, monkeypatch):
     monkeypatch.setitem(CODECS, "h264", OPEN["h264"])
