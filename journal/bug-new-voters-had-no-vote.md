@@ -12,4 +12,4 @@ Two of five voters without a vote leave no quorum, and a census needs the dead n
 **The cost.** A home reaches four or five voters up to 2 s later, with up to four more writes. If two of its three replicas die within that time, it saves nothing until one is back.
 
 **The tests.** `test_a_home_with_a_dead_neighbour_recovers_although_it_is_killed_just_after_gaining_three`, in `tests/protocol/ledger/test_new_voters.py`, and one in `test_writer.py`.
-The helper `after_finding` there now gives the neighbours an earlier version, where their disks were empty. Its tests expect what they did.
+The function `after_finding` there now gives the neighbours an earlier version, where their disks were empty. Its tests expect what they did.

@@ -2,23 +2,25 @@
 
 ## Toward 1.1.0
 
-These are of the third round of fixes since `60a44b9`. Each figure names its commit. Small repairs to the ledger, admission, the queues and the origin came after `06eaeef`, and no tester has tried those.
+These are of the third round of fixes since `60a44b9`, whose last change of code is `d161da7`. Each figure names its commit. No tester has tried the small repairs `da447bc`, `f0b25a0` and `d161da7`.
 
 | check | result |
 | --- | --- |
 | [`make outside`](independent-check.md) | OUTSIDE |
-| Testers, on real processes | Three found 30 bugs, in the core, the clients and the operator's tools. Eleven testers of fixes made 49 more reports, many of them of regressions. **The last ones still found lost data and wrong answers** |
+| Testers, on real processes | Three found 30 bugs at `640f750`, and three more found 19 at `f82cd07`, of which none lost a confirmed change. Twenty testers of fixes made about 80 more reports, many of them of regressions. **Those of the merge of two histories still found lost changes** |
 | 10,800 fresh chaos runs, on commits from `b4368f7` to `e8085b3` | 21 failed: 11 by a dip in utility, nearly all just before a late start, and 10 by lateness. None lost a change, squeezed a start in or refused one wrongly. 151 had a late start, and 107 waited for dead relays |
 | 1,000 fresh busy trunks, at `21a32c3` | All kept every promise |
-| 1,000 real relays, at `640f750`, on a machine that had other work; about 1% stolen | **It fails.** 24 starts were late, 7 had their `ok` before their first grant, and the picture was 0.811. The same evening, simulated, broke nothing and had 0.924. The missing grants have [probably been mended](bug-a-start-in-a-power-cut-is-late.md), but the run has not been repeated |
+| Real relays on a quiet machine, at `f82cd07`, seed 44, one run each | **Two of three fail, by lateness only.** `thousand` answered 9 starts late in its opening burst, with nearly all 32 cores busy, and its picture was 0.881. `gateway` kept every promise, with 0.913. `faults` answered one start late after its power cut, with 0.913. Stolen: 0.2, 0.1 and 1.5% |
+| `thousand` at `640f750`, on a machine that had other work; about 1% stolen | **It failed.** 24 starts were late, 7 had their `ok` before their first grant, and the picture was 0.811 |
+| 400 more chaos runs, just before `9f8f206` | Two failed: one by a dip before a late start, and 127700060 by an answer after 12.1 s, which is not traced |
 | `make verify`, at `21a32c3` | 887 cases and 49 million states pass. **They do not model the merge of two histories** |
 | Long outages of the ledger | 2,000 of 2,000 random runs were right at `6d016c7`, and 300 of 300 at `b96c919` |
-| `make hwsim`, `make deb`, and `make deb-test` for amd64, at `06eaeef` | All pass. One earlier `deb-test` failed on crowded cores. The queues have changed once since |
+| `make hwsim`, `make deb`, and `make deb-test` for amd64, at `fd67b9b` | All pass. One earlier `deb-test` failed on crowded cores. The films' classes have changed once since |
 | `test_valley.py` as six copies on four cores, at `df6d3e6` | 30 of 30. It was 28 of 30 just before that fix |
 | `make players`, at about `8a47584`, on seven crowded cores | **It fails.** 55 cases passed, 9 failed as they do from nginx, and 2 live ones froze too long in the fade. The origin has changed since |
 | `make demo` and `make packets`, just before `df6d3e6` | Both passed. Two later runs of `storm` failed because ns-3 fell behind |
 
-What the fixes cost, simulated on seed 44. The new figures are of `473bb16`, and neither scenario broke a promise.
+What the fixes cost, simulated on seed 44. The new figures are of `473bb16`, and neither scenario broke a promise. Later fixes added to the control traffic, and up to 1 s to a start on slow hops; that has not been measured here.
 
 | | `evening`, at `60a44b9` | after the second round | now | `faults`, at `60a44b9` | after the second round | now |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -35,15 +37,18 @@ A Wi-Fi village with a crash [served 89% and 90%](bug-a-dead-relay-held-up-every
 
 [The known issues](../README.md#known-issues) have every open bug, and [the journal](README.md#bugs) has the attempts. The worst:
 
-- **Lost or undone changes.** Two old disks, while the right one is off. Two histories that conflict or parted long ago. A rollback while a stream is in doubt. A late request without a number.
-  [After one empty disk and an abandonment, a stale copy can run a stopped stream.](bug-what-only-a-redirect-knows.md) The merge brought that in, and was kept because it mends several losses.
-- **Wrong answers.** A start can be squeezed in after 40 s of total loss with no way round. A stream that resumes or is rerouted beside an unheard relay can overload the air. A seat beyond a break can still get a start refused.
-  At a later relay, films to one address share a queue, and can fall under their base layers. Some unusual DASH titles and `.ts` sources come out wrong.
+- **Lost or undone changes.** Two old disks, while the right one is off. Two histories that conflict, or [that parted eight or more restarts ago](bug-twelve-restarts.md). A rollback while a stream is in doubt. A late request without a number.
+  A second merge of a spare box's history [can stop a stream that began under 1.0.0](bug-a-start-of-1-0-0-has-no-date.md), and no fix for that has been tried.
+  In 100,000 random stories on the merge's functions, the last fixes cut the losses from 2,920 to 340, but 54 of those are new.
+- **Wrong answers.** A start can be squeezed in after 40 s of total loss with no way round. An overload can last as long as a loss, beside two unheard rivals, or a third link and a relay with many streams.
+  At a later relay, films to one address share a queue. Some unusual DASH titles come out wrong, and ffmpeg freezes on a thin link if a live channel has open GOPs. A film with SD and HD in unlinked sets has only one of them.
 - **Lateness that the fixes caused.** A start that needs more than its share waits 43 s beside a dead relay, and until the loss ends beside one that only others hear. A backlog of short streams can take 35 s, where its last starts used to be refused.
-  An overload can last 4.1 s if a far start is admitted in a fade.
-- **Fault tests that became expected failures,** each beside a twin or with a bound: the backlog of short streams; several saved chaos runs and starts that were sent in an outage; a start beside two boxes with one name; the 2 s at a far start; a void stream that returns in doubt.
-  The emulator's power cut is as strict again as at `60a44b9`.
-- **Not run on this code:** `make mutants`, 1,000 real relays on a quiet machine, 20,000 chaos runs on one commit, `make deb-test` for arm64, and `make test` ten times or on 2 cores.
+  An overload can last 4.1 s if a far start is admitted in a fade. Different starts under one name wait for each other.
+- **Fault tests that became expected failures,** each beside a twin or with a bound: the backlog of short streams; starts beyond their share in a loss; a start beside two boxes with one name; the 2 s at a far start; a void stream that returns in doubt.
+  So did saved chaos runs and starts that were sent in an outage, which tip between timely and late at any change. **No right answer has been shown to need their lateness.** The emulator's power cut is as strict again as at `60a44b9`.
+- **Other tests that a second reader found looser.** Those of the largest manifest and of a disk that yields, slightly. That of a spare box's abandonment calls the merge directly. Five cases of SD and HD sets are expected failures, and the test of two codecs expects another ladder.
+  The twin for a void stream does not check that its doubt ends. Nobody else has read the roster test that replaced a tester's at other rates.
+- **Not run on this code:** `make verify`, `make mutants`, `make players`, real relays on fresh seeds, 20,000 chaos runs on one commit, `make deb-test` for arm64, and `make test` ten times or on 2 cores.
 
 ## After the second round of fixes
 

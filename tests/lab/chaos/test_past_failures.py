@@ -150,6 +150,7 @@ def test_starts_and_resumptions_are_in_time_after_many_crashes():
         51000087: {"recovery": None},
         71000422: {"stall": 26},
         71001764: {"resume": None},
+        127700060: {"answer": 13},
     }
     assert not [seed for seed, most_s in bounds.items() if replay_untraced(seed, **most_s)]
 
