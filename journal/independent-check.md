@@ -91,6 +91,30 @@ This table is of the ninth round. [The list of promises](../docs/promise-list.md
 | The library drops older grants | not checked | these clients are their own; what they are sent is checked |
 | Changes of hearing, jumping clocks, over 5% loss, 1,000 relays, bounded tables, 4,096 followers, forgetting after ten minutes or 512 sessions | not checked | left to chaos, the benchmarks and the other tests |
 
+## All the runs at `d161da7`
+
+Someone who wrote none of the code played all 170 runs once, with seed 99862, 48 at a time on 32 cores, which were 54% busy. No check was changed.
+**The host stole 3.9% of the time,** and the clients ran up to 0.7 s late, so lateness of under a second proves little.
+The runs had 164,139 requests, 1,654 faults and 95 lost disks. **The check still fails:** 108 kept every promise, 52 were only late, none hung, and 10 had a wrong answer.
+
+| runs | what was wrong | known issue |
+| --- | --- | --- |
+| `two-old-disks-and-the-right-one-off`, `-long-off`, `two-old-disks-after-a-rollback`, `start-again-after-two-old-disks` | Confirmed changes were undone while the right disk was off. | [Two old disks](../README.md#saved-changes) |
+| `late-cap-with-no-number` | It undid a later cap. | [A request with no number](../README.md#requests-and-the-library) |
+| `start-beside-a-loss-of-90-s`, `upper-layers-in-a-long-loss` | A squeezed start, preemptions when the loss ended, and groups at up to 160%. | [A long loss of datagrams](../README.md#admission) |
+| `flood-of-marked-packets` | Other traffic got under 5%. | [A link that streams fill](../README.md#rooftops-and-the-gate) |
+| `largest-ledger` | A relay took 215 MB. | [The largest ledger](../README.md#saved-changes) |
+| `any-fault` | A relay in mid-path restarted at once. The next one raised a stream into the air of base layers whose senders had not yet heard, and a link was at 109%. | **New, and untraced in the code** |
+
+The new one repeats on a chain of six relays, in 12 trials of 12, and in none of 3 without the restart. Three streams with only a base layer cross the chain, and one with upper layers shares the last link,
+which is then at 104.5% for about 0.3 s. The same happens at `f82cd07`. `relay-in-mid-path-that-is-back-at-once`, whose far stream has an upper layer, is kept.
+
+Most lateness was of starts around faults, by up to 41 s in the drawn runs, and of streams whose restarted home waited for a neighbour. In `flood-across-a-slow-relay`, streams stalled for over 30 s, and a start waited for 63 s.
+Every stall was reported within 3 s. The preemptions of streams that fitted, at `40891cd`, were not seen.
+
+Before that, 122 of the runs were played once at `9f8f206`, on seven cores: 84 kept, 35 late and 3 wrong. One was `upper-layers-in-a-long-loss`. In `households-at-an-origin` and `viewer-while-a-relay-that-shapes-is-down`,
+an origin whose relay was dead gave a new viewer no answer in 40 s. `2cfb005` mended that, and both are kept at `d161da7`.
+
 ## The same runs at `40891cd`
 
 All 162 runs were played on the last code, with seed 380947, 40 at a time on 24 cores, which were 63% busy. The host stole 0.71%. An author of the fixes started them, and the checks were not changed.
