@@ -217,6 +217,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A pulse waited through two pauses](bug-a-pulse-waited-through-two-pauses.md)
 - [A quick restart in mid-path freed air that was still in use](bug-a-quick-restart-frees-air-in-use.md)
 - [Streams lost their marks behind a radio that rewrites MAC addresses](bug-a-radio-that-rewrites-mac-addresses.md)
+- [A stream is raised into the air of others just after a relay on their path restarts](bug-a-raise-just-after-a-restart.md)
 - [Two raises that crossed a fade were cut late](bug-a-raise-that-crosses-a-fade.md)
 - [A raise to a fifth layer waited behind downloads](bug-a-raise-to-a-fifth-layer-waited-behind-downloads.md)
 - [A random tag is rolled back](bug-a-random-tag-is-rolled-back.md)

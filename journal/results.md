@@ -6,7 +6,8 @@ These are of the third round of fixes since `60a44b9`, whose last change of code
 
 | check | result |
 | --- | --- |
-| [`make outside`](independent-check.md) | OUTSIDE |
+| [`make outside`](independent-check.md), at `d161da7`: 170 runs, 164,139 requests, 1,654 faults, 95 lost disks; 3.9% stolen | **It fails.** 108 runs kept every promise, 52 were late, none hung, and 10 had a wrong answer. Five of those undid a confirmed change, after two old disks or by a cap with no number. One was new: [a raise just after a restart](bug-a-raise-just-after-a-restart.md) |
+| [The 104 promises](../docs/promise-list.md) | 42 wrong, 21 late, 40 held in whole or in part, and 1 not checked. A promise that any known issue breaks no longer counts as held |
 | Testers, on real processes | Three found 30 bugs at `640f750`, and three more found 19 at `f82cd07`, of which none lost a confirmed change. Twenty testers of fixes made about 80 more reports, many of them of regressions. **Those of the merge of two histories still found lost changes** |
 | 10,800 fresh chaos runs, on commits from `b4368f7` to `e8085b3` | 21 failed: 11 by a dip in utility, nearly all just before a late start, and 10 by lateness. None lost a change, squeezed a start in or refused one wrongly. 151 had a late start, and 107 waited for dead relays |
 | 1,000 fresh busy trunks, at `21a32c3` | All kept every promise |
@@ -40,7 +41,7 @@ A Wi-Fi village with a crash [served 89% and 90%](bug-a-dead-relay-held-up-every
 - **Lost or undone changes.** Two old disks, while the right one is off. Two histories that conflict, or [that parted eight or more restarts ago](bug-twelve-restarts.md). A rollback while a stream is in doubt. A late request without a number.
   A second merge of a spare box's history [can stop a stream that began under 1.0.0](bug-a-start-of-1-0-0-has-no-date.md), and no fix for that has been tried.
   In 100,000 random stories on the merge's functions, the last fixes cut the losses from 2,920 to 340, but 54 of those are new.
-- **Wrong answers.** A start can be squeezed in after 40 s of total loss with no way round. An overload can last as long as a loss, beside two unheard rivals, or a third link and a relay with many streams.
+- **Wrong answers.** A relay's quick restart can overload a link for 0.3 s, and no fix has been tried. A start can be squeezed in after 40 s of total loss with no way round. An overload can last as long as a loss, beside two unheard rivals, or a third link and a relay with many streams.
   At a later relay, films to one address share a queue. Some unusual DASH titles come out wrong, and ffmpeg freezes on a thin link if a live channel has open GOPs. A film with SD and HD in unlinked sets has only one of them.
 - **Lateness that the fixes caused.** A start that needs more than its share waits 43 s beside a dead relay, and until the loss ends beside one that only others hear. A backlog of short streams can take 35 s, where its last starts used to be refused.
   An overload can last 4.1 s if a far start is admitted in a fade. Different starts under one name wait for each other.
