@@ -204,11 +204,50 @@ def test_an_avi_with_a_hole_in_the_middle_makes_no_title(tmp_path):
     test_a_half_copied_film_makes_no_title_although_its_file_has_its_full_size(tmp_path, "film.avi", 0.8)
 
 
+def test_a_transport_stream_whose_second_half_is_zeros_makes_no_title(tmp_path):
+    test_a_half_copied_film_makes_no_title_although_its_file_has_its_full_size(tmp_path, "film.ts", 1)
+
+
+PACKETS = {188: b"G" + b"p" * 187, 192: b"timeG" + b"p" * 187, 204: b"G" + b"p" * 203}
+
+
+@pytest.mark.parametrize("packet_bytes", PACKETS)
+@pytest.mark.parametrize("copied_bytes", [4096, 2**20, 188 * 192 * 51, 3_000_001])
+def test_so_it_is_with_packets_of_any_size_wherever_the_copy_has_stopped(tmp_path, packet_bytes, copied_bytes):
+    content = PACKETS[packet_bytes] * 20_011
+    (video := tmp_path / "film.ts").write_bytes(content[:copied_bytes].ljust(len(content), b"\0"))
+    assert lengths.is_cut_short(video)
+
+
+@pytest.mark.parametrize("packet_bytes", PACKETS)
+@pytest.mark.parametrize("lacks_bytes", [0, 100], ids=["whole packets", "a partial last packet"])
+@pytest.mark.parametrize("packets", [30, 1025, 6001])
+def test_a_recording_whose_last_block_is_padded_is_not_cut_short(tmp_path, packet_bytes, lacks_bytes, packets):
+    content = (PACKETS[packet_bytes] * packets)[: packets * packet_bytes - lacks_bytes]
+    of_packets = (count * packet_bytes for count in (1, 7, 32, 2**16 // packet_bytes, 1000, 1024, 5000, 7168))
+    for block_bytes in (1, 512, 2**16, 10**6, 2**20, 2**22, *of_packets):
+        (video := tmp_path / "film.ts").write_bytes(content + bytes(-len(content) % block_bytes))
+        assert not lengths.is_cut_short(video), block_bytes
+
+
+def test_nor_is_a_long_one_whose_blocks_are_large_and_not_round(tmp_path):
+    content = PACKETS[188] * (10 * 5577 + 1)
+    (video := tmp_path / "film.ts").write_bytes(content + bytes(5576 * 188))
+    assert not lengths.is_cut_short(video)
+
+
+@pytest.mark.parametrize("name", ["film.ts", "film.m2ts"])
+def test_a_padded_recording_makes_a_title(tmp_path, name):
+    ffmpeg.run([*FLASH, *BEEP, *CODECS, str(video := tmp_path / name)])
+    video.write_bytes(video.read_bytes().ljust(188 * 192 * 8, b"\0"))
+    assert flash_and_beep(pack(video)) == pytest.approx((4, 4), abs=0.15)
+
+
 @pytest.mark.xfail(
     strict=True, raises=pytest.fail.Exception, reason="see journal/bug-a-film-that-was-half-zeros-became-a-title.md"
 )
-def test_a_transport_stream_whose_second_half_is_zeros_makes_no_title(tmp_path):
-    test_a_half_copied_film_makes_no_title_although_its_file_has_its_full_size(tmp_path, "film.ts", 1)
+def test_a_transport_stream_that_is_cut_to_half_its_size_makes_no_title(tmp_path):
+    test_a_half_copied_film_makes_no_title(tmp_path, "film.ts")
 
 
 def test_the_last_slide_of_a_talk_is_held_for_as_long_as_the_sound_lasts(tmp_path):
