@@ -11,6 +11,6 @@
 **Cost.** They must be able to decode [the codec of the smallest picture](bug-an-h264-ladder-was-dropped.md). They do not get larger pictures that only another codec has.
 
 **Still open.** All sets stay for a browser, which may lack a codec. A far or village browser has one track in each, and keeps to the lowest if it picks another codec. That costs picture, and gives no wrong bytes.
-Choosing within each codec would need a ladder for each, and a village would fetch each one's copies. That was not built, and no test shows it.
+Choosing within each codec would need a ladder for each, and a village would fetch each one's copies. That was not built, and `test_a_far_browser_steps_up_in_whichever_codec_it_picks[hvc1]` is expected to fail.
 
 **Test.** `test_a_player_with_one_track_is_not_left_a_codec_in_which_it_cannot_step_up` in `tests/video/test_layouts.py`.

@@ -31,7 +31,7 @@ No guard can have both. Take one that has promised a start, and a fade that leav
 The guard's inputs are the same until news comes from the home. Before that, preempting the stream is wrong in the second history, preempting the start is wrong in the first, and waiting is late in the first. So it waits.
 
 A tester of that fix had a start's guard fall silent just as it was admitted. The news never came, so a later fade overloaded the group for as long as the loss lasted.
-A start that a silent relay has promised therefore counts at once. If it was refused after all, a stream is preempted in vain until that relay is heard or forgotten. `test_a_start_that_was_admitted_as_its_guard_fell_silent_counts_in_a_later_fade` shows the first.
+A start that a silent relay has promised therefore counts at once. If it was refused after all, a stream is preempted in vain until that relay is heard or forgotten. `test_a_start_that_was_admitted_as_its_guard_fell_silent_counts_in_a_later_fade` shows the first, and `test_nor_does_one_that_was_refused_after_its_guard_fell_silent`, an expected failure, the second.
 If the silence also hides the promise, the two now find that out [through other relays](bug-a-resumption-beside-a-silent-rival.md) (`test_a_start_whose_promise_was_lost_counts_in_a_later_fade`).
 
 **With no way round, that cannot be fixed** (`test_so_does_one_whose_promise_was_lost`, an expected failure). The guard gets the same datagrams whether the silent relay went on to admit the start, or crashed with it pending.

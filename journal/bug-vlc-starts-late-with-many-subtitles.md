@@ -10,4 +10,4 @@
 
 **Still open.** Each language's playlist still has the title's manifest read again, and VLC's start has not been timed since. It costs time, and gives no wrong bytes. Trusting a finished film's manifests for longer was not built, since a film that is replaced would be served by its old list of segments meanwhile.
 
-**Test.** `test_a_subtitle_segment_costs_a_slow_server_one_answer` in `tests/video/test_right_bytes.py`. No test shows the rest.
+**Test.** `test_a_subtitle_segment_costs_a_slow_server_one_answer` in `tests/video/test_right_bytes.py`. `test_what_vlc_fetches_of_each_language_costs_a_slow_server_one_answer[playlist]` shows the second reading, and is expected to fail. No test times VLC.

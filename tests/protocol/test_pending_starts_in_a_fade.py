@@ -113,6 +113,27 @@ def test_one_whose_guard_crashes_at_that_moment_instead_evicts_nobody(at):
     assert [rate.state for rate in rates(lines, "old")] == [State.ACTIVE]
 
 
+def evicts_in_vain_after_a_late_refusal(at, is_silent):
+    """The start's first link fades after `a` has promised it the second, whose rival fades when it has been refused."""
+    links = link("ha", ((0, 4), (at, 0.3)), channel=2), link("ab", 1.25), link("xy", ((0, 1.25), (at + 1.5, 0.625)))
+    starts = start(0, "xy", "old"), start(10, "hb", "new", priority=5)
+    losses = (OneWayLoss("a", "x", at, 25, 1), OneWayLoss("x", "a", at, 25, 1)) if is_silent else ()
+    lines = Simulation(
+        mesh(links, *starts, hears=(Hearing("a", "x", 1),), duration_s=25), Hazards(losses=losses)
+    ).finish()
+    is_refused = replies(lines)[-1].result is Result.REFUSED
+    return is_refused and State.PREEMPTED in [rate.state for rate in rates(lines, "old")]
+
+
+def test_a_start_that_was_promised_and_then_refused_evicts_nobody_in_a_later_fade(is_silent=False):
+    assert not any(evicts_in_vain_after_a_late_refusal(10.8 + n / 10, is_silent) for n in range(5))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-pending-start-evicts-in-a-fade.md")
+def test_nor_does_one_that_was_refused_after_its_guard_fell_silent():
+    test_a_start_that_was_promised_and_then_refused_evicts_nobody_in_a_later_fade(is_silent=True)
+
+
 @pytest.mark.parametrize("at", [12.6 + n / 5 for n in range(10)])
 def test_on_the_longest_and_slowest_path_such_an_overload_ends_within_4500_ms(at):
     starts = start(0, "ai", "old"), start(10, "ai", "new", priority=5)

@@ -1,5 +1,6 @@
 """What release 1.0.0 finds on a home's disk, and what it leaves there. It rewrites only the rows that it changes."""
 
+import pytest
 from msgspec import msgpack
 
 from airfare.model import stream
@@ -22,6 +23,9 @@ from tests.protocol.ledger.stars import (
 )
 from tests.protocol.ledger.test_backups_from_before_the_upgrade import as_of_1_0_0
 from tests.protocol.meshes import ask
+
+RECORDS_IN_1_0_0 = 4096
+"""Of streams and stops. With more on its disk, it answers a start with 503."""
 
 
 def with_doubts():
@@ -74,3 +78,13 @@ def test_a_replica_that_is_upgraded_after_its_home_gets_the_fields_that_it_had_d
         load_stored_ledgers(Disk(Clock(0), each["d"]))["h"] for each in (whole, backups(simulation, 30, "d"))
     )
     assert (after.manifest, after.sessions) == (before.manifest, before.sessions)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-rollback-with-many-stops.md")
+def test_release_1_0_0_finds_no_more_stops_than_it_has_room_for():
+    simulation = play(star("d", duration_s=600))
+    simulation.run_until(20)
+    for hundred in range(42):
+        ask(simulation, "h", *(stream.Stop(f"{hundred}-{n}") for n in range(100)))
+    disk = Disk(Clock(0), backups(simulation, simulation.now + 1, "h")["h"])
+    assert len(load_stored_ledgers(disk)["h"].sessions) <= RECORDS_IN_1_0_0
