@@ -39,7 +39,7 @@ A Wi-Fi village with a crash [served 89% and 90%](bug-a-dead-relay-held-up-every
 [The known issues](../README.md#known-issues) have every open bug, and [the journal](README.md#bugs) has the attempts. The worst:
 
 - **Lost or undone changes.** Two old disks, while the right one is off. Two histories that conflict, or [that parted eight or more restarts ago](bug-twelve-restarts.md). A rollback while a stream is in doubt. A late request without a number.
-  A second merge of a spare box's history [can stop a stream that began under 1.0.0](bug-a-start-of-1-0-0-has-no-date.md), and no fix for that has been tried.
+  A second merge of a spare box's history [can stop a stream that began under 1.0.0](bug-a-start-of-1-0-0-has-no-date.md). That is fixed only while the home keeps running, and not for a busy spare.
   In 100,000 random stories on the merge's functions, the last fixes cut the losses from 2,920 to 340, but 54 of those are new.
 - **Wrong answers.** A relay's quick restart can overload a link for 0.3 s, and no fix has been tried. A start can be squeezed in after 40 s of total loss with no way round. An overload can last as long as a loss, beside two unheard rivals, or a third link and a relay with many streams.
   At a later relay, films to one address share a queue. Some unusual DASH titles come out wrong, and ffmpeg freezes on a thin link if a live channel has open GOPs. A film with SD and HD in unlinked sets has only one of them.

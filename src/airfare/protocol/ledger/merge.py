@@ -10,8 +10,8 @@ Such a start is in doubt until the copy's voters have been read, since one of th
 the home has not run it, so it also ends if a later copy has it as abandoned, or no longer has it.
 """
 
-from collections.abc import Iterable, Mapping
-from typing import NamedTuple
+from collections.abc import Iterable, Mapping, Set
+from typing import NamedTuple, TypeAlias
 
 from msgspec.structs import replace
 
@@ -27,7 +27,17 @@ class Merged(NamedTuple):
     added: list[Saved]  # each needs a slot, or takes that of an earlier stream of its name
 
 
-def merged(sessions: Iterable[Saved], own: Manifest, copied: Mapping[str, Saved], copy: Manifest) -> Merged:
+Unaware: TypeAlias = Mapping[str, Set[int]]
+"""For each stream that began under release 1.0.0, the ids of the terms merged from histories that did not have it."""
+
+
+def merged(
+    sessions: Iterable[Saved],
+    own: Manifest,
+    copied: Mapping[str, Saved],
+    copy: Manifest,
+    unaware: Unaware | None = None,
+) -> Merged:
     we, they = Comparison(own, copy), Comparison(copy, own)
     by_name, result = {saved.stream.name: saved for saved in sessions}, Merged([], [])
     for name, before in by_name.items():
@@ -41,7 +51,7 @@ def merged(sessions: Iterable[Saved], own: Manifest, copied: Mapping[str, Saved]
             elif ours != before:
                 result.amended.append(ours)
             continue
-        elif _has_known(copy, ours, own) and not ours.end and may_have_forgotten(name, they, we):
+        elif _has_known(copy, ours, own, unaware or {}) and not ours.end and may_have_forgotten(name, they, we):
             after = replace(ours, end=State.STOPPED)
         else:
             after = ours
@@ -52,6 +62,23 @@ def merged(sessions: Iterable[Saved], own: Manifest, copied: Mapping[str, Saved]
     for name, theirs in copied.items():
         if name not in by_name and _is_missed(theirs, we, they):
             result.added.append(theirs if theirs.end else doubt.of_a_merge(theirs, copy, own))
+    return result
+
+
+def unaware_after(
+    sessions: Iterable[Saved], own: Manifest, copied: Mapping[str, Saved], copy: Manifest, before: Unaware
+) -> Unaware:
+    """Notes the terms that this merge adds, for each stream with no stamp that the copy neither has nor has stopped.
+
+    Such a stream counts as known to any history with a term in common. These terms must not count.
+    """
+    we, they = Comparison(own, copy), Comparison(copy, own)
+    listed, result = {term.id for term in own.terms}, {}
+    for name in (saved.stream.name for saved in sessions if saved.born is None and not saved.end):
+        result[name] = listed & before.get(name, set())
+        is_of_such_a_history = any(term.id in result[name] for term in copy.terms)
+        if name not in copied and (is_of_such_a_history or not may_have_forgotten(name, they, we)):
+            result[name] |= {term.id for term in copy.terms} - listed
     return result
 
 
@@ -101,8 +128,10 @@ def _as_the_copy_left_it(ours: Saved, theirs: Saved | None, copy: Manifest, they
     return doubt.with_voters_of(copy, ours)
 
 
-def _has_known(copy: Manifest, ours: Saved, own: Manifest) -> bool:
+def _has_known(copy: Manifest, ours: Saved, own: Manifest, unaware: Unaware) -> bool:
     """Whether the copy's history had a stream's start, even if the two no longer list any term in common."""
+    if ours.born is None:
+        own = replace(own, terms=tuple(term for term in own.terms if term.id not in unaware.get(ours.stream.name, ())))
     they, begun = Comparison(copy, own), ours.notes.begun
     return they.has(ours.born, begun) or (had_the_same_past(copy, begun, own) and they.went_through(ours.born, begun))
 
