@@ -1,7 +1,5 @@
 """A relay in mid-path comes back at once, while the senders of the streams through it still run."""
 
-import pytest
-
 from airfare_lab.scenario import Crash, Restart
 from airfare_lab.simulator import Simulation
 from tests.protocol.meshes import link, mesh, rates, start
@@ -27,6 +25,5 @@ def test_a_near_stream_leaves_room_for_the_base_layers_of_far_ones():
     assert most_kbps() == 3 * 1500 + 5250
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-raise-just-after-a-restart.md")
 def test_it_is_not_raised_into_their_air_when_a_relay_before_it_restarts_at_once():
     assert most_kbps(Crash(12, "x"), Restart(12.13, "x")) <= 10_450
