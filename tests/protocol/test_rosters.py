@@ -174,13 +174,47 @@ def test_a_preempted_stream_does_not_resume_into_the_air_of_a_rival_that_no_othe
     assert "overload" not in play(["ab"], BOTH_WAYS, (10, 22), OURS, RIVAL, mbps=1, links=links)[0]
 
 
-@OPEN
 def test_a_fade_preempts_a_stream_that_only_two_unheard_rivals_together_leave_no_room_for():
     links = link("aA", ((0, 1), (20, 0.7))), "bB", "cC", *WAY_ROUND, link("wC", channel=4)
     starts = [start(t, ends, ends, "300") for t, ends in enumerate(("bB", "cC", "aA"))]
     assert (
         "overload" not in play(["ab", "ac", "bc"], ["ab", "ba", "ac", "ca"], (10, 40), *starts, mbps=1, links=links)[0]
     )
+
+
+def between_two(pairs, *hears, rivals=("bB", "cC")):
+    """Both pairs lose their datagrams. After the fade, the stream on aA fits beside either rival, and not both."""
+    links = link("aA", ((0, 1), (20, 0.7))), *rivals, *WAY_ROUND, link("wC", channel=4)
+    starts = [start(t, ends, ends, "300") for t, ends in enumerate((*rivals, "aA"))]
+    lost = [way for pair in pairs for way in (pair, pair[::-1])]
+    broken, lines = play([*pairs, *hears], lost, (10, 40), *starts, mbps=1, links=links)
+    return broken, [state for state, _ in states(lines, "aA")]
+
+
+@pytest.mark.parametrize(
+    ("pairs", "hears"),
+    [
+        (("aB", "aC"), "BC"),
+        (("ab", "Ac"), "bc"),
+        pytest.param(("ab", "ac"), "BC", marks=OPEN),
+        pytest.param(("Ab", "Ac"), "bc", marks=OPEN),
+    ],
+)
+def test_two_unheard_rivals_count_together_whichever_ends_hear_each_other(pairs, hears):
+    assert between_two(pairs, hears) == (set(), [State.ACTIVE, State.PREEMPTED])
+
+
+def test_two_unheard_rivals_that_do_not_hear_each_other_count_apart():
+    assert between_two(("ab", "ac")) == (set(), [State.ACTIVE])
+
+
+@OPEN
+def test_so_do_two_that_have_ceased_to_hear_each_other_during_the_loss():
+    assert between_two(("ab", "ac"), Hearing("b", "c", 1, ((0, 14),))) == (set(), [State.ACTIVE])
+
+
+def test_a_stream_from_one_unheard_rival_to_the_other_counts_once():
+    assert between_two(("ab", "ac"), rivals=("bc",)) == (set(), [State.ACTIVE])
 
 
 @PAIRS

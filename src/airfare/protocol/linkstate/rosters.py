@@ -84,6 +84,11 @@ def partners_in(roster: Roster) -> list[int]:
     return sorted({each.partner for each in roster if each.partner is not None})
 
 
+def apart_from(relay: int, roster: Roster) -> Roster:
+    """Leaves out all that may be on a link to this relay, whose own roster lists that too."""
+    return tuple([each for each in roster if each.partner not in (relay, None)])
+
+
 def roster_of(author: int, links: Iterable[BusyLink], theirs: Roster) -> Roster:
     """Lists the admitted streams on each of a relay's links, best first, for a reader whose own roster is `theirs`."""
     listed = []
