@@ -477,6 +477,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [Two old disks outvoted the right one](bug-two-old-disks.md)
 - [A proxy on two ports gives one address two streams](bug-two-ports-give-two-streams.md)
 - [A refusal takes just over 10 s when a fade catches two starts](bug-two-starts-in-a-fade.md)
+- [A stream kept running that fitted beside each of two unheard rivals, and not both](bug-two-unheard-rivals.md)
 - [Two chaos runs failed, and were not traced at first](bug-two-untraced-chaos-runs.md)
 - [Chaos runs that are not traced](bug-untraced-chaos-runs.md)
 - [Two relays took the same air although others joined them](bug-upper-layers-beside-an-unheard-relay.md)

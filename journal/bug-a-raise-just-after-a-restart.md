@@ -1,12 +1,15 @@
-# A stream is raised into the air of others just after a relay on their path restarts
+# A stream was raised into the air of others just after a relay on their path restarted
 
-**Found by** [the check from outside](independent-check.md), in the run `any-fault`. It is open, and `f82cd07` has it too.
+**Found by** [the check from outside](independent-check.md), in the run `any-fault`.
 
 **How it showed.** A relay in mid-path was killed, and was back 0.13 s later. Beyond it, another stream was raised while the senders of the streams through that relay still ran, and a link reached 109%.
-A directed repeat had 104.5% for about 0.3 s, in 12 of 12 trials. The simulator shows the same, but the audit passes it.
+A directed repeat had 104.5% for about 0.3 s, in 12 of 12 trials. The simulator showed the same, but the audit passes it.
 
-**Cause.** It is not traced. The next relay seems to free the base layers of the broken streams as soon as it learns of the restart, before their senders have heard.
+**Cause.** [An earlier fix](bug-a-quick-restart-frees-air-in-use.md) kept a broken stream's reservation until its sender could have heard, but only if it had upper layers. One with only its base layer was cut down to its seat at once.
+A seat keeps starts out, but not upper layers.
 
-**What was tried.** Nothing yet.
+**Fix.** Any reservation is kept that long (`Transit._orphan_all`).
 
-**Test.** `test_it_is_not_raised_into_their_air_when_a_relay_before_it_restarts_at_once`, in `tests/protocol/test_raises_after_a_restart.py`, is an expected failure.
+**Cost.** Beyond a relay that has restarted, the air of those base layers is free up to 1.8 s later.
+
+**Test.** `test_it_is_not_raised_into_their_air_when_a_relay_before_it_restarts_at_once`, in `tests/protocol/test_raises_after_a_restart.py`. It adds up the senders' rates itself, since the audit still does not count a stream whose path has broken.

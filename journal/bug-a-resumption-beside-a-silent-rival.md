@@ -27,4 +27,4 @@ A tester then found overloads that [a shortened roster](bug-a-roster-that-was-sh
 
 - **With no way round, no fix is possible.** The guard gets the same inputs, which are none, from a rival that still sends and from one that has died. Beside the dead one its stream must run within 10 s, and beside the live one it must not.
 - **A fade just as the loss begins** is heeded up to 0.6 s late, since the silence must first be noticed. Among more streams than a roster lists, an overload takes several exchanges to end, and 5 s has been seen.
-- **Two unheard rivals.** Each roster is judged alone, because the guard cannot tell whether their links conflict with each other. If they do, a stream that fits beside each and not beside both keeps running. A roster would have to say whom its author hears, and an echo would have to carry several.
+- **[Two unheard rivals](bug-two-unheard-rivals.md)** count together only in some layouts.

@@ -18,6 +18,7 @@ HOPS = pytest.mark.parametrize("control", [FAST, Control(150, 20)], ids=["fast",
 OPEN = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="see journal/bug-a-resumption-beside-a-silent-rival.md"
 )
+TWO_RIVALS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-two-unheard-rivals.md")
 OURS, RIVAL = start(0, "aA", "ours", "400"), start(4, "bB", "rival", "400", priority=5)
 
 
@@ -196,8 +197,8 @@ def between_two(pairs, *hears, rivals=("bB", "cC")):
     [
         (("aB", "aC"), "BC"),
         (("ab", "Ac"), "bc"),
-        pytest.param(("ab", "ac"), "BC", marks=OPEN),
-        pytest.param(("Ab", "Ac"), "bc", marks=OPEN),
+        pytest.param(("ab", "ac"), "BC", marks=TWO_RIVALS),
+        pytest.param(("Ab", "Ac"), "bc", marks=TWO_RIVALS),
     ],
 )
 def test_two_unheard_rivals_count_together_whichever_ends_hear_each_other(pairs, hears):
@@ -208,7 +209,7 @@ def test_two_unheard_rivals_that_do_not_hear_each_other_count_apart():
     assert between_two(("ab", "ac")) == (set(), [State.ACTIVE])
 
 
-@OPEN
+@TWO_RIVALS
 def test_so_do_two_that_have_ceased_to_hear_each_other_during_the_loss():
     assert between_two(("ab", "ac"), Hearing("b", "c", 1, ((0, 14),))) == (set(), [State.ACTIVE])
 

@@ -138,6 +138,11 @@ def test_it_only_waits_in_doubt_and_never_runs():
     assert all(listing(simulation, t) == {} for t in range(161, 199))
 
 
+def test_its_doubt_ends_once_its_voters_are_abandoned():
+    simulation = a_stale_copy_returns()
+    assert (listing(simulation, 205), in_doubt(simulation, 205)) == ({}, set())
+
+
 def test_a_start_returns_with_its_replicas_although_a_spare_box_has_gone_on_with_its_redirects():
     """The spare, with its empty disk, cannot know that the home's own box was serving the stream meanwhile."""
     simulation = play(star("xyzvw", *crash(0, "vw"), *restart(20, "vw"), duration_s=200))
