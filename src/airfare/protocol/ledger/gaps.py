@@ -92,7 +92,7 @@ def is_missed(theirs: Saved, ours: Saved | None, gap: Gap) -> bool:
 def is_asked_for(missed: Saved, request: Request, seen: Version) -> bool:
     """Whether a request brings a missed start back. Only a retry may, unless it is sure that the start had its `ok`."""
     if isinstance(request, Start):
-        return is_a_retry(request.stream, missed)
+        return is_a_retry(request.stream, request.asker, missed)
     return missed.notes.in_use or seen > (missed.notes.begun or NEVER_SAVED)  # Release 1.0.0 notes neither.
 
 
@@ -116,14 +116,15 @@ def counterpart(ours: Saved, theirs: Saved | None, copy: Manifest, gap: Gap, own
     is_forgotten = theirs is None or (theirs.notes.begun or begun) > begun
     has_ended = continues_ours and is_forgotten and begun < gap.in_use_before  # One not in use may have been refused.
     may_be_a_retry = begun[0] >= gap.since and (gap.is_open or begun < gap.closed_in)
-    if theirs and (has_ended or may_be_a_retry) and is_a_retry(ours.stream, theirs):
+    if theirs and (has_ended or may_be_a_retry) and is_a_retry(ours.stream, ours.notes.asker, theirs):
         # Our run has stood in for theirs. A start sets the cap too, to none.
         notes = replace(theirs.notes, begun=begun, cap_number=theirs.notes.cap_number or theirs.notes.begun)
         return replace(theirs, stream=ours.stream, notes=notes)
     return replace(ours, end=State.STOPPED) if has_ended else theirs
 
 
-def is_a_retry(start: Stream, theirs: Saved) -> bool:
-    """Whether a home that had this record would have taken the start for a retry."""
+def is_a_retry(start: Stream, asker: int | None, theirs: Saved) -> bool:
+    """Whether a start repeats the one in this record. A stop that cancelled one asker's start is not for another's."""
     is_cancelled = theirs.cause is not None and theirs.cause.why is Why.CANCELLED
-    return is_cancelled or replace(start, asked_at=theirs.stream.asked_at) == theirs.stream
+    is_for_it = is_cancelled and theirs.notes.asker in (None, asker)
+    return is_for_it or replace(start, asked_at=theirs.stream.asked_at) == theirs.stream
