@@ -227,6 +227,15 @@ async def test_gstreamer_skips_a_segment_that_timed_out_and_resets_its_parser_at
 
 
 @in_a_loop
+async def test_a_gstreamer_that_opens_the_title_anew_skips_no_segment(title, monkeypatch):
+    monkeypatch.setattr("airfare_video.viewers.chooser.TIMEOUT_S", 0)
+    async with origin(title, Home()) as player:
+        for _ in range(2):
+            await fetch(player, "/manifest.mpd", headers=PLAYBIN)
+            assert await fetch(player, "/manifest.mpd.track-auto-1.m4s", headers=PLAYBIN) == segment("low", 1)
+
+
+@in_a_loop
 async def test_gstreamer_cannot_reload_the_playlist_of_renditions_since_it_would_then_stop(channel):
     async with origin(channel, Home()) as player:
         reload = {"Cache-Control": "max-age=0"}
