@@ -17,7 +17,7 @@ Neither sign would do alone: a picture may end before its sound, and a whole fil
 
 **Transport streams.** A `.ts` file states no length, so at first one whose second half was zeros still packed as a short film. Now it is refused if its size is a whole number of packets (of 188, 192 or 204 bytes), and it ends in more zeros than a recorder's last block could hold.
 Taken for padding are 64 kB, a tenth of the file up to 8 MB, and any block of a round number of bytes or packets (a product of 2, 3, 5 and 7) that divides the file's size.
-That costs a whole recording with yet more zeros after it, if its size is a whole number of packets: it has the same bytes as a half-copied one, and is refused. `ffmpeg -i padded.ts -map 0 -c copy whole.ts` drops the zeros.
+That costs a whole recording with yet more zeros after it, if its size is a whole number of packets: it has the same bytes as a half-copied one, and is refused. `ffmpeg -i padded.ts -map 0 -ignore_unknown -c copy whole.ts` drops the zeros. Write an `.m2ts` file as `.m2ts`, or it can lose its sound.
 The tests are `test_a_transport_stream_whose_second_half_is_zeros_makes_no_title` and those after it.
 
 A half-copied `.ts` file still passes if it is simply shorter, if its zeros could be padding, or if the original begins or ends in the middle of a packet. It then has the same bytes as a recording that was stopped there, so no check can refuse one and take the other. `test_a_transport_stream_that_is_cut_to_half_its_size_makes_no_title` is expected to fail.

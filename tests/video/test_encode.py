@@ -236,6 +236,12 @@ def test_nor_is_a_long_one_whose_blocks_are_large_and_not_round(tmp_path):
     assert not lengths.is_cut_short(video)
 
 
+@pytest.mark.parametrize("packets", [2**18 // 188, 2**20 // 188, 2**21 // 188])
+def test_nor_is_a_short_one_whose_blocks_are_the_packets_that_fit_a_buffer(tmp_path, packets):
+    (video := tmp_path / "film.ts").write_bytes(PACKETS[188] * (3 * packets + 1) + bytes(188 * (packets - 1)))
+    assert not lengths.is_cut_short(video)
+
+
 @pytest.mark.parametrize("name", ["film.ts", "film.m2ts"])
 def test_a_padded_recording_makes_a_title(tmp_path, name):
     ffmpeg.run([*FLASH, *BEEP, *CODECS, str(video := tmp_path / name)])

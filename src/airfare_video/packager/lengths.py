@@ -38,13 +38,15 @@ def _has_zeros_for_packets(path: Path) -> bool:
         head = file.read(TAIL_BYTES)
     for packet_bytes, sync_at in SYNC_AT.items():
         if size % packet_bytes == 0 and set(head[sync_at::packet_bytes]) == {0x47}:
-            return ends_in_zeros(path, _most_padding_bytes(size) + packet_bytes)
+            return ends_in_zeros(path, _most_padding_bytes(size, packet_bytes) + packet_bytes)
     return False
 
 
-def _most_padding_bytes(size: int) -> int:
+def _most_padding_bytes(size: int, packet_bytes: int) -> int:
     """A padded file is a row of blocks. Most have a round number of bytes or of packets, such as 7 * 1,024 or 5,000."""
     round_block_bytes = math.gcd(size, math.prod(SYNC_AT) * (2 * 3 * 5 * 7) ** 40)  # It may suit every size of packet.
+    buffers = (2**power // packet_bytes * packet_bytes for power in range(16, 24))  # as many packets as fit
+    round_block_bytes = max([round_block_bytes, *(each for each in buffers if size % each == 0)])
     return max(round_block_bytes, SMALL_BLOCK_BYTES, min(size // 10, LARGE_BLOCK_BYTES))
 
 
