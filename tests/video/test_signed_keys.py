@@ -10,6 +10,7 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer
 
 from airfare_video.sources.catalogue import FRESH_S
+from tests.video import home
 from tests.video.home import Home, in_a_loop, origin
 
 PLAYLIST = """#EXTM3U
@@ -22,11 +23,11 @@ PLAYLIST = """#EXTM3U
 
 
 @asynccontextmanager
-async def signing_server():
+async def signing_server(text=PLAYLIST):
     signatures = count()
 
     async def playlist(request):
-        return web.Response(text=PLAYLIST.format(next(signatures)))
+        return web.Response(text=text.format(next(signatures)))
 
     async def any_file(request):
         return web.Response(text=request.query["file"])
@@ -56,6 +57,22 @@ async def test_the_url_of_a_key_cannot_be_changed_to_fetch_another_file(old, new
     async with signing_server() as server, origin(server, Home()) as player:
         key = await key_of_an_earlier_playlist(player)
         assert (await player.get(key.replace(old, new))).status == 404
+
+
+@in_a_loop
+async def test_a_key_is_served_although_the_player_escapes_a_character_of_its_query():
+    async with signing_server(PLAYLIST.replace("={}", "=a|{}")) as server, origin(server, Home()) as player:
+        key = await key_of_an_earlier_playlist(player)
+        assert (await player.get(key.replace("|", "%7C"))).status == 200
+
+
+@in_a_loop
+async def test_a_key_outside_the_origins_folder_is_named_at_its_server():
+    async def playlist(request):
+        return web.Response(text=PLAYLIST.replace("get.php?file=1.key&signature={}", "/keys/1.key"))
+
+    async with home.server(playlist) as server, origin(server + "hls/", Home()) as player:
+        assert f'URI="{server}keys/1.key"' in await (await player.get("/film.m3u8")).text()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-signed-key-was-not-found.md")

@@ -25,6 +25,7 @@ class Viewer:
         self.screen = screen  # its name; empty for all of an address's players that give none
         self.title = title
         self.bid = bid
+        self.bid_on = title  # as it was when the bid was made
         self.chooser = Chooser(forgot_at)
         self.turn = asyncio.Lock()  # held by the one of its downloads that waits at the pacer
         self.has_one_track: dict[bool, bool] = {}
