@@ -176,6 +176,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A home overwrites what its replacement has confirmed](bug-a-home-overwrites-its-replacement.md)
 - [A hop's spare time went stale, and put off a stall](bug-a-hops-spare-time-goes-stale.md)
 - [A household's limits could be passed](bug-a-household-with-many-addresses.md)
+- [A hub's streams stayed in doubt for good, although every neighbour was back](bug-a-hub-stayed-in-doubt.md)
 - [A hung disk raised no alert](bug-a-hung-disk-raised-no-alert.md)
 - [A replica with a hung disk blocked its home for good](bug-a-hung-replica.md)
 - [A joined recording with a clip of slides was refused](bug-a-joined-clip-of-slides-was-refused.md)
@@ -205,6 +206,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A moving stream is its own rival](bug-a-moving-stream-was-its-own-rival.md)
 - [A neighbour's copy counted as read once its namesake's was](bug-a-namesakes-copy-counts-as-read.md)
 - [A neighbour in a crash loop keeps a stream from resuming](bug-a-neighbour-in-a-crash-loop.md)
+- [A GStreamer that was started again got an empty first segment](bug-a-new-gstreamer-got-an-empty-segment.md)
 - [A pause just after a restart abandoned confirmed streams](bug-a-pause-counted-as-abandonment.md)
 - [A slow reader that was paused got a rate that had lapsed](bug-a-paused-reader-got-a-lapsed-rate.md)
 - [A sender that was paused during its start applied an old grant](bug-a-paused-sender-applied-an-old-answer.md)
@@ -245,6 +247,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A preempted stream resumes into the air of a silent rival](bug-a-resumption-beside-a-silent-rival.md)
 - [A retried start undid a stop that only an absent disk had](bug-a-retry-after-abandonment.md)
 - [A retry that two old disks had admitted ran for good](bug-a-retry-ran-for-good.md)
+- [One asker's stop came back with a replica, and ended another asker's stream](bug-a-returning-stop-of-another-asker.md)
 - [A stream that came back preempted a bystander that fitted](bug-a-returning-stream-preempted-a-bystander.md)
 - [A rival history from a rollback won while a second neighbour was down](bug-a-rival-beside-a-dead-neighbour.md)
 - [A rival that had been busy before forgot the last capacity of a link that was down](bug-a-rival-forgot-the-capacity-of-a-link-that-is-down.md)
@@ -265,6 +268,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A second start let the first into an unheard relay's upper layers](bug-a-second-start-lifted-the-wait-for-unheard-layers.md)
 - [The origin dropped a server's request for a password](bug-a-servers-challenge-was-dropped.md)
 - [A key whose URL is signed anew in each playlist got 404](bug-a-signed-key-was-not-found.md)
+- [A film broke off when its manifest's signed URL expired](bug-a-signed-manifest-expired.md)
 - [A relay that has skipped a release does not notice its old neighbour](bug-a-skipped-release-goes-unnoticed.md)
 - [Behind a slow server the first manifest took twice as long](bug-a-slow-servers-first-manifest.md)
 - [A slow stream's queue is longer than 0.1 s](bug-a-slow-streams-long-queue.md)
@@ -314,6 +318,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [Two old disks that had missed a restart lost a stop, or undid a new cap](bug-an-incarnation-used-twice.md)
 - [One invalid name stalled all the streams of a client](bug-an-invalid-name-stalled-a-client.md)
 - [An offloaded burst loses its end](bug-an-offloaded-burst-loses-its-end.md)
+- [A home booked a title's old ladder after its bitrates had changed](bug-an-old-ladder-was-booked.md)
 - [An old stop ended a later stream with the very same request](bug-an-old-stop-ends-a-later-stream.md)
 - [A home whose only voter dies saves nothing](bug-an-only-voter-died.md)
 - [An outvoted voter undid later changes](bug-an-outvoted-voter-won-later.md)
@@ -459,6 +464,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [The picture was late after a long still](bug-the-picture-was-late-after-a-still.md)
 - [Some players got the wrong language](bug-the-wrong-language.md)
 - [A moving stream is thinned to nothing, and never told](bug-thinned-while-moving.md)
+- [Three kinds of HLS title played from their server, and not through the origin](bug-three-hls-titles-gave-no-picture.md)
 - [Three chaos runs were late](bug-three-late-chaos-runs.md)
 - [Three kinds of recording were packed out of step](bug-three-recordings-that-are-packed-out-of-step.md)
 - [The files that take tokens could be read by all](bug-token-files-readable.md)
@@ -478,6 +484,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A proxy on two ports gives one address two streams](bug-two-ports-give-two-streams.md)
 - [A refusal takes just over 10 s when a fade catches two starts](bug-two-starts-in-a-fade.md)
 - [A stream kept running that fitted beside each of two unheard rivals, and not both](bug-two-unheard-rivals.md)
+- [Two players of one title in one home both froze, on an idle mesh](bug-two-unnamed-players-froze.md)
 - [Two chaos runs failed, and were not traced at first](bug-two-untraced-chaos-runs.md)
 - [Chaos runs that are not traced](bug-untraced-chaos-runs.md)
 - [Two relays took the same air although others joined them](bug-upper-layers-beside-an-unheard-relay.md)

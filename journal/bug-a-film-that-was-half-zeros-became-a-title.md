@@ -23,3 +23,6 @@ The tests are `test_a_transport_stream_whose_second_half_is_zeros_makes_no_title
 A half-copied `.ts` file still passes if it is simply shorter, if its zeros could be padding, or if the original begins or ends in the middle of a packet. It then has the same bytes as a recording that was stopped there, so no check can refuse one and take the other. `test_a_transport_stream_that_is_cut_to_half_its_size_makes_no_title` is expected to fail.
 
 **Tests.** `test_a_half_copied_film_makes_no_title_although_its_file_has_its_full_size` and `test_a_whole_film_that_is_padded_with_zeros_makes_a_title` in `tests/video/test_encode.py`.
+
+A tester found that this refused short recordings whose blocks are as many packets as fit in a power of two bytes. Those now count as round (`test_nor_is_a_short_one_whose_blocks_are_the_packets_that_fit_a_buffer`).
+The same tester found that the first advice for dropping the zeros could lose the sound, or fail.

@@ -77,3 +77,16 @@ async def test_it_plays_on_although_the_origin_has_forgotten_its_viewer(title):
         await expire()
         async with origin(url, Home()) as restarted:
             assert (await restarted.get(link, headers=FFMPEG)).status == 200
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-three-hls-titles-gave-no-picture.md")
+@in_a_loop
+async def test_a_title_plays_although_its_server_redirects_its_segments(title):
+    async def answer(request):
+        name = request.match_info["name"]
+        if name.startswith("low-") and not request.query:
+            raise web.HTTPFound(f"/{name}?signature=1")
+        return web.FileResponse(title / name)
+
+    async with server(answer) as url, origin(url, Home()) as player:
+        assert (await player.get("/manifest.mpd.track-auto-1.m4s", headers=FFMPEG)).status == 200

@@ -31,3 +31,13 @@ def test_players_are_counted_by_their_runs_of_segments(numbers, players):
 async def test_each_gets_the_rendition_that_its_part_of_the_grant_carries(title, numbers, rendition):
     async with origin(title, Home()) as player:
         assert [await fetch(player, LINK.format(number)) for number in numbers][-1] == segment(rendition, 8)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-two-unnamed-players-froze.md")
+@in_a_loop
+async def test_the_stream_can_carry_the_lowest_rendition_for_both(title):
+    (title / "ladder.json").write_text("[[500, 40], [520, 75], [540, 90]]")
+    async with origin(title, home := Home()) as player:
+        for number in 4, 1, 5, 2, 6, 3, 7, 4, 8:
+            await fetch(player, LINK.format(number))
+        assert home.running()[-1]["ladder"][-1][0] >= 2 * 500
