@@ -3,7 +3,7 @@
 import asyncio
 import math
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 
 from airfare.model.ladder import Kbps
@@ -25,6 +25,7 @@ class Viewer:
         self.screen = screen  # its name; empty for all of an address's players that give none
         self.title = title
         self.bid = bid
+        self.read_with: Mapping[str, str] | None = None  # the credentials with which its title was last read
         self.bid_on = title  # as it was when the bid was made
         self.chooser = Chooser(forgot_at)
         self.turn = asyncio.Lock()  # held by the one of its downloads that waits at the pacer
