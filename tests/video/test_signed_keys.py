@@ -66,13 +66,15 @@ async def test_a_key_is_served_although_the_player_escapes_a_character_of_its_qu
         assert (await player.get(key.replace("|", "%7C"))).status == 200
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-three-hls-titles-gave-no-picture.md")
 @in_a_loop
-async def test_a_key_outside_the_origins_folder_is_named_at_its_server():
+async def test_a_key_outside_the_origins_folder_can_be_fetched():
     async def playlist(request):
         return web.Response(text=PLAYLIST.replace("get.php?file=1.key&signature={}", "/keys/1.key"))
 
     async with home.server(playlist) as server, origin(server + "hls/", Home()) as player:
-        assert f'URI="{server}keys/1.key"' in await (await player.get("/film.m3u8")).text()
+        key = re.search('URI="(.*?)"', await (await player.get("/film.m3u8")).text())[1]
+        assert key.startswith(server) or (await player.get(key)).status == 200
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-signed-key-was-not-found.md")

@@ -69,6 +69,14 @@ async def test_it_cannot_be_opened_again_nor_played_by_another_screen(title):
             assert (await player.get(url, headers=FFMPEG)).status == 403
 
 
+@in_a_loop
+async def test_nor_by_a_player_with_other_credentials(title):
+    async with expiring(title) as (player, expire, _):
+        link = await last_segment(player)
+        await expire()
+        assert (await player.get(link, headers=FFMPEG | {"Authorization": "Basic other"})).status == 403
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-signed-manifest-expired.md")
 @in_a_loop
 async def test_it_plays_on_although_the_origin_has_forgotten_its_viewer(title):

@@ -257,3 +257,31 @@ async def test_the_cache_stays_within_its_size_by_dropping_the_oldest():
         assert await cache.download(number, partial(opener, number)).whole() == bytes([number]) * 100
         assert cache.size <= 500
     assert [number for number in range(20) if cache.get(number)] == [15, 16, 17, 18, 19]
+
+
+PLAYLIST = "/manifest.mpd.track-auto.m3u8"
+
+
+@in_a_loop
+async def test_a_player_that_is_watching_from_the_town_stays_there_when_the_village_is_up(channel, monkeypatch):
+    async with valley(channel) as it:
+        await until_the_village_is(True, it)
+        watching, new = {"X-Forwarded-For": "10.1.0.1"}, {"X-Forwarded-For": "10.1.0.2"}
+        with monkeypatch.context() as village_is_down:
+            village_is_down.setattr(villages.Villages, "nearest", lambda *_: None)
+            await fetch(it.player, "/manifest.auto.m3u8", headers=watching)
+        answers = [await it.player.get(PLAYLIST, headers=house, allow_redirects=False) for house in (watching, new)]
+        assert [answer.status for answer in answers] == [200, 307]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-village-ended-the-video.md")
+@in_a_loop
+async def test_a_player_that_is_watching_from_the_village_stays_there_when_the_event_ends(channel):
+    async with valley(channel) as it:
+        await until_the_village_is(True, it)
+        await it.tune_in("10.1.0.1")
+        (channel / "manifest.mpd").write_text(MANIFEST.format(type="static"))
+        refresh = partial(it.villager.get, PLAYLIST, headers={"X-Forwarded-For": "10.1.0.1"}, allow_redirects=False)
+        while (answer := await refresh()).status == 200 and "ENDLIST" not in await answer.text():
+            await asyncio.sleep(0.1)
+        assert answer.status == 200

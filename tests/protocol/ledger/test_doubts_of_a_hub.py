@@ -26,3 +26,12 @@ def test_so_it_does_if_more_were_absent_than_a_doubt_can_name():
     links = [link(f"h{name}", 50 - n) for n, name in enumerate(names)]
     simulation = play(mesh(links, start(1, "hi", "news"), *faults, duration_s=back_at + 20))
     assert listing(simulation, back_at + 10) == {"news": None}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-hub-stayed-in-doubt.md")
+def test_so_it_does_if_its_three_replicas_were_absent():
+    names, back_at = "ijklmnopqrstu", 21 + ABANDON_AFTER_S + 10
+    faults = *crash(20, "hijk"), Restart(21, "h", "empty"), *restart(back_at, "ijk")
+    links = [link(f"h{name}", 50 - n) for n, name in enumerate(names)]
+    simulation = play(mesh(links, start(1, "hp", "news"), *faults, duration_s=back_at + 20))
+    assert listing(simulation, back_at + 10) == {"news": None}

@@ -11,7 +11,7 @@ FIRST = stream.Stream("news", "x", ((500, 50.0),), 1.0)
 SECOND = stream.Stream("news", "y", ((800, 50.0), (2000, 70.0)), 2.0)
 
 
-def listing_after(second, z_dies_at=21.5):
+def listing_after(second, z_dies_at=21.5, stop_names=1):
     faults = *crash(19.9, "xy"), *crash(z_dies_at, "z"), *crash(21.5, "h"), *restart(23, "hxy"), *restart(55, "z")
     simulation = play(star("xyz", start(1, "hx", "warm"), *faults, duration_s=80))
     home = simulation.hosts["h"]
@@ -19,7 +19,7 @@ def listing_after(second, z_dies_at=21.5):
     before = dict(home.disk.saved)
     home.ask(stream.Start(FIRST, asker=1), lambda _: None)
     simulation.run_until(20.2)
-    home.ask(stream.Stop("news", asker=1), lambda _: None)
+    home.ask(stream.Stop("news", asker=stop_names), lambda _: None)
     simulation.run_until(22)
     home.disk._keep(22, before)  # The stop never reached the home's own disk.
     simulation.run_until(45)
@@ -31,6 +31,10 @@ def listing_after(second, z_dies_at=21.5):
 @pytest.mark.parametrize("z_dies_at", [19.5, 21.5], ids=["control", "z has the stop"])
 def test_the_stop_of_one_asker_that_a_replica_brings_back_leaves_the_stream_of_another(z_dies_at):
     assert "news" in listing_after(SECOND, z_dies_at)
+
+
+def test_a_stop_that_named_no_asker_ends_it():
+    assert "news" not in listing_after(SECOND, stop_names=None)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-returning-stop-of-another-asker.md")

@@ -8,7 +8,7 @@ from airfare.model import stream
 from airfare.model.stream import Result
 from airfare.protocol.constants import REMEMBER_S
 from airfare.protocol.ledger.history import _bit_of
-from airfare_lab.scenario import Crash, Restart
+from airfare_lab.scenario import Crash, Pause, Restart, Resume
 from airfare_lab.simulator import Simulation
 from tests.protocol.ledger.stars import backups, crash, listing, restart, restore
 from tests.protocol.ledger.test_backups_from_before_the_upgrade import as_of_1_0_0
@@ -57,3 +57,7 @@ def test_a_forgotten_stop_holds_if_the_spare_had_the_stream():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-start-of-1-0-0-has-no-date.md")
 def test_a_stream_that_the_spare_never_had_goes_on_although_the_home_has_restarted_between_the_merges():
     assert "cam" in merged_twice(BEFORE_THE_START, LIKE_CAM, Crash(200, "h"), Restart(201, "h"))
+
+
+def test_it_goes_on_although_the_home_has_paused_between_the_merges():
+    assert "cam" in merged_twice(BEFORE_THE_START, LIKE_CAM, Pause(200, "h"), Resume(215, "h"))
