@@ -300,6 +300,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [A link that carried only unicasts was given up after 40 s](bug-a-twin-link-without-multicasts.md)
 - [A home issued a version below one that its sender had seen](bug-a-version-below-the-senders.md)
 - [A village asked for its better copy before that was listed](bug-a-village-asked-too-soon.md)
+- [A village's origin came up, and ended the video of those who were watching](bug-a-village-ended-the-video.md)
 - [A village turned the town's answers into wrong ones](bug-a-village-garbles-the-towns-answers.md)
 - [A village played the earlier broadcast](bug-a-village-plays-the-earlier-broadcast.md)
 - [A village gave 502 once routing had withdrawn the path to its town](bug-a-village-with-no-route-gave-502.md)
@@ -394,6 +395,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [Marks are lost for some seconds when a bridged radio's address changes](bug-marks-are-lost-when-a-radio-is-replaced.md)
 - [Missing rules were neither reported nor made again](bug-missing-rules.md)
 - [A home that was killed just after it gained neighbours waited for a dead one](bug-new-voters-had-no-vote.md)
+- [A rival was raised too soon when the news of a restart was held up](bug-news-of-a-restart-was-held-up.md)
 - [nginx held a follower's grants back](bug-nginx-held-grants-back.md)
 - [The recipe for nginx counted all IPv4 homes as one](bug-nginx-joins-ipv4-homes.md)
 - [A player cannot seek in a plain `.ts` recording](bug-no-seeking-in-a-plain-ts-file.md)

@@ -13,3 +13,5 @@ A seat keeps starts out, but not upper layers.
 **Cost.** Beyond a relay that has restarted, the air of those base layers is free up to 1.8 s later.
 
 **Test.** `test_it_is_not_raised_into_their_air_when_a_relay_before_it_restarts_at_once`, in `tests/protocol/test_raises_after_a_restart.py`. It adds up the senders' rates itself, since the audit still does not count a stream whose path has broken.
+
+A tester of the core found a worse form at the same time: a preempted stream resumed into that air, and the link was at 178% for 0.3 s. The same fix ends that (`tests/protocol/test_resumptions_after_a_restart.py`).

@@ -11,7 +11,7 @@ When the replica booted, that stream was stopped for good.
 
 **Test.** `test_the_stop_of_one_asker_that_a_replica_brings_back_leaves_the_stream_of_another`, in `tests/protocol/ledger/test_returning_stops_of_askers.py`.
 
-**Where the fix fails.** The record does not say whether the stop named its asker, and that would take a new saved field. So both of these are left:
+**What that broke.** A tester of the fix showed that a plain stop, which had cancelled one asker's start, no longer ended another asker's retry that two old disks had let run. Such a stop now saves no asker (`test_a_stop_that_named_no_asker_ends_it`).
+That costs the first asker's own later stop its `ok`: it gets `conflict`, as after any stop of an unknown name.
 
-- Another asker's stream with the same body is still stopped (`test_so_it_does_if_both_asked_for_the_same_stream`, an expected failure).
-- A plain stop that cancelled one asker's start no longer ends another asker's different start, if that was taken while two old disks hid the stop. It did before. That is so of a plain stop of an admitted stream too.
+**What is left.** Another asker's stream with the same body is still stopped (`test_so_it_does_if_both_asked_for_the_same_stream`, an expected failure). A record of an admitted stream does not say whether its stop named an asker, and a restarted program's retry has the same body and another asker.

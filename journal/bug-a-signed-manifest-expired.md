@@ -6,10 +6,12 @@
 
 **Cause.** For a player with one track, the origin reads the manifest again for each segment, under the first URL. It passed the server's 403 on.
 
-**Fix.** If the server turns down a manifest whose URL has a query, a screen that has opened that very URL goes on with what was read last. The server still judges each playlist and segment.
+**Fix.** If the server turns down a manifest whose URL has a query, a screen that has opened that very URL, with the same credentials, goes on with what was read last. The server still judges each playlist and segment.
 The manifest itself cannot be opened again, and one that players refresh is never kept.
 
-**Cost.** A server that revokes only the manifest's URL no longer ends a film that is playing, as it does not without the origin.
+**Cost.** A server that revokes only the manifest's URL no longer ends a film that is playing, as it does not without the origin. That screen can also still fetch the playlists of its tracks, for as long as the origin remembers it.
+
+**What failed.** The first version ignored credentials. A tester showed that a player at the same address with no password could then watch, if the server guarded only the manifest.
 
 **Tests.** `tests/video/test_signed_manifests.py`.
 

@@ -47,3 +47,5 @@ Eight of the streams that it saves, in all, lack their last cap. A first version
 **Cost.** Those stops. With three histories, a spare that never had the stream is merged, and another has stopped it. The stop had held only by way of the first spare's terms, through the rule that also stopped live streams.
 
 **Left to try.** A new saved field for the note would carry it over a restart. That is a change of format.
+
+A tester of that note showed that a pause of the home dropped it. It is now taken over with the rest (`test_it_goes_on_although_the_home_has_paused_between_the_merges`).

@@ -18,4 +18,8 @@ The fix stays, because that needs one more event than the overload did, and harm
 - If only the link's receiver hears the two, its echo carries just one roster.
 - If only the other ends of the rivals' links hear each other, neither advertisement need show that.
 
-Rosters are judged in pairs, so three unheard rivals are not added up.
+**What a tester of the fix found,** on real processes. In 696 random simulated runs it cut the overloads from 123 to 73, and five runs gained a preemption, of which at least two were needless. The tests are in `tests/protocol/test_two_unheard_rivals.py`.
+
+- The sums of a long roster were left out if its author had the lower tag. The two rosters are now joined in both orders.
+- **New, and open:** the needless preemption also comes if the two parted up to a few seconds before the loss. And one rival's dip, though over, can be added to the other's fade, which preempts a stream for about 1.5 s.
+- **As before, and open:** the overload stays if the two rivals lose each other's datagrams too, if the guard restarts during the loss, or if it takes three rivals.

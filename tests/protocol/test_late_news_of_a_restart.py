@@ -26,3 +26,14 @@ def test_a_restart_or_a_pause_alone_overloads_nothing():
 
 def test_no_rival_is_raised_into_a_restarted_relays_air_although_the_hop_before_it_pauses():
     assert most_kbps(*RESTART, *PAUSE) <= 10_450
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-news-of-a-restart-was-held-up.md")
+def test_nor_does_a_preempted_one_resume_into_it():
+    fading = (0, 22), (8, 11)
+    links = [link(ends, channel=n) for n, ends in enumerate(["ab", "bc", "cx"], 2)]
+    links += link("xf", fading), link("fg", fading)
+    starts = start(0, "af", "far", "big", priority=1), start(4, "fg", "near", "big")
+    lines = Simulation(mesh(links, *starts, *RESTART, *PAUSE, ladders={"big": ((8000, 50.0),)}, duration_s=25)).finish()
+    stalled_at = next(rate.t for rate in rates(lines, "far") if rate.t > 12 and not rate.kbps)
+    assert not any(rate.kbps for rate in rates(lines, "near") if 11 < rate.t < stalled_at)
