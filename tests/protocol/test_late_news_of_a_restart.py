@@ -1,5 +1,7 @@
 """A relay comes back at once, and the news of it is held up on its way to the senders."""
 
+import pytest
+
 from airfare_lab.scenario import Crash, Pause, Restart, Resume
 from airfare_lab.simulator import Simulation
 from tests.protocol.meshes import link, mesh, rates, start
