@@ -462,6 +462,7 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [The origin hung as it ended](bug-the-origin-hangs-as-it-ends.md)
 - [The origin showed a private video, and a password](bug-the-origin-shows-too-much.md)
 - [A paced interface sends faster than its radio](bug-the-pace-is-faster-than-the-radio.md)
+- [The packager misreads a film's length, or finds none](bug-the-packager-misreads-a-length.md)
 - [The packager took the first sound track, and not the default](bug-the-packager-took-the-first-sound.md)
 - [The picture was late after a long still](bug-the-picture-was-late-after-a-still.md)
 - [Some players got the wrong language](bug-the-wrong-language.md)

@@ -12,4 +12,4 @@ A first try left out the neighbours with no copy at all, and changed nothing, si
 **Test.** `test_a_hub_that_lost_its_disk_resumes_its_streams_when_its_last_neighbour_is_back`, in `tests/protocol/ledger/test_doubts_of_a_hub.py`.
 
 **What is left.** If over 12 are absent or hold anything else, the doubt still ends only with a stop or `--trust-disk` (`test_so_it_does_if_more_were_absent_than_a_doubt_can_name`, an expected failure). More names would not fit in a datagram.
-A tester of the fix showed the same if the three replicas are the absent ones, since every redirect is then later than the recovered copy (`test_so_it_does_if_its_three_replicas_were_absent`, an expected failure). Leaving those out too has not been tried.
+Two testers showed the same if the three replicas are the absent ones, since every redirect is then later than the recovered copy (`test_so_it_does_if_its_three_replicas_were_absent`, an expected failure). Leaving those out too has not been tried.

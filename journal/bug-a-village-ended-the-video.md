@@ -6,10 +6,10 @@
 
 **Cause.** The town redirected their next refresh to the village. The village's own stream was refused, since those viewers' streams filled the path, so it answered 503. GStreamer also loses its place when its segments change their host.
 
-**Fix.** The town no longer redirects the playlist of a track for a screen that is watching that title there.
+**What was tried, and undone.** The town kept every player that was watching there. Those three then played on. But a tester showed that their streams kept the village's out for as long as they watched, so that every newcomer got 503.
+On a wider path, a later fade preempted the village's stream, as the youngest, and froze all its viewers. That is worse than the bug, which ends a few viewers once, and lets them open the channel again.
+A fix would have to release a viewer's stream as it redirects that viewer, and have the village hold its requests meanwhile.
 
-**Cost.** Those viewers keep a stream each until they open the channel again, and the village's stream may have no room until then.
+**Test.** `test_a_player_that_is_watching_from_the_town_is_not_sent_to_a_village_with_no_stream`, in `tests/video/test_village.py`, is an expected failure.
 
-**Test.** `test_a_player_that_is_watching_from_the_town_stays_there_when_the_village_is_up`, in `tests/video/test_village.py`.
-
-**What is left.** The same happens the other way when an event ends, since a village serves only what is live. GStreamer then loses the last 10 s, and hangs. No fix has been tried (`test_a_player_that_is_watching_from_the_village_stays_there_when_the_event_ends`, an expected failure).
+**The end of an event.** The same happens the other way when an event ends, since a village serves only what is live. GStreamer then loses the last 10 s, and hangs. No fix has been tried (`test_a_player_that_is_watching_from_the_village_stays_there_when_the_event_ends`, an expected failure).

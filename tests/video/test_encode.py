@@ -263,3 +263,16 @@ def test_the_last_slide_of_a_talk_is_held_for_as_long_as_the_sound_lasts(tmp_pat
     tracks = read_title(pack(tmp_path / "talk.webm")).tracks
     lengths_s = [sum(each.duration_s for each in track.playlist(0).segments) for track in tracks]
     assert lengths_s == pytest.approx([12, 12], abs=0.5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-the-packager-misreads-a-length.md")
+def test_a_tag_is_not_taken_for_the_films_length(tmp_path):
+    tag = "comment=Duration: 00:00:01.00"
+    ffmpeg.run(["-f", "lavfi", "-i", "testsrc2=s=64x36:d=3", "-metadata", tag, str(video := tmp_path / "film.mp4")])
+    assert ffmpeg.probe(video).duration_s == pytest.approx(3)
+
+
+@pytest.mark.xfail(strict=True, raises=VideoError, reason="see journal/bug-the-packager-misreads-a-length.md")
+def test_a_webm_that_states_no_length_is_read(tmp_path):
+    ffmpeg.run(["-f", "lavfi", "-i", "testsrc2=s=64x36:d=1", "-live", "1", str(video := tmp_path / "film.webm")])
+    assert ffmpeg.probe(video).duration_s == pytest.approx(1, abs=0.1)
