@@ -15,3 +15,4 @@
 **Test.** `test_no_rival_is_raised_into_a_restarted_relays_air_although_the_hop_before_it_pauses`, in `tests/protocol/test_late_news_of_a_restart.py`.
 
 **What is left.** Base layers keep the shorter wait, so a preempted stream can still resume too soon (`test_nor_does_a_preempted_one_resume_into_it`, an expected failure).
+A tester saw 160% for 0.3 s, in 3 of 6 trials, as before the fix. The longer wait for all layers had ended that. Holding resumptions for that long, and not starts, has not been tried.
