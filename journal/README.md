@@ -125,6 +125,7 @@ older ones use older names, and their figures are of the commits that they name.
 Each entry tells how a bug showed, its cause, the fix or the attempts that failed, and its test. [The known issues](../README.md#known-issues) say which are still open.
 It also says who found the bug. "The survey of `60a44b9`" is the reading and testing of that commit, with which the work on 1.1.0 began.
 
+- [In a half-upgraded mesh, a relay of 1.0.0 squeezes a start in after a power cut](bug-1-0-0-squeezes-a-start-in-after-a-power-cut.md)
 - [A backup from before the upgrade lost confirmed changes](bug-a-backup-from-before-the-upgrade.md)
 - [After a rollback, one old disk overruled its own later history](bug-a-branch-dropped-by-a-rollback.md)
 - [A broken body filled a server's memory](bug-a-broken-body-fills-the-memory.md)
