@@ -7,7 +7,7 @@ import pytest
 from airfare.protocol.constants import MAX_CLAIMS
 from airfare_lab.audit import Audit
 from airfare_lab.simulator import Simulation
-from tests.protocol.meshes import link, mesh, start
+from tests.protocol.meshes import kept_promises, link, mesh, start
 
 FILM = (500, 55.0), (1000, 70.0), (2000, 82.0), (4000, 91.0), (8000, 96.0)
 THREE_KINDS = {
@@ -59,7 +59,9 @@ def test_a_deal_among_long_and_short_ladders_comes_within_5_percent():
 
 def test_eighty_streams_that_are_each_small_beside_the_rest_come_within_5_percent():
     starts = [start(n / 40, "ab", f"s{n}", "news") for n in range(80)]
-    assert share_of_the_optimum(mesh([link("ab", 120)], *starts, duration_s=40)) >= 0.95
+    scenario = mesh([link("ab", 120)], *starts, duration_s=40)
+    kept_promises(scenario)
+    assert share_of_the_optimum(scenario) >= 0.95
 
 
 def test_a_trunk_with_more_streams_than_a_register_holds_comes_within_5_percent_although_they_have_three_homes():

@@ -73,6 +73,11 @@ def test_so_is_that_of_one_which_was_refused_at_the_last_moment():
     assert (first.result, second.result, second.t < 12) == (Result.REFUSED, Result.OK, True)
 
 
+def test_a_start_with_its_usual_patience_outlasts_a_short_break_and_the_second_is_refused_in_time():
+    first, second = beyond_a_break(1.1, 2, Restart(6.5, "b"))
+    assert (first.result, second.result, second.t < 11) == (Result.OK, Result.REFUSED, True)
+
+
 @pytest.mark.parametrize("broken_at", [1.0, 5], ids=["while it applies", "while it runs"])
 def test_a_seat_beyond_a_break_is_freed_when_its_stream_is_seen_on_another_route(broken_at):
     links = [link("ab", ((0, 40), (broken_at, 0)), channel=2), link("bd", 0.8), link("ac", cost=2, channel=3), "cd"]

@@ -1,4 +1,7 @@
-"""A run in which a start is late never passes. It is an expected failure, if it is listed and within the new bound."""
+"""A run in which a start is late, or a home waits for the dead, never passes.
+
+It is an expected failure, if it is listed and within the new bound.
+"""
 
 import math
 import re
@@ -8,7 +11,7 @@ import pytest
 LATE = pytest.mark.xfail(
     strict=True,
     raises=TimeoutError,
-    reason="a start waits beside a silent or restarted relay: journal/bug-silent-neighbours.md",
+    reason="a request waits for a dead, silent or restarted relay: journal/bug-silent-neighbours.md",
 )
 
 
@@ -25,8 +28,8 @@ def check_promises(outcome, most_s=math.inf):
     assert not outcome.broken, outcome.describe()
     waits_s = [float(seconds) for late in outcome.late for seconds in re.findall(r" for ([\d.]+) s", late.what)]
     assert max(waits_s, default=0) <= most_s, outcome.describe()
-    if outcome.late:
-        raise TimeoutError(outcome.late[0].what)
+    if slow := outcome.late or outcome.waiting:
+        raise TimeoutError(slow[0].what)
 
 
 def breaches_within(outcome, **most_s):

@@ -23,7 +23,7 @@ def first_failure(promise):
 def test_a_fixed_batch_keeps_its_promises(seed):
     outcome = run(seed)
     scenario.check(outcome.scenario)
-    check_promises(outcome)
+    check_promises(outcome, most_s=30)
 
 
 @pytest.mark.parametrize("seed", range(trunks.FIRST_SEED, trunks.FIRST_SEED + 8))

@@ -7,8 +7,9 @@ from msgspec.structs import replace
 
 from airfare_lab.chaos import replay
 from airfare_lab.chaos.trial import load_trial
-from airfare_lab.scenario import StreamEvent
+from airfare_lab.scenario import Restart, Start, StreamEvent
 from tests.lab.chaos.lateness import breaches_within, check_promises, expect_late
+from tests.protocol.meshes import replies
 
 DIPS_FOR_LATE_STARTS = Path(__file__).with_name("trials") / "5700141.trial.json"
 TAKING_TURNS = Path(__file__).with_name("trials") / "204802810.trial.json"
@@ -17,12 +18,22 @@ TRIALS = sorted(set(Path(__file__).with_name("trials").glob("*.trial.json")) - T
 BESIDE_DEAD_RELAYS = "52001368.", "606600613."
 WITH_A_LATE_START = {52001368, 606600613, 606800014, 910504773, 911405481}
 WITH_A_LATE_START |= {606902353, 607601413}  # see journal/bug-streams-counted-twice.md
+WITH_A_LATE_START |= {62001377}  # see journal/bug-news-of-a-restart-was-held-up.md
+WITH_A_LATE_START |= {910502976, 28001870, 45100081}  # see journal/bug-going-on-without-the-replicas.md
 """A replay is exact, but a change to the protocol's datagrams can tip a run into this list or out of it."""
 
 
 @pytest.mark.parametrize("path", expect_late(TRIALS, WITH_A_LATE_START, lambda path: int(path.name.partition(".")[0])))
 def test_a_run_that_once_failed_keeps_its_promises(path):
     check_promises(replay(load_trial(path)), most_s=45 if path.name.startswith(BESIDE_DEAD_RELAYS) else 30)
+
+
+def test_starts_that_have_piled_up_are_all_answered_within_20_s_of_the_last_restart():
+    outcome = replay(load_trial(Path(__file__).with_name("trials") / "62001377.trial.json"))
+    events, answers = outcome.scenario.events, replies(outcome.lines)
+    restarted_at = max(each.t for each in events if isinstance(each, Restart))
+    in_time = {reply.event for reply in answers if reply.t <= restarted_at + 20}
+    assert {n for n, each in enumerate(events) if isinstance(each, Start) and each.t <= restarted_at} <= in_time
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-streams-counted-twice.md")
