@@ -91,6 +91,52 @@ This table is of the ninth round. [The list of promises](../docs/promise-list.md
 | The library drops older grants | not checked | these clients are their own; what they are sent is checked |
 | Changes of hearing, jumping clocks, over 5% loss, 1,000 relays, bounded tables, 4,096 followers, forgetting after ten minutes or 512 sessions | not checked | left to chaos, the benchmarks and the other tests |
 
+## All the runs at `32d8d91`
+
+Someone who wrote none of the code played all 170 runs once, with seed 201273, 48 at a time on 32 cores, which were 60% busy. No check was changed, and no run was repeated. The last change of code is `c8f6939`.
+**The host stole 1.3% of the time, and 10% in the first half minute.** For the first four minutes the cores were about 90% busy, with a load of up to 177. The clients ran up to 0.6 s late, and 1.9 s in the floods, so lateness of under a second proves little.
+The runs had 176,180 requests, 1,598 faults and 97 lost disks. **The check still fails:** 106 kept every promise, 55 were only late, none hung, and 9 had a wrong answer.
+
+| runs | what was wrong | known issue |
+| --- | --- | --- |
+| `two-old-disks-and-the-right-one-off`, `-long-off`, `two-old-disks-after-a-rollback`, `start-again-after-two-old-disks` | A stop and a cap were undone, and a start was not listed, while the right disk was off. | [Two old disks](../README.md#saved-changes) |
+| `late-cap-with-no-number` | It undid a later cap. | [A request with no number](../README.md#requests-and-the-library) |
+| `start-beside-a-loss-of-90-s`, `upper-layers-in-a-long-loss` | A squeezed start, preemptions when the loss ended, and groups at 125% and up to 160%. | [A long loss of datagrams](../README.md#admission) |
+| `flood-of-marked-packets` | Other traffic got 4.7%, and not 5%. | [A link that streams fill](../README.md#rooftops-and-the-gate) |
+| `largest-ledger` | A relay took 214 MB. | [The largest ledger](../README.md#saved-changes) |
+
+All nine were wrong at `d161da7` too, and **no wrong answer is new.** The tenth of that pass, `any-fault`, is now only late. It drew other faults, so that says little about [its fix](bug-a-raise-just-after-a-restart.md).
+Of the other verdicts, `faults-that-overlap` is now kept, and `harsh-air`, `live-channel-in-a-village` and `member-who-floods` are now late.
+
+`upgrade-from-the-last-release`, which begins with the real 1.0.0, `rolling-upgrade` and `rollbacks-at-an-ok` had no wrong answer in 25,945 requests. Their starts were up to 12, 31 and 11 s late, and their stalls came within 3 s.
+
+Most lateness was again of starts around faults, and of streams whose restarted home waited for a neighbour. These cases were worse than at `d161da7`. One pass cannot tell whether the crowded cores, the draws or the last fixes are to blame.
+
+| run | what was late | what the record tells |
+| --- | --- | --- |
+| `member-who-floods` | The stream to the flooding member stalled, and **had not resumed when the run ended, 119 s later.** | **New, and untraced.** That member ran 1.7 s late, and the home 0.9 s. The home's other stream was back in 2 s, and its memory stopped growing. |
+| `slow-processors` | After a fade, a group stayed over 95% for 3.2 s, at up to 103%. | **New, and untraced.** The faded link's relay had 15% of a crowded core. The known issues have late stalls and starts there, but no late cut. |
+| `flood-ahead-of-a-cut` | New streams stalled for up to 178 s, older ones for 33 s, and a start waited for 221 s. At `d161da7` none stalled, and starts waited for 54 s. | The slow relay ran up to 1.5 s late, so it is [the known issue of starved relays](../README.md#stalls-busy-relays-and-the-api). |
+| `busy-home-pauses` | Streams stalled for up to 32 s while the 3,500 were being started, before any fault. | Their followers gave up on a silent home, which is the same known issue. |
+| `crashes-in-a-row` | A stall took 3.46 s after three crashes on seven hops. Every other run reported its stalls within 3 s. | It came while the host stole 10%, and the known issues allow starved relays 4.5 s. |
+| `crashes-in-a-row`, `asked-again` | Starts waited for 81 and 79 s. | Relays crashed every few seconds meanwhile. The known issues give up to a minute for one death. Not traced further. |
+| `live-channel-in-a-village` | A village's power cut was noticed after 5.11 s, and not 5. | That is within the noise of this pass. |
+
+### Changes to tests since `cceacff`
+
+The same reader compared each change to an existing test with what it replaced.
+
+| change | verdict |
+| --- | --- |
+| Three expected failures became plain tests: the raise after a restart, two unheard rivals, and a transport stream that is half zeros. | Stricter. Their bodies are unchanged. |
+| A chaos run in which a request waits for dead relays no longer passes. The fixed batch has a bound of 30 s. The 80 small streams are audited again. The unsaved starts beside dead replicas name their exception, and have a twin at 24 s. The seat at a break has a twin with nothing patched. | Stricter. |
+| Saved runs 910502976, 28001870 and 45100081 are expected failures, since they have such waits. | Honest, but **they have no bound,** and their mark would now also hide a late start. They still fail on any other broken promise. |
+| Saved run 62001377 is an expected failure, beside a test at 20 s from the last restart. | **Looser.** Its last start was answered 8.9 s after that restart at `0992d98`, and 19.0 s after it at `f0a884a`. The run itself is unchanged, and the twin is its only bound, since its breaches give no time. [The fix](bug-news-of-a-restart-was-held-up.md) ends a wrong answer and its cost is recorded, but no right answer is known to need that wait. So this is an open bug that a fix caused. |
+| The other changes | They only add tests, or a parameter whose default is the old value. |
+
+Two things that an earlier reader found looser are not restored. The gate's test of an evening [caps its streams](bug-the-pace-is-faster-than-the-radio.md) before it measures other traffic, and its old form, which failed, is no expected failure.
+And 117 of the 120 seeds of the fixed chaos batch have other workloads than at `60a44b9`.
+
 ## All the runs at `d161da7`
 
 Someone who wrote none of the code played all 170 runs once, with seed 99862, 48 at a time on 32 cores, which were 54% busy. No check was changed.
