@@ -88,6 +88,12 @@ def test_a_start_that_was_shown_before_a_power_cut_is_answered_although_the_air_
     assert not outcome.broken, outcome.describe()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-listed-and-then-refused.md")
+def test_a_start_that_was_shown_after_its_homes_crash_is_answered_although_it_gets_no_air():
+    outcome = replay(load_trial(Path(__file__).with_name("starts-with-no-room") / "440000483.trial.json"))
+    assert not breaches_within(outcome, answer=None, recovery=None)
+
+
 def test_utility_is_near_the_optimum_while_a_cap_waits_for_a_dead_replica():
     outcome = replay(load_trial(Path(__file__).with_name("caps-that-wait") / "3220657.trial.json"))
     if outcome.broken.keys() - {"optimum"}:
