@@ -11,7 +11,7 @@
 **What failed.** A wait that was 0.54 s longer for all layers was too short in the simulator. One that was a second longer for all layers was enough, but four saved runs became late, and in one of them starts waited for over 35 s.
 
 **Cost.** Beside a restarted relay that had streams, raises come about a second later.
-And in the saved run 62001377, the starts that had piled up are now answered up to 19.3 s after the last restart, so that it has become an expected failure, beside a test at 20 s. Starts do not wait for upper layers, so no right answer is known to need that time.
+And in the saved run 62001377, the starts that had piled up are now answered up to 19 s after the last restart, so that it has become an expected failure, beside a test at 20 s. Starts do not wait for upper layers, so no right answer is known to need that time.
 Such runs tip at any change: the fix before made two others late, and this one made them timely again.
 
 **Test.** `test_no_rival_is_raised_into_a_restarted_relays_air_although_the_hop_before_it_pauses`, in `tests/protocol/test_late_news_of_a_restart.py`.

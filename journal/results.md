@@ -2,6 +2,65 @@
 
 ## Toward 1.1.0
 
+These are of the last round of fixes since `60a44b9`. Its last change of code is `c8f69391`, and each figure is of that code unless it names another commit. **Confirmed changes can still be lost in rare cases, and many promises are still broken.**
+
+| check | result |
+| --- | --- |
+| [`make outside`](independent-check.md): 170 runs, 176,180 requests, 1,598 faults; 1.3% stolen | **It fails.** 106 runs kept every promise, 55 were late, none hung, and 9 had a wrong answer, all of them known issues. Five of those missed or undid a confirmed change, after two old disks or by a cap with no number |
+| [The 104 promises](../docs/promise-list.md) | 42 wrong, 22 late, 39 held in whole or in part, and 1 not checked |
+| A rolling upgrade from the real 1.0.0 under load, and rollbacks | No wrong answer, but starts were up to 31 s late. A tester found that a relay which still runs 1.0.0 [can squeeze a start in](bug-1-0-0-squeezes-a-start-in-after-a-power-cut.md) |
+| Testers, on real processes | Three made 14 reports at `cceacff`, one of them of a confirmed stream that was stopped. Six testers of fixes made 19 more, of which nine were regressions. Six of those were mended or undone, and three stay as the price of their fixes |
+| 1,000 fresh chaos runs, **where 50,000 were wanted** | Two failed, both by known issues: a dip before a late start, and a shown start that got no answer for 95 s. Both are saved as tests. 19 had a late start, and 8 waited for dead relays |
+| 1,000 fresh busy trunks | All kept every promise |
+| 2,000 long outages of the ledger | **One was wrong,** as at `cceacff`: after two empty disks, a stream that had stopped was reported so under a lower version, which is a known issue. None lost a change |
+| `make verify` | 887 cases and 49 million states pass. **They do not model the merge of two histories** |
+| `make mutants` | It first failed, since three checks outran its limit of 60 s unmutated. At 300 s, 10 of 1,527 survived. With more tests, all the mutants of those two files die. The whole has not been run again |
+| `make hwsim`, `make deb`, and `make deb-test` for amd64 and arm64 | All pass. The packages were of `f0a884a`, which differs by one rule of the origin |
+| `test_valley.py` as six copies on four cores, at `f0a884a` | 30 of 30 |
+| A home on 30% of a core, with 1,000 starts | No stall in five runs of five. But 56 to 632 of the 1,194 answers took over 10 s, on a machine that had other work |
+| `make players`, on eight cores; 2% stolen | **It fails.** 50 cases passed, 13 failed as they do from nginx, and 3 live ones froze too long, in VLC and ffplay. At `cceacff` that was 53, 10 and 3 |
+| `make demo` and the tutorial, from a fresh clone at `cceacff` | Both worked as written |
+| Simulated, on seed 44 | Neither `evening` nor `faults` broke a promise. Their pictures are 0.960 and 0.911, where they were 0.975 and 0.947 at `60a44b9`. Mean control traffic is 11.5 and 17.2 kbps, where it was 7.1 and 11.0. The slowest 1% of starts take 3.7 and 3.3 s, as before |
+
+Real relays on a quiet machine, with each run's late starts, its picture and the stolen time. `faults` has a partition and a power cut. No answer was wrong, but **six of the nine runs fail by lateness.** The worst, on seed 7102, is not traced.
+
+| | seed 44 | seed 7101 | seed 7102 |
+| --- | --- | --- | --- |
+| `thousand` | 10 late; 0.873; 0.1% | 8 late; 0.869; 0.0% | 90 late; 0.803; 1.1% |
+| `gateway` | all kept; 0.902; 0.5% | all kept; 0.884; 0.0% | all kept; 0.903; 0.0% |
+| `faults` | 1 late; 0.908; 0.0% | 1 late; 0.900; 0.1% | 2 late; 0.888; 0.1% |
+
+### What is open
+
+[The known issues](../README.md#known-issues) have every open bug, and [the journal](README.md#bugs) has the attempts. The worst:
+
+- **Lost or undone changes.** Two old disks, while the right one is off. Two histories that conflict, or [that parted eight or more restarts ago](bug-twelve-restarts.md). A rollback while a stream is in doubt. A late request without a number.
+  [A second merge can stop a stream from 1.0.0](bug-a-start-of-1-0-0-has-no-date.md) if the home has restarted since the first; the partial fix saved 3,402 starts in random stories, and newly lost 120 stops. [Another program's stop can come back](bug-a-returning-stop-of-another-asker.md) and end a stream with the same body.
+- **Wrong answers.** A start can be squeezed in after 40 s of total loss, or by a relay of 1.0.0. An overload can last as long as a loss, [beside several unheard rivals](bug-two-unheard-rivals.md), and the fix for two of them can preempt a stream needlessly.
+  [A preempted stream can resume too soon](bug-news-of-a-restart-was-held-up.md) after a restart and a pause: 160% for 0.3 s. [A village that comes up can end its viewers' video.](bug-a-village-ended-the-video.md) Some unusual HLS and DASH titles come out wrong, or not at all.
+- **Waits with no end.** [A hub's streams can stay in doubt](bug-a-hub-stayed-in-doubt.md) until an operator ends that.
+- **Fixes that are left to try.** A saved note for the second merge. Holding resumptions, and not starts, after a restart. Leaving a hub's later redirects out of its doubt. Releasing a viewer's stream as it is sent to its village.
+- **Not run on this code:** `make packets`, `make test` ten times or on 2 cores, and a partition and a power cut among 1,000 real relays, as `faults` has 600. The real run of a pause between two merges was not repeated after its fix.
+
+### Fault tests and checkers that have changed
+
+A reader who made none of the changes read all 137 such files that differ from `60a44b9`, though not most of those that are new since. No change that was read hides lost data or a wrong answer. Five were looser than they should have been:
+
+| what was looser | now |
+| --- | --- |
+| Chaos tests passed while requests waited for dead relays. | They no longer do. The saved runs 910502976, 28001870 and 45100081 are expected failures for that, with no bound. The first was answered within 22 s at `60a44b9`, and now takes up to 375 s |
+| The expected failure of starts that cannot be saved hid any breach. | It allows only its own, and has a twin on the same channel |
+| The test of a seat at a break changed one of the protocol's times. | A twin runs without that change |
+| Seed 35 of the fixed chaos batch had no bound, and 117 of its 120 seeds have new workloads. | Its bound is 30 s. **The old workloads are not restored.** Run once, they had only that seed late |
+| `tests/gate/test_evening.py` [caps a dead gate's streams](bug-the-pace-is-faster-than-the-radio.md) before it asks for other traffic. | **Not restored.** The old test fails, and is not kept as an expected failure |
+
+The saved run 62001377 [became an expected failure](bug-news-of-a-restart-was-held-up.md), beside a test at 20 s. **No right answer has been shown to need its lateness,** nor that of the runs that were marked so earlier. `make mutants` gives a check 300 s, and not 60. A second reader reviewed these changes, apart from those to the mutants and the two chaos runs that were saved last.
+
+Testers left some leads that nobody has followed: an operator's cap is lost when the origin replaces a stream; half-copied `.mpg` and `.ogv` files are packed; titles in folders named `screen` or `to` get 404; a URL with credentials beside `--token` gives a traceback;
+a cap on a salvaged, abandoned stream may get 503; and the outside check of the optimum gave two false alarms after concurrent caps.
+
+## After the third round of fixes
+
 These are of the third round of fixes since `60a44b9`, whose last change of code is `d161da7`. Each figure names its commit. No tester has tried the small repairs `da447bc`, `f0b25a0` and `d161da7`.
 
 | check | result |
@@ -34,7 +93,7 @@ What the fixes cost, simulated on seed 44. The new figures are of `473bb16`, and
 Most of the fall in picture on `evening` is the price of [one fix for the 2 s](bug-overload-while-capacity-slides.md), which took it from 0.972 to 0.960.
 A Wi-Fi village with a crash [served 89% and 90%](bug-a-dead-relay-held-up-every-start.md) on two seeds, where it had served 61% and 78%. That was before the fix was narrowed, and has not been measured since.
 
-### What is open
+### What was open after the third
 
 [The known issues](../README.md#known-issues) have every open bug, and [the journal](README.md#bugs) has the attempts. The worst:
 
