@@ -44,7 +44,7 @@ Its cost, on the first 100 s of an `evening` of 150 relays, one run each:
 | doubts | 16.5 MB | 45 s |
 | doubts and a pulse | 22.3 MB | 51 s |
 
-**We left it out,** until [a later version](bug-faults-in-a-row.md). It costs a third more control traffic at all times, on air where control is already at its budget. It mends only sequences of three or more crashes on one path, each
+**We left it out,** until [a later version](bugs/faults-in-a-row.md). It costs a third more control traffic at all times, on air where control is already at its budget. It mends only sequences of three or more crashes on one path, each
 within a second of the last and each nearer the home. The likelier sequence, with only two faults, it does not mend. The patch also leaves out the sender's own
 timeout, for a home that dies too, and any patience in bad air. The stream's air stays held in all these cases, so what is late is the word to the sender.
 

@@ -45,7 +45,7 @@ acknowledged; and one in which a relay stays dead and a link stays faded.
 
 ## The promises
 
-This table is of the ninth round. [The list of promises](../docs/promise-list.md) has replaced it, and [its allowances are gone](bug-checker-excuses.md).
+This table is of the ninth round. [The list of promises](../docs/promise-list.md) has replaced it, and [its allowances are gone](bugs/checker-excuses.md).
 
 | promise | check | how, or why not |
 | --- | --- | --- |
@@ -105,7 +105,7 @@ The runs had 176,180 requests, 1,598 faults and 97 lost disks. **The check still
 | `flood-of-marked-packets` | Other traffic got 4.7%, and not 5%. | [A link that streams fill](../README.md#rooftops-and-the-gate) |
 | `largest-ledger` | A relay took 214 MB. | [The largest ledger](../README.md#saved-changes) |
 
-All nine were wrong at `d161da7` too, and **no wrong answer is new.** The tenth of that pass, `any-fault`, is now only late. It drew other faults, so that says little about [its fix](bug-a-raise-just-after-a-restart.md).
+All nine were wrong at `d161da7` too, and **no wrong answer is new.** The tenth of that pass, `any-fault`, is now only late. It drew other faults, so that says little about [its fix](bugs/a-raise-just-after-a-restart.md).
 Of the other verdicts, `faults-that-overlap` is now kept, and `harsh-air`, `live-channel-in-a-village` and `member-who-floods` are now late.
 
 `upgrade-from-the-last-release`, which begins with the real 1.0.0, `rolling-upgrade` and `rollbacks-at-an-ok` had no wrong answer in 25,945 requests. Their starts were up to 12, 31 and 11 s late, and their stalls came within 3 s.
@@ -131,10 +131,10 @@ The same reader compared each change to an existing test with what it replaced.
 | Three expected failures became plain tests: the raise after a restart, two unheard rivals, and a transport stream that is half zeros. | Stricter. Their bodies are unchanged. |
 | A chaos run in which a request waits for dead relays no longer passes. The fixed batch has a bound of 30 s. The 80 small streams are audited again. The unsaved starts beside dead replicas name their exception, and have a twin at 24 s. The seat at a break has a twin with nothing patched. | Stricter. |
 | Saved runs 910502976, 28001870 and 45100081 are expected failures, since they have such waits. | Honest, but **they have no bound,** and their mark would now also hide a late start. They still fail on any other broken promise. |
-| Saved run 62001377 is an expected failure, beside a test at 20 s from the last restart. | **Looser.** Its last start was answered 8.9 s after that restart at `0992d98`, and 19.0 s after it at `f0a884a`. The run itself is unchanged, and the twin is its only bound, since its breaches give no time. [The fix](bug-news-of-a-restart-was-held-up.md) ends a wrong answer and its cost is recorded, but no right answer is known to need that wait. So this is an open bug that a fix caused. |
+| Saved run 62001377 is an expected failure, beside a test at 20 s from the last restart. | **Looser.** Its last start was answered 8.9 s after that restart at `0992d98`, and 19.0 s after it at `f0a884a`. The run itself is unchanged, and the twin is its only bound, since its breaches give no time. [The fix](bugs/news-of-a-restart-was-held-up.md) ends a wrong answer and its cost is recorded, but no right answer is known to need that wait. So this is an open bug that a fix caused. |
 | The other changes | They only add tests, or a parameter whose default is the old value. |
 
-Two things that an earlier reader found looser are not restored. The gate's test of an evening [caps its streams](bug-the-pace-is-faster-than-the-radio.md) before it measures other traffic, and its old form, which failed, is no expected failure.
+Two things that an earlier reader found looser are not restored. The gate's test of an evening [caps its streams](bugs/the-pace-is-faster-than-the-radio.md) before it measures other traffic, and its old form, which failed, is no expected failure.
 And 117 of the 120 seeds of the fixed chaos batch have other workloads than at `60a44b9`.
 
 ## All the runs at `d161da7`
@@ -212,7 +212,7 @@ That makes nearly every run with such followers late.
 
 ## The eleventh round
 
-This round was by someone who wrote none of the code. **The check fails.** The judge [lost its remaining excuses](bug-checker-excuses.md#a-second-pass), 36 runs were added, and 20 of the 22 unchecked promises got a verdict.
+This round was by someone who wrote none of the code. **The check fails.** The judge [lost its remaining excuses](bugs/checker-excuses.md#a-second-pass), 36 runs were added, and 20 of the 22 unchecked promises got a verdict.
 The players (D65) and the packages (D71) are still not checked from outside.
 
 ### The runs
@@ -238,15 +238,15 @@ All were on six cores. The host stole 0.3% or less.
 | four with two old disks | While the right disk was off, a stop and a cap were undone, and a start was unknown. | Open, and known before |
 | `late-cap-with-no-number` | An old cap undid a newer one. | Open, and known before |
 | `start-beside-a-loss-of-90-s`, `upper-layers-in-a-long-loss`, `lost-datagrams` | A start was squeezed in after 42 s, and groups stayed at up to 160%. | Open, and known before |
-| six drawn runs | [Nine streams were preempted although they fitted](bug-a-pending-start-evicts-in-a-fade.md). The old judge had excused each by a pending start. | **New, and open** |
-| `neighbours-with-no-common-format` | [A channel stayed at 130%](bug-a-skipped-release-goes-unnoticed.md). | **New, and open** |
-| `flood-of-marked-packets` | [A household's flood stalled a bystander's stream](bug-the-pace-is-faster-than-the-radio.md). | **New, and open** |
+| six drawn runs | [Nine streams were preempted although they fitted](bugs/a-pending-start-evicts-in-a-fade.md). The old judge had excused each by a pending start. | **New, and open** |
+| `neighbours-with-no-common-format` | [A channel stayed at 130%](bugs/a-skipped-release-goes-unnoticed.md). | **New, and open** |
+| `flood-of-marked-packets` | [A household's flood stalled a bystander's stream](bugs/the-pace-is-faster-than-the-radio.md). | **New, and open** |
 | `largest-ledger` | The relay took 215 MB. | Open, and known before |
 | `sends-closed-at-once` | On crowded cores, 2,205 of 3,000 closed `send`s left their streams behind. | New. `0eaf1c5` is meant to fix it, and was not tried on crowded cores |
 | `fade-just-before-a-crash`, `fade-in-a-long-loss`, `start-asked-again-unchanged`, `names-with-one-hash`, `layers-of-a-deaf-sender` | Starts were squeezed in or got an `ok` with no air, a cause was false, and a stalled stream's packets passed. | Kept at `76ad369` |
 | `start-asked-again-after-a-crash`, `start-asked-again-much-later`, `library` | A start was listed, and then refused. | Not played again. `starts-whose-oks-are-lost` is now late, and not wrong |
 
-New lateness: [thousands of waiting caps](bug-many-waiting-caps.md), which went from 35 s to 10.1 s with its fix, [a slow stream's queue](bug-a-slow-streams-long-queue.md), and [utility on links that wobble](bug-a-margin-below-a-wobble.md).
+New lateness: [thousands of waiting caps](bugs/many-waiting-caps.md), which went from 35 s to 10.1 s with its fix, [a slow stream's queue](bugs/a-slow-streams-long-queue.md), and [utility on links that wobble](bugs/a-margin-below-a-wobble.md).
 
 ### That the new runs can fail
 
@@ -270,7 +270,7 @@ Nobody else has reviewed these.
 
 ## The tenth round
 
-The promises of `60a44b9` were [listed and frozen](../docs/promise-list.md). The check [lost its excuses](bug-checker-excuses.md), and grew from 51 runs to 115.
+The promises of `60a44b9` were [listed and frozen](../docs/promise-list.md). The check [lost its excuses](bugs/checker-excuses.md), and grew from 51 runs to 115.
 Each run now has a network namespace of its own, in which `nft` drops datagrams. `strace` makes disks hang or fill up, and relays that are started by hand have an `abandon_after_s` of 20 s.
 
 ### What the new runs catch on `60a44b9`
@@ -366,9 +366,9 @@ That shows a limit of D59: the 15 s after the last fetch do not run during an ou
 
 No confirmed change was lost, and no start was squeezed in.
 
-- **Wrong:** [a cause that names the wrong relay](bug-a-cause-names-the-wrong-relay.md), and loads of up to 159% from 23 s into a loss of datagrams. Both are known issues.
+- **Wrong:** [a cause that names the wrong relay](bugs/a-cause-names-the-wrong-relay.md), and loads of up to 159% from 23 s into a loss of datagrams. Both are known issues.
 - **Hung:** in `follower-with-no-version`, a start without `waited_s` had no answer in 7 minutes, where 315 s are promised. It was answered in time on `ee63604`. The same known issue now makes `backup-and-a-replica-away` late.
-- **Late:** starts, in every drawn run. In the upgrade from 1.0.0, [streams resumed late](bug-an-upgraded-home-forgets-its-followers.md), and two stalls came 0.07 s after `stall_bound`, well within 3 s. We did not trace those two.
+- **Late:** starts, in every drawn run. In the upgrade from 1.0.0, [streams resumed late](bugs/an-upgraded-home-forgets-its-followers.md), and two stalls came 0.07 s after `stall_bound`, well within 3 s. We did not trace those two.
   The slow home answered 43 starts up to 0.7 s late, and stalled no stream.
 - The three runs of the second batch also stalled streams, all at the one moment at which other work starved them of processor time.
 - `one-fall-after-another` and `a-rooftop-stays-dark` were kept. The cut of 2.09 s had come while the clients ran 0.2 s late, and we could not repeat it in the simulator.

@@ -8,7 +8,7 @@ These are of the last round of fixes since `60a44b9`. Its last change of code is
 | --- | --- |
 | [`make outside`](independent-check.md): 170 runs, 176,180 requests, 1,598 faults; 1.3% stolen | **It fails.** 106 runs kept every promise, 55 were late, none hung, and 9 had a wrong answer, all of them known issues. Five of those missed or undid a confirmed change, after two old disks or by a cap with no number |
 | [The 104 promises](../docs/promise-list.md) | 42 wrong, 22 late, 39 held in whole or in part, and 1 not checked |
-| A rolling upgrade from the real 1.0.0 under load, and rollbacks | No wrong answer, but starts were up to 31 s late. A tester found that a relay which still runs 1.0.0 [can squeeze a start in](bug-1-0-0-squeezes-a-start-in-after-a-power-cut.md) |
+| A rolling upgrade from the real 1.0.0 under load, and rollbacks | No wrong answer, but starts were up to 31 s late. A tester found that a relay which still runs 1.0.0 [can squeeze a start in](bugs/1-0-0-squeezes-a-start-in-after-a-power-cut.md) |
 | Testers, on real processes | Three made 14 reports at `cceacff`, one of them of a confirmed stream that was stopped. Six testers of fixes made 19 more, of which nine were regressions. Six of those were mended or undone, and three stay as the price of their fixes |
 | 1,000 fresh chaos runs, **where 50,000 were wanted** | Two failed, both by known issues: a dip before a late start, and a shown start that got no answer for 95 s. Both are saved as tests. 19 had a late start, and 8 waited for dead relays |
 | 1,000 fresh busy trunks | All kept every promise |
@@ -34,11 +34,11 @@ Real relays on a quiet machine, with each run's late starts, its picture and the
 
 [The known issues](../README.md#known-issues) have every open bug, and [the journal](README.md#bugs) has the attempts. The worst:
 
-- **Lost or undone changes.** Two old disks, while the right one is off. Two histories that conflict, or [that parted eight or more restarts ago](bug-twelve-restarts.md). A rollback while a stream is in doubt. A late request without a number.
-  [A second merge can stop a stream from 1.0.0](bug-a-start-of-1-0-0-has-no-date.md) if the home has restarted since the first; the partial fix saved 3,402 starts in random stories, and newly lost 120 stops. [Another program's stop can come back](bug-a-returning-stop-of-another-asker.md) and end a stream with the same body.
-- **Wrong answers.** A start can be squeezed in after 40 s of total loss, or by a relay of 1.0.0. An overload can last as long as a loss, [beside several unheard rivals](bug-two-unheard-rivals.md), and the fix for two of them can preempt a stream needlessly.
-  [A preempted stream can resume too soon](bug-news-of-a-restart-was-held-up.md) after a restart and a pause: 160% for 0.3 s. [A village that comes up can end its viewers' video.](bug-a-village-ended-the-video.md) Some unusual HLS and DASH titles come out wrong, or not at all.
-- **Waits with no end.** [A hub's streams can stay in doubt](bug-a-hub-stayed-in-doubt.md) until an operator ends that.
+- **Lost or undone changes.** Two old disks, while the right one is off. Two histories that conflict, or [that parted eight or more restarts ago](bugs/twelve-restarts.md). A rollback while a stream is in doubt. A late request without a number.
+  [A second merge can stop a stream from 1.0.0](bugs/a-start-of-1-0-0-has-no-date.md) if the home has restarted since the first; the partial fix saved 3,402 starts in random stories, and newly lost 120 stops. [Another program's stop can come back](bugs/a-returning-stop-of-another-asker.md) and end a stream with the same body.
+- **Wrong answers.** A start can be squeezed in after 40 s of total loss, or by a relay of 1.0.0. An overload can last as long as a loss, [beside several unheard rivals](bugs/two-unheard-rivals.md), and the fix for two of them can preempt a stream needlessly.
+  [A preempted stream can resume too soon](bugs/news-of-a-restart-was-held-up.md) after a restart and a pause: 160% for 0.3 s. [A village that comes up can end its viewers' video.](bugs/a-village-ended-the-video.md) Some unusual HLS and DASH titles come out wrong, or not at all.
+- **Waits with no end.** [A hub's streams can stay in doubt](bugs/a-hub-stayed-in-doubt.md) until an operator ends that.
 - **Fixes that are left to try.** A saved note for the second merge. Holding resumptions, and not starts, after a restart. Leaving a hub's later redirects out of its doubt. Releasing a viewer's stream as it is sent to its village.
 - **Not run on this code:** `make packets`, `make test` ten times or on 2 cores, and a partition and a power cut among 1,000 real relays, as `faults` has 600. The real run of a pause between two merges was not repeated after its fix.
 
@@ -52,9 +52,9 @@ A reader who made none of the changes read all 137 such files that differ from `
 | The expected failure of starts that cannot be saved hid any breach. | It allows only its own, and has a twin on the same channel |
 | The test of a seat at a break changed one of the protocol's times. | A twin runs without that change |
 | Seed 35 of the fixed chaos batch had no bound, and 117 of its 120 seeds have new workloads. | Its bound is 30 s. **The old workloads are not restored.** Run once, they had only that seed late |
-| `tests/gate/test_evening.py` [caps a dead gate's streams](bug-the-pace-is-faster-than-the-radio.md) before it asks for other traffic. | **Not restored.** The old test fails, and is not kept as an expected failure |
+| `tests/gate/test_evening.py` [caps a dead gate's streams](bugs/the-pace-is-faster-than-the-radio.md) before it asks for other traffic. | **Not restored.** The old test fails, and is not kept as an expected failure |
 
-The saved run 62001377 [became an expected failure](bug-news-of-a-restart-was-held-up.md), beside a test at 20 s. **No right answer has been shown to need its lateness,** nor that of the runs that were marked so earlier. `make mutants` gives a check 300 s, and not 60. A second reader reviewed these changes, apart from those to the mutants and the two chaos runs that were saved last.
+The saved run 62001377 [became an expected failure](bugs/news-of-a-restart-was-held-up.md), beside a test at 20 s. **No right answer has been shown to need its lateness,** nor that of the runs that were marked so earlier. `make mutants` gives a check 300 s, and not 60. A second reader reviewed these changes, apart from those to the mutants and the two chaos runs that were saved last.
 
 Testers left some leads that nobody has followed: an operator's cap is lost when the origin replaces a stream; half-copied `.mpg` and `.ogv` files are packed; titles in folders named `screen` or `to` get 404; a URL with credentials beside `--token` gives a traceback;
 a cap on a salvaged, abandoned stream may get 503; and the outside check of the optimum gave two false alarms after concurrent caps.
@@ -65,7 +65,7 @@ These are of the third round of fixes since `60a44b9`, whose last change of code
 
 | check | result |
 | --- | --- |
-| [`make outside`](independent-check.md), at `d161da7`: 170 runs, 164,139 requests, 1,654 faults, 95 lost disks; 3.9% stolen | **It fails.** 108 runs kept every promise, 52 were late, none hung, and 10 had a wrong answer. Five of those undid a confirmed change, after two old disks or by a cap with no number. One was new: [a raise just after a restart](bug-a-raise-just-after-a-restart.md) |
+| [`make outside`](independent-check.md), at `d161da7`: 170 runs, 164,139 requests, 1,654 faults, 95 lost disks; 3.9% stolen | **It fails.** 108 runs kept every promise, 52 were late, none hung, and 10 had a wrong answer. Five of those undid a confirmed change, after two old disks or by a cap with no number. One was new: [a raise just after a restart](bugs/a-raise-just-after-a-restart.md) |
 | [The 104 promises](../docs/promise-list.md) | 42 wrong, 21 late, 40 held in whole or in part, and 1 not checked. A promise that any known issue breaks no longer counts as held |
 | Testers, on real processes | Three found 30 bugs at `640f750`, and three more found 19 at `f82cd07`, of which none lost a confirmed change. Twenty testers of fixes made about 80 more reports, many of them of regressions. **Those of the merge of two histories still found lost changes** |
 | 10,800 fresh chaos runs, on commits from `b4368f7` to `e8085b3` | 21 failed: 11 by a dip in utility, nearly all just before a late start, and 10 by lateness. None lost a change, squeezed a start in or refused one wrongly. 151 had a late start, and 107 waited for dead relays |
@@ -90,15 +90,15 @@ What the fixes cost, simulated on seed 44. The new figures are of `473bb16`, and
 | Control traffic, kbps: mean, and busiest relay | 7.1, 112 | 11.4, 251 | 11.4, 247 | 11.0 | 16.7, 312 | 17.0, 308 |
 | Syncs a minute | 5.7 | 21.4 | 21.8 | | 26.5 | 26.0 |
 
-Most of the fall in picture on `evening` is the price of [one fix for the 2 s](bug-overload-while-capacity-slides.md), which took it from 0.972 to 0.960.
-A Wi-Fi village with a crash [served 89% and 90%](bug-a-dead-relay-held-up-every-start.md) on two seeds, where it had served 61% and 78%. That was before the fix was narrowed, and has not been measured since.
+Most of the fall in picture on `evening` is the price of [one fix for the 2 s](bugs/overload-while-capacity-slides.md), which took it from 0.972 to 0.960.
+A Wi-Fi village with a crash [served 89% and 90%](bugs/a-dead-relay-held-up-every-start.md) on two seeds, where it had served 61% and 78%. That was before the fix was narrowed, and has not been measured since.
 
 ### What was open after the third
 
 [The known issues](../README.md#known-issues) have every open bug, and [the journal](README.md#bugs) has the attempts. The worst:
 
-- **Lost or undone changes.** Two old disks, while the right one is off. Two histories that conflict, or [that parted eight or more restarts ago](bug-twelve-restarts.md). A rollback while a stream is in doubt. A late request without a number.
-  A second merge of a spare box's history [can stop a stream that began under 1.0.0](bug-a-start-of-1-0-0-has-no-date.md). That is fixed only while the home keeps running, and not for a busy spare.
+- **Lost or undone changes.** Two old disks, while the right one is off. Two histories that conflict, or [that parted eight or more restarts ago](bugs/twelve-restarts.md). A rollback while a stream is in doubt. A late request without a number.
+  A second merge of a spare box's history [can stop a stream that began under 1.0.0](bugs/a-start-of-1-0-0-has-no-date.md). That is fixed only while the home keeps running, and not for a busy spare.
   In 100,000 random stories on the merge's functions, the last fixes cut the losses from 2,920 to 340, but 54 of those are new.
 - **Wrong answers.** A relay's quick restart can overload a link for 0.3 s, and no fix has been tried. A start can be squeezed in after 40 s of total loss with no way round. An overload can last as long as a loss, beside two unheard rivals, or a third link and a relay with many streams.
   At a later relay, films to one address share a queue. Some unusual DASH titles come out wrong, and ffmpeg freezes on a thin link if a live channel has open GOPs. A film with SD and HD in unlinked sets has only one of them.
@@ -121,7 +121,7 @@ These are of the second round of fixes since `60a44b9`, whose last change of cod
 | Testers, on real processes | Three found 28 bugs, in the core, the clients and the operator's tools. Fourteen testers of fixes made about 60 more reports, many of them of regressions. **The last one still found lost data** |
 | 24,000 fresh chaos runs, on commits from `936e60f` to `99ccbaa` | 45 failed: 31 by a dip before a late start, **one by a wrong refusal**, and 13 by lateness or a wait with no end. None lost a change or squeezed a start in. 423 had a late start, and 277 waited for dead relays |
 | 600 more, at `40891cd` | 2 failed, by a dip in utility and by a wait. 10 had a late start, and 7 waited for dead relays |
-| `make test` in a fresh clone, at `2a4e308` | **One of 4,434 tests failed,** by [a late start after a power cut](bug-a-start-in-a-power-cut-is-late.md). That outcome is now an expected failure. The whole suite had passed at `92304c4` |
+| `make test` in a fresh clone, at `2a4e308` | **One of 4,434 tests failed,** by [a late start after a power cut](bugs/a-start-in-a-power-cut-is-late.md). That outcome is now an expected failure. The whole suite had passed at `92304c4` |
 | `make verify`, at `40891cd` | 887 cases and 49 million states pass |
 | `make mutants`, at `f4bdba2` | **It fails.** Of 1,498, 23 survived. New tests kill 22 of those. "A second cut leaves no margin" is left, and not traced |
 | Long outages of the ledger, at `794b01f` | 2,000 of 2,000 random runs were right. The ledger has changed since |
@@ -144,7 +144,7 @@ What the fixes cost, simulated on seed 44. The new figures are of `02ba111`, and
 [The known issues](../README.md#known-issues) have every open bug, and [the journal](README.md#bugs) has the attempts. The worst:
 
 - **Lost changes.** Two old disks while the right one is off; a backup that is mixed with `--trust-disk` or an abandonment; a second box under one name; a late request without a number.
-  **[A home that is left on can overwrite its replacement's changes](bug-a-replacement-that-has-dropped-a-gap.md). The last fix brought that back,** and was kept because the loss that it mends needs no second box. No further fix has been tried.
+  **[A home that is left on can overwrite its replacement's changes](bugs/a-replacement-that-has-dropped-a-gap.md). The last fix brought that back,** and was kept because the loss that it mends needs no second box. No further fix has been tried.
 - **Wrong answers.** A start can be squeezed in after 40 s of total loss, or beside two boxes with one name. Upper layers overload after 20 s of loss. Three preemptions and one refusal are not traced.
 - **Waits, which the fixes caused.** Starts wait about 43 s beside nearly any relay that has just died. One 802.11 village with a crash **served 48% of the wanted time,** where it had served 79%. Base loads in beacons might win much of that back, and are not built.
 - **Fault tests that are still easier than they were.** The outside check no longer has a start that is saved, listed and asked again. Four tests of interrupted starts now expect 503, with no expected failures of their own.
@@ -154,20 +154,20 @@ What the fixes cost, simulated on seed 44. The new figures are of `02ba111`, and
 ## After the first round of fixes
 
 These are of the first round of fixes since `60a44b9`. Each figure names its commit. Some small changes to the ledger came after the check from outside:
-[an undone shortcut](bug-two-old-disks-forget-a-stop.md), and [pauses that counted toward abandonment](bug-a-pause-counted-as-abandonment.md).
+[an undone shortcut](bugs/two-old-disks-forget-a-stop.md), and [pauses that counted toward abandonment](bugs/a-pause-counted-as-abandonment.md).
 
 | check | result |
 | --- | --- |
 | `make outside`, at `6895cf0`: 120 runs, 139,839 requests, 1,357 faults, 80 lost disks; 0.55% stolen | **It fails.** 76 runs kept every promise, 40 were late, 1 hung, and 3 had a wrong answer. None lost a confirmed change, squeezed a start in or overloaded a group |
 | [The 104 promises](../docs/promise-list.md) | 24 wrong, 16 late, 42 held and 22 not checked. At `60a44b9`, 51 were broken, 28 held and 25 were not checked |
 | 600 fresh chaos runs, at `923ffde` | **One stopped confirmed streams** (27010867, since mended). 46 had a late start, and 4 waited for dead relays |
-| 600 more, at `fde1957` | **[One squeezed a start in, and one resumed late](bug-two-untraced-chaos-runs.md).** 39 had a late start, and 6 waited for dead relays |
+| 600 more, at `fde1957` | **[One squeezed a start in, and one resumed late](bugs/two-untraced-chaos-runs.md).** 39 had a late start, and 6 waited for dead relays |
 | 32 of the outside runs again, on disks, stops, caps and pauses, at `fde1957` | 25 kept every promise, 7 were late, and none was wrong |
 | `make verify`, at `28fc57b` | 876 cases and 48 million states pass, without the ledger's excuses |
 | `make mutants`, at `923ffde` | **It fails.** Of 1,314, 1,310 died and 3 change nothing. "An offer for a slot's last stream counts for the next" survived, which is not traced |
 | Long outages of the ledger, in random runs | 2,000 of 2,000 were right with the first design of the voters. Only 100 were run at `28fc57b`, and were right |
 | Fresh busy trunks | 1,400 of 1,400 were within 5%, and the worst was at 97.9%. They came before the last changes to cuts and admission |
-| `test_valley.py` as six copies on four cores | 30 of 30, then **29 of 30**, then 18 of 18 after two more fixes. [A starved relay can still fail it](bug-valley-test-failed-now-and-then.md) |
+| `test_valley.py` as six copies on four cores | 30 of 30, then **29 of 30**, then 18 of 18 after two more fixes. [A starved relay can still fail it](bugs/valley-test-failed-now-and-then.md) |
 | `make hwsim`, and `make deb-test` for amd64 | Both passed, before the last change to the queues and tables (`2395f3e`) |
 | `make players` | Never run whole. Its 66 cases ran in two parts, on several commits: 60 passed, and 6 failed as they do from nginx |
 | A rolling upgrade from the real 1.0.0, and a rollback | No wrong answer, but late resumptions and starts |
@@ -189,7 +189,7 @@ What the fixes cost, simulated on seed 44. The new figures are of `eef4f3f`.
 
 - **Lost changes.** Two old disks, or two lost ones, can still lose a start or undo a stop while the right disk is off. A late request without a number can undo a cap.
 - **Wrong answers.** A start can be squeezed in after 40 s of total loss, or beside a fade whose news was lost. Upper layers overload after 20 s of it. A start that was listed can be refused after a crash. A resumed download can be spliced.
-- **New waits, which the fixes caused.** [Faint neighbours](bug-faint-neighbours-stop-starts.md) cut the share that one 802.11 village served from 99% to 79%. Starts wait up to 55 s beside a dead relay, and 13 s or more after a power cut.
+- **New waits, which the fixes caused.** [Faint neighbours](bugs/faint-neighbours-stop-starts.md) cut the share that one 802.11 village served from 99% to 79%. Starts wait up to 55 s beside a dead relay, and 13 s or more after a power cut.
   A restarted home with one of its two neighbours dead keeps its streams stalled until that one is back.
 - **Starved relays were much worse in the last check from outside,** with stalls of up to 51 s. That is not traced, and has no expected failure of its own. The machine was crowded, but it may be a regression.
 - **Not run:** 1,000 real relays, 20,000 chaos runs, `make test` ten times or on 2 cores, and `make demo`. The one run of `make packets` failed because ns-3 fell behind.

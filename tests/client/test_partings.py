@@ -199,7 +199,7 @@ class HomeWithNews(Home):
 
 
 IGNORES_ASKERS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="see journal/bug-send-stopped-anothers-stream.md"
+    strict=True, raises=AssertionError, reason="see journal/bugs/send-stopped-anothers-stream.md"
 )
 
 

@@ -274,7 +274,7 @@ def test_a_sender_stalls_itself_when_its_machine_wakes_from_a_suspend(monkeypatc
     assert asyncio.run(run()) is State.STALLED
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-slow-home-stalls-its-senders.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/slow-home-stalls-its-senders.md")
 def test_a_new_stream_does_not_stall_while_its_home_is_slow_to_answer_its_subscription():
     """The home accepts the connection, and takes over 1.05 s to answer the first subscription."""
     heartbeat, stopped = b'{"alive": true}', grant(3, state=State.STOPPED)
@@ -451,7 +451,7 @@ def test_a_start_that_has_taken_long_still_returns_only_with_its_slow_homes_firs
     assert asyncio.run(run()) == [grant(2)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-start-in-a-power-cut-is-late.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-start-in-a-power-cut-is-late.md")
 def test_a_start_that_a_starved_home_answers_after_9_s_returns_within_10_s(monkeypatch):
     """The first grant comes 2 s after the answer. A busy machine can only make that later."""
     monkeypatch.setattr("airfare.client.feed.QUIET_S", 60)

@@ -156,7 +156,7 @@ def test_a_stream_that_nobody_follows_has_its_rank_after_a_crash_only_if_its_ok_
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="see journal/bug-a-stream-that-nobody-followed-lost-its-rank.md"
+    strict=True, raises=AssertionError, reason="see journal/bugs/a-stream-that-nobody-followed-lost-its-rank.md"
 )
 def test_a_start_whose_ok_a_proxy_has_lost_evicts_nobody_after_a_crash(tmp_path):
     """The test is the proxy: it takes the `ok`, and the sender that it stands for asks again only much later."""

@@ -43,7 +43,7 @@ def test_the_orders_of_100_new_streams_are_taken_in_one_turn_of_the_loop():
 
 
 WAITS_FOR_A_COMMIT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="see journal/bug-followed-and-then-refused.md"
+    strict=True, raises=AssertionError, reason="see journal/bugs/followed-and-then-refused.md"
 )
 
 

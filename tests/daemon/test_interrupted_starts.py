@@ -45,7 +45,7 @@ def test_a_start_whose_sender_has_hung_up_is_not_admitted(tmp_path):
 
 
 NOT_YET_SAVED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="see journal/bug-listed-and-then-refused.md"
+    strict=True, raises=AssertionError, reason="see journal/bugs/listed-and-then-refused.md"
 )
 
 

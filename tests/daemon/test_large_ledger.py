@@ -35,7 +35,7 @@ def peak_kb(rooftop):
     return int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{rooftop.process.pid}/status").read_text())[1])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-the-largest-ledger.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/the-largest-ledger.md")
 def test_a_home_with_the_largest_ledger_stays_within_its_memory(tmp_path):
     rows = {f"ledger/b/{slot}": encode(largest_session(slot)) for slot in range(MAX_REMEMBERED)}
     with chain(tmp_path) as rooftops:

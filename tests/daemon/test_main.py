@@ -166,7 +166,7 @@ def test_a_relay_that_is_told_to_reread_its_keys_while_it_starts_does_so(tmp_pat
         home.wait_until_ready()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-reload-killed-a-starting-relay.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-reload-killed-a-starting-relay.md")
 def test_so_does_one_that_is_told_at_once(tmp_path):
     with chain(tmp_path, names="ab") as (home, _):
         home.stop()

@@ -19,7 +19,7 @@ def resumed_at(lives_s):
 
 
 too_short = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="see journal/bug-a-neighbour-in-a-crash-loop.md"
+    strict=True, raises=AssertionError, reason="see journal/bugs/a-neighbour-in-a-crash-loop.md"
 )
 
 

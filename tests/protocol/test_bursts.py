@@ -41,7 +41,7 @@ def test_starts_that_block_each_other_are_all_decided_on_their_merits(seed):
     assert (set(reasons), broken) == ({Why.FULL}, {})
 
 
-TAKING_TURNS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-streams-counted-twice.md")
+TAKING_TURNS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/streams-counted-twice.md")
 
 
 @pytest.mark.parametrize("seed", [15, *(pytest.param(seed, marks=TAKING_TURNS) for seed in (7, 16, 20))])

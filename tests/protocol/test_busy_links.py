@@ -87,7 +87,7 @@ def test_a_large_step_is_chosen_over_a_small_one_at_any_rate(scale):
     assert share_of_the_optimum(mesh([link("ab", 4.5 * scale)], *starts, ladders=ladders, duration_s=40)) >= 0.95
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-dip-when-a-deal-changes.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-dip-when-a-deal-changes.md")
 def test_utility_does_not_dip_when_a_constant_link_wobbles_once_by_half_a_percent():
     ladders = {"small": ((500, 50.0), (1000, 60.0)), "large": ((500, 30.0), (3500, 70.0))}
     links = [link("ab"), link("bc", ((0, 4.22), (60, 4.199)), channel=2)]

@@ -85,7 +85,7 @@ def test_streams_that_move_to_another_link_of_a_crowded_group_take_turns():
     assert all(states_and_last_path(lines, f"s{n}") == ({State.ACTIVE}, "acd") for n in range(3))
 
 
-@pytest.mark.xfail(strict=True, reason="see journal/bug-a-moving-stream-was-its-own-rival.md")
+@pytest.mark.xfail(strict=True, reason="see journal/bugs/a-moving-stream-was-its-own-rival.md")
 def test_a_stream_that_takes_most_of_a_group_moves_to_another_of_its_links_without_a_stall():
     links = [link("ab", 10), link("ac", ((0, 0), (10, 10))), link("bd", 100, 5, channel=2), *wires("cd", "aw")]
     _, lines = kept_promises(mesh(links, start(3, "ad", "s", "large"), ladders=LADDERS, reroute_s=2))
@@ -122,7 +122,7 @@ def test_a_stream_that_is_preempted_on_its_new_route_has_one_seat_in_a_group_tha
     assert replies(lines)[-1].t < 17
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-preempted-stream-had-two-seats.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-preempted-stream-had-two-seats.md")
 def test_it_has_one_seat_there_although_its_routes_cross_that_group_at_different_hops():
     group = [link(ends, 10) for ends in ("ab", "ce", "az")]
     beyond = [link("bd", 100, 5, channel=2), link("ed", ((0, 0), (10, 2)), channel=3), *wires("aw", "ac")]
@@ -136,7 +136,7 @@ def test_a_stream_that_was_preempted_long_ago_keeps_no_seat_beyond_a_break_once_
     assert replies(lines)[-1].t < 25
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-seat-for-a-stream-long-preempted.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-seat-for-a-stream-long-preempted.md")
 def test_nor_does_it_keep_one_there_if_no_guard_there_sees_its_new_route():
     old = [link("ab", 100), link("bp", ((0, 100), (5, 2), (20, 0)), channel=2), link("pq", 10, channel=3)]
     new = [link("ac", 100, 5, channel=4), link("ce", 2, channel=5), *wires("ed", "qr", "rd", "aw", "px")]

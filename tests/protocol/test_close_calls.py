@@ -50,7 +50,7 @@ def chain_of_ranks(streams, hops):
     return mesh(links, *starts, control=Control(170, 10, 0.05, 0.01), duration_s=31)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-chain-of-preempted-streams.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-chain-of-preempted-streams.md")
 def test_a_chain_of_preempted_streams_comes_back_within_10_s():
     for streams in 6, 12:
         kept_promises(chain_of_ranks(streams, hops=8))

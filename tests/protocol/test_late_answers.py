@@ -16,7 +16,7 @@ from tests.lab.chaos.lateness import check_promises, expect_late
 from tests.lab.valleys import busy_valley_with_a_power_cut
 from tests.protocol.meshes import link, mesh, replies, start
 
-late = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-late-answers-to-starts.md")
+late = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/late-answers-to-starts.md")
 
 
 def backbone(relays):

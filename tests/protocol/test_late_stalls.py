@@ -23,7 +23,7 @@ from tests.protocol.test_breaks import (
 )
 
 BREAK_AT = 6
-late = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-faults-in-a-row.md")
+late = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/faults-in-a-row.md")
 
 
 def last_active(lines):

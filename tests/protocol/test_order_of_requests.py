@@ -231,7 +231,7 @@ def test_a_late_cap_does_not_undo_a_later_one(fault, arrived_before, later_is_nu
     assert live(simulation) == {"s": later_kbps}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a new cap; see journal/bug-late-caps.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a new cap; see journal/bugs/late-caps.md")
 def test_a_late_cap_without_a_number_does_not_undo_a_later_one():
     """It has passed the API's check that its sender is still there, as it would from a proxy that kept it."""
     simulation, late = admitted(), Cap("s", 2000)
@@ -370,7 +370,7 @@ def test_a_look_just_after_the_restart_waits_for_a_sender_that_is_asking_again(l
     assert [reply.result is Result.OK for reply in seen] == [not asks_again]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-listed-and-then-refused.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/listed-and-then-refused.md")
 def test_the_start_of_a_stream_that_was_shown_is_answered_within_10_s_without_room():
     simulation = admitted()
     ask(simulation, "a", Show("s"))
@@ -446,7 +446,7 @@ def test_a_start_whose_sender_has_gone_for_good_leaves_the_air_to_another():
 
 
 WAITS_FOR_ROOM = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="see journal/bug-listed-and-then-refused.md"
+    strict=True, raises=AssertionError, reason="see journal/bugs/listed-and-then-refused.md"
 )
 
 
@@ -614,7 +614,9 @@ def test_an_attempt_that_arrives_after_its_retry_was_refused_does_not_run(fault)
     assert ask(simulation, "a", numbered_start(simulation)).result is Result.OK
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a new start; see journal/bug-late-caps.md")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it looks like a new start; see journal/bugs/late-caps.md"
+)
 def test_nor_does_one_without_a_number():
     simulation = running(links=["ab", link("bc", ((0, 0.1), (10, 40)))])
     if ask(simulation, "a", Start(NEWS)).result is not Result.REFUSED:

@@ -72,7 +72,7 @@ def fades_as_a_far_start_is_admitted():
         yield at, lines, check(scenario, lines)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-pending-start-evicts-in-a-fade.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-pending-start-evicts-in-a-fade.md")
 def test_an_overload_ends_within_2_s_although_a_far_start_is_admitted_just_after_the_fade():
     assert not any(broken for _, _, broken in fades_as_a_far_start_is_admitted())
 
@@ -98,7 +98,7 @@ def test_a_start_that_was_admitted_as_its_guard_fell_silent_counts_in_a_later_fa
         ]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-pending-start-evicts-in-a-fade.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-pending-start-evicts-in-a-fade.md")
 def test_so_does_one_whose_promise_was_lost():
     for at in (10.3 + n / 10 for n in range(7)):
         test_a_start_that_was_admitted_as_its_guard_fell_silent_counts_in_a_later_fade(at, "a", fade_after_s=1.5)
@@ -129,7 +129,7 @@ def test_a_start_that_was_promised_and_then_refused_evicts_nobody_in_a_later_fad
     assert not any(evicts_in_vain_after_a_late_refusal(10.8 + n / 10, is_silent) for n in range(5))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-pending-start-evicts-in-a-fade.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-pending-start-evicts-in-a-fade.md")
 def test_nor_does_one_that_was_refused_after_its_guard_fell_silent():
     test_a_start_that_was_promised_and_then_refused_evicts_nobody_in_a_later_fade(is_silent=True)
 

@@ -129,7 +129,7 @@ def test_a_stream_seldom_stalls_when_eight_hops_slow_down_and_lose_a_fifth_of_th
     assert sum(stalls_as_loss_begins(0.2, seed, Control(2, 1)) for seed in range(20)) <= 4
 
 
-open_bug = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-faults-in-a-row.md")
+open_bug = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/faults-in-a-row.md")
 
 
 def test_a_stream_runs_on_when_every_relay_of_eight_slow_hops_takes_400_ms_for_a_step():

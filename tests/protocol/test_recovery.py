@@ -28,7 +28,7 @@ def test_a_start_toward_a_dead_end_is_refused_before_its_request_times_out():
     assert [(reply.result, reply.t < 10) for reply in replies(lines)] == [("refused", True)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-refused-for-a-short-silence.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/refused-for-a-short-silence.md")
 def test_a_start_toward_a_dead_end_is_refused_without_waiting_for_the_timeout():
     _, lines = kept_promises(mesh(["ab", "bc", "cd", "de"], Crash(0, "d"), start(1, "ae"), duration_s=12))
     assert [(reply.result, reply.t < 6) for reply in replies(lines)] == [("refused", True)]
@@ -178,7 +178,7 @@ def test_a_dead_relays_air_is_freed_within_45_s_although_the_radio_keeps_losing_
     assert (replies(lines)[-1].result, replies(lines)[-1].t < 55) == ("ok", True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the start waits: journal/bug-a-fade-late-in-a-loss.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the start waits: journal/bugs/a-fade-late-in-a-loss.md")
 def test_a_dead_relays_air_is_freed_within_25_s_although_the_radio_keeps_losing_and_finding_it():
     hears = (Hearing("a", "x", 1, ((0, 10), *((t, t + 0.8) for t in range(11, 40, 2)))),)
     events = start(0, "ab"), start(0, "xy", "ghost", "news"), Crash(10, "x"), start(26, "ab", "late")
@@ -186,7 +186,7 @@ def test_a_dead_relays_air_is_freed_within_25_s_although_the_radio_keeps_losing_
     assert (replies(lines)[-1].result, replies(lines)[-1].t < 35) == ("ok", True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the start waits: journal/bug-a-fade-that-nobody-saw.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the start waits: journal/bugs/a-fade-that-nobody-saw.md")
 def test_a_dead_relays_air_is_freed_although_the_radio_keeps_losing_and_finding_it():
     hears = (Hearing("a", "x", 1, ((0, 10), *((t, t + 0.8) for t in range(11, 40, 2)))),)
     events = start(0, "ab"), start(0, "xy", "ghost", "news"), Crash(10, "x"), start(20, "ab", "late")
@@ -287,7 +287,7 @@ def test_a_start_is_not_refused_for_a_fade_that_is_over_within_a_round_trip():
     assert [reply.result for reply in replies(lines)] == ["ok"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-listed-and-then-refused.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/listed-and-then-refused.md")
 def test_one_that_is_only_repeated_may_have_been_answered_and_so_is_not_taken_back():
     simulation = saved_but_not_answered(25)
     simulation.run_until(24)
@@ -377,7 +377,7 @@ def test_a_start_that_was_never_answered_evicts_nobody_however_its_sender_comes_
     assert states(simulation.finish(), "other") == [State.ACTIVE]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-listed-and-then-refused.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/listed-and-then-refused.md")
 @pytest.mark.parametrize("late_s", [0.1, 2, 60])
 def test_nor_does_it_evict_anybody_with_the_grant_that_its_repeat_is_answered_with_at_once(late_s):
     simulation, request = with_its_sender_away()
@@ -417,7 +417,7 @@ def test_a_recovered_stream_has_its_rank_again_as_soon_as_it_is_followed(late_s,
     assert simulation.grant("other").state is State.PREEMPTED
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-an-unanswered-start-evicts.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/an-unanswered-start-evicts.md")
 def test_it_has_its_rank_again_although_its_first_follower_comes_after_the_crash_and_shows_no_version():
     simulation, _ = answered_before_the_crash(followed=False)
     simulation.run_until(27)

@@ -52,7 +52,7 @@ def test_nor_does_one_who_began_to_ask_before_the_mesh_was_steady(gap_s):
     assert lowest_share_of_the_optimum("ac", [link("bc", 1, channel=2)], first_at=6, gap_s=gap_s) >= 0.95
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-refused-viewer-cost-the-optimum.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-refused-viewer-cost-the-optimum.md")
 def test_nor_does_one_whose_start_passes_an_idle_relay_beside_the_streams():
     links = link("cd", 10), link("de", 1, channel=2)
     assert lowest_share_of_the_optimum("ce", links, hears=(Hearing("a", "c", 1),)) >= 0.95

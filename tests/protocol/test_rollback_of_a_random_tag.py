@@ -106,7 +106,7 @@ def test_nothing_is_raised_and_the_two_are_reported_if_both_are_rolled_back(monk
     assert releases.simulation.relay("h").status().same_hash == {ONE: OTHER}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-random-tag-is-rolled-back.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-random-tag-is-rolled-back.md")
 def test_it_is_heard_although_the_radio_still_lists_its_dead_namesake(monkeypatch):
     releases = hub(monkeypatch)
     releases.simulation.add(Crash(19, OTHER))

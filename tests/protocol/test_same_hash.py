@@ -292,7 +292,7 @@ def test_recorded_warnings_of_a_clash_that_has_ended_cost_no_layer(is_dead, monk
     assert simulation.grant("s").kbps == 4000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-two-names-with-one-hash.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/two-names-with-one-hash.md")
 def test_base_layers_are_preempted_to_fit_although_neither_of_the_two_can_change_its_tag(monkeypatch):
     play_release_1_0_0(monkeypatch, "b", "e")
     for row, (left, right) in in_a_row((2, 3), 0.9, conflict_from=10):
@@ -300,7 +300,7 @@ def test_base_layers_are_preempted_to_fit_although_neither_of_the_two_can_change
         assert "overload" not in check(scenario, Simulation(scenario).finish())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-two-names-with-one-hash.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/two-names-with-one-hash.md")
 def test_no_stream_stalls_when_a_clash_is_ended():
     starts = start(0, (ONE, "m"), "first"), start(0, (OTHER, "n"), "second")
     scenario = mesh([link((ONE, "m")), link((OTHER, "n"))], *starts, hears=(Hearing("m", "n", 1, ((5, 99),)),))
@@ -326,7 +326,7 @@ def test_the_start_that_reveals_a_clash_is_answered_in_time(first, second):
 
 
 SEEN_ONLY_BY_THE_RECEIVER = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="see journal/bug-a-group-that-does-not-exist.md"
+    strict=True, raises=AssertionError, reason="see journal/bugs/a-group-that-does-not-exist.md"
 )
 
 

@@ -59,7 +59,7 @@ def listing(simulation, t, box="h"):
 
 
 CHANGED = {"via-a": None, "capped": 1000, "fresh": None}
-TWO_BOXES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-two-boxes-and-their-air.md")
+TWO_BOXES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/two-boxes-and-their-air.md")
 
 
 @pytest.mark.parametrize("setup", ["lost disk", "trusted"])
@@ -173,7 +173,7 @@ def test_a_home_names_the_voters_of_the_other_box_that_it_cannot_reach():
     assert beside_a_box_with_neighbours_of_its_own().relay("h").status().missing_voters == ("x", "y", "z")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-second-box-with-its-own-voters.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-second-box-with-its-own-voters.md")
 def test_a_home_goes_on_although_it_cannot_reach_the_voters_of_the_other_box():
     assert beside_a_box_with_neighbours_of_its_own().grant("capped").state is State.ACTIVE
 
@@ -198,7 +198,7 @@ def test_a_home_keeps_what_a_trusted_box_has_confirmed_beside_one_of_its_three_n
     assert listing(simulation, 60)["capped"] == 1000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-renamed-only-neighbour.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-renamed-only-neighbour.md")
 def test_a_home_saves_again_after_its_only_neighbour_is_renamed():
     links = [link("ha", ((0, 40), (10, 0))), link("hb", ((0, 0), (10, 40)))]
     simulation = Simulation(mesh(links, start(1, "ha"), Crash(10, "a"), duration_s=400))

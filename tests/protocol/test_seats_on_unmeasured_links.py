@@ -50,7 +50,7 @@ def test_any_other_is_admitted_within_14_s_if_the_link_stays_down():
     assert 20 < admitted_at(lines, "new") < 24
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-seats-on-a-link-that-is-down.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/seats-on-a-link-that-is-down.md")
 def test_it_is_answered_within_10_s():
     assert "answer" not in beside("ab", ((0, 0.9), (10, 0)), start(10.2, "aA", "new"))[0]
 

@@ -73,7 +73,9 @@ def test_but_it_lapses_if_that_link_stays_down():
     assert 30 < admitted_at(lines, "new") < 36
 
 
-WAITS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-restart-by-a-long-dead-link.md")
+WAITS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="see journal/bugs/a-restart-by-a-long-dead-link.md"
+)
 
 
 @pytest.mark.parametrize(

@@ -74,7 +74,7 @@ def stuttering(seed):
     return Simulation(scenario)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-pulse-waited-through-two-pauses.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-pulse-waited-through-two-pauses.md")
 def test_a_stream_runs_on_through_a_relay_that_pauses_again_and_again_for_900_ms():
     """About half of all seeds fail. Which ones shifts with the moment of the last heartbeat."""
     for seed in range(12):
@@ -189,13 +189,13 @@ def test_relays_that_take_the_longest_turns_report_a_break_within_the_usual_time
     assert crash_at < last.t <= crash_at + SILENCE_S + HOP_S
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-starved-relays.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/starved-relays.md")
 def test_relays_that_take_8_ms_for_every_event_are_late_and_not_wrong():
     simulation = crowded_villages(0.008, until_s=20)
     assert check(simulation.scenario, simulation.finish()).keys() <= {"answer"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-slow-home-stalls-its-senders.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/slow-home-stalls-its-senders.md")
 def test_a_burst_of_starts_at_a_starved_home_stalls_none_of_the_100_streams_that_run():
     links = [link(ends, 1000, channel=n) for n, ends in enumerate(pairwise("abc"))]
     starts = [start(0 if n < 100 else 6, "ac", f"s{n}", "tiny") for n in range(200)]
@@ -264,7 +264,7 @@ def test_a_relay_whose_plans_outlast_a_timeout_carries_fewer_streams_steadily_an
 
 
 NONE_RUNS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="see journal/bug-long-plans-stalled-every-stream-for-good.md"
+    strict=True, raises=AssertionError, reason="see journal/bugs/long-plans-stalled-every-stream-for-good.md"
 )
 
 
@@ -282,7 +282,7 @@ def test_a_relay_whose_plans_take_1200_ms_does_not_start_afresh_again_and_again(
     assert len(epochs) <= 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-plan-that-outlasts-a-timeout.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-plan-that-outlasts-a-timeout.md")
 def test_a_relay_whose_plans_take_1200_ms_stalls_no_stream(monkeypatch):
     _, lines = with_plans_of_1200_ms(monkeypatch)
     assert states(lines) == {State.ACTIVE}

@@ -85,7 +85,7 @@ def test_beside_any_other_it_is_admitted_within_50_s():
     assert admitted_at(lines, "ours") < 58
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-reroute-onto-a-silent-rival.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-reroute-onto-a-silent-rival.md")
 def test_a_small_start_is_answered_within_10_s_beside_a_dead_relay_that_had_no_streams():
     assert not beside_a_dead_idle_relay(["bB"], ["ab"])[0]
 

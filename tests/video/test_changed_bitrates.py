@@ -24,7 +24,7 @@ async def test_a_title_that_was_packed_again_is_booked_with_its_new_ladder(tmp_p
         assert home.running()[0]["ladder"][0][0] > 640
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-an-old-ladder-was-booked.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/an-old-ladder-was-booked.md")
 @in_a_loop
 async def test_so_it_is_for_a_viewer_who_keeps_watching(title):
     async with origin(title, home := Home()) as player:

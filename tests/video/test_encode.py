@@ -198,7 +198,7 @@ def test_both_tracks_last_to_the_films_end_although_one_ends_early(tmp_path, pic
 
 
 @pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="see journal/bug-a-film-that-was-half-zeros-became-a-title.md"
+    strict=True, raises=pytest.fail.Exception, reason="see journal/bugs/a-film-that-was-half-zeros-became-a-title.md"
 )
 def test_an_avi_with_a_hole_in_the_middle_makes_no_title(tmp_path):
     test_a_half_copied_film_makes_no_title_although_its_file_has_its_full_size(tmp_path, "film.avi", 0.8)
@@ -250,7 +250,7 @@ def test_a_padded_recording_makes_a_title(tmp_path, name):
 
 
 @pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="see journal/bug-a-film-that-was-half-zeros-became-a-title.md"
+    strict=True, raises=pytest.fail.Exception, reason="see journal/bugs/a-film-that-was-half-zeros-became-a-title.md"
 )
 def test_a_transport_stream_that_is_cut_to_half_its_size_makes_no_title(tmp_path):
     test_a_half_copied_film_makes_no_title(tmp_path, "film.ts")
@@ -265,14 +265,14 @@ def test_the_last_slide_of_a_talk_is_held_for_as_long_as_the_sound_lasts(tmp_pat
     assert lengths_s == pytest.approx([12, 12], abs=0.5)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-the-packager-misreads-a-length.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/the-packager-misreads-a-length.md")
 def test_a_tag_is_not_taken_for_the_films_length(tmp_path):
     tag = "comment=Duration: 00:00:01.00"
     ffmpeg.run(["-f", "lavfi", "-i", "testsrc2=s=64x36:d=3", "-metadata", tag, str(video := tmp_path / "film.mp4")])
     assert ffmpeg.probe(video).duration_s == pytest.approx(3)
 
 
-@pytest.mark.xfail(strict=True, raises=VideoError, reason="see journal/bug-the-packager-misreads-a-length.md")
+@pytest.mark.xfail(strict=True, raises=VideoError, reason="see journal/bugs/the-packager-misreads-a-length.md")
 def test_a_webm_that_states_no_length_is_read(tmp_path):
     ffmpeg.run(["-f", "lavfi", "-i", "testsrc2=s=64x36:d=1", "-live", "1", str(video := tmp_path / "film.webm")])
     assert ffmpeg.probe(video).duration_s == pytest.approx(1, abs=0.1)

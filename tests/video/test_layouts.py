@@ -195,7 +195,7 @@ async def test_a_live_manifest_keeps_its_number_of_tracks_while_an_odd_cut_passe
         )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-live-manifest-changed-its-tracks.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-live-manifest-changed-its-tracks.md")
 @in_a_loop
 async def test_the_last_refresh_of_an_event_keeps_its_number_of_tracks_after_a_restart(renditions, tmp_path):
     LAYOUTS["ffmpeg DASH, timeline"].pack(renditions, film := tmp_path / "film")

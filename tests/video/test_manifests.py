@@ -197,7 +197,7 @@ def test_a_player_is_offered_another_codec_and_the_lowest_rendition_is_the_small
 
 
 CANNOT_BE_TOLD = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="see journal/bug-a-second-camera-with-no-label.md"
+    strict=True, raises=AssertionError, reason="see journal/bugs/a-second-camera-with-no-label.md"
 )
 
 

@@ -283,7 +283,7 @@ async def test_one_ipv6_prefix_cannot_lock_new_viewers_out(title, monkeypatch):
         assert (await player.head("/small.m4s", headers={"X-Forwarded-For": "fd00:1::1"})).status == 200
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-two-ports-give-two-streams.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/two-ports-give-two-streams.md")
 @in_a_loop
 async def test_an_address_has_one_stream_for_all_its_packets_although_its_proxy_listens_on_two_ports(title):
     async with origin(title, home := Home(), PLACES) as player:

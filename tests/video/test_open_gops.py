@@ -58,7 +58,7 @@ async def test_a_live_channel_with_open_gops_is_left_to_the_player(tmp_path, mon
             assert answer.status == 501 and "open GOPs" in await answer.text()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-open-gops-were-garbled.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/open-gops-were-garbled.md")
 @in_a_loop
 async def test_a_title_whose_gops_are_open_only_later_is_left_to_the_player_too(tmp_path, monkeypatch):
     monkeypatch.setitem(CODECS, "h264", f"{OPEN['h264']} -force_key_frames 1 -forced-idr 1")
@@ -93,7 +93,9 @@ async def test_ffmpeg_always_has_all_tracks_of_a_channel_whose_encoding_leaves_n
     assert await tracks_for_ffmpeg(tmp_path, *texts) == [len(HEIGHTS)] * 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-live-channels-stayed-at-their-lowest.md")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="see journal/bugs/live-channels-stayed-at-their-lowest.md"
+)
 @in_a_loop
 async def test_ffmpeg_keeps_its_number_of_tracks_after_a_restart_although_the_gops_could_not_be_read(
     tmp_path, monkeypatch
@@ -105,7 +107,9 @@ async def test_ffmpeg_keeps_its_number_of_tracks_after_a_restart_although_the_go
     assert before == after
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-live-channels-stayed-at-their-lowest.md")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="see journal/bugs/live-channels-stayed-at-their-lowest.md"
+)
 @in_a_loop
 async def test_ffmpeg_has_all_tracks_of_a_channel_whose_renditions_are_never_cut_alike(tmp_path):
     LAYOUTS["ffmpeg DASH, timeline"].pack(tmp_path, film := tmp_path / "film")
@@ -113,7 +117,9 @@ async def test_ffmpeg_has_all_tracks_of_a_channel_whose_renditions_are_never_cut
     assert await tracks_for_ffmpeg(tmp_path, text) == [len(HEIGHTS)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-live-channels-stayed-at-their-lowest.md")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="see journal/bugs/live-channels-stayed-at-their-lowest.md"
+)
 @in_a_loop
 async def test_ffmpeg_is_not_left_to_take_the_largest_picture_of_a_channel_with_open_gops(tmp_path, monkeypatch):
     monkeypatch.setitem(CODECS, "h264", OPEN["h264"])

@@ -11,7 +11,9 @@ LABELS = {
     "another picture": '<Role schemeIdUri="urn:mpeg:dash:role:2011" value="alternate"/>',
 }
 SWITCHES = f'<SupplementalProperty schemeIdUri="{dash.SWITCHING}" value="other"/>'
-OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-live-channel-changed-its-set.md")
+OPEN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="see journal/bugs/a-live-channel-changed-its-set.md"
+)
 
 
 def with_another_set(kind: str, codec: str, bandwidth: int, label: str = "") -> str:

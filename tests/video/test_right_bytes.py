@@ -250,7 +250,7 @@ async def test_a_resumed_download_is_not_spliced_because_it_began_before_its_seg
     assert held in (None, segment("low", 9), segment("high", 9))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-closed-range-was-spliced.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-closed-range-was-spliced.md")
 @in_a_loop
 async def test_a_download_that_is_resumed_with_a_closed_range_across_the_upgrade_is_not_spliced(title):
     whole = segment("high", 2)  # as release 1.0.0 sent it under the name of the lowest rendition's file
@@ -401,7 +401,7 @@ async def test_a_player_can_seek_in_a_short_recording_after_a_film_whose_renditi
         assert (await player.get("/clip.ts", headers=VLC | {"Range": "bytes=1000-"})).status == 206
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-no-seeking-in-a-plain-ts-file.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/no-seeking-in-a-plain-ts-file.md")
 def test_a_player_can_seek_in_a_short_recording_just_after_the_origins_start(tmp_path):
     test_a_player_can_seek_in_a_short_recording_that_it_has_opened(
         tmp_path=tmp_path, has_just_restarted=True, status=206

@@ -66,7 +66,7 @@ async def test_a_key_is_served_although_the_player_escapes_a_character_of_its_qu
         assert (await player.get(key.replace("|", "%7C"))).status == 200
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-three-hls-titles-gave-no-picture.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/three-hls-titles-gave-no-picture.md")
 @in_a_loop
 async def test_a_key_outside_the_origins_folder_can_be_fetched():
     async def playlist(request):
@@ -77,7 +77,7 @@ async def test_a_key_outside_the_origins_folder_can_be_fetched():
         assert key.startswith(server) or (await player.get(key)).status == 200
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-signed-key-was-not-found.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-signed-key-was-not-found.md")
 @in_a_loop
 async def test_a_signed_key_is_served_after_the_origin_has_restarted():
     async with signing_server() as server:

@@ -77,7 +77,7 @@ async def test_nor_by_a_player_with_other_credentials(title):
         assert (await player.get(link, headers=FFMPEG | {"Authorization": "Basic other"})).status == 403
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-signed-manifest-expired.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-signed-manifest-expired.md")
 @in_a_loop
 async def test_it_plays_on_although_the_origin_has_forgotten_its_viewer(title):
     async with expiring(title) as (player, expire, url):
@@ -87,7 +87,7 @@ async def test_it_plays_on_although_the_origin_has_forgotten_its_viewer(title):
             assert (await restarted.get(link, headers=FFMPEG)).status == 200
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-three-hls-titles-gave-no-picture.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/three-hls-titles-gave-no-picture.md")
 @in_a_loop
 async def test_a_title_plays_although_its_server_redirects_its_segments(title):
     async def answer(request):

@@ -321,7 +321,7 @@ async def test_a_viewer_is_not_refused_for_a_stream_that_its_restarted_origin_is
         await earlier.close(), await present.close()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-clone-that-is-cut-off.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-clone-that-is-cut-off.md")
 @in_a_loop
 async def test_an_origin_does_not_stop_the_streams_of_a_clone_that_is_cut_off_from_the_relay(monkeypatch):
     monkeypatch.setattr("airfare_video.viewers.booking.SWEEP_AFTER_S", (0, 0, 0))

@@ -33,7 +33,7 @@ async def test_each_gets_the_rendition_that_its_part_of_the_grant_carries(title,
         assert [await fetch(player, LINK.format(number)) for number in numbers][-1] == segment(rendition, 8)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-two-unnamed-players-froze.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/two-unnamed-players-froze.md")
 @in_a_loop
 async def test_the_stream_can_carry_the_lowest_rendition_for_both(title):
     (title / "ladder.json").write_text("[[500, 40], [520, 75], [540, 90]]")

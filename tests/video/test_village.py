@@ -262,7 +262,7 @@ async def test_the_cache_stays_within_its_size_by_dropping_the_oldest():
 PLAYLIST = "/manifest.mpd.track-auto.m3u8"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-village-ended-the-video.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-village-ended-the-video.md")
 @in_a_loop
 async def test_a_player_that_is_watching_from_the_town_is_not_sent_to_a_village_with_no_stream(channel, monkeypatch):
     async with valley(channel) as it:
@@ -275,7 +275,7 @@ async def test_a_player_that_is_watching_from_the_town_is_not_sent_to_a_village_
         assert [answer.status for answer in answers] == [200, 307]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-village-ended-the-video.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-village-ended-the-video.md")
 @in_a_loop
 async def test_a_player_that_is_watching_from_the_village_stays_there_when_the_event_ends(channel):
     async with valley(channel) as it:

@@ -34,7 +34,7 @@ class Client:
 
     # `busy_s` gains the answer to a start that waits beside a dead relay. Off because `patience_s` promises an end.
     # Set it where a person waits, who should hear sooner that the relay is down. See
-    # journal/bug-the-origin-blamed-its-own-relay.md.
+    # journal/bugs/the-origin-blamed-its-own-relay.md.
     def __init__(
         self,
         url: str,
@@ -76,7 +76,7 @@ class Client:
 
     # `unanswered` gains a prompt refusal after a crash, in place of a wait for room; that gain was not measured. Off
     # because only the caller knows whether an `ok` has come. Turn it on until one has, with an `asker`. See
-    # journal/bug-a-restarted-program-disowns-its-start.md.
+    # journal/bugs/a-restarted-program-disowns-its-start.md.
     async def start(self, stream: Stream, *, unanswered: bool = False, asker: int | None = None) -> Reply:
         """Starts a stream. `unanswered` says that no `ok` has come yet, so a restarted home may still refuse it.
 

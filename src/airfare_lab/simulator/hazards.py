@@ -58,11 +58,11 @@ class Habits(Struct, frozen=True):
 
     # Gains a test of numbered requests; what that finds was not measured. Off so that a plain run has the simplest
     # sender that the API allows. Turn it on, as chaos does, to test the order of requests. See
-    # journal/bug-late-caps.md.
+    # journal/bugs/late-caps.md.
     like_the_library: bool = False  # they number their requests, and follow a stream as soon as it is admitted
     # This and the other shares gain tests of requests that race; what each finds was not measured. They are 0 so that a
     # plain run has only its scenario's requests. Raise them, as chaos does, to test the order of requests. See
-    # journal/bug-late-caps.md.
+    # journal/bugs/late-caps.md.
     late_copies: float = 0.0  # the share of attempts that arrive once more, up to half a minute later
     second_client: float = 0.0  # the share of answers after which somebody else follows, asks why or repeats a request
     follow_within_s: float = 0.0  # of finding their home again
@@ -86,7 +86,7 @@ class Hazards(Struct, frozen=True):
     habits: Habits = Habits()
     # Gains a test of disks that are restored from a backup; what that finds was not measured. Off because it must keep
     # every earlier state of the disk. Turn it on, as chaos does, to test the ledger. See
-    # journal/bug-a-forced-change-of-replicas.md.
+    # journal/bugs/a-forced-change-of-replicas.md.
     backups: bool = False  # an old disk is as it was at any earlier time, and not 10 s before the crash
 
 

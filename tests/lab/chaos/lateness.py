@@ -11,7 +11,7 @@ import pytest
 LATE = pytest.mark.xfail(
     strict=True,
     raises=TimeoutError,
-    reason="a request waits for a dead, silent or restarted relay: journal/bug-silent-neighbours.md",
+    reason="a request waits for a dead, silent or restarted relay: journal/bugs/silent-neighbours.md",
 )
 
 

@@ -17,9 +17,9 @@ TESTED_APART = {DIPS_FOR_LATE_STARTS, TAKING_TURNS}
 TRIALS = sorted(set(Path(__file__).with_name("trials").glob("*.trial.json")) - TESTED_APART)
 BESIDE_DEAD_RELAYS = "52001368.", "606600613."
 WITH_A_LATE_START = {52001368, 606600613, 606800014, 910504773, 911405481}
-WITH_A_LATE_START |= {606902353, 607601413}  # see journal/bug-streams-counted-twice.md
-WITH_A_LATE_START |= {62001377}  # see journal/bug-news-of-a-restart-was-held-up.md
-WITH_A_LATE_START |= {910502976, 28001870, 45100081}  # see journal/bug-going-on-without-the-replicas.md
+WITH_A_LATE_START |= {606902353, 607601413}  # see journal/bugs/streams-counted-twice.md
+WITH_A_LATE_START |= {62001377}  # see journal/bugs/news-of-a-restart-was-held-up.md
+WITH_A_LATE_START |= {910502976, 28001870, 45100081}  # see journal/bugs/going-on-without-the-replicas.md
 """A replay is exact, but a change to the protocol's datagrams can tip a run into this list or out of it."""
 
 
@@ -36,7 +36,7 @@ def test_starts_that_have_piled_up_are_all_answered_within_20_s_of_the_last_rest
     assert {n for n, each in enumerate(events) if isinstance(each, Start) and each.t <= restarted_at} <= in_time
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-streams-counted-twice.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/streams-counted-twice.md")
 def test_the_last_of_35_short_streams_is_answered_within_10_s():
     outcome = replay(load_trial(TAKING_TURNS))
     breaches = [breach.what for each in outcome.broken.values() for breach in each]
@@ -72,7 +72,7 @@ def test_utility_does_not_dip_when_starts_that_have_waited_40_s_get_their_air():
     assert not outcome.broken, outcome.describe()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-dip-before-a-late-start.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-dip-before-a-late-start.md")
 def test_utility_does_not_dip_in_the_second_before_a_late_start_is_admitted():
     outcomes = [replay(load_trial(path)) for path in sorted(Path(__file__).with_name("starts-that-wait").iterdir())]
     if others := [outcome.describe() for outcome in outcomes if outcome.broken.keys() - {"optimum"}]:
@@ -81,14 +81,14 @@ def test_utility_does_not_dip_in_the_second_before_a_late_start_is_admitted():
 
 
 def test_a_start_that_was_shown_before_a_power_cut_is_answered_although_the_air_is_full_afterwards():
-    """Later changes to admission have changed this run. They do not mend journal/bug-listed-and-then-refused.md."""
+    """Later changes to admission have changed this run. They do not mend journal/bugs/listed-and-then-refused.md."""
     outcome = replay(load_trial(Path(__file__).with_name("starts-with-no-room") / "50002507.trial.json"))
     if outcome.broken.keys() - {"answer", "recovery"}:
         pytest.fail(outcome.describe())
     assert not outcome.broken, outcome.describe()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-listed-and-then-refused.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/listed-and-then-refused.md")
 def test_a_start_that_was_shown_after_its_homes_crash_is_answered_although_it_gets_no_air():
     outcome = replay(load_trial(Path(__file__).with_name("starts-with-no-room") / "440000483.trial.json"))
     assert not breaches_within(outcome, answer=None, recovery=None)
@@ -123,13 +123,13 @@ def test_no_start_is_squeezed_in_beside_a_relay_that_crashes_just_after_its_link
     assert "squeezed" not in replay(replace(trial, scenario=replace(trial.scenario, seed=seed))).broken
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-refused-for-a-short-silence.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/refused-for-a-short-silence.md")
 def test_a_start_is_refused_in_time_although_the_dead_relay_on_its_route_was_paused_just_before_it_died():
     outcome = replay(load_trial(Path(__file__).with_name("behind-and-then-dead") / "31000323.trial.json"))
     assert not breaches_within(outcome, answer=16), outcome.describe()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-three-late-chaos-runs.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/three-late-chaos-runs.md")
 @pytest.mark.parametrize(
     ("seed", "late"),
     [(50009413, {"stall": 5, "recovery": None}), (50009766, {"base": 3}), (50014187, {"answer": 15})],
@@ -140,7 +140,7 @@ def test_a_run_that_was_late_is_in_time(seed, late):
     assert not breaches_within(outcome, **late), outcome.describe()
 
 
-UNTRACED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-untraced-chaos-runs.md")
+UNTRACED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/untraced-chaos-runs.md")
 
 
 def replay_untraced(seed, **most_s):
@@ -172,6 +172,6 @@ def test_starts_and_resumptions_are_in_time_after_many_crashes():
     assert not [seed for seed, most_s in bounds.items() if replay_untraced(seed, **most_s)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-an-only-voter-died.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/an-only-voter-died.md")
 def test_a_home_saves_with_its_live_neighbour_although_its_only_voter_died_before_that_one_could_vote():
     assert "recovery" not in replay_untraced(70006364, optimum=None, recovery=None, answer=None)

@@ -76,13 +76,13 @@ def a_fade_to_a_tenth(bridged):
 
 
 @needs_ns3
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-sudden-fade-on-wifi.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-sudden-fade-on-wifi.md")
 def test_a_sudden_deep_fade_costs_no_base_packets():
     assert all(second.got[0] == second.sent[0] for second in a_fade_to_a_tenth(bridged=False).values())
 
 
 @needs_ns3
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-sudden-fade-on-wifi.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-sudden-fade-on-wifi.md")
 def test_behind_a_bridged_radio_the_sender_has_slowed_down_2_s_after_a_deep_fade():
     assert not any(a_fade_to_a_tenth(bridged=True)[7].sent[1:])
 

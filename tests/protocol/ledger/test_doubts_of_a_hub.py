@@ -19,7 +19,7 @@ def test_a_hub_that_lost_its_disk_resumes_its_streams_when_its_last_neighbour_is
     assert listing(simulation, back_at + 10) == {"news": None}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-hub-stayed-in-doubt.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-hub-stayed-in-doubt.md")
 def test_so_it_does_if_more_were_absent_than_a_doubt_can_name():
     names, back_at = "ijklmnopqrstuvw", 21 + ABANDON_AFTER_S + 10
     faults = *crash(20, "h" + names[2:]), Restart(21, "h", "empty"), *restart(back_at, names[2:])
@@ -28,7 +28,7 @@ def test_so_it_does_if_more_were_absent_than_a_doubt_can_name():
     assert listing(simulation, back_at + 10) == {"news": None}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-hub-stayed-in-doubt.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-hub-stayed-in-doubt.md")
 def test_so_it_does_if_its_three_replicas_were_absent():
     names, back_at = "ijklmnopqrstu", 21 + ABANDON_AFTER_S + 10
     faults = *crash(20, "hijk"), Restart(21, "h", "empty"), *restart(back_at, "ijk")

@@ -206,7 +206,7 @@ def test_such_a_follower_keeps_no_start_of_that_name_waiting_and_is_denied_once_
     assert ask(simulation, "h", stream.Refresh("typo")).result is Result.UNKNOWN
 
 
-HELD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-an-unknown-name-is-held.md")
+HELD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/an-unknown-name-is-held.md")
 
 
 @pytest.mark.parametrize(

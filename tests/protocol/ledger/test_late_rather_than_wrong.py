@@ -1,7 +1,7 @@
 """What a home used to do in time, at the risk of undoing a confirmed change. Each of these now waits for a neighbour.
 
 In each, the disks and senders that the home can reach are just as they are in another history, in which the dead
-neighbours have a later stop. See journal/bug-going-on-without-the-replicas.md.
+neighbours have a later stop. See journal/bugs/going-on-without-the-replicas.md.
 """
 
 import pytest

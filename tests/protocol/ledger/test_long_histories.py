@@ -49,7 +49,7 @@ def test_a_start_is_merged_however_often_either_history_has_restarted(restarts):
     assert not history.must_merge(copy, history.joined(GONE_ON, copy))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-twelve-restarts.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/twelve-restarts.md")
 def test_a_start_is_merged_although_the_home_has_since_skipped_at_every_restart():
     copy = written(FIRST)
     assert after(None, started_in(copy), restarted(FIRST, MANY, INCARNATION_LEAP), copy)
@@ -162,7 +162,7 @@ def with_cam_forgotten(copy):
 OF_1_0_0 = replace(OLD, born=None, changed=None, notes=SenderNotes())
 HOME, SPARE = upgraded(9, STRANGERS_SKIP, OURS), upgraded(4, INCARNATION_LEAP, 5)
 UNDATED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="see journal/bug-a-start-of-1-0-0-has-no-date.md"
+    strict=True, raises=AssertionError, reason="see journal/bugs/a-start-of-1-0-0-has-no-date.md"
 )
 
 
@@ -231,6 +231,6 @@ def test_a_cap_under_1_0_0_is_not_replaced_by_one_from_before_the_rollback():
     assert after(replace(OF_1_0_0, cap=700), capped_in(before, OF_1_0_0, 2000), own, before).cap == 700
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-rollback-awaits-a-follower.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-rollback-awaits-a-follower.md")
 def test_a_revived_stream_awaits_only_neighbours_so_that_an_earlier_build_can_end_its_doubt():
     assert set(doubt.of_a_revival(OLD, FIRST, GONE_ON).doubt.awaited) == {name_hash("x")}

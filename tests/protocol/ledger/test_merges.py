@@ -127,7 +127,7 @@ def a_stale_copy_returns():
     return simulation
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-what-only-a-redirect-knows.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/what-only-a-redirect-knows.md")
 def test_a_stale_copy_brings_back_no_stream_that_only_redirects_know_of():
     simulation = a_stale_copy_returns()
     assert (listing(simulation, 170), in_doubt(simulation, 170)) == ({}, set())
@@ -164,7 +164,7 @@ def test_another_start_of_its_name_does_not_keep_a_merged_stream_in_doubt():
     assert not in_doubt(simulation, 160)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-two-histories.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/two-histories.md")
 def test_a_stream_that_an_abandonment_has_made_void_does_not_return():
     faults = *crash(20, "hxyz"), Restart(21, "h", "empty"), *restart(100, "xyz")
     simulation = play(star("xyzvd", *faults, duration_s=200))
@@ -221,7 +221,7 @@ def test_a_disk_keeps_its_start_although_it_yields_to_a_ledger_that_has_gone_on_
     assert listing(simulation, 420) == {"cam": None}
 
 
-LEFT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-two-histories.md")
+LEFT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/two-histories.md")
 
 
 @LEFT

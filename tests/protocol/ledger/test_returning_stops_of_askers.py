@@ -37,6 +37,6 @@ def test_a_stop_that_named_no_asker_ends_it():
     assert "news" not in listing_after(SECOND, stop_names=None)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-returning-stop-of-another-asker.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-returning-stop-of-another-asker.md")
 def test_so_it_does_if_both_asked_for_the_same_stream():
     assert "news" in listing_after(FIRST)

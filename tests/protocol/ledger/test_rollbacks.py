@@ -80,7 +80,7 @@ def test_a_replica_that_is_upgraded_after_its_home_gets_the_fields_that_it_had_d
     assert (after.manifest, after.sessions) == (before.manifest, before.sessions)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-rollback-with-many-stops.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-rollback-with-many-stops.md")
 def test_release_1_0_0_finds_no_more_stops_than_it_has_room_for():
     simulation = play(star("d", duration_s=600))
     simulation.run_until(20)

@@ -54,7 +54,7 @@ def test_a_forgotten_stop_holds_if_the_spare_had_the_stream():
     assert merged_twice(AFTER_THE_START, "cam") == {}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-start-of-1-0-0-has-no-date.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-start-of-1-0-0-has-no-date.md")
 def test_a_stream_that_the_spare_never_had_goes_on_although_the_home_has_restarted_between_the_merges():
     assert "cam" in merged_twice(BEFORE_THE_START, LIKE_CAM, Crash(200, "h"), Restart(201, "h"))
 

@@ -244,6 +244,6 @@ def test_a_new_start_with_the_same_body_does_not_take_the_name_of_a_stream_with_
     assert not doubt.waits_for_the_name(start, MERGED, is_new=False)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-void-stream-held-its-name.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-void-stream-held-its-name.md")
 def test_a_new_start_with_the_same_body_waits_only_so_long_for_a_void_stream_with_a_cap():
     assert doubt.waits_for_the_name(replace(CAM, unanswered=True), replace(MERGED, cap=500), is_new=True)

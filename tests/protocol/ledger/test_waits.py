@@ -98,7 +98,7 @@ def test_a_follower_with_a_false_version_holds_up_no_other_stream_while_a_neighb
     assert simulation.grant("bystander").state is State.ACTIVE
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-follower-with-a-false-version.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-follower-with-a-false-version.md")
 def test_a_false_follower_holds_up_no_other_stream_after_a_power_cut():
     simulation = play(star("xyzd", start(1, "hd", "bystander"), *crash(10, "hxyzd"), *restart(11, "hyzd")))
     simulation.run_until(11.05)

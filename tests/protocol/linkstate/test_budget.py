@@ -407,7 +407,7 @@ def in_doubt_beside_a_repaid_debt():
     return bench, ours
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-starts-that-are-late-after-an-outage.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/starts-that-are-late-after-an-outage.md")
 def test_a_repaid_debt_needs_no_second_round_after_the_receiver_has_been_in_doubt():
     bench, ours = in_doubt_beside_a_repaid_debt()
     bench.lost = lambda way, message: False

@@ -34,7 +34,7 @@ def test_a_forged_datagram_neither_displaces_a_neighbour_nor_joins_one_whose_add
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="see journal/bug-marks-are-lost-when-a-radio-is-replaced.md"
+    strict=True, raises=AssertionError, reason="see journal/bugs/marks-are-lost-when-a-radio-is-replaced.md"
 )
 def test_a_forged_address_is_not_trusted_beside_a_rewritten_one_that_is_still_seen():
     border, origin, forged = Border(["air"], 7401), ("air", bytes(16)), bytes([2] * 6)
@@ -44,7 +44,7 @@ def test_a_forged_address_is_not_trusted_beside_a_rewritten_one_that_is_still_se
     assert not any(forged.hex(":") in line and line.endswith("accept") for line in border.chains)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-film-to-a-second-address.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-film-to-a-second-address.md")
 def test_an_observing_neighbours_marks_count_toward_every_address_of_a_film():
     border = Border(["air"], 7401)
     film = Crossing("far", "film", "10.0.0.3", None, "r", "next", 2, 5000, True, 1500, destination="10.0.0.0/24")

@@ -139,7 +139,7 @@ def films_classes(*addresses, destination=None):
     return {flow: rule.film_number for flow, rule in limits.plan().rules.items() if rule.film_number}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-downloads-took-a-films-base-layer.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/downloads-took-a-films-base-layer.md")
 def test_two_films_to_one_address_have_a_class_each_at_a_later_relay():
     assert len(set(films_classes("10.0.0.3", "10.0.0.3").values())) == 2
 
@@ -178,13 +178,13 @@ def test_a_destination_that_two_films_share_or_that_is_invalid_leaves_each_its_o
     assert films_classes("10.0.0.3", "10.0.0.4", destination=destination) == films_classes("10.0.0.3", "10.0.0.4")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-a-film-to-a-second-address.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-film-to-a-second-address.md")
 def test_two_films_to_one_prefix_by_different_addresses_have_a_class_for_the_rest_of_it():
     classes = films_classes("10.0.0.3", "10.0.0.4", destination="10.0.0.0/24")
     assert any(flow.destination.prefixlen == 24 for flow in classes)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bug-many-films-wait-at-a-later-relay.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/many-films-wait-at-a-later-relay.md")
 def test_the_queues_of_many_passing_films_hold_half_a_second_of_the_link_together():
     numbers = {f"10.0.0.{n}": FILMS[n] for n in range(16)}
     films = [Crossing("far", to, to, None, "previous", "next", 1, 250, borrows=True, base_kbps=250) for to in numbers]
