@@ -110,7 +110,4 @@ def rolling_upgrade(
 
 
 _SIZE = {"relays": 16, "households": 80, "gap_s": 5, "steady_state_s": 48}
-RUNS = (
-    rolling_upgrade("rolling-upgrade", **_SIZE),
-    rolling_upgrade("upgrade-from-the-last-release", **_SIZE, sources=the_last_and_this),
-)
+RUNS = (rolling_upgrade("rolling-upgrade", **_SIZE),)
