@@ -2,7 +2,7 @@
 
 import math
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from random import Random
 
 from airfare.protocol.ports import Write
@@ -60,6 +60,10 @@ class Disk:
         elif fate == "old":
             then = self._crashed_at - OLD_DISK_S
             self._keep(now, next(saved for since, saved in reversed(self._history) if since <= then))
+
+    def restore(self, now: float, saved: Mapping[str, bytes]) -> None:
+        """Replaces the content, as writing back an image of the whole device does. The relay cannot notice that."""
+        self._keep(now, dict(saved))
 
     def _state(self, now: float) -> DiskState | None:
         return next((trouble.state for trouble in self._troubles if trouble.begin <= now < trouble.end), None)

@@ -1,6 +1,6 @@
 """A simulation in this process, which a caller can step through, inspect and add faults to."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Mapping
 
 from msgspec.structs import replace
 
@@ -59,6 +59,27 @@ class Simulation:
     def at(self, t: float, action: Action) -> None:
         """Calls `action` when the simulation gets there."""
         next(iter(self.hosts.values())).at(t, action)
+
+    def back_up(self, relays: Iterable[str]) -> dict[str, dict[str, bytes]]:
+        """Returns a copy of each relay's disk, for `restore`."""
+        return {name: dict(self.hosts[name].disk.saved) for name in relays}
+
+    def restore(self, disks: Mapping[str, Mapping[str, bytes]]) -> None:
+        """Puts these disks into relays that are switched off. A disk may be another relay's backup, or empty."""
+        for name, saved in disks.items():
+            self.hosts[name].disk.restore(self.now, saved)
+
+    def trust_disk(self, relay: str) -> None:
+        """Has the relay's next restart be with `--trust-disk`."""
+        self.hosts[relay].trusts_its_disk_once = True
+
+    def hide(self, relay: str, neighbours: Iterable[str]) -> None:
+        """After each restart, the relay's radio omits these neighbours, as a real one omits any that is off."""
+        self.hosts[relay].hidden_at_restarts = frozenset(neighbours)
+
+    def discover(self, relay: str, but: Iterable[str] = ()) -> None:
+        """Has the relay's radio list all its neighbours but these, until its next restart."""
+        self.hosts[relay].discover(frozenset(but))
 
     def limit(self, a: str, b: str, begin: float, end: float, mbps: float) -> None:
         """Limits a link's capacity to at most `mbps` during a future interval."""

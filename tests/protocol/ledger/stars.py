@@ -1,6 +1,6 @@
 """A home, h, in the middle of a star. It prefers x, y and z as its replicas, and its streams go to d."""
 
-from msgspec.structs import replace
+from functools import partial
 
 from airfare.model import stream
 from airfare.model.stream import Result
@@ -37,38 +37,16 @@ def star(neighbours, *events, duration_s=60):
     return mesh([link(f"h{name}", MBPS[name]) for name in neighbours], *events, duration_s=duration_s)
 
 
-class Rooftop(Relay):
-    """Its radio, like a real one, knows no link to a neighbour that has been off since it started."""
-
-    undiscovered = frozenset()
-
-    def __init__(self, name, **options):
-        super().__init__(name, **options, abandon_after_s=ABANDON_AFTER_S)
-
-    def survey(self, now, survey):
-        self.whole_survey = survey
-        links = {name: link for name, link in survey.links.items() if name not in self.undiscovered}
-        hears = frozenset(heard for heard in survey.hears if heard[0] not in self.undiscovered)
-        super().survey(now, replace(survey, links=links, hears=hears))
-
-
 def play(scenario, undiscovered="", **options):
     """From its restart, h does not find the neighbours that are `undiscovered`, until `discover` is called."""
-
-    class Each(Rooftop):
-        def __init__(self, name, trust_disk, **options):
-            if name == "h" and not trust_disk:
-                self.undiscovered = frozenset(undiscovered)
-            super().__init__(name, trust_disk=trust_disk, **options)
-
-    return Simulation(scenario, make_relay=Each, **options)
+    simulation = Simulation(scenario, make_relay=partial(Relay, abandon_after_s=ABANDON_AFTER_S), **options)
+    simulation.hide("h", undiscovered)
+    return simulation
 
 
-def discover(simulation, but=""):
-    host = simulation.hosts["h"]
-    host.relay.undiscovered = frozenset(but)
-    host.relay.survey(host.clock, host.relay.whole_survey)
-    host._poll(host.relay)
+def trust_the_disk(simulation, t):
+    """The first restart of h from that time on is with `--trust-disk`."""
+    simulation.at(t - 0.001, lambda: simulation.trust_disk("h"))
 
 
 def listing(simulation, t):
@@ -85,13 +63,12 @@ def replicas(simulation, t):
 
 def backups(simulation, t, relays):
     simulation.run_until(t)
-    return {name: dict(simulation.hosts[name].disk.saved) for name in relays}
+    return simulation.back_up(relays)
 
 
 def restore(simulation, t, disks):
     simulation.run_until(t)
-    for name, saved in disks.items():
-        simulation.hosts[name].disk._keep(t, saved)
+    simulation.restore(disks)
 
 
 def lose_senders(simulation, *streams):

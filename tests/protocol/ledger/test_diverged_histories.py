@@ -10,11 +10,9 @@ from airfare.protocol.ledger import doubt, feeds, lineage, recall, recovery
 from airfare.protocol.ledger.recovery import Proof
 from airfare.protocol.wire import Saved
 from airfare_lab.scenario import Crash, Restart
-from airfare_lab.simulator import Simulation
 from tests.protocol.ledger.stars import (
     SERVES_WITHIN_S,
     STARTS,
-    Rooftop,
     backups,
     confirmed,
     crash,
@@ -26,6 +24,7 @@ from tests.protocol.ledger.stars import (
     restart,
     restore,
     star,
+    trust_the_disk,
 )
 from tests.protocol.meshes import LADDERS, ask, start
 
@@ -266,15 +265,12 @@ def test_a_ledger_that_an_empty_disk_began_does_not_overrule_what_the_backup_has
     """h goes on with x and y from an empty disk, and then with z and d from a backup. At last all four are up."""
     restored_at, last_at = 20 + SERVING_S + 20, 20 + 2 * SERVING_S + 60
 
-    class Each(Rooftop):
-        def __init__(self, name, trust_disk, **options):
-            is_told_to = trusts_the_backup and name == "h" and simulation.now == restored_at
-            super().__init__(name, trust_disk=trust_disk or is_told_to, **options)
-
     first = *crash(16, "hzd"), Restart(17, "h", "empty")
     second = *crash(restored_at - 1, "hxy"), *restart(restored_at, "hzd"), start(last_at - 30, "hd", "new")
     last = Crash(last_at, "h"), *restart(last_at, "xy"), Restart(last_at + 1, "h")
-    simulation = Simulation(star("xyzd", *first, *second, *last, duration_s=400), make_relay=Each)
+    simulation = play(star("xyzd", *first, *second, *last, duration_s=400))
+    if trusts_the_backup:
+        trust_the_disk(simulation, restored_at)
     restore(simulation, restored_at - 0.5, backups(simulation, 15, "h"))
     assert listing(simulation, last_at - 1) == {"new": None}
     lose_senders(simulation, "new")

@@ -17,7 +17,6 @@ from tests.protocol.ledger.stars import (
     backups,
     confirmed,
     crash,
-    discover,
     follow_like_curl,
     in_doubt,
     listing,
@@ -294,8 +293,8 @@ def test_a_followed_start_returns_from_a_neighbour_that_no_disk_within_reach_kne
     follower = stream.Refresh("new", simulation.grant("new").version)
     lose_senders(simulation, "new")
     simulation.run_until(t + 1.01)
-    discover(simulation, but="d")
-    simulation.at(t + 25.01, lambda: discover(simulation))
+    simulation.discover("h", but="d")
+    simulation.at(t + 25.01, lambda: simulation.discover("h"))
     assert listing(simulation, t + follows_after_s) == listed
     assert Result.UNKNOWN not in follow(simulation, follower, t + 50)
     assert listing(simulation, t + 70) == {"new": None}

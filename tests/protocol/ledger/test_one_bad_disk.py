@@ -8,6 +8,7 @@ from airfare.model import stream
 from airfare.model.stream import Grant, Result, State
 from airfare.protocol import constants
 from airfare.protocol.ports import Write
+from airfare.protocol.relay import Relay
 from airfare_lab.audit import check
 from airfare_lab.scenario import Cap, Crash, Heal, Partition, Pause, Restart, Resume, Stop
 from airfare_lab.simulator import Simulation
@@ -16,13 +17,11 @@ from tests.protocol.ledger.stars import (
     CHANGED,
     SERVES_WITHIN_S,
     STARTS,
-    Rooftop,
     both_were_confirmed,
     change_behind_the_followers,
     changes,
     confirmed,
     crash,
-    discover,
     follow_like_curl,
     highest_rates,
     in_doubt,
@@ -191,7 +190,7 @@ def test_a_backup_does_not_take_a_later_stream_for_an_earlier_one_of_the_same_na
     confirmed(simulation, stream.Cap("cam", 1000))
     simulation.add(*crash(40, "hx"), *restart(41, "hd"), Restart(41 + LONG_AFTER_S, "x"))
     simulation.run_until(40.5)
-    simulation.hosts["h"].disk._keep(simulation.now, backup)
+    simulation.restore({"h": backup})
     told = follow_like_curl(simulation, "cam", 42, 51 + LONG_AFTER_S)
     assert listing(simulation, 51 + LONG_AFTER_S) == {"cam": 1000}
     assert not any(grant.state.final for grant in told if grant)
@@ -290,7 +289,7 @@ def test_a_backup_does_not_believe_the_replica_that_was_dropped_since():
     away = change_behind_the_followers(simulation, 10)
     simulation.add(*crash(30, "hd"), *restart(31, "hx"), Restart(60, "d"))
     simulation.run_until(30.5)
-    simulation.hosts["h"].disk._keep(30.5, backup)
+    simulation.restore({"h": backup})
     simulation.hosts["h"].senders.update(away)
     assert_the_changes_hold(simulation, 30, 60)
 
@@ -303,7 +302,7 @@ def test_one_disk_that_is_a_minute_old_does_not_undo_a_stop_and_a_cap():
     assert both_were_confirmed(simulation, 64)
     lose_senders(simulation, "capped", "stopped")
     simulation.run_until(65.5)
-    simulation.hosts["h"].disk._keep(simulation.now, backup)
+    simulation.restore({"h": backup})
     simulation.add(*restart(66, "hxy"), *restart(76, "zvd"))
     assert listing(simulation, 95) == CHANGED
 
@@ -316,7 +315,7 @@ def test_one_empty_disk_does_not_believe_replaced_replicas_before_its_radio_has_
     assert both_were_confirmed(simulation, 44)
     lose_senders(simulation, "capped", "stopped")
     simulation.run_until(56)
-    discover(simulation)
+    simulation.discover("h")
     assert listing(simulation, 75) == CHANGED
 
 
@@ -330,7 +329,7 @@ def test_an_empty_disk_waits_for_the_replica_that_the_radio_has_not_found():
     simulation.run_until(40.5)
     simulation.hosts["h"].senders.update(away)
     simulation.run_until(60.1)
-    discover(simulation)
+    simulation.discover("h")
     assert_the_changes_hold(simulation, 40, 60)
 
 
@@ -362,7 +361,7 @@ def test_a_disk_from_before_an_abandonment_does_not_overrule_every_replica():
     simulation.run_until(served + 29)
     assert simulation.grant("new").state is State.ACTIVE
     simulation.run_until(served + 30.5)
-    simulation.hosts["h"].disk._keep(simulation.now, first_disk)
+    simulation.restore({"h": first_disk})
     lose_senders(simulation, "new")
     assert listing(simulation, served + 41) == {"new": None}
 
@@ -376,7 +375,7 @@ def test_nor_does_it_when_its_own_replicas_have_been_away_all_the_while():
     assert listing(simulation, served + 29) == {"new": None}
     lose_senders(simulation, "new")
     simulation.run_until(served + 30.5)
-    simulation.hosts["h"].disk._keep(simulation.now, first_disk)
+    simulation.restore({"h": first_disk})
     assert listing(simulation, served + 41) == {"new": None}
 
 
@@ -406,18 +405,17 @@ def test_a_start_survives_when_the_only_neighbour_that_has_it_is_off_and_no_othe
         pytest.fail("the start was never confirmed")
     lose_senders(simulation, "new")
     simulation.run_until(served + 6.01)
-    discover(simulation, but="d")
+    simulation.discover("h", but="d")
     simulation.run_until(served + 20)
-    discover(simulation)
+    simulation.discover("h")
     assert listing(simulation, served + 30) == {"new": None}
 
 
 def test_a_disk_that_still_says_new_loses_no_start_although_only_a_stranger_is_up():
-    class Each(Rooftop):
-        def __init__(self, name, trust_disk, **options):
-            super().__init__(name, trust_disk=trust_disk, is_new=name == "h", **options)
+    def make_relay(name, **options):
+        return Relay(name, is_new=name == "h", abandon_after_s=ABANDON_AFTER_S, **options)
 
     links = [link("hx"), link("hd", ((0, 0), (17, 20)))]
     events = start(1, "hx"), *crash(16, "hx"), Restart(17, "h", "empty"), Restart(30, "x")
-    simulation = Simulation(mesh(links, *events), make_relay=Each)
+    simulation = Simulation(mesh(links, *events), make_relay=make_relay)
     assert listing(simulation, 50) == {"s": None}

@@ -21,7 +21,7 @@ def listing_after(second, z_dies_at=21.5, stop_names=1):
     simulation.run_until(20.2)
     home.ask(stream.Stop("news", asker=stop_names), lambda _: None)
     simulation.run_until(22)
-    home.disk._keep(22, before)  # The stop never reached the home's own disk.
+    home.disk.restore(22, before)  # The stop never reached the home's own disk.
     simulation.run_until(45)
     assert ask(simulation, "h", stream.Stop("news", asker=1)).result is Result.UNKNOWN
     confirmed(simulation, stream.Start(second, asker=2))

@@ -5,18 +5,18 @@ import pytest
 from airfare.model import stream
 from airfare.model.stream import State
 from airfare_lab.scenario import Crash, Restart
-from airfare_lab.simulator import Simulation
 from tests.protocol.ledger.stars import (
     STARTS,
-    Rooftop,
     backups,
     confirmed,
     crash,
     listing,
     lose_senders,
+    play,
     restart,
     restore,
     star,
+    trust_the_disk,
 )
 from tests.protocol.meshes import LADDERS, ask, start
 
@@ -32,12 +32,9 @@ def same_numbers(monkeypatch):
 def trusted_after_a_leap():
     """h skips incarnations with x and y. It is restored to before that, and trusts its disk while only d is up."""
 
-    class Each(Rooftop):
-        def __init__(self, name, trust_disk, **options):
-            super().__init__(name, trust_disk=trust_disk or (name == "h" and simulation.now == TRUSTED_AT), **options)
-
     faults = *crash(10, "hxyd"), *restart(11, "hxy"), *crash(60, "hxy"), *restart(TRUSTED_AT, "hd")
-    simulation = Simulation(star("xyd", *STARTS, *faults, duration_s=200), make_relay=Each)
+    simulation = play(star("xyd", *STARTS, *faults, duration_s=200))
+    trust_the_disk(simulation, TRUSTED_AT)
     old = backups(simulation, 9.9, "h")
     lose_senders(simulation, "capped", "stopped")
     simulation.run_until(45)
@@ -80,13 +77,10 @@ def test_a_follower_of_the_forgotten_history_is_answered_above_the_version_that_
 def restored_to_before_the_trust():
     """h trusts its disk with only d, and takes a start. It is restored to before that, and goes on with x and y."""
 
-    class Each(Rooftop):
-        def __init__(self, name, trust_disk, **options):
-            super().__init__(name, trust_disk=trust_disk or (name == "h" and simulation.now == 11), **options)
-
     faults = *crash(10, "hxy"), Restart(11, "h"), *crash(60, "hd"), *restart(61, "hxy")
     last = Crash(120, "h"), Restart(120, "d"), Restart(121, "h")
-    simulation = Simulation(star("xyd", *faults, start(15, "hd", "trusted"), *last, duration_s=200), make_relay=Each)
+    simulation = play(star("xyd", *faults, start(15, "hd", "trusted"), *last, duration_s=200))
+    trust_the_disk(simulation, 11)
     old = backups(simulation, 9.9, "h")
     if listing(simulation, 59) != {"trusted": None}:
         pytest.fail("the start was never confirmed")

@@ -130,7 +130,7 @@ def outvoted_start(back_at):
     simulation.add(*crash(36, "hxy"), *restart(37, "hxz"), Restart(back_at, "y"))
     simulation.run_until(36.5)
     for name, saved in old.items():
-        simulation.hosts[name].disk._keep(simulation.now, saved)
+        simulation.restore({name: saved})
     if listing(simulation, 60) != {"first": None}:
         pytest.fail("the old disks outvote y")
     return simulation, follower

@@ -9,7 +9,6 @@ from tests.protocol.ledger.stars import (
     backups,
     confirmed,
     crash,
-    discover,
     listing,
     lose_senders,
     play,
@@ -41,7 +40,7 @@ def test_what_is_confirmed_after_two_lost_disks_outlasts_a_restart_at_which_the_
     simulation.add(*crash(80, "hxdz"), *restart(81, "hx"))
     restore(simulation, 80.5, old | ({"h": {}} if disk == "empty" else {}))
     simulation.run_until(81.01)
-    discover(simulation, but="dz")
+    simulation.discover("h", but="dz")
     simulation.run_until(100)
     confirmed(simulation, CAM)
     confirmed(simulation, stream.Cap("first", 1000))

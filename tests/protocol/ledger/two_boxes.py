@@ -94,7 +94,7 @@ class History:
                 if rng.random() < (0.3 if box in self.have_run else 0.9):  # At first, n has a ledger of its own.
                     n = rng.randrange(-1, len(self.backups))
                     self._tell(box, "gets", "an empty disk" if n < 0 else f"backup {n}")
-                    disk._keep(self.simulation.now, {} if n < 0 else dict(self.backups[n]))
+                    disk.restore(self.simulation.now, {} if n < 0 else dict(self.backups[n]))
                 self._switch_on(box, 3)
                 self.have_run.add(box)
 
