@@ -1,0 +1,387 @@
+# Bugs
+
+Each entry tells how a bug showed, its cause, the fix or the attempts that failed, and its test. [The known issues](../../docs/known-issues.md) say which are still open.
+It also says who found the bug. "The survey of `60a44b9`" is the reading and testing of that commit, with which the work on 1.1.0 began.
+
+- [In a half-upgraded mesh, a relay of 1.0.0 squeezes a start in after a power cut](1-0-0-squeezes-a-start-in-after-a-power-cut.md)
+- [A backup from before the upgrade lost confirmed changes](a-backup-from-before-the-upgrade.md)
+- [After a rollback, one old disk overruled its own later history](a-branch-dropped-by-a-rollback.md)
+- [A broken body filled a server's memory](a-broken-body-fills-the-memory.md)
+- [A camera with a new address had a grant that its packets did not get](a-camera-with-a-new-address.md)
+- [A spare box's cap was lost after it had restarted 13 times](a-cap-after-thirteen-restarts.md)
+- [The origin left a cap in place that it thought had failed](a-cap-that-the-origin-forgot.md)
+- [A cap that waited for a dead replica kept a stream below the optimum](a-cap-that-waits-misses-the-optimum.md)
+- [A cause named the wrong one of two relays with one hash](a-cause-names-the-wrong-relay.md)
+- [A long chain of preempted streams resumes late](a-chain-of-preempted-streams.md)
+- [The origin changed codec in the middle of a transport stream](a-change-of-codec-in-a-transport-stream.md)
+- [A change of title could hang](a-change-of-title-hangs.md)
+- [A clone stops the streams of an origin that is cut off](a-clone-that-is-cut-off.md)
+- [A resume with a closed range got the rest of another rendition](a-closed-range-was-spliced.md)
+- [A closing client gave up its stop while its home was catching up](a-closing-client-gave-up-its-stop.md)
+- [A start was told `conflict` because of one that was then refused](a-conflict-with-a-start-that-was-refused.md)
+- [An upgraded replica kept the copy that 1.0.0 had cut short](a-copy-stayed-as-1-0-0-had-left-it.md)
+- [A start was squeezed in beside a relay that crashed just after a fade](a-crash-just-after-a-fade.md)
+- [One flipped bit made a disk old](a-damaged-log.md)
+- [A dead relay that was heard for a moment held up a start](a-dead-relay-heard-for-a-moment.md)
+- [A dead relay held up every start near it for 43 s](a-dead-relay-held-up-every-start.md)
+- [A restarted guard repaid its debt with a seat on a link that was down](a-debt-repaid-onto-a-link-that-is-down.md)
+- [What a restarted relay owed stayed on its old channel](a-debt-stayed-on-the-old-channel.md)
+- [A debt under an old tag](a-debt-under-an-old-tag.md)
+- [A detour with no room costs a stream its air](a-detour-cost-a-stream-its-seats.md)
+- [Utility dips just before a late start is admitted](a-dip-before-a-late-start.md)
+- [Utility dips when a deal must change in a steady state](a-dip-when-a-deal-changes.md)
+- [A copy of a disk from before its first boot lost every stream](a-disk-that-still-said-new.md)
+- [A fade behind a paused relay reaches its sender late](a-fade-behind-a-pause.md)
+- [A start was squeezed in after 20 s of loss, beside a link that had faded](a-fade-late-in-a-loss.md)
+- [A start was squeezed in beside a link that had faded while its relays were down](a-fade-that-nobody-saw.md)
+- [A start was squeezed in beside a link that had faded while its guard was away](a-fade-that-only-the-receiver-saw.md)
+- [One false report disabled a home for good](a-false-incarnation.md)
+- [A plain file waits for 15 s after a film of a low rate](a-file-waits-after-a-low-film.md)
+- [A film in two codecs stayed at its lowest rendition](a-film-in-two-codecs-stayed-at-its-lowest.md)
+- [A film with SD and HD in two sets was refused, or froze](a-film-in-two-sets-was-refused.md)
+- [A film whose file was half zeros became half a title](a-film-that-was-half-zeros-became-a-title.md)
+- [A film to a household's second address was not sure of its base layer](a-film-to-a-second-address.md)
+- [A film waited for all of its subtitles](a-film-waited-for-its-subtitles.md)
+- [A follower stayed ahead of its home once the absent copies were given up](a-follower-ahead-of-an-old-branch.md)
+- [One follower stalled all of a restarted home's streams](a-follower-with-a-false-version.md)
+- [A home believed the replicas that it had replaced](a-forced-change-of-replicas.md)
+- [A household that was not on a stream's route could use its priority](a-forger-off-the-route.md)
+- [Harmless power cuts pushed out the gap that mattered](a-gap-was-pushed-out.md)
+- [A gate filled its relay's memory of stops](a-gate-fills-the-memory-of-stops.md)
+- [A gate stopped a stream after 3 s, and not 15](a-gate-forgets-the-first-burst.md)
+- [A restarted gate stopped its old streams one at a time](a-gate-stopped-its-old-streams-in-turn.md)
+- [A group that does not exist](a-group-that-does-not-exist.md)
+- [A large download was cut after a minute's outage](a-held-download-is-cut.md)
+- [A home overwrites what its replacement has confirmed](a-home-overwrites-its-replacement.md)
+- [A hop's spare time went stale, and put off a stall](a-hops-spare-time-goes-stale.md)
+- [A household's limits could be passed](a-household-with-many-addresses.md)
+- [A hub's streams stayed in doubt for good, although every neighbour was back](a-hub-stayed-in-doubt.md)
+- [A hung disk raised no alert](a-hung-disk-raised-no-alert.md)
+- [A replica with a hung disk blocked its home for good](a-hung-replica.md)
+- [A joined recording with a clip of slides was refused](a-joined-clip-of-slides-was-refused.md)
+- [A spare box's cap or stop was lost over a term that only the home still listed](a-kept-end-hid-a-stop.md)
+- [A killed origin's streams kept their air](a-killed-origin-keeps-its-air.md)
+- [A camera had no grant for up to 5 s after its LAN came back](a-lan-that-comes-back.md)
+- [A late attempt brought back a start that was never committed](a-late-attempt-revived-a-start.md)
+- [A crash was reported late after bad air had ended](a-late-stall-after-bad-air.md)
+- [A voter that booted a few seconds late was outvoted](a-late-voter-was-not-awaited.md)
+- [A Latin-1 name ended the origin](a-latin-1-name-ends-the-origin.md)
+- [A layer had its film's average rate](a-layer-had-the-average-rate.md)
+- [A lease ended on a whole route](a-lease-ends-on-a-whole-route.md)
+- [A link that came back without its relay renewed a seat](a-link-came-back-without-its-relay.md)
+- [A restarted relay took a link that had faded and gone down for one that had not faded](a-link-faded-and-went-down-during-a-restart.md)
+- [A listing just after a restart kept a start waiting for minutes](a-listing-came-before-the-retry.md)
+- [A live channel in two codecs changed its set](a-live-channel-changed-its-set.md)
+- [A live manifest changed its number of tracks](a-live-manifest-changed-its-tracks.md)
+- [The sound is early after a long dropout in a `.ts` recording](a-long-dropout-in-a-ts.md)
+- [A history that had skipped far passed for a descendant of its rival](a-long-skip-passed-for-a-descendant.md)
+- [A start that fitted was refused beside a neighbour that had long been starved](a-long-starved-neighbour-refuses-a-start.md)
+- [A start was refused the moment that its lease ended](a-lost-pulse-refuses-a-start.md)
+- [A stream that was stopped as lost went back into doubt](a-lost-stream-in-doubt-again.md)
+- [A manifest could be too long for a datagram](a-manifest-that-did-not-fit.md)
+- [A link that wobbles is planned below its lowest capacity](a-margin-below-a-wobble.md)
+- [The largest merged session no longer fitted in a datagram](a-merged-session-outgrew-its-datagram.md)
+- [A missed start did not return for a follower that shows no version](a-missed-start-needed-a-version.md)
+- [A moving stream is its own rival](a-moving-stream-was-its-own-rival.md)
+- [A neighbour's copy counted as read once its namesake's was](a-namesakes-copy-counts-as-read.md)
+- [A neighbour in a crash loop keeps a stream from resuming](a-neighbour-in-a-crash-loop.md)
+- [A GStreamer that was started again got an empty first segment](a-new-gstreamer-got-an-empty-segment.md)
+- [A pause just after a restart abandoned confirmed streams](a-pause-counted-as-abandonment.md)
+- [A slow reader that was paused got a rate that had lapsed](a-paused-reader-got-a-lapsed-rate.md)
+- [A sender that was paused during its start applied an old grant](a-paused-sender-applied-an-old-answer.md)
+- [A start that is then refused evicts a stream in a fade](a-pending-start-evicts-in-a-fade.md)
+- [A stream that had just been started could not be listed while its home could save nothing](a-plain-start-could-not-be-listed.md)
+- [A plan that takes over 1.05 s restarts its relay again and again](a-plan-that-outlasts-a-timeout.md)
+- [A live playlist with tags before its first segment got 502](a-playlist-with-early-tags.md)
+- [A preempted stream went on blaming a group that had room](a-preempted-stream-blamed-the-wrong-group.md)
+- [A stream that is preempted on its new route has two seats in one group](a-preempted-stream-had-two-seats.md)
+- [A pulse waited through two pauses](a-pulse-waited-through-two-pauses.md)
+- [A quick restart in mid-path freed air that was still in use](a-quick-restart-frees-air-in-use.md)
+- [Streams lost their marks behind a radio that rewrites MAC addresses](a-radio-that-rewrites-mac-addresses.md)
+- [A stream is raised into the air of others just after a relay on their path restarts](a-raise-just-after-a-restart.md)
+- [Two raises that crossed a fade were cut late](a-raise-that-crosses-a-fade.md)
+- [A raise to a fifth layer waited behind downloads](a-raise-to-a-fifth-layer-waited-behind-downloads.md)
+- [A random tag is rolled back](a-random-tag-is-rolled-back.md)
+- [A recorded warning of a clash was believed](a-recorded-warning.md)
+- [A recovered stream that nobody followed evicted another](a-recovered-start-evicts.md)
+- [A recovered stream queues behind starts](a-recovered-stream-queues-behind-starts.md)
+- [A recovered stream waited for its own seat](a-recovered-stream-waits-for-its-own-seat.md)
+- [A refusal had the cause `restarted`](a-refusal-loses-its-cause.md)
+- [A viewer who was refused again and again kept a steady mesh from its optimum](a-refused-viewer-cost-the-optimum.md)
+- [A reload killed a relay that was starting](a-reload-killed-a-starting-relay.md)
+- [A firewall reload left a home that was catching up without its table](a-reload-while-catching-up.md)
+- [A renamed neighbour's old name stayed a voter](a-renamed-neighbour-stayed-a-voter.md)
+- [A renamed neighbour was unreachable for 35 s](a-renamed-neighbour-was-unreachable.md)
+- [A renamed only neighbour](a-renamed-only-neighbour.md)
+- [A repeated start hid a follower](a-repeated-start-hid-a-follower.md)
+- [A home overwrites a replacement that has dropped a gap](a-replacement-that-has-dropped-a-gap.md)
+- [A rerouted stream overloaded the air beside an unheard relay](a-reroute-beside-unheard-layers.md)
+- [A start was squeezed in beside a silent relay onto which a stream had been rerouted](a-reroute-onto-a-silent-rival.md)
+- [Starts wait after a restart beside a link that has long been down](a-restart-by-a-long-dead-link.md)
+- [The library disowned an acknowledged start](a-restarted-program-disowns-its-start.md)
+- [A start that was brought back undid its own stop or cap](a-restored-start-undoes-a-stop.md)
+- [A resumed download was spliced when the origin took it for another title's](a-resume-is-spliced-across-titles.md)
+- [A resumed download was spliced from two renditions](a-resumed-download-is-spliced.md)
+- [A resumed download could still be spliced](a-resumed-download-is-still-spliced.md)
+- [A preempted stream resumes into the air of a silent rival](a-resumption-beside-a-silent-rival.md)
+- [A retried start undid a stop that only an absent disk had](a-retry-after-abandonment.md)
+- [A retry that two old disks had admitted ran for good](a-retry-ran-for-good.md)
+- [One asker's stop came back with a replica, and ended another asker's stream](a-returning-stop-of-another-asker.md)
+- [A stream that came back preempted a bystander that fitted](a-returning-stream-preempted-a-bystander.md)
+- [A rival history from a rollback won while a second neighbour was down](a-rival-beside-a-dead-neighbour.md)
+- [A rival that had been busy before forgot the last capacity of a link that was down](a-rival-forgot-the-capacity-of-a-link-that-is-down.md)
+- [After a rollback to an unreleased build, a revived stream stays in doubt](a-rollback-awaits-a-follower.md)
+- [The command for a rollback removed the origin and the map](a-rollback-removed-the-origin.md)
+- [A home that is rolled back with many stops takes no start](a-rollback-with-many-stops.md)
+- [A rooftop's own address divided its home](a-rooftops-address-divides-its-home.md)
+- [A third link was left out beside a roster](a-roster-and-a-third-link.md)
+- [A shortened roster hid an overload](a-roster-that-was-shortened.md)
+- [A row of pauses prolonged a wait after it had ended](a-row-of-pauses-prolonged-a-wait.md)
+- [A start was refused for a seat that was counted twice](a-seat-counted-twice.md)
+- [A stream that was preempted long ago keeps a seat on the route that it leaves](a-seat-for-a-stream-long-preempted.md)
+- [A second box with voters of its own](a-second-box-with-its-own-voters.md)
+- [A second camera with no label was shown in place of the first](a-second-camera-with-no-label.md)
+- [A third link's second fade in a loss was heeded late](a-second-fade-beside-an-unheard-relay.md)
+- [A second screen name made many channels of one](a-second-screen-name-multiplies-a-channel.md)
+- [A second screen took the first one's share](a-second-screen-takes-the-firsts-share.md)
+- [A second start let the first into an unheard relay's upper layers](a-second-start-lifted-the-wait-for-unheard-layers.md)
+- [The origin dropped a server's request for a password](a-servers-challenge-was-dropped.md)
+- [A key whose URL is signed anew in each playlist got 404](a-signed-key-was-not-found.md)
+- [A film broke off when its manifest's signed URL expired](a-signed-manifest-expired.md)
+- [A relay that has skipped a release does not notice its old neighbour](a-skipped-release-goes-unnoticed.md)
+- [Behind a slow server the first manifest took twice as long](a-slow-servers-first-manifest.md)
+- [A slow stream's queue is longer than 0.1 s](a-slow-streams-long-queue.md)
+- [A slow subscription stalled a new stream](a-slow-subscription-stalls-a-new-stream.md)
+- [A spare box's abandonment stopped a stream that the home was serving](a-spare-abandoned-a-live-stream.md)
+- [A stale copy ran a start that had been refused](a-stale-copy-ran-a-refused-start.md)
+- [A stalled stream passed after a restart or a power cut](a-stalled-stream-passes-after-a-restart.md)
+- [A start was admitted into an unheard relay's upper layers beside a third link](a-start-beside-unheard-layers-and-a-third-link.md)
+- [A start that a power cut interrupted was late](a-start-in-a-power-cut-is-late.md)
+- [A spare box's copy stopped a stream that had begun under release 1.0.0](a-start-of-1-0-0-has-no-date.md)
+- [A start waited without end beside an idle relay that only others heard](a-start-waited-beside-an-idle-unheard-relay.md)
+- [A start waited for ever beside a dead relay](a-start-waits-for-ever.md)
+- [A refused start ran, because its number was given twice](a-starts-number-given-twice.md)
+- [A stop of an abandoned stream was not merged](a-stop-of-an-abandoned-stream-was-not-merged.md)
+- [A stop was undone by its stream's start](a-stop-that-was-not-saved.md)
+- [A neighbour that no disk named undid later changes, and its own were never salvaged](a-stranger-outranked-the-home.md)
+- [A running home took an overlooked copy for its successor's](a-stranger-passes-for-a-successor.md)
+- [A stream that was admitted beyond its share was evicted](a-stream-beyond-its-share-was-evicted.md)
+- [A stream stayed late after a cut](a-stream-stays-late-after-a-cut.md)
+- [A stream that nobody followed lost its rank in a crash, however long it had run](a-stream-that-nobody-followed-lost-its-rank.md)
+- [A sudden fade on 802.11 costs base packets](a-sudden-fade-on-wifi.md)
+- [A sender kept its rate after its machine had been suspended](a-suspended-sender-keeps-its-rate.md)
+- [A table outlived a rollback, and cleared base layers' marks](a-table-outlives-a-rollback.md)
+- [A test that timed pytest's garbage collection](a-test-that-timed-the-collector.md)
+- [A relay testified for a link that release 1.0.0 guards](a-testimony-for-the-older-release.md)
+- [A start was admitted on a testimony from before it was sent](a-testimony-from-before-the-start.md)
+- [A tiny base layer crashed the next relay](a-tiny-base-layer.md)
+- [A title froze where its sound or its picture ended](a-title-froze-where-one-track-ended.md)
+- [A link that carried only unicasts was given up after 40 s](a-twin-link-without-multicasts.md)
+- [A home issued a version below one that its sender had seen](a-version-below-the-senders.md)
+- [A village asked for its better copy before that was listed](a-village-asked-too-soon.md)
+- [A village's origin came up, and ended the video of those who were watching](a-village-ended-the-video.md)
+- [A village turned the town's answers into wrong ones](a-village-garbles-the-towns-answers.md)
+- [A village played the earlier broadcast](a-village-plays-the-earlier-broadcast.md)
+- [A village gave 502 once routing had withdrawn the path to its town](a-village-with-no-route-gave-502.md)
+- [A void stream held its name after a merge](a-void-stream-held-its-name.md)
+- [A home lost a quorum that it already had](a-vote-died-with-its-voter.md)
+- [A cap that waited for a commit undid a later one](a-waiting-cap-lost-its-place.md)
+- [A start took the air of a stream whose route was withdrawn for a moment](a-withdrawn-route-gives-up-its-seats.md)
+- [A ledger that had been left behind overruled the backup that went on](an-abandoned-ledger-overruled-a-backup.md)
+- [The origin took an abandoned stream for an operator's stop](an-abandoned-stream-passes-for-a-stop.md)
+- [A spliced advert made a title of 25 hours](an-advert-passed-for-a-wrap.md)
+- [A home with an empty disk issued a version that it had issued before](an-empty-disk-repeated-a-leap.md)
+- [An ended lease began again on a dead route](an-ended-lease-began-again.md)
+- [An H.264 ladder lost to a codec in which the origin cannot choose](an-h264-ladder-lost-to-another-codec.md)
+- [An H.264 ladder was dropped if a dearer HEVC set came first](an-h264-ladder-was-dropped.md)
+- [An idle home did not notice its pause](an-idle-home-missed-its-pause.md)
+- [Two old disks that had missed a restart lost a stop, or undid a new cap](an-incarnation-used-twice.md)
+- [One invalid name stalled all the streams of a client](an-invalid-name-stalled-a-client.md)
+- [An offloaded burst loses its end](an-offloaded-burst-loses-its-end.md)
+- [A home booked a title's old ladder after its bitrates had changed](an-old-ladder-was-booked.md)
+- [An old stop ended a later stream with the very same request](an-old-stop-ends-a-later-stream.md)
+- [A home whose only voter dies saves nothing](an-only-voter-died.md)
+- [An outvoted voter undid later changes](an-outvoted-voter-won-later.md)
+- [A start that was never answered evicted a stream](an-unanswered-start-evicts.md)
+- [An admitted stream that fitted stayed stalled after its home's restart](an-unfollowed-stream-stays-stalled.md)
+- [A follower of an unknown name waits for ten minutes](an-unknown-name-is-held.md)
+- [A live segment that was not listed yet was garbled](an-unlisted-live-segment-was-garbled.md)
+- [A screen got nothing at an unmanaged rate](an-unmanaged-screen-gets-nothing.md)
+- [A home that is upgraded does not know which streams were followed](an-upgraded-home-forgets-its-followers.md)
+- [Another picture passed for a rendition of the film](another-picture-passed-for-a-rendition.md)
+- [The audit and chaos excused squeezed starts and evictions](audit-excused-evictions.md)
+- [Busy links stayed far under the optimum](busy-links-miss-the-optimum.md)
+- [Calls lost their priority while a gate's home had no room](calls-lost-their-place-at-a-full-home.md)
+- [Calls waited behind downloads, and other traffic lost its 5%](calls-wait-behind-downloads.md)
+- [A call waits while downloads start](calls-wait-while-downloads-start.md)
+- [No cap was answered while caps kept coming](caps-in-a-row.md)
+- [Chaos let a home excuse its own wait](chaos-believed-the-homes-voters.md)
+- [The check from outside excused some breaches](checker-excuses.md)
+- [The checkers excuse too much around a reroute](checkers-added-up-rivals.md)
+- [Cloned origins stopped each other's streams](cloned-origins-stop-each-others-streams.md)
+- [A guard took one group for two when a conflict changed hands](conflict-among-rivals.md)
+- [A cut lost base packets behind a key frame](cut-lost-base-packets-behind-a-key-frame.md)
+- [A stream that was cut off stayed active, and ended at the gateway](cut-off-stream-ended-at-the-gateway.md)
+- [The search missed the optimum among long ladders](deals-among-long-ladders.md)
+- [Starts waited for streams that were already back](debts-kept-starts-waiting.md)
+- [`airfare doctor` reported dead idle neighbours as heard](doctor-heard-dead-idle-neighbours.md)
+- [The doctor missed a relay that could not write](doctor-misses-a-failing-disk.md)
+- [`airfare doctor` passed a relay that would not start, or did not shape](doctor-passed-a-relay-that-would-not-start.md)
+- [A rollback made a stream of a placeholder, and the next upgrade brought old doubts back](doubts-across-a-rollback.md)
+- [Downloads took a film's base layer at a later relay](downloads-took-a-films-base-layer.md)
+- [A start evicted a stream after every disk near its link was lost](every-nearby-disk-lost.md)
+- [Faint neighbours kept every start waiting in a village](faint-neighbours-stop-starts.md)
+- [Pauses or crashes in a row put off a stall](faults-in-a-row.md)
+- [ffmpeg bypasses a village if it opens a channel's DASH manifest at the town](ffmpeg-bypasses-a-village.md)
+- [ffmpeg showed a side picture in place of the film](ffmpeg-showed-a-side-picture.md)
+- [Some films filled the queue of upper layers](films-in-the-queue-of-upper-layers.md)
+- [Films to one address share a queue at later relays](films-to-one-address-share-a-queue.md)
+- [A household's flood of port 7401 took the relay's processor](flood-of-the-relays-port.md)
+- [A start was refused although another client had just followed its stream](followed-and-then-refused.md)
+- [A household behind an observing relay forged the base layer's mark](forged-marks-behind-an-observer.md)
+- [Forged sources took the gate past its memory limit](forged-sources-filled-the-gate.md)
+- [A start evicted a stream whose guard was away for a moment](forgotten-seats.md)
+- [A full disk held households to the light rate](full-disk-held-households-back.md)
+- [A film became garbage once the origin had lost track of its player](garbage-after-the-origin-forgot-a-player.md)
+- [A gate ignored the order to stop](gate-ignored-its-stop.md)
+- [A gate stopped an app's stream](gate-stopped-an-apps-stream.md)
+- [After 300 s a home went on without its replicas, and overwrote them](going-on-without-the-replicas.md)
+- [GStreamer died at a live manifest's refresh](gstreamer-died-at-a-refresh.md)
+- [GStreamer was held to an earlier player's decision](gstreamer-was-held-to-an-old-decision.md)
+- [A half-copied film became half a title](half-a-film-became-a-title.md)
+- [`airfare ladder` published half a title](half-a-title.md)
+- [Half an AVI, FLV or MXF file became half a title](half-an-avi-became-a-title.md)
+- [Heartbeats and cuts queued behind starts](heartbeats-queued-behind-starts.md)
+- [A stream was held to another's grant, or thinned with it](held-to-anothers-grant.md)
+- [Homes that share a /64 were taken for one](homes-on-one-ipv6-prefix.md)
+- [Honest viewers ran out of processor time](honest-viewers-ran-out-of-processor-time.md)
+- [A huge number in a summary ended the map](huge-number-ends-the-map.md)
+- [An interface that was made anew ended streams, or stayed deaf](interface-made-anew.md)
+- [Junk datagrams stalled streams](junk-datagrams-stall-streams.md)
+- [After 13 changes of channel, a link never carried a first stream](lanes-of-old-channels.md)
+- [Four starts that are answered late](late-answers-to-starts.md)
+- [An attempt that was given up undid a later cap](late-caps.md)
+- [Chaos passed runs in which a start was late](late-starts-passed-chaos.md)
+- [Upper layers wait behind downloads at a later relay](layers-behind-downloads.md)
+- [A start that a crash interrupted got a misleading answer](listed-and-then-refused.md)
+- [ffmpeg, mpv and villages stayed at the lowest rendition of ordinary live channels](live-channels-stayed-at-their-lowest.md)
+- [A live segment changed its number](live-segments-change-their-numbers.md)
+- [A relay whose plans outlasted a timeout never ran a stream again](long-plans-stalled-every-stream-for-good.md)
+- [A lying relay could fill the map's memory](lying-relay-fills-the-maps-memory.md)
+- [Many films wait long at a later relay](many-films-wait-at-a-later-relay.md)
+- [A film with many subtitles lost most of them](many-subtitles-were-left-out.md)
+- [Thousands of waiting caps are answered late](many-waiting-caps.md)
+- [Marks are lost for some seconds when a bridged radio's address changes](marks-are-lost-when-a-radio-is-replaced.md)
+- [Missing rules were neither reported nor made again](missing-rules.md)
+- [A home that was killed just after it gained neighbours waited for a dead one](new-voters-had-no-vote.md)
+- [A rival was raised too soon when the news of a restart was held up](news-of-a-restart-was-held-up.md)
+- [nginx held a follower's grants back](nginx-held-grants-back.md)
+- [The recipe for nginx counted all IPv4 homes as one](nginx-joins-ipv4-homes.md)
+- [A player cannot seek in a plain `.ts` recording](no-seeking-in-a-plain-ts-file.md)
+- [In DASH with no timeline, renditions that were cut differently passed for aligned](nominal-durations-hid-other-cuts.md)
+- [A relay that was restarted to observe went on shaping](observer-kept-shaping.md)
+- [A relay that was catching up kept the rules from before its crash](old-rules-while-catching-up.md)
+- [One address filled the origin's memory](one-address-fills-the-origins-memory.md)
+- [One address stalled every viewer](one-address-stalls-the-origin.md)
+- [One household's ladder kept every stream running](one-ladder-ends-all-reviews.md)
+- [One of two links died, and no stall was reported](one-of-two-links-died.md)
+- [One sender disowned a start for which another had an `ok`](one-sender-disowned-anothers-ok.md)
+- [One villager could freeze the village](one-villager-freezes-the-village.md)
+- [One villager could take all of a village's channels](one-villager-takes-every-channel.md)
+- [A link that failed one way was reported after 3.27 s](one-way-failure-stalls-late.md)
+- [A change of rendition garbled a title with open GOPs](open-gops-were-garbled.md)
+- [A group stayed overloaded while its capacity slid](overload-while-capacity-slides.md)
+- [A cap that another had overtaken got 503](overtaken-caps-got-503.md)
+- [Packets lost their marks while the rules changed](packets-lost-their-marks-while-rules-changed.md)
+- [A stranger could pass for the sender of a layered stream](passing-for-a-sender.md)
+- [A household's pings came back as control traffic](pings-went-first.md)
+- [Some players give up in long outages (open)](players-give-up-in-long-outages.md)
+- [A villager took all of the village's channels by reloading playlists](playlists-take-a-villages-channels.md)
+- [A preempted stream was told `stalled` late](preempted-on-a-broken-path.md)
+- [A film's byte ranges got 404 after the origin's restart](ranges-got-404-after-a-restart.md)
+- [The read-only token could kill or stall a relay](read-only-token-stops-a-relay.md)
+- [Recorded beacons kept two relays apart](recorded-beacons.md)
+- [Starts that fitted were refused beside a starved relay, or in bad air](refused-for-a-short-silence.md)
+- [A start was refused for a stream that had stopped 21 s before](refused-for-a-stream-that-had-long-stopped.md)
+- [A viewer was refused for its own stream of the origin's earlier run](refused-for-its-own-old-stream.md)
+- [A change of rendition skipped or repeated seconds](renditions-that-do-not-line-up.md)
+- [Replayed polls were answered](replayed-polls.md)
+- [The routes can misjudge a /64](routes-misjudge-a-64.md)
+- [RTS/CTS stayed on after a restart](rts-stayed-on.md)
+- [Saved prices were dropped before they could be used](saved-prices-are-dropped.md)
+- [Saved prices never expired](saved-prices-never-expired.md)
+- [Screens that had left took turns with the stream, while the real viewer waited](screens-that-left-took-turns.md)
+- [A start took a stalled stream's air between a heal and the return of the routes](seats-lost-between-a-heal-and-the-routes.md)
+- [A start took the air of a link that was down for a moment](seats-on-a-link-that-is-down.md)
+- [`send` left its stream running when a proxy turned its WebSocket away](send-left-its-stream-behind-a-proxy.md)
+- [`send` stopped another program's stream](send-stopped-anothers-stream.md)
+- [Lost datagrams squeezed a start in](silent-neighbours.md)
+- [A slow home stalled hundreds of streams on whole routes](slow-home-stalls-its-senders.md)
+- [A flood of small packets took part of a film's base layer](small-packets-took-a-films-base-layer.md)
+- [A title's sound was out of step with its picture](sound-out-of-step.md)
+- [Deals were wrong above 4.3 Gbps](stakes-over-4-gbps.md)
+- [Saved runs that flip between "in time" and a wait of 22 s](starts-that-are-late-after-an-outage.md)
+- [Starved relays stall streams on whole routes](starved-relays.md)
+- [A busy home forgot a stop after 16 s](stops-forgotten-early.md)
+- [At a full home, stops of streams that never ran held up the rest](stops-that-clog-a-full-home.md)
+- [A stranger could fill the log](stranger-fills-the-log.md)
+- [A stranger with no token could take a relay's whole processor](stranger-takes-the-processor.md)
+- [Of 3,000 streams that were closed at once, half were never stopped](streams-closed-at-once-are-not-stopped.md)
+- [Starts were refused for streams that were counted twice](streams-counted-twice.md)
+- [After a crash, one stream was shaped to another's grant](streams-swapped-classes-after-a-crash.md)
+- [Subtitles kept a playlist past GStreamer's timeout](subtitles-outlasted-gstreamers-patience.md)
+- [A home whose machine had been suspended resumed its sender on a dead path](suspended-machine.md)
+- [The emulator hung on restarting a relay with a large old disk](the-emulator-cuts-a-large-order.md)
+- [The gate kept its old settings](the-gate-kept-its-old-settings.md)
+- [Just after a pause, `sender.grant` was a rate that had been withdrawn](the-grant-in-force-just-after-a-pause.md)
+- [The largest ledger was never recovered, and takes too much memory](the-largest-ledger.md)
+- [The library kept an active rate through a stall](the-library-keeps-a-stale-rate.md)
+- [The map dropped the streams that a restarted home had yet to recover](the-map-dropped-streams-in-doubt.md)
+- [Beside a dead relay, viewers were told that the origin cannot reach its own](the-origin-blamed-its-own-relay.md)
+- [The origin hung as it ended](the-origin-hangs-as-it-ends.md)
+- [The origin showed a private video, and a password](the-origin-shows-too-much.md)
+- [A paced interface sends faster than its radio](the-pace-is-faster-than-the-radio.md)
+- [The packager misreads a film's length, or finds none](the-packager-misreads-a-length.md)
+- [The packager took the first sound track, and not the default](the-packager-took-the-first-sound.md)
+- [The picture was late after a long still](the-picture-was-late-after-a-still.md)
+- [Some players got the wrong language](the-wrong-language.md)
+- [A moving stream is thinned to nothing, and never told](thinned-while-moving.md)
+- [Three kinds of HLS title played from their server, and not through the origin](three-hls-titles-gave-no-picture.md)
+- [Three chaos runs were late](three-late-chaos-runs.md)
+- [Three kinds of recording were packed out of step](three-recordings-that-are-packed-out-of-step.md)
+- [The files that take tokens could be read by all](token-files-readable.md)
+- [A follower was told `stopped`, and the stream then ran](told-stopped-and-then-admitted.md)
+- [A link in over 2,048 groups refused and preempted streams that fitted](too-many-groups.md)
+- [What a home confirmed after `--trust-disk` was undone](trust-disk-began-no-branch.md)
+- [`--trust-disk` was ignored on a damaged store without a word](trust-disk-on-a-damaged-store.md)
+- [After twelve restarts, two histories could not be compared](twelve-restarts.md)
+- [Two abandonments with one old disk undid a stop, and lost a start](two-abandonments.md)
+- [Two boxes under one name misled their common neighbour](two-boxes-and-their-air.md)
+- [Two boxes with one name](two-boxes-with-one-name.md)
+- [Of two histories of a ledger, one was always lost](two-histories.md)
+- [A home chose the wrong one of two ledgers](two-ledgers.md)
+- [Two names with one hash](two-names-with-one-hash.md)
+- [After two old disks, a retried start undoes its stop](two-old-disks-forget-a-stop.md)
+- [Two old disks outvoted the right one](two-old-disks.md)
+- [A proxy on two ports gives one address two streams](two-ports-give-two-streams.md)
+- [A refusal takes just over 10 s when a fade catches two starts](two-starts-in-a-fade.md)
+- [A stream kept running that fitted beside each of two unheard rivals, and not both](two-unheard-rivals.md)
+- [Two players of one title in one home both froze, on an idle mesh](two-unnamed-players-froze.md)
+- [Two chaos runs failed, and were not traced at first](two-untraced-chaos-runs.md)
+- [Chaos runs that are not traced](untraced-chaos-runs.md)
+- [Two relays took the same air although others joined them](upper-layers-beside-an-unheard-relay.md)
+- [The radio could crash its relay by asking for the links' use](uses-divides-by-zero.md)
+- [The valley test failed now and then](valley-test-failed-now-and-then.md)
+- [One false ask made an honest relay's datagrams unreadable](version-overflow.md)
+- [Viewers got video with no stream](video-with-no-stream.md)
+- [A visitor could fill the map's memory](visitor-fills-the-maps-memory.md)
+- [VLC lost an HLS film's subtitles](vlc-lost-the-subtitles.md)
+- [VLC starts late with many subtitles behind a slow server](vlc-starts-late-with-many-subtitles.md)
+- [Starts that waited beside a dead relay kept the picture low](waiting-starts-unsettle-their-rivals.md)
+- [A home waited twice for dead replicas](waiting-twice-for-dead-replicas.md)
+- [`airfare stream watch` exited with 2 for an unknown stream](watching-an-unknown-stream-exited-with-2.md)
+- [A web page could follow a stream](web-page-follows-a-stream.md)
+- [What only a redirect knows of](what-only-a-redirect-knows.md)
+- [`why` showed a cap that was not saved](why-showed-an-unsaved-cap.md)
+- [Wrong bytes were served as a segment](wrong-bytes-as-a-segment.md)
+- [A zero in a capacity file gave the bare figure](zero-in-a-capacity-file.md)
