@@ -82,8 +82,8 @@ class Wire:
     def unread(self):
         return ()
 
-    def next_hop(self, destination):
-        return destination
+    def next_hop(self, query):
+        return query.to
 
 
 @asynccontextmanager

@@ -1,4 +1,4 @@
-from airfare.model.stream import Cause, Explanation, Grant, GroupStatus, Reply, Result, State, Why
+from airfare.model.stream import Cause, DeadEnd, Explanation, Grant, GroupStatus, Reply, Result, State, Why
 from airfare.model.words import cause_words, explanation_words, reply_words
 
 ACTIVE = Grant("s", (1, 1), State.ACTIVE, 1000, ("a", "b"))
@@ -23,3 +23,8 @@ def test_a_stream_at_its_cap_is_not_said_to_be_limited_by_the_air():
 def test_a_destination_with_no_route_is_told_from_a_broken_link():
     assert "relay a has no route to the destination (check its address" in cause_words(Cause(Why.UNREACHABLE, "a"))
     assert "broken or silent at the hop a > b" in cause_words(Cause(Why.UNREACHABLE, "a", "b"))
+
+
+def test_each_reason_for_having_no_next_hop_has_its_own_sentence():
+    sentences = {cause_words(Cause(Why.UNREACHABLE, "a", dead_end=each)) for each in DeadEnd}
+    assert len(sentences) == len(DeadEnd) and all(each.startswith("relay a ") for each in sentences)

@@ -14,6 +14,7 @@ from airfare.protocol.ledger.doubt import _awaiting
 from airfare.protocol.transport.datagram import ROOM
 from airfare.protocol.transport.feed import DELTA_ROOM
 from airfare.protocol.transport.packing import MULTICAST_BYTES
+from airfare.protocol.wire.packets import pack
 from airfare_lab.scenario import Control, Crash, Hearing, Restart, Start
 from airfare_lab.simulator import Simulation
 from tests.protocol.meshes import ask, kept_promises, link, mesh, start, wait
@@ -127,9 +128,9 @@ def test_so_does_that_of_a_layered_stream_with_all_its_senders():
     assert len(wire.encode(saved)) + MULTICAST_BYTES <= ROOM
 
 
-def test_the_largest_open_fits_in_a_datagram_with_its_destination():
+def test_the_largest_open_fits_in_a_datagram_with_its_match():
     count, rates = 2**32 - 1, tuple(kbps for kbps, _ in LONGEST)
     slopes = (wire.to_log_scale(1e9),) * (len(rates) - 1)
     terms = wire.Terms(long("h"), long("s"), long("d"), None, -(2**31), 1.5e9, rates, slopes, count, True, 2**16 - 1)
-    terms = replace(terms, destination=PREFIX)
+    terms = replace(terms, packets=pack(stream.Packets("tcp", 65535, 65535, PREFIX, PREFIX)))
     assert len(wire.encode(wire.Open(count, count, terms, (long("r"),) * stream.MAX_HOPS))) <= DELTA_ROOM

@@ -1,6 +1,6 @@
 """Turns grants, causes and explanations into plain sentences for an operator."""
 
-from airfare.model.stream import MAX_HOPS, Cause, Explanation, Grant, GroupStatus, Reply, Result, State, Why
+from airfare.model.stream import MAX_HOPS, Cause, DeadEnd, Explanation, Grant, GroupStatus, Reply, Result, State, Why
 
 MAX_LINKS_NAMED = 6
 SHORT_SHARE = 0.5  # a stream that delivers less than this share of its grant gets a remark
@@ -15,6 +15,14 @@ WHYS = {
     Why.BUSY: "a relay is too busy, or the mesh has yet to decide",
 }
 NO_ROUTE_ADVICE = f"check its address, and that it is 1 to {MAX_HOPS} hops away, with a running relay at each hop"
+DEAD_ENDS = {
+    DeadEnd.NO_ROUTE: "has no route to the destination (check its address, and `ip route` there)",
+    DeadEnd.NO_RELAY: "hears no relay at the next router on the way (check that airfare runs there)",
+    DeadEnd.TOO_FAR: f"is {MAX_HOPS} hops away, which is the most, and the destination lies beyond it",
+    DeadEnd.LOOP: "routes the destination back to a relay that the stream has crossed",
+    DeadEnd.LOCAL: "reaches the destination without crossing a mesh link, so there is no airtime to reserve",
+    DeadEnd.MULTIPATH: "has a multipath route to the destination, and cannot tell which way the packets will go",
+}
 RESULTS = {
     Result.REFUSED: "was refused",
     Result.UNKNOWN: "is not a stream of this relay",
@@ -39,6 +47,8 @@ def grant_words(grant: Grant) -> str:
 
 
 def cause_words(cause: Cause) -> str:
+    if isinstance(cause.dead_end, DeadEnd):
+        return f"relay {cause.relay} {DEAD_ENDS[cause.dead_end]}"
     if cause.why is Why.UNREACHABLE and cause.relay and not cause.next_hop:
         return f"relay {cause.relay} has no route to the destination ({NO_ROUTE_ADVICE})"
     words = f"{WHYS[cause.why]} at {_hop_words(cause)}" if cause.relay else WHYS[cause.why]

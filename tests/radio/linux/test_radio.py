@@ -10,7 +10,7 @@ from ipaddress import ip_address
 import pytest
 import uvloop
 
-from airfare.protocol.ports import Link, LinkUse, Send
+from airfare.protocol.ports import Link, LinkUse, RouteQuery, Send
 from airfare.radio import discovery
 from airfare.radio.linux import radio as radio_module
 from airfare.radio.linux.netlink import Netlink
@@ -56,7 +56,7 @@ class Station:
 
     def call(self, method, argument):
         async def call():
-            return getattr(self._radio, method)(argument)
+            return getattr(self._radio, method)(RouteQuery(argument) if isinstance(argument, str) else argument)
 
         self._opening.result()
         return asyncio.run_coroutine_threadsafe(call(), self._loop).result()

@@ -12,6 +12,9 @@ from airfare.radio.linux.netlink import ROUTE, Netlink, attribute, attributes, n
 Address: TypeAlias = IPv4Address | IPv6Address
 Network: TypeAlias = IPv4Network | IPv6Network
 
+INTERNET: dict[int, Address] = {4: IPv4Address("192.175.48.1"), 6: IPv6Address("2620:4f:8000::1")}
+"""Addresses that stand for the internet in a question about routes. They are AS112's, and nothing is sent to them."""
+
 _GET_LINK, _GET_ADDRESS, _GET_ROUTE = 18, 22, 26
 _LINK = struct.Struct("=4xiI4x")  # index, flags
 _LINK_MAC, _LINK_NAME, _LINK_MTU = 1, 3, 4
