@@ -7,12 +7,11 @@ import pytest
 from msgspec.structs import replace
 
 from airfare_lab.audit import check
-from airfare_lab.chaos import replay
 from airfare_lab.chaos.trial import load_trial
 from airfare_lab.scenario import Crash, Restart
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.hazards import Habits, Hazards
-from tests.lab.chaos.lateness import check_promises, expect_late
+from tests.lab.chaos.lateness import check_promises, expect_late, replay
 from tests.lab.valleys import busy_valley_with_a_power_cut
 from tests.protocol.meshes import link, mesh, replies, start
 

@@ -5,7 +5,7 @@ import multiprocessing
 import signal
 import traceback
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -17,9 +17,9 @@ from msgspec.structs import replace
 from airfare_lab.audit.answers import BEHIND_A_LOST_START_S, UNREMEMBERED_S
 from airfare_lab.audit.run import Breach
 from airfare_lab.audit.unseen import SILENT_S
+from airfare_lab.chaos.cues import Cue, Prompter
 from airfare_lab.chaos.dead import WAITING, is_waiting, revive
-from airfare_lab.chaos.judge import LATE, judge
-from airfare_lab.chaos.manifests import Manifests
+from airfare_lab.chaos.judge import LATE, is_lateness, judge
 from airfare_lab.chaos.saboteur import Saboteur
 from airfare_lab.chaos.story import story
 from airfare_lab.chaos.timetable import LAST_WORD_S
@@ -27,7 +27,7 @@ from airfare_lab.chaos.trial import Climate, Trial, draw_trial, save_trial
 from airfare_lab.chaos.watched import WatchedRelay
 from airfare_lab.policies import POLICIES
 from airfare_lab.record import Line, write
-from airfare_lab.scenario import Scenario, save
+from airfare_lab.scenario import Scenario, check, save
 from airfare_lab.simulator import Simulation
 
 
@@ -37,6 +37,7 @@ class Outcome(Struct, frozen=True):
     lines: list[Line]
     waiting: Sequence[Breach] = ()  # the requests that waited for dead neighbours, which is a known issue
     late: Sequence[Breach] = ()  # the starts that waited too long beside unseen seats, which is a known issue
+    seen: Mapping[Cue, float] = {}  # when each cue came, if the run was a replay
 
     @property
     def scenario(self) -> Scenario:
@@ -46,12 +47,17 @@ class Outcome(Struct, frozen=True):
     def seed(self) -> int:
         return self.scenario.seed
 
+    @property
+    def is_wrong(self) -> bool:
+        """Whether the run broke a promise in any way but by giving a right answer late."""
+        return not all(is_lateness(name, each, self.lines) for name, cases in self.broken.items() for each in cases)
+
     def describe(self) -> str:
         """Returns the first breach of each promise, and the command that replays the run."""
         firsts = (f"  {promise} at {cases[0].t:.2f} s: {cases[0].what}" for promise, cases in self.broken.items())
         option = "" if self.trial.policy == "airfare" else f" --policy {self.trial.policy}"
         replay = f"  replay: airfare chaos --seed {self.seed} --runs 1{option}"
-        return "\n".join([f"FAILED {self.scenario.name}", *firsts, replay])
+        return "\n".join([f"{'WRONG' if self.is_wrong else 'LATE'} {self.scenario.name}", *firsts, replay])
 
     def story(self) -> str:
         """Describes what happened around the first breach."""
@@ -93,23 +99,30 @@ def _stage(trial: Trial) -> Simulation:
 
 def run(seed: int, policy: str = "airfare") -> Outcome:
     trial = replace(draw_trial(seed), policy=policy)
-    return _finish(trial, _stage(trial))
+    return _finish(trial, _stage(trial), prolong=True)
 
 
-def replay(trial: Trial) -> Outcome:
-    """Plays a saved trial. Its faults are already in its scenario, so it does not depend on what chaos draws."""
-    return _finish(trial, _simulation(trial))
+def replay(trial: Trial, prolong: bool = False) -> Outcome:
+    """Plays a saved trial, which does not depend on what chaos draws. A cue that never comes is listed as `cue`.
+
+    With `prolong`, the run goes on while a request waits, as a drawn one does.
+    """
+    simulation = _simulation(trial)
+    prompter = Prompter(simulation, trial.cued)
+    outcome = _finish(replace(trial, cued=()), simulation, prolong)
+    missed = [Breach(simulation.now, f"{cue} never came") for cue in prompter.missed]
+    return replace(outcome, broken=outcome.broken | ({"cue": missed} if missed else {}), seen=prompter.seen)
 
 
-def _finish(trial: Trial, simulation: Simulation) -> Outcome:
+def _finish(trial: Trial, simulation: Simulation, prolong: bool) -> Outcome:
     lines: list[Line] = []
-    manifests = Manifests(simulation)
     try:
         simulation.run_until(trial.scenario.duration_s)
-        if trial.scenario.duration_s == trial.timetable.duration_s:  # A saved trial may have been prolonged already.
+        if prolong:
             _wait_for_late_answers(simulation)
+        check(simulation.scenario)  # since a cue that has moved may restart a relay twice
         lines = simulation.finish()
-        broken = judge(trial, simulation.scenario, lines, manifests)
+        broken = judge(trial, simulation.scenario, lines)
     except Exception:
         broken = {"error": [Breach(simulation.now, traceback.format_exc())]}
     waiting, late = broken.pop(WAITING, []), broken.pop(LATE, [])
@@ -153,6 +166,7 @@ class Tally:
     def __init__(self) -> None:
         self.runs = 0
         self.failed = 0
+        self.wrong = 0  # of those that failed; the others were only late
         self.waiting = 0
         self.late = 0
         self._climates: dict[str, Counter[Climate]] = defaultdict(Counter)  # by broken promise
@@ -160,6 +174,7 @@ class Tally:
     def add(self, outcome: Outcome) -> None:
         self.runs += 1
         self.failed += bool(outcome.broken)
+        self.wrong += outcome.is_wrong
         self.waiting += bool(outcome.waiting)
         self.late += bool(outcome.late)
         for promise in outcome.broken:
@@ -183,4 +198,4 @@ class Tally:
         for promise, climates in sorted(self._climates.items(), key=lambda item: -item[1].total()):
             where = ", ".join(f"{count} {climate}" for climate, count in climates.most_common())
             parts.append(f"{promise} in {climates.total()} ({where})")
-        return f"{self.failed} of {self.runs} runs failed: {'; '.join(parts)}."
+        return f"{self.failed} of {self.runs} runs failed, {self.wrong} by more than lateness: {'; '.join(parts)}."

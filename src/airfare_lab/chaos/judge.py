@@ -2,28 +2,37 @@
 
 from collections.abc import Iterator, Sequence
 
+from airfare.model.stream import State
 from airfare_lab.audit import Audit
 from airfare_lab.audit.answers import UNREMEMBERED_S, able_to_answer, allowed_s, answer, kept_waiting
 from airfare_lab.audit.bases import BaseLoads
 from airfare_lab.audit.preemption import Preemptions
 from airfare_lab.audit.run import Breach, Run
 from airfare_lab.audit.saving import comebacks, prices
+from airfare_lab.audit.signal import INSTANT_S
 from airfare_lab.audit.streams import Exchange, History
 from airfare_lab.chaos.dead import WAITING, ends_of_outages, may_wait
-from airfare_lab.chaos.manifests import Manifests
 from airfare_lab.chaos.trial import AFTERMATH_S, Climate, Trial
-from airfare_lab.record import Line
+from airfare_lab.record import Line, Rate
 from airfare_lab.scenario import Scenario
 
 REPLACING_S = 30.0
 LATE = "late"
 """Listed like a promise: the starts that were answered late, or not at all, for want of room beside unseen seats."""
+ABOUT_LATENESS = frozenset({"answer", "resume", "stale", "stall"})
 
 
-def judge(
-    trial: Trial, scenario: Scenario, lines: Sequence[Line], manifests: Manifests | None = None
-) -> dict[str, list[Breach]]:
-    """Returns the breaches of each broken promise. Without the manifests, no wait for the dead is excused."""
+def is_lateness(promise: str, breach: Breach, lines: Sequence[Line]) -> bool:
+    """Whether a breach is a right answer that came late. A stall that was needless from its first moment is wrong."""
+    stalls = (line for line in lines if isinstance(line, Rate) and line.state is State.STALLED)
+    is_false_stall = promise == "stall" and any(
+        breach.what.startswith(f"{line.stream} ") and abs(line.t - breach.t) <= INSTANT_S for line in stalls
+    )
+    return promise in ABOUT_LATENESS and not is_false_stall
+
+
+def judge(trial: Trial, scenario: Scenario, lines: Sequence[Line]) -> dict[str, list[Breach]]:
+    """Returns the breaches of each broken promise."""
     optimum = trial.policy == "airfare" and trial.climate not in (Climate.HARSH, Climate.HARSH_STEADY)
     audit = Audit(scenario, lines, optimum=optimum, cores=1)
     breaches = audit.judge(all_promises=True)
@@ -37,7 +46,7 @@ def judge(
     broken["recovery"], broken[WAITING], planned_end = [], [], trial.timetable.duration_s
     for end in sorted({planned_end, scenario.duration_s, *ends_of_outages(audit.run, planned_end)}):
         if not trial.excuses("stall", end):
-            for promise, breach in (*_left_hanging(audit.run, end), *_waits_for_the_dead(audit.run, manifests, end)):
+            for promise, breach in (*_left_hanging(audit.run, end), *_waits_for_the_dead(audit.run, trial, end)):
                 broken[promise].append(breach)
         if not trial.excuses("resume", end):
             broken["recovery"] += Preemptions(audit.run, BaseLoads(audit.run)).resume(not_before=end - 1)
@@ -63,7 +72,7 @@ def _left_hanging(run: Run, end: float) -> Iterator[tuple[str, Breach]]:
                     yield _blame(run, stream, each, end), Breach(end, f"{stream.name} still waits for an answer")
 
 
-def _waits_for_the_dead(run: Run, manifests: Manifests | None, end: float) -> Iterator[tuple[str, Breach]]:
+def _waits_for_the_dead(run: Run, trial: Trial, end: float) -> Iterator[tuple[str, Breach]]:
     """Finds homes that wait for dead neighbours although they have a live one, which the audit's `answer` excuses.
 
     A home that has kept running replaces its replicas. A restarted home may have to wait for abandonment.
@@ -74,6 +83,6 @@ def _waits_for_the_dead(run: Run, manifests: Manifests | None, end: float) -> It
         if any(air.working[link].always(begin, end) for link in air.neighbours[home].values()):
             for exchange in stream.exchanges:
                 if exchange.sent < begin and exchange.answered > end:
-                    is_rightful = manifests is not None and may_wait(run, manifests, stream, begin, end)
+                    is_rightful = may_wait(run, stream, begin, end, trial.hazards.backups)
                     promise = WAITING if is_rightful else _blame(run, stream, exchange, end)
                     yield promise, Breach(end, f"{exchange} has no answer, though {home} runs and has a live neighbour")

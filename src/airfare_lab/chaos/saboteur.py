@@ -8,10 +8,13 @@ from random import Random
 
 from airfare.model.stream import Grant, Result, State
 from airfare.protocol.ports import Answer, Output, Thin, Write
+from airfare_lab import record
 from airfare_lab.chaos.blows import INSTANT_S, Blows
 from airfare_lab.chaos.timetable import Span
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.host import Host
+
+LONGEST_SYNC_S = 0.05
 
 
 def _is_ok(_: Host, output: Output) -> bool:
@@ -30,13 +33,14 @@ def _brings_back(host: Host, output: Output) -> bool:
     return last is not None and last.state is State.PREEMPTED
 
 
-def _saves_a_session(home: str, output: Output) -> bool:
-    keys = output.changes if isinstance(output, Write) else ()
-    return any(key.startswith(f"ledger/{home}/") and key[-1].isdigit() for key in keys)
+def _saves_a_change(host: Host, output: Output) -> bool:
+    """Whether a home writes to its disk while one of its senders waits for an answer."""
+    return isinstance(output, Write) and _has_unanswered_changes(host)
 
 
-def _saves_its_own(host: Host, output: Output) -> bool:
-    return _saves_a_session(host.name, output)
+def _has_unanswered_changes(host: Host) -> bool:
+    sent = {line.event for line in host.lines if isinstance(line, record.Request)}
+    return bool(sent - {line.event for line in host.lines if isinstance(line, record.Reply)})
 
 
 Cue = Callable[[Host, Output], bool]
@@ -51,6 +55,7 @@ class Saboteur:
         self._relays = list(simulation.hosts)
         self._blows = Blows(simulation, rng)
         self._armed: list[tuple[Cue, Strike]] = []
+        self._wrote_at = dict.fromkeys(self._relays, -math.inf)
         simulation.watch(self._watch)
 
     def plan_act(self, act: Span, repair_at: float) -> None:
@@ -62,7 +67,7 @@ class Saboteur:
         for _ in range(rng.choice([0, 0, 1, 3])):
             simulation.at(rng.uniform(*act), partial(self._arm, self._squeezes))
         if rng.random() < 0.3:  # this cue is rare, so it is armed from the act's beginning
-            simulation.at(act[0], partial(self._arm, lambda: [(_saves_its_own, self._lose_a_write_and_then_a_disk)]))
+            simulation.at(act[0], partial(self._arm, lambda: [(_saves_a_change, self._lose_a_write_and_then_a_disk)]))
         if repair_at == math.inf:
             simulation.at(rng.uniform(*act), partial(self._arm, lambda: [(_is_ok, self._kill_replicas)]))
         simulation.at(act[1], self._armed.clear)
@@ -108,6 +113,8 @@ class Saboteur:
         return [(cue, strike) for cue in cues for strike in strikes]
 
     def _watch(self, host: Host, output: Output) -> None:
+        if isinstance(output, Write):
+            self._wrote_at[host.name] = self._simulation.now
         if armed := next((armed for armed in self._armed if armed[0](host, output)), None):
             self._armed.remove(armed)
             armed[1](host)
@@ -126,7 +133,13 @@ class Saboteur:
         return self._rng.choice([relay for path in self._paths(host) for relay in path] or [host.name])
 
     def _replicas(self, host: Host) -> list[str]:
-        return sorted(host.relay.status().replicas if host.relay else ()) or sorted(self._blows.near[host.name])
+        """Returns the neighbours that have just written to their disks, as replicas do before an `ok`; or else all."""
+        neighbours, since = self._neighbours(host), self._simulation.now - 3 * self._blows.hop_s - LONGEST_SYNC_S
+        return [name for name in neighbours if self._wrote_at[name] >= since] or neighbours
+
+    def _neighbours(self, host: Host) -> list[str]:
+        links = ({link.a, link.b} for link in self._simulation.scenario.links)
+        return sorted(name for ends in links if host.name in ends for name in ends - {host.name})
 
     def _a_replica(self, host: Host) -> str:
         return self._rng.choice(self._replicas(host))
@@ -156,9 +169,10 @@ class Saboteur:
 
     def _lose_a_write_and_then_a_disk(self, home: Host) -> None:
         """Each replica crashes while it syncs the change, and the home loses its disk once it has said `ok`."""
+        can_arrive_at = self._simulation.now + self._simulation.scenario.control.hop_delay_ms / 1000
 
-        def replicating(host: Host, output: Output) -> bool:
-            return host is not home and _saves_a_session(home.name, output)
+        def replicating(name: str, host: Host, output: Output) -> bool:
+            return host.name == name and isinstance(output, Write) and self._simulation.now >= can_arrive_at
 
         def acknowledging(host: Host, output: Output) -> bool:
             return host is home and _is_ok(host, output)
@@ -166,7 +180,8 @@ class Saboteur:
         def crash(host: Host) -> None:
             self._blows.crash(host.name, self._simulation.now + INSTANT_S, lose_disk=host is home)
 
-        self._armed += [(replicating, crash)] * len(self._replicas(home)) + [(acknowledging, crash)]
+        self._armed += [(partial(replicating, name), crash) for name in self._neighbours(home)]
+        self._armed.append((acknowledging, crash))
 
     def _cut_the_power(self, _: Host) -> None:
         t = self._simulation.now + self._rng.choice([INSTANT_S, self._rng.random()])

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from airfare.protocol.constants import PROBE_S, SAVE_PERIOD_S
 from airfare_lab.chaos import meshes, trunks, workload
+from airfare_lab.chaos.cues import Cued
 from airfare_lab.chaos.timetable import Timetable, draw_timetable
 from airfare_lab.files import read_bytes, write_bytes
 from airfare_lab.scenario import Control, Scenario
@@ -63,6 +64,7 @@ class Trial(Struct, frozen=True):
     scenario: Scenario  # it is drawn with no faults, since those are aimed as it runs
     hazards: Hazards
     policy: str = "airfare"  # any other is judged on every promise but `optimum`
+    cued: tuple[Cued, ...] = ()  # what happens at cues, besides the scenario's own events
 
     def excuses(self, promise: str, t: float) -> bool:
         return any(promise in excuse.promises and excuse.begin <= t <= excuse.end for excuse in self._excuses())

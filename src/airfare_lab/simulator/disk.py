@@ -2,7 +2,7 @@
 
 import math
 from collections import deque
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from random import Random
 
 from airfare.protocol.ports import Write
@@ -21,7 +21,6 @@ class Disk:
         self, rng: Random, troubles: Sequence[DiskTrouble], unsynced_kept: float, backups: bool = False
     ) -> None:
         self.syncs = 0
-        self.on_change: Callable[[float, dict[str, bytes]], None] = lambda now, saved: None
         self._rng = rng
         self._troubles = troubles
         self._unsynced_kept = unsynced_kept
@@ -78,6 +77,5 @@ class Disk:
 
     def _keep(self, now: float, saved: dict[str, bytes]) -> None:
         self._history.append((now, saved))
-        self.on_change(now, saved)
         while not self._backups and self._history[1][0] <= now - OLD_DISK_S:
             self._history.popleft()

@@ -11,7 +11,7 @@ from airfare_lab import air, record
 from airfare_lab.scenario import Event, Heal, Hearing, Link, Partition, RelayFault, Scenario
 from airfare_lab.simulator.agenda import Action
 from airfare_lab.simulator.hazards import NO_HAZARDS, Hazards
-from airfare_lab.simulator.host import Watcher
+from airfare_lab.simulator.host import RequestWatcher, Watcher
 from airfare_lab.simulator.shard import Shard, merge
 
 
@@ -52,9 +52,9 @@ class Simulation:
         senders = (host.senders[stream] for host in self.hosts.values() if stream in host.senders)
         return next((sender.follower.grant for sender in senders), None)
 
-    def watch(self, watcher: Watcher) -> None:
+    def watch(self, watcher: Watcher, request_watcher: RequestWatcher | None = None) -> None:
         for host in self.hosts.values():
-            host.watcher = watcher
+            host.watcher, host.request_watcher = watcher, request_watcher
 
     def at(self, t: float, action: Action) -> None:
         """Calls `action` when the simulation gets there."""

@@ -8,6 +8,8 @@ import re
 
 import pytest
 
+from airfare_lab import chaos
+
 LATE = pytest.mark.xfail(
     strict=True,
     raises=TimeoutError,
@@ -45,3 +47,8 @@ def breaches_within(outcome, **most_s):
             if not seconds or float(seconds[1]) > most_s[promise]:
                 pytest.fail(outcome.describe())
     return outcome.broken
+
+
+def replay(trial):
+    """Plays a whole run of chaos again. It is prolonged unless that was done before it was saved."""
+    return chaos.replay(trial, prolong=trial.scenario.duration_s == trial.timetable.duration_s)

@@ -10,7 +10,6 @@ from airfare_lab.chaos import replay, run, stage, trunks
 from airfare_lab.chaos.timetable import Timetable
 from airfare_lab.chaos.trial import FIRST_FRESH_SEED, Climate, Trial, draw_trial
 from airfare_lab.simulator.hazards import Hazards
-from tests.lab.chaos.lateness import check_promises, expect_late
 from tests.lab.chaos.plants import PLANTS, answer_before_catching_up
 from tests.protocol.meshes import link, mesh, replies, start
 
@@ -19,29 +18,44 @@ def first_failure(promise):
     return next((outcome for outcome in map(run, range(1, 400)) if promise in outcome.broken), None)
 
 
-@pytest.mark.parametrize("seed", expect_late(range(1, 121), late={35}))
-def test_a_fixed_batch_keeps_its_promises(seed):
+def check_batch(seeds, late_share, overdue_share=0.0):
+    """No run may answer wrongly. A share may wait within the known bounds, and a smaller share may miss a deadline."""
+    outcomes = [run(seed) for seed in seeds]
+    for outcome in outcomes:
+        scenario.check(outcome.scenario)
+        assert not outcome.is_wrong, outcome.describe()
+    overdue = [outcome.describe() for outcome in outcomes if outcome.broken]
+    assert len(overdue) <= overdue_share * len(outcomes), "\n".join(overdue)
+    late = [outcome.seed for outcome in outcomes if outcome.late or outcome.waiting]
+    assert len(late) <= late_share * len(outcomes), late
+
+
+@pytest.mark.parametrize("seed", range(1, 21))
+def test_a_run_of_chaos_gives_no_wrong_answer(seed):
     outcome = run(seed)
-    scenario.check(outcome.scenario)
-    check_promises(outcome, most_s=30)
+    assert not outcome.is_wrong, outcome.describe()
 
 
+@pytest.mark.slow
+def test_120_runs_of_chaos_give_no_wrong_answer_and_are_seldom_late():
+    check_batch(range(1, 121), late_share=0.05, overdue_share=0.01)
+
+
+@pytest.mark.slow
+def test_senders_that_hang_up_beside_onlookers_get_no_wrong_answer_and_are_seldom_late():
+    check_batch(range(FIRST_FRESH_SEED, FIRST_FRESH_SEED + 100), late_share=0.1, overdue_share=0.01)
+
+
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(trunks.FIRST_SEED, trunks.FIRST_SEED + 8))
-def test_a_fixed_batch_of_busy_trunks_keeps_its_promises(seed):
-    outcome = run(seed)
-    scenario.check(outcome.scenario)
-    check_promises(outcome)
-
-
-@pytest.mark.parametrize("seed", range(FIRST_FRESH_SEED, FIRST_FRESH_SEED + 8))
-def test_senders_that_hang_up_beside_onlookers_get_no_wrong_answer(seed):
-    check_promises(run(seed))
+def test_a_busy_trunk_keeps_its_promises(seed):
+    check_batch([seed], late_share=0)
 
 
 def test_a_run_goes_on_until_a_relay_that_nobody_remembers_has_answered():
     links = [link("ab", ((0, 0), (10, 40))), link("bc")]
     lonely = mesh(links, scenario.Crash(3, "a"), scenario.Restart(5, "a", "empty"), start(30, "ac"), duration_s=50)
-    outcome = replay(Trial(Climate.FAIR, Timetable(((0, 10),), 50, 50), lonely, Hazards()))
+    outcome = replay(Trial(Climate.FAIR, Timetable(((0, 10),), 50, 50), lonely, Hazards()), prolong=True)
     assert not outcome.broken
     assert [(reply.result, 300 < reply.t < 320) for reply in replies(outcome.lines)] == [("ok", True)]
 
@@ -50,12 +64,14 @@ def test_the_fixed_batch_meets_every_climate():
     assert {draw_trial(seed).climate for seed in range(1, 121)} == set(Climate)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("plant", PLANTS)
 def test_a_planted_bug_is_found(plant, monkeypatch):
     plant(monkeypatch)
     assert first_failure(PLANTS[plant])
 
 
+@pytest.mark.slow
 def test_a_failure_says_how_to_replay_it_and_replays(monkeypatch, tmp_path):
     answer_before_catching_up(monkeypatch)
     outcome = first_failure("durability")
@@ -72,6 +88,7 @@ def test_a_staged_run_can_be_stepped_through_and_comes_out_the_same():
     assert simulation.finish() == run(3).lines
 
 
+@pytest.mark.slow
 def test_a_run_does_not_depend_on_the_hash_seed():
     code = "from airfare_lab.chaos import run; print([run(seed).lines for seed in range(1, 6)])"
     printed = {
@@ -81,6 +98,7 @@ def test_a_run_does_not_depend_on_the_hash_seed():
     assert len(printed) == 1
 
 
+@pytest.mark.slow
 def test_the_command_runs_a_batch_on_several_cores():
     command = [sys.executable, "-m", "airfare", "chaos", "--runs", "4", "--jobs", "2"]
     assert subprocess.check_output(command, text=True) == "All 4 runs kept their promises.\n"

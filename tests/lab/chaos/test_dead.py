@@ -4,7 +4,6 @@ import pytest
 
 from airfare_lab.audit.run import Run
 from airfare_lab.chaos.dead import may_wait
-from airfare_lab.chaos.manifests import Manifests
 from airfare_lab.scenario import Cap, Crash, Restart
 from tests.protocol.ledger.stars import crash, play, star
 from tests.protocol.meshes import start
@@ -39,24 +38,21 @@ CASES = {
 @pytest.mark.parametrize(("neighbours", "faults", "is_needed"), CASES.values(), ids=CASES)
 def test_a_wait_is_needed_only_if_too_few_of_the_homes_voters_are_left(neighbours, faults, is_needed):
     simulation = play(star(neighbours, start(1, "hd"), *faults, duration_s=90))
-    manifests = Manifests(simulation)
     run = Run(simulation.scenario, simulation.finish())
-    assert may_wait(run, manifests, run.streams["s"], 60, 90) is is_needed
+    assert may_wait(run, run.streams["s"], 60, 90) is is_needed
 
 
 @pytest.mark.parametrize(("dead", "is_needed"), [("xy", False), ("xyz", True)])
 def test_a_new_start_at_an_empty_home_waits_only_if_too_few_voters_are_left_for_a_commit(dead, is_needed):
     faults = *crash(20, "h" + dead), Restart(21, "h", "empty")
     simulation = play(star("xyzd", *faults, start(30, "hd"), duration_s=90))
-    manifests = Manifests(simulation)
     run = Run(simulation.scenario, simulation.finish())
-    assert may_wait(run, manifests, run.streams["s"], 60, 90) is is_needed
+    assert may_wait(run, run.streams["s"], 60, 90) is is_needed
 
 
 def test_a_home_that_names_too_few_voters_does_not_excuse_its_own_wait(monkeypatch):
     monkeypatch.setattr("airfare.protocol.ledger.writer.VOTERS", 3)
     simulation = play(star("xyzvd", *crash(20, "xy"), start(30, "hd"), duration_s=90))
-    manifests = Manifests(simulation)
     run = Run(simulation.scenario, simulation.finish())
     assert run.streams["s"].opening.answered > 90
-    assert not may_wait(run, manifests, run.streams["s"], 60, 90)
+    assert not may_wait(run, run.streams["s"], 60, 90)

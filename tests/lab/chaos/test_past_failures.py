@@ -5,11 +5,12 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from airfare_lab.chaos import replay
 from airfare_lab.chaos.trial import load_trial
 from airfare_lab.scenario import Restart, Start, StreamEvent
-from tests.lab.chaos.lateness import breaches_within, check_promises, expect_late
+from tests.lab.chaos.lateness import breaches_within, check_promises, expect_late, replay
 from tests.protocol.meshes import replies
+
+pytestmark = pytest.mark.slow
 
 DIPS_FOR_LATE_STARTS = Path(__file__).with_name("trials") / "5700141.trial.json"
 TAKING_TURNS = Path(__file__).with_name("trials") / "204802810.trial.json"
