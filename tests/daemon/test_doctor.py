@@ -65,6 +65,9 @@ def test_a_sound_machine_has_no_failure_in_its_network_or_key(rooftop):
         ("ip address flush dev eth1", "no link-local", "disable_ipv6=0"),
         ("ip route del fd01::/64", "none leads through", "babeld"),
         ("ip route add fd02::/64 via fe80::1 dev eth2 proto babel", "it is not listed", "radio.interfaces"),
+        ("ip route add fd03::/64 nexthop via fe80::1 dev eth0 nexthop via fe80::1 dev eth1", "several next", "ECMP"),
+        ("ip -6 rule add to fd01::/64 prohibit", "would take none", "ip rule"),
+        ("ip link set eth1 mtu 1200", "too small for IPv6", "mtu 1280"),
         ("tc qdisc add dev eth0 root handle af: htb", "earlier run", "tc qdisc del dev eth0 root"),
         ("truncate -s 0 eth1", "gives no figure", "NEIGHBOUR MBPS"),
         ("touch -t 200101010000 eth1", "minutes old", "still running"),
@@ -78,6 +81,34 @@ def test_each_fault_comes_with_its_mend(rooftop, damage, fact, mend):
     rooftop.run(damage)
     lines = doctor("relay.toml").output.splitlines()
     assert any(fact in line and mend in following for line, following in pairwise(lines)), lines
+
+
+@pytest.mark.parametrize(
+    "commands",
+    [
+        ["ip route add fd01::/64 nexthop via fe80::1 dev eth0 nexthop via fe80::3 dev eth0"],
+        ["ip nexthop add id 1 via fe80::1 dev eth0", "ip route add fd01::/64 nhid 1"],
+        ["ip route add fd01::/64 via fe80::1 dev eth0 table 20", "ip -6 rule add iif eth1 lookup 20"],
+    ],
+    ids=["multipath", "nexthop object", "rule by incoming interface"],
+)
+def test_routes_that_a_relay_follows_are_ok_in_any_form(rooftop, commands):
+    rooftop.set("ipv4/nexthop_compat_mode", 0)
+    rooftop.run("ip route del fd01::/64", *commands)
+    assert any(line.startswith("ok") and "lead through" in line for line in doctor("relay.toml").output.splitlines())
+
+
+def test_a_tunnel_is_not_told_to_raise_its_mtu(rooftop):
+    rooftop.run("ip link del eth1", "ip link add eth1 mtu 1420 up type vxlan id 1 remote 10.0.0.9 dstport 4789")
+    assert "mtu" not in doctor("relay.toml").output.lower()
+
+
+def test_a_gateway_of_a_mesh_with_public_addresses_is_asked_to_list_them(rooftop, tmp_path):
+    rooftop.run("ip route add default dev eth2", "ip route add 44.1.7.0/24 via inet6 fe80::1 dev eth0")
+    assert "radio.mesh_prefixes" in doctor("relay.toml").output
+    config = tmp_path / "relay.toml"
+    config.write_text(config.read_text().replace('kind = "linux"', 'kind = "linux"\nmesh_prefixes = ["44.1.0.0/16"]'))
+    assert "radio.mesh_prefixes" not in doctor("relay.toml").output
 
 
 @pytest.fixture

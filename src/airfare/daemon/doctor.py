@@ -54,7 +54,7 @@ def examine(path: Path) -> Iterator[Finding]:
     yield from _api_host(config.api.host)
     yield from _gate(config)
     if isinstance(config.radio, LinuxSettings):
-        yield from check_network(config.radio)
+        yield from check_network(config.radio, [pool.prefix for pool in config.gate.households] if config.gate else [])
     yield _clock()
     yield _disk(config.data_dir)
     yield from _daemon(config)

@@ -10,6 +10,7 @@ from ipaddress import ip_address
 import pytest
 import uvloop
 
+from airfare.model.stream import DeadEnd
 from airfare.protocol.ports import Link, LinkUse, RouteQuery, Send
 from airfare.radio import discovery
 from airfare.radio.linux import radio as radio_module
@@ -145,11 +146,11 @@ def test_next_hops_follow_the_kernels_table(namespace, station):
         "10.0.3.50": "a",  # a household
         "10.3.0.7": "a",  # behind a household's router
         "9.9.9.9": "a",  # the internet, from a gateway
-        "10.4.0.7": None,  # through a router that is no relay
-        "10.5.0.7": None,
-        "10.6.0.7": None,  # not for the internet
-        "fd09::7": None,
-        "rooftop": None,
+        "10.4.0.7": DeadEnd.NO_RELAY,  # through a router that is no relay
+        "10.5.0.7": DeadEnd.NO_ROUTE,
+        "10.6.0.7": DeadEnd.NO_ROUTE,  # not for the internet
+        "fd09::7": DeadEnd.NO_ROUTE,
+        "rooftop": DeadEnd.NO_ROUTE,
     }
     unasked = a.survey.routing
     assert {to: a.call("next_hop", to) for to in expected} == expected
@@ -287,5 +288,5 @@ def test_a_household_that_has_lost_its_route_is_not_taken_to_be_on_the_internet(
     wait(lambda: a.call("next_hop", "10.64.7.2") == "b", "the neighbour")
     wait(lambda: ip_address("44.2.0.2") in a._radio._prefixes, "a reading of the whole table")
     here.run(*(f"ip route del {route}" for route in (*households, "8.8.8.8 dev wan")))
-    wait(lambda: not any(a.call("next_hop", to) for to in households.values()), "them to be unreachable")
+    wait(lambda: {a.call("next_hop", to) for to in households.values()} == {DeadEnd.NO_ROUTE}, "them to be unreachable")
     assert {a.call("next_hop", to) for to in ("8.8.8.8", "199.9.9.9", "2620:fe::9")} == {"a"}

@@ -1,34 +1,51 @@
 """The kernel's interfaces and routes. See rtnetlink(7)."""
 
+import contextlib
+import errno
 import socket
 import struct
+from collections.abc import Iterator, Mapping
 from ipaddress import IPv4Address, IPv4Network, IPv6Address, IPv6Network, ip_address, ip_network
+from pathlib import Path
 from typing import TypeAlias
 
 from msgspec import Struct
 
-from airfare.radio.linux.netlink import ROUTE, Netlink, attribute, attributes, number
+from airfare.radio.linux.netlink import ROUTE, Attributes, Netlink, attribute, attributes, number
 
 Address: TypeAlias = IPv4Address | IPv6Address
 Network: TypeAlias = IPv4Network | IPv6Network
 
 INTERNET: dict[int, Address] = {4: IPv4Address("192.175.48.1"), 6: IPv6Address("2620:4f:8000::1")}
 """Addresses that stand for the internet in a question about routes. They are AS112's, and nothing is sent to them."""
+LOOPBACK_INDEX = 1
+LONGEST_DEFAULT = 3  # bits of prefix. VPNs route 0.0.0.0/1 and 128.0.0.0/1, or 2000::/3, in place of a default route
 
-_GET_LINK, _GET_ADDRESS, _GET_ROUTE = 18, 22, 26
+_GET_LINK, _GET_ADDRESS, _GET_ROUTE, _GET_NEXTHOP = 18, 22, 26, 106
 _LINK = struct.Struct("=4xiI4x")  # index, flags
-_LINK_MAC, _LINK_NAME, _LINK_MTU = 1, 3, 4
-_RUNNING, _MULTICAST = 0x40, 0x1000
+_LINK_MAC, _LINK_NAME, _LINK_MTU, _LINK_INFO, _INFO_KIND = 1, 3, 4, 18, 1
+_POINT_TO_POINT, _RUNNING, _NO_ARP, _MULTICAST = 0x10, 0x40, 0x80, 0x1000
+_DUMMY = b"dummy\0"
+_ENCAPSULATING = b"vxlan\0", b"geneve\0", b"gretap\0", b"ip6gretap\0", b"tun\0", b"batadv\0"  # and look like Ethernet
 _ADDRESS = struct.Struct("=4xI")  # index
 _ADDRESS_ANY, _ADDRESS_LOCAL = 1, 2
-_ROUTE = struct.Struct("=BB5xBI")  # family, prefix length, type, flags
-_ROUTE_TO, _ROUTE_INTERFACE, _ROUTE_GATEWAY, _ROUTE_VIA = 1, 4, 5, 18
-_ADDRESS_BYTES = {socket.AF_INET: 4, socket.AF_INET6: 16}
+_ROUTE = struct.Struct("=BBB2xBxBI")  # family, prefix lengths of the destination and the source, protocol, type, flags
+_TO, _FROM, _ARRIVES_BY, _INTERFACE, _GATEWAY, _MULTIPATH, _VIA = 1, 2, 3, 4, 5, 9, 18
+_IP_PROTOCOL, _SOURCE_PORT, _DESTINATION_PORT, _NEXTHOP_ID = 27, 28, 29, 30
 _UNICAST, _LOCAL = 1, 2
-_ROUTE_PROTOCOL_BYTE = 5
-_ROUTING_DAEMONS = 11, 12, 42, 188  # the protocols of routes from Quagga, BIRD, babeld and FRR's OSPF
 _WHOLE_ENTRY = 0x2000  # RTM_F_FIB_MATCH
-_ROUTING_NEWS = 0x1 | 0x10 | 0x40 | 0x80 | 0x100 | 0x400  # links, addresses, routes and rules
+_PATH = struct.Struct("=HBxi")  # one of a multipath route's: length, flags, interface
+_DEAD = 1
+_NEXTHOP_BYTES = 8
+_OBJECT_ID, _OBJECT_GROUP, _OBJECT_INTERFACE, _OBJECT_GATEWAY = 1, 2, 5, 6
+_GROUP_MEMBER = struct.Struct("=I4x")
+_FAMILIES = {4: socket.AF_INET, 6: socket.AF_INET6}
+_IP_PROTOCOLS = {"tcp": socket.IPPROTO_TCP, "udp": socket.IPPROTO_UDP}
+_BROADCAST = IPv4Address("255.255.255.255")
+
+# The multicast groups, by their numbers in <linux/rtnetlink.h>.
+DEVICE_NEWS = 1, 5, 9, 32  # links, IPv4 and IPv6 addresses, nexthop objects
+ROUTE_NEWS = 7, 8, 11, 19, 24, 25  # IPv4 routes and rules, the same for IPv6, and each one's forwarding switches
 
 
 class Device(Struct, frozen=True):
@@ -38,93 +55,221 @@ class Device(Struct, frozen=True):
     mtu: int
     mac: bytes
     addresses: tuple[Address, ...]
+    name: str = ""  # its own name, even if it was asked for by an altname
+    is_tunnel: bool = False  # it has one other end, which gets every packet whatever the route's gateway
+    is_encapsulated: bool = False  # its packets travel inside others, which is why its MTU is low
 
 
 class KernelRoute(Struct, frozen=True):
+    """One way out of the machine."""
+
     interface: int  # its index; 0 if the destination is this machine
     gateway: Address | None  # None if the destination is on that link
 
 
+HERE = KernelRoute(0, None)
+Nexthops: TypeAlias = Mapping[int, tuple[KernelRoute, ...]]
+
+
+class TableEntry(Struct, frozen=True):
+    prefix: Network
+    protocol: int  # says which program made it
+    ways: tuple[KernelRoute, ...]  # several for a multipath route. It may have none if it names a nexthop object
+    nexthop: int = 0  # that object's id
+
+    @property
+    def is_default(self) -> bool:
+        return self.prefix.prefixlen <= LONGEST_DEFAULT
+
+    def all_ways(self, nexthops: Nexthops) -> tuple[KernelRoute, ...]:
+        return self.ways or nexthops.get(self.nexthop, ())
+
+
+class Packet(Struct, frozen=True):
+    """All that the kernel's rules and tables can be asked about."""
+
+    to: Address
+    source: Address | None = None
+    arrives_by: int = 0  # the index of an interface; 0 for a packet that this machine sends
+    protocol: str | None = None
+    source_port: int | None = None
+    destination_port: int | None = None
+
+
 class Kernel:
+    """Questions about one packet are quick. The others can wait for a lock (RTNL), and belong in a thread."""
+
     def __init__(self) -> None:
-        self._netlink = Netlink(ROUTE)
+        self._netlink = Netlink(ROUTE, strict=True)
+
+    def close(self) -> None:
+        self._netlink.close()
+
+    # One packet
+
+    def route(self, to: Address | Packet) -> KernelRoute | None:
+        """Where a packet would go now. An address stands for a packet that this machine sends to it."""
+        entry = self._look_up(to if isinstance(to, Packet) else Packet(to), 0)
+        return entry.ways[0] if entry and entry.ways else None
+
+    def entry(self, packet: Packet) -> TableEntry | None:
+        """The entry that a packet would match now, after policy rules. None if it would be dropped."""
+        return self._look_up(packet, _WHOLE_ENTRY)
+
+    def accepts(self, source: Address, arrives_by: int) -> bool:
+        """Whether the reverse-path filter lets that source in. A broadcast needs no route, so it tests only that."""
+        try:
+            if source.version == 4:
+                self._netlink.get(_GET_ROUTE, _question(Packet(_BROADCAST, source, arrives_by), 0))
+        except OSError:
+            return False
+        return True
+
+    def _look_up(self, packet: Packet, flags: int) -> TableEntry | None:
+        try:
+            return _parse_entry(self._netlink.get(_GET_ROUTE, _question(packet, flags)))
+        except OSError:
+            return None
+
+    # The whole machine
 
     def device(self, name: str) -> Device | None:
         try:
             reply = self._netlink.get(_GET_LINK, _LINK.pack(0, 0) + attribute(_LINK_NAME, name.encode() + b"\0"))
             index, flags = _LINK.unpack_from(reply)
             addresses = self.addresses(index)
-        except OSError:
-            return None
+        except OSError as error:
+            if error.errno == errno.ENODEV:
+                return None
+            raise
         link = attributes(reply[_LINK.size :])
-        mac = link.get(_LINK_MAC, b"")
-        return Device(index, bool(flags & _RUNNING), bool(flags & _MULTICAST), number(link, _LINK_MTU), mac, addresses)
-
-    def route(self, to: Address) -> KernelRoute | None:
-        """Where a packet would go now, after policy rules and the longest match."""
-        reply = self._look_up(to)
-        return _parse_route(reply) if reply else None
-
-    def prefix(self, to: Address) -> Network | None:
-        """Of the route that a packet would take."""
-        reply = self._look_up(to, _WHOLE_ENTRY)
-        return _parse_prefix(reply) if reply else None
-
-    def prefixes(self) -> list[tuple[Network, int]]:
-        """Of all the routes that lead out of one interface, each with that interface's index."""
-        found = (
-            (_parse_prefix(reply), _parse_route(reply)) for reply in self._netlink.dump(_GET_ROUTE, bytes(_ROUTE.size))
+        return Device(
+            index,
+            running=bool(flags & _RUNNING),
+            multicast=bool(flags & _MULTICAST),
+            mtu=number(link, _LINK_MTU),
+            mac=link.get(_LINK_MAC, b""),
+            addresses=addresses,
+            name=link[_LINK_NAME].rstrip(b"\0").decode(errors="replace"),
+            is_tunnel=bool(flags & _POINT_TO_POINT and flags & _NO_ARP),
+            is_encapsulated=bool(flags & (_POINT_TO_POINT | _NO_ARP)) or _kind(link) in _ENCAPSULATING,
         )
-        return [(prefix, route.interface) for prefix, route in found if prefix and route and route.interface]
 
-    def routes(self) -> list[KernelRoute]:
-        return [route for reply in self._netlink.dump(_GET_ROUTE, bytes(_ROUTE.size)) if (route := _parse_route(reply))]
-
-    def daemon_interfaces(self) -> set[str]:
-        """Those through which a routing daemon has found other routers."""
-        replies = self._netlink.dump(_GET_ROUTE, bytes(_ROUTE.size))
-        routes = (_parse_route(reply) for reply in replies if reply[_ROUTE_PROTOCOL_BYTE] in _ROUTING_DAEMONS)
-        return {socket.if_indextoname(route.interface) for route in routes if route and route.gateway}
-
-    def close(self) -> None:
-        self._netlink.close()
-
-    def _look_up(self, to: Address, flags: int = 0) -> bytes | None:
-        family = socket.AF_INET if to.version == 4 else socket.AF_INET6
-        question = _ROUTE.pack(family, to.max_prefixlen, 0, flags) + attribute(_ROUTE_TO, to.packed)
-        try:
-            return self._netlink.get(_GET_ROUTE, question)
-        except OSError:
-            return None
-
-    def addresses(self, index: int | None = None) -> tuple[Address, ...]:
+    def addresses(self, index: int = 0) -> tuple[Address, ...]:
         """Of one interface, or else of all."""
-        replies = self._netlink.dump(_GET_ADDRESS, _ADDRESS.pack(0))
-        wanted = (reply for reply in replies if index in (None, _ADDRESS.unpack_from(reply)[0]))
-        ours = [attributes(reply[_ADDRESS.size :]) for reply in wanted]
+        ours = [attributes(reply[_ADDRESS.size :]) for reply in self._netlink.dump(_GET_ADDRESS, _ADDRESS.pack(index))]
         packed = [found.get(_ADDRESS_LOCAL) or found.get(_ADDRESS_ANY, b"") for found in ours]
         return tuple(ip_address(address) for address in packed if len(address) in (4, 16))
 
+    def sinks(self) -> frozenset[int]:
+        """The interfaces that deliver nothing. Operators route a prefix to one so that a daemon will announce it."""
+        only_dummies = _LINK.pack(0, 0) + attribute(_LINK_INFO, attribute(_INFO_KIND, _DUMMY))
+        found = {LOOPBACK_INDEX}
+        for reply in self._netlink.dump(_GET_LINK, only_dummies):  # A kernel with no such driver lists every link.
+            if _kind(attributes(reply[_LINK.size :])) == _DUMMY:
+                found.add(_LINK.unpack_from(reply)[0])
+        return frozenset(found)
 
-def routing_news() -> socket.socket:
-    """A socket that becomes readable whenever a route may have changed."""
+    def nexthops(self) -> Nexthops:
+        """The ways of each nexthop object, by its id."""
+        try:
+            replies = self._netlink.dump(_GET_NEXTHOP, bytes(_NEXTHOP_BYTES))
+        except OSError as error:
+            if error.errno == errno.EOPNOTSUPP:  # before Linux 5.3
+                return {}
+            raise
+        objects = {number(each, _OBJECT_ID): each for each in (attributes(r[_NEXTHOP_BYTES:]) for r in replies)}
+        single = {
+            key: KernelRoute(number(each, _OBJECT_INTERFACE), _address(each.get(_OBJECT_GATEWAY)))
+            for key, each in objects.items()
+            if _OBJECT_INTERFACE in each
+        }
+        ways = {}
+        for key, each in objects.items():
+            members = [member for (member,) in _GROUP_MEMBER.iter_unpack(each.get(_OBJECT_GROUP, b""))] or [key]
+            ways[key] = tuple(single[member] for member in members if member in single)
+        return ways
+
+
+def entries_through(interface: int, most: int) -> list[TableEntry] | None:
+    """The routes of every table that use an interface, or None if there are over `most`.
+
+    The kernel does the filtering, and the reading stops at the limit, so a full BGP table costs little.
+    """
+    found: list[TableEntry] = []
+    with contextlib.closing(Netlink(ROUTE, strict=True)) as netlink:
+        for family in _FAMILIES.values():
+            question = _ROUTE.pack(family, 0, 0, 0, _UNICAST, 0) + _u32(_INTERFACE, interface)
+            for reply in netlink.stream(_GET_ROUTE, question):
+                if entry := _parse_entry(reply):
+                    found.append(entry)
+                if len(found) > most:
+                    return None
+    return found
+
+
+def hashes_only_addresses() -> bool:
+    """Whether IPv4 multipath goes by the two addresses alone. Otherwise it may use a hash made by the network card."""
+    try:
+        return Path("/proc/sys/net/ipv4/fib_multipath_hash_policy").read_text().strip() == "0"
+    except OSError:
+        return False
+
+
+def routing_news(groups: tuple[int, ...] = DEVICE_NEWS + ROUTE_NEWS) -> socket.socket:
+    """A socket that becomes readable when the kernel announces a change. It does not announce them all."""
     news = socket.socket(socket.AF_NETLINK, socket.SOCK_RAW | socket.SOCK_NONBLOCK, ROUTE)
-    news.bind((0, _ROUTING_NEWS))
+    news.bind((0, sum(1 << group - 1 for group in groups)))
     return news
 
 
-def _parse_prefix(reply: bytes) -> Network | None:
-    family, length, _, _ = _ROUTE.unpack_from(reply)
-    if family not in _ADDRESS_BYTES:
+def _question(packet: Packet, flags: int) -> bytes:
+    to, source = packet.to, packet.source
+    question = _ROUTE.pack(_FAMILIES[to.version], to.max_prefixlen, to.max_prefixlen if source else 0, 0, 0, flags)
+    question += attribute(_TO, to.packed)
+    if source:
+        question += attribute(_FROM, source.packed)
+    if packet.arrives_by:
+        question += _u32(_ARRIVES_BY, packet.arrives_by)
+    if packet.protocol:
+        question += attribute(_IP_PROTOCOL, bytes([_IP_PROTOCOLS[packet.protocol]]))
+    for kind, port in (_SOURCE_PORT, packet.source_port), (_DESTINATION_PORT, packet.destination_port):
+        if port:
+            question += attribute(kind, port.to_bytes(2, "big"))
+    return question
+
+
+def _kind(link: Attributes) -> bytes | None:
+    return attributes(link.get(_LINK_INFO, b"")).get(_INFO_KIND)
+
+
+def _u32(kind: int, value: int) -> bytes:
+    return attribute(kind, struct.pack("=I", value))
+
+
+def _parse_entry(reply: bytes) -> TableEntry | None:
+    family, length, _, protocol, kind, _ = _ROUTE.unpack_from(reply)
+    if kind not in (_UNICAST, _LOCAL):
         return None
-    packed = attributes(reply[_ROUTE.size :]).get(_ROUTE_TO) or bytes(_ADDRESS_BYTES[family])
-    return ip_network((packed, length), strict=False)
-
-
-def _parse_route(reply: bytes) -> KernelRoute | None:
-    _, _, kind, _ = _ROUTE.unpack_from(reply)
-    if kind != _UNICAST:
-        return KernelRoute(0, None) if kind == _LOCAL else None
     found = attributes(reply[_ROUTE.size :])
-    gateway = found.get(_ROUTE_GATEWAY) or found.get(_ROUTE_VIA, b"")[2:]  # a "via" is of the other family
-    return KernelRoute(number(found, _ROUTE_INTERFACE), ip_address(gateway) if gateway else None)
+    prefix = ip_network((found.get(_TO) or bytes(4 if family == socket.AF_INET else 16), length), strict=False)
+    return TableEntry(prefix, protocol, (HERE,) if kind == _LOCAL else tuple(_ways(found)), number(found, _NEXTHOP_ID))
+
+
+def _ways(found: Attributes) -> Iterator[KernelRoute]:
+    if _INTERFACE in found:
+        yield KernelRoute(number(found, _INTERFACE), _gateway(found))
+    paths = found.get(_MULTIPATH, b"")
+    while len(paths) >= _PATH.size:
+        length, flags, interface = _PATH.unpack_from(paths)
+        if not flags & _DEAD:
+            yield KernelRoute(interface, _gateway(attributes(paths[_PATH.size : length])))
+        paths = paths[length:]
+
+
+def _gateway(found: Attributes) -> Address | None:
+    return _address(found.get(_GATEWAY) or found.get(_VIA, b"")[2:])  # a "via" is of the other family
+
+
+def _address(packed: bytes | None) -> Address | None:
+    return ip_address(packed) if packed else None

@@ -1,5 +1,7 @@
 """Just enough netlink to ask the kernel a question. See netlink(7)."""
 
+import contextlib
+import errno
 import os
 import socket
 import struct
@@ -16,12 +18,18 @@ _ATTRIBUTE = struct.Struct("=HH")  # length, kind
 _KIND_MASK = 0x3FFF
 _ERROR, _DONE = 2, 3
 _REQUEST, _ACKNOWLEDGE, _DUMP = 0x1, 0x4, 0x300
+_DUMP_INTERRUPTED = 0x10  # what was being listed changed meanwhile, so the list may lack entries
+_SOL_NETLINK, _STRICT = 270, 12
 _PATIENCE_S = 2.0
+_DUMP_ATTEMPTS = 5
 
 
 class Netlink:
-    def __init__(self, protocol: int) -> None:
+    def __init__(self, protocol: int, *, strict: bool = False) -> None:
+        """With `strict`, the kernel filters a dump by what the question names."""
         self._socket = socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, protocol)
+        if strict:
+            self._socket.setsockopt(_SOL_NETLINK, _STRICT, 1)
         self._socket.settimeout(_PATIENCE_S)
         self._sequence = 0
 
@@ -30,7 +38,15 @@ class Netlink:
         return next(self._ask(kind, _REQUEST, question))
 
     def dump(self, kind: int, question: bytes) -> list[bytes]:
-        return list(self._ask(kind, _REQUEST | _DUMP, question))
+        """A whole list. It asks again if the list changed while it was being read."""
+        for _ in range(_DUMP_ATTEMPTS - 1):
+            with contextlib.suppress(BlockingIOError):
+                return list(self.stream(kind, question))
+        return list(self.stream(kind, question))
+
+    def stream(self, kind: int, question: bytes) -> Iterator[bytes]:
+        """A list that may be too long to hold. A reader that stops early must close the socket."""
+        return self._ask(kind, _REQUEST | _DUMP, question)
 
     def change(self, kind: int, order: bytes) -> None:
         """Raises OSError with the kernel's reason."""
@@ -42,14 +58,18 @@ class Netlink:
     def _ask(self, kind: int, flags: int, question: bytes) -> Iterator[bytes]:
         self._sequence = (self._sequence + 1) % 2**32
         self._socket.send(_HEADER.pack(_HEADER.size + len(question), kind, flags, self._sequence, 0) + question)
+        was_interrupted = False
         while True:
-            for reply, sequence, body in _messages(self._socket.recv(65536)):
+            for reply, reply_flags, sequence, body in _messages(self._socket.recv(65536)):
                 if sequence != self._sequence:
                     continue  # the answer to a question that timed out
+                was_interrupted |= bool(reply_flags & _DUMP_INTERRUPTED)
                 if reply not in (_ERROR, _DONE):
                     yield body
                 elif code := -int.from_bytes(body[:4], sys.byteorder, signed=True):
                     raise OSError(code, os.strerror(code))
+                elif was_interrupted:
+                    raise BlockingIOError(errno.EAGAIN, "the list changed while it was being read")
                 else:
                     return
 
@@ -74,11 +94,11 @@ def number(found: Attributes, kind: int) -> int:
     return int.from_bytes(found.get(kind, b""), sys.byteorder)
 
 
-def _messages(data: bytes) -> Iterator[tuple[int, int, bytes]]:
+def _messages(data: bytes) -> Iterator[tuple[int, int, int, bytes]]:
     at = 0
     while at < len(data):
-        length, kind, _, sequence, _ = _HEADER.unpack_from(data, at)
-        yield kind, sequence, data[at + _HEADER.size : at + length]
+        length, kind, flags, sequence, _ = _HEADER.unpack_from(data, at)
+        yield kind, flags, sequence, data[at + _HEADER.size : at + length]
         at += _aligned(length)
 
 

@@ -1,7 +1,8 @@
 """The prefixes that belong to the mesh, even while no route leads to them.
 
 When a gateway loses its route to a household, the household's address matches only the default route, just as an
-address on the internet does. A private address gives that away. For a public one, only memory can.
+address on the internet does. A private address gives that away. For a public one, only the configuration or
+memory can.
 """
 
 import asyncio
@@ -17,13 +18,14 @@ from airfare.radio.linux.kernel import Address, Network
 log = logging.getLogger(__name__)
 
 MAX_PREFIXES = 16_384  # beyond this, those that have been without a route for longest are forgotten
+SAVE_S = 0.5
 
 
 class MeshPrefixes:
     def __init__(self, path: Path | None = None, configured: Iterable[str] = ()) -> None:
         """They are saved at `path`, since a household may stay cut off while its gateway restarts."""
         self._path = path
-        self._configured = [ip_network(each) for each in configured]
+        self._configured = [ip_network(each, strict=False) for each in configured]
         self._learned: dict[Network, None] = {}  # the most lately routed last
         self._lengths: set[tuple[int, int]] = set()  # with their IP versions
         self._unsaved = False
@@ -48,6 +50,11 @@ class MeshPrefixes:
         for prefix in list(self._learned)[:-MAX_PREFIXES] if len(self._learned) > MAX_PREFIXES else ():
             del self._learned[prefix]
 
+    async def keep_saved(self) -> None:
+        while True:
+            await asyncio.sleep(SAVE_S)
+            await self.save()
+
     async def save(self) -> None:
         """If any are new. After a failure, the next call tries again."""
         if self._path and self._unsaved:
@@ -66,3 +73,8 @@ def _write(path: Path, prefixes: Iterable[Network]) -> None:
         file.flush()
         os.fsync(file.fileno())
     draft.replace(path)
+    folder = os.open(path.parent, os.O_RDONLY)
+    try:
+        os.fsync(folder)  # A power cut could otherwise undo the renaming.
+    finally:
+        os.close(folder)

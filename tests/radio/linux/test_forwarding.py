@@ -1,0 +1,164 @@
+"""A relay's next hop is the one that the kernel gives the stream's own packets, however the routes are written."""
+
+import contextlib
+import socket
+import time
+import tracemalloc
+from ipaddress import ip_network
+
+import pytest
+
+from airfare.model.stream import DeadEnd, Packets
+from airfare.protocol.ports import RouteQuery
+from airfare.radio.linux import routing
+from airfare.radio.linux.machine import read_table
+from airfare.radio.settings import InterfaceSettings
+from tests.radio.linux.test_radio import station, wait  # noqa: F401
+
+pytestmark = pytest.mark.realtime
+
+NETS = {"prev": 1, "left": 2, "right": 3, "lan": 4, "wan": 5}
+BOTH_WAYS = "nexthop via 10.0.2.2 nexthop via 10.0.3.2"
+
+
+class Router:
+    """The relay `a`, with the neighbours `prev`, `left` and `right`, a LAN and an uplink. Each end has .2, or ::2."""
+
+    def __init__(self, namespace, station):  # noqa: F811
+        self.here, self.others = namespace(), {name: namespace() for name in NETS}
+        self.run = self.here.run
+        for switch in "ipv4/ip_forward", "ipv6/conf/all/forwarding":
+            self.here.set(switch, 1)
+        for name, other in self.others.items():
+            self.here.join(name, other, name)
+            for end, number in (self.here, 1), (other, 2):
+                addresses = f"10.0.{NETS[name]}.{number}/24", f"fd00:{NETS[name]}::{number}/64"
+                end.run(*(f"ip address add {address} dev {name}" for address in addresses))
+        self.run("ip route add default via 10.0.5.2")
+        mesh = "prev", "left", "right"
+        self._station = station("a", self.here, *map(InterfaceSettings, mesh))
+        for name in mesh:
+            station(name, self.others[name], InterfaceSettings(name))
+        wait(lambda: len(self._station.survey.links) == len(mesh), "the neighbours")
+
+    def hop(self, to, previous_hop=None, **packets):
+        return self._station.call("next_hop", RouteQuery(to, previous_hop, Packets(**packets) if packets else None))
+
+    def comes_to(self, expected, *query):
+        wait(lambda: self.hop(*query) == expected, expected)
+
+
+@pytest.fixture
+def router(namespace, station, monkeypatch):  # noqa: F811
+    monkeypatch.setattr(routing, "REVIEW_S", 1000)  # so that only news can explain a change
+    return Router(namespace, station)
+
+
+@pytest.mark.parametrize("rp_filter", [0, 1, 2])
+def test_a_rule_by_incoming_interface_routes_passing_streams_and_not_our_own(router, rp_filter):
+    router.here.set("ipv4/conf/all/rp_filter", rp_filter)
+    router.run("ip route add default via 10.0.2.2 table 20", "ip route add blackhole 44.8.0.0/16 table 20")
+    router.run(
+        "ip route add ::/0 via fd00:3::2 table 20", *(f"ip {v} rule add iif prev lookup 20" for v in ("-4", "-6"))
+    )
+    assert [router.hop(to, "prev") for to in ("44.9.9.9", "fd09::9", "44.8.0.1")] == ["left", "right", DeadEnd.NO_ROUTE]
+    assert router.hop("44.9.9.9", "prev", source="10.0.4.1") == "left"  # as after NAT, since that address is our own
+    assert [router.hop("44.9.9.9"), router.hop("44.9.9.9", "right")] == ["a", "a"]
+
+
+def test_rules_by_source_protocol_and_port_route_the_streams_that_name_them(router):
+    router.run("ip route add 10.7.0.0/16 via 10.0.2.2", "ip route add 10.7.0.0/16 via 10.0.3.2 table 20")
+    rules = "from 10.8.0.0/16", "ipproto udp dport 5004", "ipproto tcp sport 443", "iif lan"
+    router.run(*(f"ip rule add {rule} lookup 20" for rule in rules))
+    for previous_hop in None, "prev":
+        assert router.hop("10.7.0.1", previous_hop, protocol="tcp", destination_port=5004) == "left"
+        assert router.hop("10.7.0.1", previous_hop, protocol="udp", destination_port=5004) == "right"
+        assert router.hop("10.7.0.1", previous_hop, protocol="tcp", source_port=443) == "right"
+        assert router.hop("10.7.0.1", previous_hop, source="10.8.1.0/24") == "right"
+    assert [router.hop("10.7.0.1", source=source) for source in ("10.0.4.0/24", "127.0.0.1")] == ["right", "left"]
+
+
+def test_a_source_specific_default_route_leads_an_upload_to_its_own_gateway(router):
+    router.run("ip route add ::/0 via fd00:2::2", "ip -6 route add ::/0 from fd00:4::/64 via fd00:3::2")
+    assert [router.hop("2620:fe::9", source=source) for source in ("fd00:4::/64", "::/0")] == ["right", "left"]
+
+
+def test_a_gates_stream_follows_the_table_of_packets_from_the_uplink(router):
+    router.run("ip route add 10.7.0.0/16 via 10.0.2.2 table 20", "ip rule add iif wan lookup 20")
+    assert router.hop("10.7.0.1", destination="10.7.0.0/24") == "left"
+    assert router.hop("10.7.0.1", protocol="udp", source="127.0.0.1") is DeadEnd.NO_ROUTE
+
+
+def test_streams_follow_nexthop_objects_and_ipv6_rules_as_they_change(router):
+    router.here.set("ipv4/nexthop_compat_mode", 0)
+    router.run("ip nexthop add id 8 via 10.0.2.2 dev left", "ip route add 10.7.0.0/16 nhid 8")
+    router.run("ip route add fd07::/64 via fd00:2::2", "ip route add fd07::/64 via fd00:3::2 table 20")
+    assert [router.hop("10.7.0.1"), router.hop("fd07::1")] == ["left", "left"]
+    time.sleep(1)
+    router.run("ip nexthop replace id 8 via 10.0.3.2 dev right")
+    router.comes_to("right", "10.7.0.1")
+    router.run("ip nexthop del id 8")
+    router.comes_to(DeadEnd.NO_ROUTE, "10.7.0.1")
+    router.run("ip -6 rule add lookup 20")
+    router.comes_to("right", "fd07::1")
+
+
+def test_a_prefix_that_is_routed_to_lo_only_to_announce_it_is_no_route(router):
+    router.run("ip route add 10.64.0.0/12 dev lo", "ip route add fd64::/32 dev lo", "ip address add 10.64.0.1 dev lo")
+    for previous_hop in None, "prev":
+        hops = [router.hop(to, previous_hop) for to in ("10.64.7.2", "fd64::7", "10.64.0.1")]
+        assert hops == [DeadEnd.NO_ROUTE, DeadEnd.NO_ROUTE, "a"]
+
+
+def test_an_onlink_route_may_name_a_neighbour_by_its_loopback_address(router):
+    router.others["left"].run("ip address add 10.255.0.2 dev lo")
+    router.run("ip route add 10.7.0.0/16 via 10.255.0.2 dev left onlink")
+    router.comes_to("left", "10.7.0.1")
+
+
+def test_a_multipath_route_is_followed_only_if_its_next_hops_agree(router):
+    router.others["left"].run("ip address add 10.0.2.3/24 dev left")
+    router.here.set("ipv4/nexthop_compat_mode", 0)
+    router.run("ip nexthop add id 2 via 10.0.2.2 dev left", "ip nexthop add id 3 via 10.0.3.2 dev right")
+    router.run("ip nexthop add id 9 group 2/3", "ip route add 10.9.0.0/16 nhid 9")
+    router.run(f"ip route add 10.7.0.0/16 {BOTH_WAYS}")
+    router.run("ip route add fd07::/64 nexthop via fd00:2::2 nexthop via fd00:3::2")
+    router.run("ip route add 10.8.0.0/16 nexthop via 10.0.2.2 nexthop via 10.0.2.3")
+    router.run("ip route replace default nexthop via 10.0.4.2 nexthop via 10.0.5.2")
+    for to, hop in ("10.8.0.1", "left"), ("9.9.9.9", "a"), ("10.7.0.1", DeadEnd.MULTIPATH):
+        router.comes_to(hop, to, "prev")
+    router.comes_to(DeadEnd.MULTIPATH, "10.9.0.1")
+    assert router.hop("fd07::1", "prev", source="fd00:1::2") is DeadEnd.MULTIPATH
+    router.run("ip link set right down")
+    router.comes_to("left", "10.7.0.1", "prev")
+
+
+def test_a_multipath_route_gives_a_stream_with_one_source_the_hop_that_its_packets_take(router):
+    router.run(f"ip route add 10.7.0.0/16 {BOTH_WAYS}")
+    router.others["prev"].run("ip route add default via 10.0.1.1")
+    with contextlib.ExitStack() as stack:
+        sockets = {}
+        for name in "prev", "left", "right":
+            with router.others[name].entered():
+                sockets[name] = stack.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+            sockets[name].settimeout(2)
+            sockets[name].bind(("", 5004))
+        for name in "left", "right":
+            router.others[name].run("ip route add local 10.7.0.0/16 dev lo", f"ip route add default dev {name}")
+        hops = {f"10.7.0.{n}": router.hop(f"10.7.0.{n}", "prev", source="10.0.1.2") for n in range(1, 33)}
+        assert set(hops.values()) == {"left", "right"}
+        for to, hop in hops.items():
+            sockets["prev"].sendto(to.encode(), (to, 5004))
+            assert sockets[hop].recv(64).decode() == to
+
+
+def test_a_bgp_table_is_neither_held_in_memory_nor_taken_for_the_meshs(router):
+    routes = (f"route add 20.{n >> 8}.{n & 255}.0/24 via 10.0.5.2" for n in range(60_000))
+    router.here.feed("ip -batch -", ["route del default", "route add 44.1.7.0/24 via 10.0.2.2", *routes])
+    tracemalloc.start()
+    with router.here.entered():
+        table = read_table({socket.if_nametoindex("left")}, {})
+    peak = tracemalloc.get_traced_memory()[1]
+    tracemalloc.stop()
+    assert table.inner_prefixes == (ip_network("44.1.7.0/24"),)
+    assert peak < 5e6
