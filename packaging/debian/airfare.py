@@ -1,4 +1,4 @@
 #!/usr/lib/airfare/bin/python -I
-from airfare.cli import main
+from airfare.__main__ import main
 
 main()

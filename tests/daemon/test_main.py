@@ -166,11 +166,28 @@ def test_a_relay_that_is_told_to_reread_its_keys_while_it_starts_does_so(tmp_pat
         home.wait_until_ready()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-reload-killed-a-starting-relay.md")
-def test_so_does_one_that_is_told_at_once(tmp_path):
+def test_a_relay_that_gets_sighup_while_its_commands_are_loading_rereads_its_keys(tmp_path):
     with chain(tmp_path, names="ab") as (home, _):
         home.stop()
         home.start()
+        maps = Path(f"/proc/{home.process.pid}/maps")
+        while "msgspec" not in maps.read_text():
+            assert home.process.poll() is None
+        home.process.send_signal(signal.SIGHUP)
+        wait_for(lambda: home.process.poll() is not None or "read 1 keys" in home.log)
+        assert home.process.poll() is None
+
+
+def test_the_service_outlives_a_reload_at_the_first_instant_of_its_interpreter(tmp_path):
+    unit = (Path(__file__).parents[2] / "packaging/airfare.service").read_text()
+    launcher = unit.partition("ExecStart=")[2].partition("/usr/bin/airfare")[0].split()
+    with chain(tmp_path, names="ab") as (home, _), (home.folder / "log").open("a") as log:
+        home.stop()
+        home.process = subprocess.Popen(
+            [*launcher, AIRFARE, "relay", "--config", home.folder / "relay.toml"], stderr=log
+        )
+        while "python" not in Path(f"/proc/{home.process.pid}/exe").readlink().name:
+            pass
         home.process.send_signal(signal.SIGHUP)
         wait_for(lambda: home.process.poll() is not None or "read 1 keys" in home.log)
         assert home.process.poll() is None

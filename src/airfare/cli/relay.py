@@ -1,7 +1,6 @@
 """`airfare relay`."""
 
 import os
-import signal
 import sys
 from pathlib import Path
 from typing import Annotated
@@ -30,7 +29,6 @@ def relay(
     ] = False,
 ) -> None:
     """Run one relay. SIGTERM stops it, and SIGHUP rereads its keys."""
-    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGHUP])  # It would kill the relay until that has a handler.
     # Executing a fresh interpreter frees the 10 MB of modules that were loaded to parse the command line.
     command = [sys.executable, "-P", "-m", "airfare.daemon", str(config), *(["--trust-disk"] if trust_disk else [])]
     os.execve(sys.executable, command, os.environ | FRUGAL)
