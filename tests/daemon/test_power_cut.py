@@ -176,7 +176,9 @@ def test_the_log_that_a_killed_relay_left_is_synced_before_anything_in_it_is_bel
         assert asyncio.run(write(store))
         shutil.copytree(store.folder, tmp_path / "killed")
     inodes = []
-    monkeypatch.setattr(os, "fsync", lambda file: inodes.append(os.fstat(file.fileno()).st_ino))
+    monkeypatch.setattr(
+        os, "fsync", lambda file: inodes.append(os.fstat(getattr(file, "fileno", lambda: file)()).st_ino)
+    )
     with closing(Store(tmp_path / "killed")) as store:
         assert store.load() == {"key": b"value"}
         assert (store.folder / FILES[1]).stat().st_ino in inodes

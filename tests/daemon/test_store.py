@@ -3,14 +3,18 @@ import os
 import resource
 import shutil
 import sqlite3
+import subprocess
+import sys
 import tempfile
+import time
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from random import Random
 
 import pytest
 
-from airfare.daemon.store import FILES, FORMAT, Store, StoreError
+from airfare.daemon.database import FORMAT
+from airfare.daemon.store import FILES, Store, StoreError
 
 SAVED = {f"key {i}": bytes([i]) * 200 for i in range(40)}
 
@@ -218,3 +222,95 @@ def test_a_store_from_before_formats_had_numbers_is_read_and_numbered(tmp_path):
     write(tmp_path, SAVED)
     renumber(tmp_path, 0)
     assert (load(tmp_path), renumber(tmp_path, 0)) == (SAVED, FORMAT)
+
+
+def files_in(folder):
+    return {path.name: path.read_bytes() for path in folder.iterdir()}
+
+
+@pytest.mark.parametrize("damage", ["a flipped bit", "no database", "a truncated database"])
+def test_a_damaged_store_and_its_log_are_kept_byte_for_byte_beside_earlier_ones(tmp_path, damage):
+    write(tmp_path / "running", {f"old {i}": b"o" * 200 for i in range(400)})
+    crashed(tmp_path)
+    shutil.rmtree(tmp_path / "running")
+    (tmp_path / "damaged-airfare.db").write_bytes(b"earlier")
+    if damage == "a flipped bit":
+        (tmp_path / FILES[0]).write_bytes((tmp_path / FILES[0]).read_bytes().replace(b"old 200o", b"old 200n"))
+    elif damage == "no database":
+        (tmp_path / FILES[0]).unlink()
+    else:
+        (tmp_path / FILES[0]).write_bytes(b"")
+    before = files_in(tmp_path)
+    with closing(Store(tmp_path)) as store:
+        with pytest.raises(ValueError):
+            store.load()
+        assert files_in(tmp_path) == before
+        store.set_aside()
+        assert store.load() == {}
+    kept = {name if name.startswith("damaged") else f"damaged-2-{name}": data for name, data in before.items()}
+    assert kept.items() <= files_in(tmp_path).items()
+
+
+def test_a_store_of_format_1_is_left_as_it_is_until_it_is_opened(tmp_path):
+    write(tmp_path, SAVED)
+    renumber(tmp_path, 1)
+    before = files_in(tmp_path)
+    with closing(Store(tmp_path)) as store:
+        assert store.read() == SAVED
+    assert files_in(tmp_path) == before
+    assert (load(tmp_path), renumber(tmp_path, 1)) == (SAVED, FORMAT)
+
+
+def disk_id(folder):
+    with closing(Store(folder)) as store:
+        store.load()
+        return store.disk_id
+
+
+def shell(script, folder):
+    subprocess.run(script, shell=True, check=True, cwd=folder)
+
+
+RESTORES = {
+    "cp to a new folder": "rm -r live; cp -a backup live",
+    "cp over the folder": "cp -a backup/. live",
+    "cp over the database": "cp -p backup/airfare.db* live",
+    "tar": "tar -C backup -c . | tar -C live -x",
+    "mv": "rm -r live; mv backup live",
+}
+
+
+@pytest.mark.parametrize("restore", RESTORES.values(), ids=RESTORES)
+@pytest.mark.parametrize("while_it_runs", [False, True])
+def test_a_store_that_was_restored_from_a_backup_gets_a_new_id_once(tmp_path, restore, while_it_runs):
+    write(live := tmp_path / "live", SAVED)
+    before = disk_id(live)
+    time.sleep(0.02)  # Birth times have the grain of the kernel's tick.
+    shell("cp -a live backup", tmp_path)
+    with closing(Store(live)) as store:
+        store.load()
+        if while_it_runs:
+            shell("rm -r backup; cp -a live backup", tmp_path)
+        commit(store, {"later": b"1"})
+    shell(restore, tmp_path)
+    assert before != disk_id(live) == disk_id(live)
+    assert load(live) == SAVED
+
+
+@pytest.mark.parametrize(
+    "chore",
+    ["true", "chmod -R go-rwx live", "touch live/*", "cp -al live snapshot", "mv live moved; mv moved live"],
+)
+def test_a_store_that_has_stayed_in_place_raises_no_false_alarm(tmp_path, chore):
+    write(tmp_path / "live", SAVED)
+    before = disk_id(tmp_path / "live")
+    shell(chore, tmp_path)
+    assert disk_id(tmp_path / "live") == before
+    assert len(list((tmp_path / "live").glob("stamp-*"))) == 1
+
+
+def test_a_crash_raises_no_false_alarm(tmp_path):
+    code = "from airfare.daemon.store import *; store = Store(Path()); store.load(); os._exit(0)"
+    before = disk_id(tmp_path)
+    subprocess.run([sys.executable, "-c", code], cwd=tmp_path, check=True)
+    assert disk_id(tmp_path) == before
