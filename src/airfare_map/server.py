@@ -15,8 +15,9 @@ from urllib.parse import quote
 from aiohttp import web
 from msgspec import Struct
 
-from airfare.daemon.api import BadRequest, check_access, json_response, report_problems
+from airfare.daemon.api import check_access, json_response, report_problems
 from airfare.daemon.config import Tokens, is_loopback
+from airfare.daemon.parameters import BadRequest
 from airfare.model.status import RelayStatus
 from airfare.model.stream import Reply, State
 from airfare.model.words import delivery_words, explanation_words

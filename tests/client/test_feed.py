@@ -1,16 +1,16 @@
 """Many senders on one connection, against a home whose every bulletin the test writes."""
 
 import asyncio
-from contextlib import asynccontextmanager
+import math
+from contextlib import ExitStack, asynccontextmanager
 
 import msgspec
 import pytest
 from aiohttp import web
 
 from airfare.client import Client, Rejected, Sender
-from airfare.client.feed import CHANGES_PER_ORDER
 from airfare.model.following import MAX_ORDER_BYTES, Bulletin, Order
-from airfare.model.stream import MAX_NAME_BYTES, Grant, Refresh, State
+from airfare.model.stream import MAX_NAME_BYTES, Grant, Refresh, Reply, Result, State
 from airfare.serving import serving
 
 HOUR_S = 3600
@@ -116,7 +116,35 @@ def test_a_broken_connection_stalls_every_stream(play):
     play(story)
 
 
-def test_the_longest_order_is_one_that_a_home_takes():
-    refresh = Refresh('"' * MAX_NAME_BYTES, (2**63 - 1, 2**63 - 1))
-    order = Order({2**62 + n: refresh for n in range(CHANGES_PER_ORDER)})
-    assert len(msgspec.json.encode(order)) < MAX_ORDER_BYTES
+def test_the_longest_orders_are_ones_that_a_home_takes(play):
+    async def story(home, client):
+        refresh, followed = Refresh('"' * MAX_NAME_BYTES, (2**63 - 1, 2**63 - 1), "r" * 2000), []
+        with ExitStack() as stack:
+            for _ in range(100):
+                stack.enter_context(client.feed.subscribe(refresh, math.inf))
+            while len(followed) < 100:
+                followed += (order := await home.orders.get()).follow
+                assert len(msgspec.json.encode(order)) < MAX_ORDER_BYTES
+
+    play(story)
+
+
+def test_a_sender_shows_its_latest_receipt_when_it_subscribes_again_and_with_a_cap_or_a_stop(play, monkeypatch):
+    async def attempt(self, method, path, shape, body):
+        paths.append(path)
+        return Reply(Result.OK)
+
+    async def story(home, client):
+        async with following(home, client, "news") as (id, changes):
+            for counter, receipt in (2, "first"), (3, "second"), (4, msgspec.UNSET):
+                await home.tell({id: msgspec.structs.replace(active("news", counter), receipt=receipt)})
+                await changes.get()
+            await client.cap("news", 500), await client.stop("news")
+            await home.connections[0].close()
+            assert (await home.subscribed())[1] == Refresh("news", (1, 4), "second")
+        await client.stop("news")  # Another stream may have the name by now.
+
+    paths = []
+    monkeypatch.setattr(Client, "_try", attempt)
+    play(story)
+    assert [path.partition("?")[2] for path in paths] == ["number=new&receipt=second", "receipt=second", ""]

@@ -25,7 +25,7 @@ class SlowHome(Client):
     async def start(self, stream, **_):
         return Reply(Result.OK, Grant(stream.name, (1, 1), State.ACTIVE, 500))
 
-    async def _try_to_stop(self, name, asker):
+    async def _try_to_stop(self, name, *_):
         self.asking += 1
         self.most_asking = max(self.most_asking, self.asking)
         await asyncio.sleep(self._back_at - asyncio.get_running_loop().time())
@@ -113,7 +113,7 @@ async def test_it_waits_for_a_single_stop_while_the_home_says_to_ask_again(monke
 @in_a_loop
 async def test_and_through_a_restart_of_that_home(monkeypatch):
     class RestartingHome(Client):
-        async def _try_to_stop(self, name, asker):
+        async def _try_to_stop(self, name, *_):
             await asyncio.sleep(next(waits_s))
             if error := next(errors):
                 raise error from error.__cause__
@@ -158,7 +158,7 @@ def test_a_new_stop_does_not_wait_for_a_retry_of_every_stop_that_a_full_home_has
     attempts = []
 
     class FullHome(Client):
-        async def _try_to_stop(self, name, asker):
+        async def _try_to_stop(self, name, *_):
             attempts.append(name)
             if name != "running":
                 raise Unreachable("busy")

@@ -139,14 +139,14 @@ def test_a_bad_start_names_the_field_and_changes_nothing(home, change, field):
 
 
 @pytest.mark.parametrize("waited_s", ["-1", "1e30", "nan", "long", ""])
-def test_so_does_a_start_with_a_bad_wait(home, waited_s):
+def test_a_start_with_a_bad_wait_names_the_field_and_changes_nothing(home, waited_s):
     status, problem = home.start_stream(f"bad?waited_s={waited_s}")
     assert (status, problem["field"]) == (400, "waited_s")
     assert home.call("GET", "/v1/streams/bad")[0] == 404
 
 
 @pytest.mark.parametrize(("source", "port"), [("camera", 5004), ("10.0.0.0/8", 5004), ("::", 5004), ("10.0.0.1", None)])
-def test_and_a_start_with_a_bad_source(home, source, port):
+def test_a_start_with_a_bad_source_names_the_field(home, source, port):
     status, problem = home.start_stream(f"bad?source={source}", port=port)
     assert (status, problem["field"]) == (400, "source")
 
@@ -197,6 +197,7 @@ def test_a_web_page_cannot_reach_loopback_under_its_own_name(home):
 
 def test_the_openapi_document_is_whole(home):
     document = home.call("GET", "/openapi.json")[1]
+    assert '"items": false' not in json.dumps(document), "generators of clients cannot read that"
     assert {"put", "get", "delete"} == document["paths"]["/v1/streams/{name}"].keys()
     assert set(re.findall(r'"#/components/schemas/(\w+)"', json.dumps(document))) == {
         *document["components"]["schemas"]

@@ -23,6 +23,8 @@ class Follower:
         self.stream = stream
         self.grant: Grant | None = None
         """The grant that the sender is applying."""
+        self.receipt: str | None = None
+        """The latest, with which a home can restore what it has lost of the stream."""
         self._newest: Grant | None = None
         self._lost = False
         self._asking = False
@@ -33,13 +35,14 @@ class Follower:
 
     @property
     def request(self) -> Refresh:
-        """A `Refresh` with the last version applied, from which a home can tell whether its disk is out of date."""
-        return Refresh(self.stream, self.grant.version if self.grant else None)
+        """A `Refresh` with the last version and receipt, from which a home can tell whether its disk is out of date."""
+        return Refresh(self.stream, self.grant.version if self.grant else None, self.receipt)
 
     def apply(self, grant: Grant) -> Grant | None:
         """Takes a grant, whether it was pushed or came with a reply."""
         if self._newest is None or grant.version > self._newest.version:
-            self._newest = grant
+            self._newest, self.receipt = grant, grant.receipt or self.receipt
+        self.receipt = self.receipt or grant.receipt or None
         newest = self._newest
         if self.ended or (self.grant and newest.version <= self.grant.version):
             return None

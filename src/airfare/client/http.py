@@ -6,9 +6,10 @@ import socket
 import struct
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 from time import monotonic
 from typing import Self, TypeVar
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 from weakref import WeakSet
 
 import aiohttp
@@ -17,6 +18,7 @@ from yarl import URL
 
 from airfare.client.errors import ATTEMPT_S, Busy, ClientError, Rejected, Unreachable, pause
 from airfare.client.feed import GrantFeed
+from airfare.client.follower import Follower
 from airfare.client.partings import PUT_OFF_S, Partings
 from airfare.model.ladder import Kbps
 from airfare.model.status import Problem, RelayStatus, SessionStatus
@@ -58,6 +60,8 @@ class Client:
         self._partings = Partings(closing_s)
         self.feed = GrantFeed(self._open_websocket)
         """The one connection on which all of this client's senders follow their streams."""
+        self.followers: dict[str, Follower] = {}
+        """Those of the senders that are following now. A cap or a stop of such a stream shows its receipt."""
 
     async def __aenter__(self) -> Self:
         return self
@@ -74,50 +78,57 @@ class Client:
                 _acknowledge_now(tcp)
             await self._http.close()
 
-    # `unanswered` gains a prompt refusal after a crash, in place of a wait for room; that gain was not measured. Off
-    # because only the caller knows whether an `ok` has come. Turn it on until one has, with an `asker`. See
-    # journal/bugs/a-restarted-program-disowns-its-start.md.
-    async def start(self, stream: Stream, *, unanswered: bool = False, asker: int | None = None) -> Reply:
-        """Starts a stream. `unanswered` says that no `ok` has come yet, so a restarted home may still refuse it.
-
-        With a random `asker`, that is said only of the starts that had the same one.
-        """
+    # `new_name` gains a start within seconds after a power cut that leaves neighbours dead, in place of up to ten
+    # minutes. Off because an absent neighbour may know a name that has been used before. Turn it on for a random name.
+    # See journal/a-simpler-api.md.
+    async def start(
+        self, stream: Stream, *, new_name: bool = False, unanswered: bool = False, asker: int | None = None
+    ) -> Reply:
+        """Starts a stream. `new_name` says that the caller has just made its name up. For `asker`, see `stop_soon`."""
         body = msgspec.to_builtins(stream.without_sender())
         body["unanswered"] = unanswered
+        if new_name:
+            body["new_name"] = True
         path, sent_at = _stream_path(body.pop("name")), monotonic()
-        by_asker = "" if asker is None else f"&asker={asker}"
-        from_source = "" if stream.source is msgspec.UNSET else f"&source={quote(stream.source)}"
 
         def attempt(number: str) -> Awaitable[Reply]:
-            query = f"waited_s={int(monotonic() - sent_at)}{by_asker}{from_source}&number={number}"
-            return self._try("PUT", f"{path}?{query}", Reply, body)
+            query = _query(
+                waited_s=int(monotonic() - sent_at), asker=asker, source=stream.source or None, number=number
+            )
+            return self._try("PUT", path + query, Reply, body)
 
         return await self._retry_numbered(attempt)
 
     async def cap(self, name: str, kbps: Kbps | None) -> Reply:
         if kbps is not None and not math.isfinite(kbps):  # JSON would make it null, which lifts the cap
             raise Rejected("kbps: expected a finite number")
-        path, body = f"{_stream_path(name)}/cap", {"kbps": kbps}
-        return await self._retry_numbered(lambda number: self._try("PUT", f"{path}?number={number}", Reply, body))
+        path, body, receipt = f"{_stream_path(name)}/cap", {"kbps": kbps}, self._receipt(name)
+        return await self._retry_numbered(
+            lambda number: self._try("PUT", path + _query(number=number, receipt=receipt), Reply, body)
+        )
 
     async def stop(self, name: str) -> Reply:
-        return await self._retry(lambda: self._try_to_stop(name))
+        return await self._retry(partial(self._try_to_stop, name, None, self._receipt(name)))
 
     def stop_soon(self, name: str, asker: int | None = None) -> "asyncio.Task[None]":
         """Stops a stream in the background, however long that takes while the client is open.
 
         With an `asker`, it stops only a stream that was begun by a start with the same one.
         """
-        return self._partings.add(lambda: self._try_to_stop(name, asker))
+        return self._partings.add(partial(self._try_to_stop, name, asker, self._receipt(name)))
 
     async def why(self, name: str) -> Reply:
         return await self._ask("GET", f"{_stream_path(name)}/why", Reply)
 
-    async def sessions(self) -> list[SessionStatus]:
-        return await self._ask("GET", "/v1/streams", list[SessionStatus])
+    async def sessions(self, *, partial: bool = False) -> list[SessionStatus]:
+        """A `partial` listing does not wait for absent neighbours, and lacks the streams that only they may know."""
+        return await self._ask("GET", "/v1/streams" + _query(partial="true" if partial else None), list[SessionStatus])
 
     async def status(self) -> RelayStatus:
         return await self._ask("GET", "/v1/status", RelayStatus)
+
+    def _receipt(self, name: str) -> str | None:
+        return self.followers[name].receipt if name in self.followers else None
 
     def _new_socket(self, address: aiohttp.AddrInfoType) -> socket.socket:
         self._sockets.add(tcp := _abrupt_socket(address))
@@ -130,17 +141,14 @@ class Client:
         except aiohttp.WSServerHandshakeError as error:
             raise self._failure(error.status, b"") from error
 
-    async def _try_to_stop(self, name: str, asker: int | None = None) -> Reply:
-        return await self._try("DELETE", _stream_path(name) + ("" if asker is None else f"?asker={asker}"), Reply, None)
+    async def _try_to_stop(self, name: str, asker: int | None, receipt: str | None) -> Reply:
+        return await self._try("DELETE", _stream_path(name) + _query(asker=asker, receipt=receipt), Reply, None)
 
     async def _ask(self, method: str, path: str, shape: type[Answer], body: object = None) -> Answer:
         return await self._retry(lambda: self._try(method, path, shape, body))
 
     async def _retry_numbered(self, attempt: Callable[[str], Awaitable[Reply]]) -> Reply:
-        """Makes a request under a number from its home, so that an attempt which arrives late undoes nothing.
-
-        A relay of release 1.0.0 ignores the number, and carries out the first attempt.
-        """
+        """Makes a request under a number from its home, so that an attempt which arrives late undoes nothing."""
         number = "new"
 
         async def numbered_attempt() -> Reply:
@@ -217,3 +225,8 @@ def _acknowledge_now(tcp: socket.socket) -> None:
 
 def _stream_path(name: str) -> str:
     return f"/v1/streams/{quote(name, safe='')}"
+
+
+def _query(**parameters: object) -> str:
+    given = {name: value for name, value in parameters.items() if value is not None}
+    return f"?{urlencode(given, safe=',')}" if given else ""

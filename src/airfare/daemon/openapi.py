@@ -12,6 +12,7 @@ from airfare.model.stream import Name, Reply
 from airfare.serving import Handler
 
 MEANINGS = {
+    307: "Only behind a proxy, or with `?redirect=true`. Nothing has changed: send the request again to `Location`",
     400: "Bad input, which changed nothing",
     404: "No such stream",
     409: "Refused, with the cause; or the name belongs to a different stream",
@@ -19,6 +20,15 @@ MEANINGS = {
     422: "The cap is below the base layer",
     428: "Only for a request with `?number=`. Nothing has changed: ask again with the number in this answer",
     503: "Not saved, though it may yet be, or the relay is catching up: ask again",
+}
+PARAMETERS = {
+    "source": "The address from which layered UDP comes, if that is not the machine that asks",
+    "asker": "A random whole number. A stop that gives one stops only a stream whose first start gave the same",
+    "number": "`new`, or the two parts of the number in the last answer, as in `3,41`",
+    "redirect": "`true` has the number come by a redirect, as it does behind a proxy",
+    "version": "The last version that the sender has applied, as in `3,41`",
+    "receipt": "The last receipt that a grant of this stream had",
+    "partial": "`true` lists the streams that the relay is sure of, even while it waits for a neighbour",
 }
 
 
@@ -30,6 +40,7 @@ class Endpoint:
     answer: object
     failures: tuple[int, ...] = ()
     body: type | None = None
+    query: tuple[str, ...] = ()
     media_type: str = "application/json"
     upgrades: bool = False  # it is a WebSocket, with `body` and `answer` as the types of its messages
 
@@ -37,6 +48,7 @@ class Endpoint:
 def document(routes: Sequence[Endpoint]) -> dict[str, Any]:
     types = [Name, Problem, Reply, *(shape for route in routes for shape in (route.answer, route.body) if shape)]
     schemas, components = msgspec.json.schema_components(types, ref_template="#/components/schemas/{name}")
+    _simplify([schemas, components])
     schema_of = dict(zip(types, schemas, strict=True))
     paths: dict[str, dict[str, Any]] = {}
     for route in routes:
@@ -63,9 +75,25 @@ def _operation(route: Endpoint, schema_of: dict[object, Any]) -> dict[str, Any]:
         "summary": route.handler.__doc__,
         "responses": responses,
     }
+    parameters: list[dict[str, Any]] = [
+        {"name": name, "in": "query", "description": PARAMETERS[name], "schema": {"type": "string"}}
+        for name in route.query
+    ]
     if "{name}" in route.path:
-        operation["parameters"] = [{"name": "name", "in": "path", "required": True, "schema": schema_of[Name]}]
+        parameters.insert(0, {"name": "name", "in": "path", "required": True, "schema": schema_of[Name]})
+    if parameters:
+        operation["parameters"] = parameters
     if route.body:
         key = "x-websocket-messages" if route.upgrades else "requestBody"
         operation[key] = {"required": True} | content(route.body)
     return operation
+
+
+def _simplify(node: object) -> None:
+    """Generators of clients cannot read `"items": false`. A tuple's `maxItems` already says the same."""
+    if isinstance(node, dict):
+        if node.get("items") is False:
+            del node["items"]
+        node = list(node.values())
+    for inner in node if isinstance(node, list | tuple) else ():
+        _simplify(inner)

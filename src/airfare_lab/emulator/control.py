@@ -6,8 +6,9 @@ import msgspec
 from aiohttp import web
 from msgspec import Meta, Struct
 
-from airfare.daemon.api import BadRequest, check_access, json_response, read_body, report_problems
+from airfare.daemon.api import check_access, json_response, report_problems
 from airfare.daemon.config import Tokens
+from airfare.daemon.parameters import BadRequest, read_body
 from airfare.serving import Handler
 from airfare_lab.emulator.mesh import Mesh
 from airfare_lab.scenario import Fault

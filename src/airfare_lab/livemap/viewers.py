@@ -12,7 +12,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from airfare.client import Client, ClientError, Sender
-from airfare.daemon.api import BadRequest, json_response, read_body
+from airfare.daemon.api import json_response
+from airfare.daemon.parameters import BadRequest, read_body
 from airfare.model.ladder import Ladder
 from airfare.model.stream import Result, Stream
 from airfare.model.words import reply_words

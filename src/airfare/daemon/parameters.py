@@ -1,0 +1,105 @@
+"""Reads the parts of a request to the API. Bad input raises `BadRequest`, which names the field."""
+
+import re
+import socket
+from contextlib import suppress
+from ipaddress import ip_address
+from typing import Annotated, TypeVar
+
+import msgspec
+from aiohttp import web
+from msgspec import Meta
+
+from airfare.model.status import Problem
+from airfare.model.stream import NEW_NUMBER, Count, Name, Receipt, Version
+
+MAX_BODY_BYTES = 16_384
+
+Body = TypeVar("Body")
+Waited = Annotated[float, Meta(ge=0, le=1e9)]
+
+
+class BadRequest(Exception):
+    def __init__(self, error: str, field: str, status: int = 400) -> None:
+        self.problem, self.status = Problem(error, field), status
+
+    @classmethod
+    def naming_the_field(cls, error: Exception) -> "BadRequest":
+        field = re.search(r"`\$\.(\w+)|field `([^`]*)`", str(error))
+        return cls(str(error).replace("`$.", "`"), field[1] or field[2] if field else "body")
+
+
+async def read_body(request: web.Request, shape: type[Body]) -> Body:
+    try:
+        return msgspec.json.decode(await request.read(), type=shape)
+    except web.HTTPRequestEntityTooLarge as error:
+        raise BadRequest(f"a body is at most {MAX_BODY_BYTES} bytes", "body", 413) from error
+    except web.RequestPayloadError as error:
+        raise BadRequest("the body is cut short or badly encoded", "body") from error
+    except (ValueError, RecursionError) as error:
+        raise BadRequest.naming_the_field(error) from error
+
+
+def name_of(request: web.Request) -> str:
+    try:
+        name: str = msgspec.convert(request.match_info["name"], Name)
+    except ValueError as error:
+        raise BadRequest("a name is 1 to 64 printable ASCII characters, with no space at either end", "name") from error
+    return name
+
+
+def version_of(request: web.Request, field: str) -> Version | None:
+    if field not in request.query:
+        return None
+    try:
+        version: Version = msgspec.convert(request.query[field].split(","), Version, strict=False)
+    except ValueError as error:
+        raise BadRequest(f"a {field} is two whole numbers, as in ?{field}=3,41", field) from error
+    return version
+
+
+def number_of(request: web.Request) -> Version | None:
+    return NEW_NUMBER if request.query.get("number") == "new" else version_of(request, "number")
+
+
+def asker_of(request: web.Request) -> int | None:
+    try:
+        asker: int | None = msgspec.convert(request.query.get("asker"), Count | None, strict=False)
+    except ValueError as error:
+        raise BadRequest("an asker is a whole number, as in ?asker=8120553", "asker") from error
+    return asker
+
+
+def source_of(request: web.Request) -> dict[str, str]:
+    if "source" not in request.query:
+        return {}
+    try:
+        address = ip_address(request.query["source"])
+    except ValueError as error:
+        raise BadRequest("a source is an IP address, as in ?source=10.64.1.2", "source") from error
+    return {"source": str((address.ipv4_mapped or address) if address.version == 6 else address)}
+
+
+def caller_of(request: web.Request) -> str:
+    """The address that a request came from, with its interface if it is link-local."""
+    host, *rest = request.get_extra_info("peername", ("::1",))
+    address = host.partition("%")[0].removeprefix("::ffff:")
+    with suppress(OSError, IndexError):
+        return f"{address}%{socket.if_indextoname(rest[2])}"
+    return str(address)
+
+
+def waited_s_of(request: web.Request) -> float:
+    try:
+        waited_s: float = msgspec.convert(request.query.get("waited_s", 0), Waited, strict=False)
+    except ValueError as error:
+        raise BadRequest("a wait is a number of seconds, as in ?waited_s=7", "waited_s") from error
+    return waited_s
+
+
+def receipt_of(request: web.Request) -> str | None:
+    try:
+        receipt: str | None = msgspec.convert(request.query.get("receipt"), Receipt | None)
+    except ValueError as error:
+        raise BadRequest("a receipt is the text that a grant had, unchanged", "receipt") from error
+    return receipt
