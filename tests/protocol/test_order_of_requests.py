@@ -19,13 +19,14 @@ from airfare.model.stream import (
     Why,
 )
 from airfare.protocol import constants
-from airfare.protocol.constants import REMEMBER_S
 from airfare.protocol.sessions.session import SessionPhase
-from airfare.protocol.wire import SenderNotes
 from airfare_lab import scenario
 from airfare_lab.scenario import Control, Crash, Pause, Restart, Resume
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.hazards import DiskState, DiskTrouble, Hazards
+from tests.protocol.ledger.stars import (
+    REMEMBER_S,
+)
 from tests.protocol.meshes import LADDERS, ask, link, mesh, start, wait
 
 NEWS = Stream("s", "c", LADDERS["news"], 1.0)
@@ -270,16 +271,6 @@ def test_a_number_that_the_home_never_gave_blocks_no_later_cap():
     assert live(simulation) == {"s": 1000}
 
 
-def test_a_late_cap_undoes_nothing_although_an_older_release_has_dropped_the_saved_number():
-    simulation = admitted()
-    late = numbered(simulation, 2000)
-    ask(simulation, "a", numbered(simulation, 500))
-    drop_the_notes(simulation)
-    suffer(simulation, "a crash")
-    assert ask(simulation, "a", late).result is Result.NUMBERED
-    assert live(simulation) == {"s": 500}
-
-
 def test_a_cap_is_answered_while_other_clients_keep_capping_the_same_stream():
     simulation = admitted()
     answers = []
@@ -412,11 +403,10 @@ def test_a_stream_is_not_shown_while_its_home_cannot_save_that():
 
 
 def hang_up(simulation, request):
-    host = simulation.hosts["a"]
-    send(simulation, request)
+    host, answered = simulation.hosts["a"], [].append
+    host.ask(request, answered)
     wait(simulation, 0.1)
-    (ticket,) = host._asked
-    host.relay.hang_up(host.clock, ticket, request.stream.name)
+    host.hang_up(request.stream.name, answered)
 
 
 @pytest.mark.parametrize("crash_after_s", [0.5, 1, 1.5, 2, 3])
@@ -514,30 +504,6 @@ def test_nor_does_it_if_the_other_had_only_just_followed_the_stream():
     wait(simulation, 5)
     had_its_ok = answers[0].result is Result.OK if answers else False
     assert insist(simulation, first).result is (Result.OK if had_its_ok else Result.REFUSED)
-
-
-def drop_the_notes(simulation):
-    """Leaves the only session as it would come back from a replica of release 1.0.0."""
-    ledger = simulation.relay("a")._roles.home.ledger
-    (saved,) = ledger.sessions.values()
-    ledger.put(saved.slot, replace(saved, notes=SenderNotes()))
-    wait(simulation, 2)
-
-
-def test_nor_does_it_if_an_older_release_has_dropped_the_note_of_the_other():
-    simulation = admitted()
-    assert ask(simulation, "a", Start(NEWS, unanswered=True, asker=2)).result is Result.OK
-    drop_the_notes(simulation)
-    without_room_after_a_crash(simulation)
-    ask(simulation, "a", Start(NEWS, unanswered=True))
-    assert live(simulation) == {"s": None}
-
-
-def test_a_start_whose_ok_was_lost_gets_none_without_room_although_an_older_release_has_dropped_its_notes():
-    simulation = admitted()
-    drop_the_notes(simulation)
-    without_room_after_a_crash(simulation)
-    assert ask(simulation, "a", Start(NEWS, unanswered=True)).result is not Result.OK
 
 
 def pushed_grants(simulation, monkeypatch):

@@ -1,6 +1,18 @@
 """Turns grants, causes and explanations into plain sentences for an operator."""
 
-from airfare.model.stream import MAX_HOPS, Cause, DeadEnd, Explanation, Grant, GroupStatus, Reply, Result, State, Why
+from airfare.model.stream import (
+    MAX_HOPS,
+    MAX_STREAMS,
+    Cause,
+    DeadEnd,
+    Explanation,
+    Grant,
+    GroupStatus,
+    Reply,
+    Result,
+    State,
+    Why,
+)
 
 MAX_LINKS_NAMED = 6
 SHORT_SHARE = 0.5  # a stream that delivers less than this share of its grant gets a remark
@@ -12,6 +24,7 @@ WHYS = {
     Why.CANCELLED: "it was stopped before it was admitted",
     Why.ABANDONED: "no sender was following it",
     Why.LOST: "its home lost a change with its disk, and no replica that has the change came back",
+    Why.TOO_MANY: f"its home already has {MAX_STREAMS:,} streams, which is the limit",
     Why.BUSY: "a relay is too busy, or the mesh has yet to decide",
 }
 NO_ROUTE_ADVICE = f"check its address, and that it is 1 to {MAX_HOPS} hops away, with a running relay at each hop"

@@ -1,15 +1,23 @@
 """A home, h, in the middle of a star. It prefers x, y and z as its replicas, and its streams go to d."""
 
+import json
 from functools import partial
+from pathlib import Path
 
 from airfare.model import stream
 from airfare.model.stream import Result
-from airfare.protocol.constants import ROLLBACK_S
+from airfare.protocol.ports import Write
 from airfare.protocol.relay import Relay
 from airfare_lab.scenario import Cap, Crash, Restart, Stop
 from airfare_lab.simulator import Simulation
 from tests.protocol.meshes import ask, link, mesh, rates, replies, start
 
+REMEMBER_S = 600
+"""For how long a stop is remembered, and an absent neighbour is waited for."""
+LATE_BOOT_S = ROLLBACK_S = 12
+"""For how long a home may wait for a neighbour that boots late, and before it goes on without a dead one."""
+LONG_GONE_S = 300
+MANY_RESTARTS = 13
 ABANDON_AFTER_S = 40
 SERVES_WITHIN_S = ABANDON_AFTER_S + 15
 """Of its restart, for any home that has a live neighbour."""
@@ -91,8 +99,9 @@ def in_doubt(simulation, t):
 def confirmed(simulation, request):
     """Repeats a request until it has its `ok`, as a sender would."""
     give_up_at = simulation.now + 30
-    while ask(simulation, "h", request).result is not Result.OK:
+    while (reply := ask(simulation, "h", request)).result is not Result.OK:
         assert simulation.now < give_up_at
+    return reply
 
 
 def change_behind_the_followers(simulation, t):
@@ -126,3 +135,22 @@ def follow_like_curl(simulation, name, since, until):
         request = stream.Refresh(name)
         simulation.at(t, lambda r=request: simulation.hosts["h"].ask(r, lambda reply: told.append(reply.grant)))
     return told
+
+
+def disks_of_1_0_0(story):
+    """Disks in the format of that release, as the first seconds of a test's story left them."""
+    disks = json.loads(Path(__file__).with_name("disks_of_1_0_0.json").read_text())[story]
+    return {relay: {key: bytes.fromhex(value) for key, value in disk.items()} for relay, disk in disks.items()}
+
+
+def mentions(rows, name):
+    return any(value and name.encode() in value for value in rows.values())
+
+
+def saves(output, name):
+    """Whether an output writes something about that stream to the disk."""
+    return isinstance(output, Write) and mentions(output.changes, name)
+
+
+def remember_stops_for(monkeypatch, seconds):
+    monkeypatch.setattr("airfare.protocol.constants.REMEMBER_S", seconds)

@@ -1,6 +1,5 @@
 """A backup that release 1.0.0 wrote names no voters, and its sessions have no notes."""
 
-import msgspec
 import pytest
 
 from airfare.model import stream
@@ -10,6 +9,7 @@ from tests.protocol.ledger.stars import (
     backups,
     confirmed,
     crash,
+    disks_of_1_0_0,
     follow_like_curl,
     listing,
     lose_senders,
@@ -20,22 +20,13 @@ from tests.protocol.ledger.stars import (
 )
 from tests.protocol.meshes import ask, start
 
-FIELDS_IN_1_0_0 = {"manifest": 7, "session": 6}  # with the tag
-
-
-def as_of_1_0_0(disks):
-    def shortened(key, value):
-        fields = FIELDS_IN_1_0_0["manifest" if key.endswith("/manifest") else "session"]
-        return msgspec.msgpack.encode(msgspec.msgpack.decode(value)[:fields]) if key.startswith("ledger/") else value
-
-    return {name: {key: shortened(key, value) for key, value in disk.items()} for name, disk in disks.items()}
-
 
 def upgraded(neighbours, *events):
     """All relays stop at 10 s. The test restarts them, on what release 1.0.0 would have left."""
     starts = start(1, "hx", "capped", "news"), start(1, "hx", "stopped", "news")
     simulation = play(star(neighbours, *starts, *crash(10, "h" + neighbours), *events, duration_s=300))
-    old = as_of_1_0_0(backups(simulation, 9.9, "h" + neighbours))
+    old = disks_of_1_0_0(f"star {neighbours}")
+    simulation.run_until(9.9)
     lose_senders(simulation, "capped", "stopped")
     restore(simulation, 10.5, old)
     return simulation, old

@@ -2,13 +2,19 @@
 
 import pytest
 
-from airfare.protocol.constants import MAX_AWAITED
 from airfare_lab.scenario import Crash, Restart
-from tests.protocol.ledger.stars import ABANDON_AFTER_S, crash, in_doubt, listing, play, restart
+from tests.protocol.ledger.stars import (
+    ABANDON_AFTER_S,
+    crash,
+    in_doubt,
+    listing,
+    play,
+    restart,
+)
 from tests.protocol.meshes import link, mesh, start
 
 
-@pytest.mark.parametrize("count", [MAX_AWAITED, MAX_AWAITED + 1, MAX_AWAITED + 3])
+@pytest.mark.parametrize("count", [12, 13, 15])
 def test_a_hub_that_lost_its_disk_resumes_its_streams_when_its_last_neighbour_is_back(count):
     names = "ijklmnopqrstuvw"[:count]
     back_at = 21 + ABANDON_AFTER_S + 10

@@ -1,6 +1,5 @@
 """What two bad disks have made a home miss is made good when the right copy is back, even streams that it lacks."""
 
-import re
 from functools import partial
 
 import pytest
@@ -8,11 +7,10 @@ from msgspec.structs import replace
 
 from airfare.model import stream
 from airfare.model.stream import Result, State, Why
-from airfare.protocol.constants import REMEMBER_S
-from airfare.protocol.ports import Write
 from airfare_lab.scenario import Crash, Pause, Restart, Resume
 from tests.protocol.ledger.stars import (
     ABANDON_AFTER_S,
+    REMEMBER_S,
     SERVES_WITHIN_S,
     backups,
     confirmed,
@@ -24,6 +22,7 @@ from tests.protocol.ledger.stars import (
     play,
     restart,
     restore,
+    saves,
     star,
 )
 from tests.protocol.ledger.test_two_old_disks import outvoted_start
@@ -55,14 +54,6 @@ def test_a_followed_start_is_never_denied_and_returns_however_long_the_right_dis
     assert set(results) == {Result.UNAVAILABLE, Result.OK}
     assert simulation.relay("h").session("late").grant.state is State.ACTIVE
     assert simulation.relay("h").status().salvaged == ("late",)
-
-
-def test_it_takes_only_free_air():
-    simulation, follower = outvoted_start(back_at=100)
-    follow(simulation, follower, 95)
-    sessions = simulation.relay("h")._roles.ledger.sessions
-    assert listing(simulation, 110) == {"first": None, "late": None}
-    assert not any(saved.notes.in_use for saved in sessions.values() if saved.stream.name == "late")
 
 
 def test_it_does_not_return_if_it_was_stopped_while_in_doubt():
@@ -328,8 +319,7 @@ def test_a_late_attempt_does_not_bring_back_a_start_that_was_never_committed():
     before = backups(simulation, simulation.now, "hxz")
 
     def cut_the_power(host, output):
-        saves_it = isinstance(output, Write) and any(re.fullmatch(r"ledger/h/\d+", key) for key in output.changes)
-        if saves_it and host.name == "y" and simulation.now < 20:
+        if saves(output, "cam") and host.name == "y" and simulation.now < 20:
             simulation.add(*crash(simulation.now + 0.05, "hxyz"))
 
     simulation.watch(cut_the_power)

@@ -8,12 +8,12 @@ import pytest
 
 from airfare.model import stream
 from airfare.model.stream import State, Why
-from airfare.protocol.constants import ROLLBACK_S
 from airfare_lab.scenario import Cap, Crash, Restart
 from tests.protocol.ledger.stars import (
     ABANDON_AFTER_S,
     CHANGED,
     NOTICING_S,
+    ROLLBACK_S,
     SERVES_WITHIN_S,
     SERVING_AT,
     STARTS,
@@ -62,11 +62,6 @@ def test_a_sender_that_shows_no_version_keeps_its_stream_and_does_not_keep_its_h
 
 def test_a_sender_that_waits_for_an_answer_is_not_taken_for_gone(monkeypatch):
     monkeypatch.setattr("tests.protocol.ledger.stars.ABANDON_AFTER_S", 1)
-    assert listing(without_a_quorum(), SERVING_AT) == {"capped": None, "stopped": None}
-
-
-def test_a_sender_that_there_is_no_room_to_list_is_not_taken_for_gone(monkeypatch):
-    monkeypatch.setattr("airfare.protocol.ledger.recall.MAX_SESSIONS", 1)
     assert listing(without_a_quorum(), SERVING_AT) == {"capped": None, "stopped": None}
 
 

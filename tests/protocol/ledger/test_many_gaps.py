@@ -4,9 +4,18 @@ import pytest
 
 from airfare.model import stream
 from airfare.model.stream import Result
-from airfare.protocol.constants import REMEMBER_S
 from airfare_lab.scenario import Crash, Restart
-from tests.protocol.ledger.stars import backups, confirmed, crash, listing, play, restart, restore, star
+from tests.protocol.ledger.stars import (
+    REMEMBER_S,
+    backups,
+    confirmed,
+    crash,
+    listing,
+    play,
+    restart,
+    restore,
+    star,
+)
 from tests.protocol.ledger.test_gaps import CAM, start_and_follow, start_and_stop
 from tests.protocol.meshes import ask, start
 

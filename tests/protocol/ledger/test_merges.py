@@ -4,14 +4,12 @@ import pytest
 from msgspec.structs import replace
 
 from airfare.model import stream
-from airfare.model.stream import Cause, Result, State, Why
-from airfare.protocol.constants import MAX_TERMS, REMEMBER_S
-from airfare.protocol.ledger import history
-from airfare.protocol.ledger.merge import merged, revived
-from airfare.protocol.ledger.takeover import is_shown_by
-from airfare.protocol.wire import Manifest, Saved, SenderNotes, Term
+from airfare.model.stream import Result
 from airfare_lab.scenario import Crash, Restart
+from airfare_lab.simulator import Simulation
 from tests.protocol.ledger.stars import (
+    MANY_RESTARTS,
+    REMEMBER_S,
     backups,
     confirmed,
     crash,
@@ -24,77 +22,8 @@ from tests.protocol.ledger.stars import (
     star,
 )
 from tests.protocol.ledger.test_gaps import CAM, outvoted, start_and_follow
-from tests.protocol.ledger.two_boxes import History
-from tests.protocol.meshes import ask
-
-SHARED, OURS, THEIRS = 11, 22, 33
-OWN = Manifest(2, (2, 9), ("x",), voters=("x",), terms=(Term(SHARED, 1, 5), Term(OURS, 2)))
-COPY = replace(OWN, terms=(Term(SHARED, 1, 5), Term(THEIRS, 2)))
-OLD = Saved(0, CAM.stream, notes=SenderNotes(in_use=True), born=(SHARED, 2), changed=(SHARED, 2))
-NEW = replace(OLD, born=(THEIRS, 2), changed=(THEIRS, 2))
-
-
-def after(ours, theirs, own=OWN, copy=COPY):
-    amended, added = merged([ours] if ours else [], own, {"cam": theirs} if theirs else {}, copy)
-    return (added or amended or [ours])[0]
-
-
-def changed(term, **changes):
-    return replace(OLD, changed=(term, 4), **changes)
-
-
-def forgot(manifest, stopped):
-    return history.with_a_forgotten_stop(manifest, stopped, (manifest.terms[-1].id, 9))
-
-
-def test_a_cap_is_taken_only_from_the_history_that_has_seen_the_others():
-    assert after(OLD, changed(THEIRS, cap=500)).cap == 500
-    assert after(changed(OURS, cap=900), changed(SHARED, cap=500)).cap == 900
-    assert after(changed(OURS, cap=900), changed(THEIRS, cap=500)).cap == 900
-
-
-def test_a_stop_wins_over_a_cap_and_holds_although_the_copy_has_forgotten_it():
-    stopped = changed(THEIRS, end=State.STOPPED)
-    assert after(changed(OURS, cap=900), stopped).end
-    assert after(OLD, None, copy=forgot(COPY, stopped)).end
-
-
-def test_a_stream_goes_on_although_the_other_box_has_abandoned_it():
-    abandoned = changed(THEIRS, end=State.STOPPED, cause=Cause(Why.ABANDONED))
-    assert after(OLD, abandoned) == after(OLD, None, copy=forgot(COPY, abandoned)) == OLD
-
-
-def test_a_start_is_taken_unless_the_ledger_has_known_it_or_may_have_stopped_that_name():
-    assert after(None, NEW).doubt
-    assert after(None, OLD) is None
-    assert after(None, NEW, own=forgot(OWN, changed(OURS, end=State.STOPPED))) is None
-    assert after(None, NEW, own=forgot(OWN, changed(SHARED, end=State.STOPPED))).doubt
-
-
-@pytest.mark.parametrize("born", [None, (44, 1)], ids=["under 1.0.0", "in a term that is no longer listed"])
-def test_an_old_start_is_taken_by_a_ledger_that_has_nothing_in_common_with_the_copy(born):
-    assert after(None, replace(NEW, born=born), own=replace(OWN, terms=(Term(OURS, 2),))).doubt
-    assert after(None, replace(NEW, born=born)) is None
-
-
-def test_a_stop_is_remembered_only_for_a_stream_that_the_ledger_has_never_known():
-    """Otherwise the ledger has stopped it too and forgotten it, and its name must stay free."""
-    assert after(None, replace(NEW, end=State.STOPPED)).end
-    assert after(None, changed(THEIRS, end=State.STOPPED)) is None
-
-
-def test_a_stale_copy_brings_back_no_stream_that_was_merged_and_has_been_forgotten():
-    own = history.joined(OWN, COPY)
-    for n in range(2 * MAX_TERMS):
-        assert after(None, NEW, own=own) is None
-        own = replace(history.with_a_new_term(replace(own, fence=3 + n), 100 + n), version=(3 + n, 1))
-
-
-def test_a_running_home_yields_only_to_a_box_that_has_all_its_commits():
-    other = replace(OWN, fence=1002, version=(1002, 1), branches=((1002, 99),))
-    for writes, yields in (9, True), (8, False):
-        copy = replace(other, terms=(Term(SHARED, 1, 5), Term(OURS, 2, writes), Term(THEIRS, 1002)))
-        assert is_shown_by(copy, OWN, OWN, began_in=2, committed=(OURS, 9)) is yields
+from tests.protocol.ledger.two_boxes import Box, History
+from tests.protocol.meshes import LADDERS, ask, link, mesh, start
 
 
 def test_a_start_that_was_in_use_returns_however_long_the_right_disk_was_away():
@@ -221,25 +150,57 @@ def test_a_disk_keeps_its_start_although_it_yields_to_a_ledger_that_has_gone_on_
     assert listing(simulation, 420) == {"cam": None}
 
 
+def test_a_start_returns_with_its_replicas_although_a_spare_box_has_restarted_many_times_meanwhile():
+    simulation = play(star("xyzvw", *crash(0, "vw"), *restart(20, "vw"), duration_s=400))
+    simulation.run_until(10)
+    start_and_follow(simulation)
+    confirmed(simulation, stream.Cap("cam", 1000))
+    simulation.add(*crash(60, "hxyz"), Restart(61, "h", "empty"), *restart(300, "xyz"))
+    for t in range(130, 130 + 10 * (MANY_RESTARTS + 1), 10):
+        simulation.add(Crash(t, "h"), Restart(t + 1, "h"))
+    assert listing(simulation, 310) == {"cam": 1000}
+
+
 LEFT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/two-histories.md")
 
 
-@LEFT
-def test_the_later_of_two_caps_wins_although_neither_history_knew_of_the_other():
-    """The other box has confirmed its cap an hour after ours. The disks would be the same the other way round."""
-    assert after(changed(OURS, cap=900), changed(THEIRS, cap=500)).cap == 500
+def with_a_spare_box():
+    """The spare, n, has a backup of h, and the cables of b and c from 20 s until it is switched off at 800 s."""
+    links = []
+    for channel, name in enumerate("abcd", 1):
+        moved = name in "bc"
+        links.append(link(f"h{name}", ((0, 90), (20, 0), (802, 90)) if moved else 90, channel=channel))
+        links.append(link(f"n{name}", ((0, 0), (22, 90 * moved), (800, 0)), channel=channel))
+    faults = Crash(0, "n"), Restart(23, "n"), Crash(800, "n")
+    simulation = Simulation(mesh(links, start(10, "ha", "cam", "news"), *faults, duration_s=999), make_relay=Box)
+    restore(simulation, 21, {"n": backups(simulation, 15, "h")["h"]})
+    simulation.trust_disk("n")
+    simulation.run_until(80)
+    return simulation
 
 
 @LEFT
-def test_a_start_is_merged_although_the_ledger_has_forgotten_many_stops():
-    own = OWN
-    for n in range(500):
-        own = forgot(own, changed(OURS, stream=replace(CAM.stream, name=f"other{n}"), end=State.STOPPED))
-    assert after(None, NEW, own=own)
+def test_the_cap_of_the_box_that_took_over_last_wins_although_neither_knew_of_the_other():
+    simulation = with_a_spare_box()
+    confirmed(simulation, stream.Cap("cam", 900))
+    assert ask(simulation, "n", stream.Cap("cam", 500)).result is Result.OK
+    assert listing(simulation, 850) == {"cam": 500}
 
 
-def test_a_restarted_home_keeps_a_stream_that_only_a_spare_box_has_abandoned():
-    """It has recovered that box's copy, and merges its own disk."""
-    abandoned = changed(OURS, end=State.STOPPED, cause=Cause(Why.ABANDONED))
-    [kept] = revived([abandoned], OWN, [OLD], COPY)
-    assert not kept.end
+@LEFT
+def test_a_spare_boxs_start_is_merged_although_the_home_has_forgotten_many_stops():
+    simulation = with_a_spare_box()
+    film = stream.Start(stream.Stream("film", "b", LADDERS["flat"], 0), waited_s=0.1)
+    for request in film, stream.Cap("film", 1000):
+        assert ask(simulation, "n", request).result is Result.OK
+    for hundred in range(5):
+        ask(simulation, "h", *(stream.Stop(f"other{100 * hundred + n}") for n in range(100)))
+    assert "film" in listing(simulation, 830)
+
+
+def test_a_start_returns_although_the_home_has_gone_on_without_its_disk_at_many_restarts():
+    simulation, back_at = outvoted(start_and_follow, 500)
+    for t in range(70, 70 + 30 * MANY_RESTARTS, 30):
+        simulation.add(*crash(t, "hxz"), *restart(t + 1, "hxz"))
+    simulation.run_until(back_at + 10)
+    assert ask(simulation, "h", stream.Refresh("cam")).result is Result.OK

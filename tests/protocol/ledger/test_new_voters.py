@@ -4,9 +4,15 @@ import pytest
 
 from airfare.model import stream
 from airfare.model.stream import Result
-from airfare.protocol.constants import ROLLBACK_S
 from airfare_lab.scenario import Crash, Restart
-from tests.protocol.ledger.stars import NOTICING_S, crash, listing, play, restart
+from tests.protocol.ledger.stars import (
+    NOTICING_S,
+    ROLLBACK_S,
+    crash,
+    listing,
+    play,
+    restart,
+)
 from tests.protocol.meshes import ask, link, mesh, start
 
 RENAMED_AT = 20
@@ -39,3 +45,13 @@ def test_a_home_with_two_neighbours_outlives_one_although_the_other_was_renamed(
 def test_a_home_with_an_empty_disk_does_not_wait_for_the_old_name_of_a_neighbour():
     simulation = with_a_renamed_neighbour(4, Crash(90, "h"), Restart(91, "h", "empty"))
     assert listing(simulation, 96) == {"s": None}
+
+
+def test_a_home_whose_neighbours_have_the_longest_names_changes_its_replicas_after_many_recoveries():
+    names = [letter * 64 for letter in "abcdefg"]
+    links = [link(("h", name), 90 - n) for n, name in enumerate(names)]
+    simulation = play(mesh([*links, link("hd", 20)], start(1, "hd"), duration_s=600))
+    for t in range(10, 10 + 30 * 12, 30):
+        simulation.add(*crash(t, ["h", *names[:2]]), *restart(t + 1, ["h", names[0]]), Restart(t + 20, names[1]))
+    simulation.add(Crash(400, names[0]), Crash(420, "h"), Restart(421, "h"))
+    assert listing(simulation, 450) == {"s": None}

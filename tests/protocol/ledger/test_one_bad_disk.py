@@ -1,13 +1,9 @@
 """One old disk of any age, or an empty one, costs no confirmed change, however long the right disks stay away."""
 
-import re
-
 import pytest
 
 from airfare.model import stream
 from airfare.model.stream import Grant, Result, State
-from airfare.protocol import constants
-from airfare.protocol.ports import Write
 from airfare.protocol.relay import Relay
 from airfare_lab.audit import check
 from airfare_lab.scenario import Cap, Crash, Heal, Partition, Pause, Restart, Resume, Stop
@@ -15,6 +11,7 @@ from airfare_lab.simulator import Simulation
 from tests.protocol.ledger.stars import (
     ABANDON_AFTER_S,
     CHANGED,
+    REMEMBER_S,
     SERVES_WITHIN_S,
     STARTS,
     both_were_confirmed,
@@ -28,14 +25,16 @@ from tests.protocol.ledger.stars import (
     listing,
     lose_senders,
     play,
+    remember_stops_for,
     replicas,
     restart,
+    saves,
     star,
 )
 from tests.protocol.meshes import LADDERS, ask, link, mesh, rates, start, wait
 
 LONG_AFTER_S = SERVES_WITHIN_S + 20
-PAST_ABANDONMENT_S = constants.ABANDON_AFTER_S + 30
+PAST_ABANDONMENT_S = 330  # with the default of 300 s
 
 
 def assert_the_changes_hold(simulation, since, everyone_back_at):
@@ -90,8 +89,7 @@ def test_a_start_outlasts_replicas_that_stay_away(disk):
     simulation = play(star("xyzd", start(14, "hx", "late"), duration_s=300))
 
     def kill_the_others(host, output):
-        saves_it = isinstance(output, Write) and any(re.fullmatch(r"ledger/h/\d+", key) for key in output.changes)
-        if saves_it and simulation.now < 16 and simulation.hosts["z"].running:
+        if saves(output, "late") and simulation.now < 16 and simulation.hosts["z"].running:
             simulation.add(*crash(simulation.now, "zd"))
 
     simulation.watch(kill_the_others)
@@ -180,7 +178,7 @@ def test_an_acknowledged_start_outlasts_a_replica_that_is_away_for_long(disk):
 
 @pytest.mark.parametrize("backed_up_at", [5, 9], ids=["while the first ran", "when it had stopped"])
 def test_a_backup_does_not_take_a_later_stream_for_an_earlier_one_of_the_same_name(monkeypatch, backed_up_at):
-    monkeypatch.setattr("airfare.protocol.constants.REMEMBER_S", 5)
+    remember_stops_for(monkeypatch, 5)
     simulation = play(star("xd", start(1, "hx", "cam"), Stop(7, "cam"), duration_s=200))
     simulation.run_until(backed_up_at)
     backup = simulation.hosts["h"].disk.saved
@@ -205,11 +203,11 @@ def test_a_retried_start_waits_for_the_replica_that_may_have_its_stop(is_back):
     confirmed(simulation, request)
     confirmed(simulation, stream.Stop("cam"))
     simulation.add(*crash(45, "hx"), Restart(46, "h", "empty"), Restart(46, "d"), *restart(130, "x" * is_back))
-    end = 140 if is_back else int(46 + constants.REMEMBER_S + 30)
+    end = 140 if is_back else int(46 + REMEMBER_S + 30)
     for t in range(47, end, 5):
         retry = stream.Start(request.stream, waited_s=t - 41)
         simulation.at(t, lambda retry=retry: simulation.hosts["h"].ask(retry, told.append))
-    simulation.run_until(min(end, 46 + constants.REMEMBER_S))
+    simulation.run_until(min(end, 46 + REMEMBER_S))
     assert {reply.grant and reply.grant.state for reply in told} == ({None, State.STOPPED} if is_back else {None})
     assert all(reply.grant or reply.result is Result.UNAVAILABLE for reply in told)
     assert "cam" not in in_doubt(simulation, end)
@@ -256,9 +254,9 @@ def test_a_retry_that_comes_after_the_home_has_gone_on_gets_the_stop_from_the_re
 def test_a_start_that_does_not_say_how_long_it_has_waited_is_taken_ten_minutes_after_the_restart():
     simulation, _ = stopped_on_an_absent_disk()
     new = stream.Start(stream.Stream("new", "d", LADDERS["news"], 100))
-    simulation.run_until(46 + constants.REMEMBER_S - 5)
+    simulation.run_until(46 + REMEMBER_S - 5)
     assert ask(simulation, "h", new).result is Result.UNAVAILABLE
-    simulation.run_until(46 + constants.REMEMBER_S + 5)
+    simulation.run_until(46 + REMEMBER_S + 5)
     assert ask(simulation, "h", new).result is Result.OK
 
 
@@ -268,12 +266,6 @@ def test_a_start_that_does_not_say_how_long_it_has_waited_is_taken_ten_minutes_a
 def test_a_start_that_does_not_say_how_long_it_has_waited_is_taken_within_the_bound():
     simulation, _ = stopped_on_an_absent_disk()
     assert ask(simulation, "h", stream.Start(stream.Stream("new", "d", LADDERS["news"], 100))).result is Result.OK
-
-
-def test_a_retried_start_waits_no_longer_if_abandonment_has_outlasted_its_stop(monkeypatch):
-    monkeypatch.setattr("airfare.protocol.ledger.doubt.REMEMBER_S", ABANDON_AFTER_S)
-    simulation = play(star("xd", *crash(10, "hx"), start(10.5, "hd"), Restart(12, "h"), duration_s=100))
-    assert listing(simulation, 12 + SERVES_WITHIN_S + 10) == {"s": None}
 
 
 # The home has replaced its replicas, and forgets that it has

@@ -4,11 +4,11 @@ import pytest
 
 from airfare.model import stream
 from airfare.model.stream import Result, State
-from airfare.protocol.constants import REMEMBER_S
 from airfare_lab.scenario import Pause, Restart, Resume
 from airfare_lab.simulator.hazards import Habits, Hazards
 from tests.protocol.ledger.stars import (
     ABANDON_AFTER_S,
+    REMEMBER_S,
     SERVES_WITHIN_S,
     confirmed,
     crash,

@@ -4,9 +4,17 @@ import pytest
 from msgspec.structs import replace
 
 from airfare.model import stream
-from airfare.protocol.constants import MAX_TERMS, REMEMBER_S
 from airfare_lab.scenario import Crash, Pause, Restart, Resume
-from tests.protocol.ledger.stars import confirmed, crash, listing, play, replicas, restart
+from tests.protocol.ledger.stars import (
+    MANY_RESTARTS,
+    REMEMBER_S,
+    confirmed,
+    crash,
+    listing,
+    play,
+    replicas,
+    restart,
+)
 from tests.protocol.ledger.test_gaps import CAM
 from tests.protocol.meshes import link, mesh
 
@@ -39,13 +47,13 @@ def test_a_stopped_stream_waits_although_the_home_has_been_paused_since_it_read_
     assert not listing(simulation, t + 100)
 
 
-@pytest.mark.parametrize("restarts", [2, MAX_TERMS + 1])
+@pytest.mark.parametrize("restarts", [2, MANY_RESTARTS])
 def test_so_it_does_although_the_redirects_no_longer_list_the_term_of_its_start(restarts):
     simulation, t = gone_on_with_the_redirects(restarts)
     assert not listing(simulation, t + 100)
 
 
-@pytest.mark.parametrize("restarts", [2, MAX_TERMS + 1])
+@pytest.mark.parametrize("restarts", [2, MANY_RESTARTS])
 def test_a_forgotten_stop_then_holds_once_every_disk_is_back(restarts):
     simulation, t = gone_on_with_the_redirects(restarts, REMEMBER_S + 25)
     assert listing(simulation, t + 125) == {}

@@ -4,7 +4,14 @@ import pytest
 
 from airfare.model import stream
 from airfare.model.stream import Result
-from tests.protocol.ledger.stars import confirmed, crash, listing, play, restart, star
+from tests.protocol.ledger.stars import (
+    confirmed,
+    crash,
+    listing,
+    play,
+    restart,
+    star,
+)
 from tests.protocol.meshes import ask, start
 
 FIRST = stream.Stream("news", "x", ((500, 50.0),), 1.0)

@@ -1,23 +1,25 @@
 """A spare box's history is merged twice, into a home whose stream began under release 1.0.0 and so has no stamp."""
 
-from itertools import count
-
 import pytest
 
 from airfare.model import stream
 from airfare.model.stream import Result
-from airfare.protocol.constants import REMEMBER_S
-from airfare.protocol.ledger.history import _bit_of
 from airfare_lab.scenario import Crash, Pause, Restart, Resume
 from airfare_lab.simulator import Simulation
-from tests.protocol.ledger.stars import backups, crash, listing, restart, restore
-from tests.protocol.ledger.test_backups_from_before_the_upgrade import as_of_1_0_0
+from tests.protocol.ledger.stars import (
+    REMEMBER_S,
+    crash,
+    disks_of_1_0_0,
+    listing,
+    restart,
+    restore,
+)
 from tests.protocol.ledger.two_boxes import Box
 from tests.protocol.meshes import LADDERS, ask, link, mesh, start
 
 BEFORE_THE_START, AFTER_THE_START = 8, 15
 FIRST_MERGE_AT, SECOND_MERGE_AT = 80, 220 + REMEMBER_S
-LIKE_CAM = next(name for n in count() if _bit_of(name := f"film{n}") == _bit_of("cam"))
+LIKE_CAM = "film93"  # A filter of forgotten names once took it for `cam`.
 
 
 def with_a_trusted_spare(name, trust_disk, **options):
@@ -33,8 +35,7 @@ def merged_twice(backup_at, stopped, *events):
     upgrade = *crash(20, "habc"), *restart(23, "habc"), Crash(0, "n"), Restart(23, "n")
     scenario = mesh(links, start(10, "ha", "cam", "flat"), *upgrade, *events, duration_s=2000)
     simulation = Simulation(scenario, make_relay=with_a_trusted_spare)
-    backup = backups(simulation, backup_at, "h")["h"]
-    restore(simulation, 21, as_of_1_0_0({"n": backup, **backups(simulation, 19, "habc")}))
+    restore(simulation, 21, disks_of_1_0_0(f"spare from {backup_at} s"))
     simulation.run_until(FIRST_MERGE_AT + 5)
     ask(simulation, "n", stream.Refresh("cam"))  # so that the spare does not abandon it
     simulation.run_until(FIRST_MERGE_AT + 20)

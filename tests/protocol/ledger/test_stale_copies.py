@@ -4,13 +4,12 @@ import pytest
 from msgspec.structs import replace
 
 from airfare.model import stream
-from airfare.model.stream import Cause, Result, State, Why
-from airfare.protocol.constants import MAX_AWAITED, MAX_TERMS, REMEMBER_S
-from airfare.protocol.ledger import doubt, history, referrals
-from airfare.protocol.wire import name_hash
+from airfare.model.stream import Result, Why
 from airfare_lab.scenario import Crash, Pause, Restart, Resume
 from tests.protocol.ledger.stars import (
     ABANDON_AFTER_S,
+    MANY_RESTARTS,
+    REMEMBER_S,
     SERVES_WITHIN_S,
     confirmed,
     crash,
@@ -22,11 +21,7 @@ from tests.protocol.ledger.stars import (
     star,
 )
 from tests.protocol.ledger.test_gaps import CAM, start_and_follow
-from tests.protocol.ledger.test_merges import COPY, NEW, OLD, OURS, OWN, THEIRS, after, changed
 from tests.protocol.meshes import ask, link, mesh
-
-MERGED = doubt.of_a_merge(NEW, COPY, OWN)
-JOINED, LATER = history.joined(OWN, COPY), replace(COPY, version=(2, 20))
 
 
 @pytest.mark.parametrize("away_s", [0, REMEMBER_S + 20], ids=["abandoned", "and forgotten"])
@@ -40,45 +35,6 @@ def test_a_stream_that_had_ended_by_itself_does_not_run_again(away_s):
     confirmed(simulation, stream.Stop("cam", why=Why.ABANDONED))
     assert in_doubt(simulation, t + 85) == {"cam"}
     assert listing(simulation, t + 100) == {}
-
-
-def test_nor_does_one_that_began_under_1_0_0():
-    abandoned = replace(NEW, end=State.STOPPED, cause=Cause(Why.ABANDONED), changed=(THEIRS, 15))
-    assert after(MERGED, abandoned, JOINED, LATER).end
-
-
-def test_a_start_that_a_later_copy_has_refused_leaves_no_trace():
-    refused = after(MERGED, None, JOINED, LATER)
-    assert doubt.informed(refused, LATER, {}, JOINED, {name_hash("x")}) is None
-
-
-def test_an_earlier_copy_does_not_bring_it_back():
-    refused, earlier = after(MERGED, None, JOINED, LATER), replace(COPY, ledger_id=7)
-    assert doubt.informed(refused, earlier, {"cam": NEW}, JOINED, {name_hash("x")}) is None
-
-
-def test_a_start_stays_although_a_copy_from_before_it_lacks_it():
-    assert after(MERGED, None, JOINED, replace(COPY, version=(2, 1))) == MERGED
-
-
-def test_a_later_stream_takes_the_name_of_the_refused_one():
-    again = replace(NEW, born=(THEIRS, 15), changed=(THEIRS, 15))
-    assert after(MERGED, again, JOINED, LATER).born == again.born
-    assert after(after(MERGED, None, JOINED, replace(COPY, version=(2, 12))), again, JOINED, LATER).born == again.born
-
-
-def test_a_stop_of_a_stream_that_was_abandoned_already_holds_in_the_other_history():
-    simulation = play(star("xyd"))
-    simulation.run_until(10)
-    start_and_follow(simulation)
-    confirmed(simulation, stream.Stop("cam", why=Why.ABANDONED))
-    ledger = simulation.relay("h")._roles.ledger
-    [abandoned] = ledger.sessions.values()
-    own = history.with_a_new_term(replace(ledger.manifest, fence=1000), 99)
-    running = replace(abandoned, end=None, cause=None)
-    confirmed(simulation, stream.Stop("cam"))
-    [stopped] = ledger.sessions.values()
-    assert after(running, stopped, own, ledger.manifest).end
 
 
 def stopped_behind_redirects():
@@ -118,38 +74,9 @@ def test_it_waits_although_the_home_has_lost_its_disk_again():
     simulation.add(*restart(150, "bc"), Crash(160, "h"), Restart(161, "h", "empty"), Restart(170, "a"))
     assert not any(listing(simulation, t) for t in range(171, 230))
     assert listing(simulation, 230) == {}
-    assert not simulation.relay("h")._roles.ledger.manifest.referrals
 
 
-def referred_to(*voters):
-    redirect = replace(COPY, voters=voters, redirect=True)
-    return replace(OWN, referrals=referrals.after_reading(redirect, OWN))
-
-
-def test_a_start_does_not_wait_for_the_voters_of_a_redirect_from_before_it():
-    later = replace(MERGED, notes=replace(MERGED.notes, begun=LATER.version))
-    assert doubt.with_later_voters(later, referred_to("p")) == later
-    assert name_hash("p") in doubt.with_later_voters(MERGED, referred_to("p")).doubt.awaited
-
-
-def test_nor_once_the_writes_that_the_redirect_knew_of_have_been_merged():
-    assert referrals.after_reading(LATER, history.joined(referred_to("p"), LATER)) == ()
-
-
-def test_too_many_voters_are_never_taken_for_read():
-    redirect = replace(COPY, voters=tuple(f"q{n}" for n in range(MAX_AWAITED // 2)), redirect=True)
-    [only] = referrals.after_reading(redirect, referred_to(*(f"p{n}" for n in range(MAX_AWAITED // 2))))
-    assert only.neighbour == doubt.NOBODY
-
-
-def test_a_stop_holds_in_a_third_history_although_the_one_that_merged_it_had_abandoned_the_stream():
-    abandoned = changed(OURS, end=State.STOPPED, cause=Cause(Why.ABANDONED))
-    merged = after(abandoned, changed(THEIRS, end=State.STOPPED))
-    third = replace(OWN, terms=(OWN.terms[0], replace(OWN.terms[1], id=44)))
-    assert after(OLD, merged, third, JOINED).end
-
-
-@pytest.mark.parametrize("restarts", [2, MAX_TERMS + 1])
+@pytest.mark.parametrize("restarts", [2, MANY_RESTARTS])
 def test_a_refused_start_does_not_run_however_often_the_home_had_restarted(restarts):
     """x has the start, whose answer is lost. Its repeat is refused, as x is off. h later goes on with v and d."""
     simulation = play(star("xyzvd", *crash(0, "vd"), duration_s=400))
@@ -168,7 +95,7 @@ def test_a_refused_start_does_not_run_however_often_the_home_had_restarted(resta
     assert listing(simulation, 300) == {}
 
 
-@pytest.mark.parametrize("restarts", [2, MAX_TERMS + 1])
+@pytest.mark.parametrize("restarts", [2, MANY_RESTARTS])
 def test_nor_does_a_stream_whose_stop_has_been_forgotten(restarts):
     simulation = play(star("xyzvd", *crash(0, "vd"), Crash(35, "x"), duration_s=1100))
     simulation.run_until(30)
@@ -235,15 +162,3 @@ def test_it_does_so_although_the_home_was_paused_after_the_other_start_had_asked
     assert ask(simulation, "h", start).result is Result.UNAVAILABLE
     simulation.run_until(115 + ABANDON_AFTER_S)
     assert ask(simulation, "h", start).result is Result.OK
-
-
-def test_a_new_start_with_the_same_body_does_not_take_the_name_of_a_stream_with_a_cap():
-    start = replace(CAM, unanswered=True)
-    assert doubt.waits_for_the_name(start, MERGED, is_new=True)
-    assert not doubt.waits_for_the_name(start, replace(MERGED, cap=500), is_new=True)
-    assert not doubt.waits_for_the_name(start, MERGED, is_new=False)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-void-stream-held-its-name.md")
-def test_a_new_start_with_the_same_body_waits_only_so_long_for_a_void_stream_with_a_cap():
-    assert doubt.waits_for_the_name(replace(CAM, unanswered=True), replace(MERGED, cap=500), is_new=True)

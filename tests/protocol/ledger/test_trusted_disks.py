@@ -23,12 +23,6 @@ from tests.protocol.meshes import LADDERS, ask, start
 TRUSTED_AT = 61
 
 
-@pytest.fixture
-def same_numbers(monkeypatch):
-    """As if the forgotten history had skipped as far, which it has if it too began with `--trust-disk`."""
-    monkeypatch.setattr("airfare.protocol.ledger.recovery.FORGOTTEN_LEAPS", 1, raising=False)
-
-
 def trusted_after_a_leap():
     """h skips incarnations with x and y. It is restored to before that, and trusts its disk while only d is up."""
 
@@ -46,7 +40,6 @@ def trusted_after_a_leap():
     return simulation, seen
 
 
-@pytest.mark.usefixtures("same_numbers")
 @pytest.mark.parametrize("meanwhile", [(), (Crash(119, "h"), Restart(120, "h"))], ids=["running", "restarting"])
 def test_later_changes_stand_when_the_forgotten_replicas_return(meanwhile):
     simulation, _ = trusted_after_a_leap()
@@ -66,7 +59,6 @@ def test_they_do_although_the_home_then_loses_its_disk():
     assert listing(simulation, 140) == {"capped": 1000}
 
 
-@pytest.mark.usefixtures("same_numbers")
 def test_a_follower_of_the_forgotten_history_is_answered_above_the_version_that_it_shows():
     """It would ignore every lower grant, and so stay stalled for good."""
     simulation, seen = trusted_after_a_leap()

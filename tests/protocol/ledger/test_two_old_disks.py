@@ -18,6 +18,7 @@ from tests.protocol.ledger.stars import (
     listing,
     lose_senders,
     play,
+    remember_stops_for,
     restart,
     restore,
     star,
@@ -196,7 +197,7 @@ def test_a_copy_that_is_only_stale_changes_nothing():
 
 
 def test_an_old_stop_does_not_end_a_later_stream_with_the_same_request(monkeypatch):
-    monkeypatch.setattr("airfare.protocol.constants.REMEMBER_S", 5)
+    remember_stops_for(monkeypatch, 5)
     request = stream.Start(stream.Stream("cam", "d", LADDERS["flat"], 0))
     faults = Crash(9, "x"), Crash(30, "h"), Restart(31, "h"), Crash(35, "h"), Restart(36, "h"), Restart(45, "x")
     simulation = play(star("xyzd", *faults))

@@ -9,6 +9,7 @@ from tests.protocol.ledger.stars import (
     backups,
     confirmed,
     crash,
+    disks_of_1_0_0,
     listing,
     lose_senders,
     play,
@@ -16,8 +17,7 @@ from tests.protocol.ledger.stars import (
     restore,
     star,
 )
-from tests.protocol.ledger.test_backups_from_before_the_upgrade import as_of_1_0_0, change
-from tests.protocol.ledger.test_gaps import CAM, start_and_follow
+from tests.protocol.ledger.test_gaps import CAM
 from tests.protocol.meshes import ask, link, mesh, start
 
 RESTARTS = Crash(30, "h"), Restart(31, "h"), Crash(40, "h"), Restart(41, "h")
@@ -50,17 +50,9 @@ def test_what_is_confirmed_after_two_lost_disks_outlasts_a_restart_at_which_the_
 
 def restored_after_all_its_replicas_were_replaced():
     """Only v and w have the changes. Release 1.0.0 could replace x, y and z without a trace on their disks."""
-    starts = start(1, "hx", "capped", "news"), start(1, "hx", "stopped", "news")
-    simulation = play(star("xyzvw", *starts, Crash(12, "y"), Crash(20, "z"), duration_s=300))
-    old = backups(simulation, 10, "hxyz")
-    lose_senders(simulation, "capped", "stopped")
-    change(simulation, 40)
-    start_and_follow(simulation)
-    follower = stream.Refresh("cam", ask(simulation, "h", stream.Refresh("cam")).grant.version)
-    right = backups(simulation, 59, "vw")
-    simulation.add(*crash(60, "hxvw"), *restart(61, "hxyz"), *restart(100, "vw"))
-    restore(simulation, 60.5, as_of_1_0_0(old | right))
-    return simulation, follower
+    simulation = play(star("xyzvw", *crash(10, "hxyzvw"), *restart(61, "hxyz"), *restart(100, "vw"), duration_s=300))
+    restore(simulation, 60.5, disks_of_1_0_0("replaced replicas"))
+    return simulation, stream.Refresh("cam", (1, 16000001))
 
 
 def test_the_stops_and_caps_that_a_backup_of_1_0_0_has_missed_take_effect_when_the_later_replicas_are_back():

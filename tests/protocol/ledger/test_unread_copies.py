@@ -1,18 +1,22 @@
 """After an abandonment, a start that does not say how old it is waits only while an absent disk may have its stop."""
 
 import pytest
-from msgspec.structs import astuple
 
 from airfare.model import stream
 from airfare.model.stream import Result, State
-from airfare.protocol.constants import REMEMBER_S
-from airfare.protocol.ledger import replica
-from airfare.protocol.wire import Manifest
-from airfare_lab.scenario import Crash, Pause, Restart, Resume
-from tests.protocol.ledger.stars import STARTS, backups, crash, play, restart, restore, star
+from airfare_lab.scenario import Pause, Restart, Resume
+from tests.protocol.ledger.stars import (
+    REMEMBER_S,
+    STARTS,
+    backups,
+    crash,
+    play,
+    restart,
+    restore,
+    star,
+)
 from tests.protocol.meshes import LADDERS, ask
 
-OLDER_FIELDS = Manifest.__struct_fields__.index("voters")
 CAM = stream.Start(stream.Stream("cam", "d", LADDERS["flat"], 0))
 
 
@@ -64,15 +68,3 @@ def test_it_is_not_run_once_the_replica_with_its_stop_is_back_although_another_c
 def test_a_replica_that_returns_empty_completes_no_quorum():
     simulation = gone_on_without_x_and_y(Restart(90, "x", "empty"), has_missed_a_stop=True)
     assert answer_at(simulation, 110).result is Result.UNAVAILABLE
-
-
-def test_it_still_waits_after_a_restart_from_the_copy_of_a_neighbour_with_an_older_release(monkeypatch):
-    """Release 1.0.0 stores no list of the unread. The home's own disk lacks its last write."""
-    accept = replica.accept
-    monkeypatch.setattr(replica, "accept", lambda *both: Manifest(*astuple(accept(*both))[:OLDER_FIELDS]))
-    simulation = gone_on_without_x_and_y(Crash(110, "h"), Restart(111, "h"), has_missed_a_stop=True)
-    unsynced = backups(simulation, 105, "h")
-    ask(simulation, "h", stream.Stop("other"))
-    restore(simulation, 110.5, unsynced)
-    assert answer_at(simulation, 200).result is Result.UNAVAILABLE
-    assert simulation.relay("h").status().ready

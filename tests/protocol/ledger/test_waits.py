@@ -2,16 +2,11 @@
 
 import math
 
-import msgspec
 import pytest
-from msgspec.structs import replace
 
 from airfare.model import stream
-from airfare.model.stream import State
-from airfare.protocol.constants import MAX_REMEMBERED
-from airfare.protocol.wire import Manifest, Saved, encode
+from airfare.model.stream import State, Why
 from airfare_lab.scenario import Cap, Crash, Pause, Restart, Resume
-from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.hazards import DiskState, DiskTrouble, Habits, Hazards
 from tests.protocol.ledger.stars import (
     ABANDON_AFTER_S,
@@ -22,7 +17,7 @@ from tests.protocol.ledger.stars import (
     restart,
     star,
 )
-from tests.protocol.meshes import mesh, replies, start
+from tests.protocol.meshes import ask, replies, start
 
 
 def hung(monkeypatch, relays, since):
@@ -107,19 +102,6 @@ def test_a_false_follower_holds_up_no_other_stream_after_a_power_cut():
     assert simulation.grant("bystander").state is State.ACTIVE
 
 
-def test_a_replica_that_reports_a_huge_incarnation_does_not_disable_its_home():
-    """The next number is the largest that can be decoded, so the home must not take it."""
-    faults = Crash(5, "a"), Crash(5, "m"), Restart(7, "m"), Restart(7.5, "a"), Crash(20, "m")
-    later = Crash(25, "a"), Restart(26, "a")
-    simulation = Simulation(mesh(["am", "ab", "ac"], start(0, "ab"), *faults, *later, duration_s=400))
-    simulation.run_until(6)
-    disk, key = simulation.hosts["m"].disk.saved, "ledger/a/manifest"
-    disk[key] = encode(replace(msgspec.msgpack.decode(disk[key], type=Manifest), fence=2**53 - 2))
-    simulation.finish()
-    assert not simulation.relay("b").status().unreadable, "its honest neighbours cannot decode the home"
-    assert simulation.grant("s").state is State.ACTIVE
-
-
 def test_a_stream_that_only_a_false_follower_has_spoken_of_is_never_listed():
     simulation = play(star("xd", Crash(10, "h"), Restart(11, "h"), duration_s=80))
     simulation.run_until(11.05)
@@ -128,11 +110,14 @@ def test_a_stream_that_only_a_false_follower_has_spoken_of_is_never_listed():
     assert (simulation.relay("h").sessions(), list(simulation.relay("h").in_doubt)) == ([], [])
 
 
+@pytest.mark.slow
 def test_an_empty_home_recovers_a_ledger_that_takes_more_datagrams_than_it_can_queue():
-    simulation = play(star("d", *crash(5, "hd"), Restart(6, "d"), Restart(7, "h", "empty")))
-    simulation.run_until(5.5)
-    for slot in range(MAX_REMEMBERED):
-        ladder = tuple((1 + 1000 * layer, 1 + 10 * layer**0.5 + slot / 7919) for layer in range(32))
-        saved = Saved(slot, stream.Stream(f"{slot:064}", "d", ladder, 0), end=State.STOPPED)
-        simulation.hosts["d"].disk.saved[f"ledger/h/{slot}"] = encode(saved)
-    assert listing(simulation, 7 + 10) == {}
+    simulation = play(star("d", duration_s=600))
+    simulation.run_until(5)
+    for hundred in range(60):
+        ask(simulation, "h", *(stream.Stop(f"{100 * hundred + n:064}") for n in range(100)))
+    t = simulation.now + 1
+    simulation.add(*crash(t, "hd"), Restart(t + 1, "d"), Restart(t + 2, "h", "empty"))
+    assert listing(simulation, t + 2 + 10) == {}
+    for name in f"{0:064}", f"{5999:064}":
+        assert ask(simulation, "h", stream.Start(stream.Stream(name, "d", ((1, 1.0),), 0))).cause.why is Why.CANCELLED

@@ -35,6 +35,7 @@ class Box(Relay):
         links = {"h" if name == "n" else name: each for name, each in plugged.items()}
         hears = frozenset((name, each.channel) for name, each in links.items())
         healed = frozenset("h" if name == "n" else name for name in survey.healed)
+        self.neighbours = list(links)
         super().survey(now, replace(survey, links=links, hears=hears, healed=healed))
 
     def poll(self, now):
@@ -105,7 +106,7 @@ class History:
                 return
             name = rng.choice(sorted(live)) if live and rng.random() < 0.5 else None
             if name is None:
-                name, to = f"s{len(self.story)}", rng.choice(sorted(host.relay._survey.links) or "a")
+                name, to = f"s{len(self.story)}", rng.choice(sorted(host.relay.neighbours) or "a")
                 request = stream.Start(stream.Stream(name, to, LADDERS["flat"], 0), waited_s=0.1)
             else:
                 request = stream.Stop(name) if rng.random() < 0.4 else stream.Cap(name, 1000 + len(self.story))
@@ -117,7 +118,7 @@ class History:
                 self.backups.append(dict(host.disk.saved))
 
     def _note(self, box, name, request, result):
-        self._tell(box, type(request).__name__, name, result.name, self.simulation.relay(box)._roles.ledger.committed)
+        self._tell(box, type(request).__name__, name, result.name)
         if result is not Result.OK:
             self.unsure.add(name)
         elif isinstance(request, stream.Start):
