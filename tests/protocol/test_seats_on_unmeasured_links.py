@@ -5,7 +5,11 @@ import pytest
 from airfare.model.stream import State
 from airfare_lab.scenario import Crash, Pause, Restart, Resume, Stop
 from tests.protocol.meshes import link, rates, replies, start
-from tests.protocol.test_silent_neighbours import WRONG, admitted_at, play
+from tests.protocol.silence.rivals import (
+    WRONG,
+    admitted_at,
+    play,
+)
 
 PAIRS = pytest.mark.parametrize("pair", ["ab", "aB", "Ab", "AB"])
 

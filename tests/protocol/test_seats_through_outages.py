@@ -7,7 +7,11 @@ import pytest
 from airfare.model.stream import State
 from airfare_lab.scenario import Crash, Heal, Partition, Pause, Restart, Resume, Stop
 from tests.protocol.meshes import link, rates, start
-from tests.protocol.test_silent_neighbours import WRONG, admitted_at, play
+from tests.protocol.silence.rivals import (
+    WRONG,
+    admitted_at,
+    play,
+)
 
 
 def chain(ends, hearing, *events, reroute_s=2, **mbps):

@@ -8,7 +8,12 @@ from airfare_lab.audit import check
 from airfare_lab.scenario import Crash, Hearing, Restart
 from airfare_lab.simulator import Simulation
 from tests.protocol.meshes import link, mesh, start
-from tests.protocol.test_silent_neighbours import BOTH_WAYS, WRONG, admitted_at, play
+from tests.protocol.silence.rivals import (
+    BOTH_WAYS,
+    WRONG,
+    admitted_at,
+    play,
+)
 
 
 @pytest.mark.parametrize("pair", ["ab", "AB"])

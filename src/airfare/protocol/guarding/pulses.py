@@ -48,10 +48,10 @@ class Lease:
         self.has_ended = False
         self._peers, self._clock, self.hops = peers, peers.clock, hops
         self._alarm = VitalAlarm(peers.clock, self._review)
-        self._renewed_until = math.inf  # It needs a first pulse, because a relay of release 1.0.0 passes none on.
+        self._renewed_until = math.inf  # until the first pulse
         self.due_at = math.inf  # when the latest pulse would have come, had it been as quick as the quickest
         self._left_ms = math.inf
-        self._allowance_s = 0.0  # of the latest pulse
+        self._hops_allowance_s = 0.0  # the part of the latest pulse's allowance that is no excuse
         self._too_late = 0  # pulses in a row
         self._changed_at = -math.inf  # when the latest pulse came, or the lease ended
 
@@ -60,13 +60,14 @@ class Lease:
         """Time in which a newer pulse may be waiting in our own backlog does not count."""
         return self._renewed_until + (0 if self.has_ended else self._peers.backlog_s)
 
-    def renew(self, left_ms: int, allowance_s: float) -> None:
-        """Takes in a pulse. It may be the last one again, with a new allowance."""
+    def renew(self, left_ms: int, allowance_s: float, excuse_s: float = 0) -> None:
+        """Takes in a pulse. It may be the last one again, with a new allowance, of which `excuse_s` is part."""
         if left_ms < self._left_ms:
             self._renewed_until = -math.inf
         if left_ms != self._left_ms:
-            self._date(left_ms, slower_s=max(self._allowance_s - allowance_s, 0))
-            self._allowance_s, self._changed_at = allowance_s, self._clock.now
+            hops_allowance_s = allowance_s - excuse_s
+            self._date(left_ms, slower_s=max(self._hops_allowance_s - hops_allowance_s, 0))
+            self._hops_allowance_s, self._changed_at = hops_allowance_s, self._clock.now
         self.extend(allowance_s)
 
     def extend(self, allowance_s: float) -> None:
@@ -112,6 +113,7 @@ class _Passing(NamedTuple):
 
     left_ms: int
     allowance_s: float
+    excuse_s: float = 0  # the part of that which starved relays have added
 
 
 @dataclass(slots=True)
@@ -203,7 +205,8 @@ class Pulses:
             route.lossy_until = now + LEASE_S
         if not peer.gap_s and peer.trips.check_spare(now, SPARE_STANDS_S if route.latest else REMEASURE_S):
             peer.probe()
-        route.latest = _Passing(pulse.left_ms, pulse.allowance_ms / 1000 + self._allowance_for(peer))
+        allowance_s = pulse.allowance_ms / 1000 + self._allowance_for(peer)
+        route.latest = _Passing(pulse.left_ms, allowance_s, pulse.excuse_ms / 1000)
         route.lease.renew(*route.latest)
         cannot_wait = now < route.lossy_until or now < self._peers.back_at + BACKLOG_FIRST_S
         self._pass_on(route, Urgency.URGENT if cannot_wait else Urgency.PROMPT)
@@ -252,8 +255,10 @@ class Pulses:
 
     def _send(self, route: _Route, to: Peer, urgency: Urgency) -> None:
         if route.latest:
-            allowance_ms = min(int(1000 * self._allowance_s(route, route.latest)), MAX_ALLOWANCE_MS)
-            pulse = Pulse(route.readers[to].slot, route.digest, route.latest.left_ms, allowance_ms)
+            allowance_s = self._allowance_s(route, route.latest)
+            excuse_s = route.latest.excuse_s + allowance_s - route.latest.allowance_s
+            times_ms = (min(int(1000 * each), MAX_ALLOWANCE_MS) for each in (allowance_s, max(excuse_s, 0)))
+            pulse = Pulse(route.readers[to].slot, route.digest, route.latest.left_ms, *times_ms)
             to.lane(Topic.FLOWS).feed.put(pulse, urgency)
 
     def _route(self, onward: Relays) -> _Route:

@@ -78,7 +78,8 @@ class Advertisement:
         """
         if not (self.busy and peer in self.subscribers):
             return False
-        self._answers[peer] = Pong(peer.epoch, poll.number, in_advertisement=True), ADVERTISEMENT_OVERLAP
+        pong = Pong(peer.epoch, poll.number, in_advertisement=True, list_changes=self._peers.list_changes)
+        self._answers[peer] = pong, ADVERTISEMENT_OVERLAP
         return True
 
     def on_gap(self, peer: Peer, have: int) -> None:

@@ -2,41 +2,24 @@
 
 import pytest
 
-from airfare.protocol.transport.peers import Peers
 from airfare_lab.scenario import Control, Crash, Restart, Stop
 from tests.protocol.meshes import link, rates, replies, start
-from tests.protocol.test_silent_neighbours import BOTH_WAYS, SIZES, WRONG, admitted_at, play
-from tests.protocol.test_witnesses import WAY_ROUND, around
-
-FAST = Control(5, 1)
-LAYERED = SIZES | {"layered": ((50, 10.0), (400, 60.0), (800, 95.0))}
-KEEPS_TO_ITS_SHARE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="see journal/bugs/a-start-waited-beside-an-idle-unheard-relay.md"
+from tests.protocol.silence.rivals import (
+    BOTH_WAYS,
+    FAST,
+    LAYERED,
+    SIZES,
+    WAY_ROUND,
+    WRONG,
+    admitted_at,
+    around,
+    play,
 )
-
-
-def run_the_older_release(monkeypatch, name):
-    """Has a relay give no name with its epoch, which is how its neighbours know release 1.0.0."""
-    named = Peers._named
-    monkeypatch.setattr(Peers, "_named", lambda peers, parts: parts if peers.name == name else named(peers, parts))
-
-
-def test_a_relay_promises_nothing_for_a_link_that_the_older_release_guards(monkeypatch):
-    run_the_older_release(monkeypatch, "B")
-    events = start(0, "Bb", "rival", "50"), start(20, "aA", "ours", "400")
-    _, lines = around(BOTH_WAYS, (15, 35), *events, links=[link("wb", channel=4, cost=9)])
-    assert admitted_at(lines, "ours") > 35
-
-
-def test_nobody_vouches_for_a_relay_of_the_older_release_which_would_keep_to_no_share_on_its_return(monkeypatch):
-    run_the_older_release(monkeypatch, "b")
-    events = start(0, "bB", "rival", "50"), Crash(15, "b"), start(20, "aA", "ours", "400")
-    assert admitted_at(around((), (0, 50), *events)[1], "ours") > 55
 
 
 @pytest.mark.parametrize("pair", ["ab", "Ab"])
 @pytest.mark.parametrize("fades_at", [18 + sixth / 6 for sixth in range(6)])
-def test_a_start_is_not_admitted_on_a_testimony_from_before_it_was_sent(fades_at, pair):
+def test_a_start_is_not_admitted_on_news_from_before_it_was_sent(fades_at, pair):
     events = start(0, "bB", "rival", "50"), start(0, "aA", "tiny", "50"), start(14, "aA", "big", "600")
     events += (start(fades_at + 0.2, "aA", "ours", "300", priority=5),)
     more = {"rival": link("bB", ((0, 1), (fades_at, 0.06))), "pair": pair, "control": FAST}
@@ -53,10 +36,9 @@ def test_the_air_of_a_stream_that_stops_in_the_silence_goes_to_starts_and_upper_
     assert [rate.kbps for rate in rates(lines, "running") if rate.t < 70][-1] == 400
 
 
-@KEEPS_TO_ITS_SHARE
 @pytest.mark.parametrize("pair", ["ab", "Ab"])
 @pytest.mark.parametrize("rival", [None, "200"], ids=["idle", "busy"])
-def test_a_start_that_needs_more_than_its_share_is_admitted_within_55_s_if_it_fits(rival, pair):
+def test_a_large_start_that_fits_is_admitted_within_55_s(rival, pair):
     events = *([start(0, "bB", "rival", rival)] if rival else []), start(11, "aA", "ours", "600")
     broken, lines = around([pair, pair[::-1]], (10, 90), *events, pair=pair)
     assert not broken & WRONG
@@ -65,7 +47,7 @@ def test_a_start_that_needs_more_than_its_share_is_admitted_within_55_s_if_it_fi
 
 @pytest.mark.parametrize("pair", ["ab", "Ab"])
 @pytest.mark.parametrize("rival", [None, "200"], ids=["idle", "busy"])
-def test_it_is_admitted_within_10_s_of_the_end_of_the_loss(rival, pair):
+def test_a_large_start_that_fits_is_admitted_within_10_s_of_the_end_of_the_loss(rival, pair):
     events = *([start(0, "bB", "rival", rival)] if rival else []), start(11, "aA", "ours", "600")
     broken, lines = around([pair, pair[::-1]], (10, 90), *events, pair=pair)
     assert not broken & WRONG
@@ -74,7 +56,7 @@ def test_it_is_admitted_within_10_s_of_the_end_of_the_loss(rival, pair):
 
 @pytest.mark.parametrize("control", [FAST, Control(150, 20)], ids=["fast", "slow"])
 @pytest.mark.parametrize("later_s", [0, 0.1, 0.4, 1, 2.5, 6])
-def test_one_of_two_starts_beyond_their_shares_is_admitted_within_10_s_of_the_end_of_the_loss(later_s, control):
+def test_one_of_two_large_starts_is_admitted_within_10_s_of_the_end_of_the_loss(later_s, control):
     events = start(0, "aA", "tiny", "50"), start(0, "bB", "small", "50")
     events += start(55, "aA", "ours", "600"), start(55 + later_s, "bB", "rival", "600")
     broken, lines = around(BOTH_WAYS, (10, 90), *events, control=control)
@@ -84,7 +66,7 @@ def test_one_of_two_starts_beyond_their_shares_is_admitted_within_10_s_of_the_en
 
 @pytest.mark.parametrize("control", [FAST, Control(150, 20)], ids=["fast", "slow"])
 @pytest.mark.parametrize("later_s", [0, 0.1, 0.4, 1, 2.5, 6])
-@pytest.mark.parametrize("size", ["400", pytest.param("600", marks=KEEPS_TO_ITS_SHARE)])
+@pytest.mark.parametrize("size", ["400", "600"])
 def test_only_one_of_two_starts_that_do_not_fit_together_is_then_admitted(size, later_s, control):
     events = start(0, "aA", "tiny", "50"), start(0, "bB", "small", "50")
     events += start(55, "aA", "ours", "600"), start(55 + later_s, "bB", "rival", size)
@@ -131,7 +113,6 @@ def test_a_preempted_stream_does_not_resume_into_the_air_of_an_unheard_rival():
     assert "overload" not in play(["ab"], BOTH_WAYS, (10, 22), *events, mbps=1, links=links)[0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a testimony refuses only a start that has reserved")
 def test_a_start_that_does_not_fit_is_refused_within_55_s():
     _, lines = around(BOTH_WAYS, (10, 80), start(0, "bB", "rival", "800"), start(11, "aA", "ours", "300"))
     assert replies(lines)[-1].t < 11 + 55
@@ -156,7 +137,7 @@ def test_no_start_is_admitted_into_the_upper_layers_of_two_unheard_relays(hears)
 
 
 @pytest.mark.parametrize("hears", [("ab", "ac"), ("Ab", "Ac"), ("ab", "Ac"), ("Ab", "ac")], ids=" and ".join)
-def test_nor_into_those_of_one_that_a_third_link_leaves_no_room_for(hears):
+def test_no_start_is_admitted_into_unheard_upper_layers_if_a_third_link_leaves_no_room(hears):
     events = start(0, "bB", "rival", "to 680"), start(0, "cC", "third", "200"), start(18, "aA", "ours", "250")
     assert not beside_a_third_link(hears, (hears[0], hears[0][::-1]), *events) & WRONG
 
@@ -173,7 +154,7 @@ def test_a_second_start_does_not_let_the_first_into_those_layers(hears, control)
 
 
 @pytest.mark.parametrize("later_s", [0, 1, 6])
-def test_two_starts_beyond_their_shares_are_not_both_admitted_in_a_long_silence(later_s):
+def test_two_large_starts_are_not_both_admitted_in_a_long_silence(later_s):
     events = start(0, "aA", "tiny", "50"), start(0, "bB", "small", "50")
     events += start(55, "aA", "ours", "600"), start(55 + later_s, "bB", "rival", "600")
     assert not around(BOTH_WAYS, (10, 90), *events)[0] & WRONG

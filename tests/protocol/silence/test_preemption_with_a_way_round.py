@@ -3,22 +3,25 @@
 import pytest
 
 from airfare.model.stream import State
-from airfare.protocol.constants import MAX_ROSTER_BYTES
-from airfare.protocol.linkstate import rosters
-from airfare.protocol.wire import Listed, encode
 from airfare_lab.scenario import Control, Crash, Hearing, Stop
 from airfare_lab.simulator.hazards import Hazards, OneWayLoss
 from tests.protocol.meshes import chain, kept_promises, link, mesh, rates, start
-from tests.protocol.test_silent_neighbours import BOTH_WAYS, SIZES, WRONG, play
-from tests.protocol.test_unheard_neighbours import FAST, LAYERED
-from tests.protocol.test_witnesses import WAY_ROUND
+from tests.protocol.silence.rivals import (
+    BOTH_WAYS,
+    FAST,
+    LAYERED,
+    SIZES,
+    WAY_ROUND,
+    WRONG,
+    play,
+    states,
+)
 
 PAIRS = pytest.mark.parametrize("pair", ["ab", "aB", "Ab", "AB"])
 HOPS = pytest.mark.parametrize("control", [FAST, Control(150, 20)], ids=["fast", "slow"])
 OPEN = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="see journal/bugs/a-resumption-beside-a-silent-rival.md"
 )
-TWO_RIVALS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/two-unheard-rivals.md")
 OURS, RIVAL = start(0, "aA", "ours", "400"), start(4, "bB", "rival", "400", priority=5)
 
 
@@ -26,10 +29,6 @@ def unheard(pair, ours, rival, *events, links=(), until=50, **more):
     """The links aA and bB have these capacities, and the pair loses its datagrams from 10 s on."""
     links = link("aA", ours, cost=9), link("bB", rival, cost=9), *WAY_ROUND, *links
     return play([pair], [pair, pair[::-1]], (10, until), *events, links=links, **more)
-
-
-def states(lines, name):
-    return [(rate.state, rate.t) for rate in rates(lines, name)]
 
 
 @HOPS
@@ -42,7 +41,7 @@ def test_a_preempted_stream_resumes_when_the_unheard_rival_stops_and_not_before(
 
 @PAIRS
 @pytest.mark.parametrize("dies_at", [10, 12, 25])
-def test_it_resumes_within_10_s_if_that_rival_dies(dies_at, pair):
+def test_a_preempted_stream_resumes_within_10_s_if_the_unheard_rival_dies(dies_at, pair):
     _, lines = unheard(pair, ((0, 1), (8, 0.5)), 1, OURS, RIVAL, Crash(dies_at, pair[1]))
     state, t = states(lines, "ours")[-1]
     assert state is State.ACTIVE
@@ -76,9 +75,10 @@ def test_a_fade_just_as_the_loss_begins_preempts_it_within_3_s(pair, control):
     assert max(fade_as_the_loss_begins(pair, control)) < 3
 
 
-@OPEN
-def test_a_fade_just_as_the_loss_begins_preempts_it_within_2_s():
-    assert max(fade_as_the_loss_begins("ab", FAST)) < 2
+@HOPS
+@PAIRS
+def test_a_fade_just_as_the_loss_begins_preempts_it_within_2_s(pair, control):
+    assert max(fade_as_the_loss_begins(pair, control)) < 2
 
 
 @HOPS
@@ -101,26 +101,17 @@ def test_the_end_of_the_loss_preempts_no_stream_that_runs_in_the_air_of_a_preemp
 
 
 @PAIRS
-def test_the_rule_holds_among_more_streams_than_a_roster_can_list(pair):
+def test_a_fade_preempts_by_rank_among_70_streams(pair):
     starts = [start(n / 20, ("aA", "bB")[n % 2], f"stream {n:02}", "50") for n in range(70)]
     fading = (0, 4), (20, 1.5)
     broken, lines = unheard(pair, fading, fading, *starts)
-    assert broken <= {"overload", "queue"}  # It takes several rosters.
+    assert not broken
     after_6_s = [[state for state, t in states(lines, each.stream) if t < 26][-1] for each in starts]
     assert after_6_s == [State.ACTIVE] * 28 + [State.PREEMPTED] * 42
 
 
-@pytest.mark.parametrize("name_bytes", [3, 64])
-def test_a_shortened_roster_keeps_all_the_airtime_and_raises_no_streams_rank(name_bytes):
-    ranked = [Listed(-(2**31), n, f"{n:0{name_bytes}}", 2**50, 0.002, 0.002) for n in range(400)]
-    roster = rosters._shortened(ranked)
-    assert len(encode(roster)) <= MAX_ROSTER_BYTES
-    assert list(roster[1:]) == ranked[1 - len(roster) :]
-    assert (roster[0].name, sum(each.contending for each in roster)) == (ranked[-len(roster)].name, pytest.approx(0.8))
-
-
 @pytest.mark.parametrize("count", range(10, 22))
-def test_a_roster_of_preempted_streams_is_no_longer_when_it_has_been_read(count):
+def test_a_fade_that_preempts_many_streams_beside_an_unheard_rival_breaks_no_promise(count):
     starts = [start(n / 20, "aA", f"stream {n:02}", "50") for n in range(count)]
     links = link("aA", ((0, 4), (20, 0.1))), "bB", *WAY_ROUND
     scenario = mesh(links, *starts, start(0, "bB"), hears=(Hearing("a", "b", 1),), ladders=SIZES, duration_s=25)
@@ -146,7 +137,7 @@ def test_a_rerouted_stream_waits_until_the_sender_of_unheard_upper_layers_has_sl
 
 
 @PAIRS
-def test_it_waits_for_a_stream_of_lower_rank_to_be_preempted_too(pair):
+def test_a_rerouted_stream_waits_for_an_unheard_stream_of_lower_rank_to_be_preempted(pair):
     events = start(0, "aA", "ours", "800"), RIVAL
     broken, lines = unheard(pair, 1, 1, *events, links=detour(20), reroute_s=0)
     assert not broken
@@ -197,8 +188,8 @@ def between_two(pairs, *hears, rivals=("bB", "cC")):
     [
         (("aB", "aC"), "BC"),
         (("ab", "Ac"), "bc"),
-        pytest.param(("ab", "ac"), "BC", marks=TWO_RIVALS),
-        pytest.param(("Ab", "Ac"), "bc", marks=TWO_RIVALS),
+        (("ab", "ac"), "BC"),
+        (("Ab", "Ac"), "bc"),
     ],
 )
 def test_two_unheard_rivals_count_together_whichever_ends_hear_each_other(pairs, hears):
@@ -209,8 +200,7 @@ def test_two_unheard_rivals_that_do_not_hear_each_other_count_apart():
     assert between_two(("ab", "ac")) == (set(), [State.ACTIVE])
 
 
-@TWO_RIVALS
-def test_so_do_two_that_have_ceased_to_hear_each_other_during_the_loss():
+def test_two_unheard_rivals_that_part_during_the_loss_count_apart():
     assert between_two(("ab", "ac"), Hearing("b", "c", 1, ((0, 14),))) == (set(), [State.ACTIVE])
 
 
@@ -220,7 +210,7 @@ def test_a_stream_from_one_unheard_rival_to_the_other_counts_once():
 
 @PAIRS
 @pytest.mark.parametrize(("count", "name_bytes"), [(6, 64), (18, 3)])
-def test_a_stream_that_ranks_among_those_which_a_roster_sums_up_is_preempted(count, name_bytes, pair):
+def test_a_stream_that_ranks_among_many_unheard_ones_is_preempted(count, name_bytes, pair):
     small = [start(2 + n / 20, "bB", f"{n:0{name_bytes}}", "50") for n in range(count)]
     large = start(0, "bB", "rival", "950", priority=2), start(1, "aA", "ours", "400", priority=1)
     broken, lines = unheard(pair, ((0, 4), (20, 0.5)), 3, *large, *small)
@@ -228,7 +218,7 @@ def test_a_stream_that_ranks_among_those_which_a_roster_sums_up_is_preempted(cou
     assert [state for state, _ in states(lines, "ours")] == [State.ACTIVE, State.PREEMPTED]
 
 
-def among_long_rosters(count):
+def among_long_names(count):
     starts = [start(n / 20, ("aA", "bB")[n % 2], f"{n:064}", "50") for n in range(count)]
     fading = (0, 8), (20, count / 30)
     broken, lines = unheard("ab", fading, fading, *starts)
@@ -236,17 +226,16 @@ def among_long_rosters(count):
 
 
 @pytest.mark.parametrize("count", [40, 100])
-def test_the_rule_holds_within_5_s_when_both_rosters_sum_up_more_than_fits(count):
-    broken, histories = among_long_rosters(count)
+def test_a_fade_preempts_by_rank_within_5_s_among_many_streams_with_long_names(count):
+    broken, histories = among_long_names(count)
     running = int(0.95 * count / 30 / 0.05)
-    assert broken <= {"overload", "queue"}
+    assert not broken
     assert [each[-1][0] for each in histories] == [State.ACTIVE] * running + [State.PREEMPTED] * (count - running)
     assert max(each[-1][1] for each in histories) < 25
 
 
-@OPEN
-def test_the_rule_holds_within_2_s_when_both_rosters_sum_up_more_than_fits():
-    assert "overload" not in among_long_rosters(100)[0]
+def test_an_overload_ends_within_2_s_among_many_streams_with_long_names():
+    assert "overload" not in among_long_names(100)[0]
 
 
 def uneven(streams, pair, ours, rival, **more):
@@ -266,19 +255,17 @@ def beside_a_large_stream_that_is_shut_out():
     return uneven(streams, "ab", 1.06, 1.64, control=FAST)
 
 
-def test_the_streams_that_rank_next_below_a_large_one_that_is_shut_out_resume_among_long_rosters():
+def test_the_streams_that_rank_next_below_a_large_one_that_is_shut_out_resume():
     broken, lines = beside_a_large_stream_that_is_shut_out()
     assert "preemption" not in broken
     assert [states(lines, f"{n:064}")[-1][0] for n in (3, 7, 11)] == [State.PREEMPTED, State.ACTIVE, State.ACTIVE]
 
 
-@OPEN
-def test_all_streams_that_fit_resume_among_long_rosters_and_no_overload_returns():
+def test_all_of_many_streams_that_fit_resume_and_no_overload_returns():
     assert not beside_a_large_stream_that_is_shut_out()[0]
 
 
-@OPEN
-def test_all_streams_that_fit_resume_among_long_rosters_on_slow_hops():
+def test_all_of_many_streams_that_fit_resume_on_slow_hops():
     streams = (
         "b100 c100 b600 a20 b50 a20 a20 b20 a20 b300 b100 b300 a50 b20 a20 a20 b20 a20 b20 b20 "
         "a300 a20 a20 a50 a100 b20 a50 a100 a50 a100 b100 c20 b20 a20 b20 a20 a20 b20 b100 b20"
@@ -317,7 +304,6 @@ def test_a_fade_of_that_third_link_itself_preempts_within_10_s(at, hears, rival)
     assert history == [State.ACTIVE, State.PREEMPTED]
 
 
-@OPEN
 def test_a_fade_of_that_third_link_itself_preempts_within_2_s():
     assert not beside_a_third_link(["Ac", "BC"], {"cC": FADE})[0]
 
@@ -346,8 +332,7 @@ def test_a_fade_preempts_beside_a_third_link_that_hears_the_other_ends_of_two_of
     assert not beside_two_of_the_rivals_links(2)
 
 
-@OPEN
-def test_it_does_so_too_if_the_roster_sums_up_streams_of_both_links():
+def test_a_fade_preempts_beside_that_third_link_if_the_rivals_two_links_have_many_streams():
     assert "overload" not in beside_two_of_the_rivals_links(20)
 
 

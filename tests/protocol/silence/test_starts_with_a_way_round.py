@@ -6,19 +6,19 @@ import pytest
 
 from airfare_lab.scenario import Control, Crash, Restart
 from tests.protocol.meshes import link, rates, replies, start
-from tests.protocol.test_silent_neighbours import BOTH_WAYS, WRONG, admitted_at, play
-
-WAY_ROUND = link("aw", channel=2), link("wB", channel=3)
-
-
-def around(lost, span, *events, rival="bB", pair="ab", links=(), **more):
-    return play([pair], lost, span, *events, links=("aA", rival, *WAY_ROUND, *links), **{"mbps": 1} | more)
+from tests.protocol.silence.rivals import (
+    BOTH_WAYS,
+    WRONG,
+    admitted_at,
+    around,
+    play,
+)
 
 
 @pytest.mark.parametrize("pair", ["ab", "Ab"])
 @pytest.mark.parametrize("ends", [None, "bB", "Bb"], ids=["idle", "a guard", "a receiver"])
 @pytest.mark.parametrize("after_s", [0.1, 3, 20])
-def test_a_start_within_its_share_is_admitted_within_10_s_beside_a_dead_relay(after_s, ends, pair):
+def test_a_start_is_admitted_within_10_s_beside_a_dead_relay(after_s, ends, pair):
     running = [start(0, ends, "rival", "300")] if ends else []
     events = *running, Crash(15, "b"), start(15 + after_s, "aA", "ours", "400")
     broken, lines = around((), (0, 45), *events, pair=pair)
@@ -27,12 +27,12 @@ def test_a_start_within_its_share_is_admitted_within_10_s_beside_a_dead_relay(af
 
 
 @pytest.mark.parametrize("lost", [BOTH_WAYS, ("ba",), ("ab",)], ids=" and ".join)
-def test_so_it_is_beside_a_live_one_that_only_others_hear(lost):
+def test_a_start_is_admitted_in_time_beside_a_live_relay_that_only_others_hear(lost):
     broken, _ = around(lost, (10, 40), start(0, "bB", "rival", "300"), start(11, "aA", "ours", "400"))
     assert not broken
 
 
-def test_so_it_is_beside_one_that_has_never_got_a_datagram_through():
+def test_a_start_is_admitted_in_time_beside_a_relay_that_has_never_got_a_datagram_through():
     assert not around(BOTH_WAYS, (-60, 40), start(0, "bB", "rival", "300"), start(5, "aA", "ours", "400"))[0]
 
 
@@ -47,7 +47,7 @@ def test_no_start_is_squeezed_in_beside_a_silent_rival_whose_link_has_faded(fade
 
 @pytest.mark.parametrize("dies", [False, True], ids=["unheard", "dead"])
 @pytest.mark.parametrize("fades_at", [at / 10 for at in range(174, 180)])
-def test_nor_if_it_fades_just_after_the_testimony_and_the_starts_home_is_eight_hops_away(fades_at, dies):
+def test_no_start_from_eight_hops_away_is_squeezed_in_if_the_rivals_link_fades_just_after_it_was_read(fades_at, dies):
     path = [link(ends, channel=channel) for channel, ends in enumerate(pairwise("stuvnopa"), 10)]
     links = "aA", *path, link("bB", ((0, 2), (fades_at, 0.6)))
     links += link("Aw", channel=2), link("wx", channel=3), link("xB", channel=4)
@@ -58,7 +58,7 @@ def test_nor_if_it_fades_just_after_the_testimony_and_the_starts_home_is_eight_h
 @pytest.mark.parametrize(
     ("seed", "pair", "fades_at"), [(16, "Ab", 17.37), (46, "ab", 20.8), (116, "Ab", 17.71), (117, "ab", 19.05)]
 )
-def test_nor_if_a_quarter_of_the_other_datagrams_are_lost_too(seed, pair, fades_at):
+def test_no_start_is_squeezed_in_beside_a_fade_if_a_quarter_of_the_other_datagrams_are_lost_too(seed, pair, fades_at):
     path = [link(ends, channel=channel) for channel, ends in enumerate(pairwise("pqraAstu"), 10) if ends != ("a", "A")]
     links = *path, "aA", link(pair[0] + "w", channel=2), link("wB", channel=3), link("bB", ((0, 2), (fades_at, 0.6)))
     starts = start(0, "bB", "rival"), start(14, "pu", "ours", "400")
@@ -66,14 +66,14 @@ def test_nor_if_a_quarter_of_the_other_datagrams_are_lost_too(seed, pair, fades_
     assert "squeezed" not in play([pair], [pair, pair[::-1]], (6, 24), *starts, **more)[0]
 
 
-def test_no_start_is_squeezed_in_while_one_witness_cannot_be_reached():
+def test_no_start_is_squeezed_in_while_one_partner_cannot_be_reached():
     events = start(0, "bC", "rival"), start(16, "aA", "ours", "400")
     lost = *BOTH_WAYS, "bB", "Bb"
     assert "squeezed" not in around(lost, (10, 35), *events, links=[link("bC", ((0, 2), (12, 0.6)))])[0]
 
 
 @pytest.mark.parametrize("at", [at / 4 for at in range(76, 96)])
-def test_no_start_is_squeezed_in_beside_a_stream_that_is_rerouted_just_after_the_testimony(at):
+def test_no_start_is_squeezed_in_beside_a_stream_that_is_rerouted_onto_the_unheard_link(at):
     detour = link("hb", cost=2, channel=5), link("Bz", channel=6), link("hz", ((0, 40), (at, 0)), channel=4)
     events = start(0, "hz", "rival", "800"), start(17, "aA", "ours", "300")
     assert "squeezed" not in around(BOTH_WAYS, (10, 45), *events, links=detour, reroute_s=0)[0]

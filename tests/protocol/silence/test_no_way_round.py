@@ -9,25 +9,17 @@ import pytest
 from airfare.model.stream import State
 from airfare.protocol.ports import Survey
 from airfare.radio import script
-from airfare_lab.audit import check
 from airfare_lab.scenario import Control, Crash, Heal, Hearing, Partition, Pause, Restart, Resume
-from airfare_lab.simulator import Simulation
-from airfare_lab.simulator.hazards import Hazards, OneWayLoss
-from tests.protocol.meshes import LADDERS, link, mesh, rates, replies, start
+from tests.protocol.meshes import link, rates, replies, start
+from tests.protocol.silence.rivals import (
+    BOTH_WAYS,
+    SIZES,
+    WRONG,
+    admitted_at,
+    play,
+)
 
-WRONG = {"squeezed", "overload", "preemption", "refusal"}
-SIZES = LADDERS | {str(kbps): ((kbps, 50.0),) for kbps in range(50, 1000, 50)}
-BOTH_WAYS = "ab", "ba"
 WAYS = pytest.mark.parametrize("lost", [BOTH_WAYS, ("ba",), ("ab",)], ids=" and ".join)
-
-
-def play(hears, lost, span, *events, mbps=0.9, links=("aA", "bB"), **more):
-    """Returns the broken promises, and the record."""
-    hearing = tuple(Hearing(*pair, 1) if isinstance(pair, str) else pair for pair in hears)
-    more = {"hears": hearing, "ladders": SIZES, "duration_s": max(40, span[1] + 15)} | more
-    scenario = mesh([link(each, mbps) if isinstance(each, str) else each for each in links], *events, **more)
-    lines = Simulation(scenario, Hazards(losses=tuple(OneWayLoss(*way, *span, 1) for way in lost))).finish()
-    return check(scenario, lines).keys(), lines
 
 
 def known(reason):
@@ -38,10 +30,6 @@ def known(reason):
 def beacons(monkeypatch):
     """Has the radios say, as a rooftop's does, that every relay which they hear is alive."""
     monkeypatch.setattr(script, "Survey", partial(Survey, proves_life=True))
-
-
-def admitted_at(lines, name):
-    return next((rate.t for rate in rates(lines, name)), None)
 
 
 @pytest.mark.parametrize("seconds", [1, 1.5, 3])
@@ -66,13 +54,13 @@ def test_a_long_loss_squeezes_no_start_in_and_it_is_refused_once_the_loss_ends(p
 
 
 @WAYS
-def test_a_start_within_its_share_is_not_squeezed_in_beside_a_rival_that_had_more_than_its_own(lost):
+def test_a_small_start_is_not_squeezed_in_beside_a_silent_rival_that_had_most_of_the_air(lost):
     broken, _ = play(["ab"], lost, (10, 40), start(0, "bB", "rival", "700"), start(11, "aA", "ours", "300"), mbps=1)
     assert not broken & WRONG
 
 
 @WAYS
-def test_a_start_that_fits_in_its_share_is_admitted_after_40_s_of_silence(lost):
+def test_a_start_that_fits_is_admitted_after_40_s_of_silence(lost):
     broken, lines = play(["ab"], lost, (10, 60), start(0, "bB", "rival", "400"), start(11, "aA", "ours", "450"), mbps=1)
     assert broken <= {"answer"}
     assert admitted_at(lines, "ours") < 56
@@ -80,29 +68,21 @@ def test_a_start_that_fits_in_its_share_is_admitted_after_40_s_of_silence(lost):
 
 @known("a silent neighbour's link may have faded")
 @WAYS
-def test_a_start_that_fits_in_its_share_is_admitted_after_20_s_of_silence(lost):
-    broken, lines = play(["ab"], lost, (10, 40), start(0, "bB", "rival", "400"), start(11, "aA", "ours", "450"), mbps=1)
-    assert broken <= {"answer"}
-    assert admitted_at(lines, "ours") < 36
-
-
-@known("a silent neighbour's link may have faded")
-@WAYS
-def test_a_start_that_fits_in_its_share_is_admitted_in_time(lost):
+def test_a_start_that_fits_beside_a_silent_rival_is_admitted_in_time(lost):
     broken, lines = play(["ab"], lost, (10, 40), start(0, "bB", "rival", "400"), start(11, "aA", "ours", "450"), mbps=1)
     assert not broken
     assert admitted_at(lines, "ours") < 21
 
 
 @pytest.mark.parametrize("pair", ["ab", "AB"])
-def test_both_sides_admit_starts_and_each_keeps_to_its_share(pair):
+def test_both_sides_admit_only_the_starts_that_fit_together(pair):
     starts = [start(12 + 2 * n, ends, f"{ends}{n}", "200") for n in range(4) for ends in ("aA", "bB")]
     broken, lines = play([pair], [pair, pair[::-1]], (10, 40), *starts, mbps=1)
     assert not broken & WRONG
     assert {each.stream for each in starts if admitted_at(lines, each.stream)} == {"aA0", "aA1", "bB0", "bB1"}
 
 
-def test_three_sides_that_are_all_silent_to_each_other_take_a_third_each():
+def test_three_sides_that_are_all_silent_to_each_other_admit_only_the_starts_that_fit():
     links, pairs = ("aA", "bB", "cC"), ["ab", "bc", "ac"]
     starts = [start(12 + 2 * n, ends, f"{ends}{n}", "300") for n in range(2) for ends in links]
     broken, lines = play(pairs, [*pairs, *(pair[::-1] for pair in pairs)], (10, 40), *starts, mbps=1, links=links)
@@ -124,7 +104,7 @@ def test_a_neighbour_that_is_silent_from_the_moment_that_it_comes_into_range_may
     assert not broken & WRONG
 
 
-def test_a_neighbour_that_the_radio_has_dismissed_as_faint_is_left_only_its_share_although_it_never_spoke(monkeypatch):
+def test_a_silent_neighbour_that_the_radio_has_dismissed_as_faint_holds_up_no_start(monkeypatch):
     def survey(links, hears, *more):
         return Survey(links, hears, *more, proves_life=True, faint=frozenset(dict(hears).keys() - links.keys()))
 
@@ -149,7 +129,7 @@ def test_no_start_takes_the_seat_of_a_rival_whose_guard_crashes_between_news_of_
 @pytest.mark.parametrize(
     "fault", [(Crash(12.4, "a"), Restart(12.6, "a")), (Pause(12.4, "a"), Resume(14.6, "a"))], ids=["restart", "pause"]
 )
-def test_nor_does_it_if_its_own_relay_restarts_or_pauses_just_after_that_news(fault):
+def test_no_start_takes_a_crashed_rivals_seat_if_its_own_relay_restarts_or_pauses_after_news_of_a_fade(fault):
     links = "aA", link("bB", ((0, 2), (12, 0.7)))
     starts = start(0, "bB", "rival"), start(1, "aA", "running", "50"), start(16.5, "aA", "ours", "300")
     events = *starts, Crash(12.1, "b"), *fault
@@ -166,7 +146,7 @@ def test_no_start_is_squeezed_in_at_a_relay_that_loses_its_disk_in_the_silence()
     assert "squeezed" not in restarted_in_the_silence("empty")
 
 
-def test_a_relay_that_restarts_in_the_silence_has_its_neighbours_base_load_on_its_disk():
+def test_a_relay_that_restarts_in_the_silence_gives_no_wrong_answer():
     assert not restarted_in_the_silence("kept") & WRONG
 
 
@@ -228,7 +208,7 @@ def beside_a_dead_relay(*events, **more):
     return play(["ab"], (), (0, 25), Crash(5, "b"), *events, start(6, "hA"), links=links, **more)
 
 
-def test_a_start_that_needs_more_than_its_share_is_admitted_within_50_s_beside_a_neighbour_that_stays_dead():
+def test_a_start_is_admitted_within_50_s_beside_a_neighbour_that_stays_dead():
     broken, lines = beside_a_dead_relay(start(60, "aA", "next", "200"), duration_s=70)
     assert broken == {"answer"}
     assert [reply.result for reply in replies(lines)] == ["ok", "ok"]
@@ -251,7 +231,7 @@ def test_a_silent_neighbour_keeps_its_air_for_as_long_as_its_beacons_show_that_i
     test_a_long_loss_squeezes_no_start_in_and_it_is_refused_once_the_loss_ends(pair, ways, 90)
 
 
-def test_a_start_that_needs_more_than_its_share_is_admitted_within_10_s_of_a_dead_neighbours_return():
+def test_a_start_is_admitted_within_10_s_of_a_dead_neighbours_return():
     broken, lines = beside_a_dead_relay(Restart(25, "b"))
     assert broken == {"answer"}
     assert 25 < admitted_at(lines, "s") < 35
@@ -265,7 +245,7 @@ def test_a_start_that_waits_beside_a_dead_neighbour_costs_no_running_stream_a_la
     assert [rate.kbps for rate in rates(lines, "running") if rate.t > 20] == []
 
 
-def test_a_base_layer_within_its_share_overloads_no_group_beside_a_silent_rivals_upper_layers():
+def test_a_start_overloads_no_group_beside_a_silent_rivals_upper_layers():
     starts = start(0, "bB", "rival", "news"), start(11, "aA", "ours")
     assert "overload" not in play(["ab"], BOTH_WAYS, (10, 25), *starts, mbps=4.5)[0]
 
@@ -280,7 +260,7 @@ def test_no_start_is_squeezed_in_beside_a_rival_whose_link_fades_in_the_silence(
 
 
 @known("a dead neighbour cannot be told from one whose datagrams are lost")
-def test_a_start_that_needs_more_than_its_share_is_answered_within_10_s_beside_a_dead_neighbour():
+def test_a_start_is_answered_within_10_s_beside_a_dead_neighbour_with_no_way_round():
     assert "answer" not in beside_a_dead_relay()[0]
 
 
@@ -290,7 +270,6 @@ def test_upper_layers_overload_no_group_in_a_long_loss():
     assert "overload" not in play(["ab"], BOTH_WAYS, (10, 45), *starts, mbps=5)[0]
 
 
-@known("an emulated radio hears dead relays too, so the disk is believed about one that is silent from the start")
 def test_no_start_is_squeezed_in_at_a_relay_whose_disk_comes_back_old_in_the_silence():
     events = start(5, "bB", "rival", "800"), Crash(11, "a"), Restart(12, "a", "old"), start(16, "aA", "ours", "300")
     assert "squeezed" not in play(["ab"], BOTH_WAYS, (10, 50), *events, mbps=1)[0]
