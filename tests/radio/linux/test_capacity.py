@@ -9,7 +9,7 @@ from pyroute2.netlink import ctrlmsg
 from pyroute2.netlink.nl80211 import NL80211_NAMES, nl80211cmd
 
 from airfare.radio.linux.capacity import InterfaceGauge
-from airfare.radio.settings import InterfaceSettings
+from airfare.radio.settings import MAX_CHANNEL, InterfaceSettings
 
 INDEX, FAMILY = 7, 31
 MACS = {"oak": bytes.fromhex("020000000001"), "elm": bytes.fromhex("020000000002")}
@@ -78,8 +78,10 @@ def driver(monkeypatch):
 
 def oak_after(driver, *surveys):
     gauge = InterfaceGauge(InterfaceSettings("wlan0"))
-    for driver.survey in surveys:
-        kbps = gauge.measure(0, INDEX, MACS)["oak"]
+    for now, survey in enumerate(surveys):
+        driver.survey = {key: value for key, value in survey.items() if key != "mhz"}
+        driver.mhz = survey.get("mhz", driver.mhz)
+        kbps = gauge.measure(now, INDEX, MACS)["oak"]
     return kbps
 
 
@@ -125,7 +127,43 @@ def test_a_jammed_channel_is_slow_but_not_down(driver):
     assert oak_after(driver, airtime(0, 0), airtime(1000, 1000)) == 2000
 
 
-@pytest.mark.parametrize(("mhz", "channel"), [(2412, 1), (2484, 14), (4920, 184), (5745, 149), (5975, 5), (60480, 2)])
+@pytest.mark.parametrize(
+    "leap",
+    [airtime(2000, 4 * 10**15, tx=10**15), airtime(10**15, 10**15), airtime(2000, 3000), airtime(2000, 900, tx=10**9)],
+    ids=["busy time", "all of them", "a little", "our own time"],
+)
+def test_counters_that_run_faster_than_time_leave_the_last_estimate_standing(driver, leap):
+    assert oak_after(driver, airtime(0, 0), airtime(1000, 250), leap) == 30_000
+    after = leap | {"time": leap["time"] + 1000, "time_busy": leap["time_busy"] + 500}
+    assert oak_after(driver, airtime(0, 0), airtime(1000, 250), leap, after) == 20_000
+
+
+def test_a_jam_is_forgotten_when_the_driver_gives_only_nonsense_afterwards(driver):
+    nonsense = (airtime(1000 * n, 10**12 * n) for n in range(2, 14))
+    assert oak_after(driver, airtime(0, 0), airtime(1000, 1000), *nonsense) == 40_000
+
+
+def test_a_change_of_channel_is_no_fade_and_the_old_channels_jam_is_forgotten(driver):
+    assert oak_after(driver, airtime(0, 0), airtime(1000, 0), airtime(2000, 1000, mhz=5500)) == 40_000
+    assert oak_after(driver, airtime(0, 0), airtime(1000, 1000), airtime(1500, 1000, mhz=5180)) == 40_000
+
+
+def test_an_expected_throughput_that_no_radio_has_is_unknown(driver):
+    driver.stations = {"oak": {"expected_throughput": 2**32 - 1}}
+    assert InterfaceGauge(InterfaceSettings("wlan0")).measure(0, INDEX, MACS) == {}
+
+
+def test_a_radio_at_any_frequency_or_none_has_a_channel_that_a_beacon_can_carry(driver):
+    for driver.mhz in range(0, 72_000, 211):
+        gauge = InterfaceGauge(InterfaceSettings("wlan0"))
+        gauge.measure(0, INDEX, MACS)
+        assert 0 <= gauge.channel <= MAX_CHANNEL
+
+
+@pytest.mark.parametrize(
+    ("mhz", "channel"),
+    [(908, 908), (2397, 254), (2412, 1), (2484, 14), (3420, 84), (4920, 184), (5745, 149), (5975, 5), (60480, 2)],
+)
 def test_the_channel_is_the_radios_own(driver, mhz, channel):
     driver.mhz, gauge = mhz, InterfaceGauge(InterfaceSettings("wlan0"))
     gauge.measure(0, INDEX, MACS)

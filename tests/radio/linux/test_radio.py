@@ -201,6 +201,27 @@ def test_behind_a_bridged_radio_a_queue_that_only_probes_can_see_lowers_the_capa
     asyncio.run(overload())
 
 
+def test_a_link_that_one_download_fills_with_borrowed_airtime_climbs_and_a_quiet_one_does_not(namespace, station):
+    here, there = namespace(), namespace()
+    here.join("eth0", there, "eth0")
+    for number, host in enumerate((here, there), 1):
+        host.run(f"ip address add 10.0.0.{number}/24 dev eth0")
+    claim = InterfaceSettings("eth0", channel=149, mbps=4)
+    a, _ = station("a", here, claim), station("b", there, claim)
+    wait(lambda: "b" in a.survey.links, "the neighbour")
+    a.busy = {"b": LinkUse(reserved_kbps=296, base_kbps=1, load=0.1, base_load=0, lent=True)}
+    time.sleep(3)
+    assert a.survey.links["b"].kbps == 2960
+
+    async def download():
+        with contextlib.closing(Traffic(here, there, "10.0.0.2", 5000)) as traffic:
+            playing = asyncio.create_task(traffic.play([(2800, 50)], lambda: 2800))
+            await until(lambda: a.survey.links["b"].kbps >= 3800, "the capacity to rise", 30)
+            playing.cancel()
+
+    asyncio.run(download())
+
+
 def test_the_event_loop_never_waits_for_the_kernels_network_lock(namespace, station, monkeypatch):
     """RTM_GETLINK waits for that lock (RTNL). Holding the real one would stop the whole machine's networking tools."""
     here, there = namespace(), namespace()

@@ -5,6 +5,7 @@ import math
 from msgspec import Struct
 
 RATE_MEMORY_S = 0.5
+MOST_PACKETS = 1_000_000  # in a second, or in a queue. A driver that counts more has let a counter leap or wrap
 LEAST_RATE = 40.0  # packets a second. One packet that waits on an idle link is no long queue
 
 
@@ -37,16 +38,22 @@ class Meter:
 
     def read(self, now: float, counters: Counters) -> Reading:
         seconds = now - self._last_at
-        delivered = max(counters.acked - self._last.acked, 0)  # a driver may reset its totals
-        lost = max(counters.lost - self._last.lost, 0)
+        delivered = _possible(counters.acked - self._last.acked, MOST_PACKETS * seconds)
+        lost = _possible(counters.lost - self._last.lost, MOST_PACKETS * seconds)
+        backlog = _possible(counters.backlog, MOST_PACKETS)
         self._last, self._last_at = counters, now
         if delivered:
             self._bitrate_kbps = counters.bitrate_kbps
         if seconds > 0:
             self._rate += (delivered / seconds - self._rate) * weight(seconds, RATE_MEMORY_S)
         rate = max(self._rate, delivered / seconds if seconds > 0 else 0, LEAST_RATE)
-        delay_s = counters.backlog / rate  # Little's law
-        return Reading(delay_s, delivered, lost, self._bitrate_kbps, counters.backlog)
+        delay_s = backlog / rate  # Little's law
+        return Reading(delay_s, delivered, lost, self._bitrate_kbps, backlog)
+
+
+def _possible(packets: int, most: float) -> int:
+    """A driver may also reset its totals."""
+    return packets if 0 <= packets <= most else 0
 
 
 def weight(seconds: float, memory_s: float) -> float:

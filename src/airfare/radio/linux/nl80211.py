@@ -9,6 +9,7 @@ from msgspec import Struct
 
 from airfare.radio.capacity.readings import Counters
 from airfare.radio.linux.netlink import GENERIC, Attributes, Netlink, attribute, attributes, number
+from airfare.radio.settings import MAX_CHANNEL
 
 _HEADER = struct.Struct("=BB2x")  # command, version
 _CONTROLLER, _GET_FAMILY, _FAMILY_ID, _FAMILY_NAME = 16, 3, 1, 2
@@ -20,18 +21,23 @@ _BITRATE_100_KBPS = 5
 _FAILED, _QUEUE = 4, 6
 _BACKLOG, _DROPPED, _DEQUEUED = 2, 4, 10
 _VIDEO_PRIORITIES = (1, 2)  # 0 and 1, which nl80211 numbers from 1
+_SURVEY_FREQUENCY = 1
 _IN_USE, _TIME, _TIME_BUSY, _TIME_RX, _TIME_TX, _TIME_OUR_RX = 3, 4, 5, 7, 8, 11
+MOST_KBPS = 100_000_000  # no radio is this fast, so a higher figure is a driver's way to say that it has none
+UNKNOWN_CHANNEL = MAX_CHANNEL  # the highest, since a link takes the lower of its two ends' numbers
 
 
 class Airtime(Struct, frozen=True):
     """Running totals for the channel in use."""
 
+    mhz: int
     total_ms: int
-    others_ms: int
+    busy_ms: int
+    ours_ms: int  # of the busy time, that of the mesh's own traffic
 
 
 class InterfaceReading(Struct, frozen=True):
-    channel: int | None
+    channel: int | None  # None while the driver does not say
     expected_kbps: dict[bytes, int]  # by MAC address, for the stations that have an estimate
     counters: dict[bytes, Counters]  # likewise, for those whose queues the driver shows
     signals_dbm: dict[bytes, int]  # likewise, the mean strength of their frames
@@ -86,24 +92,27 @@ def _read(netlink: Netlink, index: int) -> InterfaceReading:
         surveys = netlink.dump(family, _HEADER.pack(_GET_SURVEY, 0) + about)
     except OSError:
         surveys = []  # not every driver keeps one
-    expected = {mac: kbps for mac, station in stations.items() if (kbps := number(station, _EXPECTED_KBPS))}
+    claims = {mac: number(station, _EXPECTED_KBPS) for mac, station in stations.items()}
+    expected = {mac: kbps for mac, kbps in claims.items() if 0 < kbps <= MOST_KBPS}
     counters = {mac: counted for mac, station in stations.items() if (counted := _counters(station))}
     signals = {mac: dbm for mac, each in stations.items() if (dbm := _signed_byte(each, _MEAN_SIGNAL))}
-    return InterfaceReading(_channel(interface), expected, counters, signals, _airtime(surveys))
-
-
-def _channel(interface: bytes) -> int | None:
-    """IEEE 802.11's channel number."""
     mhz = number(attributes(interface[_HEADER.size :]), _FREQUENCY)
-    if mhz < 2412:
-        return None
-    if mhz <= 2484:
+    return InterfaceReading(_channel(mhz) if mhz else None, expected, counters, signals, _airtime(surveys))
+
+
+def _channel(mhz: int) -> int:
+    """IEEE 802.11's channel number. Any other frequency gets one too, since having none would make it a wire."""
+    if 2312 <= mhz < 2412:  # the amateur channels under 1. As a byte, channel -2 is 254
+        return 256 + (mhz - 2407) // 5
+    if 2412 <= mhz <= 2484:
         return min((mhz - 2407) // 5, 14)
-    if mhz >= 58320:
-        return (mhz - 56160) // 2160
     if mhz == 5935:
         return 2
-    return (mhz - (4000 if mhz < 5000 else 5000 if mhz < 5950 else 5950)) // 5
+    if 3000 <= mhz <= 7125:
+        return (mhz - (5950 if mhz >= 5950 else mhz // 1000 * 1000)) // 5
+    if 58320 <= mhz <= 71000:
+        return (mhz - 56160) // 2160
+    return 300 + (mhz - 300) % 699  # 802.11ah's frequencies, such as 908 MHz, stand for themselves
 
 
 def _by_mac(replies: Iterable[bytes]) -> dict[bytes, Attributes]:
@@ -135,7 +144,7 @@ def _nested(outer: Attributes, kind: int) -> Attributes:
 
 
 def _airtime(surveys: Iterable[bytes]) -> Airtime | None:
-    """The mesh's own traffic is left out of `others_ms`, because groups already count it.
+    """The mesh's own traffic is told apart, because groups already count it.
 
     A driver that does not say which frames were for our network gets the benefit of the doubt for all it decoded.
     """
@@ -143,5 +152,5 @@ def _airtime(surveys: Iterable[bytes]) -> Airtime | None:
         survey = _nested(attributes(reply[_HEADER.size :]), _SURVEY)
         if {_IN_USE, _TIME, _TIME_BUSY, _TIME_TX, _TIME_RX} <= survey.keys():
             ours = number(survey, _TIME_TX) + number(survey, _TIME_OUR_RX if _TIME_OUR_RX in survey else _TIME_RX)
-            return Airtime(number(survey, _TIME), number(survey, _TIME_BUSY) - ours)
+            return Airtime(number(survey, _SURVEY_FREQUENCY), number(survey, _TIME), number(survey, _TIME_BUSY), ours)
     return None
