@@ -64,7 +64,7 @@ def village(
 
 @app.command("import")
 def import_map(
-    map_file: Annotated[Path, typer.Argument(metavar="MAP", help="A NetJSON NetworkGraph or a meshviewer.json.")],
+    map_file: Annotated[Path, typer.Argument(metavar="MAP", help="A NetJSON file or a meshviewer.json.")],
     out: Out,
     preset: Annotated[str, typer.Option(help=PRESET_HELP)] = "evening",
     streams: Streams = None,
@@ -74,7 +74,10 @@ def import_map(
     """Write a scenario of your own mesh, from its map."""
     from airfare_lab.generate import read_map
 
-    _write(preset, out, seed, streams, duration, mesh=read_map(map_file))
+    mesh = read_map(map_file)
+    _write(preset, out, seed, streams, duration, mesh=mesh)
+    for note in mesh.notes:
+        typer.echo(f"  {note}")
 
 
 def _write(

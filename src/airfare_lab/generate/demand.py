@@ -10,7 +10,7 @@ import numpy as np
 from numpy.random import Generator
 
 from airfare.model.ladder import Ladder
-from airfare_lab.generate.mesh import Mesh
+from airfare_lab.generate.mesh import Mesh, paths_from_gateways
 from airfare_lab.scenario import Cap, Start, Stop, StreamEvent
 
 Path: TypeAlias = list[str]
@@ -57,6 +57,7 @@ class Audience:
         self._names = (f"s{i:04}" for i in count())
         self._roofs = [roof for roof in mesh.roofs.values() if roof.name in self.graph]
         self._gateways = {roof.name for roof in self._roofs if roof.gateway}
+        self._downloads = paths_from_gateways(mesh) if mesh.is_imported else {}
         households = np.array([roof.households for roof in self._roofs])
         self._shares = households / households.sum()
 
@@ -67,10 +68,17 @@ class Audience:
         return {to: path for to, path in nx.single_source_dijkstra_path(near, relay).items() if len(path) - 1 in HOPS}
 
     def path(self) -> Path:
-        """To a household, from its nearest gateway or from a neighbour. Only the smallest meshes get one hop."""
+        """To a household, from its nearest gateway or from a neighbour. Only the smallest meshes get one hop.
+
+        On an imported map every roof gets its streams from its gateway, so that none is hidden for being near or far.
+        """
         local = self._rng.random() < LOCAL_SHARE
         for attempt in range(TRIES):
             viewer = self._roofs[self._rng.choice(len(self._roofs), p=self._shares)].name
+            if not local and viewer in self._downloads:
+                if viewer in self._gateways:
+                    continue
+                return self._downloads[viewer]
             back = self.paths_from(viewer)
             gateways = [path for source, path in back.items() if source in self._gateways]
             if back and (local or attempt > TRIES / 2):
@@ -78,6 +86,12 @@ class Audience:
             if gateways:
                 return min(gateways, key=len)[::-1]
         return [next(iter(self.graph[viewer])), viewer]
+
+    def route(self, home: str, to: str) -> Path:
+        """Of a stream that `path` has chosen."""
+        if (download := self._downloads.get(to)) and download[0] == home:
+            return download
+        return self.paths_from(to).get(home, [to, home])[::-1]
 
     def start(self, t: float, path: Path) -> Start:
         """One viewer in ten is kept longer, and one in ten has a large screen."""

@@ -33,7 +33,7 @@ class Stage:
 
     def paths(self) -> list[Path]:
         starts = (event for event in self.events if isinstance(event, Start))
-        return [self.audience.paths_from(start.to).get(start.home, [start.to, start.home])[::-1] for start in starts]
+        return [self.audience.route(start.home, start.to) for start in starts]
 
 
 def _crossings(paths: list[Path]) -> Counter[frozenset[str]]:

@@ -7,6 +7,7 @@ from itertools import count
 from math import ceil, dist
 
 import msgspec
+import networkx as nx
 import numpy as np
 from numpy.random import Generator
 from scipy.spatial import KDTree
@@ -47,11 +48,20 @@ class Hop:
 class Mesh:
     roofs: dict[str, Roof]
     hops: list[Hop]
+    notes: tuple[str, ...] = ()  # what was left out of its map, or guessed
+    is_imported: bool = False
 
 
 def airtime_cost(mbps: float) -> int:
     """A routing metric: a price for each hop, and one for the air that it takes."""
     return round(10 + 2000 / mbps)
+
+
+def paths_from_gateways(mesh: Mesh) -> dict[str, list[str]]:
+    """The route to each roof from the gateway that is cheapest for it, however many hops that takes."""
+    graph = nx.Graph((hop.a, hop.b, {"weight": hop.cost}) for hop in mesh.hops)
+    gateways = [roof.name for roof in mesh.roofs.values() if roof.gateway]
+    return dict(nx.multi_source_dijkstra_path(graph, gateways))
 
 
 def nearby(roofs: list[Roof], range_m: float) -> list[tuple[Roof, Roof]]:
@@ -75,7 +85,7 @@ def plan_channels(mesh: Mesh, channels: int) -> Mesh:
         used[hop.a][channel] += 1
         used[hop.b][channel] += 1
         planned.append(replace(hop, channel=channel))
-    return Mesh(mesh.roofs, planned)
+    return replace(mesh, hops=planned)
 
 
 def links(mesh: Mesh, weather: Weather, duration_s: float, rng: Generator) -> list[Link]:

@@ -1,7 +1,7 @@
 """The presets, which docs/scenarios.md describes, and the making of a scenario from one."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -70,7 +70,7 @@ def generate(
     """
     preset, rng = PRESETS[name], np.random.default_rng(seed)
     duration_s = duration_s or preset.duration_s
-    mesh = Mesh(mesh.roofs, list(mesh.hops)) if mesh else valley(relays or preset.relays, rng)
+    mesh = replace(mesh, hops=list(mesh.hops)) if mesh else valley(relays or preset.relays, rng)
     if preset.one_gateway:
         mesh = with_one_gateway(mesh)
     streams = streams or max(1, round(preset.streams * len(mesh.roofs) / preset.relays))

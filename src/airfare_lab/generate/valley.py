@@ -47,7 +47,8 @@ def with_one_gateway(mesh: Mesh) -> Mesh:
     ]
     replaced = {frozenset((dish.a, dish.b)) for dish in dishes}
     hops = [hop for hop in mesh.hops if frozenset((hop.a, hop.b)) not in replaced]
-    return Mesh({name: replace(roof, gateway=roof is middle) for name, roof in mesh.roofs.items()}, hops + dishes)
+    roofs = {name: replace(roof, gateway=roof is middle) for name, roof in mesh.roofs.items()}
+    return replace(mesh, roofs=roofs, hops=hops + dishes)
 
 
 def _hop(a: str, b: str, snr_db: float) -> Hop:
