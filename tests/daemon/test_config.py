@@ -3,6 +3,12 @@ import pytest
 from airfare.daemon.config import ConfigError, load_config, read_keys
 
 GOOD = 'name = "a"\nkey_file = "mesh.key"\n[radio]\nkind = "emulated"\nport = 7401\n'
+LINUX = 'name = "a"\nkey_file = "mesh.key"\n[radio]\nkind = "linux"\ninterfaces = [{name = "wlan0"}]\n'
+
+
+def test_a_file_that_notepad_has_saved_is_read(tmp_path):
+    (tmp_path / "relay.toml").write_text(GOOD, "utf-8-sig", newline="\r\n")
+    assert load_config(tmp_path / "relay.toml").name == "a"
 
 
 def test_paths_start_from_the_files_folder(tmp_path):
@@ -20,6 +26,10 @@ def test_paths_start_from_the_files_folder(tmp_path):
         (GOOD.replace('"mesh.key"', "3"), "`key_file`"),
         (GOOD + "colour = 1", "`colour`"),
         (GOOD + '[api]\nhost = "0.0.0.0"', "api.token_file"),
+        (GOOD.replace('"a"', '"Mühle"'), "`name` must be a name of up to 64 ASCII characters"),
+        (LINUX.replace("wlan0", "my radio"), r"interfaces\[0\].name` must be an interface's name"),
+        (LINUX + 'mesh_prefixes = ["ours"]', "must be a prefix"),
+        (LINUX + 'mesh_prefixes = ["44.1.7.1/16"]', "host bits"),
         (GOOD + "[api", "end of document"),
     ],
 )

@@ -28,3 +28,8 @@ def test_a_destination_with_no_route_is_told_from_a_broken_link():
 def test_each_reason_for_having_no_next_hop_has_its_own_sentence():
     sentences = {cause_words(Cause(Why.UNREACHABLE, "a", dead_end=each)) for each in DeadEnd}
     assert len(sentences) == len(DeadEnd) and all(each.startswith("relay a ") for each in sentences)
+
+
+def test_a_wire_is_not_said_to_be_on_a_channel():
+    cause = Cause(Why.FULL, "a", "b", GroupStatus(60194, (("a", "b"),), 0.9, 1))
+    assert "a > b on a wire (load" in cause_words(cause)

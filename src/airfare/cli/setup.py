@@ -21,6 +21,7 @@ from airfare.errors import UserError
 
 SERVICE_KEY = SERVICE_CONFIG.with_name("mesh.key")
 INTERFACE_HELP = f"An interface that leads to other relays: {steps.INTERFACE_EXAMPLE}. Repeatable."
+PREFIX_HELP = "On a gateway, a block of public addresses that belongs to the mesh. Repeatable."
 NEW_HELP = "Whether no relay has ever run under this name, or this one is back after losing its disk."
 NEW_QUESTION = "Is this a new relay? Answer no if it has run under this name before, and has lost its disk"
 
@@ -52,6 +53,7 @@ def setup(
     # reports look right. See journal/enforcing-grants-with-tc.md.
     enforce: Annotated[bool, typer.Option("--enforce", help="Shape traffic, instead of only observing it.")] = False,
     location: Annotated[str | None, typer.Option(metavar="LAT,LON", help="Where the map draws it.")] = None,
+    mesh_prefix: Annotated[list[str] | None, typer.Option(metavar="PREFIX", help=PREFIX_HELP)] = None,
     read_token: Annotated[Path | None, typer.Option(help="A file with a token that lets the map read it.")] = None,
     config: Annotated[Path, typer.Option(help="The configuration file to write.")] = SERVICE_CONFIG,
     data_dir: Annotated[Path, typer.Option(help="Where the relay saves its streams and prices.")] = DATA_DIR,
@@ -59,14 +61,21 @@ def setup(
     """Make this machine a relay, and start it. It asks for whatever the options leave out."""
     with _plain_errors():
         if config.exists():
-            if name or interface or enforce or location or read_token:
+            if name or interface or enforce or location or mesh_prefix or read_token:
                 raise UserError(f"{config} exists: edit it, or remove it to set this relay up again")
             text, settings = None, load_config(config)
         else:
             name = name or typer.prompt("This relay's name, which must be unique in the mesh")
             interface = interface or typer.prompt(f"Its mesh interfaces, such as {steps.INTERFACE_EXAMPLE}").split()
             text, settings = steps.draft_config(
-                config, name, interface, data_dir, enforce=enforce, location=location, readable=read_token is not None
+                config,
+                name,
+                interface,
+                data_dir,
+                enforce=enforce,
+                location=location,
+                readable=read_token is not None,
+                mesh_prefixes=mesh_prefix or (),
             )
         keys = _keys_to_install(key, settings.key_file)
         token = read_tokens(ApiSettings(read_token_file=read_token)).read

@@ -70,6 +70,7 @@ def draft_config(
     enforce: bool,
     location: str | None,
     readable: bool,
+    mesh_prefixes: Sequence[str] = (),
 ) -> tuple[str, Config]:
     """Returns a new configuration as text and as parsed. Raises ConfigError if a relay would refuse it."""
     values = {"name": name, "data_dir": str(data_dir.absolute()), "observe_only": not enforce}
@@ -79,6 +80,7 @@ def draft_config(
         api=READABLE_API if readable else "",
         **{key: json.dumps(value) for key, value in values.items()},
     )
+    text += f"mesh_prefixes = {json.dumps(list(mesh_prefixes))}\n" if mesh_prefixes else ""
     text += "".join(map(_interface_table, interfaces))
     return text, parse_config(text, path.parent)
 

@@ -1,6 +1,7 @@
 """Turns grants, causes and explanations into plain sentences for an operator."""
 
 from airfare.model.stream import (
+    MAX_CHANNEL,
     MAX_HOPS,
     MAX_STREAMS,
     Cause,
@@ -71,7 +72,8 @@ def cause_words(cause: Cause) -> str:
 def group_words(group: GroupStatus) -> str:
     links = ", ".join(f"{a} > {b}" for a, b in group.links[:MAX_LINKS_NAMED])
     more = " and more" if len(group.links) > MAX_LINKS_NAMED else ""
-    return f"the group of {links}{more} on channel {group.channel} (load {group.load:.0%}, price {group.price:.3g})"
+    medium = "a wire" if group.channel > MAX_CHANNEL else f"channel {group.channel}"
+    return f"the group of {links}{more} on {medium} (load {group.load:.0%}, price {group.price:.3g})"
 
 
 def explanation_words(grant: Grant, explanation: Explanation | None) -> list[str]:
