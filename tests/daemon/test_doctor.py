@@ -229,7 +229,7 @@ def test_a_relay_that_should_shape_and_does_not_is_reported(tmp_path, shapes):
     assert bool(list(_shaping(load_config(tmp_path / "relay.toml"), status))) is not shapes
 
 
-def test_settings_with_which_the_gate_will_not_start_are_failures(tmp_path):
-    gate = '[gate]\nheavy_kbps = 9000\n[[gate.households]]\nprefix = "10.64.0.0/16"\nlength = 24'
+def test_the_settings_of_the_light_rate_still_load_although_it_is_gone(tmp_path):
+    gate = '[radio.light]\nkbps = 200\n[[gate.households]]\nprefix = "10.64.0.0/16"\nlength = 24'
     (tmp_path / "relay.toml").write_text(f"{EXAMPLE.read_text()}\n{gate}")
-    assert "must be under radio.light.kbps" in doctor(tmp_path / "relay.toml").output
+    assert "describes the relay" in doctor(tmp_path / "relay.toml").output

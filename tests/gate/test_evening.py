@@ -4,12 +4,10 @@ import asyncio
 import contextlib
 import math
 import time
-from functools import partial
 
 import pytest
 
 from airfare.client import Client, Sender
-from airfare.gate.table import TABLE
 from airfare.model.stream import Borrowing, Match, Result, State, Stream
 from airfare_lab.packets.mesh import Mesh
 from airfare_lab.packets.receivers import Call
@@ -47,7 +45,7 @@ async def eventually(check, what):
         await asyncio.sleep(0.2)
 
 
-async def evening(mesh, stack, client, caps):
+async def evening(mesh, stack, client):
     def download(household, port=FILE_PORT):
         flow = Download(mesh.internet, household.namespace, household.address, port)
         return stack.enter_context(contextlib.closing(flow))
@@ -71,11 +69,8 @@ async def evening(mesh, stack, client, caps):
         print(f"the call's worst delay is {max(delays):.3f} s")
         return max(delays) < 0.05
 
-    async def the_grants_have_climbed():
-        return sum(await gate_grants(client)) + LADDER[-1][0] > 0.92 * LINK_MBPS * 1000
-
-    async def nothing_holds_traffic_back():
-        return await late.kbps() > 2000
+    async def the_gates_streams_have_stopped():
+        return not await gate_grants(client)
 
     viewer, *others = mesh.households
     downloads = [download(household) for household in others]
@@ -93,26 +88,17 @@ async def evening(mesh, stack, client, caps):
         await eventually(the_call_is_prompt, "a call to pass its own household's download")
         talking.cancel()
 
-    mesh.gateways[0].gate.kill()
-    mesh.gateways[0].gate.wait()
-    assert "timeout 10s" in mesh.gateways[0].namespace.run(f"nft list set {TABLE} lease")
-    mesh.gateways[0].namespace.run(f"nft flush set {TABLE} lease")  # rather than wait for it to run out
-    if not caps:
         late = download(viewer)
-        await eventually(the_grants_have_climbed, "the gate's streams to reserve the rest of the link")
-        await late.kbps(3)  # for TCP to settle
-        others_kbps, film_kbps, *rest = await asyncio.gather(*(each.kbps(10) for each in (late, watching, *downloads)))
-        granted_kbps = sum(await gate_grants(client))
-        print(f"other traffic got {others_kbps}, the film {film_kbps}, and downloads {sum(rest)} of {granted_kbps}")
-        assert others_kbps >= 0.045 * LINK_MBPS * 1000  # 5% in frames is 4.9% in TCP's payload, less what it repeats
-        assert sum(rest) >= 0.9 * granted_kbps
-        assert film_kbps >= 0.95 * LADDER[-1][0]
-        return
-    for session in await client.sessions():  # Their grants would soon climb until nothing was left for anyone else.
-        if session.stream.name.startswith("gate ") and session.grant.state is not State.STOPPED:
-            await client.cap(session.stream.name, 2000)
-    late = download(viewer)
-    await eventually(nothing_holds_traffic_back, "traffic to flow without the gate")
+        for is_gated in True, False:
+            await late.kbps(3)  # for TCP to settle
+            film_kbps, *rest = await asyncio.gather(*(each.kbps(6) for each in (watching, late, *downloads)))
+            print(f"the film got {film_kbps}, and the downloads {rest}")
+            assert film_kbps >= 0.95 * LADDER[-1][0]
+            assert min(rest) >= 0.045 * LINK_MBPS * 1000  # 5% in frames is 4.9% in TCP's payload, less what it repeats
+            assert sum(rest) >= 0.9 * (0.95 * LINK_MBPS * 1000 - LADDER[-1][0])
+            if is_gated:
+                mesh.gateways[0].gate.kill()
+                await eventually(the_gates_streams_have_stopped, "the relay to stop a dead gate's streams")
 
 
 def play(tmp_path, script, story):
@@ -129,12 +115,8 @@ def play(tmp_path, script, story):
             asyncio.run(run(mesh, stack))
 
 
-def test_a_film_and_a_call_are_protected_beside_four_downloads_that_never_ask(tmp_path):
-    play(tmp_path, SCRIPT, partial(evening, caps=True))
-
-
-def test_other_traffic_has_5_percent_and_a_film_its_grant_on_a_link_that_downloads_have_filled(tmp_path):
-    play(tmp_path, SCRIPT, partial(evening, caps=False))
+def test_a_film_and_a_call_are_protected_beside_four_downloads_that_never_ask_even_when_the_gate_dies(tmp_path):
+    play(tmp_path, SCRIPT, evening)
 
 
 def delays_of_a_call(tmp_path, trunks, at_their_start=False):
@@ -145,8 +127,6 @@ def delays_of_a_call(tmp_path, trunks, at_their_start=False):
         async def the_link_is_reserved():
             return sum(await gate_grants(client)) > 0.9 * 6000
 
-        if at_their_start and trunks is SLOW_SECOND_HOP:  # as on a kernel with no fq_codel
-            mesh.rooftops["ridge"].namespace.run("tc qdisc replace dev to-dale parent af:5 pfifo limit 1000")
         for each in mesh.households:
             stack.enter_context(contextlib.closing(Download(mesh.internet, each.namespace, each.address, FILE_PORT)))
         if not at_their_start:

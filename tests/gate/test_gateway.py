@@ -31,12 +31,12 @@ def roofs(tmp_path):
         yield Roofs(stack, tmp_path)
 
 
-def is_leased(rooftop):
-    return "expires" in rooftop.namespace.run("nft list ruleset").partition("set lease")[2].partition("}")[0]
+def is_gated(rooftop):
+    return "table inet airfare_gate" in rooftop.namespace.run("nft list ruleset")
 
 
-def test_households_are_not_held_to_the_light_rate_while_the_gateways_disk_is_full(roofs):
-    """The relay can then start no stream. If it were dead, traffic would flow again within 10 s."""
+def test_households_are_not_slowed_and_are_reported_while_the_gateways_disk_is_full(roofs):
+    """The relay can then start no stream."""
     roofs.wire("a", "b")
     host, viewer = roofs.household("b", "10.64.7.0/24")
     roofs.route("ab", "10.64.7.0/24"), roofs.route("ba")
@@ -47,18 +47,18 @@ def test_households_are_not_held_to_the_light_rate_while_the_gateways_disk_is_fu
     roofs.stack.callback(subprocess.run, ["umount", "--lazy", data], check=True)
     roofs.start()
     roofs["a"].start_gate()
-    wait(lambda: is_leased(roofs["a"]), "the gate")
+    wait(lambda: is_gated(roofs["a"]), "the gate")
     with contextlib.suppress(OSError), (data / "filler").open("wb", buffering=0) as filler:
         while True:
             filler.write(bytes(4096))
 
     async def story(client):
         with contextlib.closing(Download(roofs["a"].namespace, host, viewer, 443)) as download:
-            await until(lambda: not is_leased(roofs["a"]), "the light rate to end", 25)
-            began = download.received
-            await until(lambda: download.received > began + 5_000_000, "what would take 200 s at the light rate")
-        (data / "filler").unlink()
-        await until(lambda: is_leased(roofs["a"]), "the gate to take up its work again", PATIENCE_S)
+            await until(lambda: download.received > 5_000_000, "what would take 200 s at 200 kbps", 5)
+            await until(lambda: roofs.status("a")["gate"]["report"]["unmanaged"], "the gate to say so")
+            assert await download.kbps(3) > 90_000
+            (data / "filler").unlink()
+            await until(lambda: roofs.status("a")["gate"]["report"]["managed"], "its stream", PATIENCE_S)
 
     roofs.play("a", story)
 
@@ -97,7 +97,7 @@ def behind_an_upload_gate(roofs):
     a.configure(f'[[gate.households]]\nprefix = "fd64::/40"\nlength = 56\nuploads_to = "{b.v6}"')
     roofs.start()
     a.start_gate()
-    wait(lambda: is_leased(a), "the gate")
+    wait(lambda: is_gated(a), "the gate")
     return host
 
 
@@ -132,7 +132,7 @@ def test_a_gate_takes_up_a_new_token_and_new_households_when_its_relay_is_restar
     gateway.configure(GATE)
     roofs.start()
     gateway.start_gate()
-    wait(lambda: is_leased(gateway), "the gate")
+    wait(lambda: is_gated(gateway), "the gate")
     (gateway.folder / "token").write_text(token)
     gateway.configure(GATE.replace("10.64", "10.65") + '\n[api]\ntoken_file = "token"')
     time.sleep(2)

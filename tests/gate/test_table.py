@@ -10,9 +10,7 @@ from airfare.gate.household import Household
 from airfare.gate.settings import Pool
 from airfare.gate.table import Counts, Table
 from airfare.model.marks import VOICE_MARK
-from airfare.radio.linux.enforcer import TcEnforcer
 from airfare.radio.linux.shaping.programs import succeeds
-from airfare.radio.settings import InterfaceSettings, LightSettings, LinuxSettings
 from airfare_lab.harness.namespace import Namespace
 from tests.radio.linux.namespaces import require
 from tests.radio.linux.roofs import wrap
@@ -20,12 +18,11 @@ from tests.radio.linux.test_enforcer import PORT, V4, V6, Bench, comes_to_pass, 
 
 pytestmark = pytest.mark.realtime
 
-SETTINGS = LinuxSettings((InterfaceSettings("mesh0"),), light=LightSettings(kbps=800))
 HOUSEHOLD = Household(Pool("10.0.0.2/32", 32), "10.0.0.2")
 
 
 @pytest.fixture
-def play(monkeypatch):
+def play():
     def run(pool, story):
         async def gated(enforcer):
             enforcer.resume([])
@@ -35,10 +32,9 @@ def play(monkeypatch):
             await table.install()
             await story(bench, enforcer, table)
 
-        bench.run(gated, TcEnforcer(SETTINGS))
+        bench.run(gated)
 
     require()
-    monkeypatch.setattr("airfare.gate.table.LEASE_S", 3600)
     with contextlib.ExitStack() as stack:
         bench = Bench(*(stack.enter_context(contextlib.closing(Namespace())) for _ in range(2)), stack)
         yield run
@@ -60,7 +56,6 @@ def test_a_household_is_counted_but_not_for_small_packets_or_an_apps_own_stream(
 
         enforcer.resume([session(500, to=to)])
         await comes_to_pass(app := bench.traffic(to), 1)
-        await table.renew_lease()
         before = await counted()
         app.send(0)
         with socket.socket(socket.AF_INET6 if ":" in to else socket.AF_INET, socket.SOCK_DGRAM) as out:
@@ -100,26 +95,10 @@ def receive(connection, size):
         size -= len(connection.recv(size))
 
 
-def test_the_light_rate_and_the_voice_mark_last_only_as_long_as_the_lease(play, monkeypatch):
+def test_a_call_is_marked_and_a_quic_acknowledgement_is_not(play):
     async def story(bench, enforcer, table):
-        await table.renew_lease()
         assert bench.mark_on_arrival(PORT, 0) == VOICE_MARK
         assert bench.mark_on_arrival(443, VOICE_MARK << 2) == 0
-        download = bench.download()
-        await download.settles_at(SETTINGS.light.kbps)
-        monkeypatch.setattr("airfare.gate.table.LEASE_S", 1)
-        await table.renew_lease()
-        await asyncio.sleep(1.1)
-        assert bench.mark_on_arrival(PORT, 0) == 0
-
-    play(Pool("10.0.0.0/8", 24), story)
-
-
-def test_a_call_is_marked_under_a_lease_that_slows_nothing(play):
-    async def story(bench, enforcer, table):
-        await table.renew_lease(slows=False)
-        assert bench.mark_on_arrival(PORT, 0) == VOICE_MARK
-        assert "expires" not in bench.here.run("nft list set inet airfare_gate lease")
 
     play(Pool("10.0.0.0/8", 24), story)
 
@@ -127,7 +106,7 @@ def test_a_call_is_marked_under_a_lease_that_slows_nothing(play):
 def test_the_gates_rules_come_back_after_its_table_is_flushed(play):
     async def story(bench, enforcer, table):
         bench.here.run("nft flush table inet airfare_gate")
-        await table.renew_lease()
+        await table.check()
         assert bench.mark_on_arrival(PORT, 0) == VOICE_MARK
 
     play(Pool("10.0.0.0/8", 24), story)

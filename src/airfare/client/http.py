@@ -20,6 +20,7 @@ from airfare.client.errors import ATTEMPT_S, Busy, ClientError, Rejected, Unreac
 from airfare.client.feed import GrantFeed
 from airfare.client.follower import Follower
 from airfare.client.partings import PUT_OFF_S, Partings
+from airfare.model.gate import GateReport
 from airfare.model.ladder import Kbps
 from airfare.model.status import Problem, RelayStatus, SessionStatus
 from airfare.model.stream import BUSY, Reply, Stream
@@ -129,6 +130,10 @@ class Client:
 
     def _receipt(self, name: str) -> str | None:
         return self.followers[name].receipt if name in self.followers else None
+
+    async def report_gate(self, report: GateReport) -> Reply:
+        """For `airfare gate`. It is not retried, since the next report replaces it."""
+        return await self._try("PUT", "/v1/gate", Reply, report)
 
     def _new_socket(self, address: aiohttp.AddrInfoType) -> socket.socket:
         self._sockets.add(tcp := _abrupt_socket(address))

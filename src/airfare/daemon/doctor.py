@@ -148,6 +148,7 @@ def _daemon(config: Config) -> list[Finding]:
         mend = "Restart the relay if its token has changed; otherwise another program has the port."
         return [Finding(Level.FAIL, "relay", f"what listens on api.port {config.api.port} gives no status", mend)]
     faults = [*_neighbours(status, config.radio.port), *_readiness(config, status), *_shaping(config, status)]
+    faults += _households(status)
     return faults or [Finding(Level.OK, "relay", f"ready, and hears {', '.join(sorted(status.neighbours))}")]
 
 
@@ -218,6 +219,13 @@ def _shaping(config: Config, status: RelayStatus) -> Iterator[Finding]:
     if isinstance(config.radio, LinuxSettings) and not (config.radio.observe_only or status.shapes):
         mend = "Restart it if observe_only has changed. Otherwise its log says why: it needs tc, nft and CAP_NET_ADMIN."
         yield Finding(Level.WARN, "relay", "it is not shaping streams to their grants", mend)
+
+
+def _households(status: RelayStatus) -> Iterator[Finding]:
+    if gate := status.gate:
+        mend = "They have a fair share of what grants leave. See docs/gate.md, under Unmanaged households."
+        level, mend = (Level.WARN, mend) if gate.running else (Level.FAIL, "systemctl restart airfare-gate")
+        yield from (Finding(level, "gate", fact, mend) for fact in gate.troubles())
 
 
 def _hidden_senders(config: Config) -> Iterator[Finding]:

@@ -9,6 +9,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 from prometheus_client.registry import Collector
 
 from airfare.daemon.shell import Shell
+from airfare.model.gate import GateStatus, Reason
 from airfare.model.status import LinkStatus, SessionStatus
 from airfare.model.stream import State
 
@@ -58,6 +59,7 @@ class _Metrics(Collector):
         )
         duplicates = dict.fromkeys([*status.radio.duplicate_names, *status.same_hash], 1)
         yield _gauge("duplicate_name", "1 for each name, or its hash, that two relays use", "name", duplicates)
+        yield from _gate_metrics(status.gate) if status.gate else ()
         yield from _delivery_metrics(sessions)
         yield from _link_metrics(status.links)
         for name, meaning in TALLIES.items():
@@ -65,6 +67,20 @@ class _Metrics(Collector):
         yield _counter("dropped_datagrams", "Control datagrams dropped", "reason", status.dropped)
         yield _counter("replies", "Requests answered", "result", {str(k): n for k, n in shell.replies.items()})
         yield from REGISTRY.collect()
+
+
+def _gate_metrics(gate: GateStatus) -> Iterator[Metric]:
+    report = gate.report
+    counts = {reason.value: report.unmanaged.get(reason, 0) for reason in Reason}
+    yield GaugeMetricFamily("airfare_gate_up", "1 while the gate reports to its relay", gate.running)
+    yield GaugeMetricFamily("airfare_managed_households", "Households that have a running stream", report.managed)
+    yield _gauge("unmanaged_households", "Busy households that have no running stream", "reason", counts)
+    labels = "household", "reason", "relay"
+    named = GaugeMetricFamily("airfare_unmanaged_household", "1 for each of up to 50 of those", labels=labels)
+    for each in report.named:
+        if each.reason is not Reason.WAITING:
+            named.add_metric([each.household, each.reason.value, each.relay or ""], 1)
+    yield named
 
 
 def _delivery_metrics(sessions: Sequence[SessionStatus]) -> Iterable[Metric]:

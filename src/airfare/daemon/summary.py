@@ -19,6 +19,7 @@ def summarize(shell: Shell, config: Config) -> Summary:
         location=config.location,
         trouble=shell.trouble,
         observe_only=isinstance(config.radio, LinuxSettings) and config.radio.observe_only,
+        gate=shell.gate.status,
         links=tuple(_links(shell)),
         streams=tuple(map(_stream, shell.listing())),
         incomplete=not shell.relay.ready or bool(shell.relay.in_doubt or shell.relay.tentative),

@@ -14,7 +14,7 @@ import networkx as nx
 from msgspec import Struct
 
 from airfare.client import Client
-from airfare.gate.gate import RENEW_S
+from airfare.model.gate import REPORT_S
 from airfare_lab.harness.namespace import Namespace
 from airfare_lab.packets.rooftop import API, HOUSEHOLDS, INTERNET, Rooftop, attach, write_mesh_key
 from airfare_lab.packets.script import Plan, Script, paths_from
@@ -104,7 +104,7 @@ class Mesh:
             with rooftop.namespace.entered():
                 async with Client(API, patience_s=60) as client:
                     await client.sessions()
-        await asyncio.sleep(2 * RENEW_S)  # for the gates to find their relays ready
+        await asyncio.sleep(5 * REPORT_S)  # for the gates to install their tables
 
     def _working(self) -> "nx.Graph[str]":
         return nx.subgraph_view(self.graph, filter_edge=lambda a, b: self.graph.edges[a, b]["mbps"] > 0)

@@ -48,7 +48,8 @@ class Overview {
       html`<button class="plain" data-do="findRelays" data-search="${version}">${version}</button>`,
       answered.filter((relay) => relay.version === version).length,
     ];
-    const worries = [troubled.length && count(troubled.length, "relay"), broken.length && count(broken.length, "link")].filter(Boolean);
+    const gates = [...mesh.relays.values()].filter(({ unmanaged }) => unmanaged?.length);
+    const worries = [[troubled, "relay"], [broken, "link"], [gates, "gate"]].filter(([all]) => all.length).map(([all, noun]) => count(all.length, noun));
     const calm = mesh.relaysThatAre("new").length ? "Finding the relays…" : "All relays and links are working";
     const headline = worries.length ? `${worries.join(" and ")} to look at` : calm;
     if (!answered.length) return show($("#details"), html`<h2>No relay has answered yet</h2>
@@ -57,6 +58,8 @@ class Overview {
       ${troubled.length > 0 && table(["relay", "health", "last answer"], troubled.map((relay) => [relayLink(relay.id), healthOf(relay), ago(relay.age_s)]), 6)}
       ${broken.length > 0 && html`<h3>Broken links between running relays</h3>
         ${table(["link", "channel"], broken.map((link) => [linkLink(link.a, link.b), medium(link)]), 4)}`}
+      ${gates.length > 0 && html`<h3>Unmanaged households</h3>
+        ${gates.flatMap(({ id, unmanaged }) => unmanaged.map((words) => html`<p>At ${relayLink(id)}, ${words}.</p>`))}`}
       <h3>Fullest links</h3>
       ${table(["link", "load", "price"], links.slice(0, 6).map((link) => [linkLink(link.a, link.b), loadOf(link), link.price.toFixed(2)]))}
       <h3>Versions</h3>${table(["version", "relays"], versions.map(versionRow))}

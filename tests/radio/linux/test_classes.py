@@ -4,10 +4,9 @@ import re
 
 import pytest
 
-from airfare.model.stream import Borrowing
+from airfare.model.stream import Borrowing, Packets
 from airfare.protocol.ports import Crossing
 from airfare.radio.linux.shaping.classes import (
-    BORROWING,
     CATCH_UP_CHECKS,
     FILMS,
     FRAME_BYTES,
@@ -21,19 +20,18 @@ from airfare.radio.linux.shaping.classes import (
     STREAMS,
     UNGRANTED,
     Classes,
-    Pace,
     Shaper,
     class_id,
 )
 from airfare.radio.linux.shaping.lending import Loans
 from airfare.radio.linux.shaping.limits import Limits
-from airfare.radio.settings import LightSettings
+from airfare.radio.linux.shaping.pace import Pace
 
 FRAMING = 1242 / 1200  # of UDP over IPv4
 
 
 def test_an_obedient_senders_queue_is_short_again_half_a_minute_after_a_cut_behind_a_key_frame():
-    classes, number = Classes("mesh0", LightSettings()), STREAMS.start
+    classes, number = Classes("mesh0"), STREAMS.start
 
     def shape(kbps):
         list(classes.change(None, {number: Shaper(kbps, layered=True)}, Loans()))
@@ -52,7 +50,7 @@ def test_an_obedient_senders_queue_is_short_again_half_a_minute_after_a_cut_behi
 
 def rates_after_a_cut(overflowing):
     """At each check, for a queue that never drains."""
-    classes, number, rates = Classes("mesh0", LightSettings()), STREAMS.start, []
+    classes, number, rates = Classes("mesh0"), STREAMS.start, []
     for kbps in 4000, *[500] * 100:
         list(classes.change(None, {number: Shaper(kbps, layered=True)}, Loans()))
         rates.append(int(re.search(rf"{class_id(number)} htb rate (\d+)", "\n".join(classes.asked()))[1]))
@@ -69,79 +67,91 @@ def test_a_sender_that_keeps_its_queue_long_on_purpose_does_not_catch_up_for_eve
     assert max(rates) == 562 and set(rates[CATCH_UP_CHECKS.stop :]) == {530}
 
 
-def rates_on_a_full_link(layered_kbps):
-    """What HTB guarantees to each class, when a download has reserved the rest of 95% of 20 Mbps."""
-    pace = Pace(20_000, layered_kbps, 19_000 - layered_kbps)
-    shapers = {
-        STREAMS.start: Shaper(pace.reserved_kbps, layered=True),
-        HOUSEHOLDS.start: Shaper(pace.yielding_kbps, False, Borrowing.LAST, "next"),
-    }
-    commands = "\n".join(Classes("mesh0", LightSettings()).change(pace, shapers, Loans()))
-    return {int(number, 16): int(kbps) for number, kbps in re.findall(r"classid af:(\w+) htb rate (\d+)", commands)}
+def rates_of(pace, shapers=None):
+    """What HTB guarantees to each class, in kbps of frames."""
+    commands = "\n".join(Classes("mesh0").change(pace, shapers or {}, Loans()))
+    found = re.findall(r"classid af:(\w+) htb rate ([\d.]+)", commands)
+    return {int(number, 16): float(kbps) for number, kbps in found}
+
+
+def sure_of_together(rates):
+    """Small packets count against their parent's rate."""
+    streams = (kbps for number, kbps in rates.items() if number >= FILMS.start)
+    return sum(streams) + max(rates[UNGRANTED], rates[SMALL] + rates[UNGRANTED] * (rates[SMALL] > rates[UNGRANTED]))
 
 
 @pytest.mark.parametrize("layered_kbps", [1000, 7350, 16_000])
-def test_a_borrower_makes_room_for_small_packets_and_other_traffic_within_the_pace(layered_kbps):
-    rates = rates_on_a_full_link(layered_kbps)
+def test_a_gates_streams_make_room_for_small_packets_and_other_traffic_within_the_pace(layered_kbps):
+    shapers = {
+        STREAMS.start: Shaper(layered_kbps, layered=True),
+        HOUSEHOLDS.start: Shaper(19_000 - layered_kbps, False, Borrowing.LAST, "next", 1),
+    }
+    rates = rates_of(Pace(20_000, layered_kbps), shapers)
     assert rates[STREAMS.start] >= layered_kbps * FRAMING
     assert rates[UNGRANTED] >= 0.05 * 20_000 and rates[SMALL] >= 0.1 * 20_000
-    assert sum(rates[each] for each in (STREAMS.start, HOUSEHOLDS.start, UNGRANTED, SMALL, RESOLUTION)) <= rates[ROOT]
+    assert sure_of_together(rates) + rates[RESOLUTION] <= rates[ROOT]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it yields to small packets and other traffic")
-def test_a_borrower_is_sure_of_its_whole_grant_on_a_full_link():
-    assert rates_on_a_full_link(7350)[HOUSEHOLDS.start] >= 19_000 - 7350
+@pytest.mark.parametrize("borrows", [Borrowing.FIRST, Borrowing.LAST])
+def test_a_borrower_is_sure_of_its_whole_grant_on_a_full_link(borrows):
+    film_kbps = 19_000 - 7350
+    shapers = {STREAMS[0]: Shaper(7350, layered=True), STREAMS[1]: Shaper(film_kbps, False, borrows, "next", 500)}
+    rates = rates_of(Pace(20_000, 7350 + 500, film_kbps - 500), shapers)
+    assert rates[STREAMS[1]] >= film_kbps * FRAMING
+    assert sure_of_together(rates) + rates[RESOLUTION] <= rates[ROOT]
 
 
 @pytest.mark.parametrize("link_kbps", [50_000, 10_000])
 def test_upper_layers_can_wait_no_longer_at_a_later_relay_than_at_their_first(link_kbps):
-    classes = Classes("mesh0", LightSettings())
+    classes = Classes("mesh0")
     commands = "\n".join([*classes.build(), *classes.change(Pace(link_kbps), {}, Loans())])
     queue, limit = re.findall(rf"qdisc .* parent {class_id(GRANTED)} (.*)limit (\d+)", commands)[-1]
     room_bytes = int(limit) * (FRAME_BYTES if "pfifo" in queue else 1)
     assert room_bytes / 125 / link_kbps <= LAYERED_QUEUE_S
 
 
-@pytest.mark.parametrize("link_kbps", [20_000, 12_000, 5000])
-def test_what_borrowers_are_sure_of_at_a_later_relay_leaves_room_for_a_layered_stream_even_in_a_fade(link_kbps):
-    news = Crossing("far", "news", "10.0.0.2", 5000, "previous", "next", 2, 4000, base_kbps=500)
-    film = Crossing("far", "film", "10.0.0.2", None, "previous", "next", 2, 15_000, borrows=True, base_kbps=6000)
-    commands = "\n".join(Classes("mesh0", LightSettings()).change(Pace(link_kbps).carrying([news, film]), {}, Loans()))
-    rates = {int(number, 16): int(kbps) for number, kbps in re.findall(r"classid af:(\w+) htb rate (\d+)", commands)}
-    assert 4000 * FRAMING + sum(rates[each] for each in (BORROWING, UNGRANTED, SMALL, RESOLUTION)) <= rates[ROOT]
-    assert rates[BORROWING] >= 6000 or link_kbps < 10_000
+def film(name, to, kbps=5000, base_kbps=1500, **packets):
+    return Crossing("far", name, to, None, "previous", "next", 2, kbps, True, base_kbps, packets=Packets(**packets))
+
+
+def carrying(link_kbps, crossings):
+    limits = Limits()
+    limits.cross(crossings)
+    return Pace(link_kbps).carrying(crossings, limits.film_classes)
 
 
 @pytest.mark.parametrize("link_kbps", [20_000, 12_000, 5000])
 def test_each_passing_film_is_sure_of_its_own_base_layer_but_leaves_room_for_a_layered_stream_in_a_fade(link_kbps):
     news = Crossing("far", "news", "10.0.0.2", 5000, "previous", "next", 2, 4000, base_kbps=500)
-    borrowers = [
-        Crossing("far", to, to, None, "previous", "next", 2, 5000, borrows=True, base_kbps=base_kbps)
-        for to, base_kbps in (("10.0.0.3", 4000), ("10.0.0.4", 2000), ("10.0.0.5", 1))
-    ]
-    pace = Pace(link_kbps).carrying([news, *borrowers], {"10.0.0.3": FILMS[0], "10.0.0.4": FILMS[1]})
-    commands = "\n".join(Classes("mesh0", LightSettings()).change(pace, {}, Loans()))
-    rates = {int(number, 16): int(kbps) for number, kbps in re.findall(r"classid af:(\w+) htb rate (\d+)", commands)}
-    sharing = *FILMS[:2], BORROWING, UNGRANTED, SMALL, RESOLUTION
-    assert 4000 * FRAMING + sum(rates[each] for each in sharing) <= rates[ROOT]
+    bases = {"10.0.0.3": 4000, "10.0.0.4": 2000, "10.0.0.5": 1}
+    rates = rates_of(carrying(link_kbps, [news, *(film(to, to, base_kbps=kbps) for to, kbps in bases.items())]))
+    assert 4000 * FRAMING + sure_of_together(rates) + rates[RESOLUTION] <= rates[ROOT]
     assert (rates[FILMS[0]] >= 4000 and rates[FILMS[1]] >= 2000) or link_kbps < 10_000
 
 
-def films_classes(*addresses, destination=None):
-    """Those that a later relay gives to the flows of films that pass through it, one to each address."""
+def test_a_passing_film_is_sure_of_its_whole_grant_on_a_full_link():
+    rates = rates_of(carrying(20_000, [film("a", "10.0.0.3", 9500), film("b", "10.0.0.4", 9500)]))
+    assert min(rates[FILMS[0]], rates[FILMS[1]]) >= 9500 * FRAMING
+
+
+def films_classes(*films):
+    """Those that a later relay gives to the flows of films that pass through it."""
     limits = Limits()
-    limits.cross(
-        [
-            Crossing("far", f"film{n}", to, None, "previous", "next", 2, 5000, True, 1500, destination=destination)
-            for n, to in enumerate(addresses)
-        ]
-    )
+    limits.cross(films)
     return {flow: rule.film_number for flow, rule in limits.plan().rules.items() if rule.film_number}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/downloads-took-a-films-base-layer.md")
-def test_two_films_to_one_address_have_a_class_each_at_a_later_relay():
-    assert len(set(films_classes("10.0.0.3", "10.0.0.3").values())) == 2
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [
+        ({"protocol": "tcp", "source_port": 7480}, {"protocol": "tcp", "source_port": 7481}),
+        ({"protocol": "tcp"}, {"protocol": "udp"}),
+        ({"source": "10.9.0.1"}, {"source": "10.9.0.2"}),
+        ({"destination": "10.0.0.0/24"}, {}),
+    ],
+)
+def test_two_films_to_one_address_have_a_class_each_at_a_later_relay(first, second):
+    assert len(set(films_classes(film("a", "10.0.0.3", **first), film("b", "10.0.0.3", **second)).values())) == 2
 
 
 @pytest.mark.parametrize(("ladder_layers", "is_known"), [(4, False), (5, True)])
@@ -151,50 +161,35 @@ def test_a_later_relay_is_ready_for_a_fifth_layer_before_the_stream_is_raised_to
     assert any(rule.has_all_marks for rule in limits.plan().rules.values()) == is_known
 
 
-def test_a_films_class_at_a_later_relay_takes_more_than_tcp():
-    assert {flow.protocol for flow in films_classes("10.0.0.3")} - {"tcp"}
-
-
-def test_a_film_has_its_class_at_a_later_relay_for_every_address_of_an_ipv6_household():
-    classes = {str(flow.destination): number for flow, number in films_classes("fd00:1::3", "fd00:2::3").items()}
-    assert classes["fd00:1::/64"] == classes["fd00:1::3/128"] != classes["fd00:2::/64"] == classes["fd00:2::3/128"]
-
-
-def test_films_to_homes_that_share_a_64_keep_a_class_each():
-    classes = {str(flow.destination): number for flow, number in films_classes("fd00:1::3", "fd00:1::4").items()}
-    assert classes == {"fd00:1::3/128": FILMS[0], "fd00:1::4/128": FILMS[1]}
-
-
-def test_a_film_to_a_prefix_has_its_class_at_a_later_relay():
-    classes = films_classes("10.0.0.3", destination="10.0.0.0/24")
-    assert {str(flow.destination): number for flow, number in classes.items()} == {
-        "10.0.0.3/32": FILMS[0],
-        "10.0.0.0/24": FILMS[0],
+def test_two_films_that_name_the_same_packets_share_a_class_with_the_sum_of_their_grants():
+    films = [film(to, to, destination="10.0.0.0/24") for to in ("10.0.0.3", "10.0.0.4")]
+    assert {str(flow.destination): number for flow, number in films_classes(*films).items()} == {
+        "10.0.0.0/24": FILMS[0]
     }
+    assert rates_of(carrying(20_000, films))[FILMS[0]] >= 2 * 5000
 
 
-@pytest.mark.parametrize("destination", ["10.0.0.0/24", "10.0.0.4", "10.0.0.3/24", "::::"])
-def test_a_destination_that_two_films_share_or_that_is_invalid_leaves_each_its_own_class(destination):
-    assert films_classes("10.0.0.3", "10.0.0.4", destination=destination) == films_classes("10.0.0.3", "10.0.0.4")
+@pytest.mark.parametrize("destination", ["10.0.0.3/24", "::::"])
+def test_a_film_with_an_invalid_destination_leaves_the_others_their_classes(destination):
+    good = film("good", "10.0.0.4")
+    assert films_classes(film("bad", "10.0.0.3", destination=destination), good) == films_classes(good)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-film-to-a-second-address.md")
-def test_two_films_to_one_prefix_by_different_addresses_have_a_class_for_the_rest_of_it():
-    classes = films_classes("10.0.0.3", "10.0.0.4", destination="10.0.0.0/24")
-    assert any(flow.destination.prefixlen == 24 for flow in classes)
+def test_a_film_keeps_its_class_behind_source_nat():
+    limits = Limits()
+    limits.cross([film("a", "10.0.0.3", source="192.168.1.2")])
+    assert [rule.translated_number for flow, rule in limits.plan().rules.items() if not flow.source] == [FILMS[0]]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/many-films-wait-at-a-later-relay.md")
 def test_the_queues_of_many_passing_films_hold_half_a_second_of_the_link_together():
-    numbers = {f"10.0.0.{n}": FILMS[n] for n in range(16)}
-    films = [Crossing("far", to, to, None, "previous", "next", 1, 250, borrows=True, base_kbps=250) for to in numbers]
-    commands = "\n".join(Classes("mesh0", LightSettings()).change(Pace(6000).carrying(films, numbers), {}, Loans()))
-    limits = [re.search(rf"parent {class_id(each)} .*limit (\d+)", commands)[1] for each in numbers.values()]
+    films = [film(str(n), f"10.0.0.{n}", 250, 250) for n in range(16)]
+    commands = "\n".join(Classes("mesh0").change(carrying(6000, films), {}, Loans()))
+    limits = [re.search(rf"parent {class_id(each)} .*limit (\d+)", commands)[1] for each in FILMS[:16]]
     assert sum(map(int, limits)) / 125 / 6000 <= LAYERED_QUEUE_S
 
 
 @pytest.mark.parametrize("kbps", [500, 230, 200])
 def test_a_slow_streams_queue_holds_ten_frames(kbps):
     shapers = {STREAMS.start: Shaper(kbps, layered=False)}
-    commands = "\n".join(Classes("mesh0", LightSettings()).change(None, shapers, Loans()))
+    commands = "\n".join(Classes("mesh0").change(None, shapers, Loans()))
     assert int(re.search(rf"parent {class_id(STREAMS.start)} .*limit (\d+)", commands)[1]) == 10 * FRAME_BYTES

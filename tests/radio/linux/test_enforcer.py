@@ -202,6 +202,86 @@ def test_a_change_of_rules_keeps_the_table_and_its_hook(bench):
     bench.run(story)
 
 
+def test_grants_starts_and_stops_change_no_rule(bench):
+    """A packet that is inside a rule while the kernel replaces it can lose its mark."""
+
+    def rules():
+        return re.findall(r"(?m)^\t\t.* # handle \d+$", bench.here.run("nft --handle list ruleset"))
+
+    async def story(enforcer):
+        enforcer.resume([session(2000)])
+        await applied(enforcer)
+        before = rules()
+        for change in (500,), (1000, State.ACTIVE, V4, PORT + 1), (0, State.STOPPED):
+            grant(enforcer, *change)
+            await applied(enforcer)
+        await comes_to_pass(bench.traffic(port=PORT + 1), 2)
+        assert before and rules() == before
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("to", [V4, V6])
+@pytest.mark.parametrize("is_detoured", [False, True])
+def test_an_interface_that_is_named_by_its_altname_is_shaped(bench, to, is_detoured):
+    async def story(enforcer):
+        enforcer.resume([matched("film", 1000, to, protocol="tcp")])
+        await applied(enforcer)
+        assert enforcer.shapes
+        await bench.download(to).settles_at(1000)
+
+    bench.here.run("ip link property add dev mesh0 altname uphill")
+    if is_detoured:
+        bench.here.run("tc qdisc add dev mesh0 root handle 1: tbf rate 50mbit burst 50000 limit 100000")
+    bench.run(story, TcEnforcer(LinuxSettings((InterfaceSettings("uphill"),))))
+
+
+@pytest.mark.parametrize(("to", "sender"), [(V4, "10.8.0.2"), (V6, "fd08::2")])
+def test_all_fragments_of_a_datagram_go_in_its_streams_class(bench, namespace, to, sender):
+    async def story(enforcer):
+        enforcer.resume([matched("camera", 4000, to, protocol="udp", destination_port=PORT)])
+        await applied(enforcer)
+        with udp_socket(camera, to) as source, udp_socket(bench.there, to) as sink:
+            sink.bind((to, PORT))
+            for _ in range(10):
+                source.sendto(bytes(4000), (to, PORT))
+                await until(lambda: select.select([sink], [], [], 0)[0] and sink.recv(4000), "the datagram", 10)
+        assert int(re.search(r"Sent (\d+)", bench.here.run("tc -s class show dev mesh0 classid af:1000"))[1]) > 40_000
+
+    bench.here.join("lan", camera := namespace(), "eth0")
+    bench.here.set("ipv4/ip_forward", 1), bench.here.set("ipv6/conf/all/forwarding", 1)
+    router, length = sender[:-1] + "1", 64 if ":" in to else 24
+    bench.here.run(f"ip address add {router}/{length} dev lan")
+    camera.run(f"ip address add {sender}/{length} dev eth0", f"ip route add {to} via {router}")
+    bench.there.run(f"ip route add {sender} via {to[:-1]}1")
+    bench.run(story)
+
+
+def test_a_relay_does_not_say_that_it_shapes_while_another_table_undoes_its_rules(bench, monkeypatch):
+    async def story(enforcer):
+        assert not enforcer.shapes
+        bench.here.run("nft delete table inet other")
+        await until(lambda: enforcer.shapes, "it to see packets")
+        bench.here.feed("nft -f -", [other])
+        await until(lambda: not enforcer.shapes, "it to notice")
+
+    other = "table inet other { chain later { type filter hook postrouting priority 0; meta priority set none; }; }"
+    bench.here.feed("nft -f -", [other])
+    monkeypatch.setattr(enforcer_module, "CHECK_S", 0.2)
+    bench.run(story)
+
+
+@pytest.mark.parametrize(("cap", "kbps"), [(2500, 2500), (None, 10_000)])
+def test_a_stream_borrows_no_more_than_its_cap(bench, cap, kbps):
+    async def story(enforcer):
+        enforcer.resume([borrowing("film", 2000, PORT, Borrowing.FIRST)])
+        enforcer.path_costs(PathCosts("film", (GroupCost(1, 1 / 10_000, spare=0.8, shared=1),), cap))
+        await applied(enforcer)
+        await bench.download().settles_at(kbps)
+
+    bench.run(story)
+
+
 def test_no_base_packet_is_lost_while_the_rules_change(bench):
     async def story(enforcer):
         traffic = bench.traffic()
@@ -494,10 +574,11 @@ def test_a_rule_that_could_not_be_made_is_reported_and_made_later(bench, monkeyp
     bench.run(story)
 
 
-@pytest.mark.parametrize("table", ["inet airfare", "inet airfare_demotion", "netdev af_mesh0"])
+@pytest.mark.parametrize("table", ["inet airfare", "inet airfare_demotion", "inet airfare_lease", "netdev af_mesh0"])
 def test_rules_come_back_after_their_table_is_flushed(bench, monkeypatch, table):
     def rules():
-        return bench.here.run("nft list ruleset").partition(f"table {table} {{")[2].partition("\ntable")[0].strip()
+        listed = bench.here.run("nft --terse list ruleset").partition(f"table {table} {{")[2].partition("\ntable")[0]
+        return sorted(filter(None, map(str.strip, listed.splitlines())))
 
     async def story(enforcer):
         enforcer.cross([], ())
@@ -613,7 +694,7 @@ def test_a_restarted_relay_never_shapes_one_stream_to_the_grant_of_another(bench
         assert greedy.kbps(began, time.time()) < 1.5 * 500
 
     crash_with(bench, session(500), session(4000, port=PORT + 1))
-    wrap("nft", 'case "$script" in *"chain leaving"*) sleep 1;; esac', tmp_path, monkeypatch)
+    wrap("nft", 'case "$script" in *"airfare leaving"*|*af:1000*) sleep 1;; esac', tmp_path, monkeypatch)
     bench.run(story)
 
 
@@ -641,6 +722,17 @@ def test_a_stream_that_was_active_is_dropped_until_its_home_has_caught_up_and_ot
         await comes_to_pass(own, 4)
 
     crash_with(bench, session(1000))
+    bench.run(story)
+
+
+def test_a_stream_that_is_started_while_its_home_catches_up_has_its_grant(bench):
+    async def story(enforcer):
+        grant(enforcer, 1000, port=PORT + 1)
+        enforcer.thin(thin(1, V6))
+        await comes_to_pass(bench.traffic(port=PORT + 1), 2)
+        assert not await bench.traffic().layers_that_pass(4)
+
+    crash_with(bench, session(1000), session(500, port=PORT + 1))
     bench.run(story)
 
 

@@ -8,7 +8,6 @@ from airfare.model.stream import Borrowing
 from airfare.protocol.ports import GroupCost
 from airfare.radio.linux.shaping.classes import Classes, Shaper
 from airfare.radio.linux.shaping.lending import LONE_START_SHARE, START_S, START_SHARE, Borrower, Lender, Loans, Use
-from airfare.radio.settings import LightSettings
 
 HUNGRY, RESTING = Use(1000, queued=True), Use(0, queued=False)
 FIRST, LAST = Borrowing.FIRST, Borrowing.LAST
@@ -92,7 +91,7 @@ def test_a_starved_film_gets_no_second_quick_start():
 
 @pytest.mark.parametrize(("kbps", "least_s", "most_s"), [(125, 0.3, 0.6), (2000, 0.2, 0.3), (8000, 0.15, 0.3)])
 def test_a_slow_borrowers_queue_is_short_in_time(kbps, least_s, most_s):
-    commands = Classes("mesh0", LightSettings()).change(None, {0x4000: Shaper(kbps, False, FIRST, "next")}, Loans())
+    commands = Classes("mesh0").change(None, {0x4000: Shaper(kbps, False, FIRST, "next")}, Loans())
     [limit] = (int(command.split()[-1]) for command in commands if "handle 4000:" in command)
     assert least_s < limit / 125 / kbps < most_s
 

@@ -8,13 +8,15 @@ import pytest
 
 from airfare.model.stream import Match, Stream
 from airfare.radio.frames import NETWORK_CONTROL
-from airfare.radio.linux.shaping.classes import HEADERS, LEAST_KBPS, RESOLUTION, SMALL, UNGRANTED
+from airfare.radio.linux.shaping.classes import LANES, RESOLUTION, SMALL, UNGRANTED, class_id
+from airfare.radio.linux.shaping.pace import HEADERS
 from tests.radio.linux.roofs import Marks, start, udp_socket, wait
 from tests.radio.linux.traffic import until
 
 pytestmark = pytest.mark.realtime
 
 SO_SNDBUFFORCE = 32
+DEEP_LANES = [f"qdisc replace dev to-b parent {class_id(lane)} pfifo limit 1000" for lane in LANES]
 IPERF_FRAMES = 1514 / 1472
 """What a link carries in frames, for each bit that `iperf3 -u` reports with full ones."""
 
@@ -52,14 +54,14 @@ def test_a_slow_streams_queue_holds_a_tenth_of_a_second(roofs):
 
 
 def rates_beside_a_stream_of_94_percent(roofs):
-    """What HTB guarantees to each class directly under the pace, by number, in kbps of frames."""
+    """What HTB guarantees to each class that is under the pace, by number, in kbps of frames."""
     roofs.wire("a", "b", "channel = 36\nmbps = 6\nlearn = false")
     roofs.route("ab")
     roofs.start()
 
     def rates():
         listing = roofs["a"].namespace.run("tc class show dev to-b")
-        found = re.findall(r"class htb af:(\w+) parent af:1 .*? rate (\d+)Kbit", listing)
+        found = re.findall(r"class htb af:(\w+) parent af:[1a] .*?rate (\d+)Kbit", listing)
         return {int(number, 16): int(kbps) for number, kbps in found}
 
     async def story(client):
@@ -73,7 +75,8 @@ def rates_beside_a_stream_of_94_percent(roofs):
 
 def test_what_a_flood_is_sure_of_fits_beside_a_stream_that_fills_its_link(roofs):
     rates = rates_beside_a_stream_of_94_percent(roofs)
-    assert 5640 * HEADERS + rates[UNGRANTED] + rates[SMALL] + rates[RESOLUTION] <= 6000 * IPERF_FRAMES + LEAST_KBPS
+    assert 5640 * HEADERS + rates[UNGRANTED] + rates[RESOLUTION] <= 6000 * IPERF_FRAMES
+    assert 0 < rates[SMALL] <= rates[UNGRANTED]  # which is its parent
     assert rates[UNGRANTED] >= 0.01 * 6000
 
 
@@ -93,7 +96,7 @@ def test_a_neighbours_address_is_resolved_although_other_traffic_has_filled_its_
     roofs.start()
     wait(lambda: re.search(r"rate 2\d\dKbit", a.run("tc class show dev to-b classid af:1")), "the pace")
     wait(lambda: roofs.status("a").get("shapes"), "its rules")
-    a.run("tc qdisc replace dev to-b parent af:5 pfifo limit 1000")  # as on a kernel with no fq_codel
+    a.feed("tc -batch -", DEEP_LANES)  # as on a kernel with no fq_codel
     routing = Marks(roofs.stack, a, b, getattr(roofs["b"], version), 6002)
     assert any(asyncio.run(routing.arriving(NETWORK_CONTROL)) for _ in range(100))
     with udp_socket(a, roofs["b"].v4) as flood:

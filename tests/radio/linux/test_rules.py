@@ -17,7 +17,7 @@ pytestmark = pytest.mark.realtime
 
 def test_the_first_grants_of_a_relay_that_has_just_started_are_enforced_at_once(roofs, tmp_path, monkeypatch):
     """Here `tc` takes 3 s over the classes that every interface has, as it does on a busy machine."""
-    wrap("tc", 'case "$script" in *"classid af:23f "*) sleep 3;; esac', tmp_path, monkeypatch)
+    wrap("tc", 'case "$script" in *"classid af:7fff "*) sleep 3;; esac', tmp_path, monkeypatch)
     roofs.wire("a", "b")
     roofs.route("ab")
     for rooftop in roofs.values():
@@ -25,7 +25,7 @@ def test_the_first_grants_of_a_relay_that_has_just_started_are_enforced_at_once(
 
     async def story(client):
         await start(client, stream("deaf", roofs["b"].v4, LADDER[:2]))
-        assert "af:23f" in roofs["a"].namespace.run("tc class show dev to-b")
+        assert "af:7fff" in roofs["a"].namespace.run("tc class show dev to-b")
         return await received_kbps(roofs.traffic(roofs["a"].namespace, roofs["b"].namespace, roofs["b"].v4))
 
     assert roofs.play("a", story) < 1200
@@ -106,16 +106,7 @@ def test_a_relay_whose_nft_fails_does_not_tell_senders_that_it_shapes(roofs, tmp
 
 
 def trusts(rooftop):
-    return "ether saddr" in rooftop.namespace.run("nft list chain inet airfare_demotion passing")
-
-
-def test_a_crashed_relay_leaves_only_tables_that_release_1_0_0_replaces(roofs):
-    roofs.wire("a", "b")
-    roofs.start()
-    wait(lambda: "chain passing" in roofs["b"].namespace.run("nft list ruleset"), "the border")
-    roofs.crash("b")
-    tables = {line for line in roofs["b"].namespace.run("nft list tables").splitlines() if "inet" in line}
-    assert tables <= {"table inet airfare", "table inet airfare_demotion"}
+    return "elements" in rooftop.namespace.run("nft list set inet airfare_demotion trusted_macs")
 
 
 def test_a_crashed_relay_that_is_restarted_to_observe_touches_no_packet(roofs):

@@ -11,20 +11,24 @@ behind a bridged radio that rewrites addresses. A socket is not told the second,
 
 import math
 import re
+import zlib
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
-from ipaddress import IPv6Address
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from ipaddress import IPv6Address, collapse_addresses
 
 from msgspec.structs import replace
 
 from airfare.model.marks import MARKS
+from airfare.model.stream import Packets
 from airfare.protocol.ports import Crossing
 from airfare.radio.linux.interface import Inlet
-from airfare.radio.linux.routing import parse_address
-from airfare.radio.linux.shaping.classes import HEADERS as OVERHEAD
-from airfare.radio.linux.shaping.classifier import HEADERS, HOOK_PRIORITY, either_header
 from airfare.radio.linux.shaping.demoter import TABLE
-from airfare.radio.linux.shaping.programs import ProgramError, braced, named, run
+from airfare.radio.linux.shaping.flows import PacketFlow, layered_flow, matched_flow
+from airfare.radio.linux.shaping.pace import HEADERS as OVERHEAD
+from airfare.radio.linux.shaping.programs import ProgramError, run
+from airfare.radio.linux.shaping.queue import primary_name
+from airfare.radio.linux.shaping.rules import HEADERS, HOOK_PRIORITY, either_header
+from airfare.radio.linux.shaping.ruleset import MESH, Chain, NamedSet, Ruleset
 
 RATE_STEP = 1.1  # limits are rounded up to these steps, so that few changes of layer rewrite the table
 MAX_KBPS = 10_000_000  # reservations follow what other relays say, so they are kept to what `nft` accepts
@@ -47,12 +51,12 @@ async def read_macs() -> dict[Origin, list[bytes]]:
 
 
 class Border:
-    def __init__(self, interfaces: Sequence[str], port: int) -> None:
-        self._interfaces, self._port = interfaces, port
+    def __init__(self, port: int) -> None:
+        self._port = port
         self._told: tuple[Collection[Inlet], Collection[Crossing]] = (), ()
         self._macs: dict[Origin, list[bytes]] = {}
         self._heard: tuple[list[Inlet], list[Crossing]] | None = None
-        self.chains: list[str] = []
+        self.rules = _watching([], port) | _checking([], [])
 
     @property
     def awaits_macs(self) -> bool:
@@ -83,8 +87,8 @@ class Border:
         heard = sorted(inlets), [each for each in crossings if each.previous_hop not in exempt]
         if heard == self._heard:
             return False
-        before, self._heard, self.chains = self.chains, heard, list(self._chains(*heard))
-        return self.chains != before
+        before, self._heard, self.rules = self.rules, heard, _watching(heard[0], self._port) | _checking(*heard)
+        return self.rules != before
 
     def _rewritten(self, inlets: Collection[Inlet]) -> list[Inlet]:
         """Under the addresses that radios have given them. One that several share is trusted only if they all are."""
@@ -98,57 +102,80 @@ class Border:
         others = (each for each in seen if (each.interface, each.mac) not in announced)
         return [replace(each, is_trusted=(each.interface, each.mac) not in doubted) for each in others]
 
-    def _watching(self, inlets: Sequence[Inlet]) -> Iterator[str]:
-        key = "iifname . ip6 saddr"
-        if origins := [f'"{interface}" . {IPv6Address(source)}' for interface, source in sorted(_origins(inlets))]:
-            yield f"set {SEEN} {{ type ifname . ipv6_addr . ether_addr;"
-            yield f"flags dynamic, timeout; timeout {SEEN_S}s; size {MAX_SEEN}; }}"
-            yield f"chain hearing {{ type filter hook input priority {HOOK_PRIORITY};"
-            yield f"udp dport {self._port} {key} {braced(origins)} update @{SEEN} {{ {key} . ether saddr }}"
-            yield "}"
 
-    def _chains(self, inlets: Sequence[Inlet], crossings: Sequence[Crossing]) -> Iterator[str]:
-        by_link: defaultdict[tuple[str | None, str], list[Crossing]] = defaultdict(list)
-        for each in crossings:
-            by_link[each.previous_hop, each.next_hop].append(each)
-        mesh, trusted = named(self._interfaces), [each for each in inlets if each.is_trusted]
-        yield from self._watching(inlets)
-        yield f"chain passing {{ type filter hook forward priority {HOOK_PRIORITY};"
-        yield f"iifname != {mesh} accept"
-        yield f"oifname != {mesh} accept"
-        yield from (f"{arrival} accept" for arrival in _arrivals(trusted))
-        for number, ((previous_hop, _), streams) in enumerate(by_link.items()):
-            for arrival in _arrivals([each for each in inlets if each.relay == previous_hop]):
-                yield from (f"{arrival} {match}" for match in _matches(number, streams))
-        yield from either_header("IP dscp != 0 IP dscp set 0")
-        yield "}"
-        for number, streams in enumerate(by_link.values()):
-            yield _allowance(f"base{number}", sum(each.kbps for each in streams if each.port))
-            yield _allowance(f"upper{number}", sum(each.kbps for each in streams))
+def _watching(inlets: Sequence[Inlet], port: int) -> Ruleset:
+    key = "iifname . ip6 saddr"
+    origins = (f'"{interface}" . {IPv6Address(source)}' for interface, source in _origins(inlets))
+    limits = f"flags dynamic, timeout; timeout {SEEN_S}s; size {MAX_SEEN};"
+    sets = {
+        "origins": NamedSet.of("ifname . ipv6_addr", origins),
+        SEEN: NamedSet(f"type ifname . ipv6_addr . ether_addr; {limits}"),
+    }
+    noting = f"udp dport {port} {key} @origins update @{SEEN} {{ {key} . ether saddr }}"
+    return Ruleset({"hearing": Chain([noting], f"input priority {HOOK_PRIORITY}")}, sets)
+
+
+def _checking(inlets: Sequence[Inlet], crossings: Sequence[Crossing]) -> Ruleset:
+    by_link: defaultdict[tuple[str | None, str], list[Crossing]] = defaultdict(list)
+    for each in crossings:
+        by_link[each.previous_hop, each.next_hop].append(each)
+    ruleset, allowed = Ruleset(), []
+    for link, streams in sorted(by_link.items()):
+        name = f"link{zlib.crc32(repr(link).encode()):08x}"
+        senders = [each for each in inlets if each.relay == link[0]]
+        allowed += _arrivals(ruleset, name, senders, f"jump {name}")
+        ruleset |= _allowances(name, streams)
+    passing = [
+        f"iifname != {MESH} accept",
+        f"oifname != {MESH} accept",
+        *_arrivals(ruleset, "trusted", [each for each in inlets if each.is_trusted], "accept"),
+        "jump allowed",
+        *either_header("IP dscp != 0 IP dscp set 0"),
+    ]
+    return ruleset | Ruleset(
+        {"allowed": Chain(allowed), "passing": Chain(passing, f"forward priority {HOOK_PRIORITY}")}
+    )
 
 
 def _origins(inlets: Iterable[Inlet]) -> set[Origin]:
     return {(each.interface, each.source) for each in inlets if each.source}
 
 
-def _arrivals(inlets: Sequence[Inlet]) -> Iterator[str]:
-    if senders := sorted({f'"{each.interface}" . {each.mac.hex(":")}' for each in inlets if each.mac}):
-        yield f"iifname . ether saddr {braced(senders)}"
-    if tunnels := {each.interface for each in inlets if not each.mac}:
-        yield f"iifname {named(sorted(tunnels))}"
+def _arrivals(ruleset: Ruleset, name: str, inlets: Sequence[Inlet], verdict: str) -> list[str]:
+    """Returns the rules for the packets that come by these inlets, and adds the sets that they need."""
+    named = [(f'"{primary_name(each.interface)}"', each.mac) for each in inlets]
+    senders = (f"{interface} . {mac.hex(':')}" for interface, mac in named if mac)
+    ruleset.sets[f"{name}_macs"] = NamedSet.of("ifname . ether_addr", senders)
+    ruleset.sets[f"{name}_tunnels"] = NamedSet.of("ifname", (interface for interface, mac in named if not mac))
+    return [f"iifname . ether saddr @{name}_macs {verdict}", f"iifname @{name}_tunnels {verdict}"]
 
 
-def _matches(number: int, streams: Sequence[Crossing]) -> Iterator[str]:
-    """Only layered streams have the base layer's mark. The others' ports are not known beyond their homes."""
-    ends = {(address, each.port) for each in streams if (address := parse_address(each.to))}
+def _allowances(name: str, streams: Sequence[Crossing]) -> Ruleset:
+    """Only layered streams have the base layer's mark."""
+    flows = [(each.port, flow.destination) for each in streams if (flow := _flow_of(each))]
+    rules, sets = [], {}
     for version, header in HEADERS.items():
-        if layered := sorted(f"{address} . {port}" for address, port in ends if port and address.version == version):
-            yield f"{header} dscp {MARKS[0]} {header} daddr . udp dport {braced(layered)} jump base{number}"
-        if addresses := sorted({address.exploded for address, _ in ends if address.version == version}):
-            yield f"{header} dscp {braced(MARKS[1:])} {header} daddr {braced(addresses)} jump upper{number}"
+        ends = [(port, to) for port, to in flows if to.version == version]
+        layered = (f"{to.network_address} . {port}" for port, to in ends if port)
+        prefixes = {str(each): "" for each in collapse_addresses(to for _, to in ends)}  # type: ignore[type-var]
+        sets[f"{name}_base{version}"] = NamedSet.of(f"ipv{version}_addr . inet_service", layered)
+        sets[f"{name}_upper{version}"] = NamedSet(f"type ipv{version}_addr; flags interval;", prefixes)
+        upper = f"{min(MARKS[1:])}-{max(MARKS[1:])}"
+        rules.append(f"{header} dscp {MARKS[0]} {header} daddr . udp dport @{name}_base{version} jump {name}_base")
+        rules.append(f"{header} dscp {upper} {header} daddr @{name}_upper{version} jump {name}_upper")
+    chains = {
+        name: Chain(rules),
+        f"{name}_base": _allowance(sum(each.kbps for each in streams if each.port)),
+        f"{name}_upper": _allowance(sum(each.kbps for each in streams)),
+    }
+    return Ruleset(chains, sets)
 
 
-def _allowance(chain: str, kbps: float) -> str:
+def _flow_of(crossing: Crossing) -> PacketFlow | None:
+    return layered_flow(crossing.to, crossing.port) or matched_flow(crossing.to, crossing.packets or Packets())
+
+
+def _allowance(kbps: float) -> Chain:
     """nftables allows a burst of one second."""
     stepped = RATE_STEP ** math.ceil(math.log(min(max(kbps, 32), MAX_KBPS), RATE_STEP))
-    return f"chain {chain} {{ limit rate {round(stepped * OVERHEAD * 125)} bytes/second accept; }}"
+    return Chain([f"limit rate {round(stepped * OVERHEAD * 125)} bytes/second accept"])

@@ -1,0 +1,74 @@
+"""Describes an nftables table, and works out the least that must be changed to get from one description to another.
+
+A transaction is atomic, but a packet that is inside a rule while the kernel commits one is not safe. The old rule's
+anonymous sets are emptied under it, so it matches nothing and loses its mark. Named sets outlive the rules that use
+them. So whatever changes belongs in a named set, and a chain that can change must have no anonymous one.
+"""
+
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from typing import Self
+
+from msgspec import Struct, field
+
+from airfare.radio.linux.shaping.programs import braced
+
+MESH = "@mesh"
+"""The set of the mesh interfaces' names, in a table that was begun by `Ruleset.for_mesh`."""
+
+
+class Chain(Struct, frozen=True):
+    rules: Sequence[str]
+    hook: str = ""  # such as "input priority 0", for a base chain
+
+
+class NamedSet(Struct, frozen=True):
+    declaration: str
+    elements: Mapping[str, str] = {}  # The values are empty unless it is a map.
+
+    @classmethod
+    def of(cls, key_type: str, keys: Iterable[str]) -> Self:
+        return cls(f"type {key_type};", dict.fromkeys(keys, ""))
+
+    @property
+    def kind(self) -> str:
+        return "map" if " : " in self.declaration else "set"
+
+
+class Ruleset(Struct, frozen=True):
+    """A name keeps its hook or its declaration for as long as it is in the table."""
+
+    chains: dict[str, Chain] = field(default_factory=dict)
+    sets: dict[str, NamedSet] = field(default_factory=dict)
+
+    @classmethod
+    def for_mesh(cls, interfaces: Iterable[str]) -> Self:
+        return cls(sets={MESH.removeprefix("@"): NamedSet.of("ifname", (f'"{name}"' for name in interfaces))})
+
+    def __or__(self, other: "Ruleset") -> "Ruleset":
+        return Ruleset(self.chains | other.chains, self.sets | other.sets)
+
+
+def changes(table: str, old: Ruleset, new: Ruleset) -> Iterator[str]:
+    """Yields the lines for `nft`. What only `new` has is emptied first, in case an earlier run has left it behind."""
+    rewritten = {name: chain for name, chain in new.chains.items() if old.chains.get(name) != chain}
+    gone = old.chains.keys() - new.chains.keys()
+    yield f"add table {table}"
+    for name in rewritten.keys() - old.chains.keys():
+        hook = rewritten[name].hook
+        yield f"add chain {table} {name}" + (f" {{ type filter hook {hook}; }}" if hook else "")
+    yield from (f"flush chain {table} {name}" for name in [*rewritten, *gone])
+    for name, wanted in new.sets.items():
+        if name not in old.sets:
+            yield f"add {wanted.kind} {table} {name} {{ {wanted.declaration} }}"
+            yield f"flush {wanted.kind} {table} {name}"
+        yield from _element_changes(f"{table} {name}", old.sets[name].elements if name in old.sets else {}, wanted)
+    yield from (f"add rule {table} {name} {rule}" for name, chain in rewritten.items() for rule in chain.rules)
+    yield from (f"delete {each.kind} {table} {name}" for name, each in old.sets.items() if name not in new.sets)
+    yield from (f"delete chain {table} {name}" for name in gone)
+
+
+def _element_changes(where: str, old: Mapping[str, str], wanted: NamedSet) -> Iterator[str]:
+    if stale := old.items() - wanted.elements.items():
+        yield f"delete element {where} {braced(key for key, _ in stale)}"
+    if fresh := wanted.elements.items() - old.items():
+        yield f"add element {where} {braced(f'{key} : {value}' if value else key for key, value in fresh)}"
