@@ -113,6 +113,22 @@ groups:
           summary: "{{ $labels.instance }} is turning viewers away"
           description: If base layers do not fit, the links with the highest prices are the ones to upgrade.
 
+      - alert: GateDown
+        expr: airfare_gate_up == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The gate at {{ $labels.instance }} is not running, so no household is managed"
+          description: Households are not slowed. Run `systemctl restart airfare-gate`.
+
+      - alert: HouseholdsUnmanaged
+        expr: airfare_unmanaged_households{reason!="waiting"} > 0
+        for: 10m
+        labels: {severity: info}
+        annotations:
+          summary: "Busy households behind {{ $labels.instance }} have no stream: {{ $labels.reason }}"
+          description: They are not slowed, but their airtime is not counted. `airfare doctor` names them.
+
       - alert: NeighbourUnreadable
         expr: airfare_unreadable > 0
         for: 2m

@@ -20,7 +20,7 @@ on = partial(enter, RUNS, launch=routers, watched=False)
 """The gate's streams are not ours, so listings would show them as streams that nobody started."""
 
 POOL = '[[gate.households]]\nprefix = "10.64.0.0/12"\nlength = 24'
-LIGHT_KBPS, PRICED_OUT_KBPS, ALLOWANCE_KB, QUIET_S, FREED_S = 200, 32, 400, 15, 10
+PRICED_OUT_KBPS, QUIET_S, FREED_S = 32, 15, 5
 QUICK_HOPS = {"hop_delay_ms": 5}
 
 
@@ -47,19 +47,15 @@ async def _seconds_until(stage: Stage, has_a_stream: bool, patience_s: float) ->
     return stage.now() - began
 
 
-def _expect_light(stage: Stage, kbps: float, what: str) -> None:
-    expect_rate(stage, kbps, NEARLY * LIGHT_KBPS / HEADERS, LIGHT_KBPS * HEADERS, what)
-
-
 @on(mesh(*chain("abc", 20), **QUICK_HOPS))
 async def household_at_a_gate(stage: Stage) -> None:
     """It draws little, then much, and then next to nothing. Another draws much while its stream has no path."""
     await _open_the_gate(stage)
     plan = {0: 100.0}
     async with flowing(stage, "ac", 6000, lambda: plan, household=1) as flow:
-        stage.observe(await _seconds_until(stage, True, 8) >= 8, "25 kB in 2 s got a household a stream")
+        stage.observe(await _seconds_until(stage, True, 8) >= 8, "100 kbps got a household a stream")
         plan[0] = 150
-        stage.in_time(await _seconds_until(stage, True, 10), 2 + 1, "drawing 32 kB, and the start,")
+        stage.in_time(await _seconds_until(stage, True, 10), 5 + 1, "four whole seconds of drawing, and the start,")
         plan[0] = 3000
         expect_rate(stage, flow.kbps(*await span(stage, 3, 5)), NEARLY * 3000, math.inf, "on an idle mesh, it")
         plan[0] = 25
@@ -73,10 +69,7 @@ async def household_at_a_gate(stage: Stage) -> None:
     async with stage.saboteur.dead(["c"]):
         await asyncio.sleep(3)
         async with flowing(stage, "ac", 6001, steady(1500), household=2) as flow:
-            first = await span(stage, 0, 8)
-            beyond_kb = (flow.kbps(*first) - LIGHT_KBPS) * 8 / 8
-            stage.observe(0.85 <= beyond_kb / ALLOWANCE_KB <= 1.15, f"it had {beyond_kb:.0f} kB beyond the light rate")
-            _expect_light(stage, flow.kbps(*await span(stage, 0, 8)), "a household whose stream is refused")
+            expect_rate(stage, flow.kbps(*await span(stage, 0, 16)), NEARLY * 1500, math.inf, "a refused household")
 
 
 @on(mesh(link("ab", 20), link("bc", 6), **QUICK_HOPS))
@@ -105,36 +98,38 @@ async def downloads_on_a_full_mesh(stage: Stage) -> None:
                 expect_rate(stage, download.kbps(*window), least, 1500, "a household that is priced out")
         await stage.stop(viewer)
         async with stage.saboteur.dead(["c"]):
-            window = await span(stage, 10, 8)
+            window = await span(stage, FREED_S, 8)
             for download in downloads:
-                _expect_light(stage, download.kbps(*window), "a household whose stream is stalled")
+                expect_rate(stage, download.kbps(*window), 0.9 * 6000 / 6 / HEADERS, 1500, "a stalled household")
 
 
 @on(mesh(*chain("abc", 20), link("ad", 20), **QUICK_HOPS))
 async def gate_that_dies(stage: Stage) -> None:
-    """And then its relay. The household at c is held to the light rate, since its own relay is dead."""
+    """And then its relay. The household at c has no stream, since its own relay is dead. Nobody is ever slowed."""
     gate = await _open_the_gate(stage)
     bystander = await admit(stage, "gate keeper", "ab", [(500, 50.0)], match=udp(7000))
-    async with stage.saboteur.dead(["c"]), flowing(stage, "ac", 6001, steady(2000), household=1) as held:
+    async with (
+        stage.saboteur.dead(["c"]),
+        flowing(stage, "ac", 6001, steady(2000), household=1) as unmanaged,
+        flowing(stage, "ab", 6002, steady(2000), household=2) as managed,
+    ):
 
-        async def expect_freed(by: str) -> None:
-            since, _ = await span(stage, 0, FREED_S + 4)
-            slow = [n / 10 for n in range(135) if held.kbps(since + n / 10, since + n / 10 + 0.5) < 600]
-            stage.in_time(max(slow, default=0) + 0.4, FREED_S, f"the end of the light rate, after the death of {by},")
+        async def expect_full_speed(when: str) -> None:
+            window = await span(stage, 0, FREED_S + 8)
+            for flow in unmanaged, managed:
+                expect_rate(stage, flow.kbps(*window), NEARLY * 2000, math.inf, f"{when}, a household")
 
-        async with flowing(stage, "ab", 6002, steady(2000), household=2) as served:
-            _expect_light(stage, held.kbps(*await span(stage, 8, 5)), "a household with no stream")
-            old = await _gates_streams(stage)
-            stage.observe(len(old) == 1, f"the gate has the streams {old}")
-            gate.kill()
-            await expect_freed("the gate")
-            expect_rate(stage, served.kbps(stage.now() - 13, stage.now()), LIGHT_KBPS, math.inf, "the other household")
+        await expect_full_speed("with the gate running")
+        old = await _gates_streams(stage)
+        stage.observe(len(old) == 1, f"the gate has the streams {old}")
         with stage.expecting([bystander], "active"):
+            gate.kill()
+            stage.in_time(await _seconds_until(stage, False, 20), FREED_S + 1, "stopping a dead gate's streams")
+            await expect_full_speed("with the gate dead")
             await of(stage).start_gate("a")
-            stage.in_time(await _seconds_until(stage, False, 20), 5, "booting, and stopping the old streams,")
-            _expect_light(stage, held.kbps(*await span(stage, 12, 5)), "with the gate back, the household")
+            await expect_full_speed("with the gate back")
         async with stage.saboteur.dead(["a"]):
-            await expect_freed("the relay")
+            await expect_full_speed("with the relay dead")
     await stage.expect_active([bystander], after_s=RESUME_S)
 
 

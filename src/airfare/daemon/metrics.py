@@ -9,7 +9,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 from prometheus_client.registry import Collector
 
 from airfare.daemon.shell import Shell
-from airfare.model.gate import GateStatus, Reason
+from airfare.model.gate import GateReport, GateStatus, Reason
 from airfare.model.status import LinkStatus, SessionStatus
 from airfare.model.stream import State
 
@@ -59,7 +59,7 @@ class _Metrics(Collector):
         )
         duplicates = dict.fromkeys([*status.radio.duplicate_names, *status.same_hash], 1)
         yield _gauge("duplicate_name", "1 for each name, or its hash, that two relays use", "name", duplicates)
-        yield from _gate_metrics(status.gate) if status.gate else ()
+        yield from _gate_metrics(status.gate)
         yield from _delivery_metrics(sessions)
         yield from _link_metrics(status.links)
         for name, meaning in TALLIES.items():
@@ -69,11 +69,13 @@ class _Metrics(Collector):
         yield from REGISTRY.collect()
 
 
-def _gate_metrics(gate: GateStatus) -> Iterator[Metric]:
-    report = gate.report
-    counts = {reason.value: report.unmanaged.get(reason, 0) for reason in Reason}
-    yield GaugeMetricFamily("airfare_gate_up", "1 while the gate reports to its relay", gate.running)
-    yield GaugeMetricFamily("airfare_managed_households", "Households that have a running stream", report.managed)
+def _gate_metrics(gate: GateStatus | None) -> Iterator[Metric]:
+    """They have no samples where no gate is meant to run."""
+    report = gate.report if gate else GateReport()
+    counts = {reason.value: report.unmanaged.get(reason, 0) for reason in Reason if gate}
+    running, managed = (gate.running, report.managed) if gate else (None, None)
+    yield GaugeMetricFamily("airfare_gate_up", "1 while the gate reports to its relay", running)
+    yield GaugeMetricFamily("airfare_managed_households", "Households that have a running stream", managed)
     yield _gauge("unmanaged_households", "Busy households that have no running stream", "reason", counts)
     labels = "household", "reason", "relay"
     named = GaugeMetricFamily("airfare_unmanaged_household", "1 for each of up to 50 of those", labels=labels)
