@@ -9,6 +9,7 @@ from pathlib import Path
 from airfare_video.manifests.title import LADDER, MANIFEST
 from airfare_video.packager import ffmpeg
 from airfare_video.packager.encode import SILENCE, Encoder, OnProgress, dash_output, write_ladder
+from airfare_video.packager.probe import probe
 
 CLIP_S = 6
 SEGMENT_S = 1.0
@@ -43,7 +44,7 @@ def _make_clip(scratch: Path, on_progress: OnProgress) -> Path:
     folder.mkdir()
     on_progress("Drawing the clip", 0)
     ffmpeg.run(["-f", "lavfi", "-i", PICTURE, "-t", str(CLIP_S), "-preset", "ultrafast", "-crf", "12", str(source)])
-    encoder = Encoder(ffmpeg.probe(source), SEGMENT_S, "veryfast")
+    encoder = Encoder(probe(source), SEGMENT_S, "veryfast")
     renditions = encoder.renditions(folder, on_progress, LAYERS)
     write_ladder(folder, encoder.pack(renditions, scratch))
     return folder

@@ -5,8 +5,9 @@ import pytest
 from airfare.model.ladder import check_ladder
 from airfare_video.errors import VideoError
 from airfare_video.manifests import mp4
-from airfare_video.packager import ffmpeg, lengths
+from airfare_video.packager import ffmpeg
 from airfare_video.packager.encode import Encoder
+from airfare_video.packager.probe import probe
 from tests.video.titles import read_title, steers_to_each_rendition
 
 LAYERS = {500: 90, 1000: 136, 2000: 180}
@@ -18,7 +19,7 @@ def make_title(tmp_path, *inputs):
     ffmpeg.run(
         [*(word for source in inputs for word in ("-f", "lavfi", "-i", source)), "-t", "2", "-crf", "5", str(video)]
     )
-    encoder = Encoder(ffmpeg.probe(video), 1, "veryfast")
+    encoder = Encoder(probe(video), 1, "veryfast")
     ladder = encoder.make_title(tmp_path / "title", lambda _, share: steps.append(share), LAYERS)
     assert steps == sorted(steps) and steps[-1] == 1
     title = read_title(tmp_path / "title")
@@ -50,7 +51,7 @@ def test_a_still_silent_video_gets_one_cheap_layer_and_an_audio_track(tmp_path):
 def test_a_file_that_is_no_video_is_named(tmp_path):
     (tmp_path / "notes.mp4").write_text("hello")
     with pytest.raises(VideoError, match=r"notes\.mp4 is not a video"):
-        ffmpeg.probe(tmp_path / "notes.mp4")
+        probe(tmp_path / "notes.mp4")
 
 
 FLASH = "-f", "lavfi", "-i", "color=black:s=160x90:r=25:d=8,drawbox=c=white:t=fill:enable='between(t,4,4.3)'"
@@ -59,7 +60,7 @@ CODECS = "-c:v", "libx264", "-g", "50", "-sc_threshold", "0", "-c:a", "aac"
 
 
 def pack(video):
-    Encoder(ffmpeg.probe(video), 2, "veryfast").make_title(video.parent / "title", lambda *_: None, {500: 90})
+    Encoder(probe(video), 2, "veryfast").make_title(video.parent / "title", lambda *_: None, {500: 90})
     return video.parent / "title"
 
 
@@ -78,7 +79,7 @@ def test_a_half_copied_film_makes_no_title(tmp_path, name):
     video.write_bytes(video.read_bytes()[: video.stat().st_size // 2])
     with pytest.raises(VideoError, match="ends too soon"):
         pack(video)
-    assert not any((tmp_path / "title").iterdir())
+    assert not any(tmp_path.glob("title/*"))
 
 
 def test_a_recording_whose_size_and_channels_change_keeps_all_of_its_picture_and_sound(tmp_path):
@@ -124,14 +125,6 @@ def test_a_whole_film_is_not_taken_for_a_half_copied_one(tmp_path, muxer):
     assert flash_and_beep(pack(video)) == pytest.approx((4, 4), abs=0.15)
 
 
-def test_an_avi_of_several_parts_is_cut_short_if_its_last_part_is(tmp_path):
-    parts = b"".join(b"RIFF" + (1001).to_bytes(4, "little") + kind.ljust(1002) for kind in (b"AVI ", b"AVIX"))
-    (video := tmp_path / "film.avi").write_bytes(parts)
-    assert not lengths.is_cut_short(video)
-    video.write_bytes(parts[:1500])
-    assert lengths.is_cut_short(video)
-
-
 def test_the_title_has_the_sources_default_sound(tmp_path):
     other = (word.replace("4,4.3", "2,2.3") for word in BEEP)
     tracks = "-map", "0", "-map", "1", "-map", "2", "-disposition:a:0", "0", "-disposition:a:1", "default"
@@ -171,14 +164,14 @@ def test_a_whole_film_that_is_padded_with_zeros_makes_a_title(tmp_path, name):
 
 
 @pytest.mark.parametrize(("rate", "picture_s"), [(10, 1), (0.5, 6)], ids=["a short picture", "slides"])
-def test_so_does_one_whose_uncompressed_sound_ends_in_silence(tmp_path, rate, picture_s):
+def test_a_film_whose_uncompressed_sound_ends_in_silence_makes_a_title(tmp_path, rate, picture_s):
     sources = f"-f lavfi -i testsrc2=s=160x90:r={rate}:d={picture_s} -f lavfi -i sine=d=3 -af apad=whole_dur=6"
     ffmpeg.run([*sources.split(), "-c:a", "pcm_s16le", "-movflags", "faststart", str(tmp_path / "film.mov")])
     assert read_title(pack(tmp_path / "film.mov")).tracks
 
 
 @pytest.mark.parametrize("codec", ["mjpeg", "prores", "libx264"])
-def test_but_a_half_copied_one_does_not(tmp_path, codec):
+def test_a_half_copied_film_with_uncompressed_sound_makes_no_title(tmp_path, codec):
     sources = f"-f lavfi -i testsrc2=s=160x90:d=8 -f lavfi -i sine=d=8 -c:v {codec} -c:a pcm_s16le -movflags faststart"
     ffmpeg.run([*sources.split(), str(video := tmp_path / "film.mov")])
     content = video.read_bytes()
@@ -197,9 +190,6 @@ def test_both_tracks_last_to_the_films_end_although_one_ends_early(tmp_path, pic
     assert lengths_s == pytest.approx([12, 12], abs=0.5)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="see journal/bugs/a-film-that-was-half-zeros-became-a-title.md"
-)
 def test_an_avi_with_a_hole_in_the_middle_makes_no_title(tmp_path):
     test_a_half_copied_film_makes_no_title_although_its_file_has_its_full_size(tmp_path, "film.avi", 0.8)
 
@@ -208,52 +198,11 @@ def test_a_transport_stream_whose_second_half_is_zeros_makes_no_title(tmp_path):
     test_a_half_copied_film_makes_no_title_although_its_file_has_its_full_size(tmp_path, "film.ts", 1)
 
 
-PACKETS = {188: b"G" + b"p" * 187, 192: b"timeG" + b"p" * 187, 204: b"G" + b"p" * 203}
-
-
-@pytest.mark.parametrize("packet_bytes", PACKETS)
-@pytest.mark.parametrize("copied_bytes", [4096, 2**20, 188 * 192 * 51, 3_000_001])
-def test_so_it_is_with_packets_of_any_size_wherever_the_copy_has_stopped(tmp_path, packet_bytes, copied_bytes):
-    content = PACKETS[packet_bytes] * 20_011
-    (video := tmp_path / "film.ts").write_bytes(content[:copied_bytes].ljust(len(content), b"\0"))
-    assert lengths.is_cut_short(video)
-
-
-@pytest.mark.parametrize("packet_bytes", PACKETS)
-@pytest.mark.parametrize("lacks_bytes", [0, 100], ids=["whole packets", "a partial last packet"])
-@pytest.mark.parametrize("packets", [30, 1025, 6001])
-def test_a_recording_whose_last_block_is_padded_is_not_cut_short(tmp_path, packet_bytes, lacks_bytes, packets):
-    content = (PACKETS[packet_bytes] * packets)[: packets * packet_bytes - lacks_bytes]
-    of_packets = (count * packet_bytes for count in (1, 7, 32, 2**16 // packet_bytes, 1000, 1024, 5000, 7168))
-    for block_bytes in (1, 512, 2**16, 10**6, 2**20, 2**22, *of_packets):
-        (video := tmp_path / "film.ts").write_bytes(content + bytes(-len(content) % block_bytes))
-        assert not lengths.is_cut_short(video), block_bytes
-
-
-def test_nor_is_a_long_one_whose_blocks_are_large_and_not_round(tmp_path):
-    content = PACKETS[188] * (10 * 5577 + 1)
-    (video := tmp_path / "film.ts").write_bytes(content + bytes(5576 * 188))
-    assert not lengths.is_cut_short(video)
-
-
-@pytest.mark.parametrize("packets", [2**18 // 188, 2**20 // 188, 2**21 // 188])
-def test_nor_is_a_short_one_whose_blocks_are_the_packets_that_fit_a_buffer(tmp_path, packets):
-    (video := tmp_path / "film.ts").write_bytes(PACKETS[188] * (3 * packets + 1) + bytes(188 * (packets - 1)))
-    assert not lengths.is_cut_short(video)
-
-
 @pytest.mark.parametrize("name", ["film.ts", "film.m2ts"])
-def test_a_padded_recording_makes_a_title(tmp_path, name):
+def test_a_recording_whose_last_block_is_padded_makes_a_title(tmp_path, name):
     ffmpeg.run([*FLASH, *BEEP, *CODECS, str(video := tmp_path / name)])
-    video.write_bytes(video.read_bytes().ljust(188 * 192 * 8, b"\0"))
+    video.write_bytes(video.read_bytes() + bytes(188 * 32))
     assert flash_and_beep(pack(video)) == pytest.approx((4, 4), abs=0.15)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="see journal/bugs/a-film-that-was-half-zeros-became-a-title.md"
-)
-def test_a_transport_stream_that_is_cut_to_half_its_size_makes_no_title(tmp_path):
-    test_a_half_copied_film_makes_no_title(tmp_path, "film.ts")
 
 
 def test_the_last_slide_of_a_talk_is_held_for_as_long_as_the_sound_lasts(tmp_path):
@@ -265,14 +214,19 @@ def test_the_last_slide_of_a_talk_is_held_for_as_long_as_the_sound_lasts(tmp_pat
     assert lengths_s == pytest.approx([12, 12], abs=0.5)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/the-packager-misreads-a-length.md")
 def test_a_tag_is_not_taken_for_the_films_length(tmp_path):
     tag = "comment=Duration: 00:00:01.00"
     ffmpeg.run(["-f", "lavfi", "-i", "testsrc2=s=64x36:d=3", "-metadata", tag, str(video := tmp_path / "film.mp4")])
-    assert ffmpeg.probe(video).duration_s == pytest.approx(3)
+    assert probe(video).duration_s == pytest.approx(3)
 
 
-@pytest.mark.xfail(strict=True, raises=VideoError, reason="see journal/bugs/the-packager-misreads-a-length.md")
 def test_a_webm_that_states_no_length_is_read(tmp_path):
     ffmpeg.run(["-f", "lavfi", "-i", "testsrc2=s=64x36:d=1", "-live", "1", str(video := tmp_path / "film.webm")])
-    assert ffmpeg.probe(video).duration_s == pytest.approx(1, abs=0.1)
+    assert probe(video).duration_s == pytest.approx(1, abs=0.1)
+
+
+def test_a_transport_stream_that_is_cut_short_is_the_same_file_as_a_shorter_recording(tmp_path):
+    """So no packager can refuse the one and accept the other."""
+    for length_s in 4, 8:
+        ffmpeg.run([*FLASH, "-t", str(length_s), "-c:v", "mpeg2video", str(tmp_path / f"{length_s}.ts")])
+    assert (tmp_path / "8.ts").read_bytes().startswith((tmp_path / "4.ts").read_bytes())

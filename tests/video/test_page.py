@@ -13,6 +13,7 @@ from airfare_lab.harness.browser import SHAKA
 from airfare_video.origin.app import PAGE_FILES
 from airfare_video.packager import ffmpeg
 from airfare_video.packager.encode import Encoder
+from airfare_video.packager.probe import probe
 from airfare_video.viewers.chooser import Chooser
 from tests.video.home import Home, in_a_loop, origin, root, until
 from tests.video.layouts import HEIGHTS, LAYOUTS
@@ -35,7 +36,7 @@ def television(tmp_path):
     if not shutil.which("chromium") or not PAGE_FILES["/hls.js"].exists():
         pytest.skip("there is no chromium, or no hls.js: `make browser player` installs them")
     ffmpeg.run(["-f", "lavfi", "-i", "testsrc2=s=160x90", "-t", "4", str(tmp_path / "video.mp4")])
-    encoder = Encoder(ffmpeg.probe(tmp_path / "video.mp4"), 1, "veryfast")
+    encoder = Encoder(probe(tmp_path / "video.mp4"), 1, "veryfast")
     encoder.make_title(tmp_path / "television/Harvest fair", lambda step, share: None, {500: 90})
     return tmp_path / "television"
 

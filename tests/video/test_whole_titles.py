@@ -14,6 +14,7 @@ import pytest
 from airfare_video.errors import VideoError
 from airfare_video.packager import ffmpeg
 from airfare_video.packager.encode import Encoder
+from airfare_video.packager.probe import probe
 from airfare_video.sources.folder import Folder
 
 SECONDS = 400
@@ -21,11 +22,12 @@ MAKE_TITLE = """
 import signal, sys
 from pathlib import Path
 from airfare_video.packager import ffmpeg
+from airfare_video.packager.probe import probe
 from airfare_video.packager.encode import Encoder
 signal.signal(signal.SIGINT, signal.default_int_handler)
 command = ffmpeg.command  # Packing is slowed down to 100 s, so that it cannot end before it is interrupted.
 ffmpeg.command = lambda *words: command(*("-readrate", "4") * ("dash" in words), *words)
-Encoder(ffmpeg.probe(Path(sys.argv[1])), 2, "veryfast").make_title(Path(sys.argv[2]), lambda *_: None, {500: 90})
+Encoder(probe(Path(sys.argv[1])), 2, "veryfast").make_title(Path(sys.argv[2]), lambda *_: None, {500: 90})
 """
 
 
@@ -77,7 +79,7 @@ def test_a_disk_that_is_full_for_a_moment_does_not_give_a_title_with_empty_segme
     done, filling = threading.Event(), threading.Thread(target=fill_for_a_moment)
     filling.start()
     try:
-        Encoder(ffmpeg.probe(film), 2, "veryfast").make_title(small_disk / "film", lambda *_: None, {500: 90})
+        Encoder(probe(film), 2, "veryfast").make_title(small_disk / "film", lambda *_: None, {500: 90})
     except (VideoError, OSError):
         assert asyncio.run(Folder(small_disk).listed()) == []
     else:
