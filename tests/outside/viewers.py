@@ -21,8 +21,8 @@ PLAYLISTS = {
     "/videos/long.m3u8": HEAD + (b"#EXTINF:2,\n%b.ts\n" % (b"a" * 60)) * 40_000 + b"#EXT-X-ENDLIST\n",
 }
 ESCAPES = ["/notes.txt#.ts", "/notes.txt;.ts", "/%2e%2e/a.ts", "/.%09./admin/a.ts"]
-ESCAPES += [f"/a.ts?airfare-{key}=/.%09./admin/reboot%23.m3u8" for key in ("title", "key-of")]
-PIECES = ["/", ".", "..", "#", "?", ";", "\\", "%", "a", "notes.txt", ".ts", ".m3u8", "?airfare-key-of=/"]
+ESCAPES += [f"/a.ts?airfare-{key}=/.%09./admin/reboot%23.m3u8" for key in ("title", "key")]
+PIECES = ["/", ".", "..", "#", "?", ";", "\\", "%", "a", "notes.txt", ".ts", ".m3u8", "?airfare-key=/"]
 PIECES += ["%2e", "%2f", "%23", "%3f", "%3b", "%09", "%0a", "%00", "%20", "%5c", "%252e", "%2523", "%c0%ae"]
 PROMPT_S = 1
 MOST_GROWTH_MB = 150

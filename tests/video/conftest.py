@@ -14,6 +14,11 @@ def patient_senders(monkeypatch):
     monkeypatch.setattr("airfare_video.viewers.booking.CHECK_RELAY_S", 60)
 
 
+@pytest.fixture(autouse=True)
+def state_folder(tmp_path_factory, monkeypatch):
+    monkeypatch.setenv("STATE_DIRECTORY", str(tmp_path_factory.getbasetemp()))
+
+
 @pytest.fixture
 def title(tmp_path: Path) -> Path:
     folder = write_title(tmp_path / "title")

@@ -10,6 +10,8 @@ from pathlib import Path
 import msgspec
 from aiohttp import ClientSession, web
 from aiohttp.test_utils import TestServer
+from msgspec import UNSET
+from yarl import URL
 
 from airfare.client import Client
 from airfare.model.following import Bulletin, Order
@@ -36,6 +38,8 @@ class Home:
         self.fails_stops = False
         self.failed_stops = 0
         self.caps: list[float | None] = []
+        self.cap_of: dict[str, float | None] = {}
+        self.dead_end = UNSET
         self.starts: dict[str, dict] = {}
         self.grants: dict[str, Grant] = {}
         self._counter = itertools.count()
@@ -44,6 +48,7 @@ class Home:
         self.app.add_routes([web.put(stream, self._start), web.delete(stream, self._stop)])
         self.app.add_routes([web.get("/v1/grants", self._follow), web.get("/v1/status", self._status)])
         self.app.add_routes([web.put(f"{stream}/cap", self._cap), web.get("/v1/streams", self._list)])
+        self.app.add_routes([web.get(stream, self._show)])
 
     def grant(self, state: State, kbps: float = 0, cause: Cause | None = None) -> None:
         for name in self.grants:
@@ -65,7 +70,7 @@ class Home:
             self.busy_answers -= 1
             return _reply(BUSY, 503)
         if self.kbps is None:
-            return _reply(Reply(Result.REFUSED, cause=Cause(self.refusal, "a", "b")), 409)
+            return _reply(Reply(Result.REFUSED, cause=Cause(self.refusal, "a", "b", dead_end=self.dead_end)), 409)
         return _reply(Reply(Result.OK, self._set(name, State.ACTIVE, self.kbps)))
 
     async def _stop(self, request: web.Request) -> web.Response:
@@ -77,16 +82,21 @@ class Home:
             return _reply(Reply(Result.UNKNOWN), 404)
         return _reply(Reply(Result.OK, self._set(name, State.STOPPED)))
 
+    def _session(self, name: str) -> dict:
+        stream, cap = self.starts[name] | {"name": name}, self.cap_of.get(name)
+        return {"stream": stream, "cap": cap, "grant": self.grants[name], "followed": name in self.followed}
+
     async def _list(self, request: web.Request) -> web.Response:
-        streams = {name: start | {"name": name} for name, start in self.starts.items()}
-        listed = [
-            {"stream": streams[name], "cap": None, "grant": grant, "followed": name in self.followed}
-            for name, grant in self.grants.items()
-        ]
-        return web.Response(body=msgspec.json.encode(listed))
+        return web.Response(body=msgspec.json.encode([self._session(name) for name in self.grants]))
+
+    async def _show(self, request: web.Request) -> web.Response:
+        if (name := request.match_info["name"]) not in self.grants:
+            return _reply(Reply(Result.UNKNOWN), 404)
+        return web.Response(body=msgspec.json.encode(self._session(name)))
 
     async def _cap(self, request: web.Request) -> web.Response:
         self.caps.append((await request.json())["kbps"])
+        self.cap_of[request.match_info["name"]] = self.caps[-1]
         return _reply(Reply(Result.OK, self.grants[request.match_info["name"]]))
 
     async def _status(self, request: web.Request) -> web.Response:
@@ -152,6 +162,18 @@ def root(player: ClientSession) -> str:
 async def fetch(player: ClientSession, url: str, **options) -> bytes:
     async with player.get(url, raise_for_status=True, **options) as response:
         return await response.read()
+
+
+async def links(player: ClientSession, url: str | URL, **options) -> list[URL]:
+    """The variants or the segments of a playlist, as a player resolves them."""
+    async with player.get(url, raise_for_status=True, **options) as response:
+        lines = (await response.text()).splitlines()
+    return [response.url.join(URL(line, encoded=True)) for line in lines if not line.startswith("#")]
+
+
+async def segments_of(player: ClientSession, url: str, **options) -> list[URL]:
+    """Opens a title in HLS, and gives the segments of its first variant."""
+    return await links(player, (await links(player, url, **options))[0], **options)
 
 
 async def until_told(player: ClientSession, header: str, value: str, url: str = "/manifest.mpd") -> None:

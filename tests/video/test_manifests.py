@@ -83,23 +83,19 @@ def test_a_live_manifest_is_given_the_origins_clock_a_safe_delay_and_a_short_fir
 def test_editing_a_playlist_of_spaces_takes_no_more_work_than_its_length_explains(filling):
     text = f"#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\n{filling * 100}".encode()
     began = time.process_time()
-    hls.edit(text, str, str)
+    hls.edit(text, lambda url, _: url, str)
     assert time.process_time() - began < 5  # It takes some milliseconds, and took minutes when patterns backtracked.
 
 
 @pytest.mark.parametrize("uri", [',URI="eng.m3u8"', ""], ids=["apart", "muxed"])
-def test_the_sources_default_language_stays_the_default(uri):
-    text = f"""#EXTM3U
+def test_a_playlist_with_one_variant_keeps_the_sources_languages(uri):
+    sounds = f"""#EXTM3U
 #EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="Deutsch",LANGUAGE="deu",URI="deu.m3u8"
 #EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="English",LANGUAGE="eng",DEFAULT=YES{uri}
-#EXT-X-STREAM-INF:BANDWIDTH=400000,AUDIO="a"
-low.m3u8
 """
-    title = hls.read("/master.m3u8", text.encode(), str)
-    sounds = {sound.playlist: sound for sound in title.sounds}
-    written = hls.write_multivariant({}, sounds, [lambda ref: ref[1:]], title.muxed_language).decode().splitlines()
-    assert written[-2].endswith(f'LANGUAGE="eng",DEFAULT=YES,AUTOSELECT=YES{uri}')
-    assert written[-1].endswith('LANGUAGE="deu",DEFAULT=NO,AUTOSELECT=YES,URI="deu.m3u8"')
+    variants = '#EXT-X-STREAM-INF:BANDWIDTH=4,AUDIO="a"\nlow.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=9,AUDIO="b"\nhigh.m3u8\n'
+    written = hls.with_one_variant((sounds + variants).encode(), "auto.m3u8", has_subtitles=True).decode()
+    assert written == sounds + '#EXT-X-STREAM-INF:BANDWIDTH=9,AUDIO="a"\nauto.m3u8\n'
 
 
 def test_the_main_sound_of_a_dash_title_is_the_default():
@@ -124,7 +120,7 @@ SWITCHES_TO_1 = f'<SupplementalProperty schemeIdUri="{dash.SWITCHING}" value="1"
         ([("", [400, 800]), ("", [100])], [400, 800]),
         ([('<Role value="sign"/>', [100]), ('<Role value="main"/>', [400])], [400]),
         ([('<Viewpoint value="stage"/>', [400]), ('<Viewpoint value="crowd"/>', [300])], [400]),
-        ([("", [800]), ("", [400])], [400, 800]),
+        ([("", [800]), ("", [400])], [800]),
         ([(SWITCHES_TO_1, [400, 800]), ("", [1600, 3200]), ("", [100])], [400, 800, 1600, 3200]),
     ],
     ids=["trick play", "trick play beside one", "no roles", "a signer", "two cameras", "a set each", "switchable"],
@@ -135,11 +131,11 @@ def test_only_the_main_picture_of_a_dash_title_gives_its_renditions(sets, rendit
         listed = "".join(f'<Representation bandwidth="{1000 * kbps - 1}"/>' for kbps in rates)
         text += f'<AdaptationSet id="{number}" contentType="video">{about}{listed}</AdaptationSet>'
     title = dash.read("/manifest.mpd", f"<MPD><Period>{text}</Period></MPD>".encode())
-    assert list(title.media_kbps) == renditions
+    assert [rendition.kbps for rendition in title.renditions] == renditions
     assert len(title.tracks) == sum(len(rates) for _, rates in sets)
 
 
-def test_the_ladder_carries_a_better_picture_in_another_set_that_a_player_may_pick():
+def test_the_ladder_carries_every_set_that_a_player_may_pick():
     sets = "".join(
         '<AdaptationSet contentType="video">'
         + "".join(f'<Representation bandwidth="{1000 * kbps - 1}"/>' for kbps in rates)
@@ -147,7 +143,7 @@ def test_the_ladder_carries_a_better_picture_in_another_set_that_a_player_may_pi
         for rates in ([400, 800], [100], [2400])
     )
     title = dash.read("/manifest.mpd", f"<MPD><Period>{sets}</Period></MPD>".encode())
-    assert [kbps for kbps, _ in title.ladder] == [500, 1000, 3000]
+    assert [kbps for kbps, _ in title.ladder] == [150, 500, 1000, 3000]
 
 
 SD, HD = {180: 200, 360: 500}, {720: 2500, 1080: 4000}  # kbps by height
@@ -159,7 +155,8 @@ def renditions_of(sets):
     for about, codec, rates in sets:
         listed = "".join(f'<Representation height="{h}" bandwidth="{1000 * kbps - 1}"/>' for h, kbps in rates.items())
         text += f'<AdaptationSet contentType="video" codecs="{codec}">{about}{listed}</AdaptationSet>'
-    return list(dash.read("/manifest.mpd", f"<MPD><Period>{text}</Period></MPD>".encode()).media_kbps)
+    title = dash.read("/manifest.mpd", f"<MPD><Period>{text}</Period></MPD>".encode())
+    return [rendition.kbps for rendition in title.renditions], list(title.media_kbps)
 
 
 @pytest.mark.parametrize(
@@ -171,37 +168,16 @@ def renditions_of(sets):
         ([("", "avc1", SD), ("", "avc1", HD)], [200, 500]),
         ([("", "avc1", HD), ("", "avc1", SD)], [2500, 4000]),
         ([("", "avc1", {720: 2500}), ("", "avc1", SD)], [2500]),
+        ([("", "avc1", {360: 500}), ("", "avc1", {720: 2500})], [500]),
+        ([("", "avc1", SD), ("", "hvc1", {180: 150, 360: 600})], [200, 500]),
+        ([("", "hvc1", HD), ("", "avc1", SD)], [2500, 4000]),
     ],
-    ids=["signer first", "two cameras", "an inset", "larger", "smaller", "one in HD"],
+    ids=["signer first", "two cameras", "an inset", "larger", "smaller", "one in HD", "one each", "HEVC", "HEVC first"],
 )
 def test_a_second_camera_with_no_label_gives_no_renditions(sets, renditions):
-    assert renditions_of(sets) == renditions
+    assert renditions_of(sets)[0] == renditions
 
 
-@pytest.mark.parametrize(
-    ("sets", "renditions"),
-    [
-        ([("", "hvc1", HD), ("", "avc1", {720: 3000, 1080: 5000})], [3000, 4000, 5000]),
-        ([("", "hvc1", {720: 2500}), ("", "avc1", SD)], [200, 500, 2500]),
-        ([("", "hvc1", {720: 2500}), ("", "avc1", {720: 2400})], [2400, 2500]),
-        ([("", "avc1", HD), ("", "hvc1", SD)], [200, 500, 2500, 4000]),
-        ([("", "avc1", SD), ("", "hvc1", {144: 100, 360: 400})], [200, 400, 500]),
-        ([("", "hvc1", HD), ("", "avc1", {180: 200, 720: 3000})], [200, 2500, 3000, 4000]),
-        ([("", "avc1", SD), ("", "hvc1", {180: 150, 360: 400})], [200, 400, 500]),
-    ],
-)
-def test_a_player_is_offered_another_codec_and_the_lowest_rendition_is_the_smallest_picture_or_else_h264(
-    sets, renditions
-):
-    assert renditions_of(sets) == renditions
-
-
-CANNOT_BE_TOLD = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="see journal/bugs/a-second-camera-with-no-label.md"
-)
-
-
-@CANNOT_BE_TOLD
 @pytest.mark.parametrize(
     ("sets", "renditions"),
     [
@@ -213,19 +189,5 @@ CANNOT_BE_TOLD = pytest.mark.xfail(
     ],
     ids=["SD first", "HD first", "HD is main", "one in HD", "one small picture"],
 )
-def test_sets_that_split_one_picture_by_size_or_codec_all_give_renditions(sets, renditions):
-    assert renditions_of(sets) == renditions
-
-
-@CANNOT_BE_TOLD
-@pytest.mark.parametrize(
-    ("sets", "renditions"),
-    [
-        ([("", "avc1", {360: 500}), ("", "avc1", {720: 2500})], [500]),
-        ([("", "avc1", SD), ("", "hvc1", {180: 150, 360: 600})], [200, 500]),
-        ([("", "hvc1", HD), ("", "avc1", SD)], [2500, 4000]),
-    ],
-    ids=["one rendition each", "another codec", "smaller in another codec"],
-)
-def test_nor_does_a_second_camera_that_is_packed_just_as_renditions_usually_are(sets, renditions):
-    assert renditions_of(sets) == renditions
+def test_a_player_can_be_granted_any_rate_of_sets_that_split_one_picture_by_size(sets, renditions):
+    assert renditions_of(sets)[1] == renditions

@@ -44,7 +44,6 @@ async def test_the_segments_beside_one_late_key_frame_come_from_the_lowest_rendi
         assert await frames(f"{root(player)}/master.auto.m3u8") == higher[:100] + lowest[100:140] + higher[140:]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/nominal-durations-hid-other-cuts.md")
 @in_a_loop
 async def test_a_live_channel_with_no_timeline_gets_501_if_its_renditions_are_cut_differently(tmp_path):
     pack(tmp_path, "-use_timeline 0", "0,3,6,9,12,15", EVERY_2_S)

@@ -188,12 +188,13 @@ async def test_the_lone_viewer_of_a_very_long_live_window_stays_within_its_proce
         listed = "".join(f"#EXTINF:2,\n{number}.ts\n" for number in range(count))
         for name in ("low", "high"):
             (tmp_path / f"{name}.m3u8").write_text(f"#EXTM3U\n#EXT-X-TARGETDURATION:2\n{listed}")
-        (tmp_path / f"{count - 1}.ts").write_text("the newest")
+        (tmp_path / f"{count - 2}.ts").write_text("the newest")
         charges_s.clear()
-        await fetch(player, f"/master.m3u8.track-auto-{count - 1}.ts")
+        await fetch(player, f"/{count - 2}.ts?airfare-auto=ann,master.m3u8")
 
     charges_s = []
     monkeypatch.setattr(Budget, "charge", lambda _, amount: charges_s.append(amount))
+    monkeypatch.setattr("airfare_video.viewers.chooser.STEADY_SEGMENTS", 0)
     (tmp_path / "master.m3u8").write_text(MASTER)
     async with origin(tmp_path, Home(), terms=Terms(idle_s=600)) as player:
         await watch(86_400)
@@ -246,7 +247,7 @@ async def test_a_small_manifest_cannot_fill_the_memory_with_long_names(title):
     (title / "manifest.mpd").write_text(text)
     async with origin(title, Home()) as player:
         tracemalloc.start()
-        await player.head("/manifest.mpd.track-auto-1.m4s")
+        await player.head("/manifest.mpd.track-auto.m3u8")
         _, peak_bytes = tracemalloc.get_traced_memory()
         tracemalloc.stop()
     assert peak_bytes < 100_000_000

@@ -1,16 +1,17 @@
 """In an open GOP, a segment's first frames refer to the segment before, so no other rendition may follow that."""
 
 import asyncio
-import re
+import itertools
 from dataclasses import replace
 
 import pytest
 from aiohttp import web
 
 from airfare_video.viewers.chooser import Chooser
-from tests.video.home import Home, fetch, in_a_loop, origin, root, server
+from tests.video.home import Home, fetch, in_a_loop, links, origin, root, server
 from tests.video.layouts import CODECS, HEIGHTS, LAYOUTS, encoded
-from tests.video.test_layouts import frames, live_manifests, serving
+from tests.video.test_layouts import frames, serving
+from tests.video.test_steering import live_manifests
 
 OPEN = {
     "hevc": CODECS["hevc"].replace("open-gop=0:", ""),  # as x265 does by default
@@ -58,82 +59,15 @@ async def test_a_live_channel_with_open_gops_is_left_to_the_player(tmp_path, mon
             assert answer.status == 501 and "open GOPs" in await answer.text()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/open-gops-were-garbled.md")
-@in_a_loop
-async def test_a_title_whose_gops_are_open_only_later_is_left_to_the_player_too(tmp_path, monkeypatch):
-    monkeypatch.setitem(CODECS, "h264", f"{OPEN['h264']} -force_key_frames 1 -forced-idr 1")
-    LAYOUTS["ffmpeg HLS, fMP4"].pack(tmp_path, tmp_path / "film")
-    async with serving(tmp_path, proxied=True) as player:
-        assert (await player.get("/film/master.auto.m3u8")).status == 501
-
-
-async def tracks_for_ffmpeg(folder, *texts):
-    """Each manifest is asked of an origin that has just started."""
-    tracks = []
-    for text in texts:
-        (folder / "film/master.mpd").write_text(text)
-        async with serving(folder, proxied=True) as player:
-            tracks.append((await fetch(player, "/film/master.mpd", headers={"User-Agent": "Lavf"})).count(b" height="))
-    return tracks
-
-
-@pytest.mark.parametrize("obstacle", ["open GOPs", "WebM", "encryption"])
-@in_a_loop
-async def test_ffmpeg_always_has_all_tracks_of_a_channel_whose_encoding_leaves_no_choice(
-    tmp_path, monkeypatch, obstacle
-):
-    if obstacle == "open GOPs":
-        monkeypatch.setitem(CODECS, "h264", OPEN["h264"])
-    LAYOUTS["ffmpeg DASH, timeline"].pack(tmp_path, film := tmp_path / "film")
-    edits = {
-        "WebM": ("video/mp4", "video/webm"),
-        "encryption": ("</AdaptationSet>", "<ContentProtection/></AdaptationSet>"),
-    }
-    texts = (text.replace(*edits.get(obstacle, ("", ""))) for text in live_manifests(film).values())
-    assert await tracks_for_ffmpeg(tmp_path, *texts) == [len(HEIGHTS)] * 2
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="see journal/bugs/live-channels-stayed-at-their-lowest.md"
-)
-@in_a_loop
-async def test_ffmpeg_keeps_its_number_of_tracks_after_a_restart_although_the_gops_could_not_be_read(
-    tmp_path, monkeypatch
-):
-    monkeypatch.setitem(CODECS, "h264", OPEN["h264"])
-    LAYOUTS["ffmpeg DASH, timeline"].pack(tmp_path, film := tmp_path / "film")
-    text = live_manifests(film)["even"]
-    before, after = await tracks_for_ffmpeg(tmp_path, text.replace('media="', 'media="not-yet-'), text)
-    assert before == after
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="see journal/bugs/live-channels-stayed-at-their-lowest.md"
-)
-@in_a_loop
-async def test_ffmpeg_has_all_tracks_of_a_channel_whose_renditions_are_never_cut_alike(tmp_path):
-    LAYOUTS["ffmpeg DASH, timeline"].pack(tmp_path, film := tmp_path / "film")
-    text = re.sub("<S .*?/>", '<S t="0" d="99999" r="2"/>', live_manifests(film)["even"], count=1)
-    assert await tracks_for_ffmpeg(tmp_path, text) == [len(HEIGHTS)]
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="see journal/bugs/live-channels-stayed-at-their-lowest.md"
-)
-@in_a_loop
-async def test_ffmpeg_is_not_left_to_take_the_largest_picture_of_a_channel_with_open_gops(tmp_path, monkeypatch):
-    monkeypatch.setitem(CODECS, "h264", OPEN["h264"])
-    LAYOUTS["ffmpeg DASH, timeline"].pack(tmp_path, film := tmp_path / "film")
-    assert await tracks_for_ffmpeg(tmp_path, live_manifests(film)["even"]) == [1]
-
-
 @in_a_loop
 async def test_a_village_leaves_a_channel_with_open_gops_to_the_player(tmp_path, monkeypatch):
     monkeypatch.setitem(CODECS, "h264", OPEN["h264"])
     LAYOUTS["ffmpeg DASH, timeline"].pack(tmp_path, film := tmp_path / "film")
     (film / "master.mpd").write_text(live_manifests(film)["even"])
     async with origin(film, Home()) as town, origin(root(town), Home(), village_cache_bytes=32_000_000) as villager:
-        assert (await fetch(villager, "/master.mpd")).count(b" height=") == len(HEIGHTS)
+        assert (await fetch(villager, "/master.mpd", headers={"User-Agent": "Mozilla"})).count(b" height=") == len(
+            HEIGHTS
+        )
 
 
 @in_a_loop
@@ -148,3 +82,27 @@ async def test_a_slow_server_is_asked_for_two_renditions_at_once(tmp_path):
     LAYOUTS["ffmpeg DASH, timeline"].pack(tmp_path, tmp_path / "film")
     async with server(answer) as url, origin(url, Home()) as player:
         assert (await fetch(player, "/master.mpd", headers={"User-Agent": "VLC"})).count(b" height=") == 1
+
+
+@pytest.mark.parametrize("layout", ["ffmpeg HLS, fMP4", "ffmpeg HLS, MPEG-TS"])
+@in_a_loop
+async def test_no_frame_is_garbled_in_a_title_whose_gops_are_open_only_later(tmp_path, monkeypatch, layout):
+    choices = itertools.cycle([2, 1])
+    monkeypatch.setattr(Chooser, "choose", lambda self, most: next(choices))
+    monkeypatch.setitem(CODECS, "h264", f"{OPEN['h264']} -force_key_frames 1,2 -forced-idr 1")
+    LAYOUTS[layout].pack(tmp_path, tmp_path / "film")
+    low, middle, high = [await frames(encoded(tmp_path, "h264", index)) for index in range(3)]
+    async with serving(tmp_path, proxied=True) as player:
+        assert await frames(f"{root(player)}/film/master.auto.m3u8") == high[:10] + middle[10:20] + low[20:]
+
+
+@in_a_loop
+async def test_ffmpeg_is_given_every_rendition_of_a_live_channel_with_open_gops_and_the_status_says_why(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setitem(CODECS, "h264", OPEN["h264"])
+    LAYOUTS["ffmpeg DASH, timeline"].pack(tmp_path, film := tmp_path / "film")
+    (film / "master.mpd").write_text(live_manifests(film)["even"])
+    async with serving(tmp_path, proxied=True) as player:
+        assert len(await links(player, "/film/master.mpd", headers={"User-Agent": "Lavf"})) == len(HEIGHTS)
+        assert "open GOPs" in (await (await player.get("/film/master.mpd?airfare-status")).json())["not_steered"]

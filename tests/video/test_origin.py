@@ -1,4 +1,5 @@
 import asyncio
+import re
 import socket
 import time
 from ipaddress import ip_network
@@ -11,7 +12,8 @@ from yarl import URL
 
 from airfare.client import Client
 from airfare.model.stream import State
-from airfare_video.origin import playback
+from airfare_video.manifests.title import Part
+from airfare_video.origin import players, segments
 from airfare_video.origin.app import Origin, Settings
 from airfare_video.origin.asking import Places
 from airfare_video.origin.main import serve
@@ -20,8 +22,8 @@ from airfare_video.sources.folder import Folder
 from airfare_video.tasks import beside
 from airfare_video.viewers.booking import Terms
 from airfare_video.viewers.chooser import Chooser
-from tests.video.home import Home, fetch, in_a_loop, origin, root, server, until, until_told
-from tests.video.titles import OF_TITLE, box, init, segment
+from tests.video.home import Home, fetch, in_a_loop, links, origin, root, segments_of, server, until, until_told
+from tests.video.titles import auto, box, init, replace_text, segment
 
 ANN = {"CMCD": 'br=340,cid="a,sid=\\"not this\\"",sid="ann",su'}
 PLAYBIN = {"User-Agent": "GStreamer souphttpsrc 1.22.0 libsoup/3.2.3", "icy-metadata": "1"}
@@ -126,8 +128,8 @@ async def test_a_dash_title_is_also_served_as_hls_from_the_same_segments_lowest_
         assert variants[0].endswith('=389000,RESOLUTION=480x270,CODECS="avc1.64001f,mp4a.40.2",AUDIO="sound"')
         playlist = (await fetch(player, f"/{lines[-1]}")).decode()
     assert len(variants) == 3
-    assert '#EXT-X-MAP:URI="init-high.m4s"\n#EXTINF:2.00000,\nhigh-01.m4s\n' in playlist
-    assert playlist.endswith("#EXTINF:0.50000,\nhigh-09.m4s\n#EXT-X-ENDLIST\n")
+    assert '#EXT-X-MAP:URI="init-high.m4s"\n#EXTINF:2.0,\nhigh-01.m4s\n' in playlist
+    assert playlist.endswith("#EXTINF:0.5,\nhigh-09.m4s\n#EXT-X-ENDLIST\n")
 
 
 @in_a_loop
@@ -144,7 +146,7 @@ async def test_the_origin_chooses_each_segments_rendition_from_the_grant_if_it_c
         (title / "init-middle.m4s").write_bytes(init("middle", b"vp09"))
         await asyncio.sleep(2 * catalogue.FRESH_S)
         assert await fetch(player, urls[2]) == segment("low", 3)
-        assert (await player.get("/manifest.mpd.track-auto-10.m4s")).status == 404
+        assert (await player.get(auto(10))).status == 404
 
 
 @in_a_loop
@@ -152,12 +154,10 @@ async def test_a_player_that_does_not_adapt_gets_one_track_in_the_rendition_that
     monkeypatch.setattr("airfare_video.viewers.chooser.STEADY_SEGMENTS", 0)
     async with origin(title, home := Home()) as player:
         home.kbps, vlc = 1000, {"User-Agent": "VLC/3.0.21 LibVLC/3.0.21"}
-        assert await fetch(player, f"/high-02.m4s{OF_TITLE}", headers=vlc) == segment("middle", 2)
-        assert (
-            await fetch(player, f"/high-02.m4s{OF_TITLE}", headers=vlc | {"Range": "bytes=9-"})
-            == segment("middle", 2)[9:]
-        )
-        assert await fetch(player, f"/low-03.m4s{OF_TITLE}", headers=vlc) == segment("middle", 3)
+        second = (await segments_of(player, "/manifest.m3u8", headers=vlc))[1]
+        assert await fetch(player, second, headers=vlc) == segment("middle", 2)
+        assert await fetch(player, second, headers=vlc | {"Range": "bytes=9-"}) == segment("middle", 2)[9:]
+        assert await fetch(player, auto(3), headers=vlc) == segment("middle", 3)
         assert (await fetch(player, "/manifest.mpd", headers=vlc)).count(b"height=") == 1
         assert (await fetch(player, "/manifest.m3u8", headers=vlc)).count(b"STREAM-INF") == 1
         assert await fetch(player, "/sound-03.m4s", headers=vlc) == segment("sound", 3)
@@ -168,19 +168,19 @@ async def test_a_player_that_does_not_adapt_gets_one_track_in_the_rendition_that
 @in_a_loop
 async def test_a_browser_that_only_seemed_far_away_is_not_left_with_its_one_lowest_track(title, monkeypatch):
     monkeypatch.setattr("airfare_video.viewers.chooser.STEADY_SEGMENTS", 0)
-    monkeypatch.setattr(playback, "FAR_S", -1)
+    monkeypatch.setattr(players, "FAR_S", -1)
     async with origin(title, home := Home()) as player:
         home.kbps, player.headers["User-Agent"] = 1000, "Mozilla/5.0 Chrome/140.0"
         given = await fetch(player, "/manifest.mpd")
-        assert given.count(b"height=") == 1 and f".m4s{OF_TITLE}".encode() in given
-        monkeypatch.setattr(playback, "FAR_S", 60)
+        assert given.count(b"height=") == 1 and b".m4s?airfare-auto=" in given
+        monkeypatch.setattr(players, "FAR_S", 60)
         assert (await fetch(player, "/manifest.mpd")).count(b"height=") == 3
-        assert await fetch(player, f"/low-03.m4s{OF_TITLE}") == segment("middle", 3)
+        assert await fetch(player, auto(3)) == segment("middle", 3)
 
 
 def test_after_an_outage_the_lowest_rendition_refills_the_buffer_however_often_the_player_asked_meanwhile():
     chooser = Chooser()
-    chooser.remember(1, 2)
+    chooser.begin(Part("/1.m4s"), 2)
     chooser.begin_again()
     assert [chooser.choose(most) for most in [0] * 9 + [2] * 7] == [0] * 15 + [2]
 
@@ -189,7 +189,7 @@ def test_after_an_outage_the_lowest_rendition_refills_the_buffer_however_often_t
 async def test_far_away_a_player_begins_with_twice_as_many_low_segments(title, monkeypatch):
     monkeypatch.setattr("airfare_video.viewers.chooser.SLOW_ROUND_TRIP_S", 0)
     async with origin(title, Home()) as player:
-        segments = [await fetch(player, f"/manifest.mpd.track-auto-{number}.m4s") for number in range(1, 8)]
+        segments = [await fetch(player, auto(number)) for number in range(1, 8)]
     assert segments == [*(segment("low", number) for number in range(1, 7)), segment("high", 7)]
 
 
@@ -204,10 +204,11 @@ async def test_a_title_whose_segments_the_origin_cannot_list_is_left_to_the_play
 
 @pytest.mark.parametrize("folder", ["title", "channel"])
 @in_a_loop
-async def test_gstreamer_is_sent_from_dash_to_the_server_chosen_url(title, channel, folder):
+async def test_gstreamer_is_sent_from_dash_to_hls_with_one_track(title, channel, folder):
     async with origin(title.parent, Home()) as player:
         response = await player.get(f"/to/mill/{folder}/manifest.mpd", headers=PLAYBIN)
-        assert response.url.path == f"/to/mill/{folder}/manifest.auto.m3u8" and response.ok
+        assert response.url.path == f"/to/mill/{folder}/manifest.mpd.m3u8"
+        assert (await response.read()).count(b"STREAM-INF") == 1
 
 
 @in_a_loop
@@ -217,7 +218,7 @@ async def test_gstreamer_skips_a_segment_that_timed_out_and_resets_its_parser_at
         assert (await fetch(player, picture, headers=PLAYBIN)).count(b"#EXT-X-DISCONTINUITY\n#EXTINF") == 9
         assert b"DISCONTINUITY" not in await fetch(player, sound, headers=PLAYBIN) + await fetch(player, picture)
 
-        first, second = "/manifest.mpd.track-auto-1.m4s", "/manifest.mpd.track-auto-2.m4s"
+        first, second, *_ = await segments_of(player, "/manifest.m3u8", headers=PLAYBIN)
         assert [await fetch(player, first, headers=PLAYBIN) for _ in range(2)] == [segment("low", 1)] * 2
         monkeypatch.setattr("airfare_video.viewers.chooser.TIMEOUT_S", 0)
         assert await fetch(player, first, headers=PLAYBIN | {"Range": "bytes=9-"}) == segment("low", 1)[9:]
@@ -231,8 +232,8 @@ async def test_a_gstreamer_that_opens_the_title_anew_skips_no_segment(title, mon
     monkeypatch.setattr("airfare_video.viewers.chooser.TIMEOUT_S", 0)
     async with origin(title, Home()) as player:
         for _ in range(2):
-            await fetch(player, "/manifest.mpd", headers=PLAYBIN)
-            assert await fetch(player, "/manifest.mpd.track-auto-1.m4s", headers=PLAYBIN) == segment("low", 1)
+            first, *_ = await segments_of(player, "/manifest.mpd", headers=PLAYBIN)
+            assert await fetch(player, first, headers=PLAYBIN) == segment("low", 1)
 
 
 @in_a_loop
@@ -250,11 +251,11 @@ async def test_gstreamer_cannot_reload_the_playlist_of_renditions_since_it_would
 )
 @in_a_loop
 async def test_a_near_player_with_a_long_buffer_needs_less_headroom(title, monkeypatch, agent, near_s, rates):
-    monkeypatch.setattr(playback, "NEAR_S", near_s)
-    monkeypatch.setattr(playback, "LONGEST_WAIT_S", 0)  # A busy machine has long round trips.
+    monkeypatch.setattr(players, "NEAR_S", near_s)
+    monkeypatch.setattr(players, "LONGEST_WAIT_S", 0)  # A busy machine has long round trips.
     (title / "ladder.json").write_text("[[500, 40], [520, 75], [3950, 90]]")
     async with origin(title, home := Home()) as player:
-        response = await player.head("/small.m4s", headers={"User-Agent": agent})
+        response = await player.head(auto(1), headers={"User-Agent": agent})
     assert [kbps for kbps, _ in home.starts[response.headers["Airfare-Stream"]]["ladder"]] == rates
 
 
@@ -368,7 +369,7 @@ async def test_an_origin_with_no_relay_is_unhealthy_and_does_not_tell_viewers_th
 
 
 @in_a_loop
-async def test_nor_does_one_whose_relay_says_to_ask_again_tell_them_that_it_has_no_relay(title):
+async def test_an_origin_whose_relay_says_to_ask_again_does_not_tell_viewers_that_it_has_no_relay(title):
     home = Home()
     home.busy_answers = 1
     async with TestServer(home.app) as relay, Client(str(relay.make_url("")), patience_s=0) as client:
@@ -402,19 +403,24 @@ async def test_a_viewer_is_served_although_the_home_says_to_ask_again_for_over_3
 @in_a_loop
 async def test_far_away_ffmpeg_gets_each_track_of_a_live_channel_as_one_file_that_follows_it(channel, monkeypatch):
     def padded(content):
-        return content + box(b"free", bytes(2 * playback.LEAST_BYTES_PER_S - len(content) - 8))
+        return content + box(b"free", bytes(2 * segments.LEAST_BYTES_PER_S - len(content) - 8))
 
-    monkeypatch.setattr(playback, "NEAR_S", -1)
+    monkeypatch.setattr(players, "NEAR_S", -1)
     async with origin(channel, Home()) as player:
         player.headers["User-Agent"] = "Lavf/59.27.100"
         (channel / "manifest.mpd").write_text((channel / "manifest.mpd").read_text().replace('d="5"', 'd="20"'))
-        *_, url = (await fetch(player, "/manifest.mpd.track-3.m3u8")).decode().split()
-        endless, listed = await player.get(f"/{url}"), b"".join(padded(segment("sound", n)) for n in range(4, 10))
+        sound = "/" + re.search('URI="(.*)"', (await fetch(player, "/manifest.m3u8")).decode())[1]
+        [url] = await links(player, sound)
+        endless, listed = await player.get(url), b"".join(padded(segment("sound", n)) for n in range(3, 10))
         assert await endless.content.readexactly(len(listed)) == listed
         (channel / "sound-10.m4s").write_bytes(b"the next")
         (channel / "new").write_text((channel / "manifest.mpd").read_text().replace('r="7"', 'r="8"'))
         (channel / "new").rename(channel / "manifest.mpd")
         assert await endless.content.readexactly(8) == b"the next"
+
+        replace_text(channel / "manifest.mpd", (channel / "manifest.mpd").read_text().replace("dynamic", "static"))
+        await endless.read()
+        assert await links(player, sound) == [], "it would play the end of the event twice"
 
 
 @in_a_loop

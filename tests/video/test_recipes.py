@@ -1,4 +1,4 @@
-"""The recipes for Jellyfin and PeerTube in docs/video.md, against stand-ins that answer as those servers do.
+"""The recipes for Jellyfin, PeerTube and Owncast in docs/video.md, against stand-ins that answer as those servers do.
 
 Like Jellyfin, its stand-in lists one rendition, repeats the query in every URL, and keeps one transcoding for each
 `PlaySessionId`, whatever bitrate later requests name.
@@ -21,10 +21,12 @@ from airfare_lab.harness.nginx import configure_nginx
 from airfare_lab.harness.processes import running
 from airfare_video.origin.asking import Places
 from airfare_video.packager import ffmpeg
+from airfare_video.viewers.chooser import Chooser
 from tests.players.servers import free_port
-from tests.video.home import Home, fetch, in_a_loop, origin, root, until, until_told
+from tests.video.home import Home, fetch, in_a_loop, links, origin, root, until, until_told
 from tests.video.home import server as plain_server
-from tests.video.layouts import LAYOUTS
+from tests.video.layouts import LAYOUTS, encoded
+from tests.video.test_layouts import frames
 
 DOCS = Path(__file__).parents[2] / "docs/video.md"
 FILM = "/videos/4f2a"
@@ -160,6 +162,40 @@ async def test_peertubes_byte_ranges_pass_through_nginx_and_the_origin_unchanged
         assert response.headers["Airfare-State"] == "active"
         assert await response.read() == (folder / name).read_bytes()[span]
         assert await fetch(player, f"{film}/segments-sha256.json") == b"the server's own"
+
+
+@in_a_loop
+async def test_a_steered_player_of_owncast_sees_every_frame_through_nginx_and_the_origin(tmp_path, monkeypatch):
+    """Owncast has ffmpeg pack live MPEG-TS with these options, with a folder for each quality."""
+    choices = iter([0, 1, 1, 0, 1])
+    monkeypatch.setattr(Chooser, "choose", lambda self, most: next(choices))
+    files = [encoded(tmp_path, "h264", index) for index in (0, 2)]
+    (hls := tmp_path / "owncast/hls").mkdir(parents=True)
+    packing = "-map 0:v -map 0:a -map 1:v -map 1:a -c copy -f hls -hls_time 1 -hls_list_size 9"
+    packing += " -hls_flags program_date_time+independent_segments+omit_endlist"
+    names = (
+        "-master_pl_name",
+        "stream.m3u8",
+        "-hls_segment_filename",
+        f"{hls}/%v/stream-x-%d.ts",
+        f"{hls}/%v/stream.m3u8",
+    )
+    ffmpeg.run(["-i", files[0], "-i", files[1], *packing.split(), "-var_stream_map", "v:0,a:0 v:1,a:1", *names])
+    app = web.Application()
+    app.router.add_static("/", hls.parent)
+    async with (
+        TestServer(app) as owncast,
+        origin(str(owncast.make_url("/")), Home(), Places(proxies=[ip_network("127.0.0.1")])) as direct,
+        documented_nginx("Owncast", root(direct), tmp_path) as player,
+    ):
+        assert len(await links(player, "/hls/stream.m3u8")) == 2
+        [playlist] = await links(player, "/hls/stream.m3u8", headers={"User-Agent": "VLC"})
+        (played := tmp_path / "played.ts").write_bytes(
+            b"".join([await fetch(player, url) for url in await links(player, playlist)])
+        )
+        assert await fetch(player, "/api/status") == b"the server's own"
+    low, high = [await frames(file) for file in files]
+    assert await frames(played) == low[:10] + high[10:30] + low[30:40] + high[40:50]
 
 
 @pytest.mark.parametrize("addresses", [1, 100], ids=["one address", "many addresses"])

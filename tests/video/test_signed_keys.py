@@ -66,18 +66,19 @@ async def test_a_key_is_served_although_the_player_escapes_a_character_of_its_qu
         assert (await player.get(key.replace("|", "%7C"))).status == 200
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/three-hls-titles-gave-no-picture.md")
 @in_a_loop
 async def test_a_key_outside_the_origins_folder_can_be_fetched():
     async def playlist(request):
-        return web.Response(text=PLAYLIST.replace("get.php?file=1.key&signature={}", "/keys/1.key"))
+        is_key = request.path == "/keys/1.key"
+        return web.Response(
+            text="sixteen letters." if is_key else PLAYLIST.replace("get.php?file=1.key&signature={}", "/keys/1.key")
+        )
 
     async with home.server(playlist) as server, origin(server + "hls/", Home()) as player:
         key = re.search('URI="(.*?)"', await (await player.get("/film.m3u8")).text())[1]
-        assert key.startswith(server) or (await player.get(key)).status == 200
+        assert await home.fetch(player, f"/{key}") == b"sixteen letters."
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-signed-key-was-not-found.md")
 @in_a_loop
 async def test_a_signed_key_is_served_after_the_origin_has_restarted():
     async with signing_server() as server:

@@ -52,49 +52,42 @@ async def test_a_film_plays_on_once_its_manifests_url_has_expired(title, status)
 
 
 @in_a_loop
-async def test_so_it_does_in_dash(title):
+async def test_a_dash_film_plays_on_once_its_manifests_url_has_expired(title):
     async with expiring(title) as (player, expire, _):
-        media = re.search('media="(.*?)"', (await fetch(player, SIGNED, headers=FFMPEG)).decode())[1]
+        media = re.search(
+            'media="([^"]*airfare.*?)"', (await fetch(player, SIGNED, headers={"User-Agent": "VLC"})).decode()
+        )[1]
         link = re.sub(r"\$Number.*?\$", "01", unescape(media)).replace("$RepresentationID$", "low")
         await expire()
         assert await fetch(player, "/" + link, headers=FFMPEG) == segment("low", 1)
 
 
 @in_a_loop
-async def test_it_cannot_be_opened_again_nor_played_by_another_screen(title):
+async def test_a_film_whose_manifests_url_has_expired_cannot_be_opened_again(title):
     async with expiring(title) as (player, expire, _):
-        link = await last_segment(player)
+        await last_segment(player)
         await expire()
-        for url in SIGNED, SERVER_CHOSEN, "/screen/other" + link:
+        for url in SIGNED, SERVER_CHOSEN:
             assert (await player.get(url, headers=FFMPEG)).status == 403
 
 
 @in_a_loop
-async def test_nor_by_a_player_with_other_credentials(title):
-    async with expiring(title) as (player, expire, _):
-        link = await last_segment(player)
-        await expire()
-        assert (await player.get(link, headers=FFMPEG | {"Authorization": "Basic other"})).status == 403
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-signed-manifest-expired.md")
-@in_a_loop
-async def test_it_plays_on_although_the_origin_has_forgotten_its_viewer(title):
+async def test_a_film_whose_manifests_url_has_expired_plays_on_after_the_origins_restart(title):
     async with expiring(title) as (player, expire, url):
         link = await last_segment(player)
         await expire()
         async with origin(url, Home()) as restarted:
-            assert (await restarted.get(link, headers=FFMPEG)).status == 200
+            assert await fetch(restarted, link, headers=FFMPEG) == segment("low", 9)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/three-hls-titles-gave-no-picture.md")
 @in_a_loop
-async def test_a_title_plays_although_its_server_redirects_its_segments(title):
+async def test_a_segments_url_gives_nothing_to_a_player_whom_the_server_refuses(title):
     async def answer(request):
-        name = request.match_info["name"]
-        if name.startswith("low-") and not request.query:
-            raise web.HTTPFound(f"/{name}?signature=1")
-        return web.FileResponse(title / name)
+        if request.headers.get("Authorization") != "Basic ann":
+            raise web.HTTPForbidden
+        return web.FileResponse(title / request.match_info["name"])
 
     async with server(answer) as url, origin(url, Home()) as player:
-        assert (await player.get("/manifest.mpd.track-auto-1.m4s", headers=FFMPEG)).status == 200
+        player.headers["Authorization"] = "Basic ann"
+        await fetch(player, link := await last_segment(player))
+        assert (await player.get(link, headers={"Authorization": "Basic other"})).status == 403

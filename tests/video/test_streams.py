@@ -6,6 +6,7 @@ import time
 from contextlib import suppress
 from ipaddress import ip_network
 from pathlib import Path
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -273,7 +274,7 @@ async def test_an_origin_does_not_stop_the_streams_of_a_clone_that_it_cannot_tel
     The relay has just restarted, so the first search comes before the clone follows its stream again.
     """
 
-    async def sessions():
+    async def sessions(**_):
         searches.append(await listed())
         home.followed = {followed.stream.name}
         return searches[-1]
@@ -302,7 +303,7 @@ async def test_a_viewer_is_not_refused_for_a_stream_that_its_restarted_origin_is
     def book(bookings):
         return bookings.make(Place("10.0.0.1", None, 80, "10.0.0.1"), ((1000, 50),), 1, 0, lambda: None)
 
-    async def sessions():
+    async def sessions(**_):
         await until(lambda: len(home.starts) == 2)  # The viewer is quicker than the search.
         return await listed()
 
@@ -321,22 +322,26 @@ async def test_a_viewer_is_not_refused_for_a_stream_that_its_restarted_origin_is
         await earlier.close(), await present.close()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-clone-that-is-cut-off.md")
 @in_a_loop
-async def test_an_origin_does_not_stop_the_streams_of_a_clone_that_is_cut_off_from_the_relay(monkeypatch):
-    monkeypatch.setattr("airfare_video.viewers.booking.SWEEP_AFTER_S", (0, 0, 0))
-    home = Home()
-    async with TestServer(home.app) as relay, Client(str(relay.make_url(""))) as client:
-        first, clone = (Bookings(client, Terms(origin=lasting_name(client.url, "0.0.0.0", 7480))) for _ in range(2))
-        booking = first.make(Place("10.0.0.1", None, 80, "10.0.0.1"), ((500, 50),), 1, 0, lambda: None)
-        await until(lambda: booking.kbps)
-        async with beside(clone.stop_strays()):
-            for _ in range(200):
-                await asyncio.sleep(0.1)
-                if (state := home.grants[booking.stream.name].state) is not State.ACTIVE:
-                    break
-        await first.close()
-    assert state is State.ACTIVE
+async def test_a_viewer_plays_on_although_a_clone_stopped_its_stream_while_the_origin_was_cut_off(title, monkeypatch):
+    class CutOff(Home):
+        async def _follow(self, request):
+            await is_reachable.wait()
+            connections.append(request.transport)
+            return await super()._follow(request)
+
+    is_reachable, connections = asyncio.Event(), []
+    is_reachable.set()
+    async with origin(title, home := CutOff(), terms=Terms(idle_s=600)) as player:
+        await fetch(player, "/low-01.m4s")
+        await until(lambda: connections)
+        is_reachable.clear()
+        connections[0].abort()
+        await until_told(player, "Airfare-State", "stalled")
+        held = await player.get("/small.m4s")
+        home.grant(State.STOPPED)
+        is_reachable.set()
+        assert await held.read() == (title / "small.m4s").read_bytes()
 
 
 def test_origins_that_could_run_at_once_have_different_names():
@@ -444,6 +449,9 @@ async def test_a_cap_that_had_no_answer_is_lifted_when_it_is_no_longer_wanted(mo
         async def start(self, *_, **__):
             return Reply(Result.OK, Grant("film", (1, 1), State.ACTIVE, 1000))
 
+        async def session(self, name):
+            return SimpleNamespace(cap=caps[-1] if caps else None)
+
         async def cap(self, name, kbps):
             caps.append(kbps)
             booking.cap = None
@@ -467,3 +475,29 @@ async def test_a_held_download_goes_on_although_the_relay_has_given_its_stream_u
         held = await player.get("/small.m4s")
         home.grant(State.STOPPED, cause=Cause(why))
         assert await held.read() == (title / "small.m4s").read_bytes()
+
+
+# An operator's cap
+
+
+@in_a_loop
+async def test_an_operators_cap_survives_when_a_second_screen_has_the_stream_replaced(title):
+    async with origin(title, home := Home(), terms=Terms(idle_s=600)) as player:
+        first = (await player.head("/screen/one/small.m4s")).headers["Airfare-Stream"]
+        home.cap_of[first] = 1000
+        await player.head("/screen/two/small.m4s")
+        await until(lambda: home.grants[first].state is State.STOPPED)
+        assert [home.cap_of.get(name) for name in home.starts] == [1000, 1000]
+
+
+@in_a_loop
+async def test_an_operators_cap_is_back_when_the_origin_lifts_its_own(title, monkeypatch):
+    monkeypatch.setattr("airfare_video.viewers.viewer.USE_MEMORY_S", 0.2)
+    monkeypatch.setattr("airfare_video.viewers.household.LOWER_CAP_EVERY_S", 0)
+    async with origin(title, home := Home(), terms=Terms(idle_s=600)) as player:
+        home.cap_of[(await player.head("/small.m4s")).headers["Airfare-Stream"]] = 1200
+        await until(lambda: home.caps == [500])
+        download = asyncio.create_task(fetch(player, "/large.m4s"))
+        await until(lambda: home.caps[-1] == 1200)
+        download.cancel()
+    assert None not in home.caps

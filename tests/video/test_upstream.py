@@ -19,11 +19,12 @@ from yarl import URL
 
 from airfare_video.errors import VideoError
 from airfare_video.manifests.title import Part
+from airfare_video.origin.asking import Places
 from airfare_video.sources.server import Server
 from airfare_video.sources.village import held
-from tests.video.home import Home, fetch, in_a_loop, origin, root, until
+from tests.video.home import Home, fetch, in_a_loop, origin, root, segments_of, until
 from tests.video.home import server as plain_server
-from tests.video.titles import segment
+from tests.video.titles import segment, write_title
 
 MASTER = """#EXTM3U
 #EXT-X-STREAM-INF:BANDWIDTH=3200000,RESOLUTION=1280x720
@@ -89,8 +90,8 @@ async def test_an_hls_server_is_paced_by_the_ladder_in_its_manifest_and_every_ur
         assert (master[2], master[4]) == ("low.m3u8?key=k", "high.m3u8?key=k")
         assert b"\n./../chunks/high-0.ts?key=k\n" in await fetch(player, f"/to/mill/film/{master[4]}")
         assert await fetch(player, "/to/mill/chunks/high-0.ts?key=k&CMCD=su") == b"high-0.ts"
-        chosen = [await fetch(player, "/to/mill/film/master.m3u8.track-auto-0.ts?key=k") for _ in range(4)]
-        assert (chosen[0], chosen[-1]) == (b"low-0.ts", b"high-0.ts")
+        [steered] = await segments_of(player, "/to/mill/film/master.auto.m3u8?key=k")
+        assert await fetch(player, steered) == b"low-0.ts"
         assert (await player.get("/to/mill/chunks/high-0.ts")).status == 403
     assert [[kbps for kbps, _ in start["ladder"]] for start in home.starts.values()] == [[500, 4000]]
     assert all(path.startswith("/videos/") for path in asked)
@@ -152,7 +153,7 @@ async def test_nothing_is_fetched_from_outside_the_servers_folder_nor_anything_b
     async with server(title, asked := []) as url, origin(url, Home()) as player:
         for path in ["/%2e%2e/a.ts", "/a/..%2f..%2fa.ts", "/%252e%252e/a.ts", "/..%5ca.ts", "/admin", "/users.json"]:
             assert (await player.get(URL(path, encoded=True))).status == 404, path
-        for target in ["/notes.txt#.ts", "/notes.txt;.ts", "/a.ts?airfare-key-of=/.%09./admin/reboot%23.m3u8"]:
+        for target in ["/notes.txt#.ts", "/notes.txt;.ts", "/a.ts?airfare-key=/.%09./admin/reboot%23.m3u8"]:
             reader, writer = await asyncio.open_connection("127.0.0.1", URL(root(player)).port)
             writer.write(f"GET {target} HTTP/1.0\r\n\r\n".encode())  # A client library would leave out the fragment.
             assert (await reader.read()).split()[1] == b"404", target
@@ -255,3 +256,50 @@ async def test_a_village_waits_while_routing_has_no_path_to_its_town(monkeypatch
     async with plain_server(town) as url, aclosing(Server(url)) as upstream:
         assert await held(read) == b"segment"
     assert next(attempts) == 4
+
+
+@pytest.mark.parametrize("where", ["a signed URL", "another server"])
+@in_a_loop
+async def test_a_title_plays_although_its_server_redirects_its_segments(title, where):
+    async def storage(request):
+        assert "Authorization" not in request.headers
+        return web.FileResponse(title / request.match_info["name"])
+
+    async def answer(request):
+        name = request.match_info["name"]
+        if name.endswith(".m4s") and not request.query:
+            raise web.HTTPFound(f"{elsewhere if where == 'another server' else '/'}{name}?signature=1")
+        return web.FileResponse(title / name)
+
+    async with plain_server(storage) as elsewhere, plain_server(answer) as url, origin(url, Home()) as player:
+        player.headers["Authorization"] = "Basic secret"
+        played = [await fetch(player, each) for each in (await segments_of(player, "/manifest.auto.m3u8"))[:4]]
+        assert played == [segment("low", 1), segment("low", 2), segment("low", 3), segment("high", 4)]
+        assert await fetch(player, "/middle-01.m4s", headers={"Range": "bytes=9-"}) == segment("middle", 1)[9:]
+
+
+@in_a_loop
+async def test_a_redirect_of_a_segment_to_something_that_is_not_media_is_not_followed():
+    async def answer(request):
+        asked.append(request.path)
+        raise web.HTTPFound("/admin/reboot")
+
+    asked = []
+    async with plain_server(answer) as url, origin(url + "videos/", Home()) as player:
+        assert (await player.get("/1.ts")).status == 502
+    assert asked == ["/videos/1.ts"]
+
+
+@pytest.mark.parametrize("proxied", [False, True], ids=["folder", "server"])
+@pytest.mark.parametrize("folder", ["screen", "screen/two", "to/two"])
+@in_a_loop
+async def test_a_title_in_a_folder_named_like_a_prefix_plays_its_own_picture(title, folder, proxied):
+    async def files(request):
+        return web.FileResponse(title / request.match_info["name"])
+
+    (title / folder).parent.mkdir(exist_ok=True)
+    (write_title(title / folder) / "low-01.m4s").write_bytes(its_own := segment("its own", 1))
+    async with plain_server(files) as url, origin(url if proxied else title, Home(), Places()) as player:
+        for prefix, picture in (f"/{folder}", its_own), (f"/screen/den/{folder}", its_own), ("/screen/den", None):
+            first, *_ = await segments_of(player, f"{prefix}/manifest.auto.m3u8")
+            assert await fetch(player, first) == (picture or segment("low", 1))

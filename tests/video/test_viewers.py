@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from aiohttp import web
 
-from airfare.model.stream import State, Why
+from airfare.model.stream import DeadEnd, State, Why
 from airfare_video.viewers import reservation
 from airfare_video.viewers.audience import REVIEW_S
 from airfare_video.viewers.booking import Status, Terms
@@ -95,6 +95,14 @@ async def test_only_a_viewer_with_no_path_is_served_unmanaged_and_only_by_choice
         home.kbps, home.refusal = None, why
         response = await player.head("/small.m4s")
         assert (response.status, response.headers["Airfare-State"]) == answer
+
+
+@in_a_loop
+async def test_a_viewer_on_the_origins_own_roof_is_served_with_no_stream(title):
+    async with origin(title, home := Home()) as player:
+        home.kbps, home.refusal, home.dead_end = None, Why.UNREACHABLE, DeadEnd.LOCAL
+        assert len(await fetch(player, "/large.m4s")) == 5_000_000
+        assert (await report(player))["message"] == ""
 
 
 @in_a_loop

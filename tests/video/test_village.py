@@ -1,26 +1,29 @@
 """One copy of a live channel, from an origin upstream to one in a village."""
 
 import asyncio
+import re
 import socket
 from contextlib import AsyncExitStack, asynccontextmanager
 from dataclasses import dataclass
 from functools import partial
+from html import unescape
 from ipaddress import ip_network
 from pathlib import Path
 
 import pytest
 from aiohttp import ClientSession
+from yarl import URL
 
 from airfare_video.origin import villages
 from airfare_video.origin.asking import Places
-from airfare_video.origin.playback import Playback
+from airfare_video.origin.segments import Segments
 from airfare_video.sources.cache import Cache
 from airfare_video.sources.folder import Folder
 from airfare_video.sources.source import Body
 from airfare_video.sources.village import RENDITION
 from airfare_video.viewers.booking import Terms
-from tests.video.home import Home, fetch, in_a_loop, origin, root, until
-from tests.video.titles import MANIFEST, OF_TITLE, segment
+from tests.video.home import Home, fetch, in_a_loop, links, origin, root, segments_of, until
+from tests.video.titles import MANIFEST, auto, replace_text, segment
 
 PLACES = Places(proxies=[ip_network("127.0.0.1")])
 """The test speaks for viewers at many addresses."""
@@ -39,7 +42,7 @@ class Valley:
     newest: int = 3
 
     async def watch(self, house: str, name: str) -> bytes:
-        return await fetch(self.villager, f"/{name}", headers={"X-Forwarded-For": house})
+        return await fetch(self.villager, "/" + name.removeprefix("/"), headers={"X-Forwarded-For": house})
 
     async def is_referred(self, house: str) -> bool:
         response = await self.player.post("/manifest.mpd", headers={"X-Forwarded-For": house}, allow_redirects=False)
@@ -47,14 +50,16 @@ class Valley:
 
     async def tune_in(self, house: str) -> None:
         await fetch(self.player, "/manifest.mpd", headers={"X-Forwarded-For": house})
-        await self.watch(house, f"high-01.m4s{OF_TITLE}")
+        await self.watch(house, auto(1))
 
     async def publish(self) -> int:
-        """Lists another segment, and gives its number once the village has fetched it."""
-        self.newest += 1
-        list_segments(self.channel, self.newest)
-        await until(lambda: f"/high-{self.newest:02}.m4s" in OPENED and f"/sound-{self.newest:02}.m4s" in OPENED)
-        return self.newest
+        """Lists two more segments, and gives the number of the first once the village has its better copy."""
+        for _ in range(2):
+            self.newest += 1
+            list_segments(self.channel, self.newest)
+            await until(lambda: f"/sound-{self.newest:02}.m4s" in OPENED)
+        await until(lambda: f"/high-{self.newest - 1:02}.m4s" in OPENED)
+        return self.newest - 1
 
 
 def list_segments(channel, count):
@@ -86,7 +91,8 @@ async def until_the_village_is(up, valley):
 @pytest.fixture(autouse=True)
 def quick(monkeypatch):
     def noted(folder, part, headers):
-        OPENED.append(part.ref)
+        if not part.byte_range:  # The town reads the beginnings of other segments, to verify their cuts.
+            OPENED.append(part.ref)
         return open_file(folder, part, headers)
 
     def on_one_connection(url):
@@ -113,8 +119,7 @@ async def test_a_village_fetches_one_copy_ahead_of_its_viewers_as_one_stream_wei
         for house in houses:
             await it.tune_in(house)
         number = await it.publish()
-        assert {await it.watch(house, f"high-0{number}.m4s{OF_TITLE}") for house in houses} == {segment("high", number)}
-        assert await it.watch(houses[0], f"manifest.mpd.track-auto-{number}.m4s") == segment("high", number)
+        assert {await it.watch(house, auto(number)) for house in houses} == {segment("high", number)}
         assert await it.watch(houses[0], f"sound-0{number}.m4s") == segment("sound", number)
         assert OPENED.count(f"/high-0{number}.m4s") == OPENED.count(f"/sound-0{number}.m4s") == 1
 
@@ -128,14 +133,14 @@ async def test_a_village_waits_for_a_better_copy_that_is_listed_after_the_lowest
     async with valley(channel) as it:
         await until_the_village_is(True, it)
         await it.tune_in("10.1.0.1")
-        await it.publish()
-        own = '><SegmentTemplate><SegmentTimeline><S t="0" d="20" r="3"/></SegmentTimeline></SegmentTemplate>'
-        text = (channel / "manifest.mpd").read_text().replace('r="3"', 'r="4"')
+        own = '><SegmentTemplate><SegmentTimeline><S t="0" d="20" r="2"/></SegmentTimeline></SegmentTemplate>'
+        text = (channel / "manifest.mpd").read_text().replace('r="2"', 'r="3"')
         (channel / "new").write_text(text.replace('height="720"/>', f'height="720"{own}</Representation>'))
         (channel / "new").rename(channel / "manifest.mpd")
-        await until(lambda: "/sound-05.m4s" in OPENED and "/low-05.m4s" in OPENED)
-        number = await it.publish()
-        assert await it.watch("10.1.0.1", f"low-0{number}.m4s{OF_TITLE}") == segment("high", number)
+        await until(lambda: "/sound-04.m4s" in OPENED and "/low-04.m4s" in OPENED)
+        list_segments(channel, 5)
+        number = 4
+        assert await it.watch("10.1.0.1", auto(number)) == segment("high", number)
 
 
 @in_a_loop
@@ -150,17 +155,17 @@ async def test_a_village_reads_ahead_of_a_viewer_who_begins_before_the_segments_
 
 @in_a_loop
 async def test_a_village_fetches_the_better_copies_on_connections_that_carry_nothing_else(channel, monkeypatch):
-    def noted(playback, ask):
+    def noted(segments, ask):
         if ask.is_from_village:
             ports[ask.request.headers.get(RENDITION, "0") != "0"].add(ask.request.get_extra_info("peername"))
-        return serve(playback, ask)
+        return serve(segments, ask)
 
-    serve, ports = Playback.serve, {True: set(), False: set()}
-    monkeypatch.setattr(Playback, "serve", noted)
+    serve, ports = Segments.serve, {True: set(), False: set()}
+    monkeypatch.setattr(Segments, "serve", noted)
     async with valley(channel) as it:
         await until_the_village_is(True, it)
         await it.tune_in("10.1.0.1")
-        for _ in range(3):
+        for _ in range(2):
             await it.publish()
     assert ports[True] and ports[True].isdisjoint(ports[False])
 
@@ -187,7 +192,7 @@ async def test_a_village_answers_for_a_manifest_without_waiting_for_the_town(cha
         await it.tune_in("10.1.0.1")
         monkeypatch.setattr(Folder, "open", far_away)
         await asyncio.sleep(1)
-        assert b"auto-3.m4s" in await it.watch("10.1.0.1", "manifest.mpd.track-auto.m3u8")
+        assert b"low-01.m4s" in await it.watch("10.1.0.1", "manifest.mpd.track-auto.m3u8")
 
 
 @in_a_loop
@@ -198,19 +203,19 @@ async def test_a_villager_with_a_low_grant_gets_the_lowest_rendition_and_lowers_
         it.village.kbps = 1000
         await it.tune_in("10.1.0.2")
         number = await it.publish()
-        assert await it.watch("10.1.0.1", f"middle-0{number}.m4s{OF_TITLE}") == segment("high", number)
-        assert await it.watch("10.1.0.2", f"middle-0{number}.m4s{OF_TITLE}") == segment("low", number)
+        assert await it.watch("10.1.0.1", auto(number)) == segment("high", number)
+        assert await it.watch("10.1.0.2", auto(number)) == segment("low", number)
         copy = await it.villager.get("/high-01.m4s?copy=2", headers={"X-Forwarded-For": "10.1.0.2"})
         assert str(copy.url).startswith(root(it.player))
 
 
 @in_a_loop
-async def test_a_files_own_name_gives_its_own_bytes_and_a_higher_one_comes_from_the_town(channel):
+async def test_a_files_own_name_gives_its_own_bytes_in_a_village(channel):
     async with valley(channel) as it:
         await until_the_village_is(True, it)
         await it.tune_in("10.1.0.1")
         number = await it.publish()
-        for name, served_by in ("low", it.villager), ("middle", it.player):
+        for name, served_by in ("low", it.villager), ("middle", it.villager):
             answer = await it.villager.get(f"/{name}-0{number}.m4s", headers={"X-Forwarded-For": "10.1.0.1"})
             assert await answer.read() == segment(name, number) and str(answer.url).startswith(root(served_by))
 
@@ -220,11 +225,16 @@ async def test_a_villages_manifests_name_the_town_which_serves_its_viewers_once_
     async with valley(channel) as it:
         await until_the_village_is(True, it)
         assert not await it.is_referred("10.2.0.1")
-        assert f"<Location>{root(it.player)}/manifest.mpd<".encode() in await it.watch("10.1.0.1", "manifest.mpd")
+        browser = {"X-Forwarded-For": "10.1.0.1", "User-Agent": "Mozilla"}
+        opened = (await fetch(it.player, "/manifest.mpd", headers=browser)).decode()
+        refresh = URL(unescape(re.search("<Location>(.*)</Location>", opened)[1]), encoded=True)
+        assert str(refresh).startswith(f"{root(it.player)}/manifest.mpd?")
+        assert (await it.player.get(refresh, headers=browser)).url.origin() == URL(root(it.villager))
         *_, backup = (await it.watch("10.1.0.1", "manifest.m3u8")).decode().split()
-        assert backup == f"{root(it.player)}/manifest.mpd.track-auto.m3u8"
+        assert backup.startswith(f"{root(it.player)}/manifest.mpd.track-auto.m3u8?")
         await it.village_origin.aclose()
         await until_the_village_is(False, it)
+        assert (await fetch(it.player, refresh, headers=browser)).count(b" height=") == 1
         assert await fetch(it.player, "/high-02.m4s", headers={"X-Forwarded-For": "10.1.0.1"}) == segment("high", 2)
         assert "10.1.0.1" in [start["to"] for start in it.town.running()]
 
@@ -240,7 +250,7 @@ async def test_a_stranger_cannot_claim_an_audience(channel):
 async def test_a_village_sends_those_who_ask_it_for_a_film_to_the_town(title):
     async with valley(title) as it:
         (title / "manifest.mpd").write_text(MANIFEST.format(type="static"))
-        for name in ("manifest.mpd", "manifest.mpd.track-auto-1.m4s", "low-01.m4s"):
+        for name in ("manifest.mpd", auto(1)[1:], "low-01.m4s"):
             response = await it.villager.get(f"/{name}", allow_redirects=False)
             assert response.headers["Location"] == f"{root(it.player)}/{name}"
         assert not it.town.starts
@@ -259,30 +269,58 @@ async def test_the_cache_stays_within_its_size_by_dropping_the_oldest():
     assert [number for number in range(20) if cache.get(number)] == [15, 16, 17, 18, 19]
 
 
-PLAYLIST = "/manifest.mpd.track-auto.m3u8"
+async def open_in(agent, it, house):
+    """Opens the channel's DASH URL at the town, and gives the URL that the player then refreshes."""
+    headers = {"X-Forwarded-For": house, "User-Agent": agent}
+    response = await it.player.get("/manifest.mpd", headers=headers)
+    if found := re.search("<Location>(.*)</Location>", text := await response.text()):
+        return response.url.join(URL(unescape(found[1]), encoded=True))
+    return "/manifest.mpd" if "<MPD" in text else response.url.join(URL(text.split()[-1], encoded=True))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-village-ended-the-video.md")
+@pytest.mark.parametrize("agent", ["Lavf", "GStreamer", "VLC", "Mozilla"])
 @in_a_loop
-async def test_a_player_that_is_watching_from_the_town_is_not_sent_to_a_village_with_no_stream(channel, monkeypatch):
+async def test_a_player_that_is_watching_from_the_town_stays_there_when_a_village_comes_up(channel, monkeypatch, agent):
     async with valley(channel) as it:
         await until_the_village_is(True, it)
-        watching, new = {"X-Forwarded-For": "10.1.0.1"}, {"X-Forwarded-For": "10.1.0.2"}
         with monkeypatch.context() as village_is_down:
             village_is_down.setattr(villages.Villages, "nearest", lambda *_: None)
-            await fetch(it.player, "/manifest.auto.m3u8", headers=watching)
-        answers = [await it.player.get(PLAYLIST, headers=house, allow_redirects=False) for house in (watching, new)]
-        assert [answer.status for answer in answers] == [200, 307]
+            refresh = await open_in(agent, it, "10.1.0.1")
+        headers = {"X-Forwarded-For": "10.1.0.1", "User-Agent": agent}
+        assert (await it.player.get(refresh, headers=headers, allow_redirects=False)).status == 200
+        assert await it.is_referred("10.1.0.2")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-village-ended-the-video.md")
+@pytest.mark.parametrize("agent", ["Lavf", "GStreamer", "Mozilla"])
 @in_a_loop
-async def test_a_player_that_is_watching_from_the_village_stays_there_when_the_event_ends(channel):
+async def test_a_player_that_is_watching_from_the_village_stays_there_when_the_event_ends(channel, agent):
     async with valley(channel) as it:
         await until_the_village_is(True, it)
-        await it.tune_in("10.1.0.1")
-        (channel / "manifest.mpd").write_text(MANIFEST.format(type="static"))
-        refresh = partial(it.villager.get, PLAYLIST, headers={"X-Forwarded-For": "10.1.0.1"}, allow_redirects=False)
-        while (answer := await refresh()).status == 200 and "ENDLIST" not in await answer.text():
+        refresh, headers = await open_in(agent, it, "10.1.0.1"), {"X-Forwarded-For": "10.1.0.1", "User-Agent": agent}
+        replace_text(channel / "manifest.mpd", MANIFEST.format(type="static"))
+        while not re.search("ENDLIST|static", await (answer := await it.player.get(refresh, headers=headers)).text()):
             await asyncio.sleep(0.1)
-        assert answer.status == 200
+        assert answer.url.origin() == URL(root(it.villager))
+        assert await it.watch("10.1.0.1", auto(9)) in (segment("low", 9), segment("high", 9))
+        assert "10.1.0.1" not in [start["to"] for start in it.town.starts.values()]
+        assert (await it.villager.get("/manifest.m3u8", allow_redirects=False)).status == 302
+
+
+@in_a_loop
+async def test_ffmpeg_takes_no_stream_of_its_own_from_the_town_although_it_opens_the_dash_url_there(channel):
+    headers = {"X-Forwarded-For": "10.1.0.1", "User-Agent": "Lavf"}
+    async with valley(channel) as it:
+        await until_the_village_is(True, it)
+        first, *_ = await segments_of(it.player, "/manifest.mpd", headers=headers)
+        assert await fetch(it.player, first, headers=headers) == segment("low", 1)
+        assert "10.1.0.1" not in [start["to"] for start in it.town.starts.values()]
+
+
+@in_a_loop
+async def test_a_player_goes_on_from_a_village_that_has_restarted(channel):
+    async with origin(channel, Home()) as town:
+        async with origin(root(town), Home(), village_cache_bytes=32_000_000) as villager:
+            playlist, _ = await links(villager, "/manifest.auto.m3u8")
+        async with origin(root(town), Home(), village_cache_bytes=32_000_000) as villager:
+            first, *_ = await links(villager, playlist.path_qs, allow_redirects=False)
+            assert await fetch(villager, first, allow_redirects=False) == segment("low", 1)

@@ -15,9 +15,9 @@ from airfare_video.sources.broadcasts import Broadcasts
 from airfare_video.sources.server import Server
 from airfare_video.sources.village import AUDIENCE, IS_CHANNEL
 from airfare_video.viewers import household, requests
-from tests.video.home import in_a_loop, root, until
+from tests.video.home import in_a_loop, root, segments_of, until
 from tests.video.test_village import OPENED, list_segments, quick, until_the_village_is, valley  # noqa: F401
-from tests.video.titles import MASTER, OF_TITLE, box, segment, write_title
+from tests.video.titles import MASTER, auto, box, replace_text, segment, write_title
 
 ANN, MALLORY = "10.1.0.1", "10.1.0.66"
 
@@ -49,7 +49,7 @@ async def test_one_villager_cannot_fill_the_villages_stream_with_copies_of_a_seg
         await it.tune_in(ANN)
         await it.tune_in(MALLORY)
         OPENED.clear()
-        urls = [URL(f"{root(it.villager)}/{spelled('high-01', n)}.m4s{OF_TITLE}", encoded=True) for n in range(1, 41)]
+        urls = [URL(f"{root(it.villager)}/{spelled('high-01', n)}.m4s", encoded=True) for n in range(1, 41)]
         await asyncio.gather(*(it.villager.head(url, headers={"X-Forwarded-For": MALLORY}) for url in urls))
     assert len([ref for ref in OPENED if unquote(ref) == "/high-01.m4s"]) <= 1
 
@@ -60,9 +60,9 @@ async def test_one_villager_cannot_take_the_villages_eight_channels_with_spellin
         await until_the_village_is(True, it)
         for n in range(1, 9):
             await ask(it, MALLORY, f"/{spelled('manifest', n)}.mpd")
-            await ask(it, MALLORY, f"/{spelled('manifest', n)}.mpd.track-auto-1.m4s")
+            await ask(it, MALLORY, auto(1).replace("manifest", spelled("manifest", n).replace("%", "%2525")))
         await ask(it, ANN, "/manifest.mpd")
-        assert await ask(it, ANN, "/manifest.mpd.track-auto-2.m4s") in (segment("low", 2), segment("high", 2))
+        assert await ask(it, ANN, auto(2)) in (segment("low", 2), segment("high", 2))
         url = URL(f"{root(it.player)}/{spelled('manifest', 1)}.mpd", encoded=True)
         assert (await it.player.get(url, headers={"X-Forwarded-For": ANN})).ok  # It is not sent back and forth.
 
@@ -74,9 +74,9 @@ async def test_one_villager_cannot_make_many_channels_of_one_with_a_second_scree
         await until_the_village_is(True, it)
         for n in range(8):
             await ask(it, MALLORY, f"/screen/{n}/screen/{n}/manifest.mpd")
-            await ask(it, MALLORY, f"/screen/{n}/%73creen/{n}/manifest.mpd.track-auto-1.m4s")
+            await ask(it, MALLORY, f"/screen/{n}/%73creen/{n}{auto(1)}")
         assert not it.town.starts
-        assert await ask(it, ANN, "/manifest.mpd.track-auto-2.m4s") == segment("low", 2)
+        assert await ask(it, ANN, auto(2)) == segment("low", 2)
 
 
 @in_a_loop
@@ -109,8 +109,8 @@ async def test_one_villager_cannot_take_the_villages_eight_channels_by_watching_
     async with valley(channel) as it:
         await until_the_village_is(True, it)
         for n in range(8):
-            await ask(it, MALLORY, f"/screen/{n}/other{n}/manifest.mpd.track-auto-1.m4s")
-        assert await ask(it, ANN, "/manifest.mpd.track-auto-2.m4s") == segment("low", 2)
+            await ask(it, MALLORY, f"/screen/{n}/other{n}{auto(1)}")
+        assert await ask(it, ANN, auto(2)) == segment("low", 2)
 
 
 @in_a_loop
@@ -118,14 +118,12 @@ async def test_a_households_third_channel_comes_from_the_town_unless_a_neighbour
     async def watch(house, n):
         """From the town's URL, as viewers do. It gives the root of the origin that has answered."""
         headers = {"X-Forwarded-For": house}
-        for name in ("manifest.mpd", "manifest.mpd.track-auto.m3u8"):
-            response = await it.player.get(f"/screen/{n}/other{n}/{name}", headers=headers)
-            assert response.ok
-        picture = await it.player.get(response.url.join(URL("manifest.mpd.track-auto-1.m4s")), headers=headers)
+        first, *_ = await segments_of(it.player, f"/screen/{n}/other{n}/manifest.auto.m3u8", headers=headers)
+        picture = await it.player.get(first, headers=headers)
         assert await picture.read() in [segment(name, 1) for name in ("low", "middle", "high")]
         return str(picture.url.origin())
 
-    monkeypatch.setattr("airfare_video.origin.sponsors.SPONSORED_S", 600)
+    monkeypatch.setattr("airfare_video.origin.village_titles.SPONSORED_S", 600)
     for n in range(4):
         list_segments(write_title(channel / f"other{n}"), 3)
     async with valley(channel) as it:
@@ -134,7 +132,7 @@ async def test_a_households_third_channel_comes_from_the_town_unless_a_neighbour
         assert [await watch(MALLORY, n) for n in range(3)] == [village, village, town]
         assert [await watch(ANN, n) for n in range(3)] == [village] * 3
         assert [await watch(MALLORY, n) for n in (2, 3)] == [village, town]
-        monkeypatch.setattr("airfare_video.origin.sponsors.SPONSORED_S", 0)
+        monkeypatch.setattr("airfare_video.origin.village_titles.SPONSORED_S", 0)
         assert await watch(MALLORY, 3) == village
 
 
@@ -147,9 +145,9 @@ async def test_a_households_third_channel_comes_from_the_town_unless_a_neighbour
         "/film/manifest.mpd",
         "/film/long.m3u8",
         "/film/manifest.mpd.track-auto.m3u8",
-        "/film/manifest.mpd.track-1.m3u8.track-auto-1.m4s",
+        f"/film{auto(1)}",
         "/film/long.m3u8?airfare-status",
-        "/a.key?airfare-key-of=/film/long.m3u8",
+        "/film/long.m3u8?airfare-key=/a.key",
     ],
 )
 @in_a_loop
@@ -191,7 +189,7 @@ async def test_inquiries_that_the_town_keeps_waiting_hold_up_no_channel(channel,
         await asyncio.sleep(0.2)
         monkeypatch.setattr(requests, "REQUEST_S", 0)
         number = await it.publish()
-        assert await it.watch(ANN, f"low-0{number}.m4s{OF_TITLE}") == segment("high", number)
+        assert await it.watch(ANN, auto(number)) == segment("high", number)
         for task in costly:
             task.cancel()
 
@@ -204,7 +202,7 @@ async def test_a_villager_cannot_fill_the_villages_stream_with_the_old_segments_
 
     async def ask_for_each():
         for number in range(1, 190, 3):
-            await ask(it, MALLORY, f"/manifest.mpd.track-auto-{number}.m4s")
+            await ask(it, MALLORY, auto(number))
 
     def fetched():
         return len({ref for ref in OPENED if ref.startswith("/low-")})
@@ -215,7 +213,7 @@ async def test_a_villager_cannot_fill_the_villages_stream_with_the_old_segments_
         await until(lambda: fetched() > 20)
         await asyncio.wait([asking], timeout=2)
         assert fetched() <= 31
-        assert await it.watch(ANN, "manifest.mpd.track-auto-199.m4s") == segment("low", 199)
+        assert await it.watch(ANN, auto(199)) == segment("low", 199)
         asking.cancel()
 
 
@@ -241,11 +239,6 @@ async def test_after_the_packager_restarts_a_village_does_not_play_the_earlier_b
                 await asyncio.sleep(0.1)
 
         assert (await it.watch(ANN, "second-low-02.m4s")).endswith(b"of the second broadcast")
-
-
-def replace_text(path, text):
-    path.with_name("new").write_text(text)
-    path.with_name("new").rename(path)
 
 
 @in_a_loop
@@ -278,11 +271,11 @@ async def test_a_village_serves_the_new_segments_of_an_hls_packager_that_counts_
     (channel / "master.m3u8").write_text(MASTER)
     broadcast("first", 20)
     async with valley(channel) as it:
-        assert await it.watch(ANN, "master.m3u8.track-auto-1.ts") == b"first"
+        assert await it.watch(ANN, "low1.ts?airfare-auto=ann,master.m3u8") == b"first"
         broadcast("second", 6)
-        while b"auto-10.ts" in await it.watch(ANN, "master.m3u8.track-auto.m3u8"):
+        while b"low10.ts" in await it.watch(ANN, "master.m3u8.track-auto.m3u8"):
             await asyncio.sleep(0.1)
-        assert await it.watch(ANN, "master.m3u8.track-auto-1.ts") == b"second"
+        assert await it.watch(ANN, "low1.ts?airfare-auto=ann,master.m3u8") == b"second"
 
 
 @pytest.mark.parametrize(
@@ -335,7 +328,7 @@ async def test_a_villager_is_told_that_the_villages_stream_was_stopped_or_refuse
         else:
             await it.tune_in(ANN)
             it.town.grant(State.STOPPED)
-        url, headers = "/manifest.mpd.track-auto-3.m4s", {"X-Forwarded-For": MALLORY}
+        url, headers = auto(3), {"X-Forwarded-For": MALLORY}
         while (response := await it.villager.get(url, headers=headers, allow_redirects=False)).status == 200:
             await asyncio.sleep(0.1)
         assert response.status == status and "Retry-After" in response.headers
@@ -352,7 +345,7 @@ async def test_a_villager_is_held_while_the_path_to_the_village_is_broken(channe
         list_segments(channel, 8)
         while b'r="7"' not in await ask(it, ANN, "/manifest.mpd"):
             await asyncio.sleep(0.1)
-        waiting = asyncio.create_task(ask(it, ANN, "/manifest.mpd.track-auto-5.m4s"))
+        waiting = asyncio.create_task(ask(it, ANN, auto(5)))
         await asyncio.sleep(2)
         it.town.grant(State.ACTIVE, 5000)
         assert await waiting == segment("low", 5)

@@ -29,8 +29,11 @@ low.m3u8
 #EXT-X-STREAM-INF:BANDWIDTH=3000000,RESOLUTION=1280x720
 high.m3u8
 """
-OF_TITLE = "?airfare-segment-of=/manifest.mpd"
-"""A manifest with one track adds it to each segment's URL. Under such a URL the origin chooses the rendition."""
+
+
+def auto(number: int, player: str = "ann") -> str:
+    """The URL of a segment, as a steered player is given it."""
+    return f"/low-{number:02}.m4s?airfare-auto={player},manifest.mpd,,init-low.m4s"
 
 
 def write_title(folder: Path, live: bool = False) -> Path:
@@ -41,6 +44,11 @@ def write_title(folder: Path, live: bool = False) -> Path:
         for number in range(1, 10):
             (folder / f"{track}-{number:02}.m4s").write_bytes(segment(track, number))
     return folder
+
+
+def replace_text(path: Path, text: str) -> None:
+    path.with_name("new").write_text(text)
+    path.with_name("new").rename(path)
 
 
 def read_title(folder: Path) -> Title:
@@ -54,16 +62,25 @@ def steers_to_each_rendition(title: Title) -> bool:
 def init(track: str, codec: bytes = b"avc1") -> bytes:
     record = bytes([1, 0, 0, 0, 0xFF, 0xE1]) + _parameters(track)[2:] + bytes(1)
     entries = box(b"stsd", bytes(8) + box(codec, bytes(78) + box(b"avcC", record)))
-    media = box(b"mdia", box(b"mdhd", bytes(16)) + box(b"minf", box(b"stbl", entries)))
+    media = box(b"mdia", box(b"mdhd", bytes(12) + (10).to_bytes(4)) + box(b"minf", box(b"stbl", entries)))
     return box(b"ftyp", b"") + box(b"moov", box(b"trak", box(b"tkhd", bytes(16)) + media))
 
 
-def segment(track: str, number: int) -> bytes:
-    return box(b"moof", b"") + box(b"mdat", _parameters(track) + f", picture {number}".encode())
+def segment(track: str, number: int, late: int = 0, is_closed: bool = True) -> bytes:
+    """One frame, which repeats its parameters. It begins that many tenths of a second late."""
+    picture = (b"\x65" if is_closed else b"\x61") + f"{track}, picture {number}".encode()
+    frame = _parameters(track) + len(picture).to_bytes(4) + picture
+
+    def moof(offset: int) -> bytes:
+        run = b"".join(field.to_bytes(4) for field in (0x201, 1, offset, len(frame)))
+        time = bytes(4) + (20 * (number - 1) + late).to_bytes(4)
+        return box(b"moof", box(b"traf", box(b"tfhd", bytes(8)) + box(b"tfdt", time) + box(b"trun", run)))
+
+    return moof(len(moof(0)) + 8) + box(b"mdat", frame)
 
 
 def _parameters(track: str) -> bytes:
-    parameters = f"{track}'s parameters".encode()
+    parameters = b"\x67" + f"{track}'s parameters".encode()
     return len(parameters).to_bytes(4) + parameters
 
 

@@ -125,6 +125,10 @@ class Client:
         """A `partial` listing does not wait for absent neighbours, and lacks the streams that only they may know."""
         return await self._ask("GET", "/v1/streams" + _query(partial="true" if partial else None), list[SessionStatus])
 
+    async def session(self, name: str) -> SessionStatus:
+        """Raises ClientError if the home does not know the stream."""
+        return await self._ask("GET", _stream_path(name), SessionStatus)
+
     async def status(self) -> RelayStatus:
         return await self._ask("GET", "/v1/status", RelayStatus)
 

@@ -1,54 +1,109 @@
-"""The names of what an origin makes from a manifest, which are in no folder.
+"""The URLs that the origin makes up. Every other URL names a file of its source, and always gives that file's bytes.
 
 For `film/manifest.mpd`, and likewise for `film/master.m3u8`:
 
-    film/manifest.m3u8                      HLS, with every rendition
-    film/manifest.auto.m3u8                 HLS, with one track, whose rendition the origin chooses
-    film/manifest.mpd.track-2.m3u8          the segments of one track
-    film/manifest.mpd.track-auto.m3u8       the segments of the track that the origin chooses for
-    film/manifest.mpd.track-auto-17.m4s     one of those segments
-    film/manifest.mpd.track-2-from-17.m4s   a segment of a live track and all that follow it, as one endless file
+    film/manifest.m3u8, film/manifest.mpd.m3u8   the title as HLS
+    film/manifest.auto.m3u8                      HLS with one track, whose rendition the origin chooses
+    film/manifest.mpd.track-2.m3u8               the playlist of one track
+    film/manifest.mpd.track-auto.m3u8            the playlist of the steered track
+    film/low-17.m4s?airfare-auto=...             a segment of the lowest rendition, or a better one in its place
 """
 
 import re
 import string
+from collections.abc import Mapping
+from enum import StrEnum
 from typing import NamedTuple
-from urllib.parse import quote, unquote_to_bytes
+from urllib.parse import quote, unquote, unquote_to_bytes
 
-from airfare_video.manifests.title import path_of
+from airfare_video.errors import Missing
+from airfare_video.manifests.title import Part, folder_of, path_of, suffix_of
 
-_NAME = re.compile(r"(.+\.(?:mpd|m3u8))\.track-(auto|\d{1,3})(?:\.m3u8|(-from)?-(\d{1,18})\.(?:m4s|ts))")
-PREFIX = r"(?:/to/(?P<relay>[^/]+))?(?:/screen/(?P<screen>[\w-]{1,64}))?"
-"""What may come before a ref in a URL, to say who is asking."""
+_TRACK = re.compile(r"(.+\.(?:mpd|m3u8))\.track-(auto|\d{1,3})\.m3u8")
+_MARK = re.compile(r"(\w{0,16}),([^,]+)(?:,(\d{1,18}-\d{1,18})?,([^,]*)(?:,(\d{1,18}-\d{1,18}))?)?")
 _ESCAPE = re.compile(r"%([\da-fA-F]{2})")
 _UNRESERVED = string.ascii_letters + string.digits + "-._~"
 _DELIMITERS = "!$&'()*+,;=:@"
-"""A server may read these otherwise if they are percent-encoded."""
+"""A server may read these differently if they are percent-encoded."""
 
 
-class Name(NamedTuple):
-    """Of a track's playlist, or with a number, of one of its segments."""
+class Role(StrEnum):
+    """The name of a mark's query parameter."""
 
-    manifest: str
-    track: int | None = None  # None for the one that the origin chooses for
-    number: int | None = None
-    endless: bool = False
+    PLAY = "airfare-play"  # The file is sent as it is. The mark only says whose request this is.
+    AUTO = "airfare-auto"  # Another rendition's segment may be sent in its place.
+    ENDLESS = "airfare-endless"  # Every later segment of its live track follows it, in the same answer.
 
-    def ref(self, suffix: str) -> str:
-        track = "auto" if self.track is None else self.track
-        number = "" if self.number is None else f"{'-from' * self.endless}-{self.number}"
-        return f"{path_of(self.manifest)}.track-{track}{number}{suffix}{_query(self.manifest)}"
+
+class Mark(NamedTuple):
+    """What a steered player's URLs say about it. It is all that a restarted origin needs in order to answer."""
+
+    role: Role
+    player: str  # a random name, given each time that a title is opened
+    title: str  # the ref of its manifest
+    byte_range: str | None = None  # of the segment, if that is a part of its file
+    header: Part | None = None  # the initialization segment that the player has read
+
+    def on(self, ref: str) -> str:
+        """The ref with this mark. Refs in the same folder are written without it, to keep playlists short."""
+        folder = folder_of(ref) if ref.startswith("/") else ""
+        fields = [self.player, self.title.removeprefix(folder), self.byte_range or ""]
+        if self.header:
+            fields += [self.header.ref.removeprefix(folder), self.header.byte_range or ""]
+        value = ",".join(quote(field.removeprefix("bytes=")) for field in fields).rstrip(",")
+        return with_query(ref, f"{self.role}={value.replace('%', '%25')}")
 
     @classmethod
-    def parse(cls, ref: str) -> "Name | None":
-        if not (found := _NAME.fullmatch(path_of(ref))):
+    def parse(cls, query: Mapping[str, str], ref: str) -> "Mark | None":
+        """Raises Missing if the request for that ref has a mark that the origin cannot have written."""
+
+        def whole(field: str) -> str:
+            named = unquote(field) if field.startswith("/") else folder_of(ref) + unquote(field)
+            if "/." in unquote(path_of(named)):
+                raise Missing
+            return named
+
+        if (role := next((role for role in Role if role in query), None)) is None:
             return None
-        track, number = (int(digits) if digits and digits != "auto" else None for digits in (found[2], found[4]))
-        return cls(found[1] + _query(ref), track, number, bool(found[3]))
+        value = query[role]
+        if not (found := _MARK.fullmatch(value) or _MARK.fullmatch(value + ",")):
+            raise Missing
+        player, title, span, header, header_span = found.groups()
+        header_part = Part(whole(header), header_span and f"bytes={header_span}") if header else None
+        return cls(role, player, whole(title), span and f"bytes={span}", header_part)
+
+
+class TrackName(NamedTuple):
+    """The name of a playlist that the origin writes."""
+
+    manifest: str
+    track: int | None = None  # None for the steered track
+
+    @property
+    def ref(self) -> str:
+        track = "auto" if self.track is None else self.track
+        return f"{path_of(self.manifest)}.track-{track}.m3u8{_query(self.manifest)}"
+
+    @classmethod
+    def parse(cls, ref: str) -> "TrackName | None":
+        found = _TRACK.fullmatch(path_of(ref))
+        return cls(found[1] + _query(ref), None if found[2] == "auto" else int(found[2])) if found else None
+
+
+def sources_of(ref: str) -> list[str]:
+    """The files from which the answer for a ref can be made, in the order in which to look for them."""
+    path = path_of(ref)
+    if name := TrackName.parse(ref):
+        return [name.manifest]
+    if path.endswith(".mpd.m3u8"):
+        return [with_suffix(ref, "")]
+    if is_auto(ref):
+        ref = path.removesuffix(".auto.m3u8") + ".m3u8" + _query(ref)
+    return [ref, with_suffix(ref, ".mpd")] if suffix_of(ref) == ".m3u8" else [ref]
 
 
 def normalized(ref: str) -> str:
-    """The one spelling of all those that every server must take for the same (RFC 3986, section 6.2.2)."""
+    """One spelling for all those that every server must treat as the same (RFC 3986, section 6.2.2)."""
 
     def unescaped(found: re.Match[str]) -> str:
         character = chr(int(found[1], 16))
@@ -59,31 +114,34 @@ def normalized(ref: str) -> str:
 
 
 def plain(ref: str, delimiters: str = "") -> str:
-    """The one spelling of all those that name the same file on a disk."""
+    """One spelling for all those that name the same file on a disk."""
     path = unquote_to_bytes(path_of(ref).encode(errors="surrogateescape"))
     return quote(re.sub(rb"//+", b"/", path), safe="/" + delimiters) + _query(ref)
 
 
 def is_plain(ref: str) -> bool:
-    """Whether it has no query, and escapes all of its delimiters or none. So a file has two such names at most.
+    """Whether a village may cache it: it has no query, and is one of at most two spellings of its file.
 
-    Nor may it begin as a prefix does. The origin upstream would take that off, and so know one file by any number.
+    The town would take a leading `/screen/NAME` off, and so would know one file by any number of names.
     """
-    has_prefix = (found := re.match(f"({PREFIX})/", ref)) and found[1]
-    return not _query(ref) and not has_prefix and ref in (plain(ref), plain(ref, _DELIMITERS))
+    is_one_spelling = ref in (plain(ref), plain(ref, _DELIMITERS))
+    return is_one_spelling and not _query(ref) and not ref.startswith(("/screen/", "/to/"))
+
+
+def relative(ref: str, to: str) -> str:
+    """A URL for a ref, relative to another. It works behind any proxy, and keeps the viewer's prefix."""
+    folder = folder_of(to)
+    if ref.startswith(folder) and ":" not in path_of(ref):
+        return ref.removeprefix(folder)
+    return "./" + "../" * (folder.count("/") - 1) + ref[1:]
+
+
+def with_query(ref: str, parameters: str) -> str:
+    return f"{ref}{'&' if '?' in ref else '?'}{parameters}"
 
 
 def with_suffix(ref: str, suffix: str) -> str:
     return path_of(ref).rpartition(".")[0] + suffix + _query(ref)
-
-
-def auto_of(manifest: str) -> str:
-    return with_suffix(manifest, ".auto.m3u8")
-
-
-def without_auto(ref: str) -> str:
-    """The same ref, unless it names a title's server-chosen form."""
-    return path_of(ref).removesuffix(".auto.m3u8") + ".m3u8" + _query(ref) if is_auto(ref) else ref
 
 
 def is_auto(ref: str) -> bool:

@@ -3,7 +3,6 @@
 import re
 import socket
 import struct
-import time
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from ipaddress import IPv4Address, IPv4Network, IPv6Address, IPv6Network, ip_address, ip_network
@@ -15,7 +14,8 @@ from aiohttp import web
 
 from airfare.model.stream import Name, Port
 from airfare_video.errors import Missing
-from airfare_video.manifests.names import PREFIX
+from airfare_video.manifests import names
+from airfare_video.manifests.names import Mark
 from airfare_video.manifests.title import Part, path_of
 from airfare_video.origin.routes import IPV6_HOUSEHOLD, SharedPrefixes
 from airfare_video.sources.source import Source
@@ -29,19 +29,15 @@ Value = TypeVar("Value")
 
 HTTPS_PORT = 443
 MAX_SID = 64
-KEY_OF = "airfare-key-of"
-"""In the URL of a key: the playlist that names it."""
-KEY_SEAL = "airfare-key-seal"
-"""In the URL of a key: proof that a playlist has named it. The next reading may have another signature in its query."""
-SEGMENT_OF = "airfare-segment-of"
-"""In the URL of a segment whose rendition the origin chooses: its manifest. The player may never ask for that again."""
 IN_TOWN = "airfare-in-town"
 """In the URL of a channel that the viewer's village will not take, so that the town does not send it back there."""
-AS_DASH = "airfare-as-dash"
-"""In the URL of a live manifest that GStreamer plays as DASH, so that it is not sent on to HLS at a refresh."""
+AS_IS = "airfare-as-is"
+"""In the URL at which a browser refreshes a live DASH manifest, if it is not steered."""
+FROM_VILLAGE = "airfare-village"
+"""In that URL too, if the browser is watching from its village."""
 TCP_INFO_MIN_RTT = struct.Struct("148xI")
 """Where Linux's `tcp_info` has the shortest round trip, in microseconds."""
-_PATH = re.compile(f"(?P<prefix>{PREFIX})(?P<path>/.*)")
+_RELAY, _SCREEN = re.compile(r"/to/([^/]+)(?=/)"), re.compile(r"/screen/([\w-]{1,64})(?=/)")
 _CMCD_MEMBER = re.compile(r'([a-z][\w.-]*)(?:=("(?:[^"\\]|\\.)*"|[^,]*))?')
 _OURS = ("CMCD=", "airfare-")
 """Query parameters that are for the origin, and not for its source."""
@@ -56,7 +52,7 @@ class Ask:
     prefix: str  # of the URL's path; it says who is asking, so the URLs in an answer keep it
     ref: str
     credentials: Mapping[str, str]  # headers for the source, which decides who may watch
-    came_at: float = field(default_factory=time.monotonic)
+    mark: Mark | None
 
     @property
     def part(self) -> Part:
@@ -68,6 +64,10 @@ class Ask:
         """What to ask another origin for in its place. It keeps the parameters that are for an origin."""
         _, mark, query = self.request.raw_path.partition("?")
         return self.prefix + path_of(self.ref) + mark + query
+
+    def with_our_query(self, url: str) -> str:
+        """For a redirect within this origin, after which the town must still keep the viewer."""
+        return names.with_query(url, IN_TOWN) if IN_TOWN in self.request.query else url
 
     @property
     def is_from_village(self) -> bool:
@@ -104,26 +104,32 @@ class Places:
     def is_proxy(self, address: str) -> bool:
         return bool(address) and any(_parse(address) in subnet for subnet in self.proxies)
 
-    def read(self, request: web.Request, audience: Audience, source: Source, is_village: Callable[[str], bool]) -> Ask:
+    async def read(
+        self, request: web.Request, audience: Audience, source: Source, is_village: Callable[[str], bool]
+    ) -> Ask:
         """Raises an HTTP error or VideoError. A village's origin is a household of its own, wherever it stands."""
         path, _, query = request.raw_path.partition("?")
-        found = _PATH.fullmatch(path)
-        if not found or (found["relay"] and not self.any_relay):
-            raise web.HTTPNotFound
+        to = _RELAY.match(path) if self.any_relay else None
         try:
             address = self._address(request)
-            relay = unquote(found["relay"] or "") or next(iter(narrowest_first(self.relays, address)), None)
+            relay = unquote(to[1]) if to else next(iter(narrowest_first(self.relays, address)), None)
             household = address if is_village(address) else self.household_of(address)
             place = Place(household, relay and msgspec.convert(relay, Name), self._server_port(request), address)
         except (ValueError, msgspec.ValidationError):
             raise web.HTTPBadRequest(text="The request names no relay or address that could exist.") from None
+        prefix, screen = to[0] if to else "", _session_id(request)
         kept = "&".join(parameter for parameter in query.split("&") if not parameter.startswith(_OURS))
-        ref = source.canonical(f"{found['path']}?{kept}" if kept else found["path"])
-        if "/." in path_of(ref):  # It would seem to be in one title's folder, and lead out of it.
+        ref = source.canonical(path.removeprefix(prefix) + (f"?{kept}" if kept else ""))
+        if not ref.startswith("/") or "/." in path_of(ref):  # It would seem to be in one title's folder, and leave it.
             raise Missing
         credentials = {name: request.headers[name] for name in ["Authorization"] if name in request.headers}
-        screen = found["screen"] or _session_id(request)
-        return Ask(request, address, audience.household(place), screen, found["prefix"], ref, credentials)
+        # `/screen/NAME` names the viewer's screen, unless the source has the file in a folder of that name.
+        if (named := _SCREEN.match(ref)) and not any(
+            [await source.has(it, credentials) for it in names.sources_of(ref)]
+        ):
+            prefix, screen, ref = prefix + named[0], named[1], ref.removeprefix(named[0])
+        mark = Mark.parse(request.query, ref)
+        return Ask(request, address, audience.household(place), screen, prefix, ref, credentials, mark)
 
     def _has_a_prefix(self, address: IPv4Address | IPv6Address) -> bool:
         """Whether its household has a whole /64. It has not if parts of that lie in different places."""

@@ -59,6 +59,7 @@ class Report(msgspec.Struct, frozen=True):
     message: str  # for the viewer; empty when all is well
     kbps: Kbps = 0
     cause: Cause | None = None
+    not_steered: str = ""  # why the origin could not choose the rendition, if it tried
 
     @classmethod
     def of(cls, household: Household, viewer: Viewer) -> "Report":
@@ -66,11 +67,13 @@ class Report(msgspec.Struct, frozen=True):
         message = SENTENCES.get(status, "")
         if status is Status.ACTIVE and household.reservation.booking and not household.reservation.booking.cap:
             message = LOW_PICTURE if household.share(viewer) < viewer.top_kbps and not household.is_shaped else ""
+        if status is Status.UNMANAGED and household.reservation.is_local:
+            message = ""
         if status is Status.PREEMPTED and household.reservation.status is Status.ACTIVE:
             message = OTHER_SCREENS
         if status is Status.REFUSED and not (cause and cause.why in (Why.FULL, Why.BUSY)):
             message = NO_PATH if cause else NO_RELAY
-        return cls(status, message, round(household.share(viewer)), cause)
+        return cls(status, message, round(household.share(viewer)), cause, viewer.obstacle)
 
 
 def turn_away(ask: Ask, viewer: Viewer) -> web.Response:
@@ -187,7 +190,7 @@ def _about(ask: Ask, viewer: Viewer) -> dict[str, str]:
     household = ask.household
     headers = {"Airfare-State": household.status(viewer).value}
     if not household.is_shaped:  # dash.js ignores an entry that has no name.
-        headers["CMSD-Dynamic"] = f'"airfare";mb={viewer.title.media_kbps[household.rendition(viewer)]}'
+        headers["CMSD-Dynamic"] = f'"airfare";mb={viewer.bid.media_kbps[household.rendition(viewer)]}'
     if booking := household.reservation.booking:
         headers["Airfare-Stream"] = booking.stream.name
     return headers

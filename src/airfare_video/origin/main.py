@@ -4,7 +4,6 @@ import asyncio
 import signal
 import socket
 import sys
-import time
 from collections.abc import AsyncIterator, Callable
 from contextlib import aclosing, asynccontextmanager, suppress
 from dataclasses import replace
@@ -39,7 +38,7 @@ async def serve(
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
     # The next run stops what this one leaves, so it need not wait for a relay that cannot save.
     async with _source(where, settings) as source, Client(relay, token, busy_s=BUSY_S, closing_s=PARTING_S) as client:
-        terms = replace(settings.terms, origin=lasting_name(client.url, *address), began_at=time.monotonic())
+        terms = replace(settings.terms, origin=lasting_name(client.url, *address))
         origin = Origin(source, client, replace(settings, terms=terms))
         async with serving(origin.app(), *address, public=origin.public) as port, beside(origin.stop_strays()):
             url = str(URL.build(scheme="http", host=address[0], port=port))

@@ -9,7 +9,7 @@ from contextlib import closing, suppress
 import aiohttp
 from yarl import URL
 
-from airfare_video.origin.asking import IN_TOWN, Ask, Subnet, narrowest_first
+from airfare_video.origin.asking import Ask, Subnet, narrowest_first
 from airfare_video.sources.village import AUDIENCE
 
 log = logging.getLogger(__name__)
@@ -31,7 +31,7 @@ class Villages:
 
         A village's cache serves everyone alike, so a request with credentials is never sent to one.
         """
-        if ask.is_from_village or ask.credentials or IN_TOWN in ask.request.query:
+        if ask.is_from_village or ask.credentials:
             return None
         return next((url for url in narrowest_first(self._urls, ask.address) if url in self.alive), None)
 

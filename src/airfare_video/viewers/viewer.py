@@ -3,7 +3,7 @@
 import asyncio
 import math
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from contextlib import contextmanager
 
 from airfare.model.ladder import Kbps
@@ -20,17 +20,14 @@ ROOM_TO_CLIMB = 3.0
 
 
 class Viewer:
-    def __init__(self, screen: str, title: Title, bid: Bid, forgot_at: float = -math.inf) -> None:
-        """`forgot_at` is the last time at which the origin may have forgotten an earlier viewer at this screen."""
+    def __init__(self, screen: str, title: Title, bid: Bid) -> None:
         self.screen = screen  # its name; empty for all of an address's players that give none
+        self.player = ""  # the name in its mark, if it is steered
         self.title = title
         self.bid = bid
-        self.read_with: Mapping[str, str] | None = None  # the credentials with which its title was last read
-        self.bid_on = title  # as it was when the bid was made
-        self.chooser = Chooser(forgot_at)
+        self.chooser = Chooser()
+        self.obstacle = ""  # why the origin could not choose its rendition
         self.turn = asyncio.Lock()  # held by the one of its downloads that waits at the pacer
-        self.has_one_track: dict[bool, bool] = {}
-        """As first decided for a manifest that is refreshed, by whether the player is ffmpeg or mpv."""
         self.seen_at = time.monotonic()
         """When it last asked for anything, or took bytes."""
         self.fetched_at = self.seen_at

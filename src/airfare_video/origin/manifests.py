@@ -1,0 +1,216 @@
+"""Answers requests for manifests and playlists, and decides whether a player is steered.
+
+A steered player is given one track, whose segments carry a mark (see `names`). Every other player gets the source's
+own manifest, with its URLs leading back to the origin. The decision is made when the title is opened, and lives on
+in the URLs that the player was given, so neither a restart nor a change in the channel can alter it in mid-play.
+"""
+
+import math
+from dataclasses import replace
+from functools import partial
+from urllib.parse import urljoin
+
+from aiohttp import web
+from yarl import URL
+
+from airfare_video.errors import CannotAdapt, VideoError
+from airfare_video.manifests import dash, hls, names
+from airfare_video.manifests.names import Mark, Role, TrackName
+from airfare_video.manifests.title import LIVE_DELAY_S, Part, Playlist, Segment, Title, path_of, suffix_of
+from airfare_video.origin import delivery, players
+from airfare_video.origin.asking import AS_IS, FROM_VILLAGE, Ask
+from airfare_video.origin.keys import Keys
+from airfare_video.origin.titles import Titles
+from airfare_video.tasks import in_thread
+
+UNLISTED_IN_TOWN, UNLISTED_IN_VILLAGE = 1, 4
+"""The newest live segments that a steered player is not told of. A segment can be replaced only once the next one
+exists, and a village then needs time to fetch it."""
+OTHER_PICTURES = "The origin leaves this title to the player, because it has further sets of pictures or subtitles."
+
+
+class Manifests:
+    def __init__(self, titles: Titles, keys: Keys) -> None:
+        self._titles, self._keys = titles, keys
+        self._catalogue = titles.catalogue
+
+    async def serve(self, ask: Ask) -> web.StreamResponse:
+        title = await self._titles.of_manifest(ask)
+        if name := TrackName.parse(ask.ref):
+            text = await self._track_playlist(ask, title, name.track)
+            return await delivery.send_manifest(ask, self._titles.viewer(ask, title), text)
+        if not title.renditions and not names.is_auto(ask.ref):
+            viewer, text = await self._titles.viewer_of_file(ask), await self._own_playlist(ask, ask.mark)
+        else:
+            is_dash = suffix_of(ask.ref) == ".mpd"
+            text, mark, obstacle = await (self._dash(ask, title) if is_dash else self._multivariant(ask, title))
+            viewer = self._titles.viewer(ask, title, mark)
+            viewer.obstacle = obstacle or (viewer.obstacle if viewer.player else "")
+        if not ask.is_from_village:  # A village asks for its stream with its first segment.
+            ask.household.open(viewer)
+        return await delivery.send_manifest(ask, viewer, text)
+
+    async def obstacle(self, ask: Ask, title: Title) -> str:
+        """Why the origin would not steer the title, or nothing."""
+        try:
+            await self._titles.check(ask, title)
+        except VideoError as error:
+            return str(error)
+        return ""
+
+    async def _multivariant(self, ask: Ask, title: Title) -> tuple[bytes, Mark | None, str]:
+        """The playlist, the player's mark if it is steered, and why not if it should have been."""
+        if players.is_playbin(ask) and "Cache-Control" in ask.request.headers:
+            # It reloads this playlist after an outage. If that succeeds, its tracks never see another live segment.
+            raise web.HTTPServiceUnavailable(text="The playlist has not changed.")
+        await self._titles.send_to_village(ask, title, is_opening=True)
+        is_auto, is_made = names.is_auto(ask.ref), suffix_of(title.ref) == ".mpd"
+        if is_auto:
+            await self._titles.check(ask, title)
+        is_wanted = is_auto or (self._wants_steering(ask) and (is_made or len(title.renditions) > 1))
+        obstacle = await self.obstacle(ask, title) if is_wanted and not is_auto else ""
+        # GStreamer stops within seconds on several renditions in MP4, so it is better off with the lowest alone.
+        is_steered = is_wanted and (not obstacle or (is_made and players.is_one_of(ask, "GStreamer")))
+        lowest = await self._titles.renditions(ask, title).playlist(0) if is_made else None
+        is_endless = lowest and lowest.live and lowest.init and players.wants_endless_files(ask)
+        mark = (
+            Mark(Role.ENDLESS if is_endless else Role.PLAY, ask.household.name_a_player(), title.ref)
+            if is_steered
+            else None
+        )
+
+        def link(track: int | None) -> str:
+            ref = TrackName(title.ref, track).ref
+            return names.relative(mark.on(ref) if mark else ref, ask.ref)
+
+        text = hls.write_multivariant(title, link) if is_made else await self._own_playlist(ask, mark, title.ref)
+        if mark:
+            text = hls.with_one_variant(text, link(None), has_subtitles=not is_auto)
+        if self._titles.town and not players.is_one_of(ask, *players.POOR_ADAPTERS):  # They would fetch from both.
+            text = hls.with_backup(text, self._titles.town + ask.prefix + ask.ref)
+        return text, mark, obstacle
+
+    async def _dash(self, ask: Ask, title: Title) -> tuple[bytes, Mark | None, str]:
+        """The same three things for DASH. A live manifest is read again and again, and must keep its form.
+
+        A browser is told to refresh it at a URL that holds the decision. The other players refresh the URL that they
+        opened, so for them only the manifest's text decides.
+        """
+        lowest, text, obstacle = None, await self._catalogue.read(Part(title.ref), ask.credentials), ""
+        is_pinned, prefers_hls = players.is_browser(ask), players.prefers_hls(ask)
+        can_refresh = is_pinned or players.is_one_of(ask, *players.POOR_ADAPTERS)
+        if ask.mark or (can_refresh and AS_IS not in ask.request.query and self._wants_steering(ask)):
+            try:
+                if any(prefers_hls or other.kbps for other in title.others):
+                    raise VideoError(OTHER_PICTURES)
+                if not ask.mark and (is_pinned or not title.is_refreshed):
+                    await self._titles.check(ask, title)
+                for track in reversed(range(len(title.tracks)) if prefers_hls else [0]):
+                    if not 0 < track < len(title.renditions):
+                        listed = await self._titles.renditions(ask, title).playlist(track)
+                lowest = listed
+            except VideoError as error:
+                obstacle = str(error)
+        if prefers_hls and lowest:
+            as_hls = names.relative(names.with_suffix(title.ref, ".mpd.m3u8"), ask.ref)
+            raise web.HTTPFound(URL(ask.with_our_query(as_hls), encoded=True))
+        if not prefers_hls:
+            await self._titles.send_to_village(ask, title)
+
+        mark, pin = None, AS_IS
+        if lowest:
+            mark = Mark(
+                Role.AUTO, ask.mark.player if ask.mark else ask.household.name_a_player(), title.ref, None, lowest.init
+            )
+            try:
+                text = await in_thread(partial(dash.with_one_picture, text, partial(_mark_template, mark)))
+                pin = Mark(Role.PLAY, mark.player, title.ref).on("")[1:]
+            except CannotAdapt as error:
+                mark, obstacle = None, str(error)
+        location = ""
+        if title.is_refreshed and is_pinned:
+            location = names.with_query(names.relative(ask.ref, ask.ref), pin)
+            if self._titles.town:  # The town sends it back here for as long as this village is alive.
+                location = names.with_query(self._titles.town + ask.prefix + ask.ref, f"{pin}&{FROM_VILLAGE}")
+
+        def relink(url: str) -> str:
+            return url if _is_relative(url) else ask.prefix + self._locate(ask, url)  # A BaseURL may change the base.
+
+        edit = partial(dash.edit, text, relink, location)
+        return await self._catalogue.memo.result((text, ask.prefix, ask.ref, location), len(text), edit), mark, obstacle
+
+    def _wants_steering(self, ask: Ask) -> bool:
+        """A village has only two renditions of each segment, so it steers everyone that it can."""
+        return bool(self._titles.town) or players.adapts_poorly(ask)
+
+    async def _own_playlist(self, ask: Ask, mark: Mark | None, ref: str = "") -> bytes:
+        """The source's own playlist, with every URL leading back to this origin."""
+        source, ref = self._catalogue.source, ref or ask.ref
+
+        def relink(url: str, is_subtitles: bool) -> str:
+            if _is_relative(url) and not mark:
+                return url
+            if is_subtitles and source.ref_of(urljoin(source.url_of(ref), url)) is None:
+                return url  # They are on another server, and too small to matter to the mesh.
+            located = self._locate(ask, url)
+            return names.relative(mark.on(located) if mark else located, ref)
+
+        def relink_key(url: str) -> str:
+            return self._keys.link(ref, urljoin(source.url_of(ref), url)) or url
+
+        text = await self._catalogue.read(Part(ref), ask.credentials)
+        edit = partial(hls.edit, text, relink, relink_key)
+        return await self._catalogue.memo.result((text, ref, mark), len(text), edit)
+
+    async def _track_playlist(self, ask: Ask, title: Title, track: int | None) -> bytes:
+        try:
+            playlist = await self._titles.renditions(ask, title).playlist(track or 0)
+        except CannotAdapt:  # A channel may turn into one that the origin cannot list. Its own playlist still plays.
+            if isinstance(its_own := title.tracks[track or 0].playlist, str):
+                raise web.HTTPFound(URL(names.relative(its_own, ask.ref), encoded=True)) from None
+            raise
+        mark = ask.mark or (Mark(Role.PLAY, "", title.ref) if track is None else None)
+        # GStreamer can then leave a segment unfinished. In a track with sound, each discontinuity would be a click.
+        discontinuous = players.is_playbin(ask) and track is None and bool(title.sounds)
+        unlisted = UNLISTED_IN_VILLAGE if self._titles.town else UNLISTED_IN_TOWN
+
+        def write() -> bytes:
+            listed = _marked(playlist, mark, track is None, unlisted) if mark else playlist
+            return hls.write_playlist(listed, partial(names.relative, to=ask.ref), discontinuous)
+
+        return await in_thread(write)
+
+    def _locate(self, ask: Ask, url: str) -> str:
+        return self._catalogue.locate_as_written(urljoin(self._catalogue.source.url_of(ask.ref), url))
+
+
+def _is_relative(url: str) -> bool:
+    return not url.startswith("/") and ":" not in path_of(url).partition("/")[0]
+
+
+def _mark_template(mark: Mark, template: str) -> str:
+    return names.with_query(template, mark.on("")[1:])
+
+
+def _marked(playlist: Playlist, mark: Mark, is_picture: bool, unlisted: int) -> Playlist:
+    """The playlist as a steered player gets it."""
+
+    def marked(segment: Segment) -> Segment:
+        part = segment.part
+        if is_picture or mark.role is Role.ENDLESS:
+            role = Role.ENDLESS if mark.role is Role.ENDLESS else Role.AUTO
+            part = Part(Mark(role, mark.player, mark.title, part.byte_range, playlist.init).on(part.ref))
+        else:
+            part = Part(mark.on(part.ref), part.byte_range)
+        return Segment(part, segment.duration_s, segment.is_discontinuous)
+
+    first, segments = playlist.first_number, playlist.segments
+    if playlist.live:
+        segments = segments[:-unlisted] or segments[:1]
+    if mark.role is Role.ENDLESS and segments:
+        # Its one file begins where a live player would. Once the event has ended, the player has had all of it.
+        behind = math.ceil(LIVE_DELAY_S / max(0.5, segments[0].duration_s)) - unlisted + 1
+        skipped = max(0, len(segments) - max(1, behind)) if playlist.live else len(segments)
+        first, segments, playlist = first + skipped, segments[skipped:][:1], replace(playlist, began_at=None)
+    init = playlist.init and Part(mark._replace(role=Role.PLAY).on(playlist.init.ref), playlist.init.byte_range)
+    return replace(playlist, init=init, first_number=first, segments=tuple(map(marked, segments)))

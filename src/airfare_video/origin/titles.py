@@ -1,0 +1,126 @@
+"""Finds the title that a request is about, the viewer who is watching it, and its bytes."""
+
+from collections.abc import Awaitable, Callable
+from contextlib import AbstractAsyncContextManager, suppress
+from dataclasses import replace
+from functools import partial
+
+from aiohttp import web
+from yarl import URL
+
+from airfare_video.errors import Missing, VideoError
+from airfare_video.manifests import names
+from airfare_video.manifests.names import Mark, Role, TrackName
+from airfare_video.manifests.title import HEADROOM, Part, Title, suffix_of
+from airfare_video.origin import players
+from airfare_video.origin.asking import AS_IS, FROM_VILLAGE, IN_TOWN, Ask
+from airfare_video.origin.villages import Villages
+from airfare_video.sources.catalogue import Catalogue
+from airfare_video.sources.renditions import Chosen, Renditions
+from airfare_video.sources.source import Body
+from airfare_video.tasks import Result, in_thread
+from airfare_video.viewers.bid import Bid
+from airfare_video.viewers.viewer import Viewer
+
+
+class Titles:
+    """Those of an origin that reads its source itself. Methods raise VideoError, or a redirect."""
+
+    town = ""
+    """In a village, the URL of the town's origin."""
+
+    def __init__(self, catalogue: Catalogue, villages: Villages) -> None:
+        self.catalogue = catalogue
+        self._villages = villages
+
+    async def answer(self, attempt: Callable[[], Awaitable[Result]]) -> Result:
+        return await attempt()
+
+    async def read(self, ask: Ask, ref: str) -> Title:
+        return await self.catalogue.title(ref, ask.credentials)
+
+    async def of_manifest(self, ask: Ask) -> Title:
+        """For a request for a manifest or a playlist. HLS that is made from DASH has only the main picture."""
+        first, *fallback = names.sources_of(ask.ref)
+        try:
+            title = await self.read(ask, first)
+        except Missing:
+            if not fallback or ask.is_from_village:  # A village makes its own HLS, so that it caches a channel once.
+                raise
+            title = await self.read(ask, fallback[0])
+        return title if suffix_of(title.ref) == suffix_of(ask.ref) else replace(title, others=())
+
+    async def send_to_village(self, ask: Ask, title: Title, is_opening: bool = False) -> None:
+        """Raises a redirect if the viewer is opening a channel that its village serves, or is watching it there.
+
+        Nobody is moved while playing. HLS players open a title only once. DASH players come back for each refresh:
+        browsers with a mark that says where they are watching, and others are known by their stream here.
+        """
+        query, village = ask.request.query, self._villages.nearest(ask)
+        if not village or not names.is_plain(title.ref) or TrackName.parse(ask.ref):
+            return
+        if FROM_VILLAGE not in query:
+            is_watching = ask.household.find(ask.screen, title.ref) in ask.household.watching
+            stays = ask.mark or AS_IS in query or IN_TOWN in query or (is_watching and not is_opening)
+            if stays or not await self.catalogue.is_live(title, {}):
+                return
+        raise web.HTTPTemporaryRedirect(URL(village + ask.target, encoded=True), text="")
+
+    def renditions(self, ask: Ask, title: Title) -> Renditions:
+        return Renditions(self.catalogue, title, ask.credentials)
+
+    async def check(self, ask: Ask, title: Title) -> None:
+        """Raises CannotAdapt if the title is not worth steering."""
+        await self.renditions(ask, title).check()
+
+    def viewer(self, ask: Ask, title: Title, mark: Mark | None = None) -> Viewer:
+        """`mark` is given if the player is about to get it, and has not used it yet."""
+        if audience := self._villages.audience_of(ask):
+            ask.household.audience = audience
+            return ask.household.viewer(ask.screen, "", title, Bid.of_village)
+        mark = mark or ask.mark
+        is_endless = mark is not None and mark.role is Role.ENDLESS
+        headroom = HEADROOM if is_endless else players.headroom(ask, is_steered=mark is not None)
+        player = ask.mark.player if ask.mark else ""
+        title = replace(title, others=()) if mark else title
+        return ask.household.viewer(ask.screen, player, title, partial(Bid.of_player, headroom=headroom))
+
+    async def viewer_of_file(self, ask: Ask) -> Viewer:
+        """For a request for a segment, or for a playlist of segments. It need not say which title it belongs to."""
+        find_manifest = partial(self.catalogue.source.manifest_of, ask.ref)  # It raises for a file of no title.
+        if title := await self._marked_title(ask):
+            if not ask.ref.startswith(title.folder):
+                await in_thread(find_manifest)
+            return self.viewer(ask, title)
+        if around := [each for each in ask.household.viewers_at(ask.screen) if ask.ref.startswith(each.title.folder)]:
+            return max(around, key=lambda viewer: len(viewer.title.folder))
+        if manifest := await in_thread(find_manifest):  # A film has 30,000 files.
+            return self.viewer(ask, await self.read(ask, manifest))
+        # With no title known, as when this origin has restarted in the middle of a film, a usual ladder serves.
+        viewers = ask.household.viewers_at(ask.screen)  # Another request may have made one meanwhile.
+        return viewers[0] if viewers else self.viewer(ask, Title(ask.ref, renditions=()))
+
+    def open_file(self, ask: Ask, title: Title, part: Part) -> AbstractAsyncContextManager[Body]:
+        return self.catalogue.source.open(part, ask.credentials)
+
+    def open_picture(
+        self, ask: Ask, title: Title, part: Part, header: Part | None, most: int
+    ) -> AbstractAsyncContextManager[Chosen]:
+        """That segment of the lowest rendition, or a better one up to `most` that may replace it."""
+        return self.renditions(ask, title).open(part, header, most)
+
+    async def await_next_cut(self, ask: Ask, title: Title, part: Part, rendition: int) -> Title:
+        renditions = self.renditions(ask, title)
+        await renditions.await_next_cut(part, rendition)
+        return renditions.title
+
+    async def _marked_title(self, ask: Ask) -> Title | None:
+        """A film plays on after its manifest's signed URL has expired, so this makes do with the last reading."""
+        if ask.mark is None:
+            return None
+        ref = self.catalogue.source.canonical(ask.mark.title)
+        known = ask.household.find(ask.screen, ref, ask.mark.player) or ask.household.find(ask.screen, ref)
+        if known is None or ask.mark.role is not Role.PLAY:
+            with suppress(VideoError):
+                return await self.read(ask, ref)
+        return known.title if known else None
