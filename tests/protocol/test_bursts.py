@@ -41,16 +41,24 @@ def test_starts_that_block_each_other_are_all_decided_on_their_merits(seed):
     assert (set(reasons), broken) == ({Why.FULL}, {})
 
 
-TAKING_TURNS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/streams-counted-twice.md")
-
-
-@pytest.mark.parametrize("seed", [15, *(pytest.param(seed, marks=TAKING_TURNS) for seed in (7, 16, 20))])
-def test_a_backlog_of_streams_that_stop_as_soon_as_they_are_admitted_keeps_no_start_waiting_for_long(seed):
+def play_a_backlog(seed):
     """They take turns at the air, so no group is ever full of admitted streams."""
     rng = Random(seed)
     links = [link(ends, rng.choice([3, 4, 6])) for ends in pairwise(RELAYS)]
     starts = [start(round(rng.uniform(0, 6), 2), rng.choice(["ah", "ha", "bf", "gc"]), f"s{n}") for n in range(24)]
     kept_promises(mesh(links, *starts, *[Stop(each.t, each.stream) for each in starts], seed=seed, duration_s=20))
+
+
+@pytest.mark.parametrize("seed", [15, 20])
+def test_a_backlog_of_streams_that_stop_as_soon_as_they_are_admitted_keeps_no_start_waiting_for_long(seed):
+    play_a_backlog(seed)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/streams-counted-twice.md")
+def test_no_order_of_a_backlog_of_short_streams_keeps_a_start_waiting_for_long():
+    """Which of these seeds fail shifts with any change of timing."""
+    for seed in 7, 16, 20:
+        play_a_backlog(seed)
 
 
 @pytest.mark.parametrize("seed", [7, 15, 16, 20])

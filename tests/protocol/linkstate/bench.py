@@ -28,9 +28,11 @@ class Bench:
             self.boot(name)
         self.wait(3)
 
-    def boot(self, name):
+    def boot(self, name, saved=()):
         rng = Random(f"{name} {self.now}")
-        self.relays[name] = Relay(name, now=self.now, rng=rng, keys=[bytes(32)], saved={}, next_hop=lambda to: None)
+        self.relays[name] = Relay(
+            name, now=self.now, rng=rng, keys=[bytes(32)], saved=dict(saved), next_hop=lambda to: None
+        )
         self.survey()
 
     def survey(self):

@@ -1,6 +1,5 @@
 """Two links conflict. Control datagrams are lost, but the radios still hear each other, and the rival goes on."""
 
-from functools import partial
 from itertools import pairwise
 from random import Random
 
@@ -24,12 +23,6 @@ WAYS = pytest.mark.parametrize("lost", [BOTH_WAYS, ("ba",), ("ab",)], ids=" and 
 
 def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"{reason}: journal/bugs/silent-neighbours.md")
-
-
-@pytest.fixture
-def beacons(monkeypatch):
-    """Has the radios say, as a rooftop's does, that every relay which they hear is alive."""
-    monkeypatch.setattr(script, "Survey", partial(Survey, proves_life=True))
 
 
 @pytest.mark.parametrize("seconds", [1, 1.5, 3])

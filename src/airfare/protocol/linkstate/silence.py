@@ -7,7 +7,7 @@ from enum import Enum, auto
 from airfare.protocol.constants import STALL_S
 from airfare.protocol.kernel import read
 from airfare.protocol.linkstate.facts import FactSource
-from airfare.protocol.transport.feed import Mirror
+from airfare.protocol.transport.feed import Change, Mirror
 from airfare.protocol.transport.message import Report, Topic
 from airfare.protocol.wire import Kind, Partners
 
@@ -37,7 +37,7 @@ class ReportCopy:
         self.author = report.author
         self.mirror = Mirror()
         self.answers = read.Answers()
-        self.source = FactSource(Topic.ADVERTISEMENT, report.author << 32 | report.feed)
+        self.source = FactSource(Topic.ADVERTISEMENT, report.author, 1 + report.feed)
         self.route = (*report.via, report.author)
         self.routed_by = report.number  # the inquiry that found that route
         self.first_number = report.number
@@ -62,6 +62,7 @@ class Silence:
         self.asking_until = math.inf  # it is set once we are busy, and lack a cover
         self.copies: dict[int, ReportCopy] = {}  # by feed
         self.cover: list[ReportCopy] = []  # those of them that we read
+        self.last_word: list[Change] = []  # its last advertisement, while only its beacons tell of it
         self.had_links = False  # when it last answered itself
         self.lists_read: dict[int, int] = {}  # by partner: its `list_changes` when we last had its list
         self.asked_at: dict[int, float] = {}  # by the number of each recent inquiry
