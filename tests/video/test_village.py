@@ -23,7 +23,7 @@ from airfare_video.sources.source import Body
 from airfare_video.sources.village import RENDITION
 from airfare_video.viewers.booking import Terms
 from tests.video.home import Home, fetch, in_a_loop, links, origin, root, segments_of, until
-from tests.video.titles import MANIFEST, auto, replace_text, segment
+from tests.video.titles import MANIFEST, auto, replace_text, segment, write_title
 
 PLACES = Places(proxies=[ip_network("127.0.0.1")])
 """The test speaks for viewers at many addresses."""
@@ -324,3 +324,13 @@ async def test_a_player_goes_on_from_a_village_that_has_restarted(channel):
         async with origin(root(town), Home(), village_cache_bytes=32_000_000) as villager:
             first, *_ = await links(villager, playlist.path_qs, allow_redirects=False)
             assert await fetch(villager, first, allow_redirects=False) == segment("low", 1)
+
+
+@in_a_loop
+async def test_a_browser_is_not_sent_back_and_forth_if_its_village_has_forgotten_an_event_that_has_ended(channel):
+    async with valley(channel) as it:
+        await until_the_village_is(True, it)
+        ended = write_title(channel / "ended").name
+        refresh = f"/{ended}/manifest.mpd?airfare-play=ann,manifest.mpd&airfare-village"
+        text = await fetch(it.player, refresh, headers={"X-Forwarded-For": "10.1.0.1", "User-Agent": "Mozilla"})
+        assert text.count(b" height=") == 1

@@ -46,12 +46,19 @@ class Mark(NamedTuple):
 
     def on(self, ref: str) -> str:
         """The ref with this mark. Refs in the same folder are written without it, to keep playlists short."""
-        folder = folder_of(ref) if ref.startswith("/") else ""
+        return with_query(ref, self._written(folder_of(ref)))
+
+    @property
+    def query(self) -> str:
+        """The mark as a parameter that suits any URL."""
+        return self._written("")
+
+    def _written(self, folder: str) -> str:
         fields = [self.player, self.title.removeprefix(folder), self.byte_range or ""]
         if self.header:
             fields += [self.header.ref.removeprefix(folder), self.header.byte_range or ""]
         value = ",".join(quote(field.removeprefix("bytes=")) for field in fields).rstrip(",")
-        return with_query(ref, f"{self.role}={value.replace('%', '%25')}")
+        return f"{self.role}={value.replace('%', '%25')}"
 
     @classmethod
     def parse(cls, query: Mapping[str, str], ref: str) -> "Mark | None":

@@ -26,7 +26,6 @@ from airfare_video.tasks import in_thread
 UNLISTED_IN_TOWN, UNLISTED_IN_VILLAGE = 1, 4
 """The newest live segments that a steered player is not told of. A segment can be replaced only once the next one
 exists, and a village then needs time to fetch it."""
-OTHER_PICTURES = "The origin leaves this title to the player, because it has further sets of pictures or subtitles."
 
 
 class Manifests:
@@ -91,53 +90,50 @@ class Manifests:
         return text, mark, obstacle
 
     async def _dash(self, ask: Ask, title: Title) -> tuple[bytes, Mark | None, str]:
-        """The same three things for DASH. A live manifest is read again and again, and must keep its form.
-
-        A browser is told to refresh it at a URL that holds the decision. The other players refresh the URL that they
-        opened, so for them only the manifest's text decides.
-        """
-        lowest, text, obstacle = None, await self._catalogue.read(Part(title.ref), ask.credentials), ""
-        is_pinned, prefers_hls = players.is_browser(ask), players.prefers_hls(ask)
-        can_refresh = is_pinned or players.is_one_of(ask, *players.POOR_ADAPTERS)
-        if ask.mark or (can_refresh and AS_IS not in ask.request.query and self._wants_steering(ask)):
-            try:
-                if any(prefers_hls or other.kbps for other in title.others):
-                    raise VideoError(OTHER_PICTURES)
-                if not ask.mark and (is_pinned or not title.is_refreshed):
-                    await self._titles.check(ask, title)
-                for track in reversed(range(len(title.tracks)) if prefers_hls else [0]):
-                    if not 0 < track < len(title.renditions):
-                        listed = await self._titles.renditions(ask, title).playlist(track)
-                lowest = listed
-            except VideoError as error:
-                obstacle = str(error)
-        if prefers_hls and lowest:
-            as_hls = names.relative(names.with_suffix(title.ref, ".mpd.m3u8"), ask.ref)
-            raise web.HTTPFound(URL(ask.with_our_query(as_hls), encoded=True))
-        if not prefers_hls:
+        """The same three things for DASH."""
+        text, mark, obstacle = await self._catalogue.read(Part(title.ref), ask.credentials), None, ""
+        try:
+            if lowest := await self._lowest_to_steer(ask, title):
+                if players.prefers_hls(ask):
+                    as_hls = names.relative(names.with_suffix(title.ref, ".mpd.m3u8"), ask.ref)
+                    raise web.HTTPFound(URL(ask.with_our_query(as_hls), encoded=True))
+                player = ask.mark.player if ask.mark else ask.household.name_a_player()
+                mark = Mark(Role.AUTO, player, title.ref, header=lowest.init)
+                text = await in_thread(partial(dash.with_one_picture, text, mark.query))
+        except VideoError as error:
+            mark, obstacle = None, str(error)
+        if not players.prefers_hls(ask):
             await self._titles.send_to_village(ask, title)
-
-        mark, pin = None, AS_IS
-        if lowest:
-            mark = Mark(
-                Role.AUTO, ask.mark.player if ask.mark else ask.household.name_a_player(), title.ref, None, lowest.init
-            )
-            try:
-                text = await in_thread(partial(dash.with_one_picture, text, partial(_mark_template, mark)))
-                pin = Mark(Role.PLAY, mark.player, title.ref).on("")[1:]
-            except CannotAdapt as error:
-                mark, obstacle = None, str(error)
         location = ""
-        if title.is_refreshed and is_pinned:
-            location = names.with_query(names.relative(ask.ref, ask.ref), pin)
+        if title.is_refreshed and players.is_browser(ask):
+            decision = Mark(Role.PLAY, mark.player, title.ref).query if mark else AS_IS
+            location = names.with_query(names.relative(ask.ref, ask.ref), decision)
             if self._titles.town:  # The town sends it back here for as long as this village is alive.
-                location = names.with_query(self._titles.town + ask.prefix + ask.ref, f"{pin}&{FROM_VILLAGE}")
+                location = names.with_query(self._titles.town + ask.prefix + ask.ref, f"{decision}&{FROM_VILLAGE}")
 
         def relink(url: str) -> str:
             return url if _is_relative(url) else ask.prefix + self._locate(ask, url)  # A BaseURL may change the base.
 
         edit = partial(dash.edit, text, relink, location)
         return await self._catalogue.memo.result((text, ask.prefix, ask.ref, location), len(text), edit), mark, obstacle
+
+    async def _lowest_to_steer(self, ask: Ask, title: Title) -> Playlist | None:
+        """The lowest rendition of a DASH title, if this player is to be steered. Raises VideoError if it cannot be.
+
+        A live manifest is read again and again, and must keep its form. A browser is told to refresh it at a URL that
+        holds the decision. Other players refresh the URL that they opened, so for them only its text may decide.
+        """
+        is_known = players.is_browser(ask) or players.adapts_poorly(ask)
+        if not ask.mark and (AS_IS in ask.request.query or not is_known or not self._wants_steering(ask)):
+            return None
+        if any(other.kbps or players.prefers_hls(ask) for other in title.others):
+            raise CannotAdapt("it has further sets of pictures, or subtitles that HLS would lose")
+        if not ask.mark and (players.is_browser(ask) or not title.is_refreshed):
+            await self._titles.check(ask, title)
+        renditions = self._titles.renditions(ask, title)
+        if title.sounds and players.prefers_hls(ask):
+            await renditions.playlist(len(title.renditions))  # It raises if HLS cannot carry the sound.
+        return await renditions.playlist(0)
 
     def _wants_steering(self, ask: Ask) -> bool:
         """A village has only two renditions of each segment, so it steers everyone that it can."""
@@ -188,10 +184,6 @@ def _is_relative(url: str) -> bool:
     return not url.startswith("/") and ":" not in path_of(url).partition("/")[0]
 
 
-def _mark_template(mark: Mark, template: str) -> str:
-    return names.with_query(template, mark.on("")[1:])
-
-
 def _marked(playlist: Playlist, mark: Mark, is_picture: bool, unlisted: int) -> Playlist:
     """The playlist as a steered player gets it."""
 
@@ -206,7 +198,7 @@ def _marked(playlist: Playlist, mark: Mark, is_picture: bool, unlisted: int) -> 
 
     first, segments = playlist.first_number, playlist.segments
     if playlist.live:
-        segments = segments[:-unlisted] or segments[:1]
+        segments = segments[: len(segments) - min(unlisted, len(segments) // 2)]
     if mark.role is Role.ENDLESS and segments:
         # Its one file begins where a live player would. Once the event has ended, the player has had all of it.
         behind = math.ceil(LIVE_DELAY_S / max(0.5, segments[0].duration_s)) - unlisted + 1

@@ -2,7 +2,6 @@
 
 from collections.abc import Awaitable, Callable
 from contextlib import AbstractAsyncContextManager, suppress
-from dataclasses import replace
 from functools import partial
 
 from aiohttp import web
@@ -48,7 +47,7 @@ class Titles:
             if not fallback or ask.is_from_village:  # A village makes its own HLS, so that it caches a channel once.
                 raise
             title = await self.read(ask, fallback[0])
-        return title if suffix_of(title.ref) == suffix_of(ask.ref) else replace(title, others=())
+        return title if suffix_of(title.ref) == suffix_of(ask.ref) else title.main_picture
 
     async def send_to_village(self, ask: Ask, title: Title, is_opening: bool = False) -> None:
         """Raises a redirect if the viewer is opening a channel that its village serves, or is watching it there.
@@ -57,11 +56,11 @@ class Titles:
         browsers with a mark that says where they are watching, and others are known by their stream here.
         """
         query, village = ask.request.query, self._villages.nearest(ask)
-        if not village or not names.is_plain(title.ref) or TrackName.parse(ask.ref):
+        if not village or IN_TOWN in query or not names.is_plain(title.ref) or TrackName.parse(ask.ref):
             return
         if FROM_VILLAGE not in query:
             is_watching = ask.household.find(ask.screen, title.ref) in ask.household.watching
-            stays = ask.mark or AS_IS in query or IN_TOWN in query or (is_watching and not is_opening)
+            stays = ask.mark or AS_IS in query or (is_watching and not is_opening)
             if stays or not await self.catalogue.is_live(title, {}):
                 return
         raise web.HTTPTemporaryRedirect(URL(village + ask.target, encoded=True), text="")
@@ -82,7 +81,7 @@ class Titles:
         is_endless = mark is not None and mark.role is Role.ENDLESS
         headroom = HEADROOM if is_endless else players.headroom(ask, is_steered=mark is not None)
         player = ask.mark.player if ask.mark else ""
-        title = replace(title, others=()) if mark else title
+        title = title.main_picture if mark else title
         return ask.household.viewer(ask.screen, player, title, partial(Bid.of_player, headroom=headroom))
 
     async def viewer_of_file(self, ask: Ask) -> Viewer:

@@ -14,7 +14,7 @@ from airfare_video.errors import Missing, VideoError
 from airfare_video.manifests import names
 from airfare_video.manifests.names import TrackName
 from airfare_video.manifests.title import Part, Title, folder_of, suffix_of
-from airfare_video.origin.asking import AS_IS, IN_TOWN, Ask
+from airfare_video.origin.asking import AS_IS, FROM_VILLAGE, IN_TOWN, Ask
 from airfare_video.origin.titles import Titles
 from airfare_video.origin.villages import Villages
 from airfare_video.sources.renditions import POLL_S, Chosen
@@ -61,7 +61,7 @@ class VillageTitles(Titles):
         channel = self._channels.get(ref) or await self._inquire(ask, ref)
         is_watching = ask.household.find(ask.screen, ref) in ask.household.watching
         if not self._sponsor(channel, ask.household) and not is_watching:
-            raise self._sent_to_town(ask, IN_TOWN)
+            raise self._sent_to_town(ask, for_good=True)
         channel.used_at = now
         return await self.catalogue.title(ref, {})
 
@@ -76,11 +76,11 @@ class VillageTitles(Titles):
             is_playing = is_watching or ask.mark or AS_IS in ask.request.query or TrackName.parse(ask.ref)
             if is_playing or await self.catalogue.is_live(title, {}):
                 return title
-        raise self._sent_to_town(ask)
+        raise self._sent_to_town(ask, for_good=FROM_VILLAGE in ask.request.query)
 
     async def check(self, ask: Ask, title: Title) -> None:
         if self._channels[title.ref].obstacle:  # It may have passed.
-            with suppress(Missing):
+            with suppress(Missing, web.HTTPFound):
                 await self._inquire(ask, title.ref)
         if obstacle := self._channels[title.ref].obstacle:
             raise VideoError(obstacle, 501)
@@ -136,7 +136,7 @@ class VillageTitles(Titles):
     async def _inquire(self, ask: Ask, ref: str) -> Channel:
         """Raises Missing unless it is a live channel. A film's playlist could take megabytes of the shared stream."""
         if not ask.household.inquiries.spend(1):
-            raise Missing
+            raise self._sent_to_town(ask, for_good=True)
         async with self._village.open(Part(f"{ref}?{IS_CHANNEL}"), {}) as body:
             obstacle = (await body.whole(MAX_REASON_BYTES)).decode(errors="replace")
         channel = self._channels.setdefault(ref, Channel(obstacle, time.monotonic()))
@@ -155,6 +155,7 @@ class VillageTitles(Titles):
         channel.sponsor, channel.sponsored_at = household, now
         return True
 
-    def _sent_to_town(self, ask: Ask, mark: str = "") -> web.HTTPFound:
-        target = names.with_query(ask.target, mark) if mark else ask.target
+    def _sent_to_town(self, ask: Ask, for_good: bool = False) -> web.HTTPFound:
+        """`for_good` is for a request that the town would otherwise send back."""
+        target = names.with_query(ask.target, IN_TOWN) if for_good else ask.target
         return web.HTTPFound(URL(self.town + target, encoded=True))
