@@ -9,11 +9,12 @@ import pytest
 from aiohttp import web
 from yarl import URL
 
+from airfare.model.stream import State
 from airfare_video.manifests import dash
 from airfare_video.sources.catalogue import FRESH_S
 from airfare_video.viewers.booking import Terms
 from airfare_video.viewers.chooser import Chooser
-from tests.video.home import Home, fetch, in_a_loop, links, origin, segments_of, server, until
+from tests.video.home import Home, fetch, in_a_loop, links, origin, segments_of, server, until, until_told
 from tests.video.layouts import LAYOUTS, encoded
 from tests.video.test_layouts import frames, serving
 from tests.video.titles import MANIFEST, auto, init, replace_text, segment
@@ -99,6 +100,18 @@ async def test_every_frame_is_as_it_was_encoded_although_the_origin_loses_track_
     (tmp_path / "received.mp4").write_bytes(received)
     low, high = [await frames(encoded(tmp_path, "h264", index)) for index in (0, 2)]
     assert await frames(tmp_path / "received.mp4") == high[:30] + low[30:]
+
+
+@in_a_loop
+async def test_vlc_changes_rendition_only_once_if_a_fade_takes_its_grant_to_the_base_layer_for_a_moment(title):
+    async with origin(title, home := Home()) as player:
+        assert await fetch(player, auto(1), headers=VLC) == segment("high", 1)
+        home.grant(State.ACTIVE, 500)
+        await until_told(player, "CMSD-Dynamic", "mb=389")
+        waiting = asyncio.create_task(fetch(player, auto(2), headers=VLC))
+        await asyncio.sleep(0.2)
+        home.grant(State.ACTIVE, 1000)
+        assert await waiting == segment("middle", 2)
 
 
 # A live DASH manifest keeps its form
