@@ -222,6 +222,28 @@ def test_a_link_that_one_download_fills_with_borrowed_airtime_climbs_and_a_quiet
     asyncio.run(download())
 
 
+def test_a_radio_at_rest_looks_around_seldom_and_wakes_for_a_stream_or_a_neighbour(namespace, station, monkeypatch):
+    monkeypatch.setattr(discovery, "BEACON_S", 1.0)
+    monkeypatch.setattr(discovery, "HEARING_S", 40.0)
+    monkeypatch.setattr(radio_module, "BUSY_S", 0.5)
+    here, there = namespace(), namespace()
+    here.join("eth0", there, "eth0")
+    a, looks = station("a", here, InterfaceSettings("eth0", mbps=100)), []
+    a.uses = lambda: looks.append(time.monotonic()) or {}
+
+    def looks_in(seconds):
+        looks.clear()
+        time.sleep(seconds)
+        return len({round(each, 1) for each in looks})
+
+    wait(lambda: a.survey and looks_in(2) <= 6, "it to rest")
+    b = station("b", there, InterfaceSettings("eth0"))
+    assert b.survey.hears and a.survey.hears
+    wait(lambda: looks_in(2) <= 6, "it to rest again")
+    a.call("next_hop", "10.0.0.1")
+    assert looks_in(2) > 10
+
+
 def test_the_event_loop_never_waits_for_the_kernels_network_lock(namespace, station, monkeypatch):
     """RTM_GETLINK waits for that lock (RTNL). Holding the real one would stop the whole machine's networking tools."""
     here, there = namespace(), namespace()

@@ -8,6 +8,7 @@ BITRATE_SHARE = 0.92  # of the modulation's rate, the most that is left for payl
 NEWS = 1.2
 FALL_S = 0.35  # for which a change must last
 RISE_S = 1.5
+LEAST_FIGURES = 3  # must show a change too, since a relay at rest reads only one a second
 
 
 class Guess:
@@ -22,9 +23,10 @@ class Guess:
     def follow(self, now: float, claimed_kbps: float, bitrate_kbps: float) -> None:
         figure = min(claimed_kbps, BITRATE_SHARE * bitrate_kbps) if bitrate_kbps else claimed_kbps
         self._figures.append((now, figure))
-        while self._figures[0][0] < now - RISE_S:
+        while len(self._figures) > LEAST_FIGURES and self._figures[0][0] < now - RISE_S:
             self._figures.popleft()
-        highest_lately = max(kbps for t, kbps in self._figures if t >= now - FALL_S)
+        latest_first = enumerate(reversed(self._figures))
+        highest_lately = max(kbps for n, (t, kbps) in latest_first if t >= now - FALL_S or n < LEAST_FIGURES)
         figures = sorted(kbps for _, kbps in self._figures)
         usual = figures[len(figures) // 3]
         if highest_lately * NEWS < self.kbps:

@@ -18,7 +18,7 @@ from airfare.radio.linux.kernel import Address, Network
 log = logging.getLogger(__name__)
 
 MAX_PREFIXES = 16_384  # beyond this, those that have been without a route for longest are forgotten
-SAVE_S = 0.5
+SAVE_S = 0.5  # the least time between writes
 
 
 class MeshPrefixes:
@@ -28,12 +28,12 @@ class MeshPrefixes:
         self._configured = [ip_network(each, strict=False) for each in configured]
         self._learned: dict[Network, None] = {}  # the most lately routed last
         self._lengths: set[tuple[int, int]] = set()  # with their IP versions
-        self._unsaved = False
+        self._unsaved = asyncio.Event()
         with contextlib.suppress(OSError):
             for line in path.read_text(errors="replace").split() if path else ():
                 with contextlib.suppress(ValueError):
                     self.learn([ip_network(line)])
-        self._unsaved = False
+        self._unsaved.clear()
 
     def __contains__(self, address: Address) -> bool:
         around = (
@@ -43,7 +43,8 @@ class MeshPrefixes:
 
     def learn(self, prefixes: Iterable[Network]) -> None:
         for prefix in prefixes:
-            self._unsaved |= prefix not in self._learned
+            if self._path and prefix not in self._learned:
+                self._unsaved.set()
             self._learned.pop(prefix, None)
             self._learned[prefix] = None
             self._lengths.add((prefix.version, prefix.prefixlen))
@@ -52,18 +53,19 @@ class MeshPrefixes:
 
     async def keep_saved(self) -> None:
         while True:
-            await asyncio.sleep(SAVE_S)
+            await self._unsaved.wait()
             await self.save()
+            await asyncio.sleep(SAVE_S)
 
     async def save(self) -> None:
         """If any are new. After a failure, the next call tries again."""
-        if self._path and self._unsaved:
-            self._unsaved = False
+        if self._path and self._unsaved.is_set():
+            self._unsaved.clear()
             try:
                 await asyncio.to_thread(_write, self._path, list(self._learned))
             except OSError as error:
                 log.debug("cannot save the mesh's prefixes: %s", error)
-                self._unsaved = True
+                self._unsaved.set()
 
 
 def _write(path: Path, prefixes: Iterable[Network]) -> None:
