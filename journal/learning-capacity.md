@@ -140,3 +140,56 @@ seed 102 carried 40 of its former 50 Mbps. The links that made way wait out thei
 - **A village's first seconds** can lose 10 to 40%, base packets too, while two dozen starts are decided at once.
 - **Real drivers differ.** mac80211 runs CoDel on its queues, and drops at waits that ns-3 rides out. There the estimator will
   meet loss sooner, and settle lower. Nothing here has measured that.
+
+## Every mesh and evening that was measured
+
+These are runs of `airfare simulate --air wifi`. Figures in bold miss our aims. The meshes are described above, and they and
+their seeds are the ones on which the rules were chosen.
+
+**In still air,** over the second half of 60 s, on seeds 1 to 3 at `968fec6`. Every stream was served throughout.
+
+| mesh | % lost | % of base lost | Mbps | utility (aim) | switches a minute | % control |
+| --- | --- | --- | --- | --- | --- | --- |
+| *aim* | 1 | 0.2 | | | 3 | 5 |
+| cell | 0.00 to 0.02 | 0.00 | 41 to 43 | 8.39 to 8.49 (8.3) | 0.0 to 1.5 | 1.8 to 3.1 |
+| chain | 0.00 to 0.01 | 0.00 | 12 to 13 | 2.91 to 2.93 (2.8) | 0.0 to 0.7 | 0.7 |
+| hidden | 0.00 | 0.00 | 41 to 42 | 5.98 (5.8) | 0.0 | 0.3 |
+| middle | 0.00 to 0.02 | 0.00 | 77 to 81 | 9.31 to 9.37 (9.3) | 0.8 to 1.5 | 0.8 to 1.0 |
+| ring | 0.00 to 0.04 | 0.00 | 106 to 111 | 15.02 to 15.19 (14.8) | 0.6 to 1.1 | 1.2 to 1.3 |
+| village 1 | 0.00 to 0.30 | 0.00 to 0.18 | 32 to 33 | 6.67 to 6.81 (5.5) | 1.2 to 2.9 | 4.8 to **6.2** |
+| village 2 | 0.00 | 0.00 | 21 to 23 | 5.35 to 5.76 (5.0) | 0.0 to 0.9 | 2.1 to 2.6 |
+
+Village 1 has a link that senders too weak to be heard keep drowning. Each time its group backs off and climbs again, the raises cost control traffic. It misses our aim on two seeds of three, and by more than at `766372e`, where it took 5.1 to 5.2%.
+Its weak neighbours also come and go, and [letting them go sooner](neighbours-at-the-edge-of-reach.md#letting-go-sooner) did not clearly help.
+
+**On a busy evening** of 120 s under Minstrel, at `766372e`, viewers come and go, a quarter more join within one second, and five links in use each lose 60% for 5 to 12 s. The whole run counts. A stream's
+second is *bad* if it loses over 2% of its packets, and *ruined* over 10%. A *spell* is a run of bad seconds. *Picture* is the mean quality of the layers that arrived whole, over all wanted time.
+
+| evening | % lost | % of base lost | % bad | % ruined | longest spell, s | picture | served | switches a minute | outages a minute | % control |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| *aim* | 0.2 | 0.15 | 3.5 | 0.5 | 4 | 58 and 55 | 0.94 | 8 | 0.05 | 9 |
+| village 1, seed 1 | 0.07 | 0.11 | 2.0 | 0.24 | 2 | 59.8 | 0.950 | 5.6 | 0.00 | 7.2 |
+| village 1, seed 2 | 0.08 | 0.07 | 1.6 | 0.07 | 3 | 61.0 | 0.983 | 4.7 | 0.00 | 6.9 |
+| village 1, seed 3 | 0.04 | 0.04 | 0.6 | 0.11 | 1 | 62.6 | 0.977 | 4.7 | 0.00 | 7.9 |
+| village 2, seed 1 | 0.10 | 0.11 | 2.5 | 0.07 | 1 | 58.4 | 0.979 | 6.7 | 0.00 | 5.6 |
+| village 2, seed 2 | 0.14 | **0.17** | 2.6 | 0.23 | 2 | 55.1 | 0.963 | 7.1 | 0.00 | 5.2 |
+| village 2, seed 3 | 0.13 | 0.13 | 2.5 | 0.20 | 3 | **53.8** | **0.936** | 5.8 | 0.00 | 4.7 |
+
+Three of these were played again at `65364ff`. Village 1 on seed 1 and village 2 on seed 3 met every aim, and village 2 on seed 2 again lost **0.17%** of its base packets. None has been played since RTS/CTS began to cover shorter frames.
+At `6a1825c`, seed 1 of both villages had a picture of 52.0, and lost 0.45% and 0.36%. What is still lost is lost in fades, mostly of village 2's trunk, and
+[the journal](a-brake-for-fades.md#what-bounds-it) says what bounds it.
+
+**Other evenings,** on seed 1 at `50b0a73`. The first three are `airfare village --seed N`, on which no rule was chosen.
+
+| evening | % lost | % of base lost | % bad | longest spell, s | picture | served | % control |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| village 201 | 0.17 | **0.32** | 3.3 | **10** | 75.0 | 0.988 | 6.7 |
+| village 202 | 0.10 | 0.10 | 1.3 | 2 | 75.3 | 0.987 | 5.6 |
+| village 203 | 0.09 | 0.15 | 2.9 | 2 | 62.3 | 0.983 | 7.8 |
+| village 1, CoDel | 0.05 | 0.06 | 1.2 | 2 | 62.6 | 0.979 | 7.8 |
+| village 2, CoDel | 0.18 | **0.23** | 3.5 | 3 | 58.7 | 0.981 | 5.6 |
+| village 1, fast fading (`rician_db` 10) | **0.67** | **0.98** | **7.1** | 4 | **47.4** | **0.856** | **14.7** |
+| village 2, fast fading (`rician_db` 10) | 0.17 | **0.23** | **3.9** | 2 | **48.8** | **0.893** | **10.8** |
+| village 2, bridged radios | **1.08** | **1.10** | **14.1** | **10** | **46.6** | 0.967 | 6.2 |
+
+CoDel costs no control traffic. Fast fading still about doubles it, and slows starts. Bridged radios have neither RTS/CTS nor the brake here, so turn RTS/CTS on where `airfare doctor` advises it.
