@@ -12,4 +12,4 @@
 
 **The tests.** `test_a_stream_has_its_marks_back_within_3_s_when_a_radio_that_rewrites_mac_addresses_is_replaced` and `test_a_forged_datagram_neither_displaces_a_neighbour_nor_joins_one_whose_address_is_its_own`.
 
-**Expected to fail,** for what is still open: `test_a_forged_address_is_not_trusted_beside_a_rewritten_one_that_is_still_seen`.
+**Since then,** an address must bring a verified beacon before it is trusted, which [ends that cost](../following-the-packets.md#which-mac-address-is-a-neighbours).

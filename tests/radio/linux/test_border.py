@@ -1,13 +1,12 @@
 """Whose marks are trusted behind a radio that rewrites MAC addresses."""
 
-import pytest
-
 from airfare.model.stream import Packets
 from airfare.protocol.ports import Crossing
 from airfare.radio.linux.interface import Inlet
 from airfare.radio.linux.shaping.border import Border
 
 RADIO = bytes.fromhex("020000000099")
+OWN, NEW_RADIO, FORGED = (bytes([n] * 6) for n in (1, 2, 3))
 
 
 def is_trusted(border, mac):
@@ -15,12 +14,20 @@ def is_trusted(border, mac):
 
 
 def trusts_the_radio(*shapes):
-    inlets = [Inlet(f"r{n}", "air", bytes([n] * 6), each, bytes([n] * 16)) for n, each in enumerate(shapes, 1)]
+    inlets = [Inlet(f"r{n}", "air", bytes([n] * 6), each, bytes([n] * 4)) for n, each in enumerate(shapes, 1)]
     border = Border(7401)
     border.note(inlets, [])
-    border.note_macs({("air", each.source): [RADIO] for each in inlets})
-    assert not border.awaits_macs
+    border.note_macs({each.proof: RADIO for each in inlets})
     return is_trusted(border, RADIO)
+
+
+def trusted_after(*carriers):
+    """One brings each of the neighbour's beacons, while a forger sends beacons that the relay does not accept."""
+    border = Border(7401)
+    for number, carrier in enumerate(carriers):
+        border.note([Inlet("r", "air", OWN, True, bytes([number] * 4))], [])
+        border.note_macs({b"fake": FORGED, bytes([number] * 4): carrier})
+    return {mac for mac in (OWN, RADIO, NEW_RADIO, FORGED) if is_trusted(border, mac)}
 
 
 def test_an_address_that_neighbours_share_is_trusted_only_if_they_all_shape():
@@ -29,24 +36,17 @@ def test_an_address_that_neighbours_share_is_trusted_only_if_they_all_shape():
 
 
 def test_a_forged_datagram_neither_displaces_a_neighbour_nor_joins_one_whose_address_is_its_own():
-    own, forged = bytes([1] * 6), [bytes([n] * 6) for n in range(2, 9)]
-    for first, trusted in (own, {own}), (RADIO, {own, RADIO, forged[0]}):
-        border = Border(7401)
-        border.note([Inlet("r", "air", own, True, bytes(16))], [])
-        border.note_macs({("air", bytes(16)): [first]})
-        border.note_macs({("air", bytes(16)): [*forged, first]})
-        assert {mac for mac in (own, RADIO, *forged) if is_trusted(border, mac)} == trusted
+    assert trusted_after(OWN, OWN) == {OWN}
+    assert trusted_after(OWN, FORGED) == {OWN}  # It has repeated a beacon that we missed.
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="see journal/bugs/marks-are-lost-when-a-radio-is-replaced.md"
-)
 def test_a_forged_address_is_not_trusted_beside_a_rewritten_one_that_is_still_seen():
-    border, origin, forged = Border(7401), ("air", bytes(16)), bytes([2] * 6)
-    border.note([Inlet("r", "air", bytes([1] * 6), True, bytes(16))], [])
-    border.note_macs({origin: [RADIO]})
-    border.note_macs({origin: [RADIO, forged]})
-    assert not is_trusted(border, forged)
+    assert trusted_after(RADIO, RADIO) == {OWN, RADIO}
+
+
+def test_a_new_radio_is_trusted_with_its_first_beacon_and_displaces_the_old_with_its_second():
+    assert trusted_after(RADIO, NEW_RADIO) == {OWN, RADIO, NEW_RADIO}
+    assert trusted_after(RADIO, NEW_RADIO, NEW_RADIO) == {OWN, NEW_RADIO}
 
 
 def test_an_observing_neighbours_marks_count_toward_every_address_of_a_film():
@@ -54,5 +54,5 @@ def test_an_observing_neighbours_marks_count_toward_every_address_of_a_film():
     film = Crossing(
         "far", "film", "10.0.0.3", None, "r", "next", 2, 5000, True, 1500, packets=Packets(destination="10.0.0.0/24")
     )
-    border.note([Inlet("r", "air", bytes([1] * 6), False, bytes(16))], [film])
+    border.note([Inlet("r", "air", bytes([1] * 6), False)], [film])
     assert any("10.0.0.0/24" in each.elements for each in border.rules.sets.values())

@@ -6,113 +6,62 @@ only on the way to the destination of a stream that comes by that neighbour, and
 have reserved. Others are cleared.
 
 A neighbour is known by the MAC address that its beacons give, and by the one with which they arrive. Those differ
-behind a bridged radio that rewrites addresses. A socket is not told the second, so nftables notes it in a set.
+behind a bridged radio that rewrites addresses: see `macs.py`.
 """
 
 import math
-import re
 import zlib
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Mapping, Sequence
-from ipaddress import IPv6Address, collapse_addresses
-
-from msgspec.structs import replace
+from collections.abc import Collection, Mapping, Sequence
+from ipaddress import collapse_addresses
 
 from airfare.model.marks import MARKS
 from airfare.model.stream import Packets
 from airfare.protocol.ports import Crossing
 from airfare.radio.linux.interface import Inlet
-from airfare.radio.linux.shaping.demoter import TABLE
+from airfare.radio.linux.macs import Carriers, noting_rules
 from airfare.radio.linux.shaping.flows import PacketFlow, layered_flow, matched_flow
 from airfare.radio.linux.shaping.pace import HEADERS as OVERHEAD
-from airfare.radio.linux.shaping.programs import ProgramError, run
 from airfare.radio.linux.shaping.queue import primary_name
 from airfare.radio.linux.shaping.rules import HEADERS, HOOK_PRIORITY, either_header
 from airfare.radio.linux.shaping.ruleset import MESH, Chain, NamedSet, Ruleset
 
 RATE_STEP = 1.1  # limits are rounded up to these steps, so that few changes of layer rewrite the table
 MAX_KBPS = 10_000_000  # reservations follow what other relays say, so they are kept to what `nft` accepts
-SEEN = "seen"  # the set of the MAC addresses with which neighbours' datagrams have arrived
-SEEN_S, MAX_SEEN = 5, 4096
-
-Origin = tuple[str, bytes]
-"""An interface, and a neighbour's link-local address on it."""
-
-
-async def read_macs() -> dict[Origin, list[bytes]]:
-    try:
-        listing = (await run(f"nft list set {TABLE} {SEEN}")).decode(errors="replace")
-    except ProgramError:
-        return {}
-    macs = defaultdict(list)
-    for interface, source, mac in re.findall(r'"([^"]+)" \. (fe80:[0-9a-f:]+) \. ([0-9a-f:]{17})', listing):
-        macs[interface, IPv6Address(source).packed].append(bytes.fromhex(mac.replace(":", "")))
-    return macs
 
 
 class Border:
     def __init__(self, port: int) -> None:
-        self._port = port
-        self._told: tuple[Collection[Inlet], Collection[Crossing]] = (), ()
-        self._macs: dict[Origin, list[bytes]] = {}
+        self._noting = noting_rules(port)
+        self._carriers = Carriers()
+        self._crossings: Collection[Crossing] = ()
         self._heard: tuple[list[Inlet], list[Crossing]] | None = None
-        self.rules = _watching([], port) | _checking([], [])
+        self.rules = self._noting | _checking([], [])
 
     @property
-    def awaits_macs(self) -> bool:
-        return not _origins(self._told[0]) <= self._macs.keys()
+    def watches_macs(self) -> bool:
+        """Whether a neighbour's address has yet to be seen, or is rewritten and so may change at any time."""
+        return not self._carriers.are_settled
 
-    @property
-    def sees_rewritten_macs(self) -> bool:
-        return bool(self._rewritten(self._told[0]))
-
-    def note_macs(self, seen: Mapping[Origin, Sequence[bytes]]) -> bool:
-        """Like `note`. An address is kept for as long as it is still seen, or no other is.
-
-        A rewritten one may have one more beside it, since its radio may have been replaced.
-        """
-        announced = {each.mac for each in self._told[0]}
-        for origin, macs in seen.items():
-            known = [mac for mac in self._macs.get(origin, ()) if mac in macs]
-            first, *others = dict.fromkeys([*known, *macs])
-            self._macs[origin] = [first] if first in announced else [first, *others[:1]]
-        return bool(seen) and self.note(*self._told)
+    def note_macs(self, macs: Mapping[bytes, bytes]) -> bool:
+        """Takes what `read_macs` returns. Like `note`."""
+        self._carriers.note_macs(macs)
+        return self._revise()
 
     def note(self, inlets: Collection[Inlet], crossings: Collection[Crossing]) -> bool:
         """Returns whether the table should change."""
-        self._told = inlets, crossings
-        self._macs = {origin: self._macs[origin] for origin in _origins(inlets) & self._macs.keys()}
-        inlets = [*inlets, *self._rewritten(inlets)]
+        self._carriers.note_inlets(inlets)
+        self._crossings = crossings
+        return self._revise()
+
+    def _revise(self) -> bool:
+        inlets = self._carriers.inlets()
         exempt = {None, *(each.relay for each in inlets)} - {each.relay for each in inlets if not each.is_trusted}
-        heard = sorted(inlets), [each for each in crossings if each.previous_hop not in exempt]
+        heard = sorted(inlets), [each for each in self._crossings if each.previous_hop not in exempt]
         if heard == self._heard:
             return False
-        before, self._heard, self.rules = self.rules, heard, _watching(heard[0], self._port) | _checking(*heard)
+        before, self._heard, self.rules = self.rules, heard, self._noting | _checking(*heard)
         return self.rules != before
-
-    def _rewritten(self, inlets: Collection[Inlet]) -> list[Inlet]:
-        """Under the addresses that radios have given them. One that several share is trusted only if they all are."""
-        seen = [
-            replace(each, mac=mac)
-            for each in inlets
-            for mac in self._macs.get((each.interface, each.source), [each.mac])
-        ]
-        announced = {(each.interface, each.mac) for each in inlets}
-        doubted = {(each.interface, each.mac) for each in seen if not each.is_trusted}
-        others = (each for each in seen if (each.interface, each.mac) not in announced)
-        return [replace(each, is_trusted=(each.interface, each.mac) not in doubted) for each in others]
-
-
-def _watching(inlets: Sequence[Inlet], port: int) -> Ruleset:
-    key = "iifname . ip6 saddr"
-    origins = (f'"{interface}" . {IPv6Address(source)}' for interface, source in _origins(inlets))
-    limits = f"flags dynamic, timeout; timeout {SEEN_S}s; size {MAX_SEEN};"
-    sets = {
-        "origins": NamedSet.of("ifname . ipv6_addr", origins),
-        SEEN: NamedSet(f"type ifname . ipv6_addr . ether_addr; {limits}"),
-    }
-    noting = f"udp dport {port} {key} @origins update @{SEEN} {{ {key} . ether saddr }}"
-    return Ruleset({"hearing": Chain([noting], f"input priority {HOOK_PRIORITY}")}, sets)
 
 
 def _checking(inlets: Sequence[Inlet], crossings: Sequence[Crossing]) -> Ruleset:
@@ -135,10 +84,6 @@ def _checking(inlets: Sequence[Inlet], crossings: Sequence[Crossing]) -> Ruleset
     return ruleset | Ruleset(
         {"allowed": Chain(allowed), "passing": Chain(passing, f"forward priority {HOOK_PRIORITY}")}
     )
-
-
-def _origins(inlets: Iterable[Inlet]) -> set[Origin]:
-    return {(each.interface, each.source) for each in inlets if each.source}
 
 
 def _arrivals(ruleset: Ruleset, name: str, inlets: Sequence[Inlet], verdict: str) -> list[str]:
