@@ -106,6 +106,9 @@ def test_a_tunnel_is_not_told_to_raise_its_mtu(rooftop):
 def test_a_gateway_of_a_mesh_with_public_addresses_is_asked_to_list_them(rooftop, tmp_path):
     rooftop.run("ip route add default dev eth2", "ip route add 44.1.7.0/24 via inet6 fe80::1 dev eth0")
     assert "radio.mesh_prefixes" in doctor("relay.toml").output
+    rooftop.run("ip route add unreachable 44.1.0.0/16")
+    assert "radio.mesh_prefixes" not in doctor("relay.toml").output
+    rooftop.run("ip route del unreachable 44.1.0.0/16")
     config = tmp_path / "relay.toml"
     config.write_text(config.read_text().replace('kind = "linux"', 'kind = "linux"\nmesh_prefixes = ["44.1.0.0/16"]'))
     assert "radio.mesh_prefixes" not in doctor("relay.toml").output

@@ -89,6 +89,22 @@ def test_a_gates_stream_follows_the_table_of_packets_from_the_uplink(router):
     assert router.hop("10.7.0.1", protocol="udp", source="127.0.0.1") is DeadEnd.NO_ROUTE
 
 
+def test_a_gates_stream_is_not_routed_by_a_rule_for_the_meshs_own_sources(router):
+    router.run("ip route add 10.7.0.0/16 via 10.0.2.2", "ip route add 10.7.0.0/16 via 10.0.3.2 table 20")
+    router.run("ip rule add from 10.0.0.0/8 lookup 20")
+    assert router.hop("10.7.0.1", "prev", destination="10.7.0.0/24") == "left"
+    assert router.hop("10.7.0.1", "prev", protocol="tcp", source_port=7480, destination="10.7.0.1") == "right"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a question about a route does not pass the firewall")
+def test_a_stream_follows_a_rule_on_a_mark_that_the_firewall_sets(router):
+    router.run("ip route add 10.7.0.0/16 via 10.0.2.2", "ip route add 10.7.0.0/16 via 10.0.3.2 table 20")
+    router.run("ip rule add fwmark 1 lookup 20")
+    marking = "type filter hook prerouting priority mangle; meta mark set 1;"
+    router.here.feed("nft -f -", [f"table inet uplinks {{ chain marking {{ {marking} }}; }}"])
+    assert router.hop("10.7.0.1", "prev") == "right"
+
+
 def test_streams_follow_nexthop_objects_and_ipv6_rules_as_they_change(router):
     router.here.set("ipv4/nexthop_compat_mode", 0)
     router.run("ip nexthop add id 8 via 10.0.2.2 dev left", "ip route add 10.7.0.0/16 nhid 8")

@@ -2,7 +2,7 @@
 
 A rule can select a table by a packet's source, its ports or the interface by which it arrives. So the question names
 as much of those as the stream does. Where the kernel insists on a source and the stream names none, it gets a likely
-one: the previous hop's address.
+one: an address on the internet for a gate's stream, and the previous hop's for any other.
 """
 
 from collections.abc import Iterator, Sequence
@@ -70,6 +70,8 @@ class Forwarding:
         return self._fate(replace(_packet(to, packets), source=source, arrives_by=uplink.interface), is_exact=False)
 
     def passing(self, to: Address, packets: Packets, entrance: Entrance) -> Fate | None:
+        if packets.destination and not packets.protocol:  # all that goes to a household, as for a gate
+            entrance = Entrance(entrance.interface, (INTERNET[to.version], *entrance.addresses))
         return self._forwarded(_packet(to, packets), entrance, _names_both_ends(to, packets))
 
     def _forwarded(self, packet: Packet, entrance: Entrance, is_exact: bool) -> Fate | None:

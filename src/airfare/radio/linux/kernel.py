@@ -33,6 +33,7 @@ _ROUTE = struct.Struct("=BBB2xBxBI")  # family, prefix lengths of the destinatio
 _TO, _FROM, _ARRIVES_BY, _INTERFACE, _GATEWAY, _MULTIPATH, _VIA = 1, 2, 3, 4, 5, 9, 18
 _IP_PROTOCOL, _SOURCE_PORT, _DESTINATION_PORT, _NEXTHOP_ID = 27, 28, 29, 30
 _UNICAST, _LOCAL = 1, 2
+_DISCARDING = 6, 7, 8  # blackhole, unreachable, prohibit
 _WHOLE_ENTRY = 0x2000  # RTM_F_FIB_MATCH
 _PATH = struct.Struct("=HBxi")  # one of a multipath route's: length, flags, interface
 _DEAD = 1
@@ -170,6 +171,11 @@ class Kernel:
                 found.add(_LINK.unpack_from(reply)[0])
         return frozenset(found)
 
+    def discarded_prefixes(self) -> list[Network]:
+        questions = (_ROUTE.pack(family, 0, 0, 0, kind, 0) for family in _FAMILIES.values() for kind in _DISCARDING)
+        replies = (reply for question in questions for reply in self._netlink.stream(_GET_ROUTE, question))
+        return [_prefix(reply, attributes(reply[_ROUTE.size :])) for reply in replies]
+
     def nexthops(self) -> Nexthops:
         """The ways of each nexthop object, by its id."""
         try:
@@ -248,12 +254,17 @@ def _u32(kind: int, value: int) -> bytes:
 
 
 def _parse_entry(reply: bytes) -> TableEntry | None:
-    family, length, _, protocol, kind, _ = _ROUTE.unpack_from(reply)
+    _, _, _, protocol, kind, _ = _ROUTE.unpack_from(reply)
     if kind not in (_UNICAST, _LOCAL):
         return None
     found = attributes(reply[_ROUTE.size :])
-    prefix = ip_network((found.get(_TO) or bytes(4 if family == socket.AF_INET else 16), length), strict=False)
+    prefix = _prefix(reply, found)
     return TableEntry(prefix, protocol, (HERE,) if kind == _LOCAL else tuple(_ways(found)), number(found, _NEXTHOP_ID))
+
+
+def _prefix(reply: bytes, found: Attributes) -> Network:
+    family, length, *_ = _ROUTE.unpack_from(reply)
+    return ip_network((found.get(_TO) or bytes(4 if family == socket.AF_INET else 16), length), strict=False)
 
 
 def _ways(found: Attributes) -> Iterator[KernelRoute]:

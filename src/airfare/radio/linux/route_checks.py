@@ -9,7 +9,7 @@ from pathlib import Path
 from airfare.model.stream import Packets
 from airfare.radio.linux.findings import Finding, Level
 from airfare.radio.linux.forwarding import Entrance, Forwarding
-from airfare.radio.linux.kernel import INTERNET, Device, Kernel, KernelRoute, TableEntry
+from airfare.radio.linux.kernel import INTERNET, LONGEST_DEFAULT, Device, Kernel, KernelRoute, Network, TableEntry
 from airfare.radio.linux.machine import Machine, entries_by_interface, is_public, is_uplink
 
 ROUTING_DAEMONS = 11, 12, 42, 188  # the protocols of routes from Quagga, BIRD, babeld and FRR's OSPF
@@ -30,8 +30,8 @@ def check_routes(machine: Machine, configured_prefixes: Sequence[str]) -> Iterat
         yield _through_neighbours(routed, machine, mesh)
         yield from _multipath(routed, machine)
         if any(map(is_uplink, others.values())):
-            aggregates = [entry for index in machine.sinks for entry in entries.get(index) or ()]
-            yield from _undeclared(inward, [*configured_prefixes, *(str(entry.prefix) for entry in aggregates)])
+            aggregates = [entry.prefix for index in machine.sinks for entry in entries.get(index) or ()]
+            yield from _undeclared(inward, [*aggregates, *(ip_network(each) for each in configured_prefixes)])
     if not _forwards():
         mend = "Unless this relay is a leaf: sysctl -w net.ipv4.ip_forward=1 net.ipv6.conf.all.forwarding=1"
         yield Finding(Level.WARN, "routes", "forwarding is off", mend)
@@ -88,9 +88,10 @@ def _multipath(routed: Sequence[TableEntry], machine: Machine) -> Iterator[Findi
         yield Finding(Level.WARN, "routes", fact, mend)
 
 
-def _undeclared(inward: Sequence[TableEntry], configured: Sequence[str]) -> Iterator[Finding]:
-    """On a gateway, the public prefixes of the mesh that the configuration does not cover."""
-    known = [ip_network(each, strict=False) for each in configured]
+def _undeclared(inward: Sequence[TableEntry], covered: Sequence[Network]) -> Iterator[Finding]:
+    """On a gateway, the mesh's public prefixes that neither the configuration nor an `unreachable` route covers."""
+    with contextlib.closing(Kernel()) as kernel:
+        known = [*covered, *(each for each in kernel.discarded_prefixes() if each.prefixlen > LONGEST_DEFAULT)]
     public = (entry.prefix for entry in inward if is_public(entry))
     if prefix := next((each for each in public if not any(each[0] in wider for wider in known)), None):
         fact = f"the mesh has public addresses, such as {prefix}. One that this gateway has never had a route to"
