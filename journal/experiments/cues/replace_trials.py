@@ -23,8 +23,8 @@ from airfare_lab import record
 from airfare_lab.audit.run import Breach
 from airfare_lab.chaos import cues
 from airfare_lab.chaos.judge import is_lateness, judge
-from airfare_lab.chaos.shrink import Failure, Shrinker
-from airfare_lab.chaos.trial import Trial, save_trial
+from airfare_lab.chaos.shrink import Shrinker, Verdict
+from airfare_lab.chaos.trial import Trial, load_trial, save_trial
 from airfare_lab.scenario import Scenario, StreamEvent, check
 
 GOOD = "938e6bbb"
@@ -55,16 +55,21 @@ class Commit:
         answer = json.loads(self.process.stdout.readline() or '{"error": "cannot run"}')
         if "error" in answer:
             return {"error": [Breach(0, answer["error"][-300:])]}, {}, []
+        seen = {convert(cue, cues.Cue): t for cue, t in answer["seen"]}
         try:
-            scenario = convert(answer["scenario"], Scenario)
+            scenario = self.played = convert(answer["scenario"], Scenario)
             lines = convert(answer["lines"], list[record.Line], str_keys=True)
             check(scenario)
             broken = judge(trial, scenario, lines)
         except Exception as error:
-            return {"error": [Breach(0, repr(error))]}, {}, []
+            return {"error": [Breach(0, repr(error))]}, seen, []
         if answer["missed"]:
             broken["cue"] = [Breach(0, str(answer["missed"]))]
-        return broken, {convert(cue, cues.Cue): t for cue, t in answer["seen"]}, lines
+        return broken, seen, lines
+
+    @property
+    def processor_s(self):
+        return sum(map(int, Path(f"/proc/{self.process.pid}/stat").read_text().split()[13:15])) / 100
 
     def close(self):
         self.process.stdin.close()
@@ -90,29 +95,41 @@ def worst(promises):
     return min(promises, key=lambda name: (MILDEST_LAST.index(name) if name in MILDEST_LAST else -1, name))
 
 
-def locate(path, trial, today):
+def locate(path, trial, good, today):
     """Returns the newest commit, from the one that saved the run, on which it broke something that GOOD keeps."""
     saved_by = git("log", "--follow", "--diff-filter=A", "--format=%h", GOOD, "--", path).split()[-1]
-    for back in (0, 1, 2, 4, 8, 16, 32):
+    own = [trial.scenario.seed]
+    attempts = [(back, own) for back in (0, 1, 3, 8, 20)] + [(1, range(1, 3))]
+    for back, seeds in attempts:
         commit = Commit(f"{saved_by}~{back}")
-        broken = commit.play(trial)[0]
-        if mended := broken.keys() - today.keys() - {"error", "late", "waiting"}:
-            return commit, worst(mended)
+        for seed in seeds:
+            seeded = replace(trial, scenario=replace(trial.scenario, seed=seed))
+            mended = commit.play(seeded)[0].keys() - today.keys() - {"error"}
+            if mended and good.play(seeded)[0].keys() <= today.keys():
+                return commit, worst(mended), seeded
         commit.close()
-    return None, None
+    return None, None, trial
 
 
 def replace_one(name, trial, bad, good, promise, allowed):
     def oracle(candidate):
         broken, seen, _ = bad.play(candidate)
         if promise not in broken or broken.keys() & {"cue", "error"}:
-            return None
+            return Verdict(None, seen)
         if not (broken if bad is good else good.play(candidate)[0]).keys() <= allowed:
-            return None
-        return Failure(broken[promise][0].t, seen)
+            return Verdict(None, seen)
+        return Verdict(broken[promise][0].t, seen)
 
-    deadline = time.monotonic() + BUDGET_S
-    small = Shrinker(trial, oracle, lambda: time.monotonic() < deadline).shrink()
+    if (earlier := WORK / "small" / f"{name}.json").exists():  # A second pass goes on from the first.
+        bad.play(so_far := load_trial(earlier))
+        if oracle(so_far := replace(so_far, scenario=bad.played, cued=())).failed_at is not None:
+            trial = so_far
+
+    def spent_s():
+        return time.process_time() + sum(each.processor_s for each in {bad, good})
+
+    deadline = spent_s() + BUDGET_S
+    small = Shrinker(trial, oracle, lambda: spent_s() < deadline).shrink()
     broken, _, lines = bad.play(small)
     others = [bad.play(replace(small, scenario=replace(small.scenario, seed=seed)))[0] for seed in range(101, 106)]
     save_trial(small, WORK / "small" / f"{name}.json")
@@ -125,7 +142,7 @@ def replace_one(name, trial, bad, good, promise, allowed):
         "only_late": promise in ("late", "waiting") or is_lateness(promise, broken[promise][0], lines),
         "other_seeds": sum(promise in each for each in others),
         "on_good": sorted(good.play(small)[0]),
-        "ran_out_of_time": time.monotonic() > deadline,
+        "ran_out_of_time": spent_s() > deadline,
     }
 
 
@@ -135,9 +152,10 @@ def handle(job):
     rows, good, bad = [], Commit(GOOD), None
     try:
         today = good.play(trial)[0]
-        bad, promise = locate(path, trial, today) if today.keys() <= {"late", "waiting"} else (None, None)
+        if today.keys() <= {"late", "waiting"}:
+            bad, promise, seeded = locate(path, trial, good, today)
         if bad:
-            rows.append(replace_one(name, trial, bad, good, promise, today.keys()))
+            rows.append(replace_one(name, seeded, bad, good, promise, today.keys()))
         if today:
             rows.append(replace_one(f"{name}.open", trial, good, good, worst(today), today.keys()))
     except Exception:

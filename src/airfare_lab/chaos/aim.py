@@ -42,8 +42,10 @@ def aim(trial: Trial, seen: Mapping[Cue, float], loosely: bool) -> Trial:
     dips = [dip for link in scenario.links if (dip := _dip(link, scenario.duration_s))]
     parts: list[tuple[Event, ...] | Dip] = [*outages(scenario.events), *streams, *dips]
     anchors: list[tuple[float, Cue | None]] = [(t, None) for link in scenario.links for t, _ in link.mbps[3:]]
+    homes = {each.stream: each.home for each in scenario.events if isinstance(each, Start)}
+    at_homes = {cue: t for cue, t in seen.items() if getattr(cue, "relay", None) in (None, homes.get(cue.stream))}
     for part in sorted(parts, key=lambda part: _times(part)[0]):
-        cue = _exact_cue(part, seen) or (_loose_cue(part, seen, anchors) if loosely else None)
+        cue = _exact_cue(part, seen) or (_loose_cue(part, at_homes, anchors) if loosely else None)
         anchors += [(t, cue) for t in _times(part)]
         if cue and isinstance(part, Dip):
             flat = (replace(x, mbps=x.mbps[:1]) if (x.a, x.b) == (part.a, part.b) else x for x in scenario.links)
@@ -104,6 +106,6 @@ def _loose_cue(
     t = _times(part)[0]
     recent = [(at, cue) for at, cue in anchors if 0 <= t - at <= COMPANY_S]
     if isinstance(part, Dip) or isinstance(part[0], Fault):
-        for kind in (Ok, Granted):
-            recent += [(at, cue) for cue, at in seen.items() if isinstance(cue, kind) and 0 <= t - at <= CUE_REACH_S]
+        in_reach = [(at, cue) for cue, at in seen.items() if 0 <= t - at <= CUE_REACH_S]
+        recent += sorted(in_reach, key=lambda anchor: _PREFERRED.index(type(anchor[1])))
     return max(recent, key=lambda anchor: anchor[0], default=(-inf, None))[1]

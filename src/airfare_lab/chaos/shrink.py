@@ -1,43 +1,77 @@
 """Cuts a run that fails down to a small scenario, in which the faults wait for cues."""
 
 import math
+import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import NamedTuple, TypeAlias, TypeVar
 
 from msgspec.structs import replace
 
-from airfare_lab.chaos.aim import aim, freeze, outages
+from airfare_lab.chaos.aim import AT_ONCE_S, aim, freeze, outages
+from airfare_lab.chaos.batch import Outcome, replay
 from airfare_lab.chaos.cues import Cue, Cued
+from airfare_lab.chaos.judge import is_lateness
 from airfare_lab.chaos.timetable import Timetable
 from airfare_lab.chaos.trial import Climate, Trial
-from airfare_lab.scenario import Cap, Control, Event, Link, Partition, RelayFault, Site, Start, Stop, StreamEvent, check
+from airfare_lab.scenario import (
+    Cap,
+    Control,
+    Crash,
+    Event,
+    Link,
+    Partition,
+    Pause,
+    RelayFault,
+    Site,
+    Start,
+    Stop,
+    StreamEvent,
+    check,
+)
 from airfare_lab.simulator.hazards import NO_HAZARDS, Habits
 
 AFTERWARDS_S = 4.0, 13.0, 0.0
 """How long a scenario goes on after its failure, in order of preference. Some breaches show only 10 s later."""
+MOST_FORESTALLED = 12
 OTHER_SEEDS = 3
 """How many more seeds are tried for a change that is worth it, since any change shifts the random draws."""
 
 
-class Failure(NamedTuple):
-    t: float
+class Verdict(NamedTuple):
+    failed_at: float | None  # None unless the trial fails in the way that is wanted
     seen: Mapping[Cue, float]
 
 
-Oracle: TypeAlias = Callable[[Trial], Failure | None]
-"""Plays a trial, and returns None unless it fails in the way that is wanted."""
+Oracle: TypeAlias = Callable[[Trial], Verdict]
 _Part = TypeVar("_Part")
+
+
+def shrunk(outcome: Outcome, longest_s: float) -> Trial | None:
+    """Returns a small scenario that breaks the same promise, or None if the run does not fail when it is replayed."""
+    wrong = (x for x, cases in outcome.broken.items() if not all(is_lateness(x, each, outcome.lines) for each in cases))
+    promise, deadline = next(wrong, next(iter(outcome.broken))), time.monotonic() + longest_s
+
+    def oracle(trial: Trial) -> Verdict:
+        again = replay(trial)
+        is_same = promise in again.broken and again.broken.keys() <= outcome.broken.keys()
+        is_same = is_same and again.is_wrong == outcome.is_wrong
+        return Verdict(again.broken[promise][0].t if is_same else None, again.seen)
+
+    if oracle(outcome.trial).failed_at is None:
+        return None
+    return Shrinker(outcome.trial, oracle, lambda: time.monotonic() < deadline).shrink()
 
 
 class Shrinker:
     def __init__(self, trial: Trial, oracle: Oracle, has_time: Callable[[], bool] = lambda: True) -> None:
-        failure = oracle(trial)
-        assert failure, "only a trial that fails can be shrunk"
-        self._trial, self._failure, self._oracle, self._has_time = trial, failure, oracle, has_time
+        """The trial must fail, and have no cues yet."""
+        failed_at, self._seen = oracle(trial)
+        assert failed_at is not None and not trial.cued
+        self._trial, self._failed_at, self._oracle, self._has_time = trial, failed_at, oracle, has_time
 
     def shrink(self) -> Trial:
         self._end_sooner()
-        self._try(aim(self._trial, self._failure.seen, loosely=False))
+        self._try(aim(self._trial, {**self._seen, **self._forestalled()}, loosely=False))
         before = None
         while self._trial != before and self._has_time():
             before = self._trial
@@ -61,8 +95,9 @@ class Shrinker:
         if trial == self._trial or not self._has_time() or not _is_valid(trial):
             return False
         for seed in [trial.scenario.seed, *range(1, other_seeds + 1)]:
-            if failure := self._oracle(seeded := _with(trial, seed=seed)):
-                self._trial, self._failure = seeded, failure
+            failed_at, seen = self._oracle(seeded := _with(trial, seed=seed))
+            if failed_at is not None:
+                self._trial, self._failed_at, self._seen = seeded, failed_at, seen
                 return True
         return False
 
@@ -80,11 +115,11 @@ class Shrinker:
     def _end_sooner(self) -> None:
         for afterwards_s in AFTERWARDS_S:
             scenario = self._trial.scenario
-            end = min(math.ceil(self._failure.t) + afterwards_s, scenario.duration_s)
+            end = min(math.ceil(self._failed_at) + afterwards_s, scenario.duration_s)
             links = tuple(replace(x, mbps=tuple(step for step in x.mbps if step[0] < end)) for x in scenario.links)
             events = tuple(each for each in scenario.events if each.t < end)
             shorter = _with(self._trial, duration_s=end, links=links, events=events)
-            cued = tuple(each for each in shorter.cued if self._failure.seen[each.cue] < end)
+            cued = tuple(each for each in shorter.cued if self._seen[each.cue] < end)
             shorter = replace(shorter, timetable=Timetable((), end, end), cued=cued)
             if shorter == self._trial or self._try(shorter):
                 return
@@ -118,8 +153,18 @@ class Shrinker:
                 lambda gone, index=index: _without_steps(self._trial, index, gone),  # type: ignore[misc]
             )
 
+    def _forestalled(self) -> dict[Cue, float]:
+        """Returns the cues that did not come because a fault at the same instant came first."""
+        found, events = {}, self._trial.scenario.events
+        for t in sorted({each.t for each in events if isinstance(each, Crash | Pause)})[:MOST_FORESTALLED]:
+            if all(abs(t - came_at) > AT_ONCE_S for came_at in self._seen.values()):
+                before = _with(self._trial, events=tuple(x for x in events if x.t < t), duration_s=t + AT_ONCE_S)
+                seen = self._oracle(replace(before, timetable=Timetable((), t, t))).seen
+                found |= {cue: came_at for cue, came_at in seen.items() if abs(t - came_at) < 1e-9}
+        return found
+
     def _aim_afresh(self) -> None:
-        seen = self._failure.seen
+        seen = self._seen
         frozen = freeze(self._trial, seen, self._trial.cued)
         if not self._try(aim(frozen, seen, loosely=True), OTHER_SEEDS):
             self._try(aim(frozen, seen, loosely=False))
@@ -138,7 +183,7 @@ class Shrinker:
         return _with(self._trial, **{field: kept})
 
     def _without_streams(self, names: Sequence[str]) -> Trial:
-        trial = freeze(self._trial, self._failure.seen, [x for x in self._trial.cued if x.cue.stream in names])
+        trial = freeze(self._trial, self._seen, [x for x in self._trial.cued if x.cue.stream in names])
         events = tuple(x for x in trial.scenario.events if not (isinstance(x, StreamEvent) and x.stream in names))
         used = {each.ladder for each in events if isinstance(each, Start)}
         return _with(trial, events=events, ladders={k: v for k, v in trial.scenario.ladders.items() if k in used})
@@ -151,7 +196,7 @@ class Shrinker:
         """Holds each of these links at the capacity that it had at the failure."""
 
         def flat(link: Link) -> Link:
-            steps = [mbps for t, mbps in link.mbps if t <= self._failure.t and mbps]
+            steps = [mbps for t, mbps in link.mbps if t <= self._failed_at and mbps]
             return replace(link, mbps=((0.0, steps[-1]),)) if link in links and steps else link
 
         return _with(self._trial, links=tuple(map(flat, self._trial.scenario.links)))

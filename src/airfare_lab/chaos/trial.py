@@ -7,7 +7,7 @@ from pathlib import Path
 from random import Random
 
 from msgspec import Struct, convert, to_builtins
-from msgspec.structs import replace
+from msgspec.structs import fields, replace
 
 from airfare.protocol.constants import PROBE_S, SAVE_PERIOD_S
 from airfare_lab.chaos import meshes, trunks, workload
@@ -18,6 +18,7 @@ from airfare_lab.scenario import Control, Scenario
 from airfare_lab.simulator.hazards import ClockJump, DiskState, DiskTrouble, Habits, Hazards, OneWayLoss, SlowProcessor
 
 FIRST_FRESH_SEED = 1000
+LINE_WIDTH = 160
 
 
 class Climate(StrEnum):
@@ -97,8 +98,30 @@ class Trial(Struct, frozen=True):
 
 
 def save_trial(trial: Trial, path: Path) -> None:
-    """The standard library's JSON is used because it can write the infinite times that hazards have."""
-    write_bytes(path, json.dumps(to_builtins(trial), separators=(",", ":")).encode() + b"\n")
+    """Writes a line for each link and event. The standard library's JSON can write the hazards' infinite times."""
+    write_bytes(path, _laid_out(_without_defaults(trial)).encode() + b"\n")
+
+
+def _without_defaults(value: object) -> object:
+    if isinstance(value, tuple):
+        return [_without_defaults(each) for each in value]
+    if not isinstance(value, Struct):
+        return to_builtins(value)
+    config, given = value.__struct_config__, ((each, getattr(value, each.name)) for each in fields(value))
+    tag = {config.tag_field: config.tag} if config.tag else {}
+    return tag | {each.encode_name: _without_defaults(its) for each, its in given if its != each.default}
+
+
+def _laid_out(value: object, indent: str = "") -> str:
+    inner = indent + " "
+    if len(line := json.dumps(value)) <= LINE_WIDTH:
+        return line
+    if isinstance(value, dict):
+        items = (f"{inner}{json.dumps(key)}: {_laid_out(each, inner)}" for key, each in value.items())
+        return "{\n" + ",\n".join(items) + f"\n{indent}}}"
+    if isinstance(value, list) and isinstance(value[0], dict):
+        return "[\n" + ",\n".join(inner + _laid_out(each, inner) for each in value) + f"\n{indent}]"
+    return line
 
 
 def load_trial(path: Path) -> Trial:

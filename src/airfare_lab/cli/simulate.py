@@ -12,6 +12,7 @@ if TYPE_CHECKING:
     from rich.progress import Progress
 
 app = typer.Typer()
+SHRINKING_S = 180
 ONLY_LATE = 3  # the exit status if every breach is a late answer within the bounds of a known issue
 
 
@@ -63,6 +64,9 @@ def chaos(
     seed: Annotated[int, typer.Option(help="The first seed.")] = 1,
     jobs: Jobs = None,
     keep: Annotated[Path | None, typer.Option(help="A folder for the scenarios and records of failed runs.")] = None,
+    shrink: Annotated[
+        bool, typer.Option(help="With --keep, also cut each failed run down to a small scenario with cues.")
+    ] = False,
     policy: PolicyName = "airfare",
 ) -> None:
     """Audit small random meshes under faults that are aimed at the worst moments.
@@ -70,7 +74,11 @@ def chaos(
     Exits 1 if a run fails, or else 3 if an answer was late, but within the bounds of a known issue.
     """
     from airfare_lab.chaos import Tally, run_many
+    from airfare_lab.chaos.shrink import shrunk
+    from airfare_lab.chaos.trial import save_trial
 
+    if shrink and not keep:
+        raise typer.BadParameter("It needs --keep, for a folder to write to.", param_hint="--shrink")
     tally = Tally()
     with _progress_bar() as bar:
         task = bar.add_task("chaos", total=runs)
@@ -82,6 +90,8 @@ def chaos(
                 print(outcome.describe(), flush=True)  # print, so that the bar makes way for it
                 if keep:
                     outcome.save(keep)
+                if keep and shrink and (small := shrunk(outcome, SHRINKING_S)):
+                    save_trial(small, keep / f"{outcome.seed}.small.json")
             bar.update(task, advance=1, refresh=True)
     typer.echo(tally)
     raise typer.Exit(1 if tally.failed else ONLY_LATE if tally.late or tally.waiting else 0)

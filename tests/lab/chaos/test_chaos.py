@@ -105,8 +105,8 @@ def test_the_command_runs_a_batch_on_several_cores():
 
 
 def test_the_command_does_not_pass_a_run_in_which_a_start_was_late():
-    """Few seeds are late, so the command is given a saved run with a dead relay."""
-    trial = Path(__file__).with_name("trials") / "52001368.trial.json"
+    """Few seeds are late, so the command is given a scenario with a dead relay."""
+    trial = next(Path(__file__).with_name("scenarios").rglob("start-beside-a-dead-relay-that-has-no-link-*"))
     program = (
         "import pathlib, runpy; from airfare_lab.chaos import batch, trial;"
         f"batch.run = lambda seed, policy: batch.replay(trial.load_trial(pathlib.Path({str(trial)!r})));"

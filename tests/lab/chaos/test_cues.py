@@ -7,7 +7,7 @@ from airfare.model.stream import State
 from airfare_lab.chaos import replay
 from airfare_lab.chaos.aim import aim
 from airfare_lab.chaos.cues import Cued, Dip, Granted, Ok, Wrote
-from airfare_lab.chaos.shrink import Failure, Shrinker
+from airfare_lab.chaos.shrink import Shrinker, Verdict
 from airfare_lab.chaos.timetable import Timetable
 from airfare_lab.chaos.trial import Climate, Trial, load_trial, save_trial
 from airfare_lab.scenario import Cap, Control, Crash, Pause, Restart, Resume, Start
@@ -73,11 +73,11 @@ def test_a_run_is_shrunk_to_the_stream_and_the_fault_that_it_needs():
         outcome = replay(candidate)
         told = [rate.t for rate in rates(outcome.lines, "s")]
         is_shown = not outcome.broken and len(told) > 1 and told[1] - told[0] < 0.001
-        return Failure(told[1], outcome.seen) if is_shown else None
+        return Verdict(told[1] if is_shown else None, outcome.seen)
 
     noise = start(2, "db", "other"), Pause(9, "d"), Resume(10, "d")
     small = Shrinker(replay(trial(Cued(Ok("s"), bounce(JUST_AFTER_S)), events=noise)).trial, stalls_at_once).shrink()
     assert [(type(each), each.stream) for each in small.scenario.events] == [(Start, "s")]
     assert [(each.cue, each.events[0]) for each in small.cued] == [(Ok("s"), Crash(JUST_AFTER_S, "a"))]
     assert [site.id for site in small.scenario.relays] == ["a", "b", "c"]
-    assert stalls_at_once(replace(small, scenario=replace(small.scenario, control=Control(70, 20))))
+    assert stalls_at_once(replace(small, scenario=replace(small.scenario, control=Control(70, 20)))).failed_at

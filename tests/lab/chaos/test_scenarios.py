@@ -1,0 +1,43 @@
+"""Small scenarios that were cut down from chaos runs that failed. Each failed on the commit that had its bug.
+
+`airfare chaos --keep FOLDER --shrink` makes such a file. One whose bug is still open lies in `scenarios/open/`, in a
+folder that is named for the promise that it breaks. Move it up to `scenarios/` when the bug is mended.
+"""
+
+import re
+from pathlib import Path
+
+import pytest
+
+from airfare_lab.chaos import replay
+from airfare_lab.chaos.dead import WAITING
+from airfare_lab.chaos.judge import LATE
+from airfare_lab.chaos.trial import load_trial
+
+SCENARIOS = Path(__file__).with_name("scenarios")
+LONGEST_WAIT_S = {LATE: 45, "answer": 16, "stall": 26}
+"""An open bug may not get worse than this, unless it is known to last until the end."""
+
+
+def play(path):
+    """A wait for a relay that the scenario leaves dead counts only if it is overdue within the scenario's own time."""
+    outcome = replay(trial := load_trial(path), prolong=True)
+    waits = {LATE: outcome.late, WAITING: outcome.waiting}
+    found = outcome.broken | {k: [x for x in cases if x.t <= trial.scenario.duration_s] for k, cases in waits.items()}
+    return {promise: [each.what for each in cases] for promise, cases in found.items() if cases}
+
+
+@pytest.mark.parametrize("path", sorted(SCENARIOS.glob("*.json")), ids=lambda path: path.stem)
+def test_a_mended_bug_stays_mended(path):
+    assert not play(path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+@pytest.mark.parametrize("path", sorted(SCENARIOS.glob("open/*/*.json")), ids=lambda path: path.stem)
+def test_an_open_bug_is_mended(path):
+    found, known = play(path), path.parent.name.split("+")
+    waits = ((name, re.search(r" for ([\d.]+) s", what)) for name, cases in found.items() for what in cases)
+    is_worse = any(wait and float(wait[1]) > LONGEST_WAIT_S.get(name, float("inf")) for name, wait in waits)
+    if (is_worse and "recovery" not in known) or found.keys() - known:
+        pytest.fail(f"more than the known bug: {found}")
+    assert not found
