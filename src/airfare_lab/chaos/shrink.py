@@ -155,7 +155,8 @@ class Shrinker:
 
     def _forestalled(self) -> dict[Cue, float]:
         """Returns the cues that did not come because a fault at the same instant came first."""
-        found, events = {}, self._trial.scenario.events
+        found: dict[Cue, float] = {}
+        events = self._trial.scenario.events
         for t in sorted({each.t for each in events if isinstance(each, Crash | Pause)})[:MOST_FORESTALLED]:
             if all(abs(t - came_at) > AT_ONCE_S for came_at in self._seen.values()):
                 before = _with(self._trial, events=tuple(x for x in events if x.t < t), duration_s=t + AT_ONCE_S)
