@@ -190,8 +190,9 @@ def test_both_tracks_last_to_the_films_end_although_one_ends_early(tmp_path, pic
     assert lengths_s == pytest.approx([12, 12], abs=0.5)
 
 
-def test_an_avi_with_a_hole_in_the_middle_makes_no_title(tmp_path):
-    test_a_half_copied_film_makes_no_title_although_its_file_has_its_full_size(tmp_path, "film.avi", 0.8)
+@pytest.mark.parametrize("name", ["film.avi", "film.flv", "film.ts", "film.mpg", "film.mov", "film.ogv", "film.wmv"])
+def test_a_film_with_a_hole_in_the_middle_makes_no_title(tmp_path, name):
+    test_a_half_copied_film_makes_no_title_although_its_file_has_its_full_size(tmp_path, name, 0.8)
 
 
 def test_a_transport_stream_whose_second_half_is_zeros_makes_no_title(tmp_path):

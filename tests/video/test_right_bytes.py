@@ -203,6 +203,13 @@ async def test_a_player_can_seek_in_a_short_recording_just_after_the_origins_sta
         assert await fetch(player, "/clip.ts", headers=VLC | {"Range": "bytes=1000-"}) == clip[1000:]
 
 
+@in_a_loop
+async def test_a_player_that_was_steered_before_the_upgrade_gets_an_error_and_not_the_rest_of_another_rendition(title):
+    async with origin(title, Home()) as player:
+        response = await player.get("/low-02.m4s?airfare-segment-of=/manifest.mpd", headers={"Range": "bytes=26-99"})
+        assert response.status == 404 and "upgraded" in await response.text()
+
+
 # Renditions that do not line up
 
 

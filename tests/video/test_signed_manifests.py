@@ -9,8 +9,8 @@ import pytest
 from aiohttp import web
 
 from airfare_video.sources.catalogue import FRESH_S
-from tests.video.home import Home, fetch, in_a_loop, origin, server
-from tests.video.titles import segment
+from tests.video.home import Home, fetch, in_a_loop, links, origin, server
+from tests.video.titles import MASTER, segment
 
 FFMPEG = {"User-Agent": "Lavf/59"}
 SIGNED, SERVER_CHOSEN = "/manifest.mpd?signature=1", "/manifest.auto.m3u8?signature=1"
@@ -91,3 +91,23 @@ async def test_a_segments_url_gives_nothing_to_a_player_whom_the_server_refuses(
         player.headers["Authorization"] = "Basic ann"
         await fetch(player, link := await last_segment(player))
         assert (await player.get(link, headers={"Authorization": "Basic other"})).status == 403
+
+
+@in_a_loop
+async def test_a_live_channel_plays_on_after_a_restart_although_the_url_of_its_list_of_renditions_has_expired(channel):
+    async def answer(request):
+        if request.path == "/master.m3u8":
+            return web.Response(status=403) if has_expired else web.Response(text=MASTER)
+        if request.path.endswith(".m3u8"):
+            listed = "".join(f"#EXTINF:2,\n{request.path[1:-5]}-0{number}.m4s\n" for number in range(1, 9))
+            return web.Response(text=f'#EXTM3U\n#EXT-X-MAP:URI="init-{request.path[1:-5]}.m4s"\n{listed}')
+        return web.FileResponse(channel / request.match_info["name"])
+
+    has_expired = False
+    async with server(answer) as url, origin(url, Home()) as player, origin(url, Home()) as restarted:
+        [playlist] = await links(player, "/master.m3u8?signature=1", headers=FFMPEG)
+        has_expired = True
+        await asyncio.sleep(2 * FRESH_S)
+        for session, rendition in (player, "high"), (restarted, "low"):
+            played = [await fetch(session, each) for each in (await links(session, playlist.path_qs))[:4]]
+            assert played[-1] == segment(rendition, 4)

@@ -1,12 +1,14 @@
 """The URLs that the origin makes up. Every other URL names a file of its source, and always gives that file's bytes.
 
-For `film/manifest.mpd`, and likewise for `film/master.m3u8`:
+For `film/manifest.mpd`:
 
     film/manifest.m3u8, film/manifest.mpd.m3u8   the title as HLS
     film/manifest.auto.m3u8                      HLS with one track, whose rendition the origin chooses
     film/manifest.mpd.track-2.m3u8               the playlist of one track
     film/manifest.mpd.track-auto.m3u8            the playlist of the steered track
     film/low-17.m4s?airfare-auto=...             a segment of the lowest rendition, or a better one in its place
+
+A title in HLS has its own playlists. Its steered track is the lowest rendition's playlist, with `airfare-auto` too.
 """
 
 import re

@@ -128,6 +128,8 @@ class Places:
             [await source.has(it, credentials) for it in names.sources_of(ref)]
         ):
             prefix, screen, ref = prefix + named[0], named[1], ref.removeprefix(named[0])
+        if "airfare-segment-of" in request.query:  # Release 1.1 sent other renditions under such a URL.
+            raise Missing("The video's server has been upgraded. Open the video again.")
         mark = Mark.parse(request.query, ref)
         return Ask(request, address, audience.household(place), screen, prefix, ref, credentials, mark)
 

@@ -6,6 +6,7 @@ in the URLs that the player was given, so neither a restart nor a change in the 
 """
 
 import math
+from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 from urllib.parse import urljoin
@@ -16,7 +17,7 @@ from yarl import URL
 from airfare_video.errors import CannotAdapt, VideoError
 from airfare_video.manifests import dash, hls, names
 from airfare_video.manifests.names import Mark, Role, TrackName
-from airfare_video.manifests.title import LIVE_DELAY_S, Part, Playlist, Segment, Title, path_of, suffix_of
+from airfare_video.manifests.title import LIVE_DELAY_S, Part, Playlist, Segment, Title, Track, path_of, suffix_of
 from airfare_video.origin import delivery, players
 from airfare_video.origin.asking import AS_IS, FROM_VILLAGE, Ask
 from airfare_video.origin.keys import Keys
@@ -36,10 +37,12 @@ class Manifests:
     async def serve(self, ask: Ask) -> web.StreamResponse:
         title = await self._titles.of_manifest(ask)
         if name := TrackName.parse(ask.ref):
-            text = await self._track_playlist(ask, title, name.track)
+            playlist = await self._titles.renditions(ask, title).playlist(name.track or 0)
+            text = await self._written(ask, title, playlist, is_steered=name.track is None)
             return await delivery.send_manifest(ask, self._titles.viewer(ask, title), text)
         if not title.renditions and not names.is_auto(ask.ref):
-            viewer, text = await self._titles.viewer_of_file(ask), await self._own_playlist(ask, ask.mark)
+            viewer = await self._titles.viewer_of_file(ask)
+            text = await self._media_playlist(ask, viewer.title)
         else:
             is_dash = suffix_of(ask.ref) == ".mpd"
             text, mark, obstacle = await (self._dash(ask, title) if is_dash else self._multivariant(ask, title))
@@ -84,7 +87,9 @@ class Manifests:
 
         text = hls.write_multivariant(title, link) if is_made else await self._own_playlist(ask, mark, title.ref)
         if mark:
-            text = hls.with_one_variant(text, link(None), has_subtitles=not is_auto)
+            its_own = title.renditions[0].playlist  # It stays good after the title's own signed URL has expired.
+            own_url = isinstance(its_own, str) and names.relative(mark._replace(role=Role.AUTO).on(its_own), ask.ref)
+            text = hls.with_one_variant(text, own_url or link(None), has_subtitles=not is_auto)
         if self._titles.town and not players.is_one_of(ask, *players.POOR_ADAPTERS):  # They would fetch from both.
             text = hls.with_backup(text, self._titles.town + ask.prefix + ask.ref)
         return text, mark, obstacle
@@ -158,20 +163,22 @@ class Manifests:
         edit = partial(hls.edit, text, relink, relink_key)
         return await self._catalogue.memo.result((text, ref, mark), len(text), edit)
 
-    async def _track_playlist(self, ask: Ask, title: Title, track: int | None) -> bytes:
-        try:
-            playlist = await self._titles.renditions(ask, title).playlist(track or 0)
-        except CannotAdapt:  # A channel may turn into one that the origin cannot list. Its own playlist still plays.
-            if isinstance(its_own := title.tracks[track or 0].playlist, str):
-                raise web.HTTPFound(URL(names.relative(its_own, ask.ref), encoded=True)) from None
-            raise
-        mark = ask.mark or (Mark(Role.PLAY, "", title.ref) if track is None else None)
+    async def _media_playlist(self, ask: Ask, title: Title) -> bytes:
+        """One of the source's own. A channel may turn into one that cannot be steered, and then still plays."""
+        if ask.mark and ask.mark.role is Role.AUTO:
+            with suppress(CannotAdapt):
+                playlist = await self._catalogue.playlist(Track(0, ask.ref), ask.credentials)
+                return await self._written(ask, title, playlist, is_steered=True)
+        return await self._own_playlist(ask, ask.mark and ask.mark._replace(role=Role.PLAY))
+
+    async def _written(self, ask: Ask, title: Title, playlist: Playlist, is_steered: bool) -> bytes:
+        mark = ask.mark or (Mark(Role.PLAY, "", title.ref) if is_steered else None)
         # GStreamer can then leave a segment unfinished. In a track with sound, each discontinuity would be a click.
-        discontinuous = players.is_playbin(ask) and track is None and bool(title.sounds)
+        discontinuous = players.is_playbin(ask) and is_steered and bool(title.sounds)
         unlisted = UNLISTED_IN_VILLAGE if self._titles.town else UNLISTED_IN_TOWN
 
         def write() -> bytes:
-            listed = _marked(playlist, mark, track is None, unlisted) if mark else playlist
+            listed = _marked(playlist, mark, is_steered, unlisted) if mark else playlist
             return hls.write_playlist(listed, partial(names.relative, to=ask.ref), discontinuous)
 
         return await in_thread(write)
