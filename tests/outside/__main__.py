@@ -22,6 +22,7 @@ import msgspec
 from . import (
     access,
     crawls,
+    detours,
     directed,
     disks,
     drawn,
@@ -49,7 +50,7 @@ from .stage import Run, perform
 from .verdict import breaches, summary
 
 MODULES = drawn, upgrade, directed, races, disks, restarts, order, hard_air, silences, library, access, programs
-MODULES += reroutes, overlaps, packets, gateway, television, crawls, limits, full_size
+MODULES += detours, reroutes, overlaps, packets, gateway, television, crawls, limits, full_size
 RUNS = {run.name: run for module in MODULES for run in module.RUNS}
 PORTS_A_RUN = 64
 

@@ -28,5 +28,5 @@ def test_a_stream_resumes_within_10_s_beside_a_relay_that_crashes_twice_a_second
     assert resumed_at(lives_s) <= WHOLE_AT + 10
 
 
-def test_it_resumes_within_2_s_of_the_end_of_those_crashes():
+def test_a_stream_resumes_within_2_s_of_the_end_of_a_neighbours_crashes():
     assert resumed_at(0.2) <= LAST_RESTART_AT + 2

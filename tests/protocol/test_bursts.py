@@ -62,7 +62,7 @@ def test_no_order_of_a_backlog_of_short_streams_keeps_a_start_waiting_for_long()
 
 
 @pytest.mark.parametrize("seed", [7, 15, 16, 20])
-def test_nor_for_over_25_s(seed):
+def test_a_backlog_of_short_streams_keeps_no_start_waiting_for_over_25_s(seed):
     rng = Random(seed)
     links = [link(ends, rng.choice([3, 4, 6])) for ends in pairwise(RELAYS)]
     starts = [start(round(rng.uniform(0, 6), 2), rng.choice(["ah", "ha", "bf", "gc"]), f"s{n}") for n in range(24)]

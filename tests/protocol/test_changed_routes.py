@@ -123,7 +123,7 @@ def test_a_stream_that_is_preempted_on_its_new_route_has_one_seat_in_a_group_tha
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-preempted-stream-had-two-seats.md")
-def test_it_has_one_seat_there_although_its_routes_cross_that_group_at_different_hops():
+def test_a_preempted_stream_has_one_seat_in_a_group_that_its_routes_cross_at_different_hops():
     group = [link(ends, 10) for ends in ("ab", "ce", "az")]
     beyond = [link("bd", 100, 5, channel=2), link("ed", ((0, 0), (10, 2)), channel=3), *wires("aw", "ac")]
     events = start(3, "ad", "film", "film"), start(13.5, "az", "news", "news")
@@ -137,7 +137,7 @@ def test_a_stream_that_was_preempted_long_ago_keeps_no_seat_beyond_a_break_once_
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-seat-for-a-stream-long-preempted.md")
-def test_nor_does_it_keep_one_there_if_no_guard_there_sees_its_new_route():
+def test_a_long_preempted_stream_keeps_no_seat_beyond_a_break_where_no_guard_sees_its_new_route():
     old = [link("ab", 100), link("bp", ((0, 100), (5, 2), (20, 0)), channel=2), link("pq", 10, channel=3)]
     new = [link("ac", 100, 5, channel=4), link("ce", 2, channel=5), *wires("ed", "qr", "rd", "aw", "px")]
     events = start(0, "ad", "film", "large"), start(22.5, "pq", "news", "large", priority=1)

@@ -25,12 +25,12 @@ def preemptions(mbps, hops=3, seconds=130):
 
 
 @pytest.mark.parametrize("period_s", [2, 4, 7])
-def test_it_stays_out_while_its_link_wobbles_across_the_limit(period_s):
+def test_a_preempted_stream_stays_out_while_its_link_wobbles_across_the_limit(period_s):
     times, _ = preemptions(lambda t: EDGE_MBPS * (1 + 0.0075 * math.sin(2 * math.pi * t / period_s)))
     assert len(times) <= 2
 
 
-def test_it_seldom_comes_back_while_its_link_fades_at_random():
+def test_a_preempted_stream_seldom_comes_back_while_its_link_fades_at_random():
     rng = Random(1)
     readings = [EDGE_MBPS * rng.lognormvariate(0, 0.03) for _ in range(130)]
     times, _ = preemptions(lambda t: readings[int(t)])
@@ -38,11 +38,11 @@ def test_it_seldom_comes_back_while_its_link_fades_at_random():
 
 
 @pytest.mark.parametrize("hops", [1, 4, 8])
-def test_it_is_back_well_within_10_s_of_only_just_fitting(hops):
+def test_a_preempted_stream_is_back_well_within_10_s_of_only_just_fitting(hops):
     times, last = preemptions(lambda t: 0.5 / (0.96 if t < 15 or 25 < t < 30 else 0.9449), hops, seconds=42)
     assert len(times) == 2 and last.state is State.ACTIVE and last.t < 37
 
 
-def test_it_does_not_wait_when_it_has_room_to_spare():
+def test_a_preempted_stream_does_not_wait_when_it_has_room_to_spare():
     times, last = preemptions(lambda t: 0.3 if t < 15 or 25 < t < 30 else 0.6, seconds=35)
     assert len(times) == 2 and last.state is State.ACTIVE and last.t < 32

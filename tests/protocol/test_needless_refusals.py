@@ -54,7 +54,7 @@ def test_a_start_that_fits_is_not_refused_while_its_link_loses_every_datagram_on
 
 
 @pytest.mark.parametrize("lost", ["ab", "ba", "bc", "cb"])
-def test_nor_is_it_in_a_loss_of_7_s_on_any_link_either_way(lost):
+def test_a_start_that_fits_is_not_refused_in_a_loss_of_7_s_on_any_link_either_way(lost):
     assert not is_refused_in_a_loss(lost, 7)
 
 

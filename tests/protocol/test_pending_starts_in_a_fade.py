@@ -33,29 +33,29 @@ def test_a_start_that_is_then_refused_evicts_nobody_in_a_fade():
 
 @pytest.mark.parametrize("at", [10.6 + n / 10 for n in range(12)])
 @pytest.mark.parametrize(("fading", "mbps"), [("ab", 0.56), ("bc", 0.9)], ids=["at its home", "a hop further"])
-def test_nor_does_it_while_it_is_being_saved(fading, mbps, at):
+def test_a_start_that_is_refused_while_it_is_being_saved_evicts_nobody(fading, mbps, at):
     assert not is_evicted_in_vain(path_that_fades("abc", fading, at, mbps), fading, "ac")
 
 
 @pytest.mark.parametrize("at", [10.8, 11.2, 11.6])
-def test_nor_does_it_evict_a_stream_on_a_rival_link(at):
+def test_a_start_that_is_then_refused_evicts_no_stream_on_a_rival_link(at):
     links = *path_that_fades("abcdefgh", "ab", at, 0.56), link("xy", ((0, 4), (at, 0.56)))
     assert not is_evicted_in_vain(links, "xy", "ah", hears=(Hearing("b", "y", 1),))
 
 
-def test_nor_does_it_if_its_home_is_too_far_away_to_be_asked_in_time():
+def test_a_start_that_is_then_refused_evicts_nobody_although_its_home_is_too_far_away_to_be_asked():
     paths = (path_that_fades("abcdefg", "fg", 11.3 + n / 10, 0.8) for n in range(5))
     assert not any(is_evicted_in_vain(links, "fg", "ag") for links in paths)
 
 
 @pytest.mark.parametrize("at", [10.8 + n / 5 for n in range(12)])
-def test_nor_does_it_among_relays_that_are_short_of_processor_time(at, monkeypatch):
+def test_a_start_that_is_then_refused_evicts_nobody_among_starved_relays(at, monkeypatch):
     monkeypatch.setattr(Pace, "on_wake", lambda pace, _: pace.on_asked(MAX_TURN_GAP_S))
     assert not is_evicted_in_vain(path_that_fades("abcd", "cd", at, 0.8), "cd", "ad")
 
 
 @pytest.mark.parametrize("at", [10.6 + n / 10 for n in range(12)])
-def test_nor_does_it_in_a_fade_so_deep_that_many_other_streams_must_go(at):
+def test_a_start_that_is_then_refused_evicts_nobody_in_a_fade_that_preempts_many_others(at):
     links = link("ab", channel=2), link("bc", ((0, 20), (at, 0.8)))
     others = (start(0, ("bc", "cb")[n % 2], f"other{n}") for n in range(10))
     starts = start(0, "cb", "old", priority=1), *others, start(10, "ac", "new", priority=5)
@@ -77,7 +77,7 @@ def test_an_overload_ends_within_2_s_although_a_far_start_is_admitted_just_after
     assert not any(broken for _, _, broken in fades_as_a_far_start_is_admitted())
 
 
-def test_it_ends_within_3_s():
+def test_an_overload_ends_within_3_s_although_a_far_start_is_admitted_just_after_the_fade():
     for at, lines, broken in fades_as_a_far_start_is_admitted():
         assert broken.keys() <= {"overload"}
         if rates(lines, "new"):
@@ -99,7 +99,7 @@ def test_a_start_that_was_admitted_as_its_guard_fell_silent_counts_in_a_later_fa
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-pending-start-evicts-in-a-fade.md")
-def test_so_does_one_whose_promise_was_lost():
+def test_a_start_whose_promise_was_lost_counts_in_a_later_fade_with_no_way_round():
     for at in (10.3 + n / 10 for n in range(7)):
         test_a_start_that_was_admitted_as_its_guard_fell_silent_counts_in_a_later_fade(at, "a", fade_after_s=1.5)
 
@@ -113,13 +113,13 @@ def test_one_whose_guard_crashes_at_that_moment_instead_evicts_nobody(at):
     assert [rate.state for rate in rates(lines, "old")] == [State.ACTIVE]
 
 
-def evicts_in_vain_after_a_late_refusal(at, is_silent):
+def evicts_in_vain_after_a_late_refusal(at, is_silent, way_round=()):
     """The start's first link fades after `a` has promised it the second, whose rival fades when it has been refused."""
     links = link("ha", ((0, 4), (at, 0.3)), channel=2), link("ab", 1.25), link("xy", ((0, 1.25), (at + 1.5, 0.625)))
     starts = start(0, "xy", "old"), start(10, "hb", "new", priority=5)
     losses = (OneWayLoss("a", "x", at, 25, 1), OneWayLoss("x", "a", at, 25, 1)) if is_silent else ()
     lines = Simulation(
-        mesh(links, *starts, hears=(Hearing("a", "x", 1),), duration_s=25), Hazards(losses=losses)
+        mesh([*links, *way_round], *starts, hears=(Hearing("a", "x", 1),), duration_s=25), Hazards(losses=losses)
     ).finish()
     is_refused = replies(lines)[-1].result is Result.REFUSED
     return is_refused and State.PREEMPTED in [rate.state for rate in rates(lines, "old")]
@@ -129,8 +129,13 @@ def test_a_start_that_was_promised_and_then_refused_evicts_nobody_in_a_later_fad
     assert not any(evicts_in_vain_after_a_late_refusal(10.8 + n / 10, is_silent) for n in range(5))
 
 
+def test_a_start_that_was_refused_after_its_guard_fell_silent_evicts_nobody_if_there_is_a_way_round():
+    way_round = link("aw", channel=3), link("wx", channel=4)
+    assert not any(evicts_in_vain_after_a_late_refusal(10.8 + n / 10, True, way_round) for n in range(5))
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-pending-start-evicts-in-a-fade.md")
-def test_nor_does_one_that_was_refused_after_its_guard_fell_silent():
+def test_a_start_that_was_refused_after_its_guard_fell_silent_evicts_nobody_with_no_way_round():
     test_a_start_that_was_promised_and_then_refused_evicts_nobody_in_a_later_fade(is_silent=True)
 
 

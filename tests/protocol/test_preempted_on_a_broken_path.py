@@ -19,7 +19,9 @@ def preempted_on_eight_hops(full_hop, *events, loss=0.0, duration_s=15):
 @pytest.mark.parametrize("full_hop", [0, 7])
 @pytest.mark.parametrize(("second", "hops_back"), [("h", 0), ("e", 3), ("b", 6), ("a", 7)])
 @pytest.mark.parametrize("after_s", [0.8, 0.9, 1.0])
-def test_it_is_stalled_within_3_s_although_a_second_relay_dies_with_the_news(full_hop, second, hops_back, after_s):
+def test_a_preempted_stream_is_stalled_within_3_s_although_a_second_relay_dies_with_the_news(
+    full_hop, second, hops_back, after_s
+):
     crashes = Crash(10, "i"), Crash(10 + after_s + hops_back * 0.17, second)
     told = rates(Simulation(preempted_on_eight_hops(full_hop, *crashes)).finish(), "s")
     assert [rate.state for rate in told] == [State.ACTIVE, State.PREEMPTED, State.STALLED]

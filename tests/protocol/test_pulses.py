@@ -13,7 +13,7 @@ from airfare.protocol.transport.message import Topic
 from airfare.protocol.wire import Kind
 from airfare_lab.scenario import Control, Crash, Restart, Stop
 from airfare_lab.simulator import Simulation
-from airfare_lab.simulator.hazards import Hazards, SlowProcessor
+from airfare_lab.simulator.hazards import Hazards, OneWayLoss, SlowProcessor
 from tests.protocol.meshes import kept_promises, link, mesh, rates, start, wait
 from tests.protocol.test_breaks import RELAYS, crash_after_a_last_word, path
 
@@ -190,7 +190,10 @@ def test_crashes_in_a_row_stall_the_sender_within_3_s_although_its_hops_were_qui
 
 @open_bug
 def test_a_stream_runs_on_when_eight_slow_hops_begin_to_lose_40_percent_of_their_datagrams():
-    assert not any(stalls_as_loss_begins(0.4, seed) for seed in range(200))
+    losses = tuple(OneWayLoss(*hop[::way], 8, 20, 0.4) for hop in pairwise(RELAYS) for way in (1, -1))
+    for seed in range(200):
+        lines = Simulation(path(8, control=SLOW_HOPS, duration_s=20, seed=seed), Hazards(losses=losses)).finish()
+        assert [rate.state for rate in rates(lines, "s")] == [State.ACTIVE]
 
 
 @open_bug

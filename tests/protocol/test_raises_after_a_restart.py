@@ -25,5 +25,5 @@ def test_a_near_stream_leaves_room_for_the_base_layers_of_far_ones():
     assert most_kbps() == 3 * 1500 + 5250
 
 
-def test_it_is_not_raised_into_their_air_when_a_relay_before_it_restarts_at_once():
+def test_a_near_stream_is_not_raised_into_the_air_of_far_ones_when_a_relay_before_it_restarts_at_once():
     assert most_kbps(Crash(12, "x"), Restart(12.13, "x")) <= 10_450

@@ -25,7 +25,7 @@ def test_a_second_break_does_not_renew_the_seat_of_an_orphan():
     assert (last.result, last.t < 28) == (Result.OK, True)
 
 
-def test_nor_does_a_link_that_comes_back_without_the_relay_at_its_far_end():
+def test_a_link_that_comes_back_without_its_far_relay_does_not_renew_the_seat_of_an_orphan():
     flaps = (0, 40), (10, 0), (11.8, 40)
     links = [link("ab", flaps), link("bc", channel=2), link("cd", 0.8, channel=3), link("aw", channel=4)]
     events = start(0, "ad", "old"), Stop(10.1, "old"), Crash(11, "a"), start(15, "dc")
@@ -67,7 +67,7 @@ def test_the_seat_of_a_start_that_was_refused_at_a_break_is_freed_once_the_break
     assert (first.result, second.result, second.t < 11) == (Result.REFUSED, Result.OK, True)
 
 
-def test_so_is_that_of_one_which_was_refused_at_the_last_moment():
+def test_the_seat_of_a_start_that_was_refused_at_the_last_moment_is_freed_once_the_break_is_mended():
     """Without the home's news, the second start would wait until 14.5 s."""
     first, second = beyond_a_break(1.1, 2, Restart(9, "b"))
     assert (first.result, second.result, second.t < 12) == (Result.REFUSED, Result.OK, True)

@@ -33,7 +33,7 @@ def test_a_start_does_not_take_the_air_of_a_link_that_is_down_for_a_while(second
 
 
 @PAIRS
-def test_nor_does_it_if_no_datagram_crosses_that_link_meanwhile(pair):
+def test_a_start_does_not_take_the_air_of_a_link_that_is_down_although_no_datagram_crosses_it(pair):
     outage, new = ((0, 0.9), (10, 0), (18, 0.9)), start(14, "aA", "new", priority=5)
     assert_that_the_start_evicts_nobody(*beside(pair, outage, new, lost=("bB", "Bb"), span=(10, 18)))
 
@@ -43,7 +43,7 @@ def test_a_start_that_fits_beside_that_seat_does_not_wait():
     assert admitted_at(lines, "new") < 13
 
 
-def test_nor_does_any_once_the_stream_has_been_stopped():
+def test_no_start_waits_beside_a_link_that_is_down_once_its_stream_has_been_stopped():
     _, lines = beside("ab", ((0, 0.9), (10, 0)), Stop(11, "old"), start(12, "aA", "new"))
     assert admitted_at(lines, "new") < 14
 
@@ -55,7 +55,7 @@ def test_any_other_is_admitted_within_14_s_if_the_link_stays_down():
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/seats-on-a-link-that-is-down.md")
-def test_it_is_answered_within_10_s():
+def test_a_start_that_needs_the_air_of_a_link_that_is_down_is_answered_within_10_s():
     assert "answer" not in beside("ab", ((0, 0.9), (10, 0)), start(10.2, "aA", "new"))[0]
 
 

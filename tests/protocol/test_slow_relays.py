@@ -81,7 +81,7 @@ def test_a_stream_runs_on_through_a_relay_that_pauses_again_and_again_for_900_ms
         assert states(stuttering(seed).finish()) == {State.ACTIVE}
 
 
-def test_it_runs_on_in_a_quarter_of_such_runs_at_least():
+def test_a_stream_runs_on_through_repeated_pauses_of_900_ms_in_a_quarter_of_all_runs_at_least():
     """It did in 2 of 40 while a pulse could wait through two pauses, and does in 16 to 18."""
     assert sum(states(stuttering(seed).finish()) == {State.ACTIVE} for seed in range(40)) >= 10
 

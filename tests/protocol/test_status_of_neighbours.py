@@ -24,14 +24,14 @@ def test_one_that_beacons_or_is_too_faint_to_tell_is_not(kind):
     assert is_reported_alive(proves_life=True, **{kind: frozenset("x")})
 
 
-def test_nor_is_one_whose_heartbeats_arrive():
+def test_a_neighbour_whose_heartbeats_arrive_is_not_called_silent():
     assert is_reported_alive(start(1, "hx"), proves_life=True)
 
 
-def test_nor_is_one_on_a_radio_that_has_no_beacons():
+def test_a_neighbour_on_a_radio_that_has_no_beacons_is_not_called_silent():
     assert is_reported_alive()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing is asked of a neighbour whose beacons are lost")
-def test_nor_is_a_live_one_whose_beacons_are_all_lost():
+def test_a_live_neighbour_whose_beacons_are_all_lost_is_not_called_silent():
     assert is_reported_alive(proves_life=True)

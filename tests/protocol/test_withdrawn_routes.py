@@ -29,7 +29,7 @@ def test_a_start_does_not_take_the_air_of_a_stream_that_has_had_no_route_for_6_s
     assert [rate.state for rate in rates(lines, "old")] == [State.ACTIVE, State.STALLED, State.ACTIVE]
 
 
-def test_nor_that_of_one_which_had_long_been_preempted():
+def test_a_start_does_not_take_the_air_of_a_long_preempted_stream_that_has_no_route():
     fading, outage = ((0, 0.9), (5, 0.3), (21, 0.9)), ((0, 40), (20, 0), (26, 40))
     lines = beside_a_stream_whose_route_is_withdrawn(outage, start(23, "aA", "new", priority=1), mbps=fading)
     assert replies(lines)[-1].result is Result.REFUSED

@@ -124,7 +124,7 @@ def test_the_seats_of_a_relay_that_has_come_back_into_range_are_kept_through_a_p
 
 
 @pytest.mark.parametrize("earlier", [(), (Crash(7, "a"), Restart(7.5, "a"))], ids=["once", "twice"])
-def test_so_are_those_of_one_that_came_back_into_range_while_we_were_off(earlier):
+def test_the_seats_of_a_relay_that_came_back_into_range_while_we_were_off_are_kept(earlier):
     faults = *earlier, Crash(20, "a"), Crash(29.9, "b"), Restart(30, "a"), Restart(36, "b")
     starts = start(0, "bB", "admitted"), start(30.1, "aA", "newcomer", priority=1)
     hears = (Hearing("a", "b", 1, ((0, 5), (25, 60))),)

@@ -25,7 +25,7 @@ def test_each_end_that_has_restarted_owes_its_base_load_on_the_new_channel(its_e
     ("before", "now", "owed"),
     [((OLD,), (NEW,), {US: 800}), ((OLD, NEW), (NEW, OLD), {US: 800}), ((OLD, NEW), (OLD, NEW), {})],
 )
-def test_so_does_a_relay_whose_radio_has_changed_channel_before_its_neighbour_is_back(before, now, owed):
+def test_a_relay_owes_on_its_new_channel_before_its_neighbour_is_back(before, now, owed):
     image = {DISK_KEY: msgpack.encode([((US, OLD), BaseLoad(3, 800))]), CHANNELS_KEY: msgpack.encode(before)}
     loads = BaseLoads(SimpleNamespace(clock=Clock(0), tag=US, by_tag={}), Mock(image=image), lambda: None)
     loads.on_channels(now)
