@@ -62,7 +62,7 @@ for module in /modules/*.ko; do /bin/insmod \$module; done
 export LD_LIBRARY_PATH=$LD_LIBRARY_PATH PATH=/usr/sbin:/usr/bin:$tools/sbin:$tools/usr/sbin:$tools/bin
 export TMPDIR=/run PYTHONDONTWRITEBYTECODE=1 NO_COLOR=1
 /bin/chroot /host /usr/bin/env -C $repository .venv/bin/python -m pytest -v -p no:cacheprovider -p no:hypothesispytest -p no:xdist \
-    tests/hwsim/checks.py tests/hwsim/beside_cake.py && echo "hwsim: passed"
+    tests/hwsim/checks.py tests/hwsim/beside_cake.py tests/hwsim/routes.py && echo "hwsim: passed"
 /bin/poweroff -f
 EOF
     chmod +x "$ram/init" "$ram/sbin/modprobe"

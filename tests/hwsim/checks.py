@@ -21,7 +21,9 @@ from airfare.model.marks import DEMOTED_MARKS, MARKS
 from airfare.radio.frames import NETWORK_CONTROL
 from airfare.radio.linux import nl80211
 from airfare.radio.linux.rts import RtsSwitch
-from airfare.radio.linux.shaping.demoter import Demoter
+from airfare.radio.linux.shaping.demoter import TABLE, demotion
+from airfare.radio.linux.shaping.ruleset import Ruleset
+from airfare.radio.linux.shaping.table import Table
 from airfare.radio.neighbourhood import RTS_THRESHOLD_BYTES
 from airfare.radio.settings import InterfaceSettings
 from airfare_lab.harness.namespace import Namespace
@@ -200,14 +202,14 @@ def test_upper_layers_are_background_on_a_congested_hop_and_on_no_other(chain, t
     first, middle, _ = chain
     for station, congested in (first, [first.interface]), (middle, []):
         with station.namespace.entered():
-            asyncio.run(Demoter([station.interface]).apply(congested))
+            asyncio.run(Table(TABLE).apply(Ruleset.for_mesh([station.interface]) | demotion(congested)))
     with contextlib.closing(Monitor()) as congested_hop, contextlib.closing(Monitor()) as next_hop:
         send_every_layer(traffic)
         demoted = {mark: {BACKGROUND} for mark in DEMOTED_MARKS.values()}
         assert congested_hop.priorities(first) == {MARKS[0]: {BEST_EFFORT}} | demoted
         assert next_hop.priorities(middle) == {mark: {BEST_EFFORT} for mark in MARKS}
     with first.namespace.entered():
-        asyncio.run(Demoter([]).remove())
+        asyncio.run(Table(TABLE).remove())
 
 
 def test_rts_is_turned_on_and_off_as_iw_shows_and_an_operators_threshold_is_left_alone(chain):
@@ -262,4 +264,5 @@ def test_real_relays_learn_their_links_choose_rts_and_hold_a_stream_to_its_grant
         0 < float(metrics['airfare_link_capacity_kbps{to="r1"}']) < float(metrics['airfare_link_guess_kbps{to="r1"}'])
     )
     shaped = first.interface if SHOWS_QUEUES else f"af_{first.interface}"
+    wait(lambda: relays[1].mac.hex(":") in first.namespace.run(f"nft list map {TABLE} carriers"), "a beacon's address")
     assert "htb af:" in first.namespace.run(f"tc qdisc show dev {shaped}")

@@ -1,7 +1,12 @@
 """A relay's next hop is the one that the kernel gives the stream's own packets, however the routes are written."""
 
 import contextlib
+import fcntl
+import os
+import select
 import socket
+import struct
+import threading
 import time
 import tracemalloc
 from ipaddress import ip_network
@@ -18,6 +23,7 @@ from tests.radio.linux.test_radio import station, wait  # noqa: F401
 pytestmark = pytest.mark.realtime
 
 NETS = {"prev": 1, "left": 2, "right": 3, "lan": 4, "wan": 5}
+TUN_SET_INTERFACE, TUN_WITHOUT_HEADERS = 0x400454CA, 0x1001
 BOTH_WAYS = "nexthop via 10.0.2.2 nexthop via 10.0.3.2"
 
 
@@ -178,3 +184,27 @@ def test_a_bgp_table_is_neither_held_in_memory_nor_taken_for_the_meshs(router):
     tracemalloc.stop()
     assert table.inner_prefixes == (ip_network("44.1.7.0/24"),)
     assert peak < 5e6
+
+
+def test_a_route_into_a_point_to_point_tunnel_needs_no_gateway(namespace, station):  # noqa: F811
+    ends, hosts, is_over = [], (namespace(), namespace()), threading.Event()
+    for number, host in enumerate(hosts, 1):
+        with host.entered():
+            ends.append(os.open("/dev/net/tun", os.O_RDWR))
+            fcntl.ioctl(ends[-1], TUN_SET_INTERFACE, struct.pack("16sH", b"tun0", TUN_WITHOUT_HEADERS))
+        host.run("ip link set tun0 up", f"ip address add 10.0.0.{number}/30 dev tun0")
+
+    def carry():
+        while not is_over.is_set():
+            for end in select.select(ends, [], [], 0.1)[0]:
+                os.write(ends[end == ends[0]], os.read(end, 2048))
+
+    with contextlib.ExitStack() as stack:
+        for end in ends:
+            stack.callback(os.close, end)
+        (carrier := threading.Thread(target=carry)).start()
+        stack.callback(carrier.join)
+        stack.callback(is_over.set)
+        hosts[0].run("ip route add 10.7.0.0/16 dev tun0")
+        a, _ = (station(name, host, InterfaceSettings("tun0")) for name, host in zip("ab", hosts, strict=True))
+        wait(lambda: a.call("next_hop", "10.7.0.1") == "b", "the neighbour")

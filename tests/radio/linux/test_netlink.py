@@ -1,0 +1,28 @@
+import socket
+import struct
+from unittest.mock import Mock
+
+import pytest
+
+from airfare.radio.linux.netlink import ROUTE, Netlink
+
+ENTRY, DONE, INTERRUPTED = 20, 3, 0x10
+
+
+def dump_of(monkeypatch, *flags):
+    """The kernel answers each question with one entry, which has the question's number and these flags."""
+    replies = [
+        struct.pack("=IHHIII", 20, ENTRY, each, number, 0, number) + struct.pack("=IHHIIi", 20, DONE, 0, number, 0, 0)
+        for number, each in enumerate(flags, 1)
+    ]
+    monkeypatch.setattr(socket, "socket", lambda *_: Mock(recv=Mock(side_effect=replies)))
+    return Netlink(ROUTE).dump(ENTRY, b"")
+
+
+def test_a_list_that_changes_while_it_is_read_is_asked_for_again(monkeypatch):
+    assert dump_of(monkeypatch, INTERRUPTED, 0) == [struct.pack("=I", 2)]
+
+
+def test_a_list_that_never_stops_changing_is_an_error_and_not_a_short_list(monkeypatch):
+    with pytest.raises(OSError, match="changed"):
+        dump_of(monkeypatch, *[INTERRUPTED] * 9)
