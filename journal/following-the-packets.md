@@ -22,7 +22,7 @@ The stream's `match` travels in its terms. As text, two IPv6 prefixes made the l
 - **Multipath cannot always be foreseen.** IPv6 hashes a flow label that the sender draws at random, and the layer 4 policy may use the network card's hash. Taking the kernel's answer regardless would be wrong for half of all streams. So a stream is followed if all next hops lead to one relay, or if the hash depends only on addresses that it names. A test sends real packets to 32 destinations to check the latter. Otherwise it is refused, with that reason.
 - **An `onlink` gateway could be found in the ARP table,** but only after traffic has flowed, and a stream starts before its traffic. Beacons name up to four more IPv4 addresses instead.
 - **A streamed dump would fix the memory and not the time:** 900,000 routes would still be parsed in Python after every change. The kernel filters a dump by interface, and the relay stops reading at 2,048 routes, taking such an interface for an uplink. This was chosen by estimate; the streamed dump was not built.
-- **A table that never rests** would have every stream looked up ten times a second. Reviews go 400 streams at a time, and rest after one that finds nothing.
+- **A table that never rests** would have every stream looked up ten times a second. A lookup takes 30 µs, so reviews go 400 streams at a time, and rest after one that finds nothing.
 
 ## A public address that was never routed
 

@@ -10,4 +10,4 @@ Links that were down carried traffic, one bad longitude refused a whole map, and
 - **We first expected a collection to hold graphs.** Public ones nest collections, and one gives its graphs the type `NetworkCollection`.
 - **Roofs one hop from a gateway were hidden too,** since the generated valley sends only over 2 to 7 hops. An imported map now sends to every roof from its cheapest gateway. The valley's scenarios are unchanged.
 
-A map of 866 roofs takes 2.3 s. One of 8,176 roofs with 3,000 streams takes 76 s, nearly all in modelling who hears whom and in choosing neighbours' streams, which was left as it is.
+A map of 866 roofs takes 2.3 s. One of 8,176 roofs with 3,000 streams took 76 s. It takes 42 s without a subgraph for each local stream and with pairs sorted by numpy, and the rest is mostly in modelling who hears whom and in those streams' routes.

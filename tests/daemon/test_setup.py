@@ -35,7 +35,7 @@ def test_a_key_is_secret_and_is_never_replaced(tmp_path):
 
 
 @pytest.mark.parametrize(("answer", "new"), [("y", True), ("n", False)])
-def test_it_asks_for_the_name_and_the_interfaces_and_whether_the_relay_is_new(setup, tmp_path, answer, new):
+def test_setup_asks_for_the_name_and_the_interfaces_and_whether_the_relay_is_new(setup, tmp_path, answer, new):
     assert setup(typed=f"mill\nwlan0 eth1:channel=149,capacity_file=/run/eth1,learn=false\n\n{answer}\n").exit_code == 0
     config = load_config(tmp_path / "etc/relay.toml")
     bridged = InterfaceSettings("eth1", channel=149, capacity_file=tmp_path / "/run/eth1", learn=False)
@@ -44,7 +44,7 @@ def test_it_asks_for_the_name_and_the_interfaces_and_whether_the_relay_is_new(se
     assert (config.data_dir / NEW_RELAY_FILE).exists() == new
 
 
-def test_it_can_open_the_relay_to_a_map(setup, tmp_path):
+def test_setup_can_open_the_relay_to_a_map(setup, tmp_path):
     (tmp_path / "copy.token").write_text("a-token-that-only-reads\n")
     assert "54.4609,-3.0886" in str(setup(*ANSWERS, "--new", "--location", "54N 3W").exception)
     assert setup(*ANSWERS, "--new", "--location", "54.5,-3.1", "--read-token", tmp_path / "copy.token").exit_code == 0
@@ -61,11 +61,11 @@ def test_a_mistake_is_named_and_leaves_nothing_behind(setup, tmp_path, interface
     assert [path.name for path in tmp_path.iterdir()] == ["copy.key"]
 
 
-def test_it_says_where_to_get_a_key(tmp_path):
+def test_setup_says_where_to_get_a_key(tmp_path):
     assert "airfare keygen" in str(run("setup", "--config", tmp_path / "relay.toml", *ANSWERS, "--new").exception)
 
 
-def test_it_replaces_no_configuration_but_takes_a_corrected_answer(setup, tmp_path):
+def test_setup_replaces_no_configuration_but_takes_a_corrected_answer(setup, tmp_path):
     setup(*ANSWERS, "--new")
     assert "exists" in str(setup("--name", "ridge").exception)
     assert setup("--lost-disk").exit_code == 0

@@ -201,7 +201,7 @@ def test_two_relays_with_one_name_learn_of_it_from_a_relay_that_hears_both():
     assert duplicates(40, one, middle) == [{}, {}]
 
 
-def test_so_they_do_although_the_newer_one_always_has_the_later_proof():
+def test_two_namesakes_are_found_although_the_newer_one_always_has_the_later_proof():
     one, middle, other = Peer("a"), Peer("m"), Peer("a", address=b"another")
     meet(0, one, middle)
     for now in range(1, 6):

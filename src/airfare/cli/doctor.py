@@ -16,7 +16,7 @@ def doctor(
 ) -> None:
     """Check this machine's configuration, interfaces, routes, key, clock and disk, and say how to mend each."""
     from airfare.daemon.doctor import examine
-    from airfare.radio.linux.checks import Level
+    from airfare.radio.linux.findings import Level
 
     failed = False
     for finding in examine(config):

@@ -30,7 +30,8 @@ from airfare.daemon.config import (
 from airfare.daemon.permissions import check_permissions
 from airfare.daemon.setup import service_user
 from airfare.model.status import RelayStatus
-from airfare.radio.linux.checks import Finding, Level, advise_rts, check_network
+from airfare.radio.linux.checks import advise_rts, check_network
+from airfare.radio.linux.findings import Finding, Level
 from airfare.radio.settings import LinuxSettings
 
 LEAST_FREE_MB = 50

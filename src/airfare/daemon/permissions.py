@@ -8,7 +8,7 @@ from pathlib import Path
 
 from airfare.daemon.config import Config
 from airfare.daemon.store import FILES
-from airfare.radio.linux.checks import Finding, Level
+from airfare.radio.linux.findings import Finding, Level
 from airfare.radio.settings import LinuxSettings
 
 HIDDEN_FOLDERS = "/home", "/root", "/run/user", "/tmp", "/var/tmp"  # by the unit's ProtectHome and PrivateTmp

@@ -63,8 +63,10 @@ class Audience:
 
     def _paths_from(self, relay: str) -> dict[str, Path]:
         """To everywhere that is 2 to 7 hops away."""
-        reach = nx.single_source_shortest_path_length(self.graph, relay, HOPS.stop + 1)
-        near = nx.Graph([edge for edge in self.graph.edges(reach, data=True) if edge[1] in reach])  # in a fixed order
+        near = self.graph  # A real mesh's hubs put most of it within a few hops.
+        if not self._downloads:
+            reach = nx.single_source_shortest_path_length(self.graph, relay, HOPS.stop + 1)
+            near = nx.Graph([edge for edge in near.edges(reach, data=True) if edge[1] in reach])  # in a fixed order
         return {to: path for to, path in nx.single_source_dijkstra_path(near, relay).items() if len(path) - 1 in HOPS}
 
     def path(self) -> Path:

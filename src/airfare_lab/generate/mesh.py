@@ -64,9 +64,12 @@ def paths_from_gateways(mesh: Mesh) -> dict[str, list[str]]:
     return dict(nx.multi_source_dijkstra_path(graph, gateways))
 
 
-def nearby(roofs: list[Roof], range_m: float) -> list[tuple[Roof, Roof]]:
-    pairs = KDTree([roof.position for roof in roofs]).query_pairs(range_m) if roofs else ()
-    return [(roofs[i], roofs[j]) for i, j in sorted(pairs)]
+def nearby(roofs: list[Roof], range_m: float) -> Iterator[tuple[Roof, Roof]]:
+    if not roofs:
+        return
+    pairs = KDTree([roof.position for roof in roofs]).query_pairs(range_m, output_type="ndarray")
+    for i, j in zip(*pairs[np.lexsort(pairs.T[::-1])].T.tolist(), strict=True):
+        yield roofs[i], roofs[j]
 
 
 def plan_channels(mesh: Mesh, channels: int) -> Mesh:

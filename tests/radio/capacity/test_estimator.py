@@ -52,7 +52,7 @@ class Hop:
 
 
 @pytest.mark.parametrize("true_kbps", [20_000, 30_000, 40_000, 50_000])
-def test_it_finds_the_capacity_and_then_holds_still(true_kbps):
+def test_an_estimator_finds_the_capacity_and_then_holds_still(true_kbps):
     hop = Hop(true_kbps)
     hop.run(60)
     lost = hop.lost
@@ -61,7 +61,7 @@ def test_it_finds_the_capacity_and_then_holds_still(true_kbps):
     assert (hop.lost, hop.changes(60)) == (lost, 0)
 
 
-def test_it_follows_a_fade_that_the_driver_hides_and_climbs_back():
+def test_an_estimator_follows_a_fade_that_the_driver_hides_and_climbs_back():
     hop = Hop(40_000)
     hop.run(20)
     before, hop.true_kbps = hop.kbps, 16_000
@@ -73,20 +73,20 @@ def test_it_follows_a_fade_that_the_driver_hides_and_climbs_back():
     assert hop.kbps > 0.85 * before
 
 
-def test_it_does_not_raise_a_capacity_that_limits_nobody():
+def test_an_estimator_does_not_raise_a_capacity_that_limits_nobody():
     hop = Hop(CLAIM, wanted_kbps=5000)
     hop.run(60)
     assert hop.estimator.share == FIRST_SHARE
 
 
-def test_it_makes_way_for_a_congested_neighbour_but_not_with_its_base_layers():
+def test_an_estimator_makes_way_for_a_congested_neighbour_but_not_with_its_base_layers():
     hop = Hop(CLAIM, base_kbps=20_000)
     hop.nearby = Strain.CONGESTED
     hop.run(120)
     assert 0.8 < hop.base_kbps / hop.estimator.kbps <= 0.85
 
 
-def test_it_does_not_climb_into_air_that_a_neighbour_needs():
+def test_an_estimator_does_not_climb_into_air_that_a_neighbour_needs():
     hop = Hop(2 * CLAIM)
     hop.nearby = Strain.FULL
     hop.run(60)

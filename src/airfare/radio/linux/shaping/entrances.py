@@ -12,8 +12,8 @@ from ipaddress import ip_address, ip_network
 from msgspec import UNSET
 
 from airfare.model.stream import Stream
+from airfare.radio.linux.forwarding import parse_address
 from airfare.radio.linux.kernel import Kernel, Network
-from airfare.radio.linux.routing import parse_address
 
 THIS_MACHINE = ""
 
