@@ -9,18 +9,18 @@ from airfare.model import stream
 from airfare.model.ladder import MAX_LAYERS
 from airfare.model.stream import MAX_HOPS, MAX_NAME_BYTES, Result, State, Stream
 from airfare.protocol import wire
-from airfare.protocol.constants import MAX_AWAITED, MAX_HEARD, MAX_REPEATERS
-from airfare.protocol.ledger.doubt import _awaiting
+from airfare.protocol.constants import MAX_AWAITED, MAX_REPEATERS
 from airfare.protocol.transport.datagram import ROOM
 from airfare.protocol.transport.feed import DELTA_ROOM
 from airfare.protocol.transport.packing import MULTICAST_BYTES
 from airfare.protocol.wire.packets import pack
 from airfare_lab.scenario import Control, Crash, Hearing, Restart, Start
 from airfare_lab.simulator import Simulation
-from tests.protocol.meshes import ask, kept_promises, link, mesh, start, wait
+from tests.protocol.meshes import ask, kept_promises, link, mesh, replies, start, wait
 
 LONGEST = tuple((500.5 + n, 20.5 + n) for n in range(MAX_LAYERS))
 CHANNELS = range(2**31 - 12, 2**31)
+HUB = 528  # neighbours, as at the largest hub of guifi.net
 PREFIX = ":".join(["ffff"] * 8) + "/128"
 WIDEST = stream.Match("tcp", PREFIX, 65535, PREFIX, 65535)
 
@@ -49,12 +49,23 @@ def test_the_longest_stream_on_the_longest_path_is_admitted_preempted_and_recall
     assert [session.grant.state for session in simulation.relay(home).sessions()] == [State.PREEMPTED]
 
 
-def test_a_relay_that_hears_all_it_can_list_carries_streams():
+@pytest.mark.slow
+def test_a_relay_that_hears_528_others_carries_streams():
     hub = long("hub")
-    hears = tuple(Hearing(hub, f"r{n}", 1) for n in range(MAX_HEARD))
-    links = [link((f"r{n}", f"r{n + 1}"), channel=2) for n in range(0, MAX_HEARD, 2)]
+    hears = tuple(Hearing(hub, f"r{n}", 1) for n in range(HUB))
+    links = [link((f"r{n}", f"r{n + 1}"), channel=2) for n in range(0, HUB, 2)]
     scenario = mesh([*links, link((hub, "x"))], start(0, (hub, "x")), hears=hears, duration_s=3)
     assert kept_promises(scenario)[0].grant("s").state is State.ACTIVE
+
+
+@pytest.mark.slow
+def test_two_hubs_that_hear_more_relays_than_fit_in_a_datagram_share_the_air_although_datagrams_are_lost():
+    hears = [Hearing(hub, f"{hub}{n}", 1) for hub in "ab" for n in range(230)]
+    links = [link((f"a{n}", f"b{n}"), channel=2) for n in range(230)]
+    starts = start(0, "xa", "first"), start(5, "yb", "second")
+    more = {"hears": (*hears, Hearing("a", "b", 1)), "duration_s": 12, "control": Control(150, 20, 0.05)}
+    _, lines = kept_promises(mesh([*links, link("xa", 0.9), link("yb", 0.9)], *starts, **more))
+    assert [reply.result for reply in replies(lines)] == [Result.OK, Result.REFUSED]
 
 
 def test_a_link_works_on_a_new_channel_after_its_ends_have_met_on_many_others():
@@ -90,31 +101,6 @@ def test_the_largest_session_in_doubt_fits_in_a_datagram():
     doubt = wire.Doubt(count, count, version, version, version, (2**53 - 1,) * MAX_AWAITED)
     notes = wire.SenderNotes(2**53, (2**53, 2**53), True, count, version, True, count)
     saved = wire.Saved(count, longest, 999.5, State.STOPPED, stream.Cause(stream.Why.ABANDONED), doubt, notes)
-    assert len(wire.encode(saved)) + MULTICAST_BYTES <= ROOM
-
-
-def test_so_it_does_with_its_stamps():
-    """They leave no room for a slot or an incarnation that no home can reach."""
-    count, host = 2**32 - 1, PREFIX.partition("/")[0]
-    version = count, count
-    longest = Stream(long("s"), long("d"), LONGEST, 1.5e9, -(2**31), 1.5, match=WIDEST, asked_from=host)
-    doubt = wire.Doubt(count, count, version, version, version, (2**53 - 1,) * MAX_AWAITED)
-    notes = wire.SenderNotes(2**53, (count, 2**53), True, count, version, True, count)
-    stopped = State.STOPPED, stream.Cause(stream.Why.ABANDONED)
-    saved = wire.Saved(2**16 - 1, longest, 999.5, *stopped, doubt, notes, version, version)
-    assert len(wire.encode(saved)) + MULTICAST_BYTES <= ROOM
-
-
-@pytest.mark.parametrize("absent", range(MAX_AWAITED - 2, MAX_AWAITED + 1))
-def test_and_after_a_merge(absent):
-    count, host = 2**32 - 1, PREFIX.partition("/")[0]
-    version = count, count
-    longest = Stream(long("s"), long("d"), LONGEST, 1.5e9, -(2**31), 1.5, match=WIDEST, asked_from=host)
-    merged = wire.Doubt(count, count, version, version, version, (), found_in=version, served_until=version)
-    doubt = _awaiting(merged, {2**53 - 1 - n for n in range(absent)})
-    notes = wire.SenderNotes(2**53, (count, 2**53), True, count, version, True, count)
-    stopped = State.STOPPED, stream.Cause(stream.Why.ABANDONED)
-    saved = wire.Saved(2**16 - 1, longest, 999.5, *stopped, doubt, notes, version, version)
     assert len(wire.encode(saved)) + MULTICAST_BYTES <= ROOM
 
 

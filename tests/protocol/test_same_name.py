@@ -6,7 +6,6 @@ from msgspec.structs import replace
 from airfare.model import stream
 from airfare.model.stream import Result, State
 from airfare.protocol.relay import Relay
-from airfare.protocol.transport.peers import Peers
 from airfare_lab.scenario import Crash, Hearing, Pause, Restart, Resume
 from airfare_lab.simulator import Simulation
 from tests.protocol.ledger.stars import backups, restore
@@ -59,7 +58,6 @@ def listing(simulation, t, box="h"):
 
 
 CHANGED = {"via-a": None, "capped": 1000, "fresh": None}
-TWO_BOXES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/two-boxes-and-their-air.md")
 
 
 @pytest.mark.parametrize("setup", ["lost disk", "trusted"])
@@ -88,7 +86,6 @@ def test_their_common_neighbour_does_not_keep_starting_afresh_while_both_run():
     assert epoch_of(simulation.hosts["a"]) == epoch
 
 
-@TWO_BOXES
 def test_a_box_that_takes_over_again_keeps_what_the_other_has_confirmed_meanwhile():
     simulation = two_boxes("abc", Crash(30, "n"), Crash(60, "h"), Restart(61, "h"))
     change(simulation, 20, "n")
@@ -213,21 +210,3 @@ def test_their_common_neighbour_squeezes_no_start_in_while_both_run(is_on):
     hears = Hearing("a", "h", 1), *[Hearing("a", "n", 1)][:is_on]
     simulation = Simulation(mesh(links, *events, hears=hears, duration_s=100), make_relay=Box)
     assert not [rate for rate in rates(simulation.finish(), "late") if rate.kbps]
-
-
-def test_nor_does_one_that_knows_of_the_other_box_only_from_its_beacons():
-    class Warned(Relay):
-        def survey(self, now, survey):
-            super().survey(now, replace(survey, heard_twice=frozenset("h" if self.name == "a" else "")))
-
-    scenario = mesh(["ha", "ac"], start(5, "ac", "late"), duration_s=30)
-    assert not [rate for rate in rates(Simulation(scenario, make_relay=Warned).finish(), "late") if rate.kbps]
-
-
-@TWO_BOXES
-def test_a_home_goes_on_once_the_other_box_is_off_although_their_neighbour_runs_1_0_0(monkeypatch):
-    """That release does not start afresh when it verifies an earlier epoch again."""
-    monkeypatch.setattr(Peers, "was_misled", property(lambda _: False, lambda *_: None), raising=False)
-    simulation = two_boxes("a", Crash(13, "n"))
-    simulation.run_until(60)
-    assert simulation.grant("via-a").state is State.ACTIVE

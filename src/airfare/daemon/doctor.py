@@ -156,18 +156,17 @@ def _daemon(config: Config) -> list[Finding]:
 def _neighbours(status: RelayStatus, port: int) -> Iterator[Finding]:
     """Reports problems with neighbours. It blames the firewall for a silent one only if nothing else explains it."""
     radio = status.radio
+    mend = "On the newer of the two: stop airfare, change `name`, empty data_dir, and run `airfare setup --new`."
     for name, hearer in radio.duplicate_names.items():
         fact = f"two relays are named {name}, and {'this one' if hearer == status.name else hearer} hears both"
         if name == hearer:
             fact = f"a neighbour is also named {name}"
-        mend = "On the newer of the two: stop airfare, change `name`, empty data_dir, and run `airfare setup --new`."
         yield Finding(Level.FAIL, "relay", fact, mend)
-    for name, other in status.same_hash.items():
-        fact = f"the names {name} and {other} have the same hash, so relays of release 1.0.0 cannot tell the two apart"
-        if name == other:
-            fact = f"two relays are named {name}, within a few hops of this one"
-        mend = f"On {name}: stop airfare, change `name`, empty data_dir, and run `airfare setup --new`."
-        yield Finding(Level.FAIL, "relay", fact, mend)
+    for name in sorted(set(status.duplicate_names) - radio.duplicate_names.keys()):
+        yield Finding(Level.FAIL, "relay", f"two relays are named {name}, within a few hops of this one", mend)
+    if status.stands_by:
+        fact = "it carries no streams while the other relay with its name runs"
+        yield Finding(Level.FAIL, "relay", fact, "If this one is to replace the other, switch the other off.")
     for interface, refusal in radio.refused.items():
         mend = "If that is a relay of this mesh, give both the same key file, and run `systemctl reload airfare`."
         level = Level.WARN if status.neighbours else Level.FAIL
@@ -178,7 +177,7 @@ def _neighbours(status: RelayStatus, port: int) -> Iterator[Finding]:
         mend = "Upgrade whichever of the two runs the older version. Until then, each takes only half of the air."
         yield Finding(Level.FAIL, "relay", fact, mend)
 
-    explained = {*status.unreadable, *radio.duplicate_names, *status.same_hash.values()}
+    explained = {*status.unreadable, *radio.duplicate_names, *status.duplicate_names}
     silent = sorted(name for name, alive in status.neighbours.items() if not alive and name not in explained)
     if status.name in explained:
         return

@@ -57,7 +57,7 @@ class _Metrics(Collector):
         yield GaugeMetricFamily(
             "airfare_turn_gap_seconds", "For which it holds back news that can wait", status.turn_gap_s
         )
-        duplicates = dict.fromkeys([*status.radio.duplicate_names, *status.same_hash], 1)
+        duplicates = dict.fromkeys([*status.radio.duplicate_names, *status.duplicate_names], 1)
         yield _gauge("duplicate_name", "1 for each name, or its hash, that two relays use", "name", duplicates)
         yield from _gate_metrics(status.gate)
         yield from _delivery_metrics(sessions)

@@ -9,8 +9,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from airfare.model.stream import State
+from airfare.protocol.encoding import prefix_of
 from airfare.protocol.ports import Send
-from airfare.protocol.transport.datagram import ROOM, Dropped, Header, Keyring, header_of, message_in
+from airfare.protocol.transport.datagram import ROOM, Dropped, Header, Keyring, header_of, message_in, traffic_class
 from airfare.protocol.transport.handshake import WINDOW, ReplayWindow
 from airfare.protocol.transport.message import Message, Poll
 from airfare.protocol.wire import encode, tag_of
@@ -64,8 +65,10 @@ def test_damaged_forged_and_repeated_datagrams_are_counted_and_change_nothing():
     for t in (2, 5, 9):
         simulation.run_until(t)
         arrived = tape[: len(tape) // 2]
-        epochs = {tag_of(name): epoch_of(host) for name, host in simulation.hosts.items()}
-        bad = [each for datagram in tape for each in damage(rng, datagram, epochs[header_of(datagram)[0]])] + arrived
+        epochs = {prefix_of(tag_of(name)): epoch_of(host) for name, host in simulation.hosts.items()}
+        bad = [
+            each for datagram in tape for each in damage(rng, datagram, epochs[traffic_class(datagram)[0]])
+        ] + arrived
         dropped = play(simulation, bad)
         assert (dropped.total(), dropped.keys()) == (len(bad), {"malformed", "forged", "repeated", "stranger"})
     assert simulation.finish() == undisturbed.finish()
@@ -100,8 +103,8 @@ def test_a_long_message_is_deflated_but_may_be_no_longer_for_it():
 
 @given(st.integers(0, 63))
 def test_every_bit_of_an_epoch_is_proved_even_when_it_is_left_out(bit):
-    datagram = Keyring(KEYS).seal(Header(1, 7, 1), encode(Message(0, (), ())), with_epoch=False)
-    assert (header_of(datagram), Keyring(KEYS).open(datagram, 7)) == ((1, 0, 1), Message(0, (), ()))
+    datagram = Keyring(KEYS).seal(Header(1 << 32, 7, 1), encode(Message(0, (), ())), with_epoch=False)
+    assert (header_of(datagram), Keyring(KEYS).open(datagram, 7)) == ((1 << 32, 0, 1), Message(0, (), ()))
     with pytest.raises(Dropped, match="forged"):
         Keyring(KEYS).open(datagram, 7 ^ 1 << bit)
 

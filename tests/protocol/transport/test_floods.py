@@ -7,6 +7,7 @@ from random import Random
 import pytest
 
 from airfare.model.stream import State
+from airfare.protocol.encoding import prefix_of
 from airfare.protocol.ports import Send
 from airfare.protocol.transport.datagram import HAS_EPOCH, HEADER, Header, Keyring, message_in
 from airfare.protocol.transport.message import ANYONE, FORMAT, Message, Poll
@@ -36,7 +37,9 @@ def junk():
 
 def forged():
     rng = Random(1)
-    return iter(lambda: HEADER.pack(FORMAT << 2, tag_of("c"), rng.getrandbits(32)) + rng.randbytes(100), None)
+    return iter(
+        lambda: HEADER.pack(FORMAT << 2, prefix_of(tag_of("c")), rng.getrandbits(32)) + rng.randbytes(100), None
+    )
 
 
 def recorded_polls(name):

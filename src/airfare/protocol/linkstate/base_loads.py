@@ -205,19 +205,6 @@ class BaseLoads:
             if ours:
                 self._owe((self._peers.tag, channel), ours.load, since=self._began_at)
 
-    def retag(self, old: int, new: int) -> None:
-        """Moves what a relay owes to its new tag, under which it will say that its streams are back."""
-        for channel in [channel for tag, channel in self._debts if tag == old]:
-            self._debts[new, channel] = self._debts.pop((old, channel))
-        if old in self._told:
-            self._told[new] = self._told.pop(old)
-        self._in_range = {channel: tags | {new} if old in tags else tags for channel, tags in self._in_range.items()}
-        self._fades_told.pop(old, None)
-        self.repaid -= {old, new}
-        self.fades.retag(old, new)
-        self._save()
-        self._on_debts()
-
     def _note(self, tag: int, epoch: int, loads: ChannelLoads) -> None:
         """Notes a relay's figures. A rise is saved at once, and a fall can wait."""
         told = {channel: BaseLoad(epoch, permille) for channel, permille in loads}

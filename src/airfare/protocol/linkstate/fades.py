@@ -49,12 +49,6 @@ class Fades:
         self._highest = others | {(tag, channel): self._highest.get((tag, channel), 0) for tag in neighbours}
         self.measure()
 
-    def retag(self, old: int, new: int) -> None:
-        for capacities in self._before, self._highest:
-            for channel in [channel for tag, channel in capacities if tag == old]:
-                capacities[new, channel] = capacities.pop((old, channel))
-        self.measure()
-
     def measure(self) -> None:
         """Takes in the radio's readings. A link that is down may have faded to anything before it went."""
         self._highest = {place: max(kbps, self._kbps(*place)) for place, kbps in self._highest.items()}

@@ -1,13 +1,13 @@
 """Groups: the maximal cliques of conflicting links."""
 
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from functools import reduce
 from itertools import islice
 from operator import or_
 from typing import TypeAlias
 from zlib import crc32
 
-from airfare.protocol.wire import encode, ends_of
+from airfare.protocol.encoding import LINK_BYTES, ends_of
 
 Members: TypeAlias = tuple[int, ...]
 """A group's links, in order."""
@@ -66,12 +66,7 @@ class Cover(tuple[int, ...]):
         return most
 
 
-def groups_around(
-    own: Collection[int],
-    links: Collection[int],
-    hears: Mapping[int, Collection[int]],
-    ends: Callable[[int], Collection[int]] = ends_of,
-) -> list[Members]:
+def groups_around(own: Collection[int], links: Collection[int], hears: Mapping[int, Collection[int]]) -> list[Members]:
     """Returns the groups among `links` that contain a link of `own`, or a `Cover` for one with over `MAX_GROUPS`.
 
     Two relays count as hearing each other if either says so.
@@ -79,7 +74,7 @@ def groups_around(
     order = sorted(links)
     touching: dict[int, int] = {}  # sets of links are bit masks
     for bit, link in enumerate(order):
-        for end in ends(link):
+        for end in ends_of(link):
             touching[end] = touching.get(end, 0) | 1 << bit
     near = dict(touching)
     for relay, at_relay in touching.items():
@@ -87,7 +82,7 @@ def groups_around(
             if other in touching:
                 near[relay] |= touching[other]
                 near[other] |= at_relay
-    conflicts = [reduce(or_, map(near.__getitem__, ends(link))) & ~(1 << bit) for bit, link in enumerate(order)]
+    conflicts = [reduce(or_, map(near.__getitem__, ends_of(link))) & ~(1 << bit) for bit, link in enumerate(order)]
 
     def members(mask: int) -> Members:
         return tuple(order[bit] for bit in _bits(mask))
@@ -110,7 +105,7 @@ def groups_around(
 
 def digest(members: Members) -> int:
     """Returns a short name for a group, which is the same at every guard."""
-    return crc32(encode(members))
+    return crc32(b"".join([link.to_bytes(LINK_BYTES) for link in members]))
 
 
 def _cliques(conflicts: list[int], clique: int, candidates: int, excluded: int) -> Iterator[int]:

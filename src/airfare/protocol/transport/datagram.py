@@ -1,12 +1,14 @@
 """The layout of a datagram, which names its sender and proves that the sender has the mesh's key.
 
-    format and flags (1) | sender's tag (4) | counter (4) | epoch (8) | formats (2) | message | MAC (12)
+    format and flags (1) | prefix of the sender's tag (4) | counter (4) | introduction (14) | message | MAC (12)
 
-An epoch is a random number that names one run of a relay. The sender's epoch, and the oldest and newest wire formats
-that it supports, are sent only to receivers that may not know them. The MAC always covers the epoch. This layout must
-stay the same in every format, so that any two versions can find a format that they share, and so that a relay can tell
-an incompatible member of the mesh from an outsider. An odd counter marks a datagram as urgent, which affects only the
-order in which a receiver reads its backlog.
+The introduction is sent only to receivers that may need it. It has the sender's epoch (8), the oldest and the newest
+wire format that it speaks (2), and the rest of its tag (4). An epoch is a random number that names one run of a relay.
+The MAC always covers it, so the MAC also tells apart two neighbours whose tags have the same prefix.
+
+All but the message and the rest of the tag is the same in every format, so that a relay can tell a member of the mesh
+that it cannot understand from an outsider. An odd counter marks a datagram as urgent, which affects only the order in
+which a receiver reads its backlog.
 """
 
 import struct
@@ -19,6 +21,7 @@ from typing import NamedTuple
 from msgspec import DecodeError
 
 from airfare.protocol.constants import DEFLATE_BYTES, MAX_DATAGRAM
+from airfare.protocol.encoding import SUFFIX_BITS, TAG_BITS, prefix_of
 from airfare.protocol.transport.message import CODECS, FORMAT, Message
 
 FLAG_BITS = 2  # the low bits of the first byte; the format takes the rest
@@ -28,9 +31,11 @@ DEFLATED = 1
 HEADER = struct.Struct("!BII")
 EPOCH = struct.Struct("!Q")
 LONG_HEADER = struct.Struct("!BIIQ")  # HEADER followed by EPOCH
-MESSAGE_AFTER_EPOCH = LONG_HEADER.size + 2
+SUFFIX_AT = LONG_HEADER.size + 2
+MESSAGE_AFTER_EPOCH = SUFFIX_AT + SUFFIX_BITS // 8
 MAC_BYTES = 12
-ROOM = MAX_DATAGRAM - MESSAGE_AFTER_EPOCH - MAC_BYTES  # the most bytes that a message may have
+ROOM = MAX_DATAGRAM - MESSAGE_AFTER_EPOCH - MAC_BYTES  # the most bytes that a message may have as it is sent
+MAX_INFLATED = 3 * ROOM
 MAX_COUNTER = (1 << 32) - (1 << 20)  # a relay takes a new epoch well before its counter would wrap
 RAW_2_KB = -11  # zlib's name for no header, and a window that holds any message
 
@@ -44,7 +49,7 @@ class Unreadable(Dropped):
 
 
 class Header(NamedTuple):
-    tag: int
+    tag: int  # only its prefix is valid, unless the datagram has an introduction in a format that we speak
     epoch: int  # 0 if it was left out
     counter: int
 
@@ -61,8 +66,10 @@ class Keyring:
             first |= DEFLATED
             body = deflated
         epoch = EPOCH.pack(header.epoch)
-        introduction = epoch + bytes((min(CODECS), max(CODECS))) if with_epoch else b""
-        signed = HEADER.pack(first, header.tag, header.counter) + introduction + body
+        signed = HEADER.pack(first, prefix_of(header.tag), header.counter)
+        if with_epoch:
+            signed += epoch + bytes((min(CODECS), max(CODECS))) + header.tag.to_bytes(TAG_BITS // 8)[4:]
+        signed += body
         mac = self._macs[0].copy()
         mac.update(epoch + signed)
         return signed + mac.digest()
@@ -73,22 +80,28 @@ class Keyring:
         return message_in(datagram)
 
     def check(self, datagram: bytes, epoch: int) -> None:
+        if not self.is_signed(datagram, epoch):
+            raise Dropped("forged")
+
+    def is_signed(self, datagram: bytes, epoch: int) -> bool:
         signed = EPOCH.pack(epoch) + datagram[:-MAC_BYTES]
         for keyed in self._macs:
             mac = keyed.copy()
             mac.update(signed)
             if compare_digest(mac.digest(), datagram[-MAC_BYTES:]):
-                return
-        raise Dropped("forged")
+                return True
+        return False
 
 
 def header_of(datagram: bytes) -> Header:
     """Returns a datagram's header, which is not authenticated until `Keyring.open` has checked the MAC."""
     if not HEADER.size + MAC_BYTES < len(datagram) <= MAX_DATAGRAM:
         raise Dropped("malformed")
-    first, tag, counter = HEADER.unpack_from(datagram)
-    epoch = EPOCH.unpack_from(datagram, HEADER.size)[0] if first & HAS_EPOCH else 0
-    return Header(tag, epoch, counter)
+    first, prefix, counter = HEADER.unpack_from(datagram)
+    if not first & HAS_EPOCH:
+        return Header(prefix << SUFFIX_BITS, 0, counter)
+    suffix = int.from_bytes(datagram[SUFFIX_AT:MESSAGE_AFTER_EPOCH])
+    return Header(prefix << SUFFIX_BITS | suffix, EPOCH.unpack_from(datagram, HEADER.size)[0], counter)
 
 
 def next_counter(last: int, urgent: bool) -> int:
@@ -110,23 +123,30 @@ def formats_spoken(datagram: bytes) -> range:
     """Returns the wire formats that the sender supports, or an empty range if the datagram omits its epoch."""
     if not datagram[0] & HAS_EPOCH:
         return range(0)
-    oldest, newest = datagram[LONG_HEADER.size : MESSAGE_AFTER_EPOCH]
+    oldest, newest = datagram[LONG_HEADER.size : SUFFIX_AT]
     return range(oldest, newest + 1)
 
 
 def message_in(datagram: bytes) -> Message:
     """Decodes the message in a datagram without checking its MAC."""
-    codec = CODECS.get(format_of(datagram))
-    if codec is None:
+    if format_of(datagram) not in CODECS:
         raise Unreadable("incompatible")
     start = MESSAGE_AFTER_EPOCH if datagram[0] & HAS_EPOCH else HEADER.size
-    body = datagram[start:-MAC_BYTES]
+    return decoded(datagram[start:-MAC_BYTES], format_of(datagram), is_deflated=bool(datagram[0] & DEFLATED))
+
+
+def decoded(body: bytes, wire_format: int, is_deflated: bool = False) -> Message:
     try:
-        if datagram[0] & DEFLATED:
-            body = zlib.decompressobj(RAW_2_KB).decompress(body, ROOM)
-        return codec.decode(body)
+        if is_deflated:
+            body = zlib.decompressobj(RAW_2_KB).decompress(body, MAX_INFLATED)
+        return CODECS[wire_format].decode(body)
     except (DecodeError, ValueError, TypeError, OverflowError, RecursionError, zlib.error):
         raise Unreadable("malformed") from None
+
+
+def fits(body: bytes) -> bool:
+    """Whether a message fits in one datagram, deflated if need be."""
+    return len(body) <= ROOM or (len(body) <= MAX_INFLATED and len(_deflate(body)) <= ROOM)
 
 
 def _deflate(body: bytes) -> bytes:

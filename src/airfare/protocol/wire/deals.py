@@ -7,7 +7,8 @@ from msgspec import Meta
 
 from airfare.model.ladder import MAX_KBPS, MAX_LAYERS
 from airfare.protocol.constants import MAX_PAGES, STAKES_PER_PAGE
-from airfare.protocol.wire.values import Count, Key, Kind, Layers, Serial, Value
+from airfare.protocol.encoding import Count, Key, Serial, Value
+from airfare.protocol.wire.values import Kind, Layers
 
 Extra: TypeAlias = Annotated[int, Meta(ge=0, le=MAX_KBPS)] | Annotated[float, Meta(ge=0, le=1e18)]
 
@@ -62,7 +63,7 @@ class Forecast(Value, frozen=True, tag=int(Kind.FORECAST)):
 class Claim(Value, frozen=True):
     """Everything that a deal needs to know about a stream. A claim with no stakes only replaces an earlier one."""
 
-    stream: Annotated[int, Meta(ge=0, lt=2**32)]
+    stream: Count
     version: tuple[Serial, Serial]
     layers: Annotated[tuple[tuple[Extra, Extra], ...], Meta(max_length=MAX_LAYERS)]  # kbps and utility above the base
     stakes: Stakes

@@ -1,0 +1,109 @@
+"""A second box under a relay's name is reported, and the streams of other homes go on around it and through it."""
+
+import pytest
+from msgspec.structs import replace
+
+from airfare.daemon import doctor
+from airfare.model.stream import Result, Start, State, Stream
+from airfare.protocol.relay import Relay
+from airfare_lab.audit import check
+from airfare_lab.scenario import Crash, Hearing, Restart
+from airfare_lab.simulator import Simulation
+from tests.protocol.meshes import LADDERS, ask, link, mesh, rates, start
+
+
+class Box(Relay):
+    """The host n comes back under the name h, and a datagram for h reaches whichever of the two is in range."""
+
+    def __init__(self, name, trust_disk, **options):
+        super().__init__("h" if name == "n" and not trust_disk else name, trust_disk=trust_disk, **options)
+
+    def survey(self, now, survey):
+        links = {"h" if name == "n" else name: each for name, each in sorted(survey.links.items(), reverse=True)}
+        hears = frozenset(("h" if name == "n" else name, channel) for name, channel in survey.hears)
+        super().survey(now, replace(survey, links=links, hears=hears))
+
+    def poll(self, now):
+        outputs = super().poll(now)
+        return [replace(each, to=(*each.to, "n")) if "h" in getattr(each, "to", ()) else each for each in outputs]
+
+
+def second_box(beside, *events, more_links=(), seed=1):
+    """The relay h joins a and b, and a has the further neighbour c. The second box is switched on at 20 s."""
+    links = "ha", "hb", "ac", *(link(f"n{name}", cost=9) for name in beside), *more_links
+    scenario = mesh(links, Crash(0, "n"), Restart(20, "n", "empty"), *events, duration_s=70, seed=seed)
+    return Simulation(scenario, make_relay=Box)
+
+
+def states(lines, stream, since_s=0):
+    return {rate.state for rate in rates(lines, stream) if rate.t >= since_s}
+
+
+@pytest.mark.parametrize("beside", ["a", "ab"])
+def test_streams_of_the_common_neighbour_run_on_and_start_with_all_their_layers(beside):
+    simulation = second_box(beside, start(1, "ac", "early", "news"), start(35, "ca", "late", "news"))
+    lines = simulation.finish()
+    assert states(lines, "early") == states(lines, "late") == {State.ACTIVE}
+    assert rates(lines, "late")[0].t < 40
+    assert simulation.grant("early").kbps == simulation.grant("late").kbps == 4000
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("more_links", [(), ("nx",)], ids=["alone", "with a neighbour of its own"])
+def test_streams_cross_the_first_box_again_within_10_s_if_the_second_cannot_replace_it(more_links, seed):
+    events = start(1, "cb", "early", "news"), start(45, "bc", "late", "news")
+    simulation = second_box("a", *events, more_links=more_links, seed=seed)
+    simulation.run_until(30)
+    assert simulation.grant("early").state is State.ACTIVE
+    assert states(simulation.finish(), "early", since_s=30) <= {State.ACTIVE}
+    assert simulation.grant("early").kbps == simulation.grant("late").kbps == 4000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/long-identifiers-and-second-boxes.md")
+def test_a_stream_through_the_first_box_does_not_stall_when_the_second_is_switched_on():
+    assert states(second_box("a", start(1, "cb")).finish(), "s") == {State.ACTIVE}
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_the_first_box_stays_in_use_when_the_common_neighbour_restarts(seed):
+    simulation = second_box("a", start(1, "cb"), Crash(35, "a"), Restart(36, "a"), seed=seed)
+    simulation.run_until(50)
+    assert simulation.grant("s").state is State.ACTIVE
+    assert states(simulation.finish(), "s", since_s=50) <= {State.ACTIVE}
+
+
+def test_the_second_box_and_the_common_neighbour_report_the_name_until_the_second_is_off():
+    simulation = second_box("a", start(1, "cb"), Crash(50, "n"))
+    simulation.run_until(40)
+    statuses = {name: simulation.relay(name).status() for name in "na"}
+    assert {name: each.duplicate_names for name, each in statuses.items()} == dict.fromkeys("na", ("h",))
+    assert [name for name, each in statuses.items() if each.stands_by] == ["n"]
+    findings = " ".join(map(str, doctor._neighbours(statuses["n"], 7401)))
+    assert "two relays are named h" in findings and "firewall" not in findings
+    simulation.finish()
+    assert not any(simulation.relay(name).status().duplicate_names for name in "ha")
+
+
+def test_the_second_box_takes_over_once_the_first_is_off():
+    simulation = second_box("a", start(1, "ac"), Crash(35, "h"))
+    simulation.run_until(45)
+    assert not simulation.relay("n").status().stands_by
+    assert simulation.relay("a").status().neighbours["h"] and not simulation.relay("a").status().duplicate_names
+
+
+def test_a_restart_is_not_taken_for_a_second_box():
+    simulation = Simulation(mesh(["ha", "hb"], start(1, "ab"), Crash(20, "h"), Restart(20.1, "h")))
+    for tenth in range(202, 400):
+        simulation.run_until(tenth / 10)
+        assert not any(simulation.relay(name).status().duplicate_names for name in "hab")
+
+
+def test_no_stream_reaches_a_box_that_stands_by_in_air_that_its_neighbour_cannot_see():
+    """The link from x to the second box conflicts with that from a to c, and they have room for one stream."""
+    links = link("ha", channel=2), link("hb", channel=2), link("na", cost=9), link("ac", 0.9), link("xn", 0.9)
+    events = Crash(0, "n"), Restart(20, "n", "empty"), start(30, "ac")
+    simulation = Simulation(mesh(links, *events, hears=(Hearing("a", "h", 1),), duration_s=60), make_relay=Box)
+    simulation.run_until(45)
+    assert ask(simulation, "x", Start(Stream("new", "h", LADDERS["flat"], 45))).result is not Result.OK
+    assert "squeezed" not in check(simulation.scenario, simulation.finish())
+    assert simulation.grant("s").state is State.ACTIVE
