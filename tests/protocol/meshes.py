@@ -2,6 +2,8 @@
 
 from itertools import pairwise
 
+from airfare.protocol.schema import SCHEMA
+from airfare.protocol.transport import datagram
 from airfare_lab import record
 from airfare_lab.audit import check
 from airfare_lab.scenario import Control, Link, Scenario, Site, Start
@@ -40,6 +42,10 @@ def kept_promises(scenario, **options):
 
 def epoch_of(host):
     return host.relay._roles.peers.epoch
+
+
+def message_in(sent):
+    return datagram.message_in(sent, SCHEMA)
 
 
 def replies(lines):

@@ -13,13 +13,13 @@ from msgspec.structs import replace
 from airfare.model.stream import Cap, Explain, Start, Stop, Stream
 from airfare.protocol.guarding.flow import Flow
 from airfare.protocol.ports import Send
-from airfare.protocol.transport.datagram import Dropped, Header, Keyring, header_of, message_in
+from airfare.protocol.transport.datagram import Dropped, Header, Keyring, header_of
 from airfare.protocol.transport.message import Topic
 from airfare.protocol.wire import Filed, Forecast, Kind, Manifest, Route, encode, link_of, tag_of
 from airfare_lab.scenario import Crash, Restart
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.host import KEYS
-from tests.protocol.meshes import LADDERS, epoch_of, link, mesh, start
+from tests.protocol.meshes import LADDERS, epoch_of, link, mesh, message_in, start
 
 KEYRING = Keyring(KEYS)
 TAGS = [tag_of(name) for name in "abcm"]

@@ -5,7 +5,7 @@ from itertools import pairwise
 import pytest
 
 from airfare.model.stream import Result, State
-from airfare.protocol.constants import MAX_TURN_GAP_S
+from airfare.protocol.transport.constants import MAX_TURN_GAP_S
 from airfare.protocol.transport.pace import Pace
 from airfare_lab.audit import check
 from airfare_lab.scenario import Control, Crash, Hearing

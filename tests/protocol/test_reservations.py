@@ -12,13 +12,12 @@ from airfare.model.stream import State
 from airfare.protocol.constants import PROBE_S, SILENCE_S
 from airfare.protocol.linkstate.database import LinkState
 from airfare.protocol.ports import Send
-from airfare.protocol.transport.datagram import message_in
 from airfare.protocol.transport.message import Delta, Poll, Pong
 from airfare_lab.audit import check
 from airfare_lab.scenario import Control, Crash, Hearing, Stop
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.hazards import Hazards, OneWayLoss
-from tests.protocol.meshes import kept_promises, link, mesh, replies, start
+from tests.protocol.meshes import kept_promises, link, mesh, message_in, replies, start
 
 LADDERS = {
     "trickle": ((10, 50.0),),

@@ -5,9 +5,10 @@ from itertools import pairwise
 import pytest
 
 from airfare.model.stream import Result, State, Stop, Why
-from airfare.protocol.constants import HOP_S, MAX_TURN_GAP_S, SILENCE_S
+from airfare.protocol.constants import HOP_S, SILENCE_S
 from airfare.protocol.guarding.guard import Guard
 from airfare.protocol.ports import Answer
+from airfare.protocol.transport.constants import MAX_TURN_GAP_S
 from airfare_lab import record
 from airfare_lab.audit import check
 from airfare_lab.generate import generate

@@ -21,13 +21,13 @@ from airfare.protocol.clock import Clock
 from airfare.protocol.disk import Disk, load_stored_ledgers
 from airfare.protocol.ports import Send
 from airfare.protocol.relay import Relay
-from airfare.protocol.transport.datagram import HAS_EPOCH, message_in
+from airfare.protocol.transport.datagram import HAS_EPOCH
 from airfare.protocol.transport.message import FORMAT, Message
 from airfare.radio.discovery import Discovery, Self
 from airfare_lab.scenario import Cap, Crash, Restart, Stop
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.host import KEYS
-from tests.protocol.meshes import epoch_of, link, mesh, start
+from tests.protocol.meshes import epoch_of, link, mesh, message_in, start
 
 GOLDEN = Path(__file__).with_name("golden")
 HOME = "b"

@@ -9,7 +9,7 @@ from msgspec.structs import astuple
 
 from airfare.protocol.disk import Disk
 from airfare.protocol.transport.datagram import ROOM
-from airfare.protocol.transport.message import CODECS, FORMAT, Codec, Delta, decode
+from airfare.protocol.transport.message import CODECS, FORMAT, Codec, Delta, Schema
 from airfare.protocol.wire import Value, encode
 
 NEW_KIND = 99
@@ -42,6 +42,6 @@ def put_with_additions(disk, key, value, put=Disk.put):
     put(disk, "new/key", "new")
 
 
-CODECS[FORMAT - 1] = Codec(encode_old_format, decode)
-CODECS[FORMAT] = Codec(lambda message: mirrored(encode(message)), lambda body: decode(mirrored(body)))
+CODECS[FORMAT - 1] = Codec(encode_old_format, Schema.decode)
+CODECS[FORMAT] = Codec(lambda message: mirrored(encode(message)), lambda schema, body: schema.decode(mirrored(body)))
 Disk.put = put_with_additions

@@ -6,9 +6,9 @@ import pytest
 from msgspec.structs import replace
 
 from airfare.model.stream import State
-from airfare.protocol.constants import MAX_TURN_GAP_S
 from airfare.protocol.guarding.reopening import DISK_KEY
 from airfare.protocol.ports import Survey
+from airfare.protocol.transport.constants import MAX_TURN_GAP_S
 from airfare.protocol.transport.pace import Pace
 from airfare.radio import script
 from airfare_lab.audit import check

@@ -5,9 +5,9 @@ from random import Random
 from airfare.protocol.linkstate.budget import LinkBudget
 from airfare.protocol.ports import Link, Send, Survey
 from airfare.protocol.relay import Relay
-from airfare.protocol.transport.datagram import message_in
 from airfare.protocol.transport.message import Delta
 from airfare.protocol.wire import link_of, tag_of
+from tests.protocol.meshes import message_in
 
 HOP_S = 0.01
 

@@ -5,6 +5,7 @@ import math
 from itertools import count
 
 from airfare.protocol.clock import Clock
+from airfare.protocol.schema import SCHEMA
 from airfare.protocol.transport.datagram import Keyring
 from airfare.protocol.transport.peers import Peers
 
@@ -19,12 +20,6 @@ class Bare:
 
     def positions(self, peer, in_full):
         return ()
-
-    def base_loads(self):
-        return ()
-
-    def arrears(self):
-        return (), ()
 
     def is_waiting_for(self, peer):
         return True
@@ -48,7 +43,7 @@ class Pair:
 
     def start(self, name):
         self.outputs[name] = []
-        self.ends[name] = Peers(name, next(self._serials), self.clock, Keyring([b"key"]), self.outputs[name])
+        self.ends[name] = Peers(name, next(self._serials), self.clock, Keyring([b"key"]), SCHEMA, self.outputs[name])
         self.ends[name].listener = Bare()
         self.peer_of(name).set_channels(CHANNEL)
 

@@ -11,7 +11,7 @@ from hypothesis import strategies as st
 from airfare.model.stream import State
 from airfare.protocol.encoding import prefix_of
 from airfare.protocol.ports import Send
-from airfare.protocol.transport.datagram import ROOM, Dropped, Header, Keyring, header_of, message_in, traffic_class
+from airfare.protocol.transport.datagram import ROOM, Dropped, Header, Keyring, header_of, traffic_class
 from airfare.protocol.transport.handshake import WINDOW, ReplayWindow
 from airfare.protocol.transport.message import Message, Poll
 from airfare.protocol.wire import encode, tag_of
@@ -19,10 +19,15 @@ from airfare_lab.audit import check
 from airfare_lab.scenario import Cap, Crash, Pause, Restart, Resume, Stop
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.host import KEYS
-from tests.protocol.meshes import epoch_of, mesh, rates, start, wait
+from tests.protocol.meshes import epoch_of, mesh, message_in, rates, start, wait
 
 NEW_KEY = b"another key"
 FIRST = Header(tag=1, epoch=1, counter=1)
+
+
+def opened(datagram, epoch):
+    Keyring(KEYS).check(datagram, epoch)
+    return message_in(datagram)
 
 
 def recorded(*events):
@@ -81,7 +86,7 @@ def test_whatever_is_sealed_is_either_read_or_dropped(tape, data):
     at = data.draw(st.integers(0, len(body)))
     body = body[:at] + data.draw(st.binary(max_size=12)) + body[at + data.draw(st.integers(0, 12)) :]
     with suppress(Dropped):
-        Keyring(KEYS).open(Keyring(KEYS).seal(FIRST, body), 1)
+        opened(Keyring(KEYS).seal(FIRST, body), 1)
 
 
 @given(st.data())
@@ -95,18 +100,18 @@ def test_whatever_is_inflated_is_either_read_or_dropped(data):
 
 def test_a_long_message_is_deflated_but_may_be_no_longer_for_it():
     fits, bomb = (Message(0, (), (Poll(1),) * polls) for polls in (ROOM // len(encode(Poll(1))) - 1, ROOM))
-    assert Keyring(KEYS).open(sealed := Keyring(KEYS).seal(FIRST, encode(fits)), 1) == fits
+    assert opened(sealed := Keyring(KEYS).seal(FIRST, encode(fits)), 1) == fits
     assert len(sealed) < 100
     with pytest.raises(Dropped, match="malformed"):
-        Keyring(KEYS).open(Keyring(KEYS).seal(FIRST, encode(bomb)), 1)
+        opened(Keyring(KEYS).seal(FIRST, encode(bomb)), 1)
 
 
 @given(st.integers(0, 63))
 def test_every_bit_of_an_epoch_is_proved_even_when_it_is_left_out(bit):
     datagram = Keyring(KEYS).seal(Header(1 << 32, 7, 1), encode(Message(0, (), ())), with_epoch=False)
-    assert (header_of(datagram), Keyring(KEYS).open(datagram, 7)) == ((1 << 32, 0, 1), Message(0, (), ()))
+    assert (header_of(datagram), opened(datagram, 7)) == ((1 << 32, 0, 1), Message(0, (), ()))
     with pytest.raises(Dropped, match="forged"):
-        Keyring(KEYS).open(datagram, 7 ^ 1 << bit)
+        opened(datagram, 7 ^ 1 << bit)
 
 
 def test_the_epoch_is_left_out_once_neighbours_know_it(tape):
@@ -116,7 +121,7 @@ def test_the_epoch_is_left_out_once_neighbours_know_it(tape):
 @pytest.mark.parametrize("body", [b"\x91" * 1300, b"\x94\x00\x90\x90" + b"\x91" * 1300, b"\xdd\xff\xff\xff\xff"])
 def test_a_bottomless_message_is_malformed(body):
     with pytest.raises(Dropped, match="malformed"):
-        Keyring(KEYS).open(Keyring(KEYS).seal(FIRST, body), 1)
+        opened(Keyring(KEYS).seal(FIRST, body), 1)
 
 
 @given(st.lists(st.integers(0, 20) | st.integers(WINDOW - 5, WINDOW + 20) | st.integers(0, 2**32)))

@@ -9,14 +9,14 @@ import pytest
 from airfare.model.stream import State
 from airfare.protocol.encoding import prefix_of
 from airfare.protocol.ports import Send
-from airfare.protocol.transport.datagram import HAS_EPOCH, HEADER, Header, Keyring, message_in
+from airfare.protocol.transport.datagram import HAS_EPOCH, HEADER, Header, Keyring
 from airfare.protocol.transport.message import ANYONE, FORMAT, Message, Poll
 from airfare.protocol.wire import encode, tag_of
 from airfare_lab.scenario import Crash, Pause, Restart, Resume
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.hazards import Hazards, SlowProcessor
 from airfare_lab.simulator.host import KEYS
-from tests.protocol.meshes import mesh, rates, start
+from tests.protocol.meshes import mesh, message_in, rates, start
 
 
 def flood(simulation, victim, datagrams, begin, seconds, each_s):

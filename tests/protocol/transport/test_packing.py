@@ -5,13 +5,13 @@ from hypothesis import strategies as st
 from msgspec import msgpack
 
 from airfare.protocol.ports import Send
-from airfare.protocol.transport.datagram import ROOM, message_in
+from airfare.protocol.transport.datagram import ROOM
 from airfare.protocol.transport.feed import COPIES, Urgency
 from airfare.protocol.transport.message import Delta, Message, Multicast, Topic
 from airfare.protocol.transport.packing import bodies, multicasts
 from airfare.protocol.wire import Capacity, Hearing
 from airfare_lab.simulator import Simulation
-from tests.protocol.meshes import link, mesh, start
+from tests.protocol.meshes import link, mesh, message_in, start
 
 NUMBERS = st.integers(0, 2**53 - 1)
 

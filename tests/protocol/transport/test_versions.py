@@ -7,16 +7,17 @@ from unittest.mock import patch
 import pytest
 from msgspec import to_builtins
 
-from airfare.protocol.constants import UNREADABLE_S
 from airfare.protocol.ports import Send
-from airfare.protocol.transport.datagram import Header, Keyring, header_of, message_in
-from airfare.protocol.transport.message import FORMAT, Delta, Message, Multicast, Poll, Topic, decode
-from airfare.protocol.wire import Capacity, Gone, encode, tag_of
+from airfare.protocol.schema import SCHEMA
+from airfare.protocol.transport.constants import UNREADABLE_S
+from airfare.protocol.transport.datagram import Header, Keyring, header_of
+from airfare.protocol.transport.message import FORMAT, Delta, Gone, Message, Multicast, Poll, Topic
+from airfare.protocol.wire import Capacity, encode, tag_of
 from airfare_lab.audit import check
 from airfare_lab.scenario import Crash, Hearing, Restart, Stop
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.host import KEYS
-from tests.protocol.meshes import epoch_of, link, mesh, start, wait
+from tests.protocol.meshes import epoch_of, link, mesh, message_in, start, wait
 
 
 def test_unknown_fields_parts_topics_and_entries_are_skipped():
@@ -30,7 +31,7 @@ def test_unknown_fields_parts_topics_and_entries_are_skipped():
         Poll(1),
     ]
     read = Delta(Topic.VIEW, 1, 0, 3, 0, known), Multicast(Topic.VIEW, 1, ((7, 0, 3, 0),), known), Poll(1)
-    assert decode(encode([7, [], parts, "a new field"])) == Message(7, (), read)
+    assert SCHEMA.decode(encode([7, [], parts, "a new field"])) == Message(7, (), read)
 
 
 def sealed_by(formats, header, body, with_epoch=True):

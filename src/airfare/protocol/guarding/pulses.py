@@ -22,10 +22,10 @@ from airfare.protocol.constants import (
     LEASE_S,
     MAX_LATE_PULSES,
     PULSE_S,
-    REMEASURE_S,
     SILENCE_S,
     SPARE_STANDS_S,
 )
+from airfare.protocol.transport.constants import REMEASURE_S
 from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.transport.message import Topic
 from airfare.protocol.transport.peer import Peer

@@ -20,7 +20,7 @@ from airfare.protocol.clock import Alarm
 from airfare.protocol.constants import BASE_LOAD_STEP, OWED_S, PERMILLE, SAVE_PERIOD_S
 from airfare.protocol.disk import Disk
 from airfare.protocol.linkstate.fades import Fades
-from airfare.protocol.transport.message import ChannelLoads, Poll
+from airfare.protocol.linkstate.messages import ChannelLoads, Loads
 from airfare.protocol.transport.peer import Peer
 from airfare.protocol.transport.peers import Peers
 
@@ -153,18 +153,18 @@ class BaseLoads:
         self.ours = tuple([each for each in loads.items() if each[1]])
         self._note(self._peers.tag, self._peers.epoch, self.ours)
 
-    def on_poll(self, peer: Peer, poll: Poll) -> None:
+    def on_poll(self, peer: Peer, loads: Loads, age_s: int) -> None:
         """Its debts run from its restart, which may be long before we could verify it."""
-        shared = tuple([each for each in poll.base_loads if each[0] in peer.channels or not peer.channels])
+        shared = tuple([each for each in loads.base if each[0] in peer.channels or not peer.channels])
         self._note(peer.tag, peer.epoch, shared)
-        self._note_fades(peer.tag, poll.fades)
-        for channel, permille in poll.debts:
+        self._note_fades(peer.tag, loads.fades)
+        for channel, permille in loads.debts:
             known = self._debts.get((peer.tag, channel))
             is_news = not known or permille > known.load.permille + 2 * BASE_LOAD_STEP  # Its own is rounded up.
-            if is_news and channel in peer.channels and poll.age_s + 1 < OWED_S:
+            if is_news and channel in peer.channels and age_s + 1 < OWED_S:
                 self._owe((peer.tag, channel), BaseLoad(0, permille))
                 self._on_debts()
-        until = self._peers.clock.now + OWED_S - poll.age_s
+        until = self._peers.clock.now + OWED_S - age_s
         for place, debt in self._debts.items():
             if place[0] == peer.tag and until < debt.until:
                 self._debts[place] = debt._replace(until=until)

@@ -14,8 +14,8 @@ from msgspec import DecodeError, msgpack
 from airfare.protocol.clock import Alarm
 from airfare.protocol.constants import BEAT_S, OWED_S, PERMILLE, WOBBLE
 from airfare.protocol.disk import Disk
+from airfare.protocol.linkstate.messages import ChannelLoads
 from airfare.protocol.transport.feed import Urgency
-from airfare.protocol.transport.message import ChannelLoads
 from airfare.protocol.transport.peers import Peers
 
 DISK_KEY = "busy links"

@@ -7,8 +7,9 @@ from enum import Enum, auto
 from airfare.protocol.constants import STALL_S
 from airfare.protocol.kernel import read
 from airfare.protocol.linkstate.facts import FactSource
+from airfare.protocol.linkstate.messages import Report
 from airfare.protocol.transport.feed import Change, Mirror
-from airfare.protocol.transport.message import Report, Topic
+from airfare.protocol.transport.message import Topic
 from airfare.protocol.wire import Kind, Partners
 
 

@@ -20,9 +20,9 @@ from typing import NamedTuple
 
 from msgspec import DecodeError
 
-from airfare.protocol.constants import DEFLATE_BYTES, MAX_DATAGRAM
 from airfare.protocol.encoding import SUFFIX_BITS, TAG_BITS, prefix_of
-from airfare.protocol.transport.message import CODECS, FORMAT, Message
+from airfare.protocol.transport.constants import DEFLATE_BYTES, MAX_DATAGRAM
+from airfare.protocol.transport.message import CODECS, FORMAT, Message, Schema
 
 FLAG_BITS = 2  # the low bits of the first byte; the format takes the rest
 HAS_EPOCH = 2
@@ -74,11 +74,6 @@ class Keyring:
         mac.update(epoch + signed)
         return signed + mac.digest()
 
-    def open(self, datagram: bytes, epoch: int) -> Message:
-        """Decodes a datagram, provided that its MAC is valid for one of the keys and for that epoch."""
-        self.check(datagram, epoch)
-        return message_in(datagram)
-
     def check(self, datagram: bytes, epoch: int) -> None:
         if not self.is_signed(datagram, epoch):
             raise Dropped("forged")
@@ -94,7 +89,7 @@ class Keyring:
 
 
 def header_of(datagram: bytes) -> Header:
-    """Returns a datagram's header, which is not authenticated until `Keyring.open` has checked the MAC."""
+    """Returns a datagram's header, which is not authenticated until `Keyring.check` has checked the MAC."""
     if not HEADER.size + MAC_BYTES < len(datagram) <= MAX_DATAGRAM:
         raise Dropped("malformed")
     first, prefix, counter = HEADER.unpack_from(datagram)
@@ -127,19 +122,19 @@ def formats_spoken(datagram: bytes) -> range:
     return range(oldest, newest + 1)
 
 
-def message_in(datagram: bytes) -> Message:
+def message_in(datagram: bytes, schema: Schema) -> Message:
     """Decodes the message in a datagram without checking its MAC."""
     if format_of(datagram) not in CODECS:
         raise Unreadable("incompatible")
     start = MESSAGE_AFTER_EPOCH if datagram[0] & HAS_EPOCH else HEADER.size
-    return decoded(datagram[start:-MAC_BYTES], format_of(datagram), is_deflated=bool(datagram[0] & DEFLATED))
+    return decoded(datagram[start:-MAC_BYTES], format_of(datagram), schema, is_deflated=bool(datagram[0] & DEFLATED))
 
 
-def decoded(body: bytes, wire_format: int, is_deflated: bool = False) -> Message:
+def decoded(body: bytes, wire_format: int, schema: Schema, is_deflated: bool = False) -> Message:
     try:
         if is_deflated:
             body = zlib.decompressobj(RAW_2_KB).decompress(body, MAX_INFLATED)
-        return CODECS[wire_format].decode(body)
+        return CODECS[wire_format].decode(schema, body)
     except (DecodeError, ValueError, TypeError, OverflowError, RecursionError, zlib.error):
         raise Unreadable("malformed") from None
 

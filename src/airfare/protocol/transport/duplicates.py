@@ -13,7 +13,8 @@ from collections.abc import Callable, Collection
 from typing import NamedTuple
 
 from airfare.protocol.clock import Alarm, Clock
-from airfare.protocol.constants import ESTABLISHED_S, MIN_RETRY_S, NOTICE_S, SILENCE_S
+from airfare.protocol.constants import SILENCE_S
+from airfare.protocol.transport.constants import ESTABLISHED_S, MIN_RETRY_S, NOTICE_S
 from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.transport.message import Displaced, Poll
 from airfare.protocol.transport.peer import Peer

@@ -9,7 +9,7 @@ import math
 from collections.abc import Callable
 
 from airfare.protocol.clock import Alarm, Clock
-from airfare.protocol.constants import UNREADABLE_S
+from airfare.protocol.transport.constants import UNREADABLE_S
 from airfare.protocol.transport.message import CODECS, FORMAT
 
 

@@ -6,9 +6,9 @@ On such a link, the usual timeout would often declare a live neighbour dead, and
 import math
 from typing import NamedTuple
 
-from airfare.protocol.constants import (
+from airfare.protocol.constants import BEAT_S
+from airfare.protocol.transport.constants import (
     ALLOWANCE_PER_LAPSE_S,
-    BEAT_S,
     LAPSE_MEMORY_S,
     LOST_PROBE_LAPSES,
     MAX_LOSS_ALLOWANCE_S,

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterable
 
 from airfare.protocol.clock import Clock, VitalAlarm
-from airfare.protocol.constants import ACK_DELAY_S
+from airfare.protocol.transport.constants import ACK_DELAY_S
 from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.transport.message import Ack, Part
 from airfare.protocol.transport.pace import Pace

@@ -4,7 +4,7 @@ import math
 from collections import deque
 from typing import NamedTuple
 
-from airfare.protocol.constants import KEPT_READINGS
+from airfare.protocol.transport.constants import KEPT_READINGS
 
 
 class Reading(NamedTuple):

@@ -1,7 +1,7 @@
 """Carries an inquiry about a silent relay's links through other relays, and the replies back the same way.
 
 An inquiry is flooded for a few hops, on every channel, until a way is known. Nothing is acknowledged, since the asker
-asks again. `linkstate/detours.py` has what is asked, and why.
+asks again. `detours.py` has what is asked, and why.
 """
 
 from collections import Counter
@@ -12,16 +12,10 @@ from random import Random
 from msgspec.structs import replace
 
 from airfare.protocol.clock import Alarm
-from airfare.protocol.constants import (
-    ANSWERED_COPIES,
-    ENOUGH_COPIES,
-    FLOOD_JITTER_S,
-    INQUIRY_HOPS,
-    MAX_INQUIRIES,
-    STARVED_TURN_GAP_S,
-)
+from airfare.protocol.constants import ANSWERED_COPIES, ENOUGH_COPIES, FLOOD_JITTER_S, INQUIRY_HOPS, MAX_INQUIRIES
+from airfare.protocol.linkstate.messages import Inquiry, Report
+from airfare.protocol.transport.constants import STARVED_TURN_GAP_S
 from airfare.protocol.transport.feed import Urgency
-from airfare.protocol.transport.message import Inquiry, Report
 from airfare.protocol.transport.peer import Peer, mostly_fast
 from airfare.protocol.transport.peers import Peers
 

@@ -1,0 +1,7 @@
+"""All that the layers above the transport send through it. A new kind of entry or part is added here."""
+
+from airfare.protocol.linkstate.messages import Inquiry, Loads, Report
+from airfare.protocol.transport.message import Schema
+from airfare.protocol.wire import Entry
+
+SCHEMA = Schema(Entry, Loads, Inquiry, Report)
