@@ -27,10 +27,15 @@ INTEGERS = [
     *range(-1, max(Kind) + 2),
     *(32, 33, 6400, -6400, 2**31, 2**32, 2**63 - 1, 2**64 - 1, -(2**63)),
     *TAGS,
-    *(link_of(guard, receiver) for guard in TAGS for receiver in TAGS),
 ]
+LINKS = [msgspec.msgpack.decode(encode(link_of(guard, receiver))) for guard in TAGS for receiver in TAGS]
 FLOATS = [0.0, -1.0, 5e-324, 1e-9, 1e7, 1e308, math.inf, -math.inf, math.nan]
 STRINGS = ["", *"abcm", "s", "stopped", "active", "x" * 64, "\N{GRINNING FACE}" * 64, "x" * 900]
+
+
+def opened(datagram, epoch):
+    KEYRING.check(datagram, epoch)
+    return message_in(datagram)
 
 
 def mutate(rng, value):
@@ -42,6 +47,8 @@ def mutate(rng, value):
         return value
     if isinstance(value, list):
         return rng.choice([[], value[1:], value[::-1], value * 2, value * 9])
+    if isinstance(value, bytes) and rng.random() < 0.9:
+        return rng.choice([rng.choice(LINKS), rng.choice(LINKS), rng.choice(INTEGERS), value[1:], b"\xff" * 16])
     if isinstance(value, bool):
         return not value
     if isinstance(value, int) and rng.random() < 0.9:
@@ -59,7 +66,7 @@ def turn_traitor(host, rng, share, worth_it=lambda message: True):
             message = msgspec.msgpack.decode(encode(message_in(datagram)))
             for _ in range(rng.randrange(1, 4)):
                 message = mutate(rng, message)
-            tag, _, counter = header_of(datagram)
+            tag, counter = tag_of(host.name), header_of(datagram).counter
             datagram = KEYRING.seal(Header(tag, epoch_of(host), counter), encode(message))
         if len(datagram) <= 1400:
             transmit(now, Send(datagram, send.to))
@@ -82,7 +89,7 @@ def betray(seed):
 
     def readable(host, output):
         if isinstance(output, Send) and host.name != "m":
-            KEYRING.open(output.datagram, epoch_of(host))
+            opened(output.datagram, epoch_of(host))
 
     simulation.watch(readable)
     simulation.run_until(rng.choice([-5, 0, 4, 6]))
@@ -127,9 +134,9 @@ def test_an_entry_that_could_not_be_used_or_passed_on_is_malformed(entry):
     def sealed(*entries):
         return KEYRING.seal(Header(1, 1, 1), encode([0, [], [[0, Topic.ADVERTISEMENT, 1, 0, 1, 0, entries]]]))
 
-    KEYRING.open(sealed(), 1)
+    opened(sealed(), 1)
     with pytest.raises(Dropped, match="malformed"):
-        KEYRING.open(sealed(entry), 1)
+        opened(sealed(entry), 1)
 
 
 def test_a_route_that_names_nobody_does_not_end_the_home_at_its_next_start(monkeypatch):
@@ -160,5 +167,5 @@ def test_an_ask_with_the_last_version_does_not_make_the_next_hop_unreadable(monk
 
     monkeypatch.setattr(Flow, "onward_ask", lie)
     simulation = Simulation(mesh(["ab", "mb"], start(0, "ab"), start(3, "mb", "false"), duration_s=8))
-    simulation.watch(lambda host, output: isinstance(output, Send) and KEYRING.open(output.datagram, epoch_of(host)))
+    simulation.watch(lambda host, output: isinstance(output, Send) and opened(output.datagram, epoch_of(host)))
     simulation.finish()

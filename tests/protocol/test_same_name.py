@@ -189,7 +189,8 @@ def test_a_home_keeps_its_ledger_although_it_restarts_before_it_has_overwritten_
 
 
 def test_a_home_keeps_what_a_trusted_box_has_confirmed_beside_one_of_its_three_neighbours():
-    simulation = two_boxes("a", Crash(30, "n"), setup="trusted")
+    """The home is away meanwhile. If it ran, it would keep its name, and the other box could confirm nothing."""
+    simulation = two_boxes("a", Pause(9, "h"), Crash(30, "n"), Resume(31, "h"), setup="trusted")
     simulation.run_until(20)
     assert ask(simulation, "n", stream.Cap("capped", 1000)).result is Result.OK
     assert listing(simulation, 60)["capped"] == 1000

@@ -3,6 +3,7 @@
 Identifiers are hashes of names, and are so long that nothing needs to look for a clash. docs/transport.md has the odds.
 """
 
+from functools import lru_cache
 from hashlib import blake2b
 from typing import Annotated, Any, TypeAlias
 
@@ -18,6 +19,7 @@ TAG_BITS = 64
 TAG_MASK = (1 << TAG_BITS) - 1
 SUFFIX_BITS = TAG_BITS - 32  # The first 32 bits of a tag are its prefix, by which every release names a relay.
 LINK_BYTES = 2 * TAG_BITS // 8
+CACHED_LINKS = 4096  # Most entries name a link, so converting each anew would slow a busy relay.
 
 
 class Value(Struct, frozen=True, array_like=True, gc=False):
@@ -49,12 +51,14 @@ def ends_of(link: int) -> tuple[int, int]:
     return link >> TAG_BITS, link & TAG_MASK
 
 
+@lru_cache(CACHED_LINKS, typed=True)
 def _encode_link(link: object) -> int | bytes:
     if not isinstance(link, LinkId):
         raise NotImplementedError(type(link))
     return link.to_bytes(LINK_BYTES) if link > TAG_MASK else int(link)
 
 
+@lru_cache(CACHED_LINKS, typed=True)
 def decode_link(_: type, value: Any) -> LinkId:
     """The `dec_hook` for any decoder of links."""
     if type(value) is bytes and len(value) == LINK_BYTES:
