@@ -91,6 +91,22 @@ def test_the_second_box_takes_over_once_the_first_is_off():
     assert simulation.relay("a").status().neighbours["h"] and not simulation.relay("a").status().duplicate_names
 
 
+def test_a_box_whose_radio_hears_an_older_one_carries_no_stream_until_that_is_off():
+    class Newer(Relay):
+        def survey(self, now, survey):
+            super().survey(
+                now, replace(survey, hears_an_older_box=self.name == "h" and survey.links["a"].kbps < 40_500)
+            )
+
+    links = link("ha", ((0, 40), (21, 41))), link("ac")
+    simulation = Simulation(
+        mesh(links, start(5, "ch", "early"), start(6, "ac"), start(30, "ch", "late")), make_relay=Newer
+    )
+    lines = simulation.finish()
+    assert State.ACTIVE not in states(lines, "early")
+    assert states(lines, "s") == states(lines, "late") == {State.ACTIVE}
+
+
 def test_a_restart_is_not_taken_for_a_second_box():
     simulation = Simulation(mesh(["ha", "hb"], start(1, "ab"), Crash(20, "h"), Restart(20.1, "h")))
     for tenth in range(202, 400):

@@ -213,6 +213,32 @@ def test_two_namesakes_are_found_although_the_newer_one_always_has_the_later_pro
     assert duplicates(6, middle) == [{"a": "m"}]
 
 
+def test_a_neighbour_of_two_boxes_keeps_the_first_and_sends_to_both_until_one_is_off():
+    one, middle, other = Peer("a"), Peer("m"), Peer("a", address=b"another")
+    meet(0, one, middle)
+    for now in range(1, 10):
+        meet(now, one, middle)
+        meet(now + 0.5, other, middle)
+    kept = middle.discovery.neighbours(10)["a"]
+    assert middle.discovery.sources_of(kept) == [one.address, other.address]
+    assert {*kept.says.addresses} == {one.address, other.address}
+    for now in range(10, 30):
+        meet(now, other, middle)
+    assert middle.discovery.sources_of(middle.discovery.neighbours(30)["a"]) == [other.address]
+
+
+@pytest.mark.parametrize("lead", [0, 30])
+def test_of_two_boxes_that_hear_each_other_just_one_finds_that_it_is_the_newer(lead):
+    one, other = Peer("a"), Peer("a", address=b"another")
+    for now in range(lead):
+        one.tell(now)
+    for now in range(lead, lead + 5):
+        meet(now, one, other)
+    is_newer = [box.discovery.hears_an_older_box(lead + 5) for box in (one, other)]
+    assert is_newer == [False, True] if lead else sum(is_newer) == 1
+    assert not other.discovery.hears_an_older_box(lead + 25)
+
+
 def test_neither_a_restart_nor_a_recording_nor_our_own_beacon_is_a_duplicate_name():
     a, b = Peer("a"), Peer("b")
     recording = meet(0, a, b)[-1]

@@ -2,12 +2,12 @@
 
 from hypothesis import given
 from hypothesis import strategies as st
-from msgspec import msgpack
 
 from airfare.protocol.ports import Send
+from airfare.protocol.schema import SCHEMA
 from airfare.protocol.transport.datagram import ROOM
 from airfare.protocol.transport.feed import COPIES, Urgency
-from airfare.protocol.transport.message import Delta, Message, Multicast, Topic
+from airfare.protocol.transport.message import Delta, Multicast, Topic
 from airfare.protocol.transport.packing import bodies, multicasts
 from airfare.protocol.wire import Capacity, Hearing
 from airfare_lab.simulator import Simulation
@@ -22,7 +22,7 @@ def test_each_reader_finds_its_own_delta_in_multicasts_that_fit(numbers, size):
     deltas = [(2**32 - 1 - n, Delta(Topic.VIEW, 165, *each, entries)) for n, each in enumerate(numbers)]
     sealed = bodies(0, (), list(multicasts(deltas)))
     assert all(len(body) <= ROOM for body in sealed)
-    sent = [msgpack.decode(body, type=Message) for body in sealed]
+    sent = [SCHEMA.decode(body) for body in sealed]
     for to, delta in deltas:
         assert [found for message in sent for part in message.parts if (found := part.delta_for(to))] == [delta]
 
