@@ -3,6 +3,7 @@
 Identifiers are hashes of names, and are so long that nothing needs to look for a clash. docs/transport.md has the odds.
 """
 
+from collections.abc import Callable
 from functools import lru_cache
 from hashlib import blake2b
 from typing import Annotated, Any, TypeAlias
@@ -51,16 +52,13 @@ def ends_of(link: int) -> tuple[int, int]:
     return link >> TAG_BITS, link & TAG_MASK
 
 
-@lru_cache(CACHED_LINKS, typed=True)
 def _encode_link(link: object) -> int | bytes:
     if not isinstance(link, LinkId):
         raise NotImplementedError(type(link))
     return link.to_bytes(LINK_BYTES) if link > TAG_MASK else int(link)
 
 
-@lru_cache(CACHED_LINKS, typed=True)
-def decode_link(_: type, value: Any) -> LinkId:
-    """The `dec_hook` for any decoder of links."""
+def _decode_link(_: type, value: Any) -> LinkId:
     if type(value) is bytes and len(value) == LINK_BYTES:
         return LinkId.from_bytes(value)
     if type(value) is int and value >= 0:
@@ -68,4 +66,6 @@ def decode_link(_: type, value: Any) -> LinkId:
     raise ValueError("not a link")
 
 
-encode = msgpack.Encoder(enc_hook=_encode_link).encode
+encode = msgpack.Encoder(enc_hook=lru_cache(CACHED_LINKS, typed=True)(_encode_link)).encode
+decode_link: Callable[..., LinkId] = lru_cache(CACHED_LINKS, typed=True)(_decode_link)
+"""The `dec_hook` for any decoder of links."""
