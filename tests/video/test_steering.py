@@ -114,6 +114,30 @@ async def test_vlc_changes_rendition_only_once_if_a_fade_takes_its_grant_to_the_
         assert await waiting == segment("middle", 2)
 
 
+@in_a_loop
+async def test_no_playlist_of_an_event_ends_before_the_player_has_seen_the_last_segments_of_the_others(channel):
+    async with origin(channel, Home()) as player:
+        *_, sound, picture = re.findall(r"manifest[^\s\"]*", (await fetch(player, "/manifest.auto.m3u8")).decode())
+        assert [len(await links(player, f"/{url}")) for url in (sound, picture)] == [8, 8]
+        replace_text(channel / "manifest.mpd", MANIFEST.format(type="static"))
+        await asyncio.sleep(2 * FRESH_S)
+        texts = [await fetch(player, f"/{url}") for url in (sound, picture, sound)]
+    assert [(text.count(b"#EXTINF"), b"ENDLIST" in text) for text in texts] == [(9, False), (9, True), (9, True)]
+
+
+@in_a_loop
+async def test_a_far_ffmpeg_begins_sound_and_picture_together_although_it_is_slow_to_open_them(channel, monkeypatch):
+    monkeypatch.setattr("airfare_video.origin.players.NEAR_S", -1)
+    async with origin(channel, Home()) as player:
+        text = (await fetch(player, "/manifest.m3u8", headers={"User-Agent": "Lavf"})).decode()
+        *_, sound, picture = re.findall(r"manifest[^\s\"]*", text)
+        [first_sound] = await links(player, f"/{sound}")
+        replace_text(channel / "manifest.mpd", MANIFEST.format(type="dynamic").replace('r="7"', 'r="11"'))
+        await asyncio.sleep(2 * FRESH_S)
+        [first_picture] = await links(player, f"/{picture}")
+    assert first_sound.name.removeprefix("sound") == first_picture.name.removeprefix("low")
+
+
 # A live DASH manifest keeps its form
 
 

@@ -5,9 +5,7 @@ own manifest, with its URLs leading back to the origin. The decision is made whe
 in the URLs that the player was given, so neither a restart nor a change in the channel can alter it in mid-play.
 """
 
-import math
 from contextlib import suppress
-from dataclasses import replace
 from functools import partial
 from urllib.parse import urljoin
 
@@ -17,16 +15,13 @@ from yarl import URL
 from airfare_video.errors import CannotAdapt, VideoError
 from airfare_video.manifests import dash, hls, names
 from airfare_video.manifests.names import Mark, Role, TrackName
-from airfare_video.manifests.title import LIVE_DELAY_S, Part, Playlist, Segment, Title, Track, path_of, suffix_of
-from airfare_video.origin import delivery, players
+from airfare_video.manifests.title import Part, Playlist, Title, Track, path_of, suffix_of
+from airfare_video.origin import delivery, players, playlists
 from airfare_video.origin.asking import AS_IS, FROM_VILLAGE, Ask
 from airfare_video.origin.keys import Keys
 from airfare_video.origin.titles import Titles
 from airfare_video.tasks import in_thread
-
-UNLISTED_IN_TOWN, UNLISTED_IN_VILLAGE = 1, 4
-"""The newest live segments that a steered player is not told of. A segment can be replaced only once the next one
-exists, and a village then needs time to fetch it."""
+from airfare_video.viewers.viewer import Viewer
 
 
 class Manifests:
@@ -38,11 +33,12 @@ class Manifests:
         title = await self._titles.of_manifest(ask)
         if name := TrackName.parse(ask.ref):
             playlist = await self._titles.renditions(ask, title).playlist(name.track or 0)
-            text = await self._written(ask, title, playlist, is_steered=name.track is None)
-            return await delivery.send_manifest(ask, self._titles.viewer(ask, title), text)
+            viewer = self._titles.viewer(ask, title)
+            text = await playlists.write(ask, viewer, playlist, name.track is None, bool(self._titles.town))
+            return await delivery.send_manifest(ask, viewer, text)
         if not title.renditions and not names.is_auto(ask.ref):
             viewer = await self._titles.viewer_of_file(ask)
-            text = await self._media_playlist(ask, viewer.title)
+            text = await self._media_playlist(ask, viewer)
         else:
             is_dash = suffix_of(ask.ref) == ".mpd"
             text, mark, obstacle = await (self._dash(ask, title) if is_dash else self._multivariant(ask, title))
@@ -75,14 +71,13 @@ class Manifests:
         is_steered = is_wanted and (not obstacle or (is_made and players.is_one_of(ask, "GStreamer")))
         lowest = await self._titles.renditions(ask, title).playlist(0) if is_made else None
         is_endless = lowest and lowest.live and lowest.init and players.wants_endless_files(ask)
-        mark = (
-            Mark(Role.ENDLESS if is_endless else Role.PLAY, ask.household.name_a_player(), title.ref)
-            if is_steered
-            else None
-        )
+        role = Role.ENDLESS if is_endless else Role.PLAY
+        mark = Mark(role, ask.household.name_a_player(), title.ref) if is_steered else None
 
         def link(track: int | None) -> str:
             ref = TrackName(title.ref, track).ref
+            if mark and lowest and is_endless:
+                ref = playlists.with_start(ref, lowest)
             return names.relative(mark.on(ref) if mark else ref, ask.ref)
 
         text = hls.write_multivariant(title, link) if is_made else await self._own_playlist(ask, mark, title.ref)
@@ -163,25 +158,13 @@ class Manifests:
         edit = partial(hls.edit, text, relink, relink_key)
         return await self._catalogue.memo.result((text, ref, mark), len(text), edit)
 
-    async def _media_playlist(self, ask: Ask, title: Title) -> bytes:
+    async def _media_playlist(self, ask: Ask, viewer: Viewer) -> bytes:
         """One of the source's own. A channel may turn into one that cannot be steered, and then still plays."""
         if ask.mark and ask.mark.role is Role.AUTO:
             with suppress(CannotAdapt):
                 playlist = await self._catalogue.playlist(Track(0, ask.ref), ask.credentials)
-                return await self._written(ask, title, playlist, is_steered=True)
+                return await playlists.write(ask, viewer, playlist, True, bool(self._titles.town))
         return await self._own_playlist(ask, ask.mark and ask.mark._replace(role=Role.PLAY))
-
-    async def _written(self, ask: Ask, title: Title, playlist: Playlist, is_steered: bool) -> bytes:
-        mark = ask.mark or (Mark(Role.PLAY, "", title.ref) if is_steered else None)
-        # GStreamer can then leave a segment unfinished. In a track with sound, each discontinuity would be a click.
-        discontinuous = players.is_playbin(ask) and is_steered and bool(title.sounds)
-        unlisted = UNLISTED_IN_VILLAGE if self._titles.town else UNLISTED_IN_TOWN
-
-        def write() -> bytes:
-            listed = _marked(playlist, mark, is_steered, unlisted) if mark else playlist
-            return hls.write_playlist(listed, partial(names.relative, to=ask.ref), discontinuous)
-
-        return await in_thread(write)
 
     def _locate(self, ask: Ask, url: str) -> str:
         return self._catalogue.locate_as_written(urljoin(self._catalogue.source.url_of(ask.ref), url))
@@ -189,27 +172,3 @@ class Manifests:
 
 def _is_relative(url: str) -> bool:
     return not url.startswith("/") and ":" not in path_of(url).partition("/")[0]
-
-
-def _marked(playlist: Playlist, mark: Mark, is_picture: bool, unlisted: int) -> Playlist:
-    """The playlist as a steered player gets it."""
-
-    def marked(segment: Segment) -> Segment:
-        part = segment.part
-        if is_picture or mark.role is Role.ENDLESS:
-            role = Role.ENDLESS if mark.role is Role.ENDLESS else Role.AUTO
-            part = Part(Mark(role, mark.player, mark.title, part.byte_range, playlist.init).on(part.ref))
-        else:
-            part = Part(mark.on(part.ref), part.byte_range)
-        return Segment(part, segment.duration_s, segment.is_discontinuous)
-
-    first, segments = playlist.first_number, playlist.segments
-    if playlist.live:
-        segments = segments[: len(segments) - min(unlisted, len(segments) // 2)]
-    if mark.role is Role.ENDLESS and segments:
-        # Its one file begins where a live player would. Once the event has ended, the player has had all of it.
-        behind = math.ceil(LIVE_DELAY_S / max(0.5, segments[0].duration_s)) - unlisted + 1
-        skipped = max(0, len(segments) - max(1, behind)) if playlist.live else len(segments)
-        first, segments, playlist = first + skipped, segments[skipped:][:1], replace(playlist, began_at=None)
-    init = playlist.init and Part(mark._replace(role=Role.PLAY).on(playlist.init.ref), playlist.init.byte_range)
-    return replace(playlist, init=init, first_number=first, segments=tuple(map(marked, segments)))

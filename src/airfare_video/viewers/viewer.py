@@ -27,6 +27,7 @@ class Viewer:
         self.bid = bid
         self.chooser = Chooser()
         self.obstacle = ""  # why the origin could not choose its rendition
+        self.live_playlists: dict[str, float] = {}  # when it last got each that lacked its newest segments
         self.turn = asyncio.Lock()  # held by the one of its downloads that waits at the pacer
         self.seen_at = time.monotonic()
         """When it last asked for anything, or took bytes."""
