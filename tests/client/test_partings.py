@@ -180,9 +180,8 @@ def test_a_new_stop_does_not_wait_for_a_retry_of_every_stop_that_a_full_home_has
 class HomeWithNews(Home):
     """Runs another program's stream, `news`, and leaves a start unanswered until a stop has come."""
 
-    def __init__(self, reads_askers):
+    def __init__(self):
         super().__init__()
-        self._reads_askers = reads_askers
         self._set("news", State.ACTIVE, 500)
         self.is_asked, self._is_stopped = asyncio.Event(), asyncio.Event()
 
@@ -193,20 +192,14 @@ class HomeWithNews(Home):
 
     async def _stop(self, request):
         self._is_stopped.set()
-        if self._reads_askers and "asker" in request.query:
+        if "asker" in request.query:
             return web.json_response({"result": "unknown"}, status=404)
         return await super()._stop(request)
 
 
-IGNORES_ASKERS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="see journal/bugs/send-stopped-anothers-stream.md"
-)
-
-
-@pytest.mark.parametrize("release", ["1.1.0", pytest.param("1.0.0", marks=IGNORES_ASKERS)])
 @in_a_loop
-async def test_a_send_that_is_given_up_leaves_another_programs_stream_at_a_home_of_either_release(release):
-    home = HomeWithNews(reads_askers=release != "1.0.0")
+async def test_a_send_that_is_given_up_leaves_another_programs_stream():
+    home = HomeWithNews()
     async with TestServer(home.app) as relay, Client(str(relay.make_url(""))) as client:
         sending = asyncio.create_task(start_and_close(client, "news"))
         await home.is_asked.wait()

@@ -100,7 +100,7 @@ def test_a_sign_of_life_that_tells_of_a_suspicion_is_that_much_older(monkeypatch
     assert [state for _, state, _ in grants] == ["active", "active", "stalled", "stopped"]
 
 
-def test_so_is_the_answer_to_a_start(monkeypatch):
+def test_an_answer_to_a_start_that_tells_of_a_suspicion_is_that_much_older(monkeypatch):
     monkeypatch.setattr("airfare.client.sender.QUIET_S", 3600)
     monkeypatch.setattr("airfare.client.feed.ATTEMPT_S", 3600)
     suspected = Reply(Result.OK, grant(1), suspected_s=3599)
@@ -113,8 +113,7 @@ def test_a_request_is_repeated_until_its_answer_is_definite():
     assert asked == [("PUT", "news")] * 2
 
 
-def test_a_repeated_start_says_how_long_it_has_waited_in_a_way_that_an_older_relay_ignores(monkeypatch):
-    """Release 1.0.0 rejects a body with a field that it does not know."""
+def test_a_repeated_start_says_how_long_it_has_waited(monkeypatch):
     paths, bodies, clock = [], [], iter([100.0, 100.1, 107.9])
 
     async def attempt(self, method, path, shape, body):
@@ -131,7 +130,7 @@ def test_a_repeated_start_says_how_long_it_has_waited_in_a_way_that_an_older_rel
     monkeypatch.setattr(Client, "_try", attempt)
     monkeypatch.setattr("airfare.client.http.monotonic", lambda: next(clock))
     asyncio.run(run())
-    assert bodies[1].keys() <= {"to", "ladder", "priority", "weight", "asked_at", "port", "match", "unanswered"}
+    assert bodies[1].keys() <= {"to", "ladder", "priority", "weight", "asked_at", "port", "match", "new_name"}
     assert paths == ["/v1/streams/news?waited_s=0&number=new", "/v1/streams/news?waited_s=7&number=new"]
 
 
@@ -241,7 +240,6 @@ def test_a_grant_lapses_in_time_although_an_earlier_attempt_to_follow_still_hang
 
 
 def test_a_cap_is_repeated_under_the_number_that_its_home_gave_it(monkeypatch):
-    """It is in the query, which release 1.0.0 ignores."""
     asked, replies = [], iter([Reply(Result.NUMBERED, number=(3, 41)), None, ok(1)])
 
     async def attempt(self, method, path, shape, body):

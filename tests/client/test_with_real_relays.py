@@ -129,13 +129,13 @@ def test_the_attempts_of_a_cap_undo_nothing_when_they_arrive_again_after_a_later
     assert home.live_streams() == {"news": 500}
 
 
-@pytest.mark.parametrize("unanswered", [True, False])
-def test_the_attempts_of_a_refused_start_are_not_judged_again(rooftops, unanswered):
+@pytest.mark.parametrize("new_name", [True, False])
+def test_the_attempts_of_a_refused_start_are_not_judged_again(rooftops, new_name):
     home, too_large = rooftops[0], Stream("news", "c", ((1_000_000, 55),), 0)
 
     async def start_through_a_proxy():
         async with recording_proxy(home.port) as (port, sent), Client(f"127.0.0.1:{port}") as client:
-            assert (await client.start(too_large, unanswered=unanswered)).result is Result.REFUSED
+            assert (await client.start(too_large, new_name=new_name)).result is Result.REFUSED
         return [b"PUT " + attempt for attempt in bytes(sent).split(b"PUT ")[1:]]
 
     attempts = asyncio.run(start_through_a_proxy())

@@ -60,7 +60,7 @@ def start(
         )
     except msgspec.ValidationError as error:
         _fail(str(error).replace("`$.", "`"))
-    reply = _call(relay, token, lambda client: client.start(stream, unanswered=True))
+    reply = _call(relay, token, lambda client: client.start(stream))
     _show(name, reply, as_json)
     if reply.grant is not None and reply.grant.state.final:
         typer.echo("airfare: a stream that has been stopped never runs again: choose a new name", err=True)
@@ -88,13 +88,18 @@ def stop(name: Name, relay: Home = HOME, token: Token = None, as_json: AsJson = 
 
 
 @app.command("list")
-def list_(relay: Home = HOME, token: Token = None, as_json: AsJson = False) -> None:
+def list_(
+    partial: Annotated[bool, typer.Option("--partial", help="Do not wait for absent neighbours.")] = False,
+    relay: Home = HOME,
+    token: Token = None,
+    as_json: AsJson = False,
+) -> None:
     """List the streams that start at a relay, including those that ended recently."""
     from rich.console import Console
     from rich.table import Table
     from rich.text import Text
 
-    sessions = _call(relay, token, lambda client: client.sessions())
+    sessions = _call(relay, token, lambda client: client.sessions(partial=partial))
     if as_json:
         typer.echo(msgspec.json.encode(sessions))
         return

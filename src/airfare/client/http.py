@@ -82,14 +82,10 @@ class Client:
     # `new_name` gains a start within seconds after a power cut that leaves neighbours dead, in place of up to ten
     # minutes. Off because an absent neighbour may know a name that has been used before. Turn it on for a random name.
     # See journal/a-simpler-api.md.
-    async def start(
-        self, stream: Stream, *, new_name: bool = False, unanswered: bool = False, asker: int | None = None
-    ) -> Reply:
+    async def start(self, stream: Stream, *, new_name: bool = False, asker: int | None = None) -> Reply:
         """Starts a stream. `new_name` says that the caller has just made its name up. For `asker`, see `stop_soon`."""
         body = msgspec.to_builtins(stream.without_sender())
-        body["unanswered"] = unanswered
-        if new_name:
-            body["new_name"] = True
+        body["new_name"] = new_name
         path, sent_at = _stream_path(body.pop("name")), monotonic()
 
         def attempt(number: str) -> Awaitable[Reply]:

@@ -68,8 +68,6 @@ def _shows_a_proxy(request: web.Request) -> bool:
 
 async def _number_and_ask(shell: Shell, request: web.Request, change: Start | Cap) -> Reply:
     came_at = clock()
-    if isinstance(change, Start):
-        change = replace(change, may_be_older=not change.waited_s)
     reply = await shell.ask(replace(change, number=NEW_NUMBER))
     if reply.result is not Result.NUMBERED or not await _is_still_there(request):
         return reply

@@ -53,7 +53,7 @@ class Viewers:
         stream = Stream(f"viewer-{next(self._numbers)}", address_behind(to), ladder, time.time())
         async with self._client(home) as client:
             try:
-                reply = await client.start(stream, unanswered=True)
+                reply = await client.start(stream)
             except ClientError as error:
                 raise BadRequest(f"its sender's relay, {home}, does not answer", "to", 502) from error
         if admitted := reply.result is Result.OK:

@@ -14,23 +14,32 @@ SLOW_SYNC_S = (0.3, 4.0)
 OLD_DISK_S = 10.0
 
 
+class Image(dict[str, bytes]):
+    """What a disk holds at one time, with the id that its store has."""
+
+    def __init__(self, rows: Mapping[str, bytes], id: int) -> None:
+        super().__init__(rows)
+        self.id = id
+
+
 class Disk:
     """A disk that takes one atomic write at a time. A write is not durable until it has finished."""
 
     def __init__(
-        self, rng: Random, troubles: Sequence[DiskTrouble], unsynced_kept: float, backups: bool = False
+        self, name: str, rng: Random, troubles: Sequence[DiskTrouble], unsynced_kept: float, backups: bool = False
     ) -> None:
         self.syncs = 0
         self._rng = rng
         self._troubles = troubles
         self._unsynced_kept = unsynced_kept
         self._backups = backups
-        self._history: deque[tuple[float, dict[str, bytes]]] = deque([(-math.inf, {})])
+        self._ids = Random(f"{name}/disk ids")
+        self._history: deque[tuple[float, Image]] = deque([(-math.inf, Image({}, self._new_id()))])
         self._writing: Write | None = None
         self._crashed_at = -math.inf
 
     @property
-    def saved(self) -> dict[str, bytes]:
+    def saved(self) -> Image:
         return self._history[-1][1]
 
     def begin(self, now: float, write: Write) -> float:
@@ -53,16 +62,22 @@ class Disk:
 
     def recover(self, now: float, fate: Fate) -> None:
         if fate == "empty":
-            self._keep(now, {})
+            self.restore(now, {})
         elif fate == "old" and self._backups:
             self._keep(now, self._rng.choice(self._history)[1])
         elif fate == "old":
             then = self._crashed_at - OLD_DISK_S
             self._keep(now, next(saved for since, saved in reversed(self._history) if since <= then))
 
-    def restore(self, now: float, saved: Mapping[str, bytes]) -> None:
-        """Replaces the content, as writing back an image of the whole device does. The relay cannot notice that."""
-        self._keep(now, dict(saved))
+    def restore(self, now: float, saved: Mapping[str, bytes], is_noticed: bool = False) -> None:
+        """Replaces the content. A store notices that its files were copied, but not an image of the whole device."""
+        if is_noticed or not saved:
+            self._keep(now, Image(saved, self._new_id()))
+        else:
+            self._keep(now, Image(saved, (saved if isinstance(saved, Image) else self.saved).id))
+
+    def _new_id(self) -> int:
+        return self._ids.getrandbits(53)
 
     def _state(self, now: float) -> DiskState | None:
         return next((trouble.state for trouble in self._troubles if trouble.begin <= now < trouble.end), None)
@@ -73,9 +88,10 @@ class Disk:
     def _end_write(self, now: float, lands: bool) -> None:
         write, self._writing = self._writing, None
         if write is not None and lands:
-            self._keep(now, {key: value for key, value in (self.saved | write.changes).items() if value is not None})
+            rows = {key: value for key, value in (self.saved | write.changes).items() if value is not None}
+            self._keep(now, Image(rows, self.saved.id))
 
-    def _keep(self, now: float, saved: dict[str, bytes]) -> None:
+    def _keep(self, now: float, saved: Image) -> None:
         self._history.append((now, saved))
         while not self._backups and self._history[1][0] <= now - OLD_DISK_S:
             self._history.popleft()

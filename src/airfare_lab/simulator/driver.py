@@ -97,6 +97,22 @@ class Sender:
         else:
             self._refresh(connection)
 
+    def recheck(self) -> None:
+        """Asks for the grant again, as the daemon does for each subscription when its relay tells it to."""
+        connection = self._connection
+
+        def ask() -> None:
+            if connection == self._connection and self.follower.grant and not self.follower.ended:
+                self._home.ask(self.follower.request, answered)
+
+        def answered(reply: Reply) -> None:
+            if reply.result is Result.UNAVAILABLE:
+                self._home.at(self._home.t + RETRY_S, ask)
+            elif connection == self._connection:
+                self._log(self.follower.apply(reply.grant) if reply.grant else self.follower.lose())
+
+        ask()
+
     def _ask_next(self) -> None:
         if self._waiting and self._asking is None and not self._refused:
             index, event = self._waiting.popleft()
@@ -131,8 +147,13 @@ class Sender:
         if isinstance(event, scenario.Start):
             to, asked_at = address_behind(event.to), self._home.wall_time
             stream = Stream(event.stream, to, self._ladder, asked_at, event.priority, event.weight)
-            return Start(stream, unanswered=True, asker=number and self._rng.getrandbits(53), number=number)
-        return Cap(event.stream, event.kbps, number) if isinstance(event, scenario.Cap) else Stop(event.stream)
+            return Start(
+                stream, asker=number and self._rng.getrandbits(53), number=number, new_name=self._habits.new_names
+            )
+        receipt = self.follower.receipt if self._habits.like_the_library else None
+        if isinstance(event, scenario.Cap):
+            return Cap(event.stream, event.kbps, number, receipt)
+        return Stop(event.stream, receipt=receipt)
 
     def _ask(self, connection: int) -> None:
         if (asking := self._asking) and connection == self._connection:

@@ -66,7 +66,8 @@ class Habits(Struct, frozen=True):
     late_copies: float = 0.0  # the share of attempts that arrive once more, up to half a minute later
     second_client: float = 0.0  # the share of answers after which somebody else follows, asks why or repeats a request
     follow_within_s: float = 0.0  # of finding their home again
-    show_versions: bool = True
+    show_versions: bool = True  # and receipts, when they follow a stream
+    new_names: bool = True  # their starts say that the name is new, as the gate's and the origin's do
     hang_ups: float = 0.0  # the share of a start's attempts that are given up early, and made again
     onlookers: float = 0.0  # the share of starts that somebody else lists or asks about until they are answered
 

@@ -10,6 +10,7 @@ from airfare.radio.script import Steps
 from airfare_lab import air, record
 from airfare_lab.scenario import Event, Heal, Hearing, Link, Partition, RelayFault, Scenario
 from airfare_lab.simulator.agenda import Action
+from airfare_lab.simulator.disk import Image
 from airfare_lab.simulator.hazards import NO_HAZARDS, Hazards
 from airfare_lab.simulator.host import RequestWatcher, Watcher
 from airfare_lab.simulator.shard import Shard, merge
@@ -60,14 +61,18 @@ class Simulation:
         """Calls `action` when the simulation gets there."""
         next(iter(self.hosts.values())).at(t, action)
 
-    def back_up(self, relays: Iterable[str]) -> dict[str, dict[str, bytes]]:
+    def back_up(self, relays: Iterable[str]) -> dict[str, Image]:
         """Returns a copy of each relay's disk, for `restore`."""
-        return {name: dict(self.hosts[name].disk.saved) for name in relays}
+        disks = {name: self.hosts[name].disk.saved for name in relays}
+        return {name: Image(saved, saved.id) for name, saved in disks.items()}
 
-    def restore(self, disks: Mapping[str, Mapping[str, bytes]]) -> None:
-        """Puts these disks into relays that are switched off. A disk may be another relay's backup, or empty."""
+    def restore(self, disks: Mapping[str, Mapping[str, bytes]], *, is_noticed: bool = False) -> None:
+        """Puts these disks into relays that are switched off. A disk may be another relay's backup, or empty.
+
+        By default each is like an image of the whole device, so its relay cannot notice that it is a restored copy.
+        """
         for name, saved in disks.items():
-            self.hosts[name].disk.restore(self.now, saved)
+            self.hosts[name].disk.restore(self.now, saved, is_noticed)
 
     def trust_disk(self, relay: str) -> None:
         """Has the relay's next restart be with `--trust-disk`."""
