@@ -21,6 +21,7 @@ import msgspec
 
 from . import (
     access,
+    boxes,
     crawls,
     detours,
     directed,
@@ -49,7 +50,7 @@ from .record import Record
 from .stage import Run, perform
 from .verdict import breaches, summary
 
-MODULES = drawn, upgrade, directed, races, disks, restarts, order, hard_air, silences, library, access, programs
+MODULES = drawn, upgrade, directed, races, disks, boxes, restarts, order, hard_air, silences, library, access, programs
 MODULES += detours, reroutes, overlaps, packets, gateway, television, crawls, limits, full_size
 RUNS = {run.name: run for module in MODULES for run in module.RUNS}
 PORTS_A_RUN = 64

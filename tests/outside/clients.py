@@ -40,13 +40,15 @@ class Clients:
         self.versions: dict[str, tuple[int, int]] = {}
         """The newest that each stream's sender has seen."""
         self.say_unanswered = False
-        """Whether a start says so until it has had an `ok`, as the library's do."""
+        """Whether a start says so until it has had an `ok`, as earlier releases asked. The relay must ignore it."""
+        self.say_new = False
+        """Whether a start says `new_name` until it has had an `ok`, as the gate's and the origin's do."""
         self.say_waited = False
         """Whether a start that is asked again says for how long it has waited, as the library's do."""
         self.headers: dict[str, str] = {}
         """For relays that ask for a token. Subscriptions carry none."""
         self.unlisted: set[str] = set()
-        """The relays whose streams are not being watched, since a start that has been listed is never withdrawn."""
+        """The relays whose streams are not being listed."""
         self._first_sent: dict[int, float] = {}
         self._errands = itertools.count()
 
@@ -55,6 +57,8 @@ class Clients:
         method, path = ROUTES[exchange.verb]
         if exchange.verb == "start" and self.say_unanswered and exchange.stream not in self.versions:
             exchange.body = exchange.body | {"unanswered": True}
+        if exchange.verb == "start" and self.say_new and exchange.stream not in self.versions:
+            exchange.body = exchange.body | {"new_name": True}
         if exchange.verb == "start" and self.say_waited:
             path += f"?waited_s={int(exchange.sent - self._first_sent.setdefault(exchange.errand, exchange.sent))}"
         body = exchange.body

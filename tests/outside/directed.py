@@ -345,8 +345,12 @@ async def _lose_a_start_in_a_crash(
             return
         await asyncio.sleep(1 + late_s if late_s else 0)
         asked_at = stage.now()
-        stage.observe(await stage.ask_to_start(stream, errand) is None, f"{stream.name} was admitted to a full link")
+        answer = await stage.clients.ask_patiently(stream, "start", stream.terms, errand)
+        has_no_air = answer.result == "refused" or answer.answer["grant"]["state"] == "stalled"
+        stage.observe(has_no_air, f"{stream.name} was admitted to a full link")
         stage.in_time(stage.now() - asked_at, timely.ANSWER_S, f"the answer to {stream.name}")
+        if answer.result == "ok":
+            stage.meanwhile(stage.clients.follow(stream, shares_a_socket=True, shows_version=True))
 
     for trial, (crash_after_s, late_s) in enumerate(trials):
         first = stage.name(f"first{trial}", "a", "c", BASE_ONLY, priority=1)

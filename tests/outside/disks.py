@@ -70,8 +70,10 @@ class Changes:
         self._follower = stage.meanwhile(stage.clients.follow(self.stopped, shares_a_socket=False, shows_version=False))
         if late_s > ABANDON_S + 15:
             await asyncio.sleep(2)
+            stage.clients.say_new = True
             with stage.within(ABANDON_S + 15, "the home's first start"):
                 self.running.append(await stage.admit("new", "h", "n", NEWS))
+            stage.clients.say_new = False
         await crashes
 
     async def check(self) -> None:

@@ -5,11 +5,12 @@ import math
 import random
 import signal
 import socket
+import sqlite3
 import subprocess
 import sys
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
-from contextlib import ExitStack, asynccontextmanager, contextmanager, suppress
+from contextlib import ExitStack, asynccontextmanager, closing, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
@@ -35,6 +36,8 @@ class Saboteur:
         self.valley = clients.record.valley
         self.rng = rng
         self.overheard: list[tuple[str, bytes]] = []
+        self.restores_images = True
+        """Whether a backup comes back as an image of the whole device does, which its store cannot notice."""
         self._backups: dict[str, list[Backup]] = {}
 
     def repertoire(self) -> dict[str, Callable[[], Awaitable[None]]]:
@@ -174,6 +177,9 @@ class Saboteur:
             path.unlink()
         for name, content in backup.items():
             (self.mesh.disk(relay) / name).write_bytes(content)
+        if backup and self.restores_images:  # No program can restore a file's birth time, so its record goes instead.
+            with suppress(sqlite3.Error), closing(sqlite3.connect(self.mesh.disk(relay) / "airfare.db")) as db, db:
+                db.execute("DELETE FROM saved WHERE key = 'store/stamp'")
 
     async def lose_a_disk_before_late_neighbours(self, disk: str) -> None:
         """A home's disk is emptied, or put back to any age. One neighbour has been off, and the others boot late."""

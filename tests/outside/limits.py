@@ -31,7 +31,7 @@ from .upgrade import Releases, releases
 RUNS: list[Run] = []
 on = partial(enter, RUNS, launch=rooftops, watched=False, subscribes=False)
 
-FOLLOWERS, SUBSCRIPTIONS, REQUESTS, STRANGERS = 4096, 8192, 8192, 1024
+FOLLOWERS, SUBSCRIPTIONS, REQUESTS, STRANGERS = 4096, 20_000, 8192, 1024
 BEYOND = 100
 
 

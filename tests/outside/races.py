@@ -27,7 +27,7 @@ def copies(count: int, *links: Link) -> list[Link]:
 @on(mesh(link(("newcomer", "d"), found_at=12), link("de")))
 async def empty_disk_and_then_an_old_one(stage: Stage) -> None:
     """A new home loses its disk just as a replica first saves anything for it. Later that disk comes back."""
-    while not any(b"ledger/newcomer" in path.read_bytes() for path in stage.mesh.disk("d").glob("airfare.db*")):
+    while not any(b"copy/newcomer" in path.read_bytes() for path in stage.mesh.disk("d").glob("airfare.db*")):
         await asyncio.sleep(0.01)
     await stage.saboteur.crash(["newcomer"], 0.2, "empty")
     stream = await stage.admit("started", "newcomer", "d", NEWS)

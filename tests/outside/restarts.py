@@ -1,25 +1,20 @@
-"""Two old disks while the right one is off, rollbacks at the worst moment, and pauses just after a restart."""
+"""Two old disks while the right one is off, and pauses just after a restart."""
 
 import asyncio
-import random
 from functools import partial
 
 from . import web
 from .directed import BASE_ONLY, NEWS, chain, enter, link, mesh
 from .disks import ABANDON_S, PAST_ABANDONMENT_S, Changes
-from .faults import BETWEEN_LOST_DISKS_S
 from .rooftops import rooftops
 from .stage import Run, Stage
 from .timely import RESUME_S
-from .upgrade import Releases, releases, the_last_and_this
-from .valley import draw_valley
 
 RUNS: list[Run] = []
 on = partial(enter, RUNS, launch=rooftops)
 
 STAR = [link("h" + neighbour) for neighbour in "nxy"]
 PATIENT, IMPATIENT = mesh(*STAR), mesh(*STAR, abandon_after_s=ABANDON_S)
-SINCE_THE_LAST_RELEASE = partial(releases, the_last_and_this)
 
 
 async def _put_back_two_disks(changes: Changes, off_s: float) -> None:
@@ -62,43 +57,6 @@ async def start_again_after_two_old_disks(stage: Stage) -> None:
     await stage.clients.ask_patiently(brief, "start", brief.terms)
 
 
-async def _install(stage: Stage, version: str, relays: list[str]) -> None:
-    assert isinstance(stage.mesh, Releases)
-    stage.mesh.installed |= dict.fromkeys(relays, version)
-    await stage.saboteur.crash(relays, 0)
-    await asyncio.sleep(RESUME_S + 5)
-
-
-@on(PATIENT, launch=SINCE_THE_LAST_RELEASE)
-async def two_old_disks_after_a_rollback(stage: Stage) -> None:
-    """The relays run 1.0.0 for a while between the changes and the loss."""
-    changes, mesh = Changes(stage), stage.mesh
-    assert isinstance(mesh, Releases)
-    await _install(stage, mesh.newer, [*"hnxy"])
-    await changes.make()
-    for version in mesh.older, mesh.newer:
-        await _install(stage, version, [*"hxy"])
-    await _put_back_two_disks(changes, 30)
-    await changes.check()
-
-
-@on(partial(draw_valley, size=8), launch=SINCE_THE_LAST_RELEASE)
-async def rollbacks_at_an_ok(stage: Stage) -> None:
-    """Under load, a home or the whole mesh dies as an `ok` is said, and comes back in the other release."""
-    mesh, relays = stage.mesh, stage.valley.relays
-    assert isinstance(mesh, Releases)
-    for n in range(50):
-        stage.meanwhile(stage.clients.household(f"h{n}", random.Random(stage.rng.random())))
-    stage.clients.busy.set()
-    for version in [mesh.newer, mesh.older] * 2 + [mesh.newer]:
-        mesh.installed = dict.fromkeys(relays, version)
-        for reach, disk in (0, "kept"), (0, "empty"), (len(relays), "kept"):
-            await stage.saboteur.crash_after_ok(reach, disk)
-            await asyncio.sleep(BETWEEN_LOST_DISKS_S if reach or disk == "empty" else 4)
-    stage.clients.busy.clear()
-    await asyncio.sleep(RESUME_S)
-
-
 @on(IMPATIENT)
 async def long_pauses_after_restarts(stage: Stage) -> None:
     """Each outlasts abandonment, and begins before the home has caught up, or just after. Its followers never leave."""
@@ -126,7 +84,7 @@ async def long_pause_while_replicas_are_away(stage: Stage) -> None:
 @on(IMPATIENT)
 async def short_pauses_beside_a_dead_replica(stage: Stage) -> None:
     """The restarted home is paused for 2 s in every 10. That may not put off its first start."""
-    stage.clients.say_waited = True
+    stage.clients.say_waited = stage.clients.say_new = True
     stream = await stage.admit("old", "h", "n", NEWS)
 
     async def first_start() -> None:

@@ -6,7 +6,8 @@ import os
 import signal
 import sys
 import time
-from contextlib import suppress
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 from typing import Self
 
@@ -25,6 +26,7 @@ class Rooftops(Mesh):
         self.api_settings: dict[str, str] = {}
         """Lines for a relay's `[api]`, from its next start."""
         self._valley = valley
+        self._recabled: dict[tuple[str, str], int] = {}  # the port at which a relay finds a peer, from its next start
         self._processes: dict[str, asyncio.subprocess.Process] = {}
         self._began = time.monotonic()
 
@@ -62,6 +64,28 @@ class Rooftops(Mesh):
             case _:
                 raise NotImplementedError(body)
 
+    @asynccontextmanager
+    async def spare_box(self, relay: str, files: dict[str, bytes], cables: str) -> AsyncIterator[int]:
+        """Runs a second box under that name, and gives its port. The neighbours in `cables` must be restarted."""
+        port, folder = max(self.ports.values()) + 1, self.disk("spare")
+        folder.mkdir()
+        for name, content in files.items():
+            (folder / name).write_bytes(content)
+        config = self._config(relay, only=cables).replace(f"port = {self.ports[relay]}", f"port = {port}")
+        (folder / "relay.toml").write_text(config)
+        command = sys.executable, "-m", "airfare", "relay", "--config", folder / "relay.toml"
+        self._recabled = {(neighbour, relay): port for neighbour in cables}
+        with (folder / "relay.log").open("a") as log:
+            process = await asyncio.create_subprocess_exec(*command, stdout=log, stderr=log)
+        try:
+            while not await listens(port):
+                await asyncio.sleep(0.02)
+            yield port
+        finally:
+            self._recabled = {}
+            process.kill()
+            await process.wait()
+
     async def _open(self) -> None:
         self.folder.mkdir()
         self.key_file.write_text(os.urandom(32).hex())
@@ -89,7 +113,7 @@ class Rooftops(Mesh):
             self._processes[relay].kill()
         await self._processes[relay].wait()
 
-    def _config(self, relay: str) -> str:
+    def _config(self, relay: str, only: str | None = None) -> str:
         valley, port = self._valley, self.ports[relay]
         lines = [f'name = "{relay}"', 'key_file = "../mesh.key"', 'data_dir = "."']
         lines += [f"abandon_after_s = {valley.abandon_after_s}"]
@@ -98,7 +122,10 @@ class Rooftops(Mesh):
         lines += [f"{key} = {value}" for key, value in valley.scenario(0)["control"].items()]
         for ends, channel in valley.overheard | {(link.ends, link.channel) for link in valley.links}:
             for peer in ends - {relay} if relay in ends and ends not in self.undiscovered else ():
-                lines += [f"[radio.peers.{peer}]", 'host = "127.0.0.1"', f"port = {self.ports[peer]}"]
+                if only is not None and peer not in only:
+                    continue
+                peer_port = self._recabled.get((relay, peer), self.ports[peer])
+                lines += [f"[radio.peers.{peer}]", 'host = "127.0.0.1"', f"port = {peer_port}"]
                 lines.append(f"channel = {channel}")
                 if link := valley.link_at.get(ends):
                     beyond = [to for to, route in valley.routes[relay].items() if route[1:2] == [peer]]

@@ -23,6 +23,8 @@ from .valley import Valley, draw_valley
 
 LAST_VERSION, LAST_COMMIT = "1.0.0", "a5013a5"
 
+COMMITS = {"1.0.0": "a5013a5", "1.1.0": "938e6bbb"}
+
 
 class Releases(Rooftops):
     """Each relay runs one of two releases, and all begin with the older."""
@@ -51,6 +53,13 @@ def the_last_and_this(scratch: Path) -> dict[str, Path]:
     archive = subprocess.run(["git", "archive", LAST_COMMIT, "src"], cwd=PROJECT, capture_output=True, check=True)
     subprocess.run(["tar", "-x", "-C", scratch], input=archive.stdout, check=True)
     return {LAST_VERSION: scratch / "src", __version__: PROJECT / "src"}
+
+
+def an_earlier_and_this(version: str, scratch: Path) -> dict[str, Path]:
+    """It needs the project's history."""
+    archive = subprocess.run(["git", "archive", COMMITS[version], "src"], cwd=PROJECT, capture_output=True, check=True)
+    subprocess.run(["tar", "-x", "-C", scratch], input=archive.stdout, check=True)
+    return {version: scratch / "src", __version__: PROJECT / "src"}
 
 
 @asynccontextmanager

@@ -1,11 +1,13 @@
 """Copies of relays' disks as they were, for restarts from an old one."""
 
+import sqlite3
 import zlib
 from collections import deque
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import TypeAlias
 
-from airfare.daemon.store import FILES
+from airfare.daemon.store import FILES, STAMP
 
 OLD_S = 10.0
 COPY_EVERY_S = 2.0
@@ -46,10 +48,14 @@ class DiskHistory:
 
 
 def restore(folder: Path, image: Image) -> None:
+    """The store does not notice, as it would not if its memory card had lost the latest writes."""
     for name in FILES:
         (folder / name).unlink(missing_ok=True)
     for name, data in image.items():
         (folder / name).write_bytes(zlib.decompress(data))
+    if image:
+        with suppress(sqlite3.Error), closing(sqlite3.connect(folder / FILES[0])) as db, db:
+            db.execute("DELETE FROM saved WHERE key = ?", (STAMP,))
 
 
 def _mark(path: Path) -> tuple[int, int] | None:
