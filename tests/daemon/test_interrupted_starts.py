@@ -5,7 +5,6 @@ import time
 
 import pytest
 
-from airfare.daemon.shell import ANSWERED_S
 from tests.daemon.rooftops import LADDER, chain, wait_for
 
 pytestmark = pytest.mark.realtime
@@ -26,7 +25,8 @@ def test_a_stream_that_was_listed_is_not_withdrawn(tmp_path, path):
         assert home.start_stream("news", **START)[0] == 200
         wait_for(lambda: "active" in str(home.call("GET", path)))
         restart_without_the_route(home, far_end)
-        assert home.start_stream("news", **START)[0] == 503
+        status, reply = home.start_stream("news", **START)
+        assert (status, reply["grant"]["state"]) == (200, "stalled")
         assert "news" in home.live_streams()
 
 
@@ -44,14 +44,9 @@ def test_a_start_whose_sender_has_hung_up_is_not_admitted(tmp_path):
         assert home.live_streams() == {}
 
 
-NOT_YET_SAVED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="see journal/bugs/listed-and-then-refused.md"
-)
-
-
 @pytest.mark.parametrize(
     ("terms", "after_s"),
-    [({}, 0), pytest.param(START, 0, marks=NOT_YET_SAVED), (START, ANSWERED_S + 3)],
+    [({}, 0), (START, 0), (START, 16)],
     ids=["plain", "unanswered", "unanswered, later"],
 )
 def test_a_stream_that_nobody_follows_is_listed_although_its_home_can_save_nothing(tmp_path, terms, after_s):
@@ -71,9 +66,35 @@ def test_a_summary_says_that_it_is_incomplete_until_its_home_has_caught_up(tmp_p
         assert wait_for(lambda: home.call("GET", "/v1/summary"))[1]["incomplete"]
 
 
-def test_so_it_does_while_it_leaves_out_a_stream_that_cannot_be_saved_as_shown(tmp_path):
+def test_a_summary_shows_a_new_stream_although_its_home_can_save_nothing(tmp_path):
     with chain(tmp_path) as (home, replica, _):
         home.start_stream("news", **START)
         replica.stop()
         summary = home.call("GET", "/v1/summary")[1]
-        assert "incomplete" in summary or "streams" in summary
+        assert summary["streams"]
+
+
+@pytest.mark.parametrize("is_followed", [True, False], ids=["followed", "its ok was lost in a proxy"])
+def test_a_stream_evicts_another_after_a_crash_only_if_it_has_been_followed(tmp_path, is_followed):
+    terms = {"ladder": [[15_000, 55]], "priority": 1} | START
+    with chain(tmp_path) as (home, middle, _):
+        assert home.start_stream("first", **terms)[0] == 200
+        if is_followed:
+            with home.open("GET", "/v1/streams/first/grants") as events:
+                next(line for line in events if line.startswith(b"data:"))
+        time.sleep(17)
+        home.stop()
+        wait_for(lambda: middle.start_stream("other", ladder=terms["ladder"])[0] == 200, seconds=90)
+        home.start()
+        home.wait_until_ready()
+        assert home.start_stream("first", **terms)[0] == 200
+
+        def states():
+            streams = (home, "first"), (middle, "other")
+            return [relay.call("GET", f"/v1/streams/{name}")[1]["grant"]["state"] for relay, name in streams]
+
+        if is_followed:
+            wait_for(lambda: states() == ["active", "preempted"])
+        else:
+            time.sleep(5)
+            assert states() == ["stalled", "active"]

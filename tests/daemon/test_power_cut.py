@@ -14,11 +14,9 @@ from airfare.daemon.shell import Shell, Tally
 from airfare.daemon.store import FILES, Store
 from airfare.model.following import Order
 from airfare.model.stream import Cap, Refresh, Result, Start, State, Stop, Stream
-from airfare.protocol.clock import Clock
-from airfare.protocol.disk import Disk, load_stored_ledgers
-from airfare.protocol.ledger.recall import Recall
-from airfare.protocol.ports import Link, Survey
+from airfare.protocol.ports import Link, Recheck, Survey
 from airfare.radio.base import Enforcer
+from tests.releases.golden import recovered
 
 NEWS = Stream("news", "b", ((500, 55.0), (1000, 70.0)), asked_at=0)
 
@@ -118,8 +116,8 @@ def after_a_power_cut(synced, folder):
     for name in FILES:
         (left / name).write_bytes(synced.get(folder / name, b""))
     with closing(Store(left)) as store:
-        stored_ledger = load_stored_ledgers(Disk(Clock(0), store.load())).get("a")
-    return [(saved.stream, saved.cap, saved.end) for saved in stored_ledger.sessions.values()] if stored_ledger else []
+        sessions = recovered(["ab"], folder.name, store.load())["a"]
+    return [(each.stream, each.cap, State.STOPPED if each.grant.state.final else None) for each in sessions]
 
 
 def test_a_start_a_cap_and_a_stop_are_synced_on_both_disks_before_their_ok(tmp_path, synced):
@@ -145,9 +143,8 @@ def test_a_change_that_the_homes_disk_refuses_gets_no_ok(tmp_path):
     asyncio.run(story())
 
 
-def test_a_home_that_recovers_again_is_told_of_the_senders_that_still_follow(tmp_path, monkeypatch):
-    """It waits for the neighbours of a second box with its name, and then gives up the streams that nobody follows."""
-    shown = []
+def test_a_home_that_asks_for_it_is_told_of_the_senders_that_still_follow(tmp_path, monkeypatch):
+    """It does so when a second box with its name may have given up their streams."""
 
     async def story():
         async with home_with_a_replica(tmp_path) as (home, _):
@@ -156,13 +153,11 @@ def test_a_home_that_recovers_again_is_told_of_the_senders_that_still_follow(tmp
                 home.order(mailbox, Order(follow={1: Refresh("news")}))
                 while not (grants := (await mailbox.next()).grants):
                     pass
-                monkeypatch.setattr(Recall, "attempt", lambda _: None)
-                monkeypatch.setattr(Recall, "on_request", lambda _, request: shown.append(request))
-                home.relay._roles.ledger.was_taken_over = True
-                ending = asyncio.create_task(home.end_abandoned(0.4))
-                while not any(isinstance(each, Refresh) and each.version >= grants[1].version for each in shown):
-                    await asyncio.sleep(0.1)
-                ending.cancel()
+                shown = asyncio.Queue()
+                monkeypatch.setattr(home.relay, "request", lambda now, ticket, request: shown.put_nowait(request))
+                home._carry_out(Recheck("news"))
+                refresh = await shown.get()
+                assert refresh.version >= grants[1].version and refresh.receipt
 
     asyncio.run(story())
 
@@ -182,21 +177,3 @@ def test_the_log_that_a_killed_relay_left_is_synced_before_anything_in_it_is_bel
     with closing(Store(tmp_path / "killed")) as store:
         assert store.load() == {"key": b"value"}
         assert (store.folder / FILES[1]).stat().st_ino in inodes
-
-
-def test_the_shaper_forgets_a_saved_start_that_is_refused_after_a_restart(tmp_path, monkeypatch):
-    told = []
-
-    async def story():
-        async with home_with_a_replica(tmp_path) as (home, _):
-            await until_ok(home, Start(NEWS, unanswered=True))
-        monkeypatch.setattr(Wire, "next_hop", lambda *_: None)
-        monkeypatch.setattr(Enforcer, "grant", lambda _, stream, grant: told.append((stream, grant.state)))
-        async with home_with_a_replica(tmp_path) as (home, _):
-            while not told:
-                await asyncio.sleep(0.1)
-            while (await home.ask(Start(NEWS, unanswered=True))).result is not Result.REFUSED:
-                await asyncio.sleep(0.1)
-
-    asyncio.run(story())
-    assert (told[0], told[-1]) == ((NEWS, State.STALLED), (NEWS, State.STOPPED))

@@ -17,8 +17,7 @@ from msgspec import inspect
 
 from airfare import __version__
 from airfare.daemon.store import Store
-from airfare.protocol.clock import Clock
-from airfare.protocol.disk import Disk, load_stored_ledgers
+from airfare.model.status import SessionStatus
 from airfare.protocol.ports import Send
 from airfare.protocol.relay import Relay
 from airfare.protocol.transport.datagram import HAS_EPOCH
@@ -52,12 +51,25 @@ def layout() -> dict:
     return {"structs": structs, "enums": enums}
 
 
+def recovered(links: list[str], holder: str, saved: dict[str, bytes]) -> dict[str, list[SessionStatus]]:
+    """What each relay lists after a power cut that has left only this one disk."""
+    relays = sorted({end for ends in links for end in ends})
+    simulation = Simulation(mesh(links, *(Crash(0, name) for name in relays), *(Restart(1, name) for name in relays)))
+    simulation.run_until(0.5)
+    simulation.restore({name: saved if name == holder else {} for name in relays})
+    simulation.run_until(20)
+    return {name: simulation.relay(name).sessions(partial=True) for name in relays}
+
+
 def contents(saved: dict[str, bytes]) -> dict:
-    """What a relay makes of a disk."""
+    """What the mesh of `play` makes of the home's disk."""
     relay = Relay(HOME, now=0, rng=Random(), keys=KEYS, saved=saved, next_hop=lambda _: None)
     ledgers = {
-        home: {each.stream.name: [each.cap, each.end, each.stream.to] for each in stored_ledger.sessions.values()}
-        for home, stored_ledger in load_stored_ledgers(Disk(Clock(0), saved)).items()
+        home: {
+            each.stream.name: [each.cap, "stopped" if each.grant.state.final else None, each.stream.to]
+            for each in sessions
+        }
+        for home, sessions in recovered(["ab", "bc", "bd", "be"], HOME, saved).items()
     }
     return {"prices": round(relay.price_total, 6), "ledgers": ledgers}
 

@@ -153,4 +153,4 @@ def saves(output, name):
 
 
 def remember_stops_for(monkeypatch, seconds):
-    monkeypatch.setattr("airfare.protocol.constants.REMEMBER_S", seconds)
+    monkeypatch.setattr("airfare.protocol.ledger.constants.REMEMBER_S", seconds)

@@ -1,6 +1,5 @@
 """Requests without a number whose sender has given them up, although the relay never hears its reset."""
 
-import asyncio
 import ctypes
 import json
 import re
@@ -12,15 +11,8 @@ from contextlib import closing
 from http.client import HTTPConnection
 
 import pytest
-from aiohttp import web
 
-from airfare.client import Client
-from airfare.daemon.api import json_response
-from airfare.daemon.arrivals import send_with_receipt
-from airfare.daemon.shell import ANSWERED_S
-from airfare.model.stream import Reply, Result
-from airfare.serving import serving
-from tests.daemon.rooftops import LADDER, airfare, chain, wait_for
+from tests.daemon.rooftops import LADDER, chain
 
 pytestmark = pytest.mark.realtime
 
@@ -121,85 +113,3 @@ def test_requests_that_are_sent_together_get_whole_answers_in_turn(home):
         connection.sendall(cap % (b"", 600) + cap % (b"Expect: 100-continue\r\nConnection: close\r\n", 700))
         assert re.findall(rb"(?m)^H*T+P/1.1 \d+", answers.read()) == [b"HTTP/1.1 %d" % n for n in (200, 100, 200)]
     assert home.live_streams()["piped"] == 700
-
-
-@pytest.mark.parametrize("sender", ["HTTP/1.0", "the shell", "unheard"])
-def test_a_stream_that_nobody_follows_has_its_rank_after_a_crash_only_if_its_ok_has_arrived(tmp_path, sender):
-    terms = {"to": "c", "ladder": [[15_000, 55]], "priority": 1}
-    with chain(tmp_path) as (home, middle, _), connect(home) as attempt:
-        if sender == "the shell":
-            command = "stream start first --to c --ladder 15000:55 --priority 1 --relay"
-            assert airfare(*command.split(), home.url).returncode == 0
-        else:
-            number = home.call("PUT", "/v1/streams/first?number=new", terms)[1]["number"]
-            send = arrive_unheard if sender == "unheard" else arrive
-            send(attempt, "first?number={},{}".format(*number), terms)
-        if sender == "HTTP/1.0":
-            with attempt.makefile("rb") as answer:
-                assert answer.read().startswith(b"HTTP/1.0 200")
-        wait_for(lambda: "first" in home.live_streams())
-        time.sleep(ANSWERED_S + 4)
-        home.stop()
-        wait_for(lambda: middle.start_stream("other", ladder=terms["ladder"])[0] == 200, seconds=90)
-        home.start()
-        home.wait_until_ready()
-
-        def states():
-            streams = (home, "first"), (middle, "other")
-            return [relay.call("GET", f"/v1/streams/{name}")[1]["grant"]["state"] for relay, name in streams]
-
-        if sender == "unheard":
-            time.sleep(5)
-            assert states() == ["stalled", "active"]
-        else:
-            wait_for(lambda: states() == ["active", "preempted"])
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="see journal/bugs/a-stream-that-nobody-followed-lost-its-rank.md"
-)
-def test_a_start_whose_ok_a_proxy_has_lost_evicts_nobody_after_a_crash(tmp_path):
-    """The test is the proxy: it takes the `ok`, and the sender that it stands for asks again only much later."""
-    terms = {"ladder": [[15_000, 55]], "priority": 1, "asked_at": 1, "unanswered": True}
-    with chain(tmp_path) as (home, middle, _):
-        try:
-            assert home.start_stream("first", **terms)[0] == 200
-            time.sleep(ANSWERED_S + 4)
-            home.stop()
-            wait_for(lambda: middle.start_stream("other", ladder=terms["ladder"])[0] == 200, seconds=90)
-            home.start()
-            home.wait_until_ready()
-        except AssertionError as error:
-            pytest.fail(f"the case was not reached: {error}")
-        assert home.start_stream("first", **terms)[0] == 409
-        time.sleep(5)
-        assert middle.call("GET", "/v1/streams/other")[1]["grant"]["state"] == "active"
-
-
-@pytest.mark.parametrize("sender", ["plain", "the library"])
-def test_an_answer_counts_as_received_although_its_sender_closes_at_once(sender):
-    async def run():
-        async def answer(request):
-            response = json_response(Reply(Result.OK))
-            if sender == "plain":
-                await response.prepare(request)
-                await response.write_eof()
-                plain.recv(4096)  # before the relay runs again
-                plain.close()
-            await send_with_receipt(request, response, lambda: receipts.put_nowait(request.path))
-            return response
-
-        receipts, app = asyncio.Queue(), web.Application()
-        app.add_routes([web.delete("/{path:.*}", answer)])
-        async with serving(app, "127.0.0.1", 0) as port, asyncio.timeout(20):
-            if sender == "plain":
-                plain = socket.create_connection(("127.0.0.1", port), timeout=15)
-                plain.sendall(b"DELETE /last HTTP/1.1\r\nHost: relay\r\n\r\n")
-            else:
-                async with Client(f"127.0.0.1:{port}") as client:
-                    for name in "first", "second", "last":  # Later ones are acknowledged with a delay.
-                        await client.stop(name)
-            while not (await receipts.get()).endswith("/last"):
-                pass
-
-    asyncio.run(run())
