@@ -63,7 +63,7 @@ def faults(rng):
 
 def draw_request(rng, name, serial):
     stream = Stream(name, "c", LADDERS["news"], 1.0)
-    start, cap = Start(stream, unanswered=True, asker=serial, number=NEW_NUMBER), Cap(name, 500 + serial, NEW_NUMBER)
+    start, cap = Start(stream, asker=serial, number=NEW_NUMBER), Cap(name, 500 + serial, NEW_NUMBER)
     return rng.choices([start, cap, Refresh(name), Stop(name)], [6, 12, 1, 0.5])[0]
 
 

@@ -19,7 +19,6 @@ from airfare.model.stream import (
     Why,
 )
 from airfare.protocol import constants
-from airfare.protocol.sessions.session import SessionPhase
 from airfare_lab import scenario
 from airfare_lab.scenario import Control, Crash, Pause, Restart, Resume
 from airfare_lab.simulator import Simulation
@@ -81,11 +80,11 @@ def tiny(name):
 @pytest.mark.parametrize("asked_at", [1.0, 1.3], ids=["unchanged", "asked_at left to the relay"])
 def test_a_stop_of_a_pending_start_is_not_undone_by_a_retry(fault, asked_at):
     simulation = running()
-    send(simulation, Start(NEWS, unanswered=True))
+    send(simulation, Start(NEWS))
     wait(simulation, 0.2)
     assert ask(simulation, "a", Stop("s")).result is Result.OK
     suffer(simulation, fault)
-    reply = ask(simulation, "a", Start(replace(NEWS, asked_at=asked_at), unanswered=True))
+    reply = ask(simulation, "a", Start(replace(NEWS, asked_at=asked_at)))
     assert (reply.result, reply.cause.why, live(simulation)) == (Result.REFUSED, Why.CANCELLED, {})
 
 
@@ -117,7 +116,7 @@ def test_a_stop_reaches_a_start_that_waits_for_a_full_disk():
     hazards = Hazards(disks=(DiskTrouble("b", 0.5, 9, DiskState.FULL),))
     simulation = Simulation(mesh(["ab", "bc"], start(1, "ac", "first")), hazards)
     simulation.run_until(8)
-    send(simulation, Start(NEWS, unanswered=True))
+    send(simulation, Start(NEWS))
     wait(simulation, 0.2)
     assert ask(simulation, "a", Stop("s")).result in (Result.OK, Result.UNKNOWN)
     assert live(simulation) == {"first": None}
@@ -126,7 +125,7 @@ def test_a_stop_reaches_a_start_that_waits_for_a_full_disk():
 def test_a_stop_reaches_a_start_that_waits_for_a_dead_replica_to_be_replaced():
     simulation = running(Crash(5, "c"), start(6, "ab", "first"), links=["ab", "ac"])
     simulation.run_until(14)
-    answers = send(simulation, Start(replace(NEWS, to="b"), unanswered=True))
+    answers = send(simulation, Start(replace(NEWS, to="b")))
     wait(simulation, 2)
     assert not answers
     insist(simulation, Stop("s"))
@@ -212,7 +211,7 @@ def numbered(simulation, kbps):
 
 def admitted(**more):
     simulation = running(**more)
-    assert ask(simulation, "a", Start(NEWS, unanswered=True)).result is Result.OK
+    assert ask(simulation, "a", Start(NEWS)).result is Result.OK
     return simulation
 
 
@@ -305,11 +304,11 @@ def test_a_late_attempt_does_not_disown_a_start_whose_stream_has_been_used(since
     ask(simulation, "a", since)
     wait(simulation, 1)
     without_room_after_a_crash(simulation)
-    assert ask(simulation, "a", Start(NEWS, unanswered=True)).result is Result.OK
+    assert ask(simulation, "a", Start(NEWS)).result is Result.OK
 
 
 def numbered_start(simulation):
-    first = Start(NEWS, unanswered=True, number=NEW_NUMBER)
+    first = Start(NEWS, number=NEW_NUMBER)
     return replace(first, number=ask(simulation, "a", first).number)
 
 
@@ -342,7 +341,7 @@ def test_a_stream_that_was_shown_is_not_refused_although_its_ok_was_lost(look, a
     now = simulation.now
     simulation.add(Crash(now, "a"), Restart(now + 1, "a", disk), *(() if after_a_crash else [Crash(now, "c")]))
     wait(simulation, 5)
-    ok_once_there_is_room(simulation, Start(NEWS, unanswered=True))
+    ok_once_there_is_room(simulation, Start(NEWS))
 
 
 @pytest.mark.parametrize("asks_again", [True, False])
@@ -356,7 +355,7 @@ def test_a_look_just_after_the_restart_waits_for_a_sender_that_is_asking_again(l
         wait(simulation, 0.01)
     wait(simulation, 0.5)
     if asks_again:
-        assert insist(simulation, Start(NEWS, unanswered=True)).result is Result.REFUSED
+        assert insist(simulation, Start(NEWS)).result is Result.REFUSED
     wait(simulation, 6)
     assert [reply.result is Result.OK for reply in seen] == [not asks_again]
 
@@ -366,7 +365,7 @@ def test_the_start_of_a_stream_that_was_shown_is_answered_within_10_s_without_ro
     simulation = admitted()
     ask(simulation, "a", Show("s"))
     without_room_after_a_crash(simulation)
-    assert ask(simulation, "a", Start(NEWS, unanswered=True)).result is not Result.UNAVAILABLE
+    assert ask(simulation, "a", Start(NEWS)).result is not Result.UNAVAILABLE
 
 
 @pytest.mark.parametrize("is_saved", [False, True], ids=["its replica is paused", "it has time to save"])
@@ -382,7 +381,7 @@ def test_a_stream_that_was_followed_just_before_the_crash_is_not_refused_althoug
     simulation.add(*(Crash(now, relay) for relay in "abc"), Restart(now + 1, "a", "empty"), Restart(now + 1, "b"))
     wait(simulation, 5)
     assert was_shown == (is_saved and isinstance(look, Refresh))
-    assert (ask(simulation, "a", Start(NEWS, unanswered=True)).result is Result.REFUSED) != was_shown
+    assert (ask(simulation, "a", Start(NEWS)).result is Result.REFUSED) != was_shown
 
 
 @pytest.mark.parametrize("unanswered", [True, False], ids=["with its version", "of a plain start"])
@@ -443,23 +442,23 @@ WAITS_FOR_ROOM = pytest.mark.xfail(
 @WAITS_FOR_ROOM
 def test_a_later_run_of_a_program_has_its_ok_at_once_without_room():
     simulation = running()
-    assert ask(simulation, "a", Start(NEWS, unanswered=True, asker=1)).result is Result.OK
+    assert ask(simulation, "a", Start(NEWS, asker=1)).result is Result.OK
     without_room_after_a_crash(simulation)
-    assert ask(simulation, "a", Start(NEWS, unanswered=True, asker=2)).result is Result.OK
+    assert ask(simulation, "a", Start(NEWS, asker=2)).result is Result.OK
     assert live(simulation) == {"s": None}
 
 
 def test_a_later_run_of_a_program_does_not_disown_the_start_of_an_earlier_one():
     simulation = running()
-    assert ask(simulation, "a", Start(NEWS, unanswered=True, asker=1)).result is Result.OK
+    assert ask(simulation, "a", Start(NEWS, asker=1)).result is Result.OK
     without_room_after_a_crash(simulation)
-    ok_once_there_is_room(simulation, Start(NEWS, unanswered=True, asker=2))
+    ok_once_there_is_room(simulation, Start(NEWS, asker=2))
     assert live(simulation) == {"s": None}
 
 
 other_senders = pytest.mark.parametrize(
     "other",
-    [Start(NEWS), Start(NEWS, unanswered=True, asker=2), Start(replace(NEWS, asked_at=2), unanswered=True, asker=1)],
+    [Start(NEWS), Start(NEWS, asker=2), Start(replace(NEWS, asked_at=2), asker=1)],
     ids=["no asker", "another asker", "another time"],
 )
 
@@ -467,7 +466,7 @@ other_senders = pytest.mark.parametrize(
 @WAITS_FOR_ROOM
 @other_senders
 def test_another_sender_has_its_ok_at_once_after_a_crash_without_room(other):
-    simulation, first = running(), Start(NEWS, unanswered=True, asker=1)
+    simulation, first = running(), Start(NEWS, asker=1)
     ask(simulation, "a", first)
     without_room_after_a_crash(simulation)
     assert ask(simulation, "a", other).result is Result.OK
@@ -479,7 +478,7 @@ def test_another_sender_has_its_ok_at_once_after_a_crash_without_room(other):
 @pytest.mark.parametrize("after_the_crash", [False, True], ids=["before a crash", "after it"])
 @other_senders
 def test_a_sender_whose_ok_was_lost_does_not_disown_the_ok_of_another(other, after_the_crash):
-    simulation, first = running(), Start(NEWS, unanswered=True, asker=1)
+    simulation, first = running(), Start(NEWS, asker=1)
     ask(simulation, "a", first)
     if after_the_crash:
         without_room_after_a_crash(simulation)
@@ -492,12 +491,12 @@ def test_a_sender_whose_ok_was_lost_does_not_disown_the_ok_of_another(other, aft
 
 
 def test_nor_does_it_if_the_other_had_only_just_followed_the_stream():
-    simulation, first = running(), Start(NEWS, unanswered=True, asker=1)
+    simulation, first = running(), Start(NEWS, asker=1)
     ask(simulation, "a", first)
     simulation.add(Pause(simulation.now, "b"))
     wait(simulation, 0.01)
     send(simulation, Refresh("s"))
-    answers = send(simulation, Start(NEWS, unanswered=True, asker=2))
+    answers = send(simulation, Start(NEWS, asker=2))
     wait(simulation, 0.1)
     now = simulation.now
     simulation.add(*(Crash(now, relay) for relay in "abc"), Restart(now + 1, "a", "empty"), Restart(now + 1, "b"))
@@ -524,7 +523,7 @@ def pushed_grants(simulation, monkeypatch):
 def test_the_follower_of_a_recovered_stream_is_not_told_stopped_when_its_start_is_repeated(
     has_room, fault, monkeypatch
 ):
-    simulation, request = admitted(), Start(NEWS, unanswered=True)
+    simulation, request = admitted(), Start(NEWS)
     simulation.add(*FAULTS["a crash"](simulation.now), *(() if has_room else [Crash(simulation.now, "c")]))
     wait(simulation, 0.5)
     assert ask(simulation, "a", Refresh("s")).grant.state is State.STALLED
@@ -544,7 +543,7 @@ def test_the_follower_of_a_recovered_stream_is_not_told_stopped_when_its_start_i
 def test_the_follower_of_a_start_that_is_judged_afresh_is_told_stopped_only_if_that_is_refused(
     has_room, fault, monkeypatch
 ):
-    simulation, request = admitted(), Start(NEWS, unanswered=True)
+    simulation, request = admitted(), Start(NEWS)
     simulation.add(*FAULTS["a crash"](simulation.now), *(() if has_room else [Crash(simulation.now, "c")]))
     wait(simulation, 0.5)
     assert ask(simulation, "a", Refresh("s")).grant.state is State.STALLED
@@ -558,7 +557,7 @@ def test_the_follower_of_a_start_that_is_judged_afresh_is_told_stopped_only_if_t
 
 @pytest.mark.parametrize("has_room", [True, False], ids=["admitted", "refused"])
 def test_a_start_that_is_judged_afresh_and_dropped_undecided_is_judged_at_the_next_retry(has_room, monkeypatch):
-    simulation, request = admitted(), Start(NEWS, unanswered=True)
+    simulation, request = admitted(), Start(NEWS)
     simulation.add(*FAULTS["a crash"](simulation.now))
     wait(simulation, 0.5)
     with monkeypatch.context() as patch:
@@ -635,7 +634,7 @@ def losing_its_room_while_it_is_saved():
 
 
 def test_a_refusal_keeps_its_cause_across_a_pause_of_the_home():
-    simulation, request = losing_its_room_while_it_is_saved(), Start(NEWS, unanswered=True)
+    simulation, request = losing_its_room_while_it_is_saved(), Start(NEWS)
     pause_while_a_saved_start_is_being_removed(simulation, request)
     reply = insist(simulation, request)
     assert (reply.result, reply.cause.why) == (Result.REFUSED, Why.FULL)
@@ -643,7 +642,7 @@ def test_a_refusal_keeps_its_cause_across_a_pause_of_the_home():
 
 def test_a_start_that_was_dropped_undecided_is_not_refused_after_a_pause_of_the_home(monkeypatch):
     monkeypatch.setattr("airfare.protocol.sessions.session.Session._run_on_new_path", end_as_busy)
-    simulation, request = running(), Start(NEWS, unanswered=True)
+    simulation, request = running(), Start(NEWS)
     pause_while_a_saved_start_is_being_removed(simulation, request)
     monkeypatch.undo()
     assert insist(simulation, request).result is Result.OK

@@ -293,14 +293,14 @@ def test_one_that_is_only_repeated_may_have_been_answered_and_so_is_not_taken_ba
     simulation.run_until(24)
     _, request = simulation.hosts["a"].senders.pop("s")._asking
     simulation.run_until(25.1)
-    assert ask(simulation, "a", replace(request, unanswered=False)).result == "ok"
+    assert ask(simulation, "a", request).result == "ok"
 
 
 def test_it_is_told_to_ask_again_until_it_has_room():
     simulation, request = with_its_sender_away(Stop(40, "other"))
     simulation.run_until(25.1)
-    assert ask(simulation, "a", replace(request, unanswered=False)) == stream.BUSY
-    reply = ask(simulation, "a", replace(request, unanswered=False))
+    assert ask(simulation, "a", request) == stream.BUSY
+    reply = ask(simulation, "a", request)
     assert (reply.result, reply.grant.state) == (Result.OK, State.ACTIVE)
 
 
@@ -367,7 +367,7 @@ def test_a_start_that_was_never_answered_evicts_nobody_however_its_sender_comes_
     simulation, request = with_its_sender_away()
     simulation.run_until(25 + late_s)
     if repeats:
-        simulation.hosts["a"].ask(replace(request, unanswered=False), lambda _: None)
+        simulation.hosts["a"].ask(request, lambda _: None)
     grant = ask(simulation, "a", stream.Refresh("s")).grant
     for crashes in (True, False, True):
         if crashes:
@@ -382,7 +382,7 @@ def test_a_start_that_was_never_answered_evicts_nobody_however_its_sender_comes_
 def test_nor_does_it_evict_anybody_with_the_grant_that_its_repeat_is_answered_with_at_once(late_s):
     simulation, request = with_its_sender_away()
     simulation.run_until(25 + late_s)
-    grant = ask(simulation, "a", replace(request, unanswered=False)).grant
+    grant = ask(simulation, "a", request).grant
     assert grant
     for crashes in (True, False, True):
         if crashes:
@@ -435,7 +435,7 @@ def test_a_stream_that_was_followed_before_the_crash_has_its_rank_again_with_no_
 def test_a_start_that_was_never_answered_gets_no_ok_without_room_although_it_does_not_say_unanswered():
     simulation, request = with_its_sender_away()
     simulation.run_until(27)
-    assert ask(simulation, "a", replace(request, unanswered=False)).result != "ok"
+    assert ask(simulation, "a", request).result != "ok"
 
 
 @pytest.mark.parametrize("within_s", [15, 10])

@@ -151,7 +151,7 @@ def test_a_home_keeps_the_start_of_a_replacement_that_has_its_disk_and_its_two_n
     simulation = Simulation(scenario, make_relay=OutOfRange)
     restore(simulation, 9.5, {"n": backups(simulation, 9.5, "h")["h"]})
     simulation.run_until(90)
-    fresh = stream.Start(stream.Stream("fresh", "a", LADDERS["flat"], 0), waited_s=0.1)
+    fresh = stream.Start(stream.Stream("fresh", "a", LADDERS["flat"], 0), new_name=True)
     assert ask(simulation, "n", fresh).result is Result.OK
     assert "fresh" in listing(simulation, 190)
 

@@ -108,7 +108,7 @@ def test_a_start_from_a_stale_copy_does_not_run_before_the_copy_with_its_stop_is
     simulation = play(star("xyzvd", *faults, Crash(120, "v"), Restart(121, "v"), duration_s=300))
     old = backups(simulation, 15, "h")
     simulation.run_until(90)
-    confirmed(simulation, start := replace(CAM, stream=replace(CAM.stream, to="v"), waited_s=0.1))
+    confirmed(simulation, start := replace(CAM, stream=replace(CAM.stream, to="v"), new_name=True))
     simulation.add(Crash(simulation.now + 1, "d"), Restart(200, "d"), Restart(220, "z"))
     simulation.run_until(95)
     confirmed(simulation, stream.Stop(start.stream.name))
@@ -146,7 +146,7 @@ def test_a_disk_keeps_its_start_although_it_yields_to_a_ledger_that_has_gone_on_
     simulation.add(*crash(300, "hxyv"), *restart(301, "hzd"), Crash(400, "h"), *restart(400, "xyv"), Restart(401, "h"))
     restore(simulation, 300.5, old)
     simulation.run_until(380)
-    confirmed(simulation, replace(CAM, stream=replace(CAM.stream, to="d"), waited_s=0.1))
+    confirmed(simulation, replace(CAM, stream=replace(CAM.stream, to="d"), new_name=True))
     assert listing(simulation, 420) == {"cam": None}
 
 
@@ -190,7 +190,7 @@ def test_the_cap_of_the_box_that_took_over_last_wins_although_neither_knew_of_th
 @LEFT
 def test_a_spare_boxs_start_is_merged_although_the_home_has_forgotten_many_stops():
     simulation = with_a_spare_box()
-    film = stream.Start(stream.Stream("film", "b", LADDERS["flat"], 0), waited_s=0.1)
+    film = stream.Start(stream.Stream("film", "b", LADDERS["flat"], 0), new_name=True)
     for request in film, stream.Cap("film", 1000):
         assert ask(simulation, "n", request).result is Result.OK
     for hundred in range(5):

@@ -40,7 +40,7 @@ def merged_twice(backup_at, stopped, *events):
     ask(simulation, "n", stream.Refresh("cam"))  # so that the spare does not abandon it
     simulation.run_until(FIRST_MERGE_AT + 20)
     if stopped != "cam":
-        film = stream.Start(stream.Stream(stopped, "e", LADDERS["flat"], 0), waited_s=0.1)
+        film = stream.Start(stream.Stream(stopped, "e", LADDERS["flat"], 0), new_name=True)
         assert ask(simulation, "n", film).result is Result.OK
     assert ask(simulation, "n", stream.Stop(stopped)).result is Result.OK
     assert "cam" in listing(simulation, SECOND_MERGE_AT)

@@ -126,7 +126,7 @@ def test_a_forgotten_stop_holds_although_no_copy_lists_the_term_of_the_start():
 
 
 def unanswered_since(t, simulation, start=CAM):
-    return replace(start, unanswered=True, waited_s=simulation.now - t)
+    return replace(start, waited_s=simulation.now - t)
 
 
 @pytest.mark.parametrize("to", ["v", "x"], ids=["another body", "the same body"])
@@ -149,7 +149,7 @@ def test_a_merged_stream_that_nobody_follows_leaves_its_name_free():
     start_and_follow(simulation)
     assert in_doubt(simulation, 105) == {"cam"}
     simulation.run_until(130)
-    confirmed(simulation, replace(CAM, stream=replace(CAM.stream, to="d"), waited_s=0.1))
+    confirmed(simulation, replace(CAM, stream=replace(CAM.stream, to="d"), new_name=True))
 
 
 def test_it_does_so_although_the_home_was_paused_after_the_other_start_had_asked():
@@ -158,7 +158,7 @@ def test_it_does_so_although_the_home_was_paused_after_the_other_start_had_asked
     simulation.run_until(10)
     start_and_follow(simulation)
     simulation.run_until(106)
-    start = replace(CAM, stream=replace(CAM.stream, to="d"), waited_s=0.1)
+    start = replace(CAM, stream=replace(CAM.stream, to="d"), new_name=True)
     assert ask(simulation, "h", start).result is Result.UNAVAILABLE
     simulation.run_until(115 + ABANDON_AFTER_S)
     assert ask(simulation, "h", start).result is Result.OK

@@ -107,7 +107,7 @@ class History:
             name = rng.choice(sorted(live)) if live and rng.random() < 0.5 else None
             if name is None:
                 name, to = f"s{len(self.story)}", rng.choice(sorted(host.relay.neighbours) or "a")
-                request = stream.Start(stream.Stream(name, to, LADDERS["flat"], 0), waited_s=0.1)
+                request = stream.Start(stream.Stream(name, to, LADDERS["flat"], 0), new_name=True)
             else:
                 request = stream.Stop(name) if rng.random() < 0.4 else stream.Cap(name, 1000 + len(self.story))
             self._note(box, name, request, result := ask(self.simulation, box, request).result)
