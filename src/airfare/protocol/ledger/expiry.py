@@ -1,0 +1,67 @@
+"""Forgets the streams that have been over for ten minutes. They count in uptime, which a restart does not reset."""
+
+import math
+from heapq import heappop, heappush
+
+from airfare.protocol.ledger import constants as c
+from airfare.protocol.ledger.book import Book
+from airfare.protocol.ledger.facts import Id, Row
+
+
+class Expiry:
+    """All its times are the relay's awake time, which leaves out pauses."""
+
+    def __init__(self, book: Book) -> None:
+        self._book = book
+        self._ending: dict[Id, tuple[float, float]] = {}  # each row's `ended_at`, and when it is forgotten
+        self._heap: list[tuple[float, Id]] = []
+        self.dormant: dict[Id, None] = {}  # oldest first
+        self._swept_at = -math.inf
+
+    @property
+    def remembers_a_stop(self) -> bool:
+        return len(self._ending) > len(self.dormant)
+
+    def review(self, name: str, now: float) -> None:
+        for row in self._book.rows_named(name):
+            if row.is_dormant != (row.id in self.dormant) or not self._book.is_over(row):
+                self._drop(row.id)
+            if self._book.is_over(row) and self._ending.get(row.id, (None,))[0] != row.ended_at:
+                age_s = self._book.uptime - row.ended_at if row.ended_at and not row.is_live else 0
+                self._plan(row, now - age_s + (c.DORMANT_S if row.is_dormant else c.REMEMBER_S))
+
+    def sweep(self, now: float) -> float:
+        """Forgets what is due, and returns the time for the next call.
+
+        It asks to be called twice for each stop, since an idle home may have been paused until the first time.
+        """
+        while len(self.dormant) > c.MAX_DORMANT:
+            self._forget(next(iter(self.dormant)), now)
+        if now >= self._swept_at + c.FORGETTING_GAP_S:
+            while self._heap and self._heap[0][0] + c.LAST_READ_S <= now:
+                due, id = heappop(self._heap)
+                if id in self._ending and self._ending[id][1] == due:
+                    self._swept_at = now
+                    self._forget(id, now)
+        if not self._heap:
+            return math.inf
+        due = self._heap[0][0]
+        return due if due > now else max(due + c.LAST_READ_S, self._swept_at + c.FORGETTING_GAP_S)
+
+    def _forget(self, id: Id, now: float) -> None:
+        self._drop(id)
+        row = self._book.facts.rows.get(id)
+        if row and self._book.is_over(row) and not self._book.forget(id):
+            self._plan(row, now + c.UPTIME_GAP_S)
+
+    def _plan(self, row: Row, due: float) -> None:
+        self._ending[row.id] = row.ended_at, due
+        heappush(self._heap, (due, row.id))
+        if row.is_dormant:
+            self.dormant[row.id] = None
+        if len(self._heap) > 2 * len(self._ending) + c.MAX_DORMANT:
+            self._heap = sorted((due, id) for id, (_, due) in self._ending.items())
+
+    def _drop(self, id: Id) -> None:
+        self._ending.pop(id, None)
+        self.dormant.pop(id, None)

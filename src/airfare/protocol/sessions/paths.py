@@ -1,0 +1,50 @@
+"""Opens paths for a home's streams. Requests, saving and grants reach the mesh only through this and `Session`."""
+
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from airfare.model.ladder import slopes
+from airfare.model.stream import Borrowing, Stream, Version
+from airfare.protocol.clock import Alarm
+from airfare.protocol.guarding.transit import Transit
+from airfare.protocol.policy.buyer import Buyer, PriceGuide
+from airfare.protocol.policy.deals.dealer import Claimant, Dealer
+from airfare.protocol.policy.rules import Policy
+from airfare.protocol.sessions.head_end import HeadEnd, release_seats
+from airfare.protocol.sessions.session import Session, SessionPhase
+from airfare.protocol.wire import Standing, Terms, stream_tag, to_log_scale
+from airfare.protocol.wire.packets import pack
+
+HALF = 2**32  # a path's id has 64 bits: the home's epoch, and a count that no run can exhaust
+
+
+def terms_of(home: str, stream: Stream) -> Terms:
+    rates = tuple(kbps for kbps, _ in stream.ladder)
+    per_mbps = tuple(to_log_scale(1000 * slope) for slope in slopes(stream.ladder, stream.weight))
+    terms = home, stream.name, stream.to, stream.port, stream.priority, stream.asked_at, rates, per_mbps
+    borrows, ends_early = stream.borrows is not Borrowing.NEVER, stream.match is not None and stream.match.ends_early
+    return Terms(*terms, borrows=borrows, packets=pack(stream.packets), ends_early=ends_early)
+
+
+class Paths:
+    def __init__(self, transit: Transit, dealer: Dealer, policy: Policy, next_serial: Callable[[], Version]) -> None:
+        """The values of `next_serial` rise, across restarts too."""
+        self.peers = transit.peers
+        self._transit, self._dealer, self._policy, self._next_serial = transit, dealer, policy, next_serial
+        self._guide = PriceGuide()
+
+    def open(self, stream: Stream, terms: Terms, standing: Standing, wake: Alarm) -> HeadEnd:
+        claimant = Claimant(self._dealer, stream_tag(terms.home, terms.name), stream, self._next_serial, wake)
+        buyer = Buyer(self._policy, terms, self._transit.first_hop(terms), self._guide, claimant, wake)
+        return HeadEnd(self._transit, terms, standing, buyer, wake)
+
+    def release(self, terms: Terms) -> None:
+        release_seats(self._transit, terms)
+
+    def new_terms(self, terms: Terms, session: Session, waited_s: int | None) -> Terms:
+        """Returns the terms for a stream's next path. `waited_s` is None if the stream may be owed a seat."""
+        epoch, count = self._next_serial()
+        unfollowed = session.phase is SessionPhase.UNFOLLOWED
+        path_id = epoch % HALF * HALF + count % HALF
+        return replace(terms, path_id=path_id, unfollowed=unfollowed, lapsed=session.lapsed, waited_s=waited_s)
