@@ -37,7 +37,7 @@ NOBODY = "an unread neighbour"
 ENDS = {Why.ABANDONED: End.ABANDONED, Why.LOST: End.LOST, Why.CANCELLED: End.CANCELLED}
 
 
-class _Notes(Value, frozen=True):
+class OldNotes(Value, frozen=True):
     asker: Count | None = None
     cap_number: object = None
     in_use: bool = False
@@ -48,17 +48,17 @@ class _Notes(Value, frozen=True):
     repeated_from: tuple[Host, ...] = ()
 
 
-class _Session(Value, frozen=True, tag=12):
+class OldSession(Value, frozen=True, tag=12):
     slot: int
     stream: Stream
     cap: Kbps | None = None
     end: str | None = None
     cause: dict[str, object] | None = None
     doubt: object = None
-    notes: _Notes = _Notes()
+    notes: OldNotes = OldNotes()
 
 
-class _Manifest(Value, frozen=True, tag=13):
+class OldManifest(Value, frozen=True, tag=13):
     fence: int = 0
     version: Stamp = (0, 0)
     replicas: tuple[Name, ...] = ()
@@ -69,7 +69,7 @@ class _Manifest(Value, frozen=True, tag=13):
     former_voters: tuple[Name, ...] = ()
 
 
-_decode = msgpack.Decoder(_Manifest | _Session).decode
+_decode = msgpack.Decoder(OldManifest | OldSession).decode
 
 
 def first_copy(name: str) -> int:
@@ -79,13 +79,13 @@ def first_copy(name: str) -> int:
 
 def take_old_copies(disk: Disk, name: str) -> dict[str, list[Fact]]:
     """Deletes the old keys, and returns their facts by home. The caller saves those in the same transaction."""
-    manifests: dict[tuple[str, str], _Manifest] = {}
-    sessions: defaultdict[tuple[str, str], list[_Session]] = defaultdict(list)
+    manifests: dict[tuple[str, str], OldManifest] = {}
+    sessions: defaultdict[tuple[str, str], list[OldSession]] = defaultdict(list)
     keys = sorted(key for key in disk.image if key.partition("/")[0] in (LEDGERS, INTERIM, MISSED, PLACEHOLDERS))
     for key in keys:
         folder, _, rest = key.partition("/")
         home, entry = rest.rpartition("/")[0], _decode(disk.image[key])
-        if isinstance(entry, _Session):
+        if isinstance(entry, OldSession):
             sessions[LEDGERS if folder == MISSED else folder, home].append(entry)
         elif folder in (LEDGERS, INTERIM):
             manifests[folder, home] = entry
@@ -97,7 +97,7 @@ def take_old_copies(disk: Disk, name: str) -> dict[str, list[Fact]]:
     return facts
 
 
-def _wrapped(home: str, manifest: _Manifest, sessions: list[_Session], is_ours: bool) -> list[Fact]:
+def _wrapped(home: str, manifest: OldManifest, sessions: list[OldSession], is_ours: bool) -> list[Fact]:
     if manifest.version == (0, 0):
         return [Member(STRANGER, 2)] if is_ours else []  # The home had never saved anything.
     voters = {*manifest.voters, *manifest.former_voters} or {*manifest.replicas, *manifest.former}
@@ -112,9 +112,9 @@ def _wrapped(home: str, manifest: _Manifest, sessions: list[_Session], is_ours: 
     return [Panel(IMPORTED, lineup), *roster, *old]
 
 
-def _row(session: _Session, manifest: _Manifest) -> Row:
+def _row(session: OldSession, manifest: OldManifest) -> Row:
     stream, version = session.stream, manifest.version
-    notes = session.notes if manifest.voters else _Notes()  # Release 1.0.0 did not keep them true.
+    notes = session.notes if manifest.voters else OldNotes()  # Release 1.0.0 did not keep them true.
     end = ENDS.get((session.cause or {}).get("why"), End.STOPPED) if session.end else End.NONE  # type: ignore[call-overload]
     return Row(
         (IMPORTED, first_copy(f"{stream.name} {float(stream.asked_at)}")),

@@ -1,0 +1,50 @@
+"""Checks the ledger's rules from outside: it plays faults and requests on the product's `Book`, and judges the answers.
+
+Some claims hold in every story. Others hold within the bounds that `Judge.is_exact` and `Judge.knows_names` state.
+The timers, the pages and the airtime are left to the simulator's tests. `python -m verify.ledger SEED` prints a story.
+"""
+
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from typing import Any
+
+from verify.explorer import Model
+from verify.ledger.small_cases import SmallCase
+from verify.ledger.stories import Story
+
+
+@dataclass(frozen=True)
+class Stories:
+    """Seeded random stories. Each seed is one state."""
+
+    seeds: range
+
+    @property
+    def name(self) -> str:
+        return f"the stories of seeds {self.seeds.start:,} to {self.seeds.stop - 1:,}"
+
+    def initial(self) -> Iterable[int]:
+        return self.seeds
+
+    def moves(self, state: int) -> Iterable[tuple[object, int]]:
+        return ()
+
+    def check(self, state: int) -> None:
+        Story(state).play()
+
+
+def cases(quick: bool) -> Iterator[Model[Any]]:
+    if quick:
+        yield from (Stories(range(first, first + 150)) for first in (0, 150))
+        return
+    yield SmallCase(2, bad=1, requests="cap stop")
+    yield SmallCase(2, bad=1, requests="cap cap")
+    yield SmallCase(2, bad=1, requests="start again", has_a_stream=False)
+    yield SmallCase(2, bad=1, requests="new again", has_a_stream=False)
+    yield SmallCase(4, bad=1, requests="stop", keeps_seats=True)
+    yield SmallCase(3, bad=2, requests="stop", keeps_seats=True)
+    yield SmallCase(2, bad=3, requests="stop")
+    yield SmallCase(3, bad=1, requests="cap")
+    yield SmallCase(1, bad=2, requests="cap stop")
+    yield SmallCase(1, bad=1, requests="start again stop", has_a_stream=False)
+    yield from (Stories(range(first, first + 2000)) for first in range(0, 40_000, 2000))
