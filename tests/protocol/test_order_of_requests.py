@@ -384,12 +384,12 @@ def test_a_stream_that_was_followed_just_before_the_crash_is_not_refused_althoug
     assert (ask(simulation, "a", Start(NEWS)).result is Result.REFUSED) != was_shown
 
 
-@pytest.mark.parametrize("unanswered", [True, False], ids=["with its version", "of a plain start"])
-def test_the_senders_own_follower_waits_for_no_commit(unanswered):
+@pytest.mark.parametrize("shows_version", [True, False])
+def test_the_senders_own_follower_waits_for_no_commit(shows_version):
     simulation = running()
-    version = ask(simulation, "a", Start(NEWS, unanswered)).grant.version
+    version = ask(simulation, "a", Start(NEWS)).grant.version
     simulation.add(Pause(simulation.now, "b"))
-    answers = send(simulation, Refresh("s", version if unanswered else None))
+    answers = send(simulation, Refresh("s", version if shows_version else None))
     wait(simulation, 0.05)
     assert [answer.result for answer in answers] == [Result.OK]
 
@@ -409,9 +409,8 @@ def hang_up(simulation, request):
 
 
 @pytest.mark.parametrize("crash_after_s", [0.5, 1, 1.5, 2, 3])
-@pytest.mark.parametrize("unanswered", [True, False])
-def test_a_start_whose_sender_had_hung_up_is_refused_after_a_crash_whoever_has_looked(unanswered, crash_after_s):
-    simulation, request = running(), Start(NEWS, unanswered)
+def test_a_start_whose_sender_had_hung_up_is_refused_after_a_crash_whoever_has_looked(crash_after_s):
+    simulation, request = running(), Start(NEWS)
     hang_up(simulation, request)
     wait(simulation, crash_after_s)
     without_room_after_a_crash(simulation)
