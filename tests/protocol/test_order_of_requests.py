@@ -19,6 +19,8 @@ from airfare.model.stream import (
     Why,
 )
 from airfare.protocol import constants
+from airfare.protocol.ports import Write
+from airfare.protocol.sessions.session import SessionPhase
 from airfare_lab import scenario
 from airfare_lab.scenario import Control, Crash, Pause, Restart, Resume
 from airfare_lab.simulator import Simulation
@@ -122,9 +124,9 @@ def test_a_stop_reaches_a_start_that_waits_for_a_full_disk():
     assert live(simulation) == {"first": None}
 
 
-def test_a_stop_reaches_a_start_that_waits_for_a_dead_replica_to_be_replaced():
-    simulation = running(Crash(5, "c"), start(6, "ab", "first"), links=["ab", "ac"])
-    simulation.run_until(14)
+def test_a_stop_reaches_a_start_that_waits_for_a_dead_replica():
+    simulation = running(start(1, "ab", "first"), links=["ab", link("ac", channel=2), link("ad", channel=3)])
+    simulation.add(Crash(5, "c"), Crash(5, "d"), Restart(12, "c"))
     answers = send(simulation, Start(replace(NEWS, to="b")))
     wait(simulation, 2)
     assert not answers
@@ -185,14 +187,14 @@ def test_the_stop_of_one_asker_leaves_the_stream_of_another(fault, begun_by):
 
 
 @pytest.mark.parametrize("after_s", [0, 0.2, 0.7, 3])
-def test_it_stops_the_askers_own_start_at_any_stage(after_s):
+def test_an_askers_stop_ends_its_own_start_at_any_stage(after_s):
     simulation = running()
     send(simulation, Start(NEWS, asker=1))
     wait(simulation, after_s)
     assert (ask(simulation, "a", Stop("s", asker=1)).result, live(simulation)) == (Result.OK, {})
 
 
-def test_if_it_overtakes_that_start_it_leaves_the_name_to_others():
+def test_an_askers_stop_that_overtakes_its_start_leaves_the_name_to_others():
     simulation = running()
     late = replace(numbered_start(simulation), asker=1)
     assert ask(simulation, "a", Stop("s", asker=1)).result is Result.UNKNOWN
@@ -255,8 +257,10 @@ def test_a_cap_that_nothing_has_overtaken_takes_effect_with_its_number_or_a_new_
 def test_a_cap_that_was_answered_unknown_does_not_hold_for_a_later_stream_of_that_name(fault):
     simulation = running(links=["ab", link("bc", ((0, 0.1), (10, 40)))])
     send(simulation, Start(NEWS))
-    late = numbered(simulation, 500)
-    assert ask(simulation, "a", late).result is Result.UNKNOWN
+    assert ask(simulation, "a", Cap("s", 500, NEW_NUMBER)).result is Result.UNKNOWN  # so it gets no number
+    assert ask(simulation, "a", Start(replace(NEWS, name="t", to="b"))).result is Result.OK
+    late = Cap("s", 500, ask(simulation, "a", Cap("t", 500, NEW_NUMBER)).number)
+    assert ask(simulation, "a", late, Stop("t"), late).result is Result.UNKNOWN
     simulation.run_until(12)
     assert ask(simulation, "a", Start(NEWS)).result is Result.OK
     suffer(simulation, fault)
@@ -312,21 +316,20 @@ def numbered_start(simulation):
     return replace(first, number=ask(simulation, "a", first).number)
 
 
-def test_a_numbered_start_is_disowned_only_by_a_sender_that_is_still_asking():
+def test_a_numbered_start_that_was_saved_before_a_crash_is_not_refused_when_it_is_repeated():
     simulation = running()
     attempt = numbered_start(simulation)
     assert ask(simulation, "a", attempt).result is Result.OK
     without_room_after_a_crash(simulation)
-    reply = ask(simulation, "a", attempt)
-    assert (reply.result, live(simulation)) == (Result.NUMBERED, {"s": None})
-    assert ask(simulation, "a", replace(attempt, number=reply.number)).result is Result.REFUSED
+    assert (ask(simulation, "a", attempt).result, live(simulation)) == (Result.OK, {"s": None})
 
 
-def ok_once_there_is_room(simulation, request):
-    assert ask(simulation, "a", request) == BUSY
+def runs_once_there_is_room(simulation, request):
+    reply = ask(simulation, "a", request)
+    assert (reply.result, reply.grant.state) == (Result.OK, State.STALLED)
     simulation.add(Restart(simulation.now, "c"))
-    reply = insist(simulation, request)
-    assert (reply.result, reply.grant.state) == (Result.OK, State.ACTIVE)
+    wait(simulation, 10)
+    assert ask(simulation, "a", request).grant.state is State.ACTIVE
 
 
 @pytest.mark.parametrize("disk", ["kept", "empty"])
@@ -336,31 +339,13 @@ def test_a_stream_that_was_shown_is_not_refused_although_its_ok_was_lost(look, a
     simulation = admitted()
     if after_a_crash:
         without_room_after_a_crash(simulation)
-    assert simulation.relay("a").tentative == {"s"}
     assert ask(simulation, "a", look).result is Result.OK
     now = simulation.now
     simulation.add(Crash(now, "a"), Restart(now + 1, "a", disk), *(() if after_a_crash else [Crash(now, "c")]))
     wait(simulation, 5)
-    ok_once_there_is_room(simulation, Start(NEWS))
+    runs_once_there_is_room(simulation, Start(NEWS))
 
 
-@pytest.mark.parametrize("asks_again", [True, False])
-@pytest.mark.parametrize("look", [Show("s"), Explain("s")], ids=["listed", "explained"])
-def test_a_look_just_after_the_restart_waits_for_a_sender_that_is_asking_again(look, asks_again):
-    simulation = admitted()
-    simulation.add(Crash(simulation.now, "a"), Crash(simulation.now, "c"), Restart(simulation.now + 1, "a"))
-    wait(simulation, 1.01)
-    seen = send(simulation, look)
-    while not simulation.relay("a").ready:
-        wait(simulation, 0.01)
-    wait(simulation, 0.5)
-    if asks_again:
-        assert insist(simulation, Start(NEWS)).result is Result.REFUSED
-    wait(simulation, 6)
-    assert [reply.result is Result.OK for reply in seen] == [not asks_again]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/listed-and-then-refused.md")
 def test_the_start_of_a_stream_that_was_shown_is_answered_within_10_s_without_room():
     simulation = admitted()
     ask(simulation, "a", Show("s"))
@@ -376,12 +361,11 @@ def test_a_stream_that_was_followed_just_before_the_crash_is_not_refused_althoug
     simulation = admitted()
     simulation.add(*(() if is_saved else [Pause(simulation.now, "b")]))
     wait(simulation, 0.01)
-    was_shown = ask(simulation, "a", look).grant is not None
+    assert ask(simulation, "a", look).grant
     now = simulation.now
     simulation.add(*(Crash(now, relay) for relay in "abc"), Restart(now + 1, "a", "empty"), Restart(now + 1, "b"))
     wait(simulation, 5)
-    assert was_shown == (is_saved and isinstance(look, Refresh))
-    assert (ask(simulation, "a", Start(NEWS)).result is Result.REFUSED) != was_shown
+    assert ask(simulation, "a", Start(NEWS)).result is Result.OK
 
 
 @pytest.mark.parametrize("shows_version", [True, False])
@@ -394,11 +378,10 @@ def test_the_senders_own_follower_waits_for_no_commit(shows_version):
     assert [answer.result for answer in answers] == [Result.OK]
 
 
-def test_a_stream_is_not_shown_while_its_home_cannot_save_that():
+def test_a_stream_is_shown_while_its_home_can_save_nothing():
     simulation = admitted()
     simulation.add(Crash(simulation.now, "b"))
-    assert {ask(simulation, "a", look).result for look in (Show("s"), Explain("s"))} == {Result.UNAVAILABLE}
-    assert simulation.relay("a").tentative == {"s"}
+    assert {ask(simulation, "a", look).result for look in (Show("s"), Explain("s"))} == {Result.OK}
 
 
 def hang_up(simulation, request):
@@ -433,12 +416,6 @@ def test_a_start_whose_sender_has_gone_for_good_leaves_the_air_to_another():
     assert live(simulation) == {"other": None}
 
 
-WAITS_FOR_ROOM = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="see journal/bugs/listed-and-then-refused.md"
-)
-
-
-@WAITS_FOR_ROOM
 def test_a_later_run_of_a_program_has_its_ok_at_once_without_room():
     simulation = running()
     assert ask(simulation, "a", Start(NEWS, asker=1)).result is Result.OK
@@ -451,7 +428,7 @@ def test_a_later_run_of_a_program_does_not_disown_the_start_of_an_earlier_one():
     simulation = running()
     assert ask(simulation, "a", Start(NEWS, asker=1)).result is Result.OK
     without_room_after_a_crash(simulation)
-    ok_once_there_is_room(simulation, Start(NEWS, asker=2))
+    runs_once_there_is_room(simulation, Start(NEWS, asker=2))
     assert live(simulation) == {"s": None}
 
 
@@ -462,7 +439,6 @@ other_senders = pytest.mark.parametrize(
 )
 
 
-@WAITS_FOR_ROOM
 @other_senders
 def test_another_sender_has_its_ok_at_once_after_a_crash_without_room(other):
     simulation, first = running(), Start(NEWS, asker=1)
@@ -481,7 +457,7 @@ def test_a_sender_whose_ok_was_lost_does_not_disown_the_ok_of_another(other, aft
     ask(simulation, "a", first)
     if after_the_crash:
         without_room_after_a_crash(simulation)
-        ok_once_there_is_room(simulation, other)
+        runs_once_there_is_room(simulation, other)
     else:
         assert ask(simulation, "a", other).result is Result.OK
     without_room_after_a_crash(simulation)
@@ -489,7 +465,7 @@ def test_a_sender_whose_ok_was_lost_does_not_disown_the_ok_of_another(other, aft
     assert live(simulation) == {"s": None}
 
 
-def test_nor_does_it_if_the_other_had_only_just_followed_the_stream():
+def test_a_start_is_not_disowned_if_another_sender_had_only_just_followed_the_stream():
     simulation, first = running(), Start(NEWS, asker=1)
     ask(simulation, "a", first)
     simulation.add(Pause(simulation.now, "b"))
@@ -500,8 +476,7 @@ def test_nor_does_it_if_the_other_had_only_just_followed_the_stream():
     now = simulation.now
     simulation.add(*(Crash(now, relay) for relay in "abc"), Restart(now + 1, "a", "empty"), Restart(now + 1, "b"))
     wait(simulation, 5)
-    had_its_ok = answers[0].result is Result.OK if answers else False
-    assert insist(simulation, first).result is (Result.OK if had_its_ok else Result.REFUSED)
+    assert [answers[0].result, insist(simulation, first).result] == [Result.OK, Result.OK]
 
 
 def pushed_grants(simulation, monkeypatch):
@@ -533,37 +508,8 @@ def test_the_follower_of_a_recovered_stream_is_not_told_stopped_when_its_start_i
     if has_room:
         assert insist(simulation, request).result is Result.OK
     else:
-        ok_once_there_is_room(simulation, request)
+        runs_once_there_is_room(simulation, request)
     assert grants[-1].state is State.ACTIVE and State.STOPPED not in {grant.state for grant in grants}
-
-
-@pytest.mark.parametrize("fault", ["no fault", "a pause"])
-@pytest.mark.parametrize("has_room", [True, pytest.param(False, marks=WAITS_FOR_ROOM)], ids=["admitted", "refused"])
-def test_the_follower_of_a_start_that_is_judged_afresh_is_told_stopped_only_if_that_is_refused(
-    has_room, fault, monkeypatch
-):
-    simulation, request = admitted(), Start(NEWS)
-    simulation.add(*FAULTS["a crash"](simulation.now), *(() if has_room else [Crash(simulation.now, "c")]))
-    wait(simulation, 0.5)
-    assert ask(simulation, "a", Refresh("s")).grant.state is State.STALLED
-    grants = pushed_grants(simulation, monkeypatch)
-    send(simulation, request)
-    simulation.add(*FAULTS[fault](simulation.now + 0.05))
-    wait(simulation, 0.1)
-    assert insist(simulation, request).result is (Result.OK if has_room else Result.REFUSED)
-    assert {grant.state for grant in grants} == {State.ACTIVE if has_room else State.STOPPED}
-
-
-@pytest.mark.parametrize("has_room", [True, False], ids=["admitted", "refused"])
-def test_a_start_that_is_judged_afresh_and_dropped_undecided_is_judged_at_the_next_retry(has_room, monkeypatch):
-    simulation, request = admitted(), Start(NEWS)
-    simulation.add(*FAULTS["a crash"](simulation.now))
-    wait(simulation, 0.5)
-    with monkeypatch.context() as patch:
-        patch.setattr("airfare.protocol.sessions.session.Session._run_on_new_path", end_as_busy)
-        assert ask(simulation, "a", request) == BUSY
-    simulation.add(*(() if has_room else [Crash(simulation.now, "c")]))
-    assert insist(simulation, request).result is (Result.OK if has_room else Result.REFUSED)
 
 
 @across_faults
@@ -581,7 +527,7 @@ def test_an_attempt_that_arrives_after_its_retry_was_refused_does_not_run(fault)
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="it looks like a new start; see journal/bugs/late-caps.md"
 )
-def test_nor_does_one_without_a_number():
+def test_a_late_attempt_without_a_number_does_not_run_after_its_retry_was_refused():
     simulation = running(links=["ab", link("bc", ((0, 0.1), (10, 40)))])
     if ask(simulation, "a", Start(NEWS)).result is not Result.REFUSED:
         pytest.fail("there is no room at first")
@@ -590,7 +536,7 @@ def test_nor_does_one_without_a_number():
     assert live(simulation) == {}
 
 
-def test_nor_does_one_that_was_refused_together_with_another_clients():
+def test_a_late_attempt_does_not_run_if_it_was_refused_together_with_another_clients():
     simulation = running(links=["ab", link("bc", ((0, 0.1), (10, 40)))])
     attempt = numbered_start(simulation)
     assert ask(simulation, "a", Start(NEWS), attempt).result is Result.REFUSED
@@ -598,7 +544,7 @@ def test_nor_does_one_that_was_refused_together_with_another_clients():
     assert (ask(simulation, "a", attempt).result, live(simulation)) == (Result.NUMBERED, {})
 
 
-def test_nor_does_one_whose_number_is_asked_for_again_at_a_home_that_has_never_saved_anything():
+def test_a_late_attempt_does_not_run_at_a_home_that_has_never_saved_anything():
     simulation = running(links=[link("ab", ((0, 0), (18, 40))), "bc"])
     attempt = numbered_start(simulation)
     assert ask(simulation, "a", attempt).result is Result.REFUSED
@@ -609,7 +555,7 @@ def test_nor_does_one_whose_number_is_asked_for_again_at_a_home_that_has_never_s
     assert live(simulation) == {}
 
 
-def test_nor_does_one_that_asked_for_its_number_twice():
+def test_a_late_attempt_does_not_run_if_it_asked_for_its_number_twice():
     simulation = running(links=["ab", link("bc", ((0, 0.1), (10, 40)))])
     late, retry = numbered_start(simulation), numbered_start(simulation)
     assert ask(simulation, "a", retry).result is Result.REFUSED
@@ -618,11 +564,12 @@ def test_nor_does_one_that_asked_for_its_number_twice():
 
 
 def pause_while_a_saved_start_is_being_removed(simulation, request):
-    answers, ledger = send(simulation, request), simulation.relay("a")._roles.home.ledger
-    for saved in (True, False):
-        while bool(ledger.sessions) is not saved:
-            assert simulation.now < 40
-            wait(simulation, 0.01)
+    answers, disk = send(simulation, request), simulation.hosts["a"].disk
+    writes = []
+    simulation.watch(lambda host, output: host.disk is disk and isinstance(output, Write) and writes.append(output))
+    while sum(any("/row/" in key for key in write.changes) for write in writes) < 2:  # its start, and its refusal
+        assert simulation.now < 40
+        wait(simulation, 0.01)
     simulation.add(Pause(simulation.now, "a"), Resume(simulation.now + 2, "a"))
     wait(simulation, 2.05)
     assert [answer.result for answer in answers] == [Result.UNAVAILABLE]

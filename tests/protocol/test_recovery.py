@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from airfare.model import stream
-from airfare.model.stream import Grant, Result, State, Stream, Why
+from airfare.model.stream import Result, State, Stream, Why
 from airfare.protocol.constants import REFUSAL_STANDS_S
 from airfare.protocol.ports import Answer
 from airfare_lab import record
@@ -225,7 +225,7 @@ def test_a_start_is_not_refused_for_the_air_of_its_own_abandoned_path(back_s):
     assert [reply.result for reply in replies(lines)] == ["ok"]
 
 
-def test_a_start_that_was_saved_before_a_crash_is_not_admitted_anew_into_air_that_has_faded():
+def test_a_start_that_was_saved_before_a_crash_does_not_run_in_air_that_has_faded():
     links = [link("ab", ((0, 10), (9, 0.8))), link("aw", channel=2)]
     simulation = Simulation(mesh(links, start(1, "ab", "old"), start(5, "ab", priority=1)))
     simulation.hosts["a"].log_prices()  # as for any relay that the scenario crashes
@@ -236,7 +236,7 @@ def test_a_start_that_was_saved_before_a_crash_is_not_admitted_anew_into_air_tha
 
     simulation.watch(crash_before_the_ok)
     lines = simulation.finish()
-    assert (replies(lines)[-1].result, rates(lines, "s")) == ("refused", [])
+    assert (replies(lines)[-1].result, states(lines, "s")) == ("ok", [State.STALLED])
     assert simulation.grant("old").state is State.ACTIVE
     assert check(simulation.scenario, lines) == {}
 
@@ -269,16 +269,8 @@ def test_a_start_that_was_saved_before_a_crash_evicts_nobody_if_its_sender_has_h
     simulation = saved_but_not_answered(back_at)
     lines = simulation.finish()
     assert check(simulation.scenario, lines) == {}
-    assert [reply.result for reply in replies(lines)] == ["ok", "refused"]
-    assert [rate.state for rate in rates(lines, "other")] == [State.ACTIVE]
-
-
-def test_a_home_on_fast_hops_waits_for_such_a_sender_to_ask_again():
-    simulation = saved_but_not_answered(25, control=Control(2, 1))
-    simulation.run_until(24)
-    _, request = simulation.hosts["a"].senders.pop("s")._asking
-    simulation.run_until(25.5)
-    assert ask(simulation, "a", request).result == "refused"
+    assert [reply.result for reply in replies(lines)] == ["ok", "ok"]
+    assert (states(lines, "s"), states(lines, "other")) == ([State.STALLED], [State.ACTIVE])
 
 
 def test_a_start_is_not_refused_for_a_fade_that_is_over_within_a_round_trip():
@@ -287,8 +279,7 @@ def test_a_start_is_not_refused_for_a_fade_that_is_over_within_a_round_trip():
     assert [reply.result for reply in replies(lines)] == ["ok"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/listed-and-then-refused.md")
-def test_one_that_is_only_repeated_may_have_been_answered_and_so_is_not_taken_back():
+def test_a_start_that_is_repeated_after_a_crash_may_have_been_answered_and_so_is_not_taken_back():
     simulation = saved_but_not_answered(25)
     simulation.run_until(24)
     _, request = simulation.hosts["a"].senders.pop("s")._asking
@@ -296,10 +287,11 @@ def test_one_that_is_only_repeated_may_have_been_answered_and_so_is_not_taken_ba
     assert ask(simulation, "a", request).result == "ok"
 
 
-def test_it_is_told_to_ask_again_until_it_has_room():
+def test_a_start_that_is_repeated_after_a_crash_is_stalled_until_it_has_room():
     simulation, request = with_its_sender_away(Stop(40, "other"))
     simulation.run_until(25.1)
-    assert ask(simulation, "a", request) == stream.BUSY
+    assert ask(simulation, "a", request).grant.state is State.STALLED
+    simulation.run_until(45)
     reply = ask(simulation, "a", request)
     assert (reply.result, reply.grant.state) == (Result.OK, State.ACTIVE)
 
@@ -318,12 +310,12 @@ def states(lines, name):
 
 @pytest.mark.parametrize("control", [Control(150, 20), Control(2, 1)], ids=["slow hops", "fast hops"])
 @pytest.mark.parametrize("late_s", [0.6, 1, 2, 10, 60])
-def test_such_a_start_is_refused_however_late_it_is_asked_again(late_s, control):
+def test_a_start_that_was_never_answered_takes_no_air_however_late_it_is_asked_again(late_s, control):
     simulation, request = with_its_sender_away(control=control)
     simulation.run_until(25 + late_s)
-    assert ask(simulation, "a", request).result == "refused"
+    assert ask(simulation, "a", request).grant.state is State.STALLED
     assert states(simulation.finish(), "other") == [State.ACTIVE]
-    assert simulation.relay("a").sessions() == []
+    assert simulation.relay("a").session("s").grant.state is State.STALLED
 
 
 @pytest.mark.parametrize(
@@ -331,20 +323,11 @@ def test_such_a_start_is_refused_however_late_it_is_asked_again(late_s, control)
     [(), (Pause(35, "a"), Resume(40, "a")), (Crash(35, "a"), Restart(36, "a"))],
     ids=["no more faults", "a pause", "another crash"],
 )
-def test_one_that_is_never_asked_again_evicts_nobody(faults):
+def test_a_saved_start_that_is_never_asked_again_evicts_nobody(faults):
     simulation, _ = with_its_sender_away(*faults)
     assert states(simulation.finish(), "other") == [State.ACTIVE]
     grant = simulation.relay("a").session("s").grant
     assert (grant.state, grant.cause.why) == (State.STALLED, Why.FULL)
-
-
-def test_the_shaper_is_told_to_forget_a_start_that_is_taken_back():
-    simulation, request = with_its_sender_away()
-    told = []
-    simulation.watch(lambda host, output: host.name == "a" and isinstance(output, Grant) and told.append(output.state))
-    simulation.run_until(35)
-    ask(simulation, "a", request)
-    assert (told[0], told[-1]) == (State.STALLED, State.STOPPED)
 
 
 def test_a_recovered_stream_that_nobody_follows_runs_once_there_is_room_and_is_then_admitted():
@@ -354,14 +337,14 @@ def test_a_recovered_stream_that_nobody_follows_runs_once_there_is_room_and_is_t
     assert ask(simulation, "a", request).result == "ok"
 
 
-def test_while_it_waits_for_room_it_takes_none_on_its_other_hops():
+def test_a_recovered_stream_that_waits_for_room_takes_none_on_its_other_hops():
     simulation, _ = with_its_sender_away(start(40, "ab", "wide", "wide"), ladders=LADDERS | {"wide": ((35_900, 50.0),)})
     lines = simulation.finish()
     assert (states(lines, "wide"), rates(lines, "wide")[0].t < 42) == ([State.ACTIVE], True)
 
 
 @pytest.mark.parametrize("late_s", [0.1, 2, 60])
-@pytest.mark.parametrize("repeats", [True, False], ids=["repeated without `unanswered`", "only followed"])
+@pytest.mark.parametrize("repeats", [True, False], ids=["repeated", "only followed"])
 def test_a_start_that_was_never_answered_evicts_nobody_however_its_sender_comes_back(repeats, late_s):
     """Nor does the version that it then gets pass for a proof, even after another crash."""
     simulation, request = with_its_sender_away()
@@ -377,9 +360,8 @@ def test_a_start_that_was_never_answered_evicts_nobody_however_its_sender_comes_
     assert states(simulation.finish(), "other") == [State.ACTIVE]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/listed-and-then-refused.md")
 @pytest.mark.parametrize("late_s", [0.1, 2, 60])
-def test_nor_does_it_evict_anybody_with_the_grant_that_its_repeat_is_answered_with_at_once(late_s):
+def test_a_start_that_was_never_answered_evicts_nobody_with_the_grant_that_its_repeat_gets(late_s):
     simulation, request = with_its_sender_away()
     simulation.run_until(25 + late_s)
     grant = ask(simulation, "a", request).grant
@@ -418,7 +400,7 @@ def test_a_recovered_stream_has_its_rank_again_as_soon_as_it_is_followed(late_s,
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/an-unanswered-start-evicts.md")
-def test_it_has_its_rank_again_although_its_first_follower_comes_after_the_crash_and_shows_no_version():
+def test_a_recovered_stream_has_its_rank_again_although_its_first_follower_comes_after_the_crash_and_shows_no_version():
     simulation, _ = answered_before_the_crash(followed=False)
     simulation.run_until(27)
     ask(simulation, "a", stream.Refresh("s"))
@@ -430,12 +412,6 @@ def test_a_stream_that_was_followed_before_the_crash_has_its_rank_again_with_no_
     simulation, _ = answered_before_the_crash(followed=True)
     simulation.run_until(25 + 10)
     assert simulation.relay("a").session("s").grant.state is State.ACTIVE
-
-
-def test_a_start_that_was_never_answered_gets_no_ok_without_room_although_it_does_not_say_unanswered():
-    simulation, request = with_its_sender_away()
-    simulation.run_until(27)
-    assert ask(simulation, "a", request).result != "ok"
 
 
 @pytest.mark.parametrize("within_s", [15, 10])
@@ -451,17 +427,13 @@ def test_an_admitted_stream_that_only_just_fits_resumes_after_its_homes_restart_
 
 
 @pytest.mark.parametrize("within_s", [14, 10])
-def test_a_followed_stream_resumes_after_its_homes_upgrade_although_its_follower_shows_no_version(
-    monkeypatch, within_s
+def test_a_stream_that_is_first_followed_after_its_homes_restart_resumes_although_its_follower_shows_no_version(
+    within_s,
 ):
-    """Until the restart the home saves no notes, like release 1.0.0. The base layer loads the link to 83%."""
+    """The base layer loads the link to 83%."""
     simulation = Simulation(mesh([link("ab", 0.6), link("aw", channel=2)], Crash(10, "a"), Restart(11, "a")))
-    with monkeypatch.context() as old_release:
-        old_release.setattr("airfare.protocol.sessions.home.Home._note", lambda *_, **notes: None)
-        simulation.run_until(1)
-        ask(simulation, "a", stream.Start(stream.Stream("s", "b", LADDERS["flat"], 1)))
-        ask(simulation, "a", stream.Refresh("s"))
-        simulation.run_until(10.5)
+    simulation.run_until(1)
+    ask(simulation, "a", stream.Start(stream.Stream("s", "b", LADDERS["flat"], 1)))
     simulation.run_until(13)
     ask(simulation, "a", stream.Refresh("s"))
     simulation.run_until(11 + within_s)
@@ -506,7 +478,7 @@ def test_a_home_that_has_opened_millions_of_paths_still_keeps_its_seats_after_a_
     events = start(1, "ad"), Crash(10, "a"), start(13.5, "bc", "new", priority=1), Restart(14, "a")
     simulation = Simulation(mesh(links, *events))
     simulation.run_until(0.9)
-    next(islice(simulation.relay("a")._roles.home._path_ids, 3_000_000, None))
+    next(islice(simulation.relay("a")._ledger._serials, 3_000_000, None))
     simulation.run_until(13)
     followed_late(simulation, 3)
     assert not check(simulation.scenario, simulation.finish())
