@@ -3,13 +3,12 @@
 from collections.abc import Iterator
 from math import inf
 
-from airfare_lab.audit.admission import MEMORY_S, ROOMY
 from airfare_lab.audit.bases import BaseLoads
 from airfare_lab.audit.run import Breach, Run
 from airfare_lab.audit.signal import INSTANT_S, NEVER, Signal, greatest
 from airfare_lab.audit.streams import Exchange, History
 from airfare_lab.audit.unseen import lacks_room_beside_the_unseen
-from airfare_lab.record import Listing, Look
+from airfare_lab.record import Listing
 from airfare_lab.scenario import WARM_UP_S, Restart, Resume
 
 ANSWER_S = 10.0
@@ -17,7 +16,7 @@ BEHIND_A_LOST_START_S = 20.0
 """The time allowed for a start, if another start through one of its groups lost its path while it was pending."""
 LOST_SEAT_S = 15.0
 """How long the relays beyond the break may then keep a seat for the other start."""
-UNREMEMBERED_S = 315.0
+UNREMEMBERED_S = 615.0
 """The time allowed for a relay that has lost its disk, and that no neighbour remembers."""
 MEETING_S = 3.0
 """A neighbour remembers a relay once their link has worked for this long."""
@@ -44,29 +43,16 @@ def allowed_s(bases: BaseLoads, stream: History, exchange: Exchange) -> float:
 
 
 def kept_waiting(run: Run, bases: BaseLoads, stream: History, exchange: Exchange) -> Signal:
-    if exchange is not stream.opening:
-        return NEVER
-    return lacks_room_beside_the_unseen(run, bases, stream) | _lacks_room_after_being_seen(run, bases, stream)
-
-
-def _lacks_room_after_being_seen(run: Run, bases: BaseLoads, stream: History) -> Signal:
-    """When a start that a crash has interrupted cannot be refused, as a second client may have seen its stream."""
-    sent, answered = stream.opening.sent, stream.opening.answered
-    looked_at = min((look.t for look in run.each(Look) if look.stream == stream.name), default=inf)
-    restarts = (t for t, fault in run.air.faults if isinstance(fault, Restart) and fault.relay == stream.start.home)
-    if (since := max(looked_at, min((t for t in restarts if t > sent), default=inf))) >= answered:
-        return NEVER
-    full = (
-        routed & (bases.at_the_worst_lately(stream, path, MEMORY_S, lambda _: True) > ROOMY)
-        for path, routed in stream.route.paths.items()
-    )
-    return Signal.during(since) & greatest([~stream.route.whole, *full])
+    return lacks_room_beside_the_unseen(run, bases, stream) if exchange is stream.opening else NEVER
 
 
 def able_to_answer(run: Run, home: str) -> Signal:
     """When everything within 2 hops of a relay works, and it is not waiting because nobody remembers it."""
-    waits = [_wait_from(run, home, t) for t in _disk_losses(run, home) if not _is_remembered(run, home, t)]
-    return run.air.sound_around(home) & ~greatest(waits)
+    return run.air.sound_around(home) & ~waits_unremembered(run, home)
+
+
+def waits_unremembered(run: Run, home: str) -> Signal:
+    return greatest(_wait_from(run, home, t) for t in _disk_losses(run, home) if not _is_remembered(run, home, t))
 
 
 def _overdue_at(run: Run, able: Signal, exchange: Exchange, within_s: float) -> float:

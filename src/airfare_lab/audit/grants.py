@@ -5,6 +5,8 @@ from itertools import pairwise
 from math import inf
 
 from airfare.model.stream import State
+from airfare_lab.audit.admission import MEMORY_S, ROOMY
+from airfare_lab.audit.bases import BaseLoads
 from airfare_lab.audit.run import Breach, Run
 from airfare_lab.audit.signal import NEVER, Signal, greatest
 from airfare_lab.audit.streams import History
@@ -63,13 +65,13 @@ def stale(run: Run) -> Iterator[Breach]:
             yield Breach(begin, f"{flow.stream.name} is active for {end - begin:.2f} s too long on a broken path")
 
 
-def stall(run: Run) -> Iterator[Breach]:
+def stall(run: Run, bases: BaseLoads) -> Iterator[Breach]:
     for stream in run.streams.values():
         for since, until in run.spans(stream.stalled):
             if min(stream.ended, run.duration_s) <= since + ENDING_S:
                 continue
             needless = Signal.during(since, until) & could_run(run, stream, since, until) & ~_stop_is_stuck(run, stream)
-            for begin, end in needless.spans():
+            for begin, end in (needless & ~waits_for_free_air(run, bases, stream)).spans():
                 yield Breach(begin, f"{stream.name} is stalled for {end - begin:.2f} s although its route is whole")
 
 
@@ -81,6 +83,24 @@ def could_run(run: Run, stream: History, since: float, until: float) -> Signal:
     if any(since - NOTICE_S <= t <= until for t in restarts):
         return routed & run.air.sound_around(home).lowest(RESUME_S)
     return routed
+
+
+def _without_rank(run: Run, stream: History) -> Signal:
+    """When a stream may take only free air, because its home restarted before its sender had been given any."""
+    ran_at = stream.first(State.ACTIVE)
+    restarts = (t for t, fault in run.air.faults if isinstance(fault, Restart) and fault.relay == stream.start.home)
+    since = min((t for t in restarts if t > stream.opening.sent), default=inf)
+    return Signal.during(since, ran_at) if since < ran_at else NEVER
+
+
+def waits_for_free_air(run: Run, bases: BaseLoads, stream: History) -> Signal:
+    """When a stream has no rank, and has lately lacked the room that a new start would need."""
+    if not (unranked := _without_rank(run, stream)).ever():
+        return NEVER
+    return unranked & greatest(
+        routed & (bases.at_the_worst_lately(stream, path, RESUME_S + MEMORY_S, lambda _: True) > ROOMY)
+        for path, routed in stream.route.paths.items()
+    )
 
 
 def _stop_is_stuck(run: Run, stream: History) -> Signal:

@@ -66,7 +66,7 @@ class Audit:
             "preemption": preemptions.preemption(),
             "resume": preemptions.resume(),
             "stale": grants.stale(run),
-            "stall": grants.stall(run),
+            "stall": grants.stall(run, bases),
             "version": grants.version(run),
             "durability": saving.durability(run),
             "prices": saving.prices(saving.comebacks(run)),

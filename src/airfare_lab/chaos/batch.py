@@ -30,6 +30,9 @@ from airfare_lab.record import Line, write
 from airfare_lab.scenario import Scenario, check, save
 from airfare_lab.simulator import Simulation
 
+ABANDONMENT_S = 315.0
+"""A home ends a stream that nobody has followed for five minutes. One that only waits must outlast that."""
+
 
 class Outcome(Struct, frozen=True):
     trial: Trial  # including the faults that were injected
@@ -135,14 +138,19 @@ def _wait_for_late_answers(simulation: Simulation) -> None:
     Otherwise it goes on while a start waits, until that is later than any known issue allows.
     """
     if is_waiting(simulation):
-        simulation.prolong(UNREMEMBERED_S + LAST_WORD_S)
+        simulation.prolong(ABANDONMENT_S + LAST_WORD_S)
+        simulation.run_until(simulation.scenario.duration_s)
+        simulation.prolong(UNREMEMBERED_S - ABANDONMENT_S if _a_start_waits(simulation) else 0)
         simulation.run_until(simulation.scenario.duration_s)
         revive(simulation)
     else:
         for seconds in (BEHIND_A_LOST_START_S, SILENT_S):
-            senders = (each for host in simulation.hosts.values() if host.running for each in host.senders.values())
-            simulation.prolong(seconds if any(sender.starting for sender in senders) else 0)
+            simulation.prolong(seconds if _a_start_waits(simulation) else 0)
             simulation.run_until(simulation.scenario.duration_s)
+
+
+def _a_start_waits(simulation: Simulation) -> bool:
+    return any(each.starting for host in simulation.hosts.values() if host.running for each in host.senders.values())
 
 
 def run_many(seeds: Iterable[int], jobs: int, policy: str = "airfare") -> Iterator[Outcome]:

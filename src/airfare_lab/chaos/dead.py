@@ -2,25 +2,37 @@
 
 from airfare.model.stream import State
 from airfare_lab.audit.air import Air
+from airfare_lab.audit.answers import UNREMEMBERED_S, waits_unremembered
 from airfare_lab.audit.run import Run
 from airfare_lab.audit.signal import INSTANT_S
 from airfare_lab.audit.streams import History
 from airfare_lab.chaos.quorums import Quorums
 from airfare_lab.scenario import Crash, Fault, Heal, Partition, Pause, Restart, Resume
 from airfare_lab.simulator import Simulation
+from airfare_lab.simulator.hazards import Hazards
 from airfare_lab.simulator.host import Host
 
 WAITING = "waiting"
 """Listed like a promise: the requests that wait for dead neighbours, because those may know of a later change."""
 REVIVED_AFTER_S = 0.001
 CATCHING_UP_S = 35.0
+GIVING_UP_S = UNREMEMBERED_S
+"""After this long, a start no longer waits for absent neighbours."""
 
 
-def may_wait(run: Run, stream: History, begin: float, end: float, backups: bool = False) -> bool:
-    """Whether docs/ledger.md lets a request wait until its home's dead neighbours are back."""
-    home = stream.start.home
-    saves = [each.acknowledged for its in run.streams.values() if its.start.home == home for each in its.exchanges]
-    return Quorums(run.air, home, saves, backups).may_wait(stream.opening.sent, begin, end)
+def may_wait(run: Run, hazards: Hazards, stream: History, begin: float, end: float) -> bool:
+    """Whether docs/ledger.md lets a stream's request wait until its home's dead neighbours are back.
+
+    A start whose name may be in use waits for every panel, and for neighbours that a lost disk may have known.
+    """
+    home, opening = stream.start.home, stream.opening
+    if opening.answered > end and not hazards.habits.new_names:
+        has_run_long = run.air.running[home].always(end - GIVING_UP_S, end) and opening.sent < end - GIVING_UP_S
+        is_stuck = Quorums(run.air, home, hazards.backups).may_wait(begin, end)
+        if (is_stuck or waits_unremembered(run, home).at(begin)) and not has_run_long:
+            return True
+    saves = [each.acknowledged for each in stream.exchanges if each.acknowledged < end]
+    return Quorums(run.air, home, hazards.backups, saves, new_name_at=opening.sent).may_wait(begin, end)
 
 
 def is_waiting(simulation: Simulation) -> bool:
@@ -28,7 +40,7 @@ def is_waiting(simulation: Simulation) -> bool:
     scenario, now = simulation.scenario, simulation.now
     air = Air(scenario, [(event.t, event) for event in scenario.events if isinstance(event, Fault)])
     return any(
-        not _lists_its_streams(host) or Quorums(air, host.name, (), backups=True).may_wait(now, now - INSTANT_S, now)
+        not _lists_its_streams(host) or Quorums(air, host.name, backups=True).may_wait(now - INSTANT_S, now)
         for host in simulation.hosts.values()
         if host.senders and host.relay
     )

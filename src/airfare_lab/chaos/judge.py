@@ -4,8 +4,9 @@ from collections.abc import Iterator, Sequence
 
 from airfare.model.stream import State
 from airfare_lab.audit import Audit
-from airfare_lab.audit.answers import UNREMEMBERED_S, able_to_answer, allowed_s, answer, kept_waiting
+from airfare_lab.audit.answers import able_to_answer, allowed_s, answer, kept_waiting
 from airfare_lab.audit.bases import BaseLoads
+from airfare_lab.audit.grants import waits_for_free_air
 from airfare_lab.audit.preemption import Preemptions
 from airfare_lab.audit.run import Breach, Run
 from airfare_lab.audit.saving import comebacks, prices
@@ -17,6 +18,7 @@ from airfare_lab.record import Line, Rate
 from airfare_lab.scenario import Scenario
 
 REPLACING_S = 30.0
+RECOVERING_S = 60.0
 LATE = "late"
 """Listed like a promise: the starts that were answered late, or not at all, for want of room beside unseen seats."""
 ABOUT_LATENESS = frozenset({"answer", "resume", "stale", "stall"})
@@ -64,7 +66,8 @@ def _left_hanging(run: Run, end: float) -> Iterator[tuple[str, Breach]]:
     for stream in run.streams.values():
         if able_to_answer(run, stream.start.home).always(begin, end):
             routed = stream.route.settled(AFTERMATH_S).at(end)
-            if routed and stream.stalled.always(begin, end):
+            is_stalled = routed and stream.stalled.always(begin, end)
+            if is_stalled and not waits_for_free_air(run, BaseLoads(run), stream).at(end):
                 yield "recovery", Breach(end, f"{stream.name} is still stalled")
             for each in stream.exchanges:
                 is_waiting = each.sent < begin and each.answered > end
@@ -75,14 +78,14 @@ def _left_hanging(run: Run, end: float) -> Iterator[tuple[str, Breach]]:
 def _waits_for_the_dead(run: Run, trial: Trial, end: float) -> Iterator[tuple[str, Breach]]:
     """Finds homes that wait for dead neighbours although they have a live one, which the audit's `answer` excuses.
 
-    A home that has kept running replaces its replicas. A restarted home may have to wait for abandonment.
+    A home that has kept running replaces its replicas. A restarted home must first catch up.
     """
     for stream in run.streams.values():
         home, air = stream.start.home, run.air
-        begin = end - (REPLACING_S if air.running[home].always(0, end) else UNREMEMBERED_S)
+        begin = end - (REPLACING_S if air.running[home].always(0, end) else RECOVERING_S)
         if any(air.working[link].always(begin, end) for link in air.neighbours[home].values()):
             for exchange in stream.exchanges:
                 if exchange.sent < begin and exchange.answered > end:
-                    is_rightful = may_wait(run, stream, begin, end, trial.hazards.backups)
+                    is_rightful = may_wait(run, trial.hazards, stream, begin, end)
                     promise = WAITING if is_rightful else _blame(run, stream, exchange, end)
                     yield promise, Breach(end, f"{exchange} has no answer, though {home} runs and has a live neighbour")

@@ -167,6 +167,7 @@ def _draw_habits(seed: int) -> Habits:
         show_versions=not like_the_library or rng.random() < 0.75,
         hang_ups=0 if is_fixed else rng.choice([0, 0, 0.3]),
         onlookers=0 if is_fixed else rng.choice([0, 0, 0.5]),
+        new_names=rng.random() < 0.7,
     )
 
 

@@ -26,14 +26,14 @@ def test_a_start_may_be_late_behind_one_that_lost_its_path(story, other_path, pa
 @pytest.mark.parametrize(
     ("linked_at", "disk", "answered_at", "late"),
     [
-        pytest.param(20, "empty", 324.9, False, id="within 315 s"),
-        pytest.param(20, "empty", 325.1, True, id="after 315 s"),
+        pytest.param(20, "empty", 624.9, False, id="within 615 s"),
+        pytest.param(20, "empty", 625.1, True, id="after 615 s"),
         pytest.param(2, "empty", 40.1, True, id="a neighbour has met it"),
         pytest.param(20, "kept", 40.1, True, id="it kept its disk"),
     ],
 )
 def test_a_relay_that_has_lost_its_disk_may_be_late_if_nobody_remembers_it(linked_at, disk, answered_at, late):
-    story = Story(duration_s=340)
+    story = Story(duration_s=640)
     story.link("ab", (linked_at, 10), mbps=0)
     story.bounce("a", crash=9, restart=10, disk=disk)
     story.start(30, "s", "ab", wait=answered_at - 30)
@@ -41,10 +41,10 @@ def test_a_relay_that_has_lost_its_disk_may_be_late_if_nobody_remembers_it(linke
 
 
 def test_a_pause_makes_such_a_relay_begin_its_wait_again():
-    story = Story(duration_s=400)
+    story = Story(duration_s=700)
     story.link("ab", (20, 10), mbps=0)
     story.bounce("a", crash=9, restart=10, disk="empty")
     story.fault(Pause(50, "a"))
     story.fault(Resume(60, "a"))
-    story.start(30, "s", "ab", wait=344)
+    story.start(30, "s", "ab", wait=644)
     assert "answer" not in story.broken()

@@ -2,25 +2,17 @@
 
 import math
 
-from airfare.protocol.clock import Alarm
 from airfare.protocol.disk import Disk
 from airfare.protocol.guarding import reservations
-from airfare.protocol.ledger import recovery, writer
 from airfare.protocol.ledger.ledger import Ledger
+from airfare.protocol.ledger.quorums import Quorums
 from airfare.protocol.linkstate.budget import LinkBudget
 from airfare.protocol.policy.pricebook import PriceBook
 from airfare.protocol.transport.liveness import Liveness, PeerState
 
 
 def ok_before_any_save(patch):
-    put = Ledger.put
-
-    def hasty(ledger, slot, saved):
-        put(ledger, slot, saved)
-        Alarm(ledger._peers.clock, ledger._on_progress).within(0)
-        return ledger.committed
-
-    patch.setattr(Ledger, "put", hasty)
+    patch.setattr(Quorums, "_held", lambda quorums, lineup: quorums.position)
 
 
 def ok_before_the_sync(patch):
@@ -28,11 +20,13 @@ def ok_before_the_sync(patch):
 
 
 def ok_before_the_replicas(patch):
-    patch.setattr(writer, "_synced_at", lambda name, view: view.synced)
+    patch.setattr(Quorums, "_held", lambda quorums, lineup: quorums.saved)
 
 
 def answer_before_catching_up(patch):
-    patch.setattr(recovery, "prove", lambda *_: recovery.Proof.QUORUM)
+    patch.setattr(Quorums, "is_read", lambda *_: True)
+    patch.setattr(Quorums, "has_heard_all", True)
+    patch.setattr(Ledger, "serves_all", True)
 
 
 def reserve_without_echoes(patch):

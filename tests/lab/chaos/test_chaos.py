@@ -9,7 +9,7 @@ from airfare_lab import record, scenario
 from airfare_lab.chaos import replay, run, stage, trunks
 from airfare_lab.chaos.timetable import Timetable
 from airfare_lab.chaos.trial import FIRST_FRESH_SEED, Climate, Trial, draw_trial
-from airfare_lab.simulator.hazards import Hazards
+from airfare_lab.simulator.hazards import Habits, Hazards
 from tests.lab.chaos.plants import PLANTS, answer_before_catching_up
 from tests.protocol.meshes import link, mesh, replies, start
 
@@ -55,9 +55,12 @@ def test_a_busy_trunk_keeps_its_promises(seed):
 def test_a_run_goes_on_until_a_relay_that_nobody_remembers_has_answered():
     links = [link("ab", ((0, 0), (10, 40))), link("bc")]
     lonely = mesh(links, scenario.Crash(3, "a"), scenario.Restart(5, "a", "empty"), start(30, "ac"), duration_s=50)
-    outcome = replay(Trial(Climate.FAIR, Timetable(((0, 10),), 50, 50), lonely, Hazards()), prolong=True)
+    outcome = replay(
+        Trial(Climate.FAIR, Timetable(((0, 10),), 50, 50), lonely, Hazards(habits=Habits(new_names=False))),
+        prolong=True,
+    )
     assert not outcome.broken
-    assert [(reply.result, 300 < reply.t < 320) for reply in replies(outcome.lines)] == [("ok", True)]
+    assert [(reply.result, 600 < reply.t < 620) for reply in replies(outcome.lines)] == [("ok", True)]
 
 
 def test_the_fixed_batch_meets_every_climate():

@@ -2,9 +2,11 @@
 
 import pytest
 
+from airfare_lab import record
 from airfare_lab.audit.run import Run
 from airfare_lab.chaos.dead import may_wait
-from airfare_lab.scenario import Cap, Crash, Restart
+from airfare_lab.scenario import Cap, Crash, Restart, Start
+from airfare_lab.simulator.hazards import Habits, Hazards
 from tests.protocol.ledger.stars import crash, play, star
 from tests.protocol.meshes import start
 
@@ -27,10 +29,15 @@ CASES = {
     "two of four are dead at a restart": ("xyzd", (*crash(20, "hxy"), Restart(21, "h")), True),
     "they die only after it has caught up": ("xyzd", (Crash(10, "h"), Restart(11, "h"), *crash(40, "xy")), False),
     "three of four die together": ("xyzd", crash(20, "xyz"), True),
-    "four of six die, and two voters are left": (
+    "three of six die, and three seats are left": (
+        "xyzvwd",
+        (Crash(10, "x"), Cap(11, "s", 1000), *crash(30, "yz")),
+        False,
+    ),
+    "four of six die, and two seats are left": (
         "xyzvwd",
         (Crash(10, "x"), Cap(11, "s", 1000), *crash(30, "yzv")),
-        False,
+        True,
     ),
 }
 
@@ -39,20 +46,25 @@ CASES = {
 def test_a_wait_is_needed_only_if_too_few_of_the_homes_voters_are_left(neighbours, faults, is_needed):
     simulation = play(star(neighbours, start(1, "hd"), *faults, duration_s=90))
     run = Run(simulation.scenario, simulation.finish())
-    assert may_wait(run, run.streams["s"], 60, 90) is is_needed
+    assert may_wait(run, Hazards(), run.streams["s"], 60, 90) is is_needed
 
 
-@pytest.mark.parametrize(("dead", "is_needed"), [("xy", False), ("xyz", True)])
-def test_a_new_start_at_an_empty_home_waits_only_if_too_few_voters_are_left_for_a_commit(dead, is_needed):
-    faults = *crash(20, "h" + dead), Restart(21, "h", "empty")
-    simulation = play(star("xyzd", *faults, start(30, "hd"), duration_s=90))
-    run = Run(simulation.scenario, simulation.finish())
-    assert may_wait(run, run.streams["s"], 60, 90) is is_needed
+@pytest.mark.parametrize(
+    ("new_names", "end", "is_needed"), [(True, 90, False), (False, 90, True), (False, 640, True), (False, 650, False)]
+)
+def test_a_start_after_a_power_cut_may_wait_only_if_its_name_is_not_new_and_for_ten_minutes(new_names, end, is_needed):
+    faults = *crash(20, "hxy"), Restart(21, "h")
+    run = unanswered(star("xyd", *faults, start(30, "hd"), duration_s=end))
+    hazards = Hazards(habits=Habits(new_names=new_names))
+    assert may_wait(run, hazards, run.streams["s"], end - 30, end) is is_needed
 
 
-def test_a_home_that_names_too_few_voters_does_not_excuse_its_own_wait(monkeypatch):
-    monkeypatch.setattr("airfare.protocol.ledger.writer.VOTERS", 3)
-    simulation = play(star("xyzvd", *crash(20, "xy"), start(30, "hd"), duration_s=90))
-    run = Run(simulation.scenario, simulation.finish())
-    assert run.streams["s"].opening.answered > 90
-    assert not may_wait(run, run.streams["s"], 60, 90)
+def test_a_home_with_five_neighbours_may_not_wait_for_two_that_are_dead():
+    run = unanswered(star("xyzvd", start(19.9, "hd"), *crash(20, "xy"), duration_s=90))
+    assert not may_wait(run, Hazards(), run.streams["s"], 60, 90)
+
+
+def unanswered(scenario):
+    """Returns a run in which every event has happened, and no request has had an answer."""
+    kinds = ((record.Request if isinstance(each, Start) else record.Fault, each.t) for each in scenario.events)
+    return Run(scenario, [kind(t, index) for index, (kind, t) in enumerate(kinds)])
