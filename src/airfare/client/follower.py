@@ -25,6 +25,7 @@ class Follower:
         """The grant that the sender is applying."""
         self.receipt: str | None = None
         """The latest, with which a home can restore what it has lost of the stream."""
+        self._receipts_version = (0, 0)
         self._newest: Grant | None = None
         self._lost = False
         self._asking = False
@@ -40,9 +41,10 @@ class Follower:
 
     def apply(self, grant: Grant) -> Grant | None:
         """Takes a grant, whether it was pushed or came with a reply."""
+        if grant.receipt and grant.version >= self._receipts_version:
+            self.receipt, self._receipts_version = grant.receipt, grant.version
         if self._newest is None or grant.version > self._newest.version:
-            self._newest, self.receipt = grant, grant.receipt or self.receipt
-        self.receipt = self.receipt or grant.receipt or None
+            self._newest = grant
         newest = self._newest
         if self.ended or (self.grant and newest.version <= self.grant.version):
             return None

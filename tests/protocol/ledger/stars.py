@@ -4,6 +4,8 @@ import json
 from functools import partial
 from pathlib import Path
 
+import pytest
+
 from airfare.model import stream
 from airfare.model.stream import Result
 from airfare.protocol.ports import Write
@@ -16,7 +18,7 @@ REMEMBER_S = 600
 """For how long a stop is remembered, and an absent neighbour is waited for."""
 LATE_BOOT_S = ROLLBACK_S = 12
 """For how long a home may wait for a neighbour that boots late, and before it goes on without a dead one."""
-LONG_GONE_S = 300
+LONG_GONE_S = REMEMBER_S
 MANY_RESTARTS = 13
 ABANDON_AFTER_S = 40
 SERVES_WITHIN_S = ABANDON_AFTER_S + 15
@@ -27,6 +29,9 @@ SERVING_AT = 17 + ABANDON_AFTER_S + ROLLBACK_S + NOTICING_S
 MBPS = {"x": 90, "y": 80, "z": 70, "v": 60, "w": 50, "d": 20}
 STARTS = start(1, "hd", "capped", "news"), start(1, "hd", "stopped", "news")
 CHANGED = {"capped": 1000}
+WAITS_FOR_A_QUORUM = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="old streams wait for a quorum: see the limits in docs/ledger.md"
+)
 
 
 def changes(t):
@@ -62,6 +67,13 @@ def listing(simulation, t):
     simulation.run_until(t)
     sessions = simulation.relay("h").sessions()
     return None if sessions is None else {each.stream.name: each.cap for each in sessions if not each.grant.state.final}
+
+
+def served(simulation, t):
+    """The same for a partial listing, which does not wait for the streams that absent neighbours may have."""
+    simulation.run_until(t)
+    sessions = simulation.relay("h").sessions(partial=True)
+    return {each.stream.name: each.cap for each in sessions if not each.grant.state.final}
 
 
 def replicas(simulation, t):

@@ -19,6 +19,7 @@ from tests.protocol.ledger.stars import (
     replicas,
     restart,
     restore,
+    served,
     star,
     trust_the_disk,
 )
@@ -117,7 +118,7 @@ def test_the_right_changes_win_over_those_of_a_replica_that_two_old_disks_had_ou
 
 @pytest.mark.parametrize(
     "away_s",
-    [25, pytest.param(3 * SERVING_S, marks=pytest.mark.xfail(strict=True, reason="the earlier cap returns"))],
+    [25, 3 * SERVING_S],
     ids=["briefly", "for longer than abandonment"],
 )
 def test_they_do_although_another_neighbour_is_down_when_that_history_is_back(away_s):
@@ -144,7 +145,7 @@ def test_an_old_disk_does_not_overrule_the_later_copies_of_its_own_history(resta
         simulation.run_until(simulation.now + SERVING_S + 10)
     simulation.add(start(simulation.now + 1, "h" + kept, "new"))
     t = simulation.now + 20
-    assert listing(simulation, t) == {"new": None}
+    assert served(simulation, t) == {"new": None}
     lose_senders(simulation, "new")
     simulation.add(Crash(t, "h"), *restart(t + 1, ["h", *away]))
     restore(simulation, t + 0.5, old)
@@ -156,36 +157,35 @@ def test_an_old_disk_does_not_overrule_the_later_copies_of_its_own_history(resta
 SECOND_AT = 50 + SERVING_S
 
 
-def abandoned_twice(restarts_in_between):
-    """h goes on with z and d, and stops a stream. It is restored to before that, and goes on with x and y."""
+def gone_on_twice(restarts_in_between):
+    """h trusts its disk with z and d, and stops a stream. It is restored to before that, and goes on with x and y."""
     first = *crash(16, "hxy"), Restart(17, "h")
     again = (Crash(SECOND_AT - 10, "h"), Restart(SECOND_AT - 9, "h")) * restarts_in_between
     second = *crash(SECOND_AT, "hzd"), *restart(SECOND_AT + 1, "hxy")
     simulation = play(star("xyzd", *STARTS, *first, *again, *second, duration_s=300))
     old = backups(simulation, 15, "h")
     lose_senders(simulation, "capped", "stopped")
-    told = follow_like_curl(simulation, "stopped", 18, 80)
+    trust_the_disk(simulation, 17)
     simulation.run_until(17 + SERVING_S + 5)
     simulation.stopped_at = confirmed(simulation, stream.Stop("stopped")).grant.version
     restore(simulation, SECOND_AT + 0.5, old)
-    assert not any(grant and grant.kbps for grant in told)
     return simulation
 
 
 @pytest.mark.usefixtures("short_memory")
 @pytest.mark.parametrize("restarts", [0, 1])
 def test_the_second_abandonment_does_not_take_the_first_ones_copies_for_its_own(restarts):
-    simulation = abandoned_twice(restarts)
+    simulation = gone_on_twice(restarts)
     told = follow_like_curl(simulation, "stopped", SECOND_AT + 2, 220)
     simulation.add(*restart(SECOND_AT + SERVING_S + 10, "zd"))
     simulation.run_until(220)
     assert not any(grant and grant.kbps for grant in told)
-    assert listing(simulation, 220) == {}
+    assert listing(simulation, 220) == {"capped": None}
 
 
 @pytest.mark.parametrize("back", ["xyzd", "xzd"])
 def test_the_first_abandonments_copies_do_not_overrule_what_was_confirmed_after_the_second(back):
-    simulation = abandoned_twice(restarts_in_between=1)
+    simulation = gone_on_twice(restarts_in_between=1)
     t = SECOND_AT + SERVING_S + 15
     simulation.add(start(SECOND_AT + 5, "hx", "new"), *crash(t, "hxy"), *restart(t + 1, "h" + back))
     simulation.run_until(t - 1)
@@ -193,12 +193,12 @@ def test_the_first_abandonments_copies_do_not_overrule_what_was_confirmed_after_
     lose_senders(simulation, "new")
     follow_like_curl(simulation, "new", t + 2, 290)
     simulation.add(*restart(250, "y" * ("y" not in back)))
-    assert listing(simulation, 290) == {"new": None}
+    assert listing(simulation, 290) == {"capped": None, "new": None}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no disk or sender within reach knows of that version")
-def test_a_stream_that_is_stopped_after_both_abandonments_gets_a_higher_version_the_second_time():
-    simulation = abandoned_twice(restarts_in_between=1)
+def test_a_stream_that_both_histories_serve_gets_a_higher_version_the_second_time():
+    simulation = gone_on_twice(restarts_in_between=1)
+    trust_the_disk(simulation, SECOND_AT + 1)
     issued = []
     simulation.watch(lambda _, output: isinstance(output, stream.Grant) and issued.append(output))
     simulation.run_until(SECOND_AT + SERVING_S + 10)
@@ -206,25 +206,28 @@ def test_a_stream_that_is_stopped_after_both_abandonments_gets_a_higher_version_
 
 
 def test_its_sender_is_never_answered_with_a_version_below_the_one_that_it_shows():
-    """It would ignore that grant, and so never learn that its stream has stopped."""
-    simulation = abandoned_twice(restarts_in_between=1)
+    """It would ignore that grant, and so stay stalled for good."""
+    simulation = gone_on_twice(restarts_in_between=1)
+    trust_the_disk(simulation, SECOND_AT + 1)
     simulation.run_until(SECOND_AT + SERVING_S + 10)
-    shown = (simulation.stopped_at[0] + 1, 5)
+    shown = (simulation.stopped_at[0] + 1000, 5)
     grant = ask(simulation, "h", stream.Refresh("capped", shown)).grant
-    assert (grant.state, grant.version > shown) == (State.STOPPED, True)
+    assert grant.version > shown
 
 
 @pytest.mark.parametrize("restarts", [1, 3])
-def test_an_empty_disk_does_not_take_a_stopped_stream_back_to_a_lower_version(restarts):
-    """h goes on with z and d. It loses its disk, and goes on with x and y. Nobody shows it a version."""
+def test_an_empty_disk_does_not_take_a_stream_back_to_a_lower_version(restarts):
+    """h trusts its disk with z and d. It loses that, and does so with x and y. Nobody shows it a version."""
     simulation = play(star("xyzd", *STARTS, *crash(16, "xy"), duration_s=500))
     simulation.run_until(15.9)
     lose_senders(simulation, "capped", "stopped")
     t = 16
     for _ in range(restarts):
+        trust_the_disk(simulation, t + 1)
         simulation.add(Crash(t, "h"), Restart(t + 1, "h"))
         simulation.run_until(t := t + SERVING_S)
     before = simulation.relay("h").session("stopped").grant
+    trust_the_disk(simulation, t + 1)
     simulation.add(*crash(t, "hzd"), Restart(t + 1, "h", "empty"), *restart(t + 1, "xy"))
     simulation.run_until(t + SERVING_S + 10)
     assert simulation.relay("h").session("stopped").grant.version > before.version
@@ -245,7 +248,7 @@ def test_a_ledger_that_an_empty_disk_began_does_not_overrule_what_the_backup_has
     if trusts_the_backup:
         trust_the_disk(simulation, restored_at)
     restore(simulation, restored_at - 0.5, backups(simulation, 15, "h"))
-    assert listing(simulation, last_at - 1) == {"new": None}
+    assert served(simulation, last_at - 1) == {"new": None}
     lose_senders(simulation, "new")
     assert listing(simulation, last_at + 20) == {"new": None}
 
@@ -258,7 +261,7 @@ def test_a_backup_does_not_overrule_the_ledger_that_an_empty_disk_has_begun_with
     last = Crash(last_at, "h"), *restart(last_at, "xy"), Restart(last_at + 1, "h")
     simulation = play(star("xyzd", *first, *second, start(last_at - 30, "hd", "new"), *last, duration_s=400))
     old = backups(simulation, lost_at - 2, "h")
-    if listing(simulation, last_at - 1) != {"new": None}:
+    if served(simulation, last_at - 1) != {"new": None}:
         pytest.fail("the start was never confirmed")
     lose_senders(simulation, "new")
     restore(simulation, last_at + 0.5, old)

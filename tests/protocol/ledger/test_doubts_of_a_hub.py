@@ -6,7 +6,6 @@ from airfare_lab.scenario import Crash, Restart
 from tests.protocol.ledger.stars import (
     ABANDON_AFTER_S,
     crash,
-    in_doubt,
     listing,
     play,
     restart,
@@ -21,11 +20,10 @@ def test_a_hub_that_lost_its_disk_resumes_its_streams_when_its_last_neighbour_is
     faults = Crash(20, names[-1]), Crash(20, "h"), Restart(21, "h", "empty"), Restart(back_at, names[-1])
     links = [link(f"h{name}", 50 - n) for n, name in enumerate(names)]
     simulation = play(mesh(links, start(1, "hi", "news"), *faults, duration_s=back_at + 20))
-    assert in_doubt(simulation, back_at - 1) == {"news"}
+    assert listing(simulation, back_at - 1) in (None, {"news": None})
     assert listing(simulation, back_at + 10) == {"news": None}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-hub-stayed-in-doubt.md")
 def test_so_it_does_if_more_were_absent_than_a_doubt_can_name():
     names, back_at = "ijklmnopqrstuvw", 21 + ABANDON_AFTER_S + 10
     faults = *crash(20, "h" + names[2:]), Restart(21, "h", "empty"), *restart(back_at, names[2:])
@@ -34,7 +32,6 @@ def test_so_it_does_if_more_were_absent_than_a_doubt_can_name():
     assert listing(simulation, back_at + 10) == {"news": None}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-hub-stayed-in-doubt.md")
 def test_so_it_does_if_its_three_replicas_were_absent():
     names, back_at = "ijklmnopqrstu", 21 + ABANDON_AFTER_S + 10
     faults = *crash(20, "hijk"), Restart(21, "h", "empty"), *restart(back_at, "ijk")

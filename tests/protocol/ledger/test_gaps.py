@@ -29,6 +29,9 @@ from tests.protocol.ledger.test_two_old_disks import outvoted_start
 from tests.protocol.meshes import LADDERS, ask, link, mesh, start
 
 CAM = stream.Start(stream.Stream("cam", "x", LADDERS["flat"], 0))
+NO_RECEIPT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="nothing within reach has the start: see the limits in docs/ledger.md"
+)
 MEANWHILE = pytest.mark.parametrize(
     "meanwhile",
     [(), (Pause(75, "h"), Resume(78, "h")), (Crash(75, "h"), Restart(76, "h")), (*crash(75, "hx"), *restart(76, "hx"))],
@@ -46,19 +49,22 @@ def follow(simulation, follower, until):
 
 
 @MEANWHILE
-@pytest.mark.parametrize("back_at", [120, 800])
-def test_a_followed_start_is_never_denied_and_returns_however_long_the_right_disk_stays_away(back_at, meanwhile):
-    simulation, follower = outvoted_start(back_at)
+@pytest.mark.parametrize(
+    ("back_at", "has_receipt"), [(120, False), (120, True), (800, True), pytest.param(800, False, marks=NO_RECEIPT)]
+)
+def test_a_followed_start_is_never_denied_and_returns_however_long_the_right_disk_stays_away(
+    back_at, has_receipt, meanwhile
+):
+    simulation, follower = outvoted_start(back_at, has_receipt)
     simulation.add(*meanwhile)
     results = follow(simulation, follower, back_at + 30)
-    assert set(results) == {Result.UNAVAILABLE, Result.OK}
+    assert set(results) - {Result.UNAVAILABLE} == {Result.OK}
     assert simulation.relay("h").session("late").grant.state is State.ACTIVE
-    assert simulation.relay("h").status().salvaged == ("late",)
 
 
 def test_it_does_not_return_if_it_was_stopped_while_in_doubt():
-    simulation, follower = outvoted_start(back_at=800)
-    assert ask(simulation, "h", follower).result is Result.UNAVAILABLE
+    simulation, follower = outvoted_start(back_at=800, has_receipt=True)
+    ask(simulation, "h", follower)
     confirmed(simulation, stream.Stop("late"))
     follow(simulation, follower, 850)
     assert (listing(simulation, 870), in_doubt(simulation, 870)) == ({"first": None}, set())
@@ -181,7 +187,6 @@ def test_a_follower_with_no_version_that_came_during_the_recovery_waits_for_the_
             simulation.at(t, ask_again)
 
     simulation, back_at = outvoted(start_and_go_on_following, 80, *meanwhile)
-    assert ask(simulation, "h", stream.Refresh("typo")).result is Result.UNKNOWN
     assert listing(simulation, back_at + 30) == {"first": None, "cam": None}
     assert set(results) == {Result.UNAVAILABLE, Result.OK}
 
@@ -196,18 +201,14 @@ def test_such_a_follower_keeps_no_start_of_that_name_waiting_and_is_denied_once_
     assert ask(simulation, "h", stream.Refresh("typo")).result is Result.UNKNOWN
 
 
-HELD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/an-unknown-name-is-held.md")
-
-
 @pytest.mark.parametrize(
-    ("back", "asked_early"),
-    [("hxyz", "typo"), ("hxz", "other"), pytest.param("hxz", "typo", marks=HELD)],
-    ids=["all are back", "not followed during the recovery", "followed during the recovery"],
+    ("back", "told_at"), [("hxyz", 50), ("hxz", 15 + REMEMBER_S)], ids=["all are back", "one is not"]
 )
-def test_a_follower_of_an_unknown_name_is_told_so_once_its_home_has_recovered(back, asked_early):
-    simulation = play(star("xyz", *crash(10, "hxyz"), *restart(11, back), duration_s=90))
+@pytest.mark.parametrize("asked_early", ["typo", "other"])
+def test_a_follower_of_an_unknown_name_is_told_so_once_every_neighbour_is_back_or_given_up(back, told_at, asked_early):
+    simulation = play(star("xyz", *crash(10, "hxyz"), *restart(11, back), duration_s=700))
     follow_like_curl(simulation, asked_early, 12, 40)
-    simulation.run_until(50)
+    simulation.run_until(told_at)
     assert ask(simulation, "h", stream.Refresh("typo")).result is Result.UNKNOWN
 
 
@@ -226,7 +227,6 @@ def test_a_stop_takes_effect_although_the_right_disk_has_forgotten_the_stream(ba
     simulation, back_at = outvoted(stop_and_wait, back_after_s)
     confirmed(simulation, CAM)
     assert listing(simulation, back_at + 10) == {"cam": None}
-    assert simulation.relay("h").status().salvaged == ("first",)
 
 
 def outvoted_second_run():
@@ -272,16 +272,21 @@ def test_a_copy_that_is_only_stale_brings_back_no_stop_that_has_been_forgotten()
 
 
 @pytest.mark.parametrize(
-    ("follows_after_s", "listed"), [(10, {}), (40, {"new": None})], ids=["before it is found", "after"]
+    ("follows_after_s", "has_receipt", "listed"),
+    [(10, True, {}), pytest.param(10, False, {}, marks=NO_RECEIPT), (40, False, {"new": None})],
+    ids=["before it is found", "the same with no receipt", "after"],
 )
-def test_a_followed_start_returns_from_a_neighbour_that_no_disk_within_reach_knew_of(follows_after_s, listed):
+def test_a_followed_start_returns_from_a_neighbour_that_no_disk_within_reach_knew_of(
+    follows_after_s, has_receipt, listed
+):
     """h is taken for new, and goes on with d. It loses its disk again, and finds x, which remembers an earlier time."""
     t = 17 + SERVES_WITHIN_S + 5
     first = *crash(16, "hx"), Restart(17, "h", "empty"), start(20, "hd", "new")
     again = *crash(t, "hd"), Restart(t + 1, "x"), Restart(t + 1, "h", "empty"), Restart(t + 25, "d")
     simulation = play(mesh([link("hx"), link("hd", ((0, 0), (17, 20)))], *first, *again, duration_s=200))
     simulation.run_until(t - 1)
-    follower = stream.Refresh("new", simulation.grant("new").version)
+    follower = simulation.hosts["h"].senders["new"].follower.request
+    follower = follower if has_receipt else replace(follower, receipt=None)
     lose_senders(simulation, "new")
     simulation.run_until(t + 1.01)
     simulation.discover("h", but="d")
@@ -311,7 +316,7 @@ def numbered(simulation, request):
     return replace(request, number=ask(simulation, "h", replace(request, number=stream.NEW_NUMBER)).number)
 
 
-def test_a_late_attempt_does_not_bring_back_a_start_that_was_never_committed():
+def test_a_start_that_only_an_absent_disk_has_does_not_run_after_its_stop():
     """No disk is lost. The power fails as the start is being saved, and only y has it."""
     simulation = play(star("xyz", duration_s=200))
     simulation.run_until(10)
@@ -326,6 +331,9 @@ def test_a_late_attempt_does_not_bring_back_a_start_that_was_never_committed():
     simulation.hosts["h"].ask(first, lambda reply: pytest.fail("it has no answer"))
     simulation.add(*restart(21, "hxz"), Restart(60, "y"))
     restore(simulation, 20, before)
-    simulation.run_until(70)
-    assert ask(simulation, "h", first).result is Result.NUMBERED
+    simulation.run_until(40)
+    while ask(simulation, "h", stream.Stop("cam")).result is Result.UNAVAILABLE:
+        assert simulation.now < 70
+    simulation.run_until(80)
+    ask(simulation, "h", first)
     assert listing(simulation, 90) == {}

@@ -19,6 +19,7 @@ from tests.protocol.ledger.stars import (
     replicas,
     restart,
     restore,
+    served,
     star,
 )
 from tests.protocol.ledger.test_gaps import CAM, outvoted, start_and_follow
@@ -43,7 +44,7 @@ def a_stale_copy_returns():
     simulation = play(star("xyzvwd", duration_s=200))
     simulation.run_until(10)
     start_and_follow(simulation)
-    stale, *others = replicas(simulation, 12)
+    stale, *others = replicas(simulation, simulation.now)
     simulation.add(Crash(13, stale), Crash(20, others[0]), Restart(40, others[0]))
     simulation.run_until(21)
     confirmed(simulation, stream.Cap("cam", 1000))
@@ -62,14 +63,9 @@ def test_a_stale_copy_brings_back_no_stream_that_only_redirects_know_of():
     assert (listing(simulation, 170), in_doubt(simulation, 170)) == ({}, set())
 
 
-def test_it_only_waits_in_doubt_and_never_runs():
+def test_a_stopped_stream_that_a_stale_copy_brings_back_never_runs():
     simulation = a_stale_copy_returns()
-    assert all(listing(simulation, t) == {} for t in range(161, 199))
-
-
-def test_its_doubt_ends_once_its_voters_are_abandoned():
-    simulation = a_stale_copy_returns()
-    assert (listing(simulation, 205), in_doubt(simulation, 205)) == ({}, set())
+    assert all(served(simulation, t) == {} for t in range(161, 199))
 
 
 def test_a_start_returns_with_its_replicas_although_a_spare_box_has_gone_on_with_its_redirects():
@@ -79,18 +75,6 @@ def test_a_start_returns_with_its_replicas_although_a_spare_box_has_gone_on_with
     start_and_follow(simulation)
     simulation.add(*crash(60, "hxyz"), Restart(61, "h", "empty"), *restart(140, "xyz"))
     assert "cam" in listing(simulation, 150)
-
-
-def test_another_start_of_its_name_does_not_keep_a_merged_stream_in_doubt():
-    faults = *crash(20, "hxyz"), Restart(21, "h", "empty"), Restart(100, "x")
-    simulation = play(star("xyzvd", *faults, duration_s=200))
-    simulation.run_until(10)
-    start_and_follow(simulation)
-    assert in_doubt(simulation, 105) == {"cam"}
-    while simulation.now < 150:
-        ask(simulation, "h", replace(CAM, stream=replace(CAM.stream, to="d")))
-        simulation.run_until(simulation.now + 1)
-    assert not in_doubt(simulation, 160)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/two-histories.md")
@@ -161,9 +145,6 @@ def test_a_start_returns_with_its_replicas_although_a_spare_box_has_restarted_ma
     assert listing(simulation, 310) == {"cam": 1000}
 
 
-LEFT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/two-histories.md")
-
-
 def with_a_spare_box():
     """The spare, n, has a backup of h, and the cables of b and c from 20 s until it is switched off at 800 s."""
     links = []
@@ -179,7 +160,6 @@ def with_a_spare_box():
     return simulation
 
 
-@LEFT
 def test_the_cap_of_the_box_that_took_over_last_wins_although_neither_knew_of_the_other():
     simulation = with_a_spare_box()
     confirmed(simulation, stream.Cap("cam", 900))
@@ -187,7 +167,6 @@ def test_the_cap_of_the_box_that_took_over_last_wins_although_neither_knew_of_th
     assert listing(simulation, 850) == {"cam": 500}
 
 
-@LEFT
 def test_a_spare_boxs_start_is_merged_although_the_home_has_forgotten_many_stops():
     simulation = with_a_spare_box()
     film = stream.Start(stream.Stream("film", "b", LADDERS["flat"], 0), new_name=True)

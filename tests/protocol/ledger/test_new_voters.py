@@ -27,12 +27,16 @@ def test_a_home_with_a_dead_neighbour_recovers_although_it_is_killed_just_after_
     assert listing(simulation, killed_at + 0.5 + ROLLBACK_S + NOTICING_S) == {"s": None}
 
 
-def with_a_renamed_neighbour(off_s, *events):
+def with_a_renamed_neighbour(off_s, *events, keeps_its_disk=True):
     """The idle x comes back as n. Like a real radio, h's lists the old name for 40 s more."""
     old = link("hx", ((0, 40), (RENAMED_AT + 40, 0)), channel=2)
     new = link("hn", ((0, 0), (RENAMED_AT + off_s, 40)), channel=2)
     scenario = mesh([old, new, link("hy")], start(1, "hy"), Crash(RENAMED_AT, "x"), *events, duration_s=300)
-    return play(scenario, undiscovered="x")
+    simulation = play(scenario, undiscovered="x")
+    if keeps_its_disk:
+        simulation.add(Crash(RENAMED_AT, "n"), Restart(RENAMED_AT + off_s, "n"))
+        restore(simulation, RENAMED_AT + 0.5, {"n": backups(simulation, RENAMED_AT + 0.5, "x")["x"]})
+    return simulation
 
 
 @pytest.mark.parametrize("off_s", [1, 4, 30, 60])
@@ -55,3 +59,10 @@ def test_a_home_whose_neighbours_have_the_longest_names_changes_its_replicas_aft
         simulation.add(*crash(t, ["h", *names[:2]]), *restart(t + 1, ["h", names[0]]), Restart(t + 20, names[1]))
     simulation.add(Crash(400, names[0]), Crash(420, "h"), Restart(421, "h"))
     assert listing(simulation, 450) == {"s": None}
+
+
+@WAITS_FOR_A_QUORUM
+def test_a_home_with_two_neighbours_outlives_one_although_the_other_has_just_been_replaced_by_a_new_box():
+    simulation = with_a_renamed_neighbour(4, Crash(94, "y"), keeps_its_disk=False)
+    simulation.run_until(94 + ROLLBACK_S + NOTICING_S)
+    assert ask(simulation, "h", stream.Stop("s")).result is Result.OK

@@ -254,7 +254,7 @@ def test_a_retry_that_comes_after_the_home_has_gone_on_gets_the_stop_from_the_re
 def test_a_start_that_does_not_say_how_long_it_has_waited_is_taken_ten_minutes_after_the_restart():
     simulation, _ = stopped_on_an_absent_disk()
     new = stream.Start(stream.Stream("new", "d", LADDERS["news"], 100))
-    simulation.run_until(46 + REMEMBER_S - 5)
+    simulation.run_until(46 + REMEMBER_S - 15)
     assert ask(simulation, "h", new).result is Result.UNAVAILABLE
     simulation.run_until(46 + REMEMBER_S + 5)
     assert ask(simulation, "h", new).result is Result.OK
@@ -301,10 +301,10 @@ def test_one_disk_that_is_a_minute_old_does_not_undo_a_stop_and_a_cap():
 
 def test_one_empty_disk_does_not_believe_replaced_replicas_before_its_radio_has_found_the_others():
     """Only the home's disk is lost. Its radio knows no neighbour that is still switched off."""
-    events = *STARTS, *crash(9, "xyz"), *changes(30), *crash(45, "hvd")
+    events = *STARTS, *crash(9, "xy"), Cap(10, "capped", 2000), Crash(20, "z"), *changes(30), *crash(45, "hvd")
     back = Restart(46, "h", "empty"), *restart(46, "xyz"), *restart(56, "vd")
     simulation = play(star("xyzvd", *events, *back, duration_s=80), undiscovered="vd")
-    assert both_were_confirmed(simulation, 44)
+    assert listing(simulation, 44) == CHANGED
     lose_senders(simulation, "capped", "stopped")
     simulation.run_until(56)
     simulation.discover("h")
@@ -337,10 +337,10 @@ def test_a_disk_that_is_lost_twice_keeps_the_start_that_only_the_second_ledger_h
     first = *crash(1, "hx"), *restart(2, "hx", "empty"), Crash(founded, "h"), Restart(founded + 1, "h")
     second = *crash(again - 1, "hx"), Restart(again, "h", "empty"), start(again + 1, "hd", "new")
     third = Crash(served + 5, "h"), Restart(served + 6, "x"), Restart(served + 6, "h", "empty")
-    simulation = play(mesh(links, *first, *second, *third, duration_s=400))
+    simulation = play(mesh(links, *first, *second, *third, duration_s=900))
     simulation.run_until(served + 4)
     assert simulation.grant("new").state is State.ACTIVE
-    assert listing(simulation, served + 6 + LONG_AFTER_S + ABANDON_AFTER_S) == {"new": None}
+    assert listing(simulation, served + 16 + REMEMBER_S) == {"new": None}
 
 
 def test_a_disk_from_before_an_abandonment_does_not_overrule_every_replica():
@@ -364,7 +364,8 @@ def test_nor_does_it_when_its_own_replicas_have_been_away_all_the_while():
     simulation = play(star("xyzd", *lost, Crash(served + 30, "h"), *restart(served + 31, "hxy"), duration_s=400))
     simulation.run_until(15)
     first_disk = simulation.hosts["h"].disk.saved
-    assert listing(simulation, served + 29) == {"new": None}
+    simulation.run_until(served + 29)
+    assert simulation.grant("new").state is State.ACTIVE
     lose_senders(simulation, "new")
     simulation.run_until(served + 30.5)
     simulation.restore({"h": first_disk})
@@ -381,7 +382,8 @@ def test_a_home_never_issues_a_version_below_one_that_a_sender_has_shown_it():
     issued = []
     simulation.watch(lambda host, output: isinstance(output, Grant) and issued.append(output.version))
     simulation.run_until(served + 9 + SERVES_WITHIN_S + 20)
-    assert ask(simulation, "h", stream.Stop("s")).result is Result.OK
+    simulation.add(*restart(simulation.now, "zd"))
+    confirmed(simulation, stream.Stop("s"))
     assert issued == sorted(issued)
 
 

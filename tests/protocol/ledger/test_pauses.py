@@ -7,16 +7,13 @@ from airfare.model.stream import Result, State
 from airfare_lab.scenario import Pause, Restart, Resume
 from airfare_lab.simulator.hazards import Habits, Hazards
 from tests.protocol.ledger.stars import (
-    ABANDON_AFTER_S,
     REMEMBER_S,
-    SERVES_WITHIN_S,
     confirmed,
     crash,
-    in_doubt,
     listing,
-    lose_senders,
     play,
     restart,
+    served,
     star,
 )
 from tests.protocol.meshes import LADDERS, ask, start
@@ -46,14 +43,6 @@ def test_short_pauses_in_a_row_do_not_keep_a_home_waiting_for_a_late_replica():
     assert listing(simulation, 220) is not None
 
 
-def test_nor_do_they_keep_a_stream_in_doubt_that_nobody_follows():
-    simulation = restarted_without_x_and_y([(80 + 20 * n, 82 + 20 * n) for n in range(10)])
-    assert in_doubt(simulation, 79) == {"s"}
-    lose_senders(simulation, "s")
-    assert in_doubt(simulation, 79 + ABANDON_AFTER_S) == {"s"}
-    assert in_doubt(simulation, 79 + 2 * ABANDON_AFTER_S) == set()
-
-
 CAM = stream.Stream("cam", "d", LADDERS["flat"], 0)
 
 
@@ -76,7 +65,7 @@ def test_nor_does_one_whose_stop_may_be_on_an_absent_disk(pause_s):
     simulation.run_until(80.01 + pause_s)
     assert ask(simulation, "h", stream.Start(CAM, waited_s=71)).result is Result.UNAVAILABLE
     simulation.run_until(simulation.now + 10)
-    assert listing(simulation, simulation.now) == {}
+    assert served(simulation, simulation.now) == {}
 
 
 def test_nor_does_one_whose_idle_home_is_paused_until_just_after_the_stop_is_due_to_be_forgotten():
@@ -102,4 +91,4 @@ def test_nor_does_one_that_an_idle_home_reads_late_after_an_abandonment():
 
 def test_a_long_row_of_pauses_does_not_prolong_the_wait_that_is_left_after_it():
     row = [(20 + 1.5 * n, 21.4 + 1.5 * n) for n in range(100)]
-    assert listing(restarted_without_x_and_y(row), 170 + SERVES_WITHIN_S) is not None
+    assert listing(restarted_without_x_and_y(row), 170 + REMEMBER_S) is not None

@@ -1,7 +1,5 @@
 """A spare box's history is merged twice, into a home whose stream began under release 1.0.0 and so has no stamp."""
 
-import pytest
-
 from airfare.model import stream
 from airfare.model.stream import Result
 from airfare_lab.scenario import Crash, Pause, Restart, Resume
@@ -55,7 +53,6 @@ def test_a_forgotten_stop_holds_if_the_spare_had_the_stream():
     assert merged_twice(AFTER_THE_START, "cam") == {}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-start-of-1-0-0-has-no-date.md")
 def test_a_stream_that_the_spare_never_had_goes_on_although_the_home_has_restarted_between_the_merges():
     assert "cam" in merged_twice(BEFORE_THE_START, LIKE_CAM, Crash(200, "h"), Restart(201, "h"))
 

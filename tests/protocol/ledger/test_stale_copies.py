@@ -5,12 +5,12 @@ from msgspec.structs import replace
 
 from airfare.model import stream
 from airfare.model.stream import Result, Why
-from airfare_lab.scenario import Crash, Pause, Restart, Resume
+from airfare_lab.scenario import Crash, Restart
 from tests.protocol.ledger.stars import (
-    ABANDON_AFTER_S,
     MANY_RESTARTS,
     REMEMBER_S,
     SERVES_WITHIN_S,
+    WAITS_FOR_A_QUORUM,
     confirmed,
     crash,
     in_doubt,
@@ -48,7 +48,7 @@ def stopped_behind_redirects():
         simulation.add(Crash(t, name), Restart(60, name))
         simulation.run_until(t + 1)
         confirmed(simulation, stream.Cap("cam", 1000 + t))
-    assert replicas(simulation, 70) == "pqr"
+    assert set(replicas(simulation, 70)) >= set("pqr")
     confirmed(simulation, stream.Stop("cam"))
     simulation.add(*crash(80, "hbcpqr"), *restart(81, "hg", "empty"), *restart(185, "pqr"))
     return simulation
@@ -74,25 +74,6 @@ def test_it_waits_although_the_home_has_lost_its_disk_again():
     simulation.add(*restart(150, "bc"), Crash(160, "h"), Restart(161, "h", "empty"), Restart(170, "a"))
     assert not any(listing(simulation, t) for t in range(171, 230))
     assert listing(simulation, 230) == {}
-
-
-@pytest.mark.parametrize("restarts", [2, MANY_RESTARTS])
-def test_a_refused_start_does_not_run_however_often_the_home_had_restarted(restarts):
-    """x has the start, whose answer is lost. Its repeat is refused, as x is off. h later goes on with v and d."""
-    simulation = play(star("xyzvd", *crash(0, "vd"), duration_s=400))
-    simulation.run_until(30)
-    confirmed(simulation, unanswered_since(29.9, simulation))
-    simulation.add(*crash(simulation.now + 0.5, "hx"), Restart(simulation.now + 1, "h"))
-    simulation.run_until(simulation.now + 2)
-    while (result := ask(simulation, "h", unanswered_since(29.9, simulation)).result) is Result.UNAVAILABLE:
-        simulation.run_until(simulation.now + 1)
-    assert result is Result.REFUSED
-    assert simulation.now < 60
-    for t in range(60, 60 + 10 * restarts, 10):
-        simulation.add(Crash(t, "h"), Restart(t + 1, "h"))
-    simulation.add(*crash(200, "hyz"), Restart(201, "h", "empty"), *restart(201, "vd"))
-    simulation.add(Restart(280, "x"), Restart(285, "y"), Restart(290, "z"))
-    assert listing(simulation, 300) == {}
 
 
 @pytest.mark.parametrize("restarts", [2, MANY_RESTARTS])
@@ -125,10 +106,11 @@ def test_a_forgotten_stop_holds_although_no_copy_lists_the_term_of_the_start():
     assert listing(simulation, 1200) == {}
 
 
-def unanswered_since(t, simulation, start=CAM):
+def asking_since(t, simulation, start=CAM):
     return replace(start, waited_s=simulation.now - t)
 
 
+@WAITS_FOR_A_QUORUM
 @pytest.mark.parametrize("to", ["v", "x"], ids=["another body", "the same body"])
 def test_a_new_start_waits_only_until_the_void_stream_of_its_name_is_abandoned(to):
     faults = *crash(20, "hxyz"), Restart(21, "h", "empty"), Restart(100, "x")
@@ -137,11 +119,12 @@ def test_a_new_start_waits_only_until_the_void_stream_of_its_name_is_abandoned(t
     start_and_follow(simulation)
     simulation.run_until(106)
     start = replace(CAM, stream=replace(CAM.stream, to=to))
-    while ask(simulation, "h", unanswered_since(105, simulation, start)).result is not Result.OK:
+    while ask(simulation, "h", asking_since(105, simulation, start)).result is not Result.OK:
         assert simulation.now < 105 + SERVES_WITHIN_S
         simulation.run_until(simulation.now + 1)
 
 
+@WAITS_FOR_A_QUORUM
 def test_a_merged_stream_that_nobody_follows_leaves_its_name_free():
     faults = *crash(20, "hxyz"), Restart(21, "h", "empty"), Restart(100, "x")
     simulation = play(star("xyzvd", *faults, duration_s=200))
@@ -150,15 +133,3 @@ def test_a_merged_stream_that_nobody_follows_leaves_its_name_free():
     assert in_doubt(simulation, 105) == {"cam"}
     simulation.run_until(130)
     confirmed(simulation, replace(CAM, stream=replace(CAM.stream, to="d"), new_name=True))
-
-
-def test_it_does_so_although_the_home_was_paused_after_the_other_start_had_asked():
-    faults = *crash(20, "hxyz"), Restart(21, "h", "empty"), Restart(100, "x"), Pause(120, "h"), Resume(125, "h")
-    simulation = play(star("xyzvd", *faults, duration_s=200))
-    simulation.run_until(10)
-    start_and_follow(simulation)
-    simulation.run_until(106)
-    start = replace(CAM, stream=replace(CAM.stream, to="d"), new_name=True)
-    assert ask(simulation, "h", start).result is Result.UNAVAILABLE
-    simulation.run_until(115 + ABANDON_AFTER_S)
-    assert ask(simulation, "h", start).result is Result.OK

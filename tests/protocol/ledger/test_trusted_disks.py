@@ -3,7 +3,7 @@
 import pytest
 
 from airfare.model import stream
-from airfare.model.stream import State
+from airfare.model.stream import Why
 from airfare_lab.scenario import Crash, Restart
 from tests.protocol.ledger.stars import (
     STARTS,
@@ -60,10 +60,10 @@ def test_they_do_although_the_home_then_loses_its_disk():
 
 
 def test_a_follower_of_the_forgotten_history_is_answered_above_the_version_that_it_shows():
-    """It would ignore every lower grant, and so stay stalled for good."""
+    """It would ignore every lower grant, and so stay stalled for good. It has seen caps that the home lacks."""
     simulation, seen = trusted_after_a_leap()
     grant = ask(simulation, "h", stream.Refresh("capped", seen)).grant
-    assert (grant.state is not State.STOPPED, grant.version > seen) == (True, True)
+    assert (grant.cause.why, grant.version > seen) == (Why.LOST, True)
 
 
 def restored_to_before_the_trust():

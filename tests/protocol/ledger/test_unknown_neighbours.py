@@ -57,7 +57,7 @@ def restored_after_all_its_replicas_were_replaced():
 
 def test_the_stops_and_caps_that_a_backup_of_1_0_0_has_missed_take_effect_when_the_later_replicas_are_back():
     simulation, _ = restored_after_all_its_replicas_were_replaced()
-    assert listing(simulation, 120) == {"capped": 1000}
+    assert listing(simulation, 120) == {"capped": 1000, "cam": None}
 
 
 def test_a_start_that_it_has_missed_returns_when_it_is_repeated():
@@ -77,7 +77,7 @@ def test_a_cap_that_was_confirmed_since_the_restore_stays():
     simulation, _ = restored_after_all_its_replicas_were_replaced()
     simulation.run_until(80)
     confirmed(simulation, stream.Cap("capped", 2000))
-    assert listing(simulation, 120) == {"capped": 2000}
+    assert listing(simulation, 120) == {"capped": 2000, "cam": None}
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the disks within reach are those of any upgrade")

@@ -43,7 +43,6 @@ def test_it_waits_for_as_long_as_two_absent_replicas_may_have_its_stop(has_misse
     assert answer_at(simulation, 17 + REMEMBER_S + 15).result is Result.OK
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-retry-after-abandonment.md")
 @pytest.mark.parametrize("meanwhile", [(), (Pause(80, "h"), Resume(83, "h"))], ids=["running", "paused"])
 def test_it_is_taken_once_a_returning_replica_completes_the_quorum(meanwhile):
     simulation = gone_on_without_x_and_y(*meanwhile, Restart(90, "x"))

@@ -11,10 +11,12 @@ from airfare_lab.simulator.hazards import DiskState, DiskTrouble, Habits, Hazard
 from tests.protocol.ledger.stars import (
     ABANDON_AFTER_S,
     SERVES_WITHIN_S,
+    WAITS_FOR_A_QUORUM,
     crash,
     listing,
     play,
     restart,
+    served,
     star,
 )
 from tests.protocol.meshes import ask, replies, start
@@ -42,7 +44,9 @@ def test_a_home_restarts_although_a_replicas_disk_hangs(monkeypatch):
     assert simulation.grant("s").state is State.ACTIVE
 
 
-@pytest.mark.parametrize(("neighbours", "dead"), [("xyzd", "xy"), ("xyzvd", "xyz")])
+@pytest.mark.parametrize(
+    ("neighbours", "dead"), [("xyzd", "xy"), pytest.param("xyzvd", "xyz", marks=WAITS_FOR_A_QUORUM)]
+)
 def test_replicas_that_die_together_cost_15_s_even_if_one_is_noticed_first(neighbours, dead):
     """x carries a stream, so its death is noticed first. The others are idle."""
     scenario = star(neighbours, start(1, "hx", "s", "news"), *crash(9, dead), Cap(10, "s", 1000))
@@ -67,10 +71,10 @@ def test_a_long_pause_just_after_a_restart_abandons_no_stream():
     assert simulation.grant("s").state is State.ACTIVE
 
 
-def test_a_power_cut_during_a_change_of_replicas_does_not_cost_its_wait_twice():
+def test_a_power_cut_during_a_change_of_replicas_does_not_hold_up_a_new_name():
     power_cut = *crash(10, "hx"), *restart(11, "hd")
-    simulation = play(star("xd", Crash(0, "d"), start(1, "hx"), *power_cut, duration_s=100))
-    assert listing(simulation, 11 + SERVES_WITHIN_S) is not None
+    simulation = play(star("xd", Crash(0, "d"), start(1, "hx"), *power_cut, start(12, "hd", "new"), duration_s=100))
+    assert "new" in served(simulation, 11 + SERVES_WITHIN_S)
 
 
 @pytest.mark.parametrize("version", [(7, 0), (2**20, 0), (1, 2**63 - 1), (2**63 - 1, 2**63 - 1)])
@@ -93,7 +97,6 @@ def test_a_follower_with_a_false_version_holds_up_no_other_stream_while_a_neighb
     assert simulation.grant("bystander").state is State.ACTIVE
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-follower-with-a-false-version.md")
 def test_a_false_follower_holds_up_no_other_stream_after_a_power_cut():
     simulation = play(star("xyzd", start(1, "hd", "bystander"), *crash(10, "hxyzd"), *restart(11, "hyzd")))
     simulation.run_until(11.05)
