@@ -1,55 +1,44 @@
-"""A home that recovers the largest ledger that it may have."""
+"""A home that has as many streams as it may have."""
 
 import asyncio
 import re
 import shutil
-import time
-from contextlib import closing
 from pathlib import Path
 
 import pytest
 
-from airfare.daemon.store import Store
-from airfare.model.ladder import MAX_LAYERS
-from airfare.model.stream import State, Stream
-from airfare.protocol.constants import MAX_REMEMBERED, MAX_SESSIONS
-from airfare.protocol.wire import Saved, encode
+from airfare.client import Client
+from airfare.model.stream import MAX_STREAMS, Result, Stream, Why
 from tests.daemon.rooftops import chain, wait_for
 
 pytestmark = pytest.mark.realtime
+AT_ONCE = 200
 MEMORY_MAX_KB = 200 * 1024  # of packaging/airfare.service
-
-
-def largest_session(slot):
-    ladder = tuple((1 + 1000 * layer, 1 + 10 * layer**0.5) for layer in range(MAX_LAYERS))
-    return Saved(slot, Stream(f"{slot:064}", "c", ladder, slot), end=None if slot < MAX_SESSIONS else State.STOPPED)
-
-
-async def plant(folder, rows):
-    with closing(Store(folder)) as store:
-        store.load()
-        await store.write(rows)
 
 
 def peak_kb(rooftop):
     return int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{rooftop.process.pid}/status").read_text())[1])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/the-largest-ledger.md")
-def test_a_home_with_the_largest_ledger_stays_within_its_memory(tmp_path):
-    rows = {f"ledger/b/{slot}": encode(largest_session(slot)) for slot in range(MAX_REMEMBERED)}
-    with chain(tmp_path) as rooftops:
-        first, home, last = rooftops
-        wait_for(lambda: home.call("GET", "/v1/status")[1]["replicas"] == ["a", "c"])
-        assert home.start_stream("s")[0] == 200  # so both replicas have a copy
-        for rooftop in rooftops:
-            rooftop.stop()
-        for replica in first, last:
-            asyncio.run(plant(replica.folder / "disk", rows))
+def test_a_home_takes_10_000_streams_refuses_the_next_at_once_and_recovers_them_within_its_memory(tmp_path):
+    def stream(number):
+        return Stream(f"{number:064}", "b", ((1, 50.0), (2, 60.0)), number)
+
+    async def fill(url):
+        async def start_some(first):
+            for number in range(first, MAX_STREAMS, AT_ONCE):
+                assert (await client.start(stream(number), new_name=True)).result is Result.OK
+
+        async with Client(url, patience_s=300) as client:
+            await asyncio.gather(*map(start_some, range(AT_ONCE)))
+            return await client.start(stream(MAX_STREAMS), new_name=True)
+
+    with chain(tmp_path, "ab", top="abandon_after_s = 3600") as (home, _):
+        assert asyncio.run(fill(home.url)).cause.why is Why.TOO_MANY
+        assert peak_kb(home) < MEMORY_MAX_KB
+        home.stop()
         shutil.rmtree(home.folder / "disk")
-        for rooftop in rooftops:
-            rooftop.start()
-        for _ in range(300):
-            assert peak_kb(home) < MEMORY_MAX_KB
-            time.sleep(0.2)
-        assert len(home.live_streams()) == MAX_SESSIONS
+        home.start()
+        wait_for(lambda: home.call("GET", "/v1/streams")[0] == 200, seconds=120)
+        assert len(home.live_streams()) == MAX_STREAMS
+        assert peak_kb(home) < MEMORY_MAX_KB

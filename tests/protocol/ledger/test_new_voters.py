@@ -7,11 +7,15 @@ from airfare.model.stream import Result
 from airfare_lab.scenario import Crash, Restart
 from tests.protocol.ledger.stars import (
     NOTICING_S,
+    REMEMBER_S,
     ROLLBACK_S,
+    WAITS_FOR_A_QUORUM,
+    backups,
     crash,
     listing,
     play,
     restart,
+    restore,
 )
 from tests.protocol.meshes import ask, link, mesh, start
 
@@ -46,6 +50,7 @@ def test_a_home_with_two_neighbours_outlives_one_although_the_other_was_renamed(
     assert ask(simulation, "h", stream.Stop("s")).result is Result.OK
 
 
+@WAITS_FOR_A_QUORUM
 def test_a_home_with_an_empty_disk_does_not_wait_for_the_old_name_of_a_neighbour():
     simulation = with_a_renamed_neighbour(4, Crash(90, "h"), Restart(91, "h", "empty"))
     assert listing(simulation, 96) == {"s": None}
@@ -66,3 +71,8 @@ def test_a_home_with_two_neighbours_outlives_one_although_the_other_has_just_bee
     simulation = with_a_renamed_neighbour(4, Crash(94, "y"), keeps_its_disk=False)
     simulation.run_until(94 + ROLLBACK_S + NOTICING_S)
     assert ask(simulation, "h", stream.Stop("s")).result is Result.OK
+
+
+def test_a_home_with_an_empty_disk_waits_for_the_old_name_of_a_neighbour_for_ten_minutes_at_most():
+    simulation = with_a_renamed_neighbour(4, Crash(90, "h"), Restart(91, "h", "empty"))
+    assert listing(simulation, 96 + REMEMBER_S) == {"s": None}
