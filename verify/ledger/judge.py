@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 from airfare.model.stream import NEW_NUMBER, Cap, Start, Stop, Stream, Version, Why
 from airfare.protocol.ledger.book import CAPS, Answer, Mark, Receipt, Verdict
-from airfare.protocol.ledger.facts import Id, Row
+from airfare.protocol.ledger.facts import End, Id, Row
 from verify.ledger.machines import Machines
 
 UNDECIDED = (Verdict.WAIT, Verdict.SAVING)
@@ -57,6 +57,7 @@ class Judge(Machines):
         self.in_run: dict[tuple[int, Id], Version] = {}
         self.stopped_names: set[str] = set()
         self.refused: set[float] = set()  # the starts, by their values
+        self.asked_to_stop: set[str] = set()  # A stop that had no answer may yet end a stream of its name.
         self.may_end: set[Id] = set()
         self.begun: set[tuple[str, Id]] = set()
         self.missed_a_cap: set[Id] = set()
@@ -91,7 +92,7 @@ class Judge(Machines):
         verdict, row, number = self._put(box, request, fits)
         for each in home.rows_named(request.name):
             self.begun.add((request.name, each.id))
-            if request.kind == "stop":
+            if request.kind == "stop" or (each.end is End.STOPPED and request.name in self.asked_to_stop):
                 self.may_end.add(each.id)
             if request.version and request.version[1] // CAPS > each.caps:
                 self.missed_a_cap.add(each.id)
@@ -148,6 +149,7 @@ class Judge(Machines):
                 return home.cap(Cap(name, request.value, request.number), request.receipt)
             case "stop":
                 self.may_end |= {id for id, told in self.told.items() if told.name == name}
+                self.asked_to_stop.add(name)
                 return home.stop(Stop(name), request.receipt)
         return home.follow(name, request.version, request.receipt)
 
