@@ -8,14 +8,16 @@ import msgspec
 import pytest
 from hypothesis import example, given, settings
 from hypothesis import strategies as st
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from airfare.model.stream import Cap, Explain, Start, Stop, Stream
 from airfare.protocol.guarding.flow import Flow
+from airfare.protocol.ledger.facts import Panel
 from airfare.protocol.ports import Send
 from airfare.protocol.transport.datagram import Dropped, Header, Keyring, header_of
 from airfare.protocol.transport.message import Topic
-from airfare.protocol.wire import Filed, Forecast, Kind, Manifest, Route, encode, link_of, tag_of
+from airfare.protocol.wire import Filed, Forecast, Kind, Route, encode, link_of, tag_of
 from airfare_lab.scenario import Crash, Restart
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.host import KEYS
@@ -149,10 +151,15 @@ def test_a_route_that_names_nobody_does_not_end_the_home_at_its_next_start(monke
     Simulation(mesh(["am", "mb"], start(0, "ab"), start(5, "ab", "next"), duration_s=8)).finish()
 
 
-def test_a_replica_that_reports_a_huge_incarnation_does_not_end_the_home():
-    simulation = Simulation(mesh(["am"], start(0, "am"), Crash(5, "a"), Crash(5, "m"), duration_s=15))
+@pytest.mark.parametrize("epoch", [2**52 - 1, 2**53 - 1])
+def test_a_replica_that_reports_a_huge_epoch_does_not_end_the_home(epoch):
+    links = ["am", link("ax", channel=2), link("ay", channel=3)]
+    simulation = Simulation(mesh(links, start(0, "am"), Crash(5, "a"), Crash(5, "m"), duration_s=15))
     simulation.run_until(6)
-    simulation.hosts["m"].disk.saved["ledger/a/manifest"] = encode(Manifest(fence=2**52))
+    saved = simulation.hosts["m"].disk.saved
+    key = next(key for key in saved if key.startswith("copy/a/panel/"))
+    panel = msgpack.decode(saved[key], type=Panel)
+    saved[key] = encode(replace(panel, installed=replace(panel.installed, epoch=epoch)))
     simulation.add(Restart(7, "a"), Restart(7, "m"))
     simulation.finish()
     assert simulation.grant("s").kbps

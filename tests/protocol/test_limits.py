@@ -2,17 +2,13 @@
 
 from itertools import pairwise
 
-import pytest
 from msgspec.structs import replace
 
 from airfare.model import stream
 from airfare.model.ladder import MAX_LAYERS
 from airfare.model.stream import MAX_HOPS, MAX_NAME_BYTES, Result, State, Stream
 from airfare.protocol import wire
-from airfare.protocol.constants import MAX_AWAITED, MAX_REPEATERS
-from airfare.protocol.transport.datagram import ROOM
 from airfare.protocol.transport.feed import DELTA_ROOM
-from airfare.protocol.transport.packing import MULTICAST_BYTES
 from airfare.protocol.wire.packets import pack
 from airfare_lab.scenario import Control, Crash, Hearing, Restart, Start
 from airfare_lab.simulator import Simulation
@@ -94,24 +90,14 @@ def test_base_layers_that_load_a_group_to_exactly_the_limit_fit():
     assert [simulation.grant(each.stream).kbps for each in starts] == [500] * 19
 
 
-def test_the_largest_session_in_doubt_fits_in_a_datagram():
-    count, host = 2**32 - 1, PREFIX.partition("/")[0]
-    version = count, count
-    longest = Stream(long("s"), long("d"), LONGEST, 1.5e9, -(2**31), 1.5, match=WIDEST, asked_from=host)
-    doubt = wire.Doubt(count, count, version, version, version, (2**53 - 1,) * MAX_AWAITED)
-    notes = wire.SenderNotes(2**53, (2**53, 2**53), True, count, version, True, count)
-    saved = wire.Saved(count, longest, 999.5, State.STOPPED, stream.Cause(stream.Why.ABANDONED), doubt, notes)
-    assert len(wire.encode(saved)) + MULTICAST_BYTES <= ROOM
-
-
-def test_so_does_that_of_a_layered_stream_with_all_its_senders():
-    count, host = 2**32 - 1, f"{PREFIX.partition('/')[0]}%{'i' * 15}"
-    version = count, count
-    longest = Stream(long("s"), long("d"), LONGEST, 1.5e9, -(2**31), 1.5, port=65535, asked_from=host)
-    doubt = wire.Doubt(count, count, version, version, version, (2**53 - 1,) * MAX_AWAITED)
-    notes = wire.SenderNotes(2**53, (2**53, 2**53), True, count, version, True, count, (host,) * MAX_REPEATERS)
-    saved = wire.Saved(count, longest, 999.5, State.STOPPED, stream.Cause(stream.Why.ABANDONED), doubt, notes)
-    assert len(wire.encode(saved)) + MULTICAST_BYTES <= ROOM
+def test_the_largest_stream_is_saved_and_comes_back_from_a_neighbour():
+    """Its row is longer than a page of the ledger, which fills a datagram."""
+    host = PREFIX.partition("/")[0]
+    longest = Stream(long("s"), "b", LONGEST, 1.5e9, -(2**31), 1.5, match=WIDEST, asked_from=host)
+    simulation = Simulation(mesh([link("ab", 400)], Crash(10, "a"), Restart(11, "a", "empty")))
+    assert ask(simulation, "a", stream.Start(longest, asker=2**53), stream.Cap(longest.name, 999.5)).result is Result.OK
+    simulation.run_until(20)
+    assert [(each.stream, each.cap) for each in simulation.relay("a").sessions()] == [(longest, 999.5)]
 
 
 def test_the_largest_open_fits_in_a_datagram_with_its_match():

@@ -137,7 +137,7 @@ def test_orphans_do_not_keep_their_own_streams_out_of_a_relay_that_is_full(monke
 def test_a_start_whose_room_goes_to_a_seat_while_it_is_being_saved_is_not_squeezed_in():
     links = [link("ab", 4), link("bc", ((0, 10), (7.5, 0.55))), link("xb", channel=2), link("aw", channel=3)]
     events = start(0, "xc", "old"), Crash(3, "x"), Pause(5.9, "w"), start(6, "ab"), Resume(10.5, "w")
-    _, lines = kept_promises(mesh(links, *events, duration_s=25))
+    _, lines = kept_promises(mesh([*links, link("av", channel=4)], *events, Crash(5.9, "v"), duration_s=25))
     assert replies(lines)[-1].t > 13  # when the seat is no longer owed
 
 

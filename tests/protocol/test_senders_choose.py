@@ -34,7 +34,7 @@ def long_stream_among_short_ones():
 def test_a_sender_steps_down_when_its_path_costs_too_much_and_up_when_the_price_falls():
     simulation = Simulation(long_stream_among_short_ones())
     simulation.run_until(10)
-    head_end = simulation.relay("a")._roles.home._accounts["long"].session.head_end
+    head_end = simulation.relay("a")._roles.home.accounts.get("long").session.head_end
     while simulation.grant("long").kbps == 1000 and simulation.now < 50:
         wait(simulation, 0.01)
     assert simulation.grant("long").kbps == 500

@@ -1,0 +1,11 @@
+"""The stories that `make mutants` plays. It stops at the first wrong answer, and some mutants take thousands."""
+
+from collections.abc import Iterator
+from typing import Any
+
+from verify.explorer import Model
+from verify.ledger import Stories
+
+
+def cases(quick: bool) -> Iterator[Model[Any]]:
+    yield Stories(range(10_000))
