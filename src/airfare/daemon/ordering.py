@@ -27,7 +27,7 @@ from airfare.model.stream import NEW_NUMBER, Cap, Reply, Result, Start
 from airfare.radio.base import clock
 
 PROXY_HEADERS = "Via", "Forwarded", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto", "X-Real-IP"
-FIRST_BYTE = b"H"  # of `HTTP/1.1 200 OK`. Many clients would take an interim response for the answer
+PREFIX = "HTTP"  # of every answer. Many clients would take an interim response for the answer
 ACKNOWLEDGED_S = 5.0  # a sender across eight slow hops needs half of this
 FIRST_LOOK_S, LATEST_LOOK_S = 0.005, 0.1  # the pause between looks for the acknowledgement doubles
 LAST_ANSWER_S = 9.7  # for a request that has first waited for that
@@ -67,17 +67,23 @@ def _shows_a_proxy(request: web.Request) -> bool:
 
 
 async def _number_and_ask(shell: Shell, request: web.Request, change: Start | Cap) -> Reply:
-    came_at = clock()
-    reply = await shell.ask(replace(change, number=NEW_NUMBER))
-    if reply.result is not Result.NUMBERED or not await _is_still_there(request):
-        return reply
-    if isinstance(change, Start):
-        change = replace(change, waited_s=change.waited_s + clock() - came_at)
-    return await shell.ask(replace(change, number=reply.number))
+    """A number lapses if its first half changes, as when the home gets other replicas. The next needs a new sign."""
+    came_at, number = clock(), NEW_NUMBER
+    reply = await shell.ask(replace(change, number=number))
+    for letter in PREFIX:
+        has_been_used = number != NEW_NUMBER and reply.number is not None and reply.number[0] == number[0]
+        if reply.number is None or has_been_used or not await _is_still_there(request, letter):
+            break
+        number = reply.number
+        waited = {"waited_s": change.waited_s + clock() - came_at} if isinstance(change, Start) else {}
+        reply = await shell.ask(replace(change, number=number, **waited))
+    return reply
 
 
-async def _is_still_there(request: web.Request) -> bool:
-    _send_first_byte(request)
+async def _is_still_there(request: web.Request, letter: str) -> bool:
+    if not _is_open(request):
+        return False
+    _send_ahead(request, letter)
     loop, pause_s = asyncio.get_running_loop(), FIRST_LOOK_S
     give_up_at = loop.time() + ACKNOWLEDGED_S
     while _is_open(request) and not _has_acknowledged_all(request):
@@ -88,8 +94,8 @@ async def _is_still_there(request: web.Request) -> bool:
     return _is_open(request)
 
 
-def _send_first_byte(request: web.Request) -> None:
-    """Sends it ahead, and leaves it out of whichever response follows.
+def _send_ahead(request: web.Request, letter: str) -> None:
+    """Sends the answer's next letter, and leaves it out of whichever response follows.
 
     If none follows, the connection is reset. A client would take an orderly close for the end of a malformed answer.
     """
@@ -103,11 +109,11 @@ def _send_first_byte(request: web.Request) -> None:
     async def write_the_rest(status_line: str, headers: object) -> None:
         if request.transport:
             resets_on_close(False)
-        await write_headers(status_line[len(FIRST_BYTE) :], headers)
+        await write_headers(status_line[1:], headers)
 
     resets_on_close(True)
     writer.write_headers = write_the_rest
-    writer.transport.write(FIRST_BYTE)
+    writer.transport.write(letter.encode())
 
 
 def _is_open(request: web.Request) -> bool:
