@@ -25,7 +25,7 @@ def test_a_final_state_stays_final():
     assert (follower.apply(grant(3)), follower.lose(), follower.refresh()) == (None, None, None)
 
 
-def test_it_stalls_itself_once_under_its_last_version():
+def test_a_follower_stalls_itself_once_under_its_last_version():
     follower = following(3)
     stall = follower.lose()
     assert (stall.state, stall.version, stall.kbps) == (State.STALLED, (1, 3), 0)
@@ -58,7 +58,7 @@ def test_an_answer_from_before_a_second_silence_does_not_count():
     assert follower.refresh()
 
 
-def test_it_asks_again_after_unavailable_and_hears_of_its_end_meanwhile():
+def test_a_follower_asks_again_after_unavailable_and_hears_of_its_end_meanwhile():
     follower = following()
     follower.lose()
     follower.refresh()

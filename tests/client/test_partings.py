@@ -87,7 +87,7 @@ def test_a_closing_client_waits_for_a_home_that_is_too_busy_to_answer_any_of_its
     assert asyncio.run(run()) == 300
 
 
-def test_it_does_not_wait_that_long_for_a_home_that_is_down(monkeypatch):
+def test_a_closing_client_does_not_wait_long_for_a_home_that_is_down(monkeypatch):
     for name in "PARTING_S", "QUEUED_S":
         monkeypatch.setattr(f"airfare.client.partings.{name}", 0.05)
 
@@ -111,7 +111,7 @@ async def test_it_waits_for_a_single_stop_while_the_home_says_to_ask_again(monke
 
 
 @in_a_loop
-async def test_and_through_a_restart_of_that_home(monkeypatch):
+async def test_a_closing_client_waits_for_its_stops_through_a_restart_of_their_home(monkeypatch):
     class RestartingHome(Client):
         async def _try_to_stop(self, name, *_):
             await asyncio.sleep(next(waits_s))

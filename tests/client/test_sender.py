@@ -370,7 +370,7 @@ def test_a_rate_that_was_unread_when_its_reader_was_paused_is_not_handed_over():
     assert asyncio.run(run()) == [State.STALLED, State.STOPPED]
 
 
-def test_nor_is_it_the_grant_in_force_just_after_the_pause():
+def test_a_rate_from_before_a_pause_is_not_the_grant_in_force_after_it():
     async def run():
         script = [[grant(2, 1000), SILENCE], [grant(3, 2000), SILENCE]]
         async with scripted_home([ok(1)], script) as (client, _), Sender(client, "news") as sender:
@@ -386,7 +386,7 @@ def test_nor_is_it_the_grant_in_force_just_after_the_pause():
     assert asyncio.run(run()) == (State.STALLED, 0, 2000)
 
 
-def test_nor_is_it_handed_to_a_program_that_read_its_grant_while_it_blocked_its_loop():
+def test_a_rate_from_before_a_pause_is_not_handed_to_a_program_that_has_blocked_its_loop():
     async def run():
         async with scripted_home([ok(1)], [[grant(2, 1000), SILENCE]]) as (client, _), Sender(client, "news") as sender:
             await sender.start(NEWS)
@@ -400,7 +400,7 @@ def test_nor_is_it_handed_to_a_program_that_read_its_grant_while_it_blocked_its_
     assert asyncio.run(run()) == (0, 0)
 
 
-def test_nor_is_the_grant_that_came_with_a_cap_in_the_pause_applied():
+def test_a_grant_that_came_with_a_cap_during_a_pause_is_not_applied():
     async def cap(name, kbps):
         pause_this_process()
         return ok(3)
@@ -417,7 +417,7 @@ def test_nor_is_the_grant_that_came_with_a_cap_in_the_pause_applied():
     assert asyncio.run(run()) is State.STALLED
 
 
-def test_nor_is_the_first_grant_of_a_new_connection():
+def test_a_first_grant_that_came_on_a_new_connection_during_a_pause_is_not_applied():
     def while_paused():
         pause_this_process()
         yield from (grant(2, 1000), SILENCE)

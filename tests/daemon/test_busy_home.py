@@ -42,12 +42,7 @@ def test_the_orders_of_100_new_streams_are_taken_in_one_turn_of_the_loop():
     assert asyncio.run(run()) == 100
 
 
-WAITS_FOR_A_COMMIT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="see journal/bugs/followed-and-then-refused.md"
-)
-
-
-@pytest.mark.parametrize("shows_a_version", [True, pytest.param(False, marks=WAITS_FOR_A_COMMIT)])
+@pytest.mark.parametrize("shows_a_version", [True, False])
 def test_a_subscription_does_not_wait_behind_hundreds_of_starts(shows_a_version):
     simulation = Simulation(mesh(["ab"], start(0, "ab")))
     simulation.run_until(5)

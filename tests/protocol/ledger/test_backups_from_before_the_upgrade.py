@@ -39,7 +39,7 @@ def change(simulation, t):
 
 
 @pytest.mark.parametrize("away_s", [25, 2 * SERVES_WITHIN_S])
-def test_it_does_not_go_on_with_the_replica_that_has_not_been_written_since(away_s):
+def test_a_backup_of_1_0_0_does_not_go_on_with_a_replica_that_has_not_been_written_since(away_s):
     """y has stored nothing since the upgrade, and only x has the changes."""
     back = *restart(61, "hy"), Restart(61 + away_s, "x")
     simulation, old = upgraded("xy", *restart(11, "hxy"), *crash(20, "y"), *crash(60, "hx"), *back)
@@ -61,7 +61,7 @@ def test_the_replicas_from_before_the_upgrade_are_not_replaced_behind_the_backup
 
 
 @pytest.mark.parametrize("restarts", [(), (Crash(70, "h"), Restart(71, "h"))], ids=["at once", "after another restart"])
-def test_it_hears_all_three_replicas_since_that_release_may_have_dropped_two_of_them_unawares(restarts):
+def test_a_backup_of_1_0_0_waits_for_all_three_of_its_replicas(restarts):
     back = *restart(61, "hyz"), *restarts, Restart(90, "x")
     simulation, old = upgraded("xyz", *restart(11, "hxyz"), *crash(60, "hxyz"), *back)
     change(simulation, 40)

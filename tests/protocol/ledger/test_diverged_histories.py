@@ -121,7 +121,7 @@ def test_the_right_changes_win_over_those_of_a_replica_that_two_old_disks_had_ou
     [25, 3 * SERVING_S],
     ids=["briefly", "for longer than abandonment"],
 )
-def test_they_do_although_another_neighbour_is_down_when_that_history_is_back(away_s):
+def test_later_changes_win_although_a_neighbour_is_down_when_the_outvoted_replica_is_back(away_s):
     simulation = with_a_rival(Crash(110, "d"), Restart(111 + away_s, "d"))
     for name in "capped", "stopped", "cam":
         follow_like_curl(simulation, name, 112, 131 + away_s)

@@ -24,7 +24,7 @@ def test_a_hub_that_lost_its_disk_resumes_its_streams_when_its_last_neighbour_is
     assert listing(simulation, back_at + 10) == {"news": None}
 
 
-def test_so_it_does_if_more_were_absent_than_a_doubt_can_name():
+def test_a_hub_that_lost_its_disk_resumes_its_streams_when_thirteen_absent_neighbours_are_back():
     names, back_at = "ijklmnopqrstuvw", 21 + ABANDON_AFTER_S + 10
     faults = *crash(20, "h" + names[2:]), Restart(21, "h", "empty"), *restart(back_at, names[2:])
     links = [link(f"h{name}", 50 - n) for n, name in enumerate(names)]
@@ -32,7 +32,7 @@ def test_so_it_does_if_more_were_absent_than_a_doubt_can_name():
     assert listing(simulation, back_at + 10) == {"news": None}
 
 
-def test_so_it_does_if_its_three_replicas_were_absent():
+def test_a_hub_that_lost_its_disk_resumes_its_streams_when_three_absent_replicas_are_back():
     names, back_at = "ijklmnopqrstu", 21 + ABANDON_AFTER_S + 10
     faults = *crash(20, "hijk"), Restart(21, "h", "empty"), *restart(back_at, "ijk")
     links = [link(f"h{name}", 50 - n) for n, name in enumerate(names)]

@@ -62,7 +62,7 @@ def test_a_followed_start_is_never_denied_and_returns_however_long_the_right_dis
     assert simulation.relay("h").session("late").grant.state is State.ACTIVE
 
 
-def test_it_does_not_return_if_it_was_stopped_while_in_doubt():
+def test_an_outvoted_start_does_not_return_if_it_was_stopped_meanwhile():
     simulation, follower = outvoted_start(back_at=800, has_receipt=True)
     ask(simulation, "h", follower)
     confirmed(simulation, stream.Stop("late"))
@@ -70,7 +70,7 @@ def test_it_does_not_return_if_it_was_stopped_while_in_doubt():
     assert (listing(simulation, 870), in_doubt(simulation, 870)) == ({"first": None}, set())
 
 
-def test_it_does_return_if_that_stop_was_only_for_another_askers_stream():
+def test_an_outvoted_start_returns_despite_a_stop_for_another_askers_stream():
     simulation, follower = outvoted_start(back_at=120)
     for request in follower, stream.Stop("late", asker=7):
         assert ask(simulation, "h", request).result is Result.UNAVAILABLE
@@ -253,7 +253,7 @@ def test_a_start_returns_although_the_old_disks_have_the_stop_of_an_earlier_stre
 
 
 @pytest.mark.parametrize("follows_at", [681, 720, 760], ids=["before the stop", "before it is back", "after"])
-def test_it_does_not_if_that_name_has_been_stopped_again(follows_at):
+def test_an_outvoted_second_start_of_a_name_does_not_return_if_that_name_has_been_stopped_again(follows_at):
     simulation, follower = outvoted_second_run()
     simulation.at(700, lambda: simulation.hosts["h"].ask(stream.Stop("cam"), lambda _: None))
     simulation.add(Crash(710, "h"), Restart(711, "h"))

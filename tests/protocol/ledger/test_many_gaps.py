@@ -62,7 +62,7 @@ def test_a_start_returns_despite_harmless_power_cuts_before_and_after_the_old_di
 
 
 @CUTS
-def test_so_does_the_stop_of_a_start_that_was_retried(before, after):
+def test_the_stop_of_a_retried_start_returns_despite_harmless_power_cuts(before, after):
     simulation = outvoted(start_and_stop, before)
     confirmed(simulation, CAM)
     for _ in range(after):

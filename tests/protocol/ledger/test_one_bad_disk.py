@@ -358,7 +358,7 @@ def test_a_disk_from_before_an_abandonment_does_not_overrule_every_replica():
     assert listing(simulation, served + 41) == {"new": None}
 
 
-def test_nor_does_it_when_its_own_replicas_have_been_away_all_the_while():
+def test_a_first_disk_that_is_put_back_loses_no_start_although_its_replicas_have_been_away():
     served = 17 + SERVES_WITHIN_S
     lost = *crash(16, "hxy"), Restart(17, "h", "empty"), start(served + 5, "hd", "new")
     simulation = play(star("xyzd", *lost, Crash(served + 30, "h"), *restart(served + 31, "hxy"), duration_s=400))

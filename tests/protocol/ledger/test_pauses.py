@@ -58,7 +58,7 @@ def test_a_retry_that_waited_through_a_long_pause_does_not_undo_its_stop():
 
 
 @pytest.mark.parametrize("pause_s", [100, REMEMBER_S])
-def test_nor_does_one_whose_stop_may_be_on_an_absent_disk(pause_s):
+def test_a_retry_that_waited_through_a_pause_waits_for_the_absent_disk_that_may_have_its_stop(pause_s):
     """It was first sent at 10 s, and this attempt arrived at 81 s."""
     simulation = play(star("xyzd", start(1, "hd"), *crash(16, "hxy"), Restart(17, "h"), duration_s=900))
     simulation.add(Pause(80, "h"), Resume(80 + pause_s, "h"))
@@ -68,7 +68,7 @@ def test_nor_does_one_whose_stop_may_be_on_an_absent_disk(pause_s):
     assert served(simulation, simulation.now) == {}
 
 
-def test_nor_does_one_whose_idle_home_is_paused_until_just_after_the_stop_is_due_to_be_forgotten():
+def test_a_retry_does_not_undo_a_stop_that_fell_due_to_be_forgotten_during_a_pause():
     """The home had nothing else to wake for, so it is hardly late."""
     simulation = play(star("xd", Pause(60, "h"), duration_s=700))
     simulation.run_until(5)
@@ -81,7 +81,7 @@ def test_nor_does_one_whose_idle_home_is_paused_until_just_after_the_stop_is_due
     assert answer.grant and answer.grant.state is State.STOPPED
 
 
-def test_nor_does_one_that_an_idle_home_reads_late_after_an_abandonment():
+def test_a_retry_that_a_paused_home_reads_late_waits_for_replicas_that_its_radio_has_not_found():
     """The radio knows nothing of x and y, so the home has nobody to call. This attempt arrived at 151 s."""
     simulation = play(star("xyzd", *crash(16, "hxy"), Restart(17, "h"), duration_s=900), undiscovered="xy")
     simulation.add(Pause(150, "h"), Resume(250, "h"))

@@ -48,7 +48,7 @@ def test_a_stopped_stream_waits_although_the_home_has_been_paused_since_it_read_
 
 
 @pytest.mark.parametrize("restarts", [2, MANY_RESTARTS])
-def test_so_it_does_although_the_redirects_no_longer_list_the_term_of_its_start(restarts):
+def test_a_stopped_stream_on_a_stale_copy_does_not_run_however_often_the_home_had_restarted(restarts):
     simulation, t = gone_on_with_the_redirects(restarts)
     assert not listing(simulation, t + 100)
 

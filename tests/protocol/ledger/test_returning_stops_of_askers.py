@@ -40,5 +40,5 @@ def test_the_stop_of_one_asker_that_a_replica_brings_back_leaves_the_stream_of_a
     assert "news" in listing_after(SECOND, z_dies_at)
 
 
-def test_so_it_does_if_both_asked_for_the_same_stream():
+def test_the_returning_stop_of_one_asker_leaves_anothers_stream_with_the_same_body():
     assert "news" in listing_after(FIRST)

@@ -57,5 +57,5 @@ def test_a_stream_that_the_spare_never_had_goes_on_although_the_home_has_restart
     assert "cam" in merged_twice(BEFORE_THE_START, LIKE_CAM, Crash(200, "h"), Restart(201, "h"))
 
 
-def test_it_goes_on_although_the_home_has_paused_between_the_merges():
+def test_a_stream_that_the_spare_never_had_goes_on_although_the_home_has_paused_between_the_merges():
     assert "cam" in merged_twice(BEFORE_THE_START, LIKE_CAM, Pause(200, "h"), Resume(215, "h"))

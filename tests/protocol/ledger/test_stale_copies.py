@@ -69,7 +69,7 @@ def test_a_stopped_stream_waits_although_the_home_has_restarted_since_it_read_th
     assert listing(simulation, 200) == {}
 
 
-def test_it_waits_although_the_home_has_lost_its_disk_again():
+def test_a_stopped_stream_on_a_stale_copy_does_not_run_although_the_home_has_lost_its_disk_again():
     simulation = stopped_behind_redirects()
     simulation.add(*restart(150, "bc"), Crash(160, "h"), Restart(161, "h", "empty"), Restart(170, "a"))
     assert not any(listing(simulation, t) for t in range(171, 230))
@@ -77,7 +77,7 @@ def test_it_waits_although_the_home_has_lost_its_disk_again():
 
 
 @pytest.mark.parametrize("restarts", [2, MANY_RESTARTS])
-def test_nor_does_a_stream_whose_stop_has_been_forgotten(restarts):
+def test_a_stream_on_a_stale_copy_does_not_run_although_its_stop_has_been_forgotten(restarts):
     simulation = play(star("xyzvd", *crash(0, "vd"), Crash(35, "x"), duration_s=1100))
     simulation.run_until(30)
     confirmed(simulation, replace(CAM, stream=replace(CAM.stream, to="y")))

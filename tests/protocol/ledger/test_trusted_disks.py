@@ -50,7 +50,7 @@ def test_later_changes_stand_when_the_forgotten_replicas_return(meanwhile):
     assert listing(simulation, 140) == {"capped": 1000, "cam": None}
 
 
-def test_they_do_although_the_home_then_loses_its_disk():
+def test_changes_after_a_trusted_disk_stand_although_the_home_then_loses_that_disk():
     simulation, seen = trusted_after_a_leap()
     assert simulation.relay("h").session("capped").grant.version > seen
     confirmed(simulation, stream.Cap("capped", 1000))

@@ -73,7 +73,7 @@ def test_the_stop_and_the_cap_take_effect_when_the_right_disk_is_back(meanwhile)
 
 
 @pytest.mark.parametrize("back_at", [46, 60], ids=["as the home restarts", "later"])
-def test_they_do_although_the_home_has_restarted_meanwhile(back_at):
+def test_an_outvoted_stop_and_cap_return_although_the_home_has_restarted_meanwhile(back_at):
     assert listing(outvoted(Crash(45, "h"), Restart(46, "h"), back_at=back_at), 64) == CHANGED
 
 
@@ -99,7 +99,7 @@ def outvoted_across_restarts(restarts):
 
 
 @pytest.mark.parametrize("restarts", [1, 2])
-def test_they_do_although_the_old_disks_have_missed_restarts_too(restarts):
+def test_an_outvoted_stop_and_cap_return_although_the_old_disks_have_missed_restarts_too(restarts):
     assert listing(outvoted_across_restarts(restarts), 90) == CHANGED
 
 

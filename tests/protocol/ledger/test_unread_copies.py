@@ -37,26 +37,26 @@ def answer_at(simulation, t):
 
 
 @pytest.mark.parametrize("has_missed_a_stop", [False, True])
-def test_it_waits_for_as_long_as_two_absent_replicas_may_have_its_stop(has_missed_a_stop):
+def test_a_start_waits_for_as_long_as_two_absent_replicas_may_have_its_stop(has_missed_a_stop):
     simulation = gone_on_without_x_and_y(has_missed_a_stop=has_missed_a_stop)
     assert answer_at(simulation, 17 + REMEMBER_S - 15).result is Result.UNAVAILABLE
     assert answer_at(simulation, 17 + REMEMBER_S + 15).result is Result.OK
 
 
 @pytest.mark.parametrize("meanwhile", [(), (Pause(80, "h"), Resume(83, "h"))], ids=["running", "paused"])
-def test_it_is_taken_once_a_returning_replica_completes_the_quorum(meanwhile):
+def test_a_start_is_taken_once_a_returning_replica_completes_the_quorum(meanwhile):
     simulation = gone_on_without_x_and_y(*meanwhile, Restart(90, "x"))
     answer = answer_at(simulation, 110)
     assert answer.grant and answer.grant.state is State.ACTIVE
 
 
-def test_it_is_not_run_if_that_replica_has_its_stop():
+def test_a_start_is_refused_if_the_returning_replica_has_its_stop():
     simulation = gone_on_without_x_and_y(Restart(90, "x"), has_missed_a_stop=True)
     assert answer_at(simulation, 110).result is Result.REFUSED
 
 
 @pytest.mark.parametrize("old_back_at", [17, 90], ids=["at once", "after the abandonment"])
-def test_it_is_not_run_once_the_replica_with_its_stop_is_back_although_another_came_back_old(old_back_at):
+def test_a_start_is_refused_once_the_replica_with_its_stop_is_back_although_another_came_back_old(old_back_at):
     simulation = gone_on_without_x_and_y(Restart(old_back_at, "x"), Restart(130, "y"))
     old = backups(simulation, 15.3, "hx")
     ask(simulation, "h", stream.Stop("cam"))
