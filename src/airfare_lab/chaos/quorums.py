@@ -98,9 +98,9 @@ class Quorums:
 
 
 def _lineups(live: frozenset[str], dead: frozenset[str]) -> Iterator[frozenset[str]]:
-    """Yields the seats that a home may choose. The dead keep seats that are spare, while most seats are alive."""
+    """Yields the seats that a home may choose. A dead neighbour keeps its seat only as the third of three."""
     for best in combinations(sorted(live), min(len(live), SEATS)):
-        for kept in combinations(sorted(dead), min(len(dead), SEATS - len(best), len(best) - 1)):
+        for kept in combinations(sorted(dead), min(len(dead), len(best) == 2)):
             yield frozenset((*best, *kept))
 
 
