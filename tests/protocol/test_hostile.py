@@ -124,13 +124,13 @@ def about_deals(part):
 @pytest.mark.parametrize(
     "entry",
     [
-        [Kind.MANIFEST, 2**64 - 1],
+        [Kind.PROGRESS, 0, 2**64 - 1],
         [Kind.FLOW_SPEC, 1, 0, 0, ["a", "s", "b", None, 0, 0.0, [500, 100], [0]]],
         [Kind.FLOW_SPEC, 1, 0, 0, ["a", "s", "b", None, 0, math.nan, [500], []]],
         [Kind.HEARING, 1, "\N{GRINNING FACE}" * 64, []],
-        [Kind.SAVED, 0, Stream("s", "b", LADDERS["flat"], 0), None, "preempted", {"why": "full", "relay": "x" * 900}],
+        [Kind.PAGE, 2**20, 0, 0, True, b""],
     ],
-    ids=["an incarnation with no next", "falling rates", "no rank", "a wide name", "a long cause"],
+    ids=["a page with no next", "falling rates", "no rank", "a wide name", "a slot beyond the window"],
 )
 def test_an_entry_that_could_not_be_used_or_passed_on_is_malformed(entry):
     def sealed(*entries):

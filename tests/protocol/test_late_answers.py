@@ -64,7 +64,7 @@ def after_an_outage(seed):
     return replay(replace(trial, scenario=replace(trial.scenario, seed=seed)))
 
 
-@pytest.mark.parametrize("seed", expect_late([1, 2, 3], late={1, 2}))
+@pytest.mark.parametrize("seed", [1, 2, 3])
 def test_a_start_that_was_first_sent_in_an_outage_is_answered_in_time(seed):
     check_promises(after_an_outage(seed), most_s=25)
 

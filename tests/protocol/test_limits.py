@@ -95,6 +95,7 @@ def test_the_largest_stream_is_saved_and_comes_back_from_a_neighbour():
     host = PREFIX.partition("/")[0]
     longest = Stream(long("s"), "b", LONGEST, 1.5e9, -(2**31), 1.5, match=WIDEST, asked_from=host)
     simulation = Simulation(mesh([link("ab", 400)], Crash(10, "a"), Restart(11, "a", "empty")))
+    simulation.run_until(1)
     assert ask(simulation, "a", stream.Start(longest, asker=2**53), stream.Cap(longest.name, 999.5)).result is Result.OK
     simulation.run_until(20)
     assert [(each.stream, each.cap) for each in simulation.relay("a").sessions()] == [(longest, 999.5)]

@@ -65,7 +65,7 @@ def test_a_start_that_is_then_refused_evicts_nobody_in_a_fade_that_preempts_many
 
 def fades_as_a_far_start_is_admitted():
     """Both streams' home is five hops from the link that fades."""
-    for at in (12.2 + n / 10 for n in range(12)):
+    for at in (12.2 + n / 20 for n in range(24)):
         starts = start(0, "ag", "old"), start(10, "ag", "new", priority=5)
         scenario = mesh(path_that_fades("abcdefg", "fg", at, 0.8), *starts, duration_s=25)
         lines = Simulation(scenario).finish()
