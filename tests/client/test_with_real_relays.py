@@ -70,7 +70,6 @@ def test_a_sender_that_a_power_cut_has_restarted_too_gets_its_ok_again_once_the_
     assert home.call("GET", "/v1/streams/news")[1]["stream"]["asked_at"] == NEWS.asked_at
 
 
-@pytest.mark.xfail(strict=True, raises=Unreachable, reason="see journal/bugs/listed-and-then-refused.md")
 def test_an_acknowledged_start_survives_a_power_cut_that_restarts_the_sender_too(rooftops):
     """The program asks for the same `Stream` at every boot. The far relay is the last to come back."""
     home, _, far = rooftops

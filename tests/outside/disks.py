@@ -38,7 +38,7 @@ class Changes:
         self.backups: dict[str, Backup] = {}
         """Every relay's disk from before the changes."""
 
-    async def make(self, absent: str = "n") -> None:
+    async def make(self, absent: str = "n", apart_s: float = 0) -> None:
         """It returns at once after the last `ok`, with the absent relays still dead."""
         stage = self.stage
         self.stopped = stage.name("stopped", "h", "n", NEWS)
@@ -47,7 +47,12 @@ class Changes:
         self.running = [await stage.admit("capped", "h", "n", NEWS)]
         await asyncio.sleep(3)
         self.backups = {relay: await stage.saboteur.back_up(relay) for relay in stage.valley.relays}
-        self._absences = [await stage.saboteur.kill(relay) for relay in absent]
+        self._absences = []
+        for relay in absent:
+            self._absences.append(await stage.saboteur.kill(relay))
+            if apart_s and relay != absent[-1]:
+                await stage.cap(self.running[0], 2000 + len(self._absences))
+                await asyncio.sleep(apart_s)
         await stage.cap(self.running[0], 1000)
         self.running.append(await stage.admit("started", "h", "x", NEWS))
         await asyncio.sleep(14)
@@ -147,7 +152,7 @@ async def _lose_beside_the_undiscovered(stage: Stage, hidden: str) -> None:
     changes, mesh = Changes(stage), stage.mesh
     assert isinstance(mesh, Rooftops)
     await stage.saboteur.crash([*hidden], 4)  # so that the others are the replicas
-    made, _ = await asyncio.wait([stage.meanwhile(changes.make(absent="nop"))], timeout=60)
+    made, _ = await asyncio.wait([stage.meanwhile(changes.make(absent="nop", apart_s=5))], timeout=60)
     if not made:
         stage.in_time(60, REPLACES_A_REPLICA_S, "a cap, which was then given up with the rest of the run,")
         return
@@ -251,7 +256,7 @@ async def replicas_that_die_in_a_row(stage: Stage) -> None:
     await asyncio.sleep(5)
     what = "the cap, for which the dead wait 30 s at most,"
     for trial, gap_s in enumerate([0.3, 0.8, 1.3]):
-        first, *others = (await stage.clients.look("h", "status")).answer["replicas"]
+        first, *others = (await stage.clients.look("h", "status")).answer["replicas"][:3]
         standby, alive = sorted(set("vwxyz").difference([first, *others]))
         stream = await stage.admit(f"s{trial}", "h", alive, NEWS)
         await asyncio.sleep(2)
@@ -279,7 +284,7 @@ async def hung_disk_at_a_replica(stage: Stage) -> None:
         with stage.expecting([stream], "active"), stage.within(REPLACES_A_REPLICA_S, "the cap"):
             cap = stage.meanwhile(stage.cap(stream, 1000))
             await asyncio.wait([cap], timeout=30)
-        await asyncio.sleep(2)
+        await asyncio.sleep(7)  # A write counts as hung after 5 s.
         stage.observe(await health(stage, "x") == 503, "a relay whose disk hangs says that it is healthy")
         await stage.saboteur.crash(["h"], 1)
         await stage.expect_active([stream], after_s=REPLACES_A_REPLICA_S)

@@ -125,12 +125,14 @@ async def starts_whose_oks_are_lost(stage: Stage) -> None:
 
 @on(PATIENT)
 async def late_cap_with_no_number(stage: Stage) -> None:
-    """Its sender gave it up, but the reset was lost. It arrives after its own retry, and after the next cap."""
+    """Its sender gave it up, but a proxy kept it. It arrives after its own retry, and after the next cap."""
     stream = await stage.admit("s", "h", "n", NEWS)
     held = stage.clients.note(stream, "cap", {"kbps": 4000})
     await asyncio.sleep(1)
     held.ended = stage.now()
     await stage.clients.ask_patiently(stream, "cap", held.body, held.errand)
     await stage.cap(stream, 1000)
-    await web.fetch(stage.mesh.ports["h"], "PUT", "/v1/streams/s/cap", held.body)
+    await web.fetch(
+        stage.mesh.ports["h"], "PUT", "/v1/streams/s/cap", held.body, "Connection: close\r\n"
+    )  # as nginx does
     await asyncio.sleep(5)
