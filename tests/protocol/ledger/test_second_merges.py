@@ -13,7 +13,7 @@ from tests.protocol.ledger.stars import (
     restore,
 )
 from tests.protocol.ledger.two_boxes import Box
-from tests.protocol.meshes import LADDERS, ask, link, mesh, start
+from tests.protocol.meshes import LADDERS, ask, link, mesh
 
 BEFORE_THE_START, AFTER_THE_START = 8, 15
 FIRST_MERGE_AT, SECOND_MERGE_AT = 80, 220 + REMEMBER_S
@@ -31,7 +31,7 @@ def merged_twice(backup_at, stopped, *events):
         links.append(link(f"h{name}", ((0, 0), (back_at + 2, 20)), channel=channel))
         links.append(link(f"n{name}", ((0, 0), (22, 20), (back_at, 0)), channel=channel))
     upgrade = *crash(20, "habc"), *restart(23, "habc"), Crash(0, "n"), Restart(23, "n")
-    scenario = mesh(links, start(10, "ha", "cam", "flat"), *upgrade, *events, duration_s=2000)
+    scenario = mesh(links, *upgrade, *events, duration_s=2000)
     simulation = Simulation(scenario, make_relay=with_a_trusted_spare)
     restore(simulation, 21, disks_of_1_0_0(f"spare from {backup_at} s"))
     simulation.run_until(FIRST_MERGE_AT + 5)

@@ -12,6 +12,7 @@ from msgspec import msgpack
 from airfare.model.ladder import Kbps
 from airfare.model.stream import Count, Host, Name, Stream, Why
 from airfare.protocol.disk import Disk
+from airfare.protocol.encoding import Value
 from airfare.protocol.ledger.facts import (
     IMPORTED,
     STRANGER,
@@ -27,7 +28,6 @@ from airfare.protocol.ledger.facts import (
     Stamp,
     Use,
 )
-from airfare.protocol.wire import Value
 
 LEDGERS = "ledger"
 INTERIM = "interim"  # a home's copy of a neighbour's copy, from a recovery that had not finished

@@ -6,8 +6,8 @@ from collections.abc import Sequence
 
 from msgspec import DecodeError, msgpack
 
+from airfare.protocol.encoding import encode
 from airfare.protocol.ledger.book import Receipt
-from airfare.protocol.wire import encode
 
 MAC_BYTES = 16
 
