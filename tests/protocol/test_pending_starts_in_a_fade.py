@@ -72,7 +72,6 @@ def fades_as_a_far_start_is_admitted():
         yield at, lines, check(scenario, lines)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-pending-start-evicts-in-a-fade.md")
 def test_an_overload_ends_within_2_s_although_a_far_start_is_admitted_just_after_the_fade():
     assert not any(broken for _, _, broken in fades_as_a_far_start_is_admitted())
 
