@@ -124,6 +124,13 @@ def test_a_stop_reaches_a_start_that_waits_for_a_full_disk():
     assert live(simulation) == {"first": None}
 
 
+def test_a_stop_reaches_a_start_at_a_home_that_has_no_neighbour_yet():
+    simulation = running(links=[link("ab", ((0, 0), (7, 40))), "bc"])
+    send(simulation, Start(NEWS))
+    wait(simulation, 0.2)
+    assert (insist(simulation, Stop("s")).result, live(simulation)) == (Result.OK, {})
+
+
 def test_a_stop_reaches_a_start_that_waits_for_a_dead_replica():
     simulation = running(start(1, "ab", "first"), links=["ab", link("ac", channel=2), link("ad", channel=3)])
     simulation.add(Crash(5, "c"), Crash(5, "d"), Restart(12, "c"))
