@@ -70,7 +70,7 @@ async def spare_box_and_then_the_first_again(stage: Stage) -> None:
 
 @on(mesh(link("hn", channel=36), *STAR[1:], abandon_after_s=ABANDON_S))
 async def two_boxes_at_once(stage: Stage) -> None:
-    """A spare with the home's backup gets the cables of x and y, for longer than abandonment takes.
+    """A spare with an image of the home's disk gets the cables of x and y, for longer than abandonment takes.
 
     It has the quorum. Its stop and its cap must hold afterwards, and the stream that it abandoned must go on, because
     the sender has kept asking at the first box.

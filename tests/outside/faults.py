@@ -5,17 +5,16 @@ import math
 import random
 import signal
 import socket
-import sqlite3
 import subprocess
 import sys
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
-from contextlib import ExitStack, asynccontextmanager, closing, contextmanager, suppress
+from contextlib import ExitStack, asynccontextmanager, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
 from .clients import Clients
-from .mesh import Mesh
+from .mesh import Mesh, pass_for_an_image
 from .network import firewall
 from .record import Exchange, Fault, Harm
 from .valley import Pair, hops
@@ -177,9 +176,8 @@ class Saboteur:
             path.unlink()
         for name, content in backup.items():
             (self.mesh.disk(relay) / name).write_bytes(content)
-        if backup and self.restores_images:  # No program can restore a file's birth time, so its record goes instead.
-            with suppress(sqlite3.Error), closing(sqlite3.connect(self.mesh.disk(relay) / "airfare.db")) as db, db:
-                db.execute("DELETE FROM saved WHERE key = 'store/stamp'")
+        if backup and self.restores_images:
+            pass_for_an_image(self.mesh.disk(relay))
 
     async def lose_a_disk_before_late_neighbours(self, disk: str) -> None:
         """A home's disk is emptied, or put back to any age. One neighbour has been off, and the others boot late."""

@@ -7,9 +7,10 @@ import random
 import re
 import signal
 import socket
+import sqlite3
 import sys
 from collections.abc import AsyncIterator, Iterable
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager, closing, suppress
 from pathlib import Path
 
 from . import web
@@ -82,6 +83,12 @@ class Mesh:
     def tracebacks(self) -> list[str]:
         logs = {relay: (self.disk(relay) / "relay.log").read_text(errors="replace") for relay in self.ports}
         return [f"{relay}: {log[log.index('Traceback') :][:3000]}" for relay, log in logs.items() if "Traceback" in log]
+
+
+def pass_for_an_image(folder: Path) -> None:
+    """Keeps a store from noticing that it was copied. No program can set a birth time, so its record goes instead."""
+    with suppress(sqlite3.Error), closing(sqlite3.connect(folder / "airfare.db")) as db, db:
+        db.execute("DELETE FROM saved WHERE key = 'store/stamp'")
 
 
 async def listens(port: int) -> bool:

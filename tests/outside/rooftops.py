@@ -11,7 +11,7 @@ from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 from typing import Self
 
-from .mesh import Mesh, listens
+from .mesh import Mesh, listens, pass_for_an_image
 from .valley import Pair, Valley
 
 
@@ -71,6 +71,7 @@ class Rooftops(Mesh):
         folder.mkdir()
         for name, content in files.items():
             (folder / name).write_bytes(content)
+        pass_for_an_image(folder)
         config = self._config(relay, only=cables).replace(f"port = {self.ports[relay]}", f"port = {port}")
         (folder / "relay.toml").write_text(config)
         command = sys.executable, "-m", "airfare", "relay", "--config", folder / "relay.toml"
