@@ -423,6 +423,7 @@ async def start_listed_and_asked_again(stage: Stage) -> None:
 
 
 async def _admit_after_a_long_recovery(stage: Stage, to: str, back_at: float) -> Stream:
+    stage.clients.say_new = True
     stream = await stage.admit("new", "h", to, NEWS)
     took_s = stage.now() - back_at
     stage.in_time(took_s, SERVES_WITHIN_S, "the home's first start")
@@ -450,9 +451,9 @@ async def follower_of_a_lost_commit(stage: Stage) -> None:
 
 @on(mesh(*(link("h" + neighbour) for neighbour in "wxyz")), longest_s=660)
 async def follower_with_no_version(stage: Stage) -> None:
-    """Two of three replicas stay dead after a power cut. A follower that shows no version keeps its stream."""
+    """Two of four replicas stay dead after a power cut. A follower that shows no version keeps its stream."""
     await asyncio.sleep(5)
-    *dead, alive = (await stage.clients.look("h", "status")).answer["replicas"]
+    *dead, alive = (await stage.clients.look("h", "status")).answer["replicas"][:3]
     stream = await stage.admit("followed", "h", alive, NEWS)
     await asyncio.sleep(2)
     restart = asyncio.create_task(stage.saboteur.crash(sorted(set(stage.valley.relays).difference(dead)), 1))
