@@ -88,9 +88,10 @@ async def two_boxes_at_once(stage: Stage) -> None:
                 (capped, "cap", "PUT", "/cap", {"kbps": 1000}),
                 (stopped, "stop", "DELETE", "", None),
             ):
-                stage.clients.note(stream, verb, body)  # The first box cannot know of it yet, so it stays open.
+                exchange = stage.clients.note(stream, verb, body)
                 while (await web.fetch(port, method, f"/v1/streams/{stream.name}{path}", body))[0] != 200:
                     await asyncio.sleep(0.2)
+                exchange.ended = stage.now()  # Its `ok` is not recorded, since the first box cannot know of it yet.
             await asyncio.sleep(2 * ABANDON_S)
         await saboteur.crash([*"xy"], 0)
     await stage.expect_active([followed], after_s=RESUME_S + 5)
