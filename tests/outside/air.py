@@ -143,10 +143,7 @@ def seated(history: History) -> Iterator[Case]:
     The exception is a start that a crash of its home interrupted. Its repeat may get `ok`, and wait for free air.
     """
     for name, story in history.stories.items():
-        faults = history.faults(story.requests[0].sent, story.admitted) if story.requests else ()
-        if any(
-            f.harm == "crash" and story.stream.home in f.relays and f.began > story.requests[0].sent for f in faults
-        ):
+        if history.was_interrupted(story):
             continue
         until = story.admitted + RESUME_S
         if until < min(story.stopping, history.record.ended) and history.routes_known(story.admitted, until):
