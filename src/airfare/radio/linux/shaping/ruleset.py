@@ -61,7 +61,8 @@ def changes(table: str, old: Ruleset, new: Ruleset) -> Iterator[str]:
         if name not in old.sets:
             yield f"add {wanted.kind} {table} {name} {{ {wanted.declaration} }}"
             yield f"flush {wanted.kind} {table} {name}"
-        yield from _element_changes(f"{table} {name}", old.sets[name].elements if name in old.sets else {}, wanted)
+        if old.sets.get(name) is not wanted:
+            yield from _element_changes(f"{table} {name}", old.sets[name].elements if name in old.sets else {}, wanted)
     yield from (f"add rule {table} {name} {rule}" for name, chain in rewritten.items() for rule in chain.rules)
     yield from (f"delete {each.kind} {table} {name}" for name, each in old.sets.items() if name not in new.sets)
     yield from (f"delete chain {table} {name}" for name in gone)
