@@ -33,9 +33,9 @@ class Netlink:
         self._socket.settimeout(_PATIENCE_S)
         self._sequence = 0
 
-    def get(self, kind: int, question: bytes) -> bytes:
+    def get(self, kind: int, question: bytes, flags: int = 0) -> bytes:
         """Raises OSError with the kernel's reason."""
-        return next(self._ask(kind, _REQUEST, question))
+        return next(self._ask(kind, _REQUEST | flags, question))
 
     def dump(self, kind: int, question: bytes) -> list[bytes]:
         """A whole list. It asks again if the list changed while it was being read."""

@@ -1,0 +1,67 @@
+"""The enforcer works only on what has changed. After any history, that must give what working from nothing would."""
+
+from hypothesis import given
+from hypothesis import strategies as st
+from msgspec.structs import replace
+
+from airfare.model.stream import Borrowing, Grant, Match, State, Stream
+from airfare.protocol.ports import GroupCost, PathCosts
+from airfare.radio.linux.shaping.classes import Classes
+from airfare.radio.linux.shaping.lending import Loans
+from airfare.radio.linux.shaping.limits import Limits
+from airfare.radio.linux.shaping.rules import Classifying
+from airfare.radio.linux.shaping.ruleset import changes
+
+LADDER = ((500, 50.0), (1000, 60.0))
+STREAMS = (
+    Stream("news", "10.0.0.2", LADDER, 0, port=5000),
+    Stream("camera", "10.0.0.2", LADDER, 0, port=5000, asked_from="10.8.0.2", repeated_from=("10.8.0.3",)),
+    Stream("twin", "10.0.0.2", LADDER, 0, port=5000, asked_from="10.8.0.3"),
+    Stream("film", "10.0.0.2", LADDER, 0, match=Match(borrows=Borrowing.FIRST)),
+    Stream("household", "10.0.0.2", ((1, 1.0), *LADDER), 0, match=Match(borrows=Borrowing.FIRST)),
+    Stream("call", "fd00::2", LADDER, 0, match=Match("udp")),
+)
+GRANTS = (State.ACTIVE, 500), (State.ACTIVE, 1000), (State.STALLED, 0), (State.STOPPED, 0)
+HISTORIES = st.lists(st.tuples(st.sampled_from(STREAMS), st.sampled_from(GRANTS), st.booleans()), max_size=25)
+
+
+def tell(limits, stream, grant, has_costs):
+    limits.grant(stream, Grant(stream.name, (1, 1), *grant, ("here", "there")))
+    limits.path_costs(PathCosts(stream.name, (GroupCost(1, 1e-4, 0.5, 1),) * has_costs))
+    limits.note_entrances(dict.fromkeys(limits.senders(), "lan"))
+
+
+def without_numbers(plan):
+    return {flow: (replace(rule, number=0), plan.shapers[rule.number]) for flow, rule in plan.rules.items()}
+
+
+@given(HISTORIES)
+def test_plans_rules_and_classes_after_a_history_are_those_of_its_last_state(history):
+    limits, classifying, classes = Limits(), Classifying(inherits=False), Classes("mesh0")
+    for count, event in enumerate(history, 1):
+        tell(limits, *event)
+        plan, afresh, new_classes = limits.plan(), Limits(), Classes("mesh0")
+        for each in history[:count]:
+            tell(afresh, *each)
+        assert without_numbers(plan) == without_numbers(afresh.plan())
+        assert classifying.ruleset(["a"], plan.rules) == Classifying(inherits=False).ruleset(["a"], plan.rules)
+        for each in classes, new_classes:
+            list(each.change(None, plan.shapers, Loans()))
+        assert set(new_classes.asked()) <= set(classes.asked())
+
+
+def test_one_grant_among_a_thousand_changes_one_element_and_one_class():
+    limits, classifying, classes = Limits(), Classifying(inherits=False), Classes("mesh0")
+
+    def written():
+        plan = limits.plan()
+        return classifying.ruleset(["a"], plan.rules), list(classes.change(None, plan.shapers, Loans()))
+
+    streams = [Stream(str(port), "10.0.0.2", LADDER, 0, port=port) for port in range(1, 1001)]
+    for stream in streams:
+        tell(limits, stream, (State.ACTIVE, 500), False)
+    before, _ = written()
+    tell(limits, streams[7], (State.ACTIVE, 1000), False)
+    after, commands = written()
+    assert [line.split()[:2] for line in changes("t", before, after)][1:] == [["delete", "element"], ["add", "element"]]
+    assert len(commands) == 1
