@@ -25,3 +25,5 @@ And behind a relay that only observes, or runs 1.0.0, a mark counts only toward 
 `test_an_observing_neighbours_marks_count_toward_every_address_of_a_film` is expected to fail.
 
 **The tests.** `test_a_film_to_a_prefix_has_its_class_at_a_later_relay`, and with real relays and packets `test_a_film_never_shares_the_queue_of_upper_layers_at_a_later_relay[film-to-a-prefix]` and `test_a_film_to_a_second_ipv6_address_is_sent_in_its_class`.
+
+**Fixed in 2.0.** See [rules that do not change](../rules-that-do-not-change.md).

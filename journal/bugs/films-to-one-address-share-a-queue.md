@@ -10,3 +10,5 @@ With four addresses it gets 3,370. The origin books one stream for each househol
 **It is open.** No fix has been tried.
 
 **Expected to fail:** `test_two_films_to_one_address_have_a_class_each_at_a_later_relay` in `tests/radio/linux/test_classes.py`. It looks at the relay's rules, and sends no packets.
+
+**Fixed in 2.0.** See [rules that do not change](../rules-that-do-not-change.md).

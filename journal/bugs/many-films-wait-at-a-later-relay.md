@@ -9,3 +9,5 @@
 **It is open.** No fix has been tried. The queue could be sized for the film's sure rate and its share of what is left, but TCP must then still reach its base layer.
 
 **The test.** `test_the_queues_of_many_passing_films_hold_half_a_second_of_the_link_together` is expected to fail.
+
+**Fixed in 2.0.** See [rules that do not change](../rules-that-do-not-change.md).

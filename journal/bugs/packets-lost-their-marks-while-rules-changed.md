@@ -11,3 +11,5 @@
 **What is left.** In the same trial 11 packets of 638,047 still lost their mark, which is under half a microsecond of each change. They are probably those that are inside the old rules as the kernel commits. The small tables for the border and for demotion are still replaced whole.
 
 **The test.** `test_a_change_of_rules_keeps_the_table_and_its_hook` in `tests/radio/linux/test_enforcer.py`.
+
+**Fixed in 2.0.** See [rules that do not change](../rules-that-do-not-change.md).

@@ -25,3 +25,5 @@ and `test_a_neighbours_address_is_resolved_although_other_traffic_has_filled_its
 
 **A test that was replaced.** `tests/gate/test_evening.py` wants a late download to get 2,000 kbps once the gate is dead. By then the other streams' grants climb to 18,950 kbps, of a trunk that carries about 20,280 of TCP's payload.
 So it could pass only before they had climbed, or by overdriving the trunk, and with the fix that download got about 450. It now first caps the gate's four streams at 2,000 kbps. Its limit is unchanged, and they still borrow.
+
+**Since 2.0** apps keep their whole grants, and a dead gate loses its streams. See [a gate that fails open](../a-gate-that-fails-open.md).

@@ -9,7 +9,7 @@ from contextlib import contextmanager
 import pytest
 from playwright.sync_api import expect
 
-from tests.daemon.rooftops import AIRFARE, chain
+from tests.daemon.rooftops import AIRFARE, chain, wait_for
 
 pytestmark = pytest.mark.realtime
 
@@ -103,3 +103,18 @@ def pinch(page, factor):
         touches.send("Input.dispatchTouchEvent", {"type": kind, "touchPoints": fingers})
     page.wait_for_timeout(200)  # Fingers that leave while moving begin a fling, which can swallow the next tap.
     touches.send("Input.dispatchTouchEvent", {"type": "touchEnd", "touchPoints": []})
+
+
+def test_the_overview_says_who_is_unmanaged_and_then_that_the_gate_has_died(browser, rooftops, tmp_path):
+    named = [{"household": "10.64.5.0/24", "reason": "no_relay", "relay": "c"}]
+    report = {"unmanaged": {"no_relay": 1}, "named": named}
+    with opened(browser, rooftops[0].url, "--token-file", tmp_path / "read.token") as page:
+        details = page.locator("#details")
+
+        def is_shown():
+            assert rooftops[0].call("PUT", "/v1/gate", report, bearer(FULL_TOKEN))[0] == 200
+            return "runs no relay (10.64.5.0/24 beyond c)" in details.inner_text()
+
+        wait_for(is_shown)
+        expect(details).to_contain_text("its gate is not running", timeout=20_000)
+        expect(details).to_contain_text("1 gate to look at")
