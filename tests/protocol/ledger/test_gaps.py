@@ -49,9 +49,7 @@ def follow(simulation, follower, until):
 
 
 @MEANWHILE
-@pytest.mark.parametrize(
-    ("back_at", "has_receipt"), [(120, False), (120, True), (800, True), pytest.param(800, False, marks=NO_RECEIPT)]
-)
+@pytest.mark.parametrize(("back_at", "has_receipt"), [(120, False), (120, True), (800, True), (800, False)])
 def test_a_followed_start_is_never_denied_and_returns_however_long_the_right_disk_stays_away(
     back_at, has_receipt, meanwhile
 ):

@@ -32,7 +32,6 @@ def test_a_start_that_was_in_use_returns_however_long_the_right_disk_was_away():
     assert listing(simulation, back_at + 10) == {"first": None, "cam": None}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stop has been forgotten: see docs/ledger.md")
 def test_an_outvoted_start_does_not_return_if_its_retry_was_stopped_and_has_been_forgotten():
     simulation, back_at = outvoted(start_and_follow, 3 * REMEMBER_S)
     confirmed(simulation, CAM)
