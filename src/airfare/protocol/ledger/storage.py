@@ -9,8 +9,8 @@ from msgspec import DecodeError, msgpack
 from airfare.protocol.disk import Disk
 from airfare.protocol.encoding import Serial, Value
 from airfare.protocol.ledger import migration
-from airfare.protocol.ledger.book import Trace
 from airfare.protocol.ledger.facts import Copy, Fact, Row
+from airfare.protocol.ledger.streams import Trace
 
 FOLDER, TRACE = "copy/", "trace"
 
