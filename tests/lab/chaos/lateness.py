@@ -34,21 +34,6 @@ def check_promises(outcome, most_s=math.inf):
         raise TimeoutError(slow[0].what)
 
 
-def breaches_within(outcome, **most_s):
-    """Returns what a run has broken. Fails even a marked test if that is another promise, or is later than `most_s`.
-
-    A breach that lasts until the run ends gives no time. It is allowed only if its bound is None.
-    """
-    for promise, breaches in outcome.broken.items():
-        if promise not in most_s:
-            pytest.fail(outcome.describe())
-        for breach in breaches if most_s[promise] is not None else ():
-            seconds = re.search(r" for ([\d.]+) s", breach.what)
-            if not seconds or float(seconds[1]) > most_s[promise]:
-                pytest.fail(outcome.describe())
-    return outcome.broken
-
-
 def replay(trial):
     """Plays a whole run of chaos again. It is prolonged unless that was done before it was saved."""
     return chaos.replay(trial, prolong=trial.scenario.duration_s == trial.timetable.duration_s)
