@@ -5,9 +5,7 @@ import pytest
 from tests.protocol.meshes import kept_promises, link, mesh, start
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a link that wobbles is planned below its lowest capacity"
-)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/mends-of-the-deals.md")
 def test_a_layer_that_fits_at_the_bottom_of_a_wobble_is_granted():
     """It takes 94.9% of the link there."""
     capacities = tuple((t, 4.25 * (1.008 if t % 2 else 0.992)) for t in range(60))

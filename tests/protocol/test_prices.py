@@ -142,7 +142,7 @@ def test_a_saved_price_that_no_stream_comes_back_to_is_forgotten_on_the_disk_too
 
 
 @pytest.mark.xfail(strict=True, reason="see journal/bugs/saved-prices-never-expired.md")
-def test_so_it_is_although_a_neighbour_is_gone_for_good():
+def test_a_saved_price_is_forgotten_although_a_neighbour_is_gone_for_good():
     simulation = stopped_while_b_is_down(Crash(35, "c"))
     simulation.run_until(3700)
     assert simulation.relay("b").price_total == 0

@@ -1,6 +1,8 @@
 """A start that is refused changes nothing, so it does not keep a steady mesh from its optimum."""
 
 import math
+from functools import partial
+from itertools import product
 
 import pytest
 
@@ -16,15 +18,17 @@ LADDERS = {
 STREAMS = {"s0": "coarse", "s1": "coarse", "s2": "coarse", "s3": "fine"}
 STARTS = [start(1 + n, "ab", name, ladder) for n, (name, ladder) in enumerate(STREAMS.items())]
 BEST = 2 * math.log(70 / 50) + math.log(82 / 55)
+LOWERS_THE_UTILITY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/mends-of-the-deals.md")
 LONG_PATH = [link(ends, 50, channel=n + 2) for n, ends in enumerate(("bc", "cd", "de", "ef", "fg", "gh"))]
 
 
-def lowest_share_of_the_optimum(ends, links, first_at=40, gap_s=3, **more):
+def lowest_share_of_the_optimum(ends, links, first_at=40, gap_s=3, viewers=1, **more):
     """Four streams fill a-b, while a viewer keeps asking for 2 Mbps between these ends."""
     simulation = Simulation(mesh([link("ab", 10), *links], *STARTS, ladders=LADDERS, duration_s=80, **more))
-    home, too_large, results = ends[0], Start(Stream("x", ends[1], ((2000, 50.0),), 0.0)), set()
-    for t in range(first_at, 70, gap_s):
-        simulation.at(t, lambda: simulation.hosts[home].ask(too_large, lambda reply: results.add(reply.result)))
+    home, results = ends[0], set()
+    for t, n in product(range(first_at, 70, gap_s), range(viewers)):
+        too_large = Start(Stream("x" * (n + 1), ends[1], ((2000, 50.0),), 0.0))
+        simulation.at(t, partial(simulation.hosts[home].ask, too_large, lambda reply: results.add(reply.result)))
     utilities = []
     for tenth in range(400, 700):
         simulation.run_until(tenth / 10)
@@ -48,14 +52,25 @@ def test_a_viewer_who_is_refused_again_and_again_does_not_keep_the_others_from_t
 
 
 @pytest.mark.parametrize("gap_s", [3, 7])
-def test_nor_does_one_who_began_to_ask_before_the_mesh_was_steady(gap_s):
+def test_a_refused_viewer_who_began_to_ask_before_the_mesh_was_steady_does_not_lower_the_utility(gap_s):
     assert lowest_share_of_the_optimum("ac", [link("bc", 1, channel=2)], first_at=6, gap_s=gap_s) >= 0.95
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-refused-viewer-cost-the-optimum.md")
-def test_nor_does_one_whose_start_passes_an_idle_relay_beside_the_streams():
+@LOWERS_THE_UTILITY
+def test_a_refused_start_that_passes_an_idle_relay_beside_steady_streams_does_not_lower_their_utility():
     links = link("cd", 10), link("de", 1, channel=2)
     assert lowest_share_of_the_optimum("ce", links, hears=(Hearing("a", "c", 1),)) >= 0.95
+
+
+@LOWERS_THE_UTILITY
+def test_a_refused_start_beside_streams_that_only_its_receiver_hears_does_not_lower_their_utility():
+    links = link("cd", 10), link("de", 1, channel=2)
+    assert lowest_share_of_the_optimum("ce", links, hears=(Hearing("a", "d", 1),)) >= 0.95
+
+
+@LOWERS_THE_UTILITY
+def test_a_crowd_of_twenty_refused_starts_does_not_lower_the_utility_of_steady_streams():
+    assert lowest_share_of_the_optimum("ac", [link("bc", 1, channel=2)], viewers=20) >= 0.95
 
 
 @pytest.mark.parametrize("control", [Control(150, 20), Control(180, 0)], ids=["slow", "slowest"])
