@@ -16,10 +16,9 @@ class Box(Relay):
     """The host n takes the name h when it restarts. Its neighbours' radios then find h behind either link."""
 
     setup = "lost disk"
-    is_copy = False
 
     def __init__(self, name, trust_disk, **options):
-        self.is_copy = is_copy = name == "n" and not trust_disk
+        is_copy = name == "n" and not trust_disk
         trust_disk |= is_copy and self.setup == "trusted"
         super().__init__("h" if is_copy else name, trust_disk=trust_disk, abandon_after_s=30, **options)
 
@@ -29,7 +28,7 @@ class Box(Relay):
         if self.name in "xyz" and "n" in survey.links:  # Only the other box is in their reach.
             links["h"] = survey.links["n"]
             hears |= {("h", links["h"].channel)}
-        super().survey(now, replace(survey, links=links, hears=hears, has_namesake=self.is_copy))
+        super().survey(now, replace(survey, links=links, hears=hears))
 
     def poll(self, now):
         outputs = super().poll(now)
@@ -138,17 +137,10 @@ def test_a_home_keeps_the_changes_of_a_replacement_that_has_been_through_power_c
 @pytest.mark.parametrize("off", ["", "b"], ids=["with both", "without one"])
 def test_a_home_keeps_the_start_of_a_replacement_that_has_its_disk_and_its_two_neighbours(off):
     """The home is out of range meanwhile. Without b, the replacement goes on after `abandon_after_s`."""
-
-    class OutOfRange(Box):
-        def survey(self, now, survey):
-            is_copy, self.is_copy = self.is_copy, False
-            super().survey(now, survey)
-            self.is_copy = is_copy
-
     links = link("ha", channel=1), link("hb", channel=2), link("na", channel=1, cost=9), link("nb", channel=2, cost=9)
     away = Pause(9, "h"), Restart(10, "n"), *(each for name in off for each in (Crash(9, name), Restart(162, name)))
     scenario = mesh(links, start(1, "ha"), Crash(0, "n"), *away, Crash(160, "n"), Resume(165, "h"), duration_s=200)
-    simulation = Simulation(scenario, make_relay=OutOfRange)
+    simulation = Simulation(scenario, make_relay=Box)
     restore(simulation, 9.5, {"n": backups(simulation, 9.5, "h")["h"]})
     simulation.run_until(90)
     fresh = stream.Start(stream.Stream("fresh", "a", LADDERS["flat"], 0), new_name=True)

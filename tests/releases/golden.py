@@ -20,8 +20,9 @@ from airfare.daemon.store import Store
 from airfare.model.status import SessionStatus
 from airfare.protocol.ports import Send
 from airfare.protocol.relay import Relay
+from airfare.protocol.schema import SCHEMA
 from airfare.protocol.transport.datagram import HAS_EPOCH
-from airfare.protocol.transport.message import FORMAT, Message
+from airfare.protocol.transport.message import FORMAT
 from airfare.radio.discovery import Discovery, Self
 from airfare_lab.scenario import Cap, Crash, Restart, Stop
 from airfare_lab.simulator import Simulation
@@ -47,7 +48,7 @@ def layout() -> dict:
             for inner in each if isinstance(each, tuple) else msgspec.structs.astuple(each):
                 visit(inner)
 
-    visit(inspect.type_info(Message))
+    visit(inspect.type_info(SCHEMA.type))
     return {"structs": structs, "enums": enums}
 
 
@@ -74,6 +75,10 @@ def contents(saved: dict[str, bytes]) -> dict:
     return {"prices": round(relay.price_total, 6), "ledgers": ledgers}
 
 
+def said_in(datagram: bytes) -> list:
+    return json.loads(msgspec.json.encode(message_in(datagram), enc_hook=int))
+
+
 def play() -> tuple[list[dict], dict[str, bytes]]:
     """A busy evening with a lost disk. Returns the longest datagram with each kind of part and entry, and a disk."""
     links = [link("ab", 9), link("bc", ((0, 9), (30, 1), (34, 9))), link("bd", 9), link("be", 9)]
@@ -93,7 +98,7 @@ def play() -> tuple[list[dict], dict[str, bytes]]:
     simulation.watch(sample)
     simulation.finish()
     datagrams = [
-        {"with": kind, "epoch": epoch, "hex": datagram.hex(), "says": msgspec.to_builtins(message_in(datagram))}
+        {"with": kind, "epoch": epoch, "hex": datagram.hex(), "says": said_in(datagram)}
         for kind, (datagram, epoch) in sorted(samples.items())
     ]
     return datagrams, simulation.hosts[HOME].disk.saved

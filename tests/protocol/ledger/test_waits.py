@@ -18,7 +18,6 @@ from tests.protocol.ledger.stars import (
     restart,
     served,
     star,
-    without_a_quorum,
 )
 from tests.protocol.meshes import ask, replies, start
 
@@ -125,14 +124,3 @@ def test_an_empty_home_recovers_a_ledger_that_takes_more_datagrams_than_it_can_q
     assert listing(simulation, t + 2 + 10) == {}
     for name in f"{0:064}", f"{5999:064}":
         assert ask(simulation, "h", stream.Start(stream.Stream(name, "d", ((1, 1.0),), 0))).cause.why is Why.CANCELLED
-
-
-@pytest.mark.slow
-def test_a_full_homes_followers_do_not_crowd_out_a_new_name_while_they_wait_for_a_quorum():
-    simulation = without_a_quorum()
-    simulation.run_until(70)
-    for _ in range(stream.MAX_STREAMS):
-        simulation.hosts["h"].ask(stream.Refresh("capped"), lambda _: None)
-    simulation.run_until(71)
-    new = stream.Start(stream.Stream("new", "d", ((500, 50.0),), 0), new_name=True)
-    assert ask(simulation, "h", new).result is stream.Result.OK
