@@ -28,6 +28,7 @@ Saved prices name links by those prefixes too, so the prices of an older store a
 
 **Long lists.** A relay listed at most 224 neighbours, and only about 130 long tags fit in a datagram. Two hubs that left each other out would have missed a conflict. Pages for each long entry, as deals have, would
 have been one more mechanism for each kind. So the transport now splits any long message into fragments, in about 40 lines, and a hub lists all 528 of its neighbours.
+Such a hub, with a link to each, sends 7.0 MB from its start until two streams have run for 13 s, where release 1.1.0 sent 1.6 MB. That includes its new lists of partners. The starts take as long.
 
 ## Two boxes under one name
 
