@@ -72,6 +72,13 @@ def test_sound_and_picture_stay_in_step_although_one_begins_later(tmp_path, late
     assert beep == pytest.approx(flash, abs=0.06)
 
 
+@pytest.mark.parametrize("from_s", [0.3, 1.5, 2.9])
+def test_a_clip_that_was_cut_between_key_frames_keeps_its_sound_in_step(tmp_path, from_s):
+    ffmpeg.run([*FLASH, *BEEP, *CODECS, str(tmp_path / "film.mp4")])
+    ffmpeg.run(["-ss", str(from_s), "-i", str(tmp_path / "film.mp4"), "-c", "copy", str(tmp_path / "clip.mp4")])
+    assert flash_and_beep(pack(tmp_path / "clip.mp4")) == pytest.approx((4 - from_s, 4 - from_s), abs=0.06)
+
+
 @pytest.mark.parametrize("name", ["film.mp4", "film.mkv", "film.flv", "film.mxf"])
 def test_a_half_copied_film_makes_no_title(tmp_path, name):
     video = tmp_path / name

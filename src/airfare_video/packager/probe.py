@@ -39,7 +39,7 @@ class Source:
     width: int  # as displayed: after any rotation, and in square pixels
     height: int
     duration_s: float  # from its first picture to the end of its picture or its sound
-    picture_s: Sequence[float]  # when each picture is shown, from the first key frame on
+    picture_s: Sequence[float]  # when each picture is shown, from the first that can be decoded
     sound: int | None  # the stream of its default sound
     sound_after_s: float  # from its first picture to its first sound
 
@@ -66,18 +66,13 @@ def probe(path: Path) -> Source:
         padded = f" If its recorder pads it, {MEND}." if about["format"]["format_name"] in UNSTEADY_FORMATS else ""
         raise VideoError(INCOMPLETE.format(path) + padded)
 
-    # The first frame that can be decoded. A recording may begin in the middle of a GOP.
-    first = "-select_streams", str(picture["index"]), "-read_intervals", "%+#600", "-skip_frame", "nokey"
-    frames = json.loads(_ffprobe(path, *first, "-of", "json", "-show_frames").stdout).get("frames")
-    if not frames:
-        raise VideoError(f"{path} has no picture that can be decoded")
-    start_s = float(frames[0].get("best_effort_timestamp_time", pictures[0].shown_s))
-    width, height = round(frames[0]["width"] * (_ratio(picture.get("sample_aspect_ratio")) or 1)), frames[0]["height"]
+    first, start_s = _first_frame(path, pictures)
+    width, height = round(first["width"] * (_ratio(picture.get("sample_aspect_ratio")) or 1)), first["height"]
     if any(abs(each.get("rotation", 0)) % 180 == 90 for each in picture.get("side_data_list", ())):
         width, height = height, width
     end_s = max(each.shown_s + each.duration_s for each in pictures + sound)
     shown_s = sorted(each.shown_s - start_s for each in pictures if each.shown_s >= start_s)
-    sound_index, sound_after_s = (sound[0].stream, sound[0].shown_s - start_s) if sound else (None, 0.0)
+    sound_index, sound_after_s = (sound[0].stream, _first_frame(path, sound)[1] - start_s) if sound else (None, 0.0)
     return Source(path, width, height, end_s - start_s, shown_s, sound_index, sound_after_s)
 
 
@@ -90,6 +85,15 @@ def packets(path: Path) -> tuple[list[Packet], str]:
             shown_s, decoded_s, duration_s = float(row[1] or row[2]), float(row[2] or row[1]), float(row[3] or 0)
             listed.append(Packet(int(row[0]), shown_s, decoded_s, duration_s, int(row[4]), int(row[5] or -1)))
     return listed, probed.stderr
+
+
+def _first_frame(path: Path, track: Sequence[Packet]) -> tuple[dict[str, Any], float]:
+    """The first that is decoded, and its time. A clip may begin within a GOP, or with packets that it skips."""
+    for count in 30, 3000:
+        reading = "-select_streams", str(track[0].stream), "-read_intervals", f"%+#{count}"
+        for frame in json.loads(_ffprobe(path, *reading, "-of", "json", "-show_frames").stdout).get("frames", ()):
+            return frame, float(frame.get("best_effort_timestamp_time", track[0].shown_s))
+    raise VideoError(f"{path} has a track that cannot be decoded")
 
 
 def _lacks_packets(container: dict[str, Any], picture: dict[str, Any], listed: Sequence[Packet]) -> bool:
