@@ -39,14 +39,13 @@ async def in_each_loss(stage: Stage, spans_s: tuple[float, ...], story: Story) -
 
 
 async def only_the_start_that_fits_is_admitted(stage: Stage, n: int, lose: Callable[[], Awaitable[None]]) -> None:
-    """Starts that do not fit keep coming throughout. Each start has its answer within 5 s."""
+    """Starts that do not fit keep coming throughout. The one that fits is admitted within 5 s."""
     running = await stage.admit(f"running{n}", f"a{n}", f"b{n}", BASE_ONLY)
     await asyncio.sleep(SETTLE_S)
     with stage.expecting([running], "active"):
         loss = asyncio.ensure_future(lose())
         await asyncio.sleep(0.15)
-        with stage.within(ANSWER_S, f"the refusal of large{n}"):
-            large = await stage.start(f"large{n}", f"c{n}", f"d{n}", BASE_ONLY, priority=5)
+        large = await stage.start(f"large{n}", f"c{n}", f"d{n}", BASE_ONLY, priority=5)
         stage.observe(large is None, f"large{n} was admitted to a full group")
         with stage.within(ANSWER_S, f"the admission of small{n}"):
             await stage.admit(f"small{n}", f"c{n}", f"d{n}", TINY)

@@ -1,6 +1,7 @@
 """A relay gains a partner while a rival reads its links at the old ones. Link aA hears b, and its partner B."""
 
 from airfare.protocol.linkstate.constants import PRESUMED_DEAD_S
+from airfare.protocol.linkstate.silence import Silence
 from tests.protocol.linkstate.bench import Bench
 
 
@@ -80,3 +81,19 @@ def test_a_list_from_an_old_disk_does_not_hide_a_new_partner():
     ours = bench.open("aA", 100)
     bench.wait(5)
     assert ours.absences.dark
+
+
+def test_one_neighbour_can_return_in_the_instant_in_which_another_is_covered():
+    """Covering the second hides its advertisement, which begins a review within the review."""
+    bench = Bench(["aA", "bB", "cC"], ["ab", "aB", "ac"])
+    bench.open("aA", 100)
+    bench.open("bB", 100)
+    bench.wait(1)
+    lose(bench, "ab")
+    neighbours = bench.linkstate("a").neighbours
+    silent, returned = (neighbours.adjacencies[neighbours._peers.by_name[name]] for name in "bc")
+    while silent.awaited:
+        if silent in neighbours.detours.silences:
+            neighbours.detours.silences.setdefault(returned, Silence(returned.peer.tag, bench.now))
+        bench.wait(0.01)
+    assert returned not in neighbours.detours.silences

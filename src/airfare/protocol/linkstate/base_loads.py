@@ -3,7 +3,7 @@
 A relay's *base load* on a channel is the sum of the base budgets of its links, in both directions. Every poll gives it,
 so even an idle neighbour has it before a start may count on a higher one. It is needed in two cases:
 
-- While a neighbour is silent, its streams may still be running.
+- A dark neighbour that had streams may still be sending, so upper layers keep out of its airtime.
 - A relay that has restarted has forgotten its seats, so it *owes* its old base load until their streams are back.
 
 The figures are saved, because a power cut restarts all the relays that knew them. A relay that has gone out of range
