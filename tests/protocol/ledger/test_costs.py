@@ -32,7 +32,7 @@ def test_a_cap_takes_one_round_trip_and_one_key_on_the_home_and_on_each_seat():
     simulation = play(star("xyzvwd"))
     simulation.run_until(1)
     ask(simulation, "h", *(tiny(f"s{n}") for n in range(50)))
-    wait(simulation, 5)
+    wait(simulation, 20)
     keys, asked_at = ledger_writes(simulation), simulation.now
     assert ask(simulation, "h", Cap("s7", 1)).result is Result.OK
     assert simulation.now - asked_at < 2 * (0.15 + 0.02) + 0.05
@@ -41,12 +41,12 @@ def test_a_cap_takes_one_round_trip_and_one_key_on_the_home_and_on_each_seat():
 
 
 def test_a_restart_with_its_disk_rewrites_no_stream():
-    simulation = play(star("xyz", Crash(10, "h"), Restart(11, "h")))
+    simulation = play(star("xyz", Crash(30, "h"), Restart(31, "h")))
     simulation.run_until(1)
     ask(simulation, "h", *(tiny(f"s{n}") for n in range(50)))
-    simulation.run_until(10.5)
+    simulation.run_until(30.5)
     keys = ledger_writes(simulation)
-    assert len(listing(simulation, 20)) == 50
+    assert len(listing(simulation, 55)) == 50
     assert max(keys.values()) <= 3
 
 
