@@ -52,7 +52,7 @@ The checker plays every story of ten small cases (about 346,000 states) and 40,0
 Two aims were missed.
 
 - **Size.** The ledger has about 2,150 lines, and the aim was 1,200. The rules that the checker runs are 1,130 of them, the exchange 270, and the migration 130. `sessions` went from 1,588 lines to 1,410, of which 710 drive paths.
-- **Syncs.** On `evening` with 120 relays, the mean relay syncs 16 times a minute, and the aim was 6. SYNCS of those are the ledger's. The rest are base loads (7.1), busy links (3.1), upstream neighbours (3.0) and prices (2.2).
+- **Syncs.** On `evening` with 120 relays, the mean relay syncs 16.5 times a minute (15.9 before), and the aim was 6. The ledger has a part in 1.7 of them, against 1.2 before. It also saves that a stream has been told of, and the home's uptime. Saving those within 15 s and not 1 s gained 0.15. The rest are base loads (7.1), busy links (3.1), upstream neighbours (3.0) and prices (2.2).
 
 ## The 33 known issues
 
