@@ -8,7 +8,7 @@ import pytest
 
 from airfare.gate.household import Household
 from airfare.gate.settings import Pool
-from airfare.gate.table import Counts, Table
+from airfare.gate.table import PAGE_MS, Counts, Table
 from airfare.model.marks import VOICE_MARK
 from airfare.radio.linux.shaping.programs import succeeds
 from airfare_lab.harness.namespace import Namespace
@@ -40,6 +40,23 @@ def play():
         yield run
 
 
+async def draw_for_longer_than_a_page(to=V4):
+    with socket.socket(socket.AF_INET6 if ":" in to else socket.AF_INET, socket.SOCK_DGRAM) as out:
+        out.sendto(bytes(1000), (to, PORT + 1))
+        await asyncio.sleep(1.2 * PAGE_MS / 1000)
+        out.sendto(bytes(1000), (to, PORT + 1))
+
+
+def test_a_household_that_fetches_one_page_is_not_counted(play):
+    async def story(bench, enforcer, table):
+        page = bench.traffic()
+        for _ in range(250):
+            page.send(0)
+        assert len(page.arrivals()) == 250 and not await table.read()
+
+    play(HOUSEHOLD.pool, story)
+
+
 @pytest.mark.parametrize(
     ("pool", "to", "first"),
     [
@@ -56,6 +73,7 @@ def test_a_household_is_counted_but_not_for_small_packets_or_an_apps_own_stream(
 
         enforcer.resume([session(500, to=to)])
         await comes_to_pass(app := bench.traffic(to), 1)
+        await draw_for_longer_than_a_page(to)
         before = await counted()
         app.send(0)
         with socket.socket(socket.AF_INET6 if ":" in to else socket.AF_INET, socket.SOCK_DGRAM) as out:
@@ -68,15 +86,17 @@ def test_a_household_is_counted_but_not_for_small_packets_or_an_apps_own_stream(
 
 def test_a_request_is_a_pause_unless_it_follows_straight_on_from_a_long_answer(play, monkeypatch):
     async def story(bench, enforcer, table):
+        await draw_for_longer_than_a_page()
+        before = (await table.read())[HOUSEHOLD].pauses
         with bench.here.entered():
             listener = socket.create_server(("", PORT))
         with listener:
             with bench.there.entered():
                 client = socket.create_connection(("10.0.0.1", PORT), timeout=10)
             with client, listener.accept()[0] as server:
-                assert await pauses_after(table, client, server, answer_bytes=[1000]) == 1
-                assert await pauses_after(table, client, server, answer_bytes=[100_000] * 5) == 2
-                assert await pauses_after(table, client, server, answer_bytes=[1000] * 5) == 6
+                assert await pauses_after(table, client, server, answer_bytes=[1000]) == before + 1
+                assert await pauses_after(table, client, server, answer_bytes=[100_000] * 5) == before + 2
+                assert await pauses_after(table, client, server, answer_bytes=[1000] * 5) == before + 6
 
     monkeypatch.setattr("airfare.gate.table.REST_MS", 60_000)  # so that a slow machine does not look like a rest
     play(HOUSEHOLD.pool, story)
@@ -115,7 +135,7 @@ def test_the_gates_rules_come_back_after_its_table_is_flushed(play):
 @pytest.mark.parametrize("uploads_to", [None, V4], ids=["downloads", "uploads"])
 def test_households_are_counted_on_a_kernel_that_lacks_nft_fib(play, tmp_path, monkeypatch, caplog, uploads_to):
     async def story(bench, enforcer, table):
-        bench.traffic().send(0)
+        await draw_for_longer_than_a_page()
         assert [counts.bytes > 0 for counts in (await table.read()).values()] == [True]
         assert "nft_fib_inet" in caplog.text
 
