@@ -22,6 +22,9 @@ Traffic with no grant now goes to 256 hashed lanes that have no ceiling.
 **Streams only for sustained use.** Any 32 kB used to start a stream, and starts and stops took the core. A household must now draw in 4 of 10 seconds. That also detects a full path for free, since
 a player's fetches lengthen as its path fills. With five starts a second, a home's memory of stops cannot fill, so the gate's counting of stops and of records was deleted.
 
+**Only lasting use is counted.** With 3,000 browsing households, listing them all every second took the gate 14 to 16% of a core. The kernel now counts a household only once it has drawn
+for over half a second, and the gate takes 1%. Their pages' p95 was 0.26 s before that and 0.14 s after, against 0.08 to 0.11 s with no gate, in noisy single runs.
+
 **A gate's streams have no guaranteed rate.** With one, an unmanaged household got what their grants left, which is 5% on a link that downloads have reserved. Worse, ten newcomers in that 5% would
 never draw enough to get a stream. Options that were worked through and not built:
 
