@@ -36,12 +36,10 @@ def test_a_home_takes_10_000_streams_refuses_the_next_at_once_and_recovers_them_
 
     with chain(tmp_path, "ab", top="abandon_after_s = 3600") as (home, _):
         assert asyncio.run(fill(home.url)).cause.why is Why.TOO_MANY
-        print("the peak is", peak_kb(home), "kB")
         assert peak_kb(home) < MEMORY_MAX_KB
         home.stop()
         shutil.rmtree(home.folder / "disk")
         home.start()
         wait_for(lambda: home.call("GET", "/v1/streams")[0] == 200, seconds=120)
         assert len(home.live_streams()) == MAX_STREAMS
-        print("the peak is", peak_kb(home), "kB")
         assert peak_kb(home) < MEMORY_MAX_KB

@@ -16,7 +16,8 @@ NEW_KIND = 99
 
 
 def with_a_new_field(value, fields=None):
-    return [value.__struct_config__.tag, *(fields or astuple(value)), "new"]
+    tag = value.__struct_config__.tag
+    return [*([] if tag is None else [tag]), *(fields or astuple(value)), "new"]
 
 
 def with_additions(part):
