@@ -40,6 +40,16 @@ What this does not show:
 - **A scenario that fails with no other seed still depends on its random draws.** Most are backlogs of short streams, which would not shrink. Their cues keep the faults in place, but not the queue.
 - **A scenario for an open bug had only one commit to keep it honest.** Runs 50001329 and 50005252 both shrank to a link that comes up just before a start's deadline.
 
+## What fresh runs then found
+
+About 750 fresh runs on the new ledger and the new rule for silent neighbours found three bugs. Each was shrunk, and has a scenario.
+
+| seeds | what happened | cause | scenario |
+| --- | --- | --- | --- |
+| 10019, 10101, 10206, 10287 | A home listed no streams although it had confirmed some. | It had restarted from a backup that was older than its first neighbour, and so waited for nobody. | `home-on-a-backup-from-before-its-first-neighbour-gives-no-empty-listing` |
+| 10308, 30015, 30048 | Streams stayed stalled for 40 s although every relay was up. | A view dropped the echoed list of partners from the feed that they share, so a restarted relay began no read. | `streams-through-a-hub-that-restarts-resume-in-time` |
+| 20225 | A start was squeezed into the seats of a home that had crashed just after its `ok`. | The next hop had not heard of the `ok`, and kept no seat on the broken link. The old wait beside any dead relay had hidden that. | `start-beside-a-home-that-crashes-just-after-two-oks-is-not-squeezed-into-their-seats` |
+
 ## What we did not do
 
 - **A random sequence for each pair of relays.** It would have changed every test that has jitter, while several parts of the protocol were being replaced. We did not measure it. Most scenarios now have no loss or jitter, so they do not need it.

@@ -18,7 +18,6 @@ SCENARIOS = Path(__file__).with_name("scenarios")
 LARGE_BYTES = 3000
 LONGEST_WAIT_S = {LATE: 45, "answer": 16, "stall": 26}
 """An open bug may not get worse than this, unless it is known to last until the end."""
-LONGER_WAITS_S = {"start-in-a-backlog-of-short-streams-on-a-ring-is-answered-in-time": {"answer": 27}}
 
 
 def cases(pattern):
@@ -48,8 +47,7 @@ def test_a_mended_bug_stays_mended(path):
 def test_an_open_bug_is_mended(path):
     found, known = play(path), path.parent.name.split("+")
     waits = ((name, re.search(r" for ([\d.]+) s", what)) for name, whats in found.items() for what in whats)
-    bounds = LONGEST_WAIT_S | LONGER_WAITS_S.get(path.stem, {})
-    is_worse = any(wait and float(wait[1]) > bounds.get(name, float("inf")) for name, wait in waits)
+    is_worse = any(wait and float(wait[1]) > LONGEST_WAIT_S.get(name, float("inf")) for name, wait in waits)
     if (is_worse and "recovery" not in known) or found.keys() - known:
         pytest.fail(f"more than the known bug: {found}")
     assert not found
