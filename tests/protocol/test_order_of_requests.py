@@ -603,3 +603,28 @@ def test_a_start_that_was_dropped_undecided_is_not_refused_after_a_pause_of_the_
 
 def end_as_busy(session):
     session.end(SessionPhase.REFUSED, BUSY.cause)
+
+
+@pytest.mark.parametrize("control", [Control(150, 20), Control(40, 30)], ids=["slow hops", "jitter"])
+@pytest.mark.parametrize("after_s", [n / 20 for n in range(2, 30)])
+def test_a_start_that_a_stop_overtakes_while_it_is_saved_is_either_refused_or_stays_known(after_s, control):
+    simulation = running(control=control)
+    answers = send(simulation, Start(NEWS))
+    wait(simulation, after_s)
+    assert ask(simulation, "a", Stop("s")).result in (Result.OK, Result.UNKNOWN)
+    wait(simulation, 10)
+    is_known = ask(simulation, "a", Refresh("s")).result is Result.OK
+    assert [reply.result for reply in answers] == [Result.OK if is_known else Result.REFUSED]
+
+
+@pytest.mark.parametrize("disk", ["kept", "empty"])
+def test_a_stream_that_is_stopped_as_its_home_recovers_is_in_every_listing(disk):
+    simulation = admitted()
+    for _ in range(2):
+        simulation.add(Crash(simulation.now, "a"), Restart(simulation.now + 0.1, "a", disk))
+        wait(simulation, 0.11)
+        send(simulation, Stop("s"))
+        for _ in range(500):
+            wait(simulation, 0.01)
+            assert simulation.relay("a").sessions() != []
+        assert simulation.relay("a").session("s").grant.state is State.STOPPED
