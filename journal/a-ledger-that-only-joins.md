@@ -43,16 +43,17 @@ The design was first checked as a model, which is in [experiments/ledger](experi
 - **A backup from a home's first moments** named no panel and said that there were no strangers, so the home listed nothing at once. Chaos found it in 2 of 142 runs, with one old disk. The checker had always begun after the first panel. A disk with no panel now needs a neighbour's report.
 - **Ten minutes with no neighbour at all** closed every panel. That time no longer counts.
 - **The stop of a pending start, with no panel to save it,** dropped the start, which began again, without end. The test with a lying neighbour found it.
+- **A start that outlived its panel** was asked again under its old number, and so waited for the dead seats. It now gets its new number at once. A test of the documented 5 s found it.
 - **A wrong guess:** needless refusals at a starved hub looked like the cost of the new handshake. Counting its datagrams by kind showed that they were inquiries of the link state.
 
 ## The results
 
-The checker plays every story of ten small cases (about 346,000 states) and 40,000 random ones, with no wrong answer within the bounds. It catches 28 of 28 planted mutants. It leaves out timers, pages and airtime, so `tests/protocol/ledger/stories.py` plays random stories on real relays.
+The checker plays every story of ten small cases (about 360,000 states) and 40,000 random ones, with no wrong answer within the bounds. It catches 28 of 28 planted mutants. It leaves out timers, pages and airtime, so `tests/protocol/ledger/stories.py` plays random stories on real relays.
 
 Two aims were missed.
 
 - **Size.** The ledger has about 2,150 lines, and the aim was 1,200. The rules that the checker runs are 1,130 of them, the exchange 270, and the migration 130. `sessions` went from 1,588 lines to 1,410, of which 710 drive paths.
-- **Syncs.** On `evening` with 120 relays, the mean relay syncs 16.5 times a minute (15.9 before), and the aim was 6. The ledger has a part in 1.7 of them, against 1.2 before. It also saves that a stream has been told of, and the home's uptime. Saving those within 15 s and not 1 s gained 0.15. The rest are base loads (7.1), busy links (3.1), upstream neighbours (3.0) and prices (2.2).
+- **Syncs.** On `evening` with 120 relays, the mean relay syncs 16.5 times a minute (15.9 before), and the aim was 6. The ledger has a part in 1.85 of them, against 1.2 before. It also saves that a stream has been told of, and the home's uptime. Saving those within 15 s and not 1 s gained only 0.15, and left forgotten streams on the disks, so it was undone. The rest are base loads (7.1), busy links (3.1), upstream neighbours (3.0) and prices (2.2).
 
 ## The 33 known issues
 

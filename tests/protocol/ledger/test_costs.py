@@ -4,7 +4,7 @@ from collections import Counter
 
 import pytest
 
-from airfare.model.stream import Cap, Refresh, Result, Start, State, Stop, Stream
+from airfare.model.stream import NEW_NUMBER, Cap, Refresh, Result, Start, State, Stop, Stream
 from airfare.protocol.ports import Write
 from airfare_lab.scenario import Control, Crash, Restart
 from airfare_lab.simulator import Simulation
@@ -104,3 +104,21 @@ def test_a_hub_with_528_neighbours_keeps_its_streams_on_five_and_recovers_them_f
     assert listing(simulation, 20) == {"s": None}
     sizes = Counter(sum(key.startswith("copy/h/") for key in simulation.hosts[name].disk.saved) for name in names)
     assert sum(count for size, count in sizes.items() if size > 2) == 5
+
+
+@pytest.mark.parametrize("number", [None, NEW_NUMBER], ids=["plain", "numbered"])
+def test_when_most_seats_have_died_a_start_with_a_new_name_is_answered_within_5_s(number):
+    links = [link(f"h{name}", ((0, 90), (10, 90 * (name == "x"))), channel=n + 1) for n, name in enumerate("xyzvw")]
+    simulation = Simulation(mesh(links, *crash(10, "yzvw")))
+    simulation.run_until(10.2)
+    while (reply := ask(simulation, "h", tiny("fresh", new_name=True, number=number))).number:
+        number = reply.number
+    assert (reply.result, simulation.now < 15.2) == (Result.OK, True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it waits for the seats: see docs/ledger.md")
+def test_a_start_that_is_saved_on_seats_which_have_just_died_unnoticed_is_answered_within_10_s():
+    links = [link(f"h{name}", 90, channel=n + 1) for n, name in enumerate("xyzvw")]
+    simulation = Simulation(mesh(links, *crash(10, "yzvw")))
+    simulation.run_until(10.2)
+    assert ask(simulation, "h", tiny("fresh", new_name=True)).result is Result.OK
