@@ -1,5 +1,7 @@
 # A clone stops the streams of an origin that is cut off
 
+This describes release 1.1. The first origin now takes such a stop for an outage, and asks for another stream.
+
 **Found by** a tester of [the fix for clones](cloned-origins-stop-each-others-streams.md). It is open.
 
 **How it showed.** Two machines had one id, name and address. The first one's tunnel to the relay was down for 8 s while the second one's origin started. The first one's viewer got 410 for 30 s.

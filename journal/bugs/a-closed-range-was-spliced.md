@@ -1,5 +1,7 @@
 # A resume with a closed range got the rest of another rendition
 
+This describes release 1.1. [The mechanism has since been replaced](../swapping-only-verified-segments.md), and its tests with it.
+
 **Found by** a tester of [an earlier fix](a-resume-is-spliced-across-titles.md).
 
 **How it showed.** A player asked an origin in front of a server for a rendition's file by its own name, and got another rendition's bytes. The origin restarted. The player asked for the rest with a range that has an end, and got a 206 from the file itself.

@@ -1,5 +1,7 @@
 # A film in two codecs stayed at its lowest rendition
 
+This describes release 1.1. [The mechanism has since been replaced](../swapping-only-verified-segments.md), and its tests with it.
+
 **Found by** a tester of the fix for [a film in two sets](a-film-in-two-sets-was-refused.md).
 
 **How it showed.** A DASH film had a set in H.264 and one in HEVC. On an idle mesh, mpv and ffmpeg showed all of it in the lowest H.264 rendition.

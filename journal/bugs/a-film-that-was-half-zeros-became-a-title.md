@@ -1,5 +1,7 @@
 # A film whose file was half zeros became half a title
 
+This describes release 1.1. [The mechanism has since been replaced](../swapping-only-verified-segments.md), and its tests with it.
+
 **Found by** a tester of `airfare ladder`.
 
 **How it showed.** Some copies give a file its full size first. With its second half still zeros, a film of 12 s became a title of 6 s, with success, from MP4, Matroska, WebM and AVI.

@@ -1,5 +1,7 @@
 # A live channel in two codecs changed its set
 
+This describes release 1.1. [The mechanism has since been replaced](../swapping-only-verified-segments.md), and its tests with it.
+
 **Found by** a tester of the fix for [a film in two codecs](a-film-in-two-codecs-stayed-at-its-lowest.md), which caused it.
 
 **How it showed.** The lowest renditions of an H.264 and an HEVC set had close rates, and the tester made a refresh change their order. VLC stopped for good, and ffmpeg decoded garbage.

@@ -1,5 +1,7 @@
 # A live manifest changed its number of tracks
 
+This describes release 1.1. [The mechanism has since been replaced](../swapping-only-verified-segments.md), and its tests with it.
+
 **Found by** a tester of the fixes to the origin.
 
 **How it showed.** One key frame of a live DASH channel's higher rendition came 0.2 s late. From then on ffmpeg decoded garbage: 648 of 1,007 frames. A short failure of the video's server did the same.

@@ -1,5 +1,7 @@
 # A resumed download could still be spliced
 
+This describes release 1.1. [The mechanism has since been replaced](../swapping-only-verified-segments.md), and its tests with it.
+
 **Found by** a tester of [the first fix](a-resumed-download-is-spliced.md).
 
 **How it showed.** Tests against [the first fix](a-resumed-download-is-spliced.md) each got a 206 with the rest of another rendition.

@@ -1,5 +1,7 @@
 # A second camera with no label was shown in place of the first
 
+This describes release 1.1. [The mechanism has since been replaced](../swapping-only-verified-segments.md), and its tests with it.
+
 **Found by** a tester of the fix for [a film in two sets](a-film-in-two-sets-was-refused.md).
 
 **How it showed.** A DASH title had a second camera in a set with no `Role` or `Viewpoint`. If that set had other sizes, a player that asked for the first camera got the second as a higher or lower rendition.

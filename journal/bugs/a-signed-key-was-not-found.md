@@ -1,5 +1,7 @@
 # A key whose URL is signed anew in each playlist got 404
 
+This describes release 1.1. [The mechanism has since been replaced](../swapping-only-verified-segments.md), and its tests with it.
+
 **Found by** a tester, with a server that writes `key.bin?expires=NOW+600`.
 
 **How it showed.** A player that asked for the key a second after the playlist got 404, for the very URL that the origin had handed out.

@@ -1,5 +1,7 @@
 # A film broke off when its manifest's signed URL expired
 
+This describes release 1.1. [The mechanism has since been replaced](../swapping-only-verified-segments.md), and its tests with it.
+
 **Found by** a tester of the clients, with ffmpeg and real relays.
 
 **How it showed.** A server signed its manifest's URL for 8 s, and left the segments open. ffmpeg got all 750 frames from the server, and 200 to 250 through the origin, and exited 0.

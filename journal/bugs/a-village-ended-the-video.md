@@ -1,5 +1,7 @@
 # A village's origin came up, and ended the video of those who were watching
 
+This describes release 1.1. [The mechanism has since been replaced](../swapping-only-verified-segments.md), and its tests with it.
+
 **Found by** a tester of the clients, with ffmpeg, GStreamer and real relays.
 
 **How it showed.** Three homes watched a channel from the town, and filled the path. The village's origin started, and all three players exited within seconds. On a wider path they played on, but GStreamer jumped back 8 to 10 s.

@@ -1,5 +1,7 @@
 # A home booked a title's old ladder after its bitrates had changed
 
+This describes release 1.1. A viewer now bids again whenever a rate has changed by a tenth.
+
 **Found by** a tester of the clients, with mpv and real relays.
 
 **How it showed.** A film was packed again at higher rates. A home that had opened it within ten minutes got a new stream with the old ladder, and the 30 s film took 46 s.

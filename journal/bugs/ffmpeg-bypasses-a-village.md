@@ -1,5 +1,7 @@
 # ffmpeg bypasses a village if it opens a channel's DASH manifest at the town
 
+This describes release 1.1. [The mechanism has since been replaced](../swapping-only-verified-segments.md), and its tests with it.
+
 **Found by** a tester of the origin, on real processes. It is open.
 
 **How it showed.** Six households with ffmpeg opened a channel's `.mpd` at the town. The town had six streams and the village none, so each viewer got 150 kbps. With the `.m3u8`, one stream gave each about 680 kbps.

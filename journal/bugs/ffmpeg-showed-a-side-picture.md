@@ -1,5 +1,7 @@
 # ffmpeg showed a side picture in place of the film
 
+This describes release 1.1. [The mechanism has since been replaced](../swapping-only-verified-segments.md), and its tests with it.
+
 **Found by** a tester of the fix for [a film in two codecs](a-film-in-two-codecs-stayed-at-its-lowest.md), which made it more likely.
 
 **How it showed.** With a labelled second picture of 180p, ffmpeg and mpv showed that and not the film. With a track for fast forward, they showed its 6 frames. Straight from the server they showed the film.

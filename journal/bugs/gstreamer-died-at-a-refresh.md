@@ -1,5 +1,7 @@
 # GStreamer died at a live manifest's refresh
 
+This describes release 1.1. [The mechanism has since been replaced](../swapping-only-verified-segments.md), and its tests with it.
+
 **Found by** a tester of the fix for [GStreamer being held to an old decision](gstreamer-was-held-to-an-old-decision.md), which caused it.
 
 **How it showed.** The video's server answered one 503 while GStreamer opened a live DASH channel. It played for 16 s, and then ended with "Could not update playlist".

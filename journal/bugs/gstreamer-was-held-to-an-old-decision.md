@@ -1,5 +1,7 @@
 # GStreamer was held to an earlier player's decision
 
+This describes release 1.1. [The mechanism has since been replaced](../swapping-only-verified-segments.md), and its tests with it.
+
 **Found by** a tester of the fix for [a live manifest that changed its tracks](a-live-manifest-changed-its-tracks.md).
 
 **How it showed.** One key frame of a live DASH event came late. GStreamer, having looked in while it was live, got 501 for its recording. Having once tried a channel during the odd cut, it showed nothing after the cut had passed.

@@ -1,5 +1,7 @@
 # ffmpeg, mpv and villages stayed at the lowest rendition of ordinary live channels
 
+This describes release 1.1. [The mechanism has since been replaced](../swapping-only-verified-segments.md), and its tests with it.
+
 **Found by** a tester of the fixes for [a live manifest's tracks](a-live-manifest-changed-its-tracks.md) and for [open GOPs](open-gops-were-garbled.md), which caused it.
 
 **How it showed.** On an idle mesh, ffmpeg and mpv got only the lowest rendition of a live DASH channel in WebM, in two codecs, or in HEVC as x265 makes it by default. In a village, every player of such an HEVC channel did.

@@ -1,5 +1,7 @@
 # A player cannot seek in a plain `.ts` recording
 
+This describes release 1.1. [The mechanism has since been replaced](../swapping-only-verified-segments.md), and its tests with it.
+
 **Found by** a tester of the fixes for the origin.
 
 **How it showed.** Through an origin in front of nginx, mpv took a recording of 120 s for one of 7 s, and failed to start it at 90 s. It could seek in the same file straight from nginx, and in the same film as MP4 through the origin.

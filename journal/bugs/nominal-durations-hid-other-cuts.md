@@ -1,5 +1,7 @@
 # In DASH with no timeline, renditions that were cut differently passed for aligned
 
+This describes release 1.1. [The mechanism has since been replaced](../swapping-only-verified-segments.md), and its tests with it.
+
 **Found by** a tester of [the check that renditions line up](renditions-that-do-not-line-up.md).
 
 **How it showed.** Two renditions had key frames every 3 s and every 2 s, and ffmpeg packed them with `-use_timeline 0`, `-use_template 0` or `-single_file 1`.

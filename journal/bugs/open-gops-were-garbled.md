@@ -1,5 +1,7 @@
 # A change of rendition garbled a title with open GOPs
 
+This describes release 1.1. [The mechanism has since been replaced](../swapping-only-verified-segments.md), and its tests with it.
+
 **Found by** a tester, with HEVC as x265 encodes it by default.
 
 **How it showed.** At each change of rendition up to four frames were lost or wrong. H.264 with `open-gop=1` had one or two.

@@ -1,5 +1,7 @@
 # The packager misreads a film's length, or finds none
 
+This describes release 1.1. [The mechanism has since been replaced](../swapping-only-verified-segments.md), and its tests with it.
+
 **Found by** a tester of the clients, with `airfare ladder`. It is open, and no fix has been tried.
 
 **How it showed.** A silent film had a tag that contained `Duration: 00:00:02`, and its title's sound track ended at 2 s. A WebM that was written live was refused, as having no known length.

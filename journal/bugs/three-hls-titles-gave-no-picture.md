@@ -1,5 +1,7 @@
 # Three kinds of HLS title played from their server, and not through the origin
 
+This describes release 1.1. [The mechanism has since been replaced](../swapping-only-verified-segments.md), and its tests with it.
+
 **Found by** a tester of the clients, with ffmpeg and real relays.
 
 | the title | cause | fix | test |

@@ -1,5 +1,7 @@
 # Two players of one title in one home both froze, on an idle mesh
 
+This describes release 1.1. [The mechanism has since been replaced](../swapping-only-verified-segments.md), and its tests with it.
+
 **Found by** a tester of the clients, with mpv and real relays.
 
 **How it showed.** A film of 60 s took 89 s and 97 s. With a name for each screen, it took 61 s.

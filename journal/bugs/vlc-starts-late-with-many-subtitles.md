@@ -1,5 +1,7 @@
 # VLC starts late with many subtitles behind a slow server
 
+This describes release 1.1. [The mechanism has since been replaced](../swapping-only-verified-segments.md), and its tests with it.
+
 **Found by** a tester of the fix for [a film that waited for its subtitles](a-film-waited-for-its-subtitles.md).
 
 **How it showed.** An HLS film had 30 languages, and its server took 0.6 s for each answer. VLC showed no picture within 130 s. Straight from the server it took 61 s, and through an origin that listed no subtitles, 31 s. mpv, ffmpeg and GStreamer play it.

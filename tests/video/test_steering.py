@@ -260,3 +260,24 @@ async def test_a_player_that_opens_its_title_again_is_not_held_for_its_earlier_s
             first, *_ = await segments_of(player, "/manifest.auto.m3u8")
             assert await fetch(player, first) == segment("low", 1)
             await asyncio.sleep(FRESH_S)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a steered player's URLs tell it from another.")
+@in_a_loop
+async def test_two_players_of_one_title_that_are_not_steered_count_as_two_screens(title):
+    async with origin(title, Home()) as player:
+        for _ in range(2):
+            await fetch(player, (await segments_of(player, "/manifest.m3u8"))[0])
+        assert b'viewers{state="active"} 2.0' in await fetch(player, "/metrics")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The decision cannot wait, or change at a refresh.")
+@pytest.mark.parametrize(("agent", "segments"), [("VLC", 8), ("Lavf", 1)], ids=["VLC on DASH", "a new channel"])
+@in_a_loop
+async def test_a_player_is_given_every_rendition_of_a_channel_that_cannot_be_steered(channel, agent, segments):
+    spoil(channel)
+    text = MANIFEST.format(type="dynamic").replace('r="7"/><S d="5"/>', f'r="{segments - 1}"/>')
+    replace_text(channel / "manifest.mpd", text)
+    async with origin(channel, Home()) as player:
+        given = await fetch(player, "/manifest.mpd", headers={"User-Agent": agent})
+    assert given.count(b" height=") + given.count(b"STREAM-INF") == 3

@@ -490,8 +490,26 @@ async def test_an_operators_cap_survives_when_a_second_screen_has_the_stream_rep
         assert [home.cap_of.get(name) for name in home.starts] == [1000, 1000]
 
 
+SAME_AS_ITS_OWN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="The relay does not say who set a cap.")
+
+
+@pytest.mark.parametrize("cap", [1200, pytest.param(500, marks=SAME_AS_ITS_OWN)], ids=["higher", "the same, later"])
 @in_a_loop
-async def test_an_operators_cap_is_back_when_the_origin_lifts_its_own(title, monkeypatch):
+async def test_an_operators_cap_stays_when_the_origin_lifts_its_own(title, monkeypatch, cap):
+    monkeypatch.setattr("airfare_video.viewers.viewer.USE_MEMORY_S", 0.2)
+    monkeypatch.setattr("airfare_video.viewers.household.LOWER_CAP_EVERY_S", 0)
+    async with origin(title, home := Home(), terms=Terms(idle_s=600)) as player:
+        name = (await player.head("/small.m4s")).headers["Airfare-Stream"]
+        await until(lambda: home.caps == [500])
+        home.cap_of[name] = cap
+        download = asyncio.create_task(fetch(player, "/large.m4s"))
+        await within(5, lambda: len(home.caps) > 1)
+        download.cancel()
+    assert home.cap_of[name] == cap
+
+
+@in_a_loop
+async def test_an_operators_cap_is_back_after_the_origin_has_put_a_lower_one_in_its_place(title, monkeypatch):
     monkeypatch.setattr("airfare_video.viewers.viewer.USE_MEMORY_S", 0.2)
     monkeypatch.setattr("airfare_video.viewers.household.LOWER_CAP_EVERY_S", 0)
     async with origin(title, home := Home(), terms=Terms(idle_s=600)) as player:

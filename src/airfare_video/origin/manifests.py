@@ -12,7 +12,7 @@ from urllib.parse import urljoin
 from aiohttp import web
 from yarl import URL
 
-from airfare_video.errors import CannotAdapt, VideoError
+from airfare_video.errors import BadManifest, CannotAdapt, VideoError
 from airfare_video.manifests import dash, hls, names
 from airfare_video.manifests.names import Mark, Role, TrackName
 from airfare_video.manifests.title import Part, Playlist, Title, Track, path_of, suffix_of
@@ -77,7 +77,7 @@ class Manifests:
         def link(track: int | None) -> str:
             ref = TrackName(title.ref, track).ref
             if mark and lowest and is_endless:
-                ref = playlists.with_start(ref, lowest)
+                ref = playlists.with_start(ask, ref, lowest)
             return names.relative(mark.on(ref) if mark else ref, ask.ref)
 
         text = hls.write_multivariant(title, link) if is_made else await self._own_playlist(ask, mark, title.ref)
@@ -160,10 +160,11 @@ class Manifests:
 
     async def _media_playlist(self, ask: Ask, viewer: Viewer) -> bytes:
         """One of the source's own. A channel may turn into one that cannot be steered, and then still plays."""
-        if ask.mark and ask.mark.role is Role.AUTO:
-            with suppress(CannotAdapt):
+        if ask.mark:
+            with suppress(CannotAdapt, BadManifest):
                 playlist = await self._catalogue.playlist(Track(0, ask.ref), ask.credentials)
-                return await playlists.write(ask, viewer, playlist, True, bool(self._titles.town))
+                is_steered = ask.mark.role is Role.AUTO
+                return await playlists.write(ask, viewer, playlist, is_steered, bool(self._titles.town))
         return await self._own_playlist(ask, ask.mark and ask.mark._replace(role=Role.PLAY))
 
     def _locate(self, ask: Ask, url: str) -> str:

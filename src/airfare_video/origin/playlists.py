@@ -19,14 +19,17 @@ UNLISTED_IN_TOWN, UNLISTED_IN_VILLAGE = 1, 4
 exists, and a village then needs time to fetch it."""
 START = "airfare-from"
 """In the URL of an endless track's playlist: the Unix time at which it begins, so that sound and picture agree."""
+OPENING_ROUND_TRIPS = 10
+"""ffmpeg takes this many to reach the picture, and the channel goes on meanwhile."""
 START_KEPT_S = 20.0
 """A player that asks any later than this has lost its connection, and begins anew."""
 REFRESHED_S = 15.0
 """A player has left a live playlist that it has not asked for in this time."""
 
 
-def with_start(ref: str, lowest: Playlist) -> str:
-    return names.with_query(ref, f"{START}={round(_usual_start(lowest))}")
+def with_start(ask: Ask, ref: str, lowest: Playlist) -> str:
+    opening_s = min(LIVE_DELAY_S / 2, OPENING_ROUND_TRIPS * ask.round_trip_s)
+    return names.with_query(ref, f"{START}={round(_usual_start(lowest) + opening_s)}")
 
 
 async def write(ask: Ask, viewer: Viewer, playlist: Playlist, is_steered: bool, is_village: bool) -> bytes:
