@@ -41,4 +41,4 @@ One more message before the `ok` would not help, because that message could be t
 **What failed.** At first an unpromised start did not count against other starts either. One that had been promised was then admitted beside it, and the second was squeezed in.
 Ranking every pending start last was [tried earlier](../evicting-nobody-for-a-start.md), and preempts a start whose `ok` is on its way. A tighter estimate of the queue only took the 44 evictions to 35.
 
-**Tests.** `tests/protocol/test_pending_starts_in_a_fade.py`. The one of the 2 s is an expected failure, and `test_it_ends_within_3_s` stands beside it.
+**Tests.** `tests/protocol/test_pending_starts_in_a_fade.py`. The one of the 2 s is an expected failure, and `test_an_overload_ends_within_3_s_although_a_far_start_is_admitted_just_after_the_fade` stands beside it.

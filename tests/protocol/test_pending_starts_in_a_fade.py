@@ -64,14 +64,15 @@ def test_a_start_that_is_then_refused_evicts_nobody_in_a_fade_that_preempts_many
 
 
 def fades_as_a_far_start_is_admitted():
-    """Both streams' home is five hops from the link that fades."""
-    for at in (12.2 + n / 20 for n in range(24)):
+    """Both streams' home is five hops from the link that fades. The fades cover the whole of the start's admission."""
+    for at in (11 + n / 10 for n in range(24)):
         starts = start(0, "ag", "old"), start(10, "ag", "new", priority=5)
         scenario = mesh(path_that_fades("abcdefg", "fg", at, 0.8), *starts, duration_s=25)
         lines = Simulation(scenario).finish()
         yield at, lines, check(scenario, lines)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-pending-start-evicts-in-a-fade.md")
 def test_an_overload_ends_within_2_s_although_a_far_start_is_admitted_just_after_the_fade():
     assert not any(broken for _, _, broken in fades_as_a_far_start_is_admitted())
 

@@ -17,11 +17,6 @@ LATE = pytest.mark.xfail(
 )
 
 
-def expect_late(cases, late, name=lambda case: case):
-    """Returns the cases as parameters, and marks those whose names are in `late`."""
-    return [pytest.param(case, marks=[LATE] if name(case) in late else [], id=str(name(case))) for case in cases]
-
-
 def check_promises(outcome, most_s=math.inf):
     """A start that is later than the known issue allows breaks a promise, and so fails even in a run that is marked.
 
