@@ -1,0 +1,55 @@
+"""Stops are dated in uptime, which an old or empty disk counts from another point."""
+
+import pytest
+
+from airfare.model.stream import Refresh, Start, State, Stop, Stream
+from airfare_lab.scenario import Crash, Restart
+from airfare_lab.simulator import Simulation
+from tests.protocol.ledger.stars import REMEMBER_S, confirmed, listing, star
+from tests.protocol.meshes import LADDERS, wait
+
+CAM, OTHER = (Start(Stream(name, "x", LADDERS["flat"], 1)) for name in ("cam", "other"))
+
+
+def reboot(simulation, disk=None):
+    simulation.add(Crash(simulation.now, "h"), Restart(simulation.now + 1, "h"))
+    if disk is not None:
+        simulation.restore({"h": disk})
+    wait(simulation, 20)
+
+
+@pytest.mark.parametrize("disk", ["empty", "old"])
+def test_an_expired_stop_does_not_end_the_next_stream_of_its_name_after_a_bad_disk(disk):
+    """The stop is kept out of sight, because d was never read."""
+    simulation = Simulation(star("xyzd", Crash(5, "d"), duration_s=9999))
+    simulation.run_until(5)
+    reboot(simulation)
+    backup = simulation.back_up("h")["h"]
+    confirmed(simulation, CAM)
+    confirmed(simulation, Stop("cam"))
+    wait(simulation, 2 * REMEMBER_S)
+    reboot(simulation, backup if disk == "old" else {})
+    assert confirmed(simulation, CAM).grant.state is State.ACTIVE
+    confirmed(simulation, Refresh("cam"))
+    reboot(simulation)
+    assert listing(simulation, simulation.now) == {"cam": None}
+
+
+@pytest.mark.parametrize("restarts", [0, 1])
+def test_a_stop_keeps_its_ten_minutes_on_a_disk_that_has_run_for_longer(restarts):
+    simulation = Simulation(star("xyz", duration_s=9999))
+    simulation.run_until(5)
+    confirmed(simulation, OTHER)
+    wait(simulation, 3 * REMEMBER_S)
+    first_disk = simulation.back_up("h")["h"]
+    reboot(simulation, {})
+    confirmed(simulation, CAM)
+    confirmed(simulation, Stop("cam"))
+    stopped_at = simulation.now
+    reboot(simulation, first_disk)
+    for _ in range(restarts):
+        reboot(simulation)
+    simulation.run_until(stopped_at + REMEMBER_S)
+    assert confirmed(simulation, CAM).grant.state is State.STOPPED
+    wait(simulation, 100)
+    assert confirmed(simulation, CAM).grant.state is State.ACTIVE
