@@ -7,7 +7,7 @@ from itertools import permutations
 from random import Random
 
 from airfare.model.stream import NEW_NUMBER
-from airfare.protocol.ledger.facts import Copy, Gone, Row
+from airfare.protocol.ledger.facts import Copy, Gone, Row, Seat
 from verify.ledger.judge import Reply, Request
 from verify.ledger.machines import Disk, Offer
 from verify.ledger.world import World
@@ -34,7 +34,7 @@ class Story:
         self.seen: list[dict[str, Reply]] = [{}, {}]  # by client and name, the last answer that had a receipt
         self.late_ones: list[Request] = []
         self.offers: list[tuple[str, int, Offer]] = []  # on their way from a run to a neighbour
-        self.acks: list[tuple[int, int, int]] = []  # on their way back
+        self.acks: list[tuple[int, Seat, int]] = []  # on their way back
 
     def play(self) -> None:
         world, rng = self.world, self.rng
@@ -244,7 +244,7 @@ class Story:
                 self.offers.remove((node, run, offer))
             world.say("delivered to", node, "from run", run, offer)
             if world.store(node, run, offer):
-                self.acks.append((run, world.seat(node).copy, offer.position))
+                self.acks.append((run, world.seat(node), offer.position))
         for ack in rng.sample(self.acks, min(2, len(self.acks))):
             world.say("acknowledged", ack)
             world.acknowledge(*ack)

@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 
 from airfare.model.stream import NEW_NUMBER, Cap, Refresh, Result, Start, State, Stop, Stream
-from airfare.protocol.ports import Write
+from airfare.protocol.ports import Send, Write
 from airfare_lab.scenario import Control, Crash, Restart
 from airfare_lab.simulator import Simulation
 from tests.protocol.ledger.stars import REMEMBER_S, crash, listing, play, restart, star
@@ -122,3 +122,21 @@ def test_a_start_that_is_saved_on_seats_which_have_just_died_unnoticed_is_answer
     simulation = Simulation(mesh(links, *crash(10, "yzvw")))
     simulation.run_until(10.2)
     assert ask(simulation, "h", tiny("fresh", new_name=True)).result is Result.OK
+
+
+def test_a_former_seat_is_told_of_each_forgotten_stream_only_once():
+    """Every other stream stays, so that the ranges of the forgotten ones cannot merge."""
+    simulation = play(star("xyzvwd", Crash(0.5, "y"), Restart(20, "y"), duration_s=2000))
+    simulation.run_until(1)
+    ask(simulation, "h", *(tiny(f"s{n}") for n in range(200)))
+    simulation.run_until(30)
+    assert "d" not in simulation.relay("h").status().replicas
+    ask(simulation, "h", *(Stop(f"s{n}") for n in range(0, 198, 2)))
+    wait(simulation, 30)
+    ask(simulation, "h", Stop("s198"))
+    wait(simulation, REMEMBER_S - 10)
+    sent = []
+    simulation.watch(lambda _, output: isinstance(output, Send) and "d" in output.to and sent.append(output.datagram))
+    wait(simulation, 30)
+    assert max(map(len, sent)) < 150
+    assert sum("/row/" in key for key in simulation.hosts["d"].disk.saved) == 100
