@@ -2,10 +2,21 @@
 
 import pytest
 
+from airfare.model.stream import Result, Show
 from airfare_lab.scenario import Restart
 from airfare_lab.simulator import Simulation
-from tests.protocol.ledger.stars import REMEMBER_S, STARTS, crash, listing, play, restart, star
-from tests.protocol.meshes import link, mesh
+from tests.protocol.ledger.stars import (
+    REMEMBER_S,
+    STARTS,
+    crash,
+    listing,
+    lose_senders,
+    play,
+    restart,
+    star,
+    trust_the_disk,
+)
+from tests.protocol.meshes import ask, link, mesh
 
 
 def disk_before_any_neighbour():
@@ -24,3 +35,12 @@ def test_a_home_whose_neighbours_are_all_off_for_long_lists_nothing_until_they_a
         simulation.restore({"h": {} if disk == "empty" else disk_before_any_neighbour()})
     assert [listing(simulation, t) for t in (11.1, 100, back_at - 1, back_at + 15)] == [None] * 4
     assert listing(simulation, back_at + 30) == {"capped": None, "stopped": None}
+
+
+def test_a_home_that_trusts_an_empty_disk_asks_its_neighbours_before_it_denies_a_stream():
+    simulation = play(star("xyd", *STARTS, *crash(10, "h"), Restart(11, "h", "empty")))
+    trust_the_disk(simulation, 11)
+    simulation.run_until(9)
+    lose_senders(simulation, "capped", "stopped")
+    assert listing(simulation, 11.01) is None
+    assert ask(simulation, "h", Show("capped")).result is Result.OK
