@@ -2,7 +2,9 @@
 
 import asyncio
 import random
+from contextlib import suppress
 from functools import partial
+from urllib.parse import quote
 
 from . import web
 from .directed import NEWS, enter, link, mesh
@@ -97,6 +99,44 @@ async def two_boxes_at_once(stage: Stage) -> None:
     await stage.expect_active([followed], after_s=RESUME_S + 5)
     await stage.expect_active([capped], after_s=0, most_kbps=1000)
     stage.observe(stage.grants(stopped)[-1][1].state == "stopped", "the spare box's stop was undone")
+
+
+@on(mesh(*STAR), watched=False, subscribes=False)
+async def receipts_after_every_disk_is_old(stage: Stage) -> None:
+    """No disk has the cap, the stop or the new start. Their senders' receipts restore them, and a crash keeps that."""
+    saboteur, port, receipts = stage.saboteur, stage.mesh.ports["h"], {}
+
+    async def ask(method: str, name: str, path: str = "", body: object = None) -> dict:
+        while True:
+            with suppress(*web.BROKEN):
+                status, answer = await web.fetch(port, method, f"/v1/streams/{name}{path}", body)
+                if status != 503:
+                    return answer
+            await asyncio.sleep(0.2)
+
+    async def show_receipt(name: str) -> None:
+        async with web.opened(port, "GET", f"/v1/streams/{name}/grants?receipt={receipts[name]}") as (status, events):
+            stage.observe(status == 200, f"the follower of {name} was told {status}")
+            await events.readline()
+
+    async def expect_changes(when: str) -> None:
+        sessions = {name: await ask("GET", name) for name in receipts}
+        found = {name: (s["grant"]["state"] == "stopped", s["cap"]) for name, s in sessions.items() if s["grant"]}
+        wanted = {"capped": (False, 1000), "stopped": (True, None), "new": (False, None)}
+        stage.observe(found == wanted, f"{when}, the home has {sessions}")
+
+    terms = {"to": "n.lan", "ladder": NEWS}
+    for name in "capped", "stopped":
+        await ask("PUT", name, body=terms)
+    backups = {relay: await saboteur.back_up(relay) for relay in stage.valley.relays}
+    for change in ("PUT", "capped", "/cap", {"kbps": 1000}), ("DELETE", "stopped"), ("PUT", "new", "", terms):
+        receipts[change[1]] = quote((await ask(*change))["grant"]["receipt"])
+    await asyncio.gather(*(saboteur.crash([relay], 1, "old", backup) for relay, backup in backups.items()))
+    stage.observe((await ask("GET", "capped"))["cap"] is None, "some disk still had the cap, so this shows nothing")
+    await asyncio.gather(*map(show_receipt, receipts))
+    await expect_changes("after the receipts")
+    await saboteur.crash(["h"], 1, "empty")
+    await expect_changes("after the home had lost its disk")
 
 
 async def _upgrade_at_an_ok(stage: Stage) -> None:
