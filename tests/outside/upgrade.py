@@ -21,8 +21,6 @@ from .rooftops import Rooftops
 from .stage import Run, Stage
 from .valley import Valley, draw_valley
 
-LAST_VERSION, LAST_COMMIT = "1.0.0", "a5013a5"
-
 COMMITS = {"1.0.0": "a5013a5", "1.1.0": "938e6bbb"}
 
 
@@ -46,13 +44,6 @@ class Releases(Rooftops):
 
 def this_and_the_next(scratch: Path) -> dict[str, Path]:
     return {__version__: PROJECT / "src", NEXT_VERSION: make_next_version(scratch)}
-
-
-def the_last_and_this(scratch: Path) -> dict[str, Path]:
-    """It needs the project's history."""
-    archive = subprocess.run(["git", "archive", LAST_COMMIT, "src"], cwd=PROJECT, capture_output=True, check=True)
-    subprocess.run(["tar", "-x", "-C", scratch], input=archive.stdout, check=True)
-    return {LAST_VERSION: scratch / "src", __version__: PROJECT / "src"}
 
 
 def an_earlier_and_this(version: str, scratch: Path) -> dict[str, Path]:
