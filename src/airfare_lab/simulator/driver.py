@@ -70,6 +70,7 @@ class Sender:
         self._refused = False
         self._logged: Grant | None = None
         self._connection = 0  # counts connections, so that an answer on an earlier one is ignored
+        self._is_subscribed = True  # after a lost connection, the daemon passes on no grant until it has answered
 
     @property
     def starting(self) -> bool:
@@ -81,12 +82,13 @@ class Sender:
         self._ask_next()
 
     def granted(self, grant: Grant) -> None:
-        """Applies a pushed grant, but only once the start has been answered."""
-        if self.follower.grant:
+        """Applies a pushed grant, but only once the start has been answered, and not while it has no subscription."""
+        if self.follower.grant and self._is_subscribed:
             self._log(self.follower.apply(grant))
 
     def lose(self) -> None:
         self._connection += 1
+        self._is_subscribed = self.follower.grant is None
         self._log(self.follower.lose())
 
     def reconnect(self) -> None:
@@ -225,6 +227,7 @@ class Sender:
 
     def _refreshed(self, connection: int, reply: Reply) -> None:
         if connection == self._connection:
+            self._is_subscribed = reply.result is not Result.UNAVAILABLE
             self._log(self.follower.refreshed(reply))
             if reply.result is Result.UNAVAILABLE:
                 self._home.at(self._home.t + RETRY_S, lambda: self._refresh(connection))
