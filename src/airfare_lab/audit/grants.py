@@ -11,12 +11,13 @@ from airfare_lab.audit.run import Breach, Run
 from airfare_lab.audit.signal import NEVER, Signal, greatest
 from airfare_lab.audit.streams import History
 from airfare_lab.record import Thin
-from airfare_lab.scenario import Restart
+from airfare_lab.scenario import Crash, Restart
 
 MOVE_S = 10.0  # the time allowed to leave a path that is no longer the route
 NOTICE_S = 3.0  # the time allowed for a sender to learn of a break
 RESUME_S = 10.0
 ENDING_S = 2.0  # a stream may be silenced this long before it is told that it has stopped
+RANK_SAVED_S = 1.5  # a home has saved by then that a stream is followed
 
 
 def base(run: Run) -> Iterator[Breach]:
@@ -86,8 +87,17 @@ def could_run(run: Run, stream: History, since: float, until: float) -> Signal:
 
 
 def _without_rank(run: Run, stream: History) -> Signal:
-    """When a stream may take only free air, because its home restarted before its sender had been given any."""
+    """When a stream may take only free air, because its home restarted before its sender had been given any.
+
+    A crash just after that looks the same to the home, unless the sender shows its version.
+    """
     ran_at = stream.first(State.ACTIVE)
+    crashes = (t for t, fault in run.air.faults if isinstance(fault, Crash) and fault.relay == stream.start.home)
+    crashed_at = min((t for t in crashes if t >= ran_at), default=inf)
+    if not run.shows_versions and crashed_at < ran_at + RANK_SAVED_S:
+        ran_at = min(
+            (rate.t for rate in stream.rates if rate.state is State.ACTIVE and rate.t > crashed_at), default=inf
+        )
     restarts = (t for t, fault in run.air.faults if isinstance(fault, Restart) and fault.relay == stream.start.home)
     since = min((t for t in restarts if t > stream.opening.sent), default=inf)
     return Signal.during(since, ran_at) if since < ran_at else NEVER

@@ -42,9 +42,15 @@ class Audit:
     """An audit in progress, for callers that need the signals behind the verdict too."""
 
     def __init__(
-        self, scenario: Scenario, lines: Sequence[Line], *, optimum: bool = True, cores: int | None = None
+        self,
+        scenario: Scenario,
+        lines: Sequence[Line],
+        *,
+        optimum: bool = True,
+        cores: int | None = None,
+        shows_versions: bool = True,
     ) -> None:
-        self.run = Run(scenario, lines)
+        self.run = Run(scenario, lines, shows_versions)
         self.loads = Loads(self.run)
         self.queues = Queues(self.run)
         self.utility = Utility(self.run, cores or os.cpu_count() or 1) if optimum and not on_wifi(self.run) else None

@@ -36,7 +36,7 @@ def is_lateness(promise: str, breach: Breach, lines: Sequence[Line]) -> bool:
 def judge(trial: Trial, scenario: Scenario, lines: Sequence[Line]) -> dict[str, list[Breach]]:
     """Returns the breaches of each broken promise."""
     optimum = trial.policy == "airfare" and trial.climate not in (Climate.HARSH, Climate.HARSH_STEADY)
-    audit = Audit(scenario, lines, optimum=optimum, cores=1)
+    audit = Audit(scenario, lines, optimum=optimum, cores=1, shows_versions=trial.hazards.habits.show_versions)
     breaches = audit.judge(all_promises=True)
     bases = BaseLoads(audit.run)
     late, breaches["answer"] = breaches["answer"], sorted(answer(audit.run, bases, but_for_the_unseen=True))

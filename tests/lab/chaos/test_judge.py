@@ -6,7 +6,7 @@ from airfare_lab.chaos.timetable import Timetable
 from airfare_lab.chaos.trial import Climate, Trial
 from airfare_lab.record import Prices
 from airfare_lab.scenario import Pause, Resume
-from airfare_lab.simulator.hazards import ClockJump, DiskState, DiskTrouble, Hazards, OneWayLoss
+from airfare_lab.simulator.hazards import ClockJump, DiskState, DiskTrouble, Habits, Hazards, OneWayLoss
 from tests.lab.audit.story import Story
 
 
@@ -90,3 +90,23 @@ def test_a_start_may_wait_beside_a_dead_relay_for_55_s_and_no_longer():
 
 def test_a_dead_relay_does_not_explain_the_wait_of_a_start_that_plainly_does_not_fit():
     assert beside_a_dead_relay(wait=20, mbps=0.5) == {"answer"}
+
+
+@pytest.mark.parametrize(
+    ("shows_versions", "crash", "mbps", "is_excused"),
+    [
+        pytest.param(False, 2, 0.9, True, id="its home cannot know that it ran"),
+        pytest.param(True, 2, 0.9, False, id="its sender shows a version"),
+        pytest.param(False, 3.5, 0.9, False, id="its home had time to save its rank"),
+        pytest.param(False, 2, 2, False, id="there is free air"),
+    ],
+)
+def test_a_stream_that_has_run_may_lose_its_rank_only_if_nothing_shows_it(shows_versions, crash, mbps, is_excused):
+    story = Story(duration_s=60)
+    story.link("ab", mbps=mbps)
+    story.start(1, "s", "ab", wait=0.5)
+    story.bounce("a", crash=crash, restart=4)
+    story.tell(crash, "s", State.STALLED)
+    story.start(15, "other", "ba")
+    broken = judged(story, hazards=Hazards(habits=Habits(show_versions=shows_versions)))
+    assert ("recovery" not in broken) == is_excused
