@@ -255,13 +255,16 @@ def saved_but_not_answered(back_at, *later, **more):
     links = [link("ab", channel=2), link("bc", 0.8), link("aw", channel=3), link("bx", channel=4)]
     events = start(1, "ac", priority=1), start(20, "bc", "other"), Restart(25, "a"), Restart(back_at, "w")
     simulation = Simulation(mesh(links, *events, *later, **{"duration_s": back_at + 10} | more))
+    simulation.watch(crash_before_the_ok(simulation))
+    return simulation
 
-    def crash_before_the_ok(host, output):
+
+def crash_before_the_ok(simulation):
+    def watcher(host, output):
         if isinstance(output, Answer) and (now := simulation.now) < 5:
             simulation.add(Crash(now, "a"), Crash(now, "w"))
 
-    simulation.watch(crash_before_the_ok)
-    return simulation
+    return watcher
 
 
 @pytest.mark.parametrize("back_at", [25, 35])
@@ -335,6 +338,34 @@ def test_a_recovered_stream_that_nobody_follows_runs_once_there_is_room_and_is_t
     simulation.run_until(45)
     assert simulation.relay("a").session("s").grant.state is State.ACTIVE
     assert ask(simulation, "a", request).result == "ok"
+
+
+def beside_a_stream_that_is_preempted(until):
+    """The other stream goes on to d, over a link on another channel that fades at 30 s."""
+    links = [link("ab", channel=2), link("bc", 0.8), link("aw", channel=3), link("bx", channel=4)]
+    fading = link("cd", ((0, 40), (30, 0.1), (until, 40)), channel=5)
+    events = start(1, "ac", priority=1), start(20, "bd", "other"), Restart(25, "a"), Restart(25, "w")
+    simulation = Simulation(mesh([*links, fading], *events, duration_s=60))
+    simulation.watch(crash_before_the_ok(simulation))
+    return simulation
+
+
+def test_a_recovered_stream_runs_on_the_idle_air_of_a_stream_that_stays_preempted():
+    simulation = beside_a_stream_that_is_preempted(until=100)
+    lines = simulation.finish()
+    assert (states(lines, "s"), states(lines, "other")) == (
+        [State.STALLED, State.ACTIVE],
+        [State.ACTIVE, State.PREEMPTED],
+    )
+    assert 10 <= rates(lines, "s")[-1].t - rates(lines, "other")[-1].t <= 14
+    assert not check(simulation.scenario, lines)
+
+
+@pytest.mark.parametrize("dip_s", [3, 9])
+def test_a_recovered_stream_leaves_the_seat_of_a_stream_that_a_dip_preempts(dip_s):
+    lines = beside_a_stream_that_is_preempted(until=30 + dip_s).finish()
+    assert states(lines, "s") == [State.STALLED]
+    assert states(lines, "other") == [State.ACTIVE, State.PREEMPTED, State.ACTIVE]
 
 
 def test_a_recovered_stream_that_waits_for_room_takes_none_on_its_other_hops():
