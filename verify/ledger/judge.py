@@ -57,7 +57,8 @@ class Judge(Machines):
         self.in_run: dict[tuple[int, Id], Version] = {}
         self.stopped_names: set[str] = set()
         self.refused: set[float] = set()  # the starts, by their values
-        self.asked_to_stop: set[str] = set()  # A stop that had no answer may yet end a stream of its name.
+        self.asked_to_stop: set[str] = set()  # in the last ten minutes
+        self.begun_after_a_stop: set[Id] = set()  # within ten minutes of it, so it may end them once its disk is heard
         self.may_end: set[Id] = set()
         self.begun: set[tuple[str, Id]] = set()
         self.missed_a_cap: set[Id] = set()
@@ -92,7 +93,9 @@ class Judge(Machines):
         verdict, row, number = self._put(box, request, fits)
         for each in home.rows_named(request.name):
             self.begun.add((request.name, each.id))
-            if request.kind == "stop" or (each.end is End.STOPPED and request.name in self.asked_to_stop):
+            if request.name in self.asked_to_stop:
+                self.begun_after_a_stop.add(each.id)
+            if request.kind == "stop" or (each.end is End.STOPPED and each.id in self.begun_after_a_stop):
                 self.may_end.add(each.id)
             if request.version and request.version[1] // CAPS > each.caps:
                 self.missed_a_cap.add(each.id)
