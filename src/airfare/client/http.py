@@ -82,8 +82,13 @@ class Client:
     # `new_name` gains a start within seconds after a power cut that leaves neighbours dead, in place of up to ten
     # minutes. Off because an absent neighbour may know a name that has been used before. Turn it on for a random name.
     # See journal/a-simpler-api.md.
-    async def start(self, stream: Stream, *, new_name: bool = False, asker: int | None = None) -> Reply:
-        """Starts a stream. `new_name` says that the caller has just made its name up. For `asker`, see `stop_soon`."""
+    async def start(
+        self, stream: Stream, *, new_name: bool = False, asker: int | None = None, unanswered: bool = False
+    ) -> Reply:
+        """Starts a stream. `new_name` says that the caller has just made its name up. For `asker`, see `stop_soon`.
+
+        `unanswered` is accepted and ignored, as the relay does with the request's field of that name.
+        """
         body = msgspec.to_builtins(stream.without_sender())
         body["new_name"] = new_name
         path, sent_at = _stream_path(body.pop("name")), monotonic()
