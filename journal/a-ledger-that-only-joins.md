@@ -46,6 +46,19 @@ The design was first checked as a model, which is in [experiments/ledger](experi
 - **A start that outlived its panel** was asked again under its old number, and so waited for the dead seats. It now gets its new number at once. A test of the documented 5 s found it.
 - **A wrong guess:** needless refusals at a starved hub looked like the cost of the new handshake. Counting its datagrams by kind showed that they were inquiries of the link state.
 
+## What a review of the changed tests found
+
+Several tests that the old ledger passed had become expected failures. Each was compared with the costs that the design had accepted.
+
+| test that had passed | what was done |
+| --- | --- |
+| A follower with a version and no receipt got 404 after two lost disks. | Mended. Its version has an epoch above every lineup that the home knows of, which proves that a run was missed. It waits, for ten minutes from the home's start, so that a false version is denied in the end. A second restart hides that evidence. Putting the unknown holder on the roster would keep it, but would let any false follower hold up every 404. |
+| An empty home waited ten minutes for a renamed neighbour's old name. | Mended. The old name leaves the roster once it is down and its copy has come back under a new one. Doing that when the new name reports failed, since an idle neighbour's death is noticed later. |
+| One of two neighbours was replaced by a new box, and the other died. | Mended. The dead one had kept its seat as the third of three. It no longer does if a new neighbour has come since it last saved anything. Before, an empty home disk in those ten minutes also needed `--trust-disk`. It now waits ten minutes, since the box that was replaced may only be away. |
+| Three of five seats die at once, and a name is held by a stream with no quorum. | Left. The old ledger went on with two of five, and so needed four to restart. No design has both (limit 1). This one restarts with three, which matters more: a failed restart stalls streams, while too few seats only delay caps and stops. |
+
+The checker had excused the end of any stream whose name had ever been stopped. It now does so only for a stream begun within ten minutes of a stop. With that, seeds 4,890 and 7,212 show the start that an expired stop had ended.
+
 ## The results
 
 The checker plays every story of ten small cases (about 360,000 states) and 40,000 random ones, with no wrong answer within the bounds. It catches 28 of 28 planted mutants. It leaves out timers, pages and airtime, so `tests/protocol/ledger/stories.py` plays random stories on real relays.

@@ -93,8 +93,15 @@ class Quorums:
             unmissed = {name for name in each.seats if self._links[name].ever(until - ROUND_TRIP_S, until)}
             for believed in [live] if has_noticed_deaths else [live | unmissed, live | each.seats]:
                 emptied = each.emptied - live - {self._home}
-                later.update(Standing(seats, emptied=emptied) for seats in _lineups(believed, each.seats - believed))
+                dead = each.seats - believed
+                for kept in dead, frozenset(name for name in dead if not self._may_be_replaced(name, live, until)):
+                    later.update(Standing(seats, emptied=emptied) for seats in _lineups(believed, kept))
         return later
+
+    def _may_be_replaced(self, dead: str, live: frozenset[str], t: float) -> bool:
+        """Whether a live neighbour first appeared after a dead one's death, or too shortly before it."""
+        died_at = max((min(until, t) for since, until in self._links[dead].spans() if since < t), default=t)
+        return not all(self._links[name].ever(-WARM_UP_S, died_at - ROUND_TRIP_S) for name in live)
 
 
 def _lineups(live: frozenset[str], dead: frozenset[str]) -> Iterator[frozenset[str]]:

@@ -29,9 +29,6 @@ from tests.protocol.ledger.test_two_old_disks import outvoted_start
 from tests.protocol.meshes import LADDERS, ask, link, mesh, start
 
 CAM = stream.Start(stream.Stream("cam", "x", LADDERS["flat"], 0))
-NO_RECEIPT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="nothing within reach has the start: see the limits in docs/ledger.md"
-)
 MEANWHILE = pytest.mark.parametrize(
     "meanwhile",
     [(), (Pause(75, "h"), Resume(78, "h")), (Crash(75, "h"), Restart(76, "h")), (*crash(75, "hx"), *restart(76, "hx"))],
@@ -271,7 +268,7 @@ def test_a_copy_that_is_only_stale_brings_back_no_stop_that_has_been_forgotten()
 
 @pytest.mark.parametrize(
     ("follows_after_s", "has_receipt", "listed"),
-    [(10, True, {}), pytest.param(10, False, {}, marks=NO_RECEIPT), (40, False, {"new": None})],
+    [(10, True, {}), (10, False, {}), (40, False, {"new": None})],
     ids=["before it is found", "the same with no receipt", "after"],
 )
 def test_a_followed_start_returns_from_a_neighbour_that_no_disk_within_reach_knew_of(
@@ -292,6 +289,18 @@ def test_a_followed_start_returns_from_a_neighbour_that_no_disk_within_reach_kne
     assert listing(simulation, t + follows_after_s) == listed
     assert Result.UNKNOWN not in follow(simulation, follower, t + 50)
     assert listing(simulation, t + 70) == {"new": None}
+
+
+def test_a_follower_whose_version_no_disk_knows_of_is_denied_only_after_ten_minutes():
+    simulation = play(star("xd", *crash(10, "hxd"), *restart(11, "hxd"), *crash(40, "hxd"), duration_s=700))
+    old = backups(simulation, 5, "hxd")
+    simulation.run_until(20)
+    follower = stream.Refresh("cam", confirmed(simulation, CAM).grant.version)
+    simulation.add(*restart(41, "hxd"))
+    restore(simulation, 40.5, old)
+    for t, result in (60, Result.UNAVAILABLE), (45 + REMEMBER_S, Result.UNKNOWN):
+        simulation.run_until(t)
+        assert ask(simulation, "h", follower).result is result
 
 
 def test_a_stream_that_is_stopped_as_lost_is_not_put_in_doubt_again_by_its_follower():

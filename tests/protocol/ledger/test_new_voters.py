@@ -44,13 +44,13 @@ def with_a_renamed_neighbour(off_s, *events, keeps_its_disk=True):
 
 
 @pytest.mark.parametrize("off_s", [1, 4, 30, 60])
-def test_a_home_with_two_neighbours_outlives_one_although_the_other_was_renamed(off_s):
-    simulation = with_a_renamed_neighbour(off_s, Crash(90 + off_s, "y"))
+@pytest.mark.parametrize("keeps_its_disk", [True, False], ids=["the same box", "a new box"])
+def test_a_home_with_two_neighbours_outlives_one_although_the_other_was_renamed(off_s, keeps_its_disk):
+    simulation = with_a_renamed_neighbour(off_s, Crash(90 + off_s, "y"), keeps_its_disk=keeps_its_disk)
     simulation.run_until(90 + off_s + ROLLBACK_S + NOTICING_S)
     assert ask(simulation, "h", stream.Stop("s")).result is Result.OK
 
 
-@WAITS_FOR_A_QUORUM
 def test_a_home_with_an_empty_disk_does_not_wait_for_the_old_name_of_a_neighbour():
     simulation = with_a_renamed_neighbour(4, Crash(90, "h"), Restart(91, "h", "empty"))
     assert listing(simulation, 96) == {"s": None}
@@ -67,12 +67,11 @@ def test_a_home_whose_neighbours_have_the_longest_names_changes_its_replicas_aft
 
 
 @WAITS_FOR_A_QUORUM
-def test_a_home_with_two_neighbours_outlives_one_although_the_other_has_just_been_replaced_by_a_new_box():
-    simulation = with_a_renamed_neighbour(4, Crash(94, "y"), keeps_its_disk=False)
-    simulation.run_until(94 + ROLLBACK_S + NOTICING_S)
-    assert ask(simulation, "h", stream.Stop("s")).result is Result.OK
+def test_a_home_with_an_empty_disk_does_not_wait_for_a_neighbour_that_a_new_box_has_replaced():
+    simulation = with_a_renamed_neighbour(4, Crash(90, "h"), Restart(91, "h", "empty"), keeps_its_disk=False)
+    assert listing(simulation, 96) == {"s": None}
 
 
-def test_a_home_with_an_empty_disk_waits_for_the_old_name_of_a_neighbour_for_ten_minutes_at_most():
-    simulation = with_a_renamed_neighbour(4, Crash(90, "h"), Restart(91, "h", "empty"))
+def test_a_home_with_an_empty_disk_waits_for_a_neighbour_that_a_new_box_has_replaced_for_ten_minutes_at_most():
+    simulation = with_a_renamed_neighbour(4, Crash(90, "h"), Restart(91, "h", "empty"), keeps_its_disk=False)
     assert listing(simulation, 96 + REMEMBER_S) == {"s": None}
