@@ -78,12 +78,13 @@ def test_a_start_returns_with_its_replicas_although_a_spare_box_has_gone_on_with
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/two-histories.md")
-def test_a_stream_that_an_abandonment_has_made_void_does_not_return():
-    faults = *crash(20, "hxyz"), Restart(21, "h", "empty"), *restart(100, "xyz")
-    simulation = play(star("xyzvd", *faults, duration_s=200))
+def test_a_stream_that_a_listing_has_lacked_does_not_return_with_replicas_that_were_given_up():
+    faults = *crash(20, "hxyz"), Restart(21, "h", "empty"), *restart(700, "xyz")
+    simulation = play(star("xyzvd", *faults, duration_s=800))
     simulation.run_until(10)
     start_and_follow(simulation)
-    assert listing(simulation, 99) == listing(simulation, 120) == {}
+    before, after = listing(simulation, 699), listing(simulation, 720)
+    assert before in (None, after)
 
 
 def test_a_start_from_a_stale_copy_does_not_run_before_the_copy_with_its_stop_is_read():

@@ -11,6 +11,7 @@ from tests.protocol.ledger.stars import (
     REMEMBER_S,
     SERVES_WITHIN_S,
     WAITS_FOR_A_QUORUM,
+    backups,
     confirmed,
     crash,
     in_doubt,
@@ -18,6 +19,7 @@ from tests.protocol.ledger.stars import (
     play,
     replicas,
     restart,
+    restore,
     star,
 )
 from tests.protocol.ledger.test_gaps import CAM, start_and_follow
@@ -74,6 +76,28 @@ def test_a_stopped_stream_on_a_stale_copy_does_not_run_although_the_home_has_los
     simulation.add(*restart(150, "bc"), Crash(160, "h"), Restart(161, "h", "empty"), Restart(170, "a"))
     assert not any(listing(simulation, t) for t in range(171, 230))
     assert listing(simulation, 230) == {}
+
+
+@pytest.mark.parametrize("restarts", [0, 2, MANY_RESTARTS])
+@pytest.mark.parametrize("disk", ["kept", "empty"])
+def test_a_refused_start_does_not_run_when_the_only_disk_with_its_first_attempt_is_back(restarts, disk):
+    """Only x has the first attempt. The repeat is refused while x is off, and there is room again later."""
+    links = [link(f"h{name}", 90 - n, channel=n + 2) for n, name in enumerate("xyz")]
+    simulation = play(mesh([*links, link("hd", ((0, 20), (33, 0.1), (100, 20)))], duration_s=400))
+    request = replace(CAM, stream=replace(CAM.stream, to="d"))
+    before = backups(simulation, 30, "hyzd")
+    confirmed(simulation, request)
+    simulation.add(*crash(simulation.now, "hxyzd"), *restart(35, "hyzd"))
+    restore(simulation, 34, before)
+    simulation.run_until(50)
+    while (result := ask(simulation, "h", request).result) is Result.UNAVAILABLE:
+        assert simulation.now < 90
+    assert result is Result.REFUSED
+    for t in range(100, 100 + 10 * restarts, 10):
+        simulation.add(Crash(t, "h"), Restart(t + 1, "h"))
+    simulation.add(Crash(250, "h"), Restart(251, "h", disk), Restart(280, "x"))
+    assert not any(listing(simulation, t) for t in range(252, 300))
+    assert listing(simulation, 300) == {}
 
 
 @pytest.mark.parametrize("restarts", [2, MANY_RESTARTS])
@@ -133,3 +157,15 @@ def test_a_merged_stream_that_nobody_follows_leaves_its_name_free():
     assert in_doubt(simulation, 105) == {"cam"}
     simulation.run_until(130)
     confirmed(simulation, replace(CAM, stream=replace(CAM.stream, to="d"), new_name=True))
+
+
+@pytest.mark.parametrize("to", ["v", "x"], ids=["another body", "the same body"])
+def test_a_start_of_a_name_in_doubt_waits_for_a_quorum_and_then_finds_the_confirmed_stream(to):
+    faults = *crash(20, "hxyz"), Restart(21, "h", "empty"), Restart(100, "x"), *restart(200, "yz")
+    simulation = play(star("xyzvd", *faults, duration_s=300))
+    simulation.run_until(10)
+    start_and_follow(simulation)
+    start = replace(CAM, stream=replace(CAM.stream, to=to))
+    for t, result in (150, Result.UNAVAILABLE), (210, Result.OK if to == "x" else Result.CONFLICT):
+        simulation.run_until(t)
+        assert ask(simulation, "h", start).result is result
