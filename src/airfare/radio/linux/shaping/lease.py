@@ -13,7 +13,7 @@ from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 
 from airfare.radio.linux.netlink import attribute
-from airfare.radio.linux.shaping.classes import HOUSEHOLDS, LANES, OPEN, SMALL, class_id, class_span
+from airfare.radio.linux.shaping.classes import HOUSEHOLDS, LANES, OPEN, PASSING_LANES, SMALL, class_id, class_span
 from airfare.radio.linux.shaping.rules import HOOK_PRIORITY
 from airfare.radio.linux.shaping.ruleset import MESH, Chain, NamedSet, Ruleset
 
@@ -30,7 +30,7 @@ _FAMILY = struct.Struct(">BxH")  # the table's family, and the subsystem of a ba
 
 
 def lease_rules(interfaces: Iterable[str]) -> Ruleset:
-    freed = class_span(LANES), class_span(HOUSEHOLDS), class_id(SMALL)
+    freed = class_span(LANES), class_span(PASSING_LANES), class_span(HOUSEHOLDS), class_id(SMALL)
     rules = [f"meta nfproto @{_SET} accept", f"oifname != {MESH} accept"]
     rules += [f"meta priority {classes} meta priority set {class_id(OPEN)}" for classes in freed]
     lease = NamedSet(f"type nf_proto; flags timeout; timeout {LEASE_MS}ms;", {"ipv4": "", "ipv6": ""})

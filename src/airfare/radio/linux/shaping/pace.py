@@ -10,6 +10,7 @@ from collections.abc import Collection, Mapping
 from typing import TypeAlias
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from airfare.model.stream import TOKEN_KBPS
 from airfare.protocol.ports import Crossing
@@ -37,6 +38,7 @@ class Pace(Struct, frozen=True):
     reserved_kbps: float = 0  # by the streams that do not borrow, and by films' base layers
     upper_kbps: float = 0  # by films, above their base layers
     films: Mapping[int, tuple[float, float]] = {}  # the parts of those two that pass through, by class
+    ungranted_kbps: float = math.inf  # the most for traffic with no grant, while it is throttled
 
     def carrying(self, crossings: Collection[Crossing], film_classes: Mapping[StreamKey, int]) -> "Pace":
         """A stream that is changing its route may cross the link on both paths, and counts by the faster."""
@@ -47,7 +49,8 @@ class Pace(Struct, frozen=True):
         for key in streams.keys() & film_classes.keys():
             (base_kbps, above_kbps), each = films[film_classes[key]], streams[key]
             films[film_classes[key]] = base_kbps + each.base_kbps, above_kbps + each.kbps - each.base_kbps
-        return Pace(self.kbps, sum(each.kbps for each in streams.values()) - upper_kbps, upper_kbps, dict(films))
+        reserved_kbps = sum(each.kbps for each in streams.values()) - upper_kbps
+        return replace(self, reserved_kbps=reserved_kbps, upper_kbps=upper_kbps, films=dict(films))
 
     @property
     def shares(self) -> tuple[object, ...]:

@@ -1,0 +1,45 @@
+"""Slows one interface's traffic with no grant while it makes apps' streams queue in the air. Nothing here does I/O.
+
+`fence` prevents that in advance, but only where an interface is paced and knows its group's load. This reacts instead,
+so it also works on a Wi-Fi card, beside borrowers, and on a link that carries no stream. It needs a link that learns.
+"""
+
+import math
+
+from airfare.radio.capacity.pressure import Pressure
+from airfare.radio.linux.shaping.pace import UNGRANTED_PERCENT
+
+CUTS = {Pressure.QUEUING: 0.85, Pressure.CONGESTED: 0.6}  # as factors of what that traffic sends
+CUT_TAKES_S = 0.7  # to show in the queue, and for word of that to come back
+RISE, QUICK_RISE = 1.04, 1.3  # factors for each second. The first fills no queue before the next cut can act
+WARY_S = 12.0  # after a cut. If a longer calm has not ended, the air has more room than it had
+UNUSED, UNUSED_S = 0.5, 5.0  # A limit is lifted once less than this share of it has been used for so long.
+
+
+class Throttle:
+    def __init__(self) -> None:
+        self.kbps = math.inf
+        self._pressure, self._link_kbps = Pressure.NONE, math.inf
+        self._cut_at = self._used_at = self._stepped_at = -math.inf
+
+    @property
+    def is_busy(self) -> bool:
+        """Whether it needs to `step`."""
+        return self._pressure in CUTS or self.kbps < math.inf
+
+    def note(self, pressure: Pressure, link_kbps: float) -> None:
+        """Takes the worst pressure nearby, and what the interface's fastest link is said to carry."""
+        self._pressure, self._link_kbps = pressure, link_kbps
+
+    def step(self, now: float, sent_kbps: float) -> None:
+        seconds, self._stepped_at = now - self._stepped_at, now
+        least_kbps = UNGRANTED_PERCENT / 100 * self._link_kbps
+        if sent_kbps >= UNUSED * self.kbps:
+            self._used_at = now
+        if self._pressure not in CUTS:
+            self.kbps *= (RISE if now < self._cut_at + WARY_S else QUICK_RISE) ** min(seconds, 1)
+        elif now >= self._cut_at + CUT_TAKES_S and sent_kbps > least_kbps:
+            self.kbps = max(CUTS[self._pressure] * min(self.kbps, sent_kbps), least_kbps)
+            self._cut_at = self._used_at = now
+        if self._pressure is Pressure.NONE or self.kbps > self._link_kbps or now > self._used_at + UNUSED_S:
+            self.kbps = math.inf

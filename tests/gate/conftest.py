@@ -1,0 +1,3 @@
+from tests.radio.linux.conftest import roofs
+
+__all__ = ["roofs"]

@@ -1,0 +1,105 @@
+"""A download that no stream covers, on the channel of an app's stream.
+
+a - b    c - d - household, where all four hear each other, and take turns in one queue that knows no priorities
+"""
+
+import asyncio
+import contextlib
+import signal
+import time
+
+import pytest
+
+from airfare.client import Client, Sender
+from airfare.model.stream import Borrowing, Match, Stream
+from airfare_lab.packets.rooftop import API
+from tests.gate.test_fail_open import FREED_S, UNSHAPED_KBPS, share_a_channel
+from tests.radio.linux.roofs import LADDER, TOP, at_the_top, start
+from tests.radio.linux.traffic import Download
+
+pytestmark = pytest.mark.realtime
+
+RADIO_PACKETS = 420  # a quarter of a second
+SETTLE_S, WATCH_S = 6, 15
+
+
+def village(roofs, settings=""):
+    """Returns servers behind a and c, and a function that starts a download from one, over ten connections.
+
+    A server on the rooftop itself would never fill the queue, since Linux limits what a local connection has in it.
+    """
+    share_a_channel(roofs, "abcd", settings, RADIO_PACKETS)
+    host, address = roofs.household("d", subnet := "10.64.8.0/24")
+    lans = {"a": "10.64.1.0/24", "c": "10.64.3.0/24"}
+    servers = {name: roofs.household(name, lan)[0] for name, lan in lans.items()}
+    ways = {roofs[name].v4: name for name in "abcd"} | {lan: name for name, lan in lans.items()} | {subnet: "d"}
+    for here in "abcd":
+        for prefix, there in ways.items():
+            if there != here:
+                roofs[here].namespace.run(f"ip route add {prefix} via {roofs[there].v4} dev wlan0 onlink")
+    roofs.start()
+
+    def download(source):
+        connections = (Download(servers[source], host, address, port, b"cubic") for port in range(443, 453))
+        downloads = [roofs.stack.enter_context(contextlib.closing(each)) for each in connections]
+
+        async def kbps(seconds):
+            return sum(await asyncio.gather(*(each.kbps(seconds) for each in downloads)))
+
+        return kbps
+
+    return servers, download
+
+
+def film(to, base_kbps):
+    match = Match("tcp", destination_port=7480, borrows=Borrowing.FIRST)
+    return Stream("film", to, ((base_kbps, 50.0),), time.time(), match=match)
+
+
+@pytest.mark.parametrize("link", ["idle", "lent", "unpaced"])
+def test_a_download_with_no_stream_costs_no_base_packet_once_it_has_been_noticed(roofs, link):
+    """Its link has no stream, has only one that borrows, or is not paced, as that of a Wi-Fi card is not."""
+    _, download = village(roofs, "pace = false" if link == "unpaced" else "")
+
+    async def story(client):
+        if link == "lent":
+            with roofs["c"].namespace.entered():
+                async with Client(API) as other:
+                    await start(other, film(roofs["d"].v4, 500))
+        async with at_the_top(client, "news", roofs["b"].v4) as sender:
+            news = roofs.traffic(roofs["a"].namespace, roofs["b"].namespace, roofs["b"].v4)
+            playing = asyncio.create_task(news.play(LADDER, lambda: sender.grant.kbps))
+            download_kbps = download("a" if link == "unpaced" else "c")
+            await asyncio.sleep(SETTLE_S)
+            first = news.sent[0]
+            kbps = await download_kbps(WATCH_S)
+            granted_kbps, last = sender.grant.kbps, news.sent[0]
+            await asyncio.sleep(1)
+            playing.cancel()
+        early, lost = news.lost(0, range(first)), news.lost(0, range(first, last))
+        print(f"{len(early)} and then {len(lost)} of {last - first} lost, at {granted_kbps} kbps beside {kbps:.0f}")
+        assert last - first > 0.9 * WATCH_S * LADDER[0][0] * 125 / 1200 and not lost
+        assert kbps >= 0.5 * (UNSHAPED_KBPS - TOP)
+
+    roofs.play("a", story)
+
+
+def test_a_download_with_no_stream_leaves_a_film_its_base_layer_and_is_freed_when_the_films_relay_dies(roofs):
+    (servers, download), base_kbps = village(roofs), 6000
+
+    async def story(client):
+        async with Sender(client, "film") as sender:
+            await start(sender, film(roofs["b"].v4, base_kbps))
+            ends = servers["a"], roofs["b"].namespace, roofs["b"].v4
+            with contextlib.closing(Download(*ends, 7480, b"cubic")) as watching:
+                download_kbps = download("c")
+                await asyncio.sleep(SETTLE_S)
+                film_kbps, kbps = await asyncio.gather(watching.kbps(WATCH_S), download_kbps(WATCH_S))
+        roofs["a"].relay.send_signal(signal.SIGKILL)
+        await asyncio.sleep(FREED_S)
+        freed_kbps = await download_kbps(3)
+        print(f"the film had {film_kbps:.0f} kbps, and the download {kbps:.0f} and then {freed_kbps:.0f}")
+        assert film_kbps >= 0.95 * base_kbps and kbps >= 0.045 * UNSHAPED_KBPS
+        assert freed_kbps >= 0.9 * UNSHAPED_KBPS
+
+    roofs.play("a", story)

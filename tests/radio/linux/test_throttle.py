@@ -1,0 +1,44 @@
+"""The limit on traffic with no grant, for a download that takes all that it may."""
+
+import math
+
+from airfare.radio.capacity.pressure import Pressure, aged
+from airfare.radio.linux.shaping.throttle import Throttle
+
+LINK_KBPS = 20_000
+
+
+def limit_after(*spells):
+    """Each spell is a pressure, its seconds, and what the traffic wants to send."""
+    throttle, now = Throttle(), 0.0
+    for pressure, seconds, wanted_kbps in spells:
+        throttle.note(pressure, LINK_KBPS)
+        for _ in range(round(5 * seconds)):
+            now += 0.2
+            throttle.step(now, min(wanted_kbps, throttle.kbps))
+    return throttle.kbps
+
+
+JAM = Pressure.CONGESTED, 30, LINK_KBPS
+
+
+def test_lasting_congestion_leaves_other_traffic_5_percent():
+    assert limit_after(JAM) == 0.05 * LINK_KBPS
+
+
+def test_congestion_that_other_traffic_has_no_part_in_sets_no_limit():
+    assert limit_after((Pressure.CONGESTED, 30, 200)) == math.inf
+
+
+def test_a_limit_ends_with_the_stream_with_the_download_or_after_a_calm():
+    assert limit_after(JAM, (Pressure.NONE, 0.2, LINK_KBPS)) == math.inf
+    assert limit_after(JAM, (Pressure.CALM, 6, 0)) == math.inf
+    assert limit_after(JAM, (Pressure.CALM, 25, LINK_KBPS)) == math.inf
+
+
+def test_a_silent_relays_word_causes_no_more_cuts_and_then_counts_for_nothing():
+    assert [aged(Pressure.CONGESTED, age_s) for age_s in (1, 2, 3)] == [
+        Pressure.CONGESTED,
+        Pressure.CALM,
+        Pressure.NONE,
+    ]
