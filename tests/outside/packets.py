@@ -161,22 +161,22 @@ async def matches_that_overlap(stage: Stage) -> None:
 
 @on(mesh(*chain("abc", 6)))
 async def flood_of_marked_packets(stage: Stage) -> None:
-    """A stream has 94% of the link. A household sends twice its rate, marked as control, voice and base layer."""
-    ladder = [(1000, 50.0), (5640, 90.0)]
+    """A stream wants 94% of the link, and has 91%. A household sends twice that, marked as control, voice and base."""
+    ladder = [(1000, 50.0), (5455, 85.0), (5640, 90.0)]
     stream = await admit(stage, "s", "ac", ladder, port=6000)
-    await stage.expect_active([stream], after_s=8, least_kbps=5640)
+    await stage.expect_active([stream], after_s=8, least_kbps=5455)
     async with (
-        flowing(stage, "ac", 6000, layers(ladder, lambda: 5640)) as video,
+        flowing(stage, "ac", 6000, layers(ladder, lambda: granted(stage, stream))) as video,
         flowing(stage, "ac", 6001, lambda: dict.fromkeys([CS6, EF, BASE_MARK], 4000)) as flood,
         flowing(stage, "ac", 6002, steady(40, CS6), size=100, from_the_router=True) as routing,
     ):
-        with stage.expecting([stream], "active", least_kbps=5640):
+        with stage.expecting([stream], "active", least_kbps=5455):
             window = await span(stage, 2, 50)
         await asyncio.sleep(1)
         marks = {arrival.dscp for arrival in flood.between(*window)}
         stage.observe(marks == {0}, f"the flood kept the marks {marks}")
         expect_rate(stage, flood.kbps(*window), NEARLY * 0.05 * 6000, 6000, "traffic with no grant")
-        expect_rate(stage, video.kbps(*window), NEARLY * 5640, 6000, "the stream")
+        expect_rate(stage, video.kbps(*window), NEARLY * 5455, 6000, "the stream")
         lost = video.lost(BASE_MARK, *window), routing.lost(CS6, *window)
         stage.observe(lost == (0, 0), f"of the base layer and the routing daemon's packets, {lost} were lost")
         stage.in_time(median(routing.delays_s(*window)), 0.02, "a routing daemon's packet")

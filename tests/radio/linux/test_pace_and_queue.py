@@ -8,7 +8,7 @@ import pytest
 
 from airfare.model.stream import Match, Stream
 from airfare.radio.frames import NETWORK_CONTROL
-from airfare.radio.linux.shaping.classes import LANES, RESOLUTION, SMALL, UNGRANTED, class_id
+from airfare.radio.linux.shaping.classes import LANES, RESOLUTION, SMALL, STREAMS, UNGRANTED, class_id
 from airfare.radio.linux.shaping.pace import HEADERS
 from tests.radio.linux.roofs import Marks, start, udp_socket, wait
 from tests.radio.linux.traffic import until
@@ -53,8 +53,8 @@ def test_a_slow_streams_queue_holds_a_tenth_of_a_second(roofs):
     assert max(limits()) <= 0.1 * 500 * 125 * 1.06
 
 
-def rates_beside_a_stream_of_94_percent(roofs):
-    """What HTB guarantees to each class that is under the pace, by number, in kbps of frames."""
+def rates_beside_a_stream_that_wants_94_percent(roofs):
+    """What HTB guarantees to each class that is under the pace, by number, in kbps of frames. 91% is granted."""
     roofs.wire("a", "b", "channel = 36\nmbps = 6\nlearn = false")
     roofs.route("ab")
     roofs.start()
@@ -65,24 +65,24 @@ def rates_beside_a_stream_of_94_percent(roofs):
         return {int(number, 16): int(kbps) for number, kbps in found}
 
     async def story(client):
-        await start(client, Stream("s", roofs["b"].v4, ((1000, 50.0), (5640, 90.0)), 0, port=6000))
-        await until(lambda: round(5640 * HEADERS) in rates().values(), "its top layer")
-        await until(lambda: rates()[SMALL] < 100, "the other classes to make room")
+        await start(client, Stream("s", roofs["b"].v4, ((1000, 50.0), (5455, 85.0), (5640, 90.0)), 0, port=6000))
+        await until(lambda: round(5455 * HEADERS) in rates().values(), "its second layer")
+        await until(lambda: rates()[SMALL] < 200, "the other classes to make room")
+        await asyncio.sleep(5)  # for a top layer, if it were to come
 
     roofs.play("a", story)
     return rates()
 
 
 def test_what_a_flood_is_sure_of_fits_beside_a_stream_that_fills_its_link(roofs):
-    rates = rates_beside_a_stream_of_94_percent(roofs)
-    assert 5640 * HEADERS + rates[UNGRANTED] + rates[RESOLUTION] <= 6000 * IPERF_FRAMES
+    rates = rates_beside_a_stream_that_wants_94_percent(roofs)
+    assert max(rates.get(number, 0) for number in STREAMS) + rates[UNGRANTED] + rates[RESOLUTION] <= 6000 * IPERF_FRAMES
     assert 0 < rates[SMALL] <= rates[UNGRANTED]  # which is its parent
     assert rates[UNGRANTED] >= 0.01 * 6000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with its headers, the stream leaves less than that")
 def test_other_traffic_is_sure_of_5_percent_beside_a_stream_that_fills_its_link(roofs):
-    assert rates_beside_a_stream_of_94_percent(roofs)[UNGRANTED] >= 0.05 * 6000
+    assert rates_beside_a_stream_that_wants_94_percent(roofs)[UNGRANTED] >= 0.05 * 6000
 
 
 @pytest.mark.parametrize("version", ["v4", "v6"])

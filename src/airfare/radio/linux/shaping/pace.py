@@ -21,6 +21,7 @@ UNPACED_KBPS = 20_000_000
 UNGRANTED_PERCENT, SMALL_PERCENT = 5, 10  # of the pace
 CONTROL_PERCENT = 1  # likewise. It is for control traffic and address resolution
 LEAST_SPARE_PERCENT = 1
+GRANTED_SHARE = 0.91  # of the pace: the most payload that leaves those shares, once its headers are added
 
 StreamKey: TypeAlias = tuple[str, str]
 """A stream's home, and its name there."""
