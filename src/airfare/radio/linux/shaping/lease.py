@@ -1,8 +1,8 @@
 """Lets the kernel free households by itself when their relay has died or hangs.
 
 A relay's rules outlive it, with the pace and the ceilings of its last moment, which may have been a deep fade. So the
-relay holds a lease, which is an nftables element with a timeout. Once that runs out, households' packets and all other
-traffic with no grant go to a class that has no limit. The streams that cross the relay have stalled by then.
+relay holds a lease, which is an nftables element with a timeout. Once that runs out, households' packets, films and
+all traffic with no grant go to a class that has no limit. The streams that cross the relay have stalled by then.
 """
 
 import asyncio
@@ -12,9 +12,19 @@ import struct
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 
+from airfare.model.marks import DEMOTED_MARKS, FILM_MARK
 from airfare.radio.linux.netlink import attribute
-from airfare.radio.linux.shaping.classes import HOUSEHOLDS, LANES, OPEN, PASSING_LANES, SMALL, class_id, class_span
-from airfare.radio.linux.shaping.rules import HOOK_PRIORITY
+from airfare.radio.linux.shaping.classes import (
+    HOUSEHOLDS,
+    LANES,
+    OPEN,
+    PASSING_LANES,
+    SMALL,
+    STREAMS,
+    class_id,
+    class_span,
+)
+from airfare.radio.linux.shaping.rules import HOOK_PRIORITY, either_header
 from airfare.radio.linux.shaping.ruleset import MESH, Chain, NamedSet, Ruleset
 
 TABLE = "inet airfare_lease"
@@ -33,6 +43,8 @@ def lease_rules(interfaces: Iterable[str]) -> Ruleset:
     freed = class_span(LANES), class_span(PASSING_LANES), class_span(HOUSEHOLDS), class_id(SMALL)
     rules = [f"meta nfproto @{_SET} accept", f"oifname != {MESH} accept"]
     rules += [f"meta priority {classes} meta priority set {class_id(OPEN)}" for classes in freed]
+    for mark in FILM_MARK, DEMOTED_MARKS[FILM_MARK]:
+        rules += either_header(f"meta priority {class_span(STREAMS)} IP dscp {mark} meta priority set {class_id(OPEN)}")
     lease = NamedSet(f"type nf_proto; flags timeout; timeout {LEASE_MS}ms;", {"ipv4": "", "ipv6": ""})
     chains = {"lapsed": Chain(rules, f"postrouting priority {HOOK_PRIORITY + 3}")}
     return Ruleset.for_mesh(interfaces) | Ruleset(chains, {_SET: lease})
