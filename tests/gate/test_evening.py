@@ -9,6 +9,7 @@ import pytest
 
 from airfare.client import Client, Sender
 from airfare.model.stream import Borrowing, Match, Result, State, Stream
+from airfare.radio.linux.shaping.classes import LANES, class_id
 from airfare_lab.packets.mesh import Mesh
 from airfare_lab.packets.receivers import Call
 from airfare_lab.packets.rooftop import API
@@ -127,6 +128,9 @@ def delays_of_a_call(tmp_path, trunks, at_their_start=False):
         async def the_link_is_reserved():
             return sum(await gate_grants(client)) > 0.9 * 6000
 
+        if at_their_start and trunks is SLOW_SECOND_HOP:  # A call must not depend on how short the lanes' queues are.
+            deep = (f"qdisc replace dev to-dale parent {class_id(lane)} pfifo limit 1000" for lane in LANES)
+            mesh.rooftops["ridge"].namespace.feed("tc -batch -", deep)
         for each in mesh.households:
             stack.enter_context(contextlib.closing(Download(mesh.internet, each.namespace, each.address, FILE_PORT)))
         if not at_their_start:
