@@ -69,4 +69,4 @@ a sudden fill. Waiting until a path is seen to be full lost 4% for 2 s. It was n
 ## What could not be mended here
 
 Other traffic is promised 5% of a paced link. But 95% in payload, 6% for headers and 1% for control leave 1% of the frames. Reporting 4% less capacity would mend that, at the cost of 4% of every link on every
-evening, and of base layers that fit. The allocator should instead stop only upper layers at 91%.
+evening, and of base layers that fit. The allocator should instead stop only upper layers at 91%. [It now does](traffic-that-nobody-reserved.md).
