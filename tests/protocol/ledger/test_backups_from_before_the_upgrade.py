@@ -5,20 +5,23 @@ import pytest
 from airfare.model import stream
 from airfare_lab.scenario import Crash, Restart
 from tests.protocol.ledger.stars import (
+    REMEMBER_S,
     SERVES_WITHIN_S,
     backups,
     confirmed,
     crash,
     disks_of_1_0_0,
     follow_like_curl,
+    in_doubt,
     listing,
     lose_senders,
     play,
     restart,
     restore,
     star,
+    trust_the_disk,
 )
-from tests.protocol.meshes import ask, start
+from tests.protocol.meshes import LADDERS, ask, start
 
 
 def upgraded(neighbours, *events):
@@ -78,3 +81,19 @@ def test_the_changes_to_its_streams_are_salvaged_after_two_old_disks():
     restore(simulation, 60.5, old)
     assert listing(simulation, 90) == {"capped": None, "stopped": None}
     assert listing(simulation, 110) == {"capped": 1000}
+
+
+@pytest.mark.parametrize("trusts", [False, True], ids=["the others are upgraded", "the operator trusts the disk"])
+def test_a_home_denies_no_saved_stream_however_long_its_replicas_wait_for_their_upgrade(trusts):
+    """A relay that still runs the earlier release is as good as off."""
+    back = [Crash(1000, "h"), Restart(1001, "h")] if trusts else restart(1000, "xy")
+    simulation, _ = upgraded("xyzv", *restart(11, "hzv"), *back)
+    simulation.prolong(1000)
+    if trusts:
+        trust_the_disk(simulation, 1000)
+    assert in_doubt(simulation, REMEMBER_S + 100) == {"capped", "stopped"}
+    another = stream.Stream("capped", "z", LADDERS["flat"], 0)
+    for request in stream.Show("capped"), stream.Cap("capped", 1000), stream.Refresh("capped"), stream.Start(another):
+        assert ask(simulation, "h", request).result is stream.Result.UNAVAILABLE
+    confirmed(simulation, stream.Start(stream.Stream("unused", "z", LADDERS["flat"], 0)))
+    assert listing(simulation, 1020) == {"capped": None, "stopped": None, "unused": None}
