@@ -203,3 +203,19 @@ def test_their_common_neighbour_squeezes_no_start_in_while_both_run(is_on):
     hears = Hearing("a", "h", 1), *[Hearing("a", "n", 1)][:is_on]
     simulation = Simulation(mesh(links, *events, hears=hears, duration_s=100), make_relay=Box)
     assert not [rate for rate in rates(simulation.finish(), "late") if rate.kbps]
+
+
+def test_a_box_that_stands_by_says_nothing_stale_of_what_the_other_has_confirmed():
+    simulation = two_boxes("abc", Crash(50, "n"))
+    change(simulation, 20, "n")
+    home, told = simulation.relay("h"), []
+    assert home.status().stands_by
+    assert home.sessions(partial=True) == []  # The daemon abandons the streams that it lists and nobody follows.
+    for tenths in range(300, 700):
+        simulation.run_until(tenths / 10)
+        for name in "stopped", "fresh":
+            simulation.hosts["h"].ask(stream.Show(name), told.append)
+        assert home.sessions() is None or listing(simulation, simulation.now) == CHANGED
+    states = {reply.grant and (reply.grant.stream, reply.grant.state.final) for reply in told if reply.grant}
+    assert states == {("stopped", True), ("fresh", False)}
+    assert Result.UNKNOWN not in {reply.result for reply in told}
