@@ -199,7 +199,7 @@ def _readiness(config: Config, status: RelayStatus) -> Iterator[Finding]:
         mend = f"See its log. Under systemd, a data_dir outside {DATA_DIR} needs ReadWritePaths= in the unit."
         yield Finding(Level.FAIL, "relay", "it cannot write to its disk, so it takes no start, cap or stop", mend)
     elif not status.ready and any(status.neighbours.values()):
-        mend = "Bring the relays around it back up, or wait for abandon_after_s. It carries others' streams."
+        mend = "Bring the relays around it back up, or wait ten minutes. It carries others' streams."
         yield Finding(Level.WARN, "relay", "it is still catching up from its replicas", mend)
     if status.missing_voters:
         fact = f"it can save no start, cap or stop without {', '.join(status.missing_voters)}"
