@@ -32,7 +32,7 @@ _DELIMITERS = "!$&'()*+,;=:@"
 class Role(StrEnum):
     """The name of a mark's query parameter."""
 
-    PLAY = "airfare-play"  # The file is sent as it is. The mark only says whose request this is.
+    PLAY = "airfare-play"  # The file, or the mark's range of it, is sent as it is.
     AUTO = "airfare-auto"  # Another rendition's segment may be sent in its place.
     ENDLESS = "airfare-endless"  # Every later segment of its live track follows it, in the same answer.
 

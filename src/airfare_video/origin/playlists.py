@@ -75,14 +75,13 @@ def _usual_start(playlist: Playlist) -> float:
 
 
 def _marked(playlist: Playlist, mark: Mark, is_steered: bool) -> Playlist:
+    """A segment's range goes into its mark. ffmpeg 9 stops after the first range that a playlist lists itself."""
+    role = Role.AUTO if is_steered and mark.role is not Role.ENDLESS else mark.role
+    header = None if role is Role.PLAY else playlist.init
+
     def marked(segment: Segment) -> Segment:
-        part = segment.part
-        if is_steered or mark.role is Role.ENDLESS:
-            role = Role.ENDLESS if mark.role is Role.ENDLESS else Role.AUTO
-            part = Part(Mark(role, mark.player, mark.title, part.byte_range, playlist.init).on(part.ref))
-        else:
-            part = Part(mark.on(part.ref), part.byte_range)
-        return Segment(part, segment.duration_s, segment.is_discontinuous)
+        url = Mark(role, mark.player, mark.title, segment.part.byte_range, header).on(segment.part.ref)
+        return Segment(Part(url), segment.duration_s, segment.is_discontinuous)
 
     init = playlist.init and Part(mark._replace(role=Role.PLAY).on(playlist.init.ref), playlist.init.byte_range)
     return replace(playlist, init=init, segments=tuple(map(marked, playlist.segments)))

@@ -1,4 +1,4 @@
-"""Answers requests for media. A URL with no `airfare-auto` or `airfare-endless` mark gives its file, unchanged."""
+"""Answers requests for media. Only a URL with an `airfare-auto` or `airfare-endless` mark can give other bytes."""
 
 import asyncio
 import time
@@ -32,10 +32,15 @@ class Segments:
     async def serve(self, ask: Ask) -> web.StreamResponse:
         async with ask.household.requests.lookups:
             viewer = await self._titles.viewer_of_file(ask)
-        if ask.mark is None or ask.mark.role is Role.PLAY:
+        if ask.mark is None or (ask.mark.role is Role.PLAY and not ask.mark.byte_range):
             async with self._titles.open_file(ask, viewer.title, ask.part) as body:
                 return await delivery.send_file(ask, viewer, body)
         part = Part(ask.ref, ask.mark.byte_range)
+        if ask.mark.role is Role.PLAY:
+            async with self._titles.open_file(ask, viewer.title, part) as body:
+                body.headers = {}  # It is a range of the source's file, but the whole of what this URL names.
+                await body.narrow(ask.part.byte_range)
+                return await delivery.send_file(ask, viewer, body)
         if players.is_playbin(ask) and not ask.part.byte_range and viewer.chooser.has_timed_out(part):
             return web.Response()  # It would parse a second copy as the rest of the first, and fail. So it skips ahead.
         await ask.household.admitted(viewer)

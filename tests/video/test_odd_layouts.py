@@ -1,0 +1,117 @@
+"""Titles whose renditions look alike in their manifests but are not, and files in unusual places."""
+
+import asyncio
+import itertools
+import shlex
+import subprocess
+
+import pytest
+
+from airfare_video.packager import ffmpeg
+from airfare_video.viewers.chooser import Chooser
+from tests.video.home import fetch, in_a_loop, links, root
+from tests.video.layouts import LAYOUTS
+from tests.video.test_layouts import frames, serving
+
+HLS = "-f hls -hls_time 0.9 -hls_playlist_type vod"
+TS = f"{HLS} -master_pl_name master.m3u8 -var_stream_map 'v:0 v:1' %v.m3u8"
+FMP4 = f"-hls_segment_type fmp4 {TS}"
+DASH = "-f dash -seg_duration 0.9 -adaptation_sets id=0,streams=v master.mpd"
+HDR = "-vf setparams=color_primaries=bt2020:color_trc=smpte2084:colorspace=bt2020nc"
+
+
+@pytest.fixture(autouse=True)
+def alternating(monkeypatch):
+    choices = itertools.cycle([0, 1])
+    monkeypatch.setattr(Chooser, "choose", lambda self, most: next(choices))
+
+
+def run(folder, options):
+    subprocess.run(ffmpeg.command("-v", "error", *shlex.split(options)), cwd=folder, check=True)
+
+
+def pack(folder, packing, higher="", reading_higher=""):
+    """Six seconds in two renditions. `higher` has further options for the encoder of the second."""
+    for index, options in enumerate(["", higher]):
+        picture = f"-f lavfi -i testsrc2=s=128x72:r=25:d=6 -c:v libx264 -preset veryfast -b:v {100 + 300 * index}k"
+        run(folder, f"{picture} -sc_threshold 0 -force_key_frames 0,1,2,3,4,5 {options} {index}.mp4")
+    run(folder, f"-i 0.mp4 {reading_higher} -i 1.mp4 -map 0 -map 1 -c copy {packing}")
+
+
+async def sound_frames(source) -> int:
+    command = ffmpeg.command("-v", "error", "-i", str(source), "-map", "0:a:0", "-f", "framecrc", "-")
+    played = await asyncio.to_thread(subprocess.run, command, stdout=subprocess.PIPE, text=True, timeout=50, check=True)
+    return sum(not line.startswith("#") for line in played.stdout.splitlines())
+
+
+@pytest.mark.parametrize("key_frames_s", ["0,1.04,2.04,3.04,4.04,5.04", "0,1,2,3.04,4,5"], ids=["all", "one"])
+@pytest.mark.parametrize("packing", [TS, DASH], ids=["MPEG-TS", "DASH"])
+@in_a_loop
+async def test_no_frame_is_skipped_or_repeated_if_key_frames_are_one_frame_late(tmp_path, packing, key_frames_s):
+    pack(tmp_path, packing, f"-force_key_frames {key_frames_s}")
+    choices = list(zip(*[await frames(tmp_path / f"{index}.mp4") for index in range(2)], strict=True))
+    async with serving(tmp_path, proxied=False) as player:
+        played = await frames(f"{root(player)}/master.m3u8")
+    assert len(played) == len(choices)
+    assert all(frame in either for frame, either in zip(played, choices, strict=True))
+
+
+@pytest.mark.parametrize("packing", [TS, FMP4, DASH], ids=["MPEG-TS", "fMP4", "DASH"])
+@in_a_loop
+async def test_renditions_with_and_without_b_frames_replace_each_other(tmp_path, packing):
+    pack(tmp_path, packing, "-bf 0")
+    originals = [await frames(tmp_path / f"{index}.mp4") for index in range(2)]
+    async with serving(tmp_path, proxied=False) as player:
+        played = await frames(f"{root(player)}/master.auto.m3u8")
+    assert played == [originals[frame // 25 % 2][frame] for frame in range(150)]
+
+
+@pytest.mark.parametrize(
+    ("higher", "reading_higher"),
+    [("", "-display_rotation 180"), ("-vf scale=96:72 -aspect 16:9", ""), (HDR, "")],
+    ids=["upside down", "anamorphic", "HDR"],
+)
+@in_a_loop
+async def test_a_rendition_whose_header_has_it_shown_differently_replaces_no_other(tmp_path, higher, reading_higher):
+    pack(tmp_path, FMP4, higher, reading_higher)
+    async with serving(tmp_path, proxied=False) as player:
+        response = await player.get("/master.auto.m3u8")
+        assert response.status == 501 and "rotation" in await response.text()
+        assert await frames(f"{root(player)}/master.m3u8") == await frames(tmp_path / "0.mp4")
+
+
+@pytest.mark.parametrize("name", ["Shaka DASH, indexed", "ffmpeg DASH, by byte ranges"])
+@in_a_loop
+async def test_ffmpeg_hears_all_the_sound_of_a_dash_title_whose_tracks_are_single_files(tmp_path, name):
+    LAYOUTS[name].pack(tmp_path, tmp_path / "film")
+    async with serving(tmp_path, proxied=True) as player:
+        heard = await sound_frames(f"{root(player)}/film/master.mpd")
+    assert heard == pytest.approx(await sound_frames(tmp_path / "h264-0.mp4"), abs=2)
+
+
+@pytest.mark.parametrize("proxied", [False, True], ids=["folder", "server"])
+@pytest.mark.parametrize("suffix", ["TS", "m2ts", "fmp4", "m4f", "ac3", "ec3", "cmft", "ttml"])
+@in_a_loop
+async def test_a_segment_is_served_under_any_suffix_that_packagers_use(tmp_path, suffix, proxied):
+    (tmp_path / "index.m3u8").write_text(f"#EXTM3U\n#EXTINF:2,\n0.{suffix}\n#EXT-X-ENDLIST\n")
+    (tmp_path / f"0.{suffix}").write_bytes(b"media")
+    async with serving(tmp_path, proxied) as player:
+        assert await fetch(player, *await links(player, "/index.m3u8")) == b"media"
+
+
+@in_a_loop
+async def test_a_dash_title_with_only_sound_plays(tmp_path):
+    run(tmp_path, "-f lavfi -i sine=d=4 -c:a aac -f dash -seg_duration 1 radio.mpd")
+    async with serving(tmp_path, proxied=False) as player:
+        assert await sound_frames(f"{root(player)}/radio.mpd") >= await sound_frames(tmp_path / "radio.mpd") > 100
+
+
+@in_a_loop
+async def test_a_lone_playlist_whose_segments_have_their_own_folder_plays_on_after_a_restart(tmp_path):
+    (tmp_path / "index.m3u8").write_text("#EXTM3U\n#EXTINF:2,\nday%201/0.ts\n#EXT-X-ENDLIST\n")
+    for folder in "day 1", "private":
+        (tmp_path / folder).mkdir()
+        (tmp_path / folder / "0.ts").write_bytes(b"media")
+    async with serving(tmp_path, proxied=False) as player:
+        assert (await player.get("/private/0.ts")).status == 404
+        assert await fetch(player, "/day%201/0.ts") == b"media"
