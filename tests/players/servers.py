@@ -1,6 +1,7 @@
 """The two servers that the players fetch from: airfare's origin, and nginx."""
 
 import asyncio
+import atexit
 import socket
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
@@ -27,7 +28,7 @@ async def origin(source: object, relay: str, port: int, log: Path, *options: str
     with running(
         [AIRFARE, "origin", source, "--relay", relay, "--port", port, "--host=0.0.0.0", *options], log
     ) as process:
-        await _listening(port)
+        await _listening(port, process, log)
         yield process
 
 
@@ -35,19 +36,25 @@ async def origin(source: object, relay: str, port: int, log: Path, *options: str
 async def nginx(root: Path, folder: Path) -> AsyncIterator[int]:
     port = free_port()
     command = configure_nginx(folder, SERVER.format(port=port, root=root, schema=SCHEMA))
-    with running(command, folder / "nginx.log"):
-        await _listening(port)
+    with running(command, log := folder / "nginx.log") as process:
+        await _listening(port, process, log)
         yield port
 
 
 def free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        return probe.getsockname()[1]
+    """One that the kernel gives to nobody who asks for port 0, for as long as this process lives.
+
+    A port is free for others once its probe is closed. But servers may share a port with a socket that is only bound.
+    """
+    atexit.register((holder := socket.socket()).close)
+    holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    holder.bind(("0.0.0.0", 0))
+    return holder.getsockname()[1]
 
 
-async def _listening(port: int) -> None:
-    async with asyncio.timeout(60):
-        while True:
-            with suppress(OSError):
-                return socket.create_connection(("127.0.0.1", port)).close()
-            await asyncio.sleep(0.1)
+async def _listening(port: int, process: Process, log: Path) -> None:
+    while process.poll() is None:
+        with suppress(OSError):
+            return socket.create_connection(("127.0.0.1", port)).close()
+        await asyncio.sleep(0.1)
+    raise RuntimeError(f"The server has ended: {log.read_text()}")

@@ -52,15 +52,16 @@ def test_a_restarted_origins_viewers_are_not_refused_for_the_streams_that_it_lef
         async with origin(title, relay, port, tmp_path / "origin.log", "--any-relay"):
             assert await is_served(port, 40)  # The relay would keep an abandoned stream for five minutes.
 
-    async def until_up():
-        while "mesh is up" not in log.read_text():
+    async def until_up(mesh):
+        while "mesh is up" not in log.read_text():  # On a new machine, it first encodes its clip.
+            assert mesh.poll() is None, log.read_text()
             await asyncio.sleep(0.2)
 
     (scenario := tmp_path / "mesh.json").write_text(json.dumps(MESH))
     control, port, log = free_port(), free_port(), tmp_path / "mesh.log"
     options = "--control-port", control, "--map-port", free_port(), "--data-dir", tmp_path / "disks"
-    with running([AIRFARE, "up", scenario, *options], log):
-        asyncio.run(asyncio.wait_for(until_up(), 60))
+    with running([AIRFARE, "up", scenario, *options], log) as mesh:
+        asyncio.run(until_up(mesh))
         asyncio.run(play())
 
 
