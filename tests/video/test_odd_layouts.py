@@ -8,6 +8,7 @@ import subprocess
 import pytest
 
 from airfare_video.packager import ffmpeg
+from airfare_video.sources.source import Source
 from airfare_video.viewers.chooser import Chooser
 from tests.video.home import fetch, in_a_loop, links, root
 from tests.video.layouts import LAYOUTS
@@ -17,6 +18,7 @@ HLS = "-f hls -hls_time 0.9 -hls_playlist_type vod"
 TS = f"{HLS} -master_pl_name master.m3u8 -var_stream_map 'v:0 v:1' %v.m3u8"
 FMP4 = f"-hls_segment_type fmp4 {TS}"
 DASH = "-f dash -seg_duration 0.9 -adaptation_sets id=0,streams=v master.mpd"
+ALL_LATE, ONE_LATE = "-force_key_frames 0,1.04,2.04,3.04,4.04,5.04", "-force_key_frames 0,1,2,3.04,4,5"
 HDR = "-vf setparams=color_primaries=bt2020:color_trc=smpte2084:colorspace=bt2020nc"
 
 
@@ -44,16 +46,32 @@ async def sound_frames(source) -> int:
     return sum(not line.startswith("#") for line in played.stdout.splitlines())
 
 
-@pytest.mark.parametrize("key_frames_s", ["0,1.04,2.04,3.04,4.04,5.04", "0,1,2,3.04,4,5"], ids=["all", "one"])
+@pytest.mark.parametrize("key_frames", [ALL_LATE, ONE_LATE], ids=["all", "one"])
 @pytest.mark.parametrize("packing", [TS, DASH], ids=["MPEG-TS", "DASH"])
 @in_a_loop
-async def test_no_frame_is_skipped_or_repeated_if_key_frames_are_one_frame_late(tmp_path, packing, key_frames_s):
-    pack(tmp_path, packing, f"-force_key_frames {key_frames_s}")
+async def test_no_frame_is_skipped_or_repeated_if_key_frames_are_one_frame_late(tmp_path, packing, key_frames):
+    pack(tmp_path, packing, key_frames)
     choices = list(zip(*[await frames(tmp_path / f"{index}.mp4") for index in range(2)], strict=True))
     async with serving(tmp_path, proxied=False) as player:
         played = await frames(f"{root(player)}/master.m3u8")
     assert len(played) == len(choices)
     assert all(frame in either for frame, either in zip(played, choices, strict=True))
+
+
+@in_a_loop
+async def test_a_live_channel_whose_key_frames_are_all_one_frame_apart_is_left_to_the_player(tmp_path):
+    pack(tmp_path, TS.replace("-hls_playlist_type vod", "-hls_list_size 4 -hls_flags omit_endlist"), ALL_LATE)
+    async with serving(tmp_path, proxied=False) as player:
+        assert (await player.get("/master.auto.m3u8")).status == 501
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Refusing such cuts would keep it at the lowest.")
+@in_a_loop
+async def test_no_frame_is_skipped_if_a_transcoding_server_places_key_frames_one_frame_late(tmp_path, monkeypatch):
+    monkeypatch.setattr(Source, "transcodes", True)
+    pack(tmp_path, TS, ALL_LATE)
+    async with serving(tmp_path, proxied=False) as player:
+        assert len(await frames(f"{root(player)}/master.m3u8")) == 150
 
 
 @pytest.mark.parametrize("packing", [TS, FMP4, DASH], ids=["MPEG-TS", "fMP4", "DASH"])
