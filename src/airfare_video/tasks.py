@@ -11,14 +11,21 @@ Result = TypeVar("Result")
 
 
 class Budget:
-    """A token bucket for costs that are known only afterwards. It begins full, and may be overdrawn."""
+    """A token bucket, which begins full."""
 
     def __init__(self, most: float, per_s: float) -> None:
         self._most = most
         self._per_s = per_s
         self._full_at = 0.0
 
+    def spend(self, amount: float) -> bool:
+        """Spends all of the amount, or none."""
+        if is_enough := max(0, self._full_at - time.monotonic()) * self._per_s + amount <= self._most:
+            self.charge(amount)
+        return is_enough
+
     def charge(self, amount: float) -> None:
+        """For a cost that is known only afterwards. It may overdraw the budget."""
         self._full_at = max(self._full_at, time.monotonic()) + amount / self._per_s
 
     async def wait(self) -> None:

@@ -460,7 +460,7 @@ async def test_a_cap_that_had_no_answer_is_lifted_when_it_is_no_longer_wanted(mo
     async with LosesAnswers("127.0.0.1:9") as client:
         booking = Booking(client, Stream("film", "b", ((500, 55), (1000, 70)), 0), 1, lambda: None)
         booking.cap, client.stop_soon = 500, lambda _: asyncio.create_task(asyncio.sleep(0))
-        await until(lambda: caps[:2] == [500, None])
+        await until(lambda: caps[:2] == [pytest.approx(500, abs=0.01), None])
         booking.release()
         await asyncio.wait([booking.task])
 
@@ -490,17 +490,14 @@ async def test_an_operators_cap_survives_when_a_second_screen_has_the_stream_rep
         assert [home.cap_of.get(name) for name in home.starts] == [1000, 1000]
 
 
-SAME_AS_ITS_OWN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="The relay does not say who set a cap.")
-
-
-@pytest.mark.parametrize("cap", [1200, pytest.param(500, marks=SAME_AS_ITS_OWN)], ids=["higher", "the same, later"])
+@pytest.mark.parametrize("cap", [1200, 500], ids=["higher", "the same, later"])
 @in_a_loop
 async def test_an_operators_cap_stays_when_the_origin_lifts_its_own(title, monkeypatch, cap):
     monkeypatch.setattr("airfare_video.viewers.viewer.USE_MEMORY_S", 0.2)
     monkeypatch.setattr("airfare_video.viewers.household.LOWER_CAP_EVERY_S", 0)
     async with origin(title, home := Home(), terms=Terms(idle_s=600)) as player:
         name = (await player.head("/small.m4s")).headers["Airfare-Stream"]
-        await until(lambda: home.caps == [500])
+        await until(lambda: home.caps == [pytest.approx(500, abs=0.01)])
         home.cap_of[name] = cap
         download = asyncio.create_task(fetch(player, "/large.m4s"))
         await within(5, lambda: len(home.caps) > 1)
@@ -514,7 +511,7 @@ async def test_an_operators_cap_is_back_after_the_origin_has_put_a_lower_one_in_
     monkeypatch.setattr("airfare_video.viewers.household.LOWER_CAP_EVERY_S", 0)
     async with origin(title, home := Home(), terms=Terms(idle_s=600)) as player:
         home.cap_of[(await player.head("/small.m4s")).headers["Airfare-Stream"]] = 1200
-        await until(lambda: home.caps == [500])
+        await until(lambda: home.caps == [pytest.approx(500, abs=0.01)])
         download = asyncio.create_task(fetch(player, "/large.m4s"))
         await until(lambda: home.caps[-1] == 1200)
         download.cancel()

@@ -42,7 +42,7 @@ SENTENCES = {
     Status.STARTING: "Asking the mesh for room for your video.",
     Status.STALLED: "The path to you is broken. The video goes on by itself when it is mended.",
     Status.PREEMPTED: "There is too little air for everyone just now. The video goes on by itself when there is room.",
-    Status.UNMANAGED: "The mesh does not manage the path to you yet, so your video comes at a fixed rate.",
+    Status.UNMANAGED: "The mesh cannot manage the path to you, so no bandwidth is reserved for your video.",
     Status.REFUSED: "The mesh cannot take another video to you just now.",
     Status.STOPPED: "Your video was stopped.",
 }
@@ -73,7 +73,8 @@ class Report(msgspec.Struct, frozen=True):
             message = OTHER_SCREENS
         if status is Status.REFUSED and not (cause and cause.why in (Why.FULL, Why.BUSY)):
             message = NO_PATH if cause else NO_RELAY
-        return cls(status, message, round(household.share(viewer)), cause, viewer.obstacle)
+        kbps = 0 if household.reservation.is_unlimited else round(household.share(viewer))
+        return cls(status, message, kbps, cause, viewer.obstacle)
 
 
 def turn_away(ask: Ask, viewer: Viewer) -> web.Response:
@@ -189,7 +190,7 @@ def _about(ask: Ask, viewer: Viewer) -> dict[str, str]:
     """A viewer who can borrow air is given no advice on its bitrate (CMSD, CTA-5006): its grant is only a floor."""
     household = ask.household
     headers = {"Airfare-State": household.status(viewer).value}
-    if not household.is_shaped:  # dash.js ignores an entry that has no name.
+    if not (household.is_shaped or household.reservation.is_unlimited):  # dash.js ignores an entry that has no name.
         headers["CMSD-Dynamic"] = f'"airfare";mb={viewer.bid.media_kbps[household.rendition(viewer)]}'
     if booking := household.reservation.booking:
         headers["Airfare-Stream"] = booking.stream.name

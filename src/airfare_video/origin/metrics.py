@@ -21,7 +21,7 @@ class Metrics(Collector):
 
     def collect(self) -> Iterator[Metric]:
         households, bookings = list(self._audience), self._bookings
-        granted_kbps = sum(household.reservation.kbps for household in households)
+        granted_kbps = sum(each.reservation.booking.kbps for each in households if each.reservation.booking)
         used_kbps = sum(viewer.use_kbps for household in households for viewer in household.watching)
         yield GaugeMetricFamily(f"{PREFIX}relay_up", "Whether its relay takes streams", not bookings.relay_trouble)
         yield GaugeMetricFamily(f"{PREFIX}streams", "Streams at the relay, one for each household", len(bookings))

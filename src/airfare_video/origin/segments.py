@@ -47,8 +47,11 @@ class Segments:
         if ask.mark.role is Role.ENDLESS:
             return await self._send_endlessly(ask, viewer, part)
         if (most := ask.request.headers.get(RENDITION, "")).isdecimal():
-            return await self._send_to_village(ask, viewer, part, ask.mark.header, int(most))
-        return await self._send_chosen(ask, viewer, part, ask.mark.header)
+            response = await self._send_to_village(ask, viewer, part, ask.mark.header, int(most))
+        else:
+            response = await self._send_chosen(ask, viewer, part, ask.mark.header)
+        _measure_path(ask, viewer)
+        return response
 
     async def _send_chosen(self, ask: Ask, viewer: Viewer, part: Part, header: Part | None) -> web.StreamResponse:
         """Sends a whole segment, in the rendition that suits the grant.
@@ -122,6 +125,12 @@ class Segments:
                     most = viewer.chooser.choose(ask.household.rendition(viewer))
                     async with self._titles.open_picture(ask, title, segment.part, playlist.init, most) as chosen:
                         sent_bytes = await answer.pour(chosen.body)
+                    _measure_path(ask, viewer)
                 await answer.pour(Body.of(mp4.padding(round(LEAST_BYTES_PER_S * segment.duration_s) - sent_bytes)))
                 number, sent_at = number + 1, time.monotonic()
         return answer.response
+
+
+def _measure_path(ask: Ask, viewer: Viewer) -> None:
+    if ask.household.reservation.is_unlimited and (tcp := ask.request.get_extra_info("socket")):
+        viewer.throughput.measure(tcp, is_proxy="X-Forwarded-For" in ask.request.headers)

@@ -57,21 +57,3 @@ class Pacer:
             self._free_at = max(self._free_at, time.monotonic() - self._credit_s)
         if self.kbps:
             self._free_at += sent / (self.kbps * 125)
-
-
-class Allowance:
-    """A token bucket, which begins full."""
-
-    def __init__(self, most: float, per_s: float) -> None:
-        self._most = most
-        self._per_s = per_s
-        self._full_at = 0.0
-
-    def spend(self, amount: float) -> bool:
-        """Spends all of the amount, or none."""
-        now = time.monotonic()
-        full_at = max(self._full_at, now) + amount / self._per_s
-        if full_at > now + self._most / self._per_s:
-            return False
-        self._full_at = full_at
-        return True

@@ -10,6 +10,7 @@ from airfare.model.ladder import Kbps
 from airfare_video.manifests.title import Title
 from airfare_video.viewers.bid import Bid
 from airfare_video.viewers.chooser import Chooser
+from airfare_video.viewers.throughput import Throughput
 
 USE_MEMORY_S = 10.0
 """The time constant of the average rate at which a viewer fetches."""
@@ -26,6 +27,7 @@ class Viewer:
         self.title = title
         self.bid = bid
         self.chooser = Chooser()
+        self.throughput = Throughput()  # measured only while it has no grant and no fixed rate
         self.obstacle = ""  # why the origin could not choose its rendition
         self.live_playlists: dict[str, float] = {}  # when it last got each that lacked its newest segments
         self.turn = asyncio.Lock()  # held by the one of its downloads that waits at the pacer
