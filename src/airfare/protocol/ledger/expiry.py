@@ -16,6 +16,7 @@ class Expiry:
         self._ending: dict[Id, tuple[float, float]] = {}  # each row's `ended_at`, and when it is forgotten
         self._heap: list[tuple[float, Id]] = []
         self.dormant: dict[Id, None] = {}  # oldest first
+        self._refusals: dict[Id, None] = {}  # of those. They make room first, since they protect no confirmed change
         self._swept_at = -math.inf
 
     @property
@@ -37,7 +38,7 @@ class Expiry:
         It asks to be called twice for each stop, since an idle home may have been paused until the first time.
         """
         while len(self.dormant) > c.MAX_DORMANT:
-            self._forget(next(iter(self.dormant)), now)
+            self._forget(next(iter(self._refusals or self.dormant)), now)
         if now >= self._swept_at + c.FORGETTING_GAP_S:
             while self._heap and self._heap[0][0] + c.LAST_READ_S <= now:
                 due, id = heappop(self._heap)
@@ -60,9 +61,12 @@ class Expiry:
         heappush(self._heap, (due, row.id))
         if row.is_dormant:
             self.dormant[row.id] = None
+            if not row.claim.is_admitted:
+                self._refusals[row.id] = None
         if len(self._heap) > 2 * len(self._ending) + c.MAX_DORMANT:
             self._heap = sorted((due, id) for id, (_, due) in self._ending.items())
 
     def _drop(self, id: Id) -> None:
         self._ending.pop(id, None)
         self.dormant.pop(id, None)
+        self._refusals.pop(id, None)
