@@ -17,7 +17,7 @@ MOVE_S = 10.0  # the time allowed to leave a path that is no longer the route
 NOTICE_S = 3.0  # the time allowed for a sender to learn of a break
 RESUME_S = 10.0
 ENDING_S = 2.0  # a stream may be silenced this long before it is told that it has stopped
-RANK_SAVED_S = 1.5  # a home has saved by then that a stream is followed
+RANK_SAVED_S = 0.5  # a home has saved by then that a stream has a follower which shows no version
 
 
 def base(run: Run) -> Iterator[Breach]:
@@ -81,7 +81,8 @@ def could_run(run: Run, stream: History, since: float, until: float) -> Signal:
     home = stream.start.home
     routed = stream.route.settled(RESUME_S)
     restarts = (t for t, fault in run.air.faults if isinstance(fault, Restart) and fault.relay == home)
-    if any(since - NOTICE_S <= t <= until for t in restarts):
+    is_first_grant = bool(stream.rates) and since <= stream.rates[0].t  # A start that met a crash may begin stalled.
+    if any((stream.opening.sent if is_first_grant else since - NOTICE_S) <= t <= until for t in restarts):
         return routed & run.air.sound_around(home).lowest(RESUME_S)
     return routed
 

@@ -183,3 +183,23 @@ def test_a_stream_may_stay_stalled_after_its_homes_crash_only_for_want_of_free_a
     story.start(4, "other", "ba")
     story.tell(9, "s", State.STALLED)
     assert ("stall" not in story.broken()) == is_excused
+
+
+@pytest.mark.parametrize(
+    ("back", "active", "is_excused"),
+    [
+        pytest.param(19, 23, True, id="its home has just caught up"),
+        pytest.param(19, 33, False, id="for too long"),
+        pytest.param(4, 23, False, id="its home caught up long ago"),
+    ],
+)
+def test_a_start_that_met_a_crash_may_begin_stalled(story, back, active, is_excused):
+    story.duration_s = 40
+    story.link("af", channel=9)
+    story.start(1, "s", "ab", wait=20)
+    story.lines = []
+    story.bounce("a", crash=2, restart=3)
+    story.bounce("f", crash=2, restart=back)
+    story.tell(21, "s", State.STALLED)
+    story.rate(active, "s", 500)
+    assert ("stall" not in story.broken()) == is_excused
