@@ -439,6 +439,14 @@ def test_a_recovered_stream_has_its_rank_again_although_its_first_follower_comes
     assert simulation.relay("a").session("s").grant.state is State.ACTIVE
 
 
+def test_a_stream_keeps_its_rank_if_its_home_crashes_just_after_a_follower_that_shows_no_version():
+    simulation, _ = answered_before_the_crash(followed=False)
+    simulation.run_until(4.8)
+    ask(simulation, "a", stream.Refresh("s"))
+    simulation.run_until(25 + 10)
+    assert simulation.relay("a").session("s").grant.state is State.ACTIVE
+
+
 def test_a_stream_that_was_followed_before_the_crash_has_its_rank_again_with_no_follower():
     simulation, _ = answered_before_the_crash(followed=True)
     simulation.run_until(25 + 10)

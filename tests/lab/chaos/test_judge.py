@@ -95,10 +95,10 @@ def test_a_dead_relay_does_not_explain_the_wait_of_a_start_that_plainly_does_not
 @pytest.mark.parametrize(
     ("shows_versions", "crash", "mbps", "is_excused"),
     [
-        pytest.param(False, 2, 0.9, True, id="its home cannot know that it ran"),
-        pytest.param(True, 2, 0.9, False, id="its sender shows a version"),
-        pytest.param(False, 3.5, 0.9, False, id="its home had time to save its rank"),
-        pytest.param(False, 2, 2, False, id="there is free air"),
+        pytest.param(False, 1.6, 0.9, True, id="its home cannot know that it ran"),
+        pytest.param(True, 1.6, 0.9, False, id="its sender shows a version"),
+        pytest.param(False, 2.1, 0.9, False, id="its home had time to save its rank"),
+        pytest.param(False, 1.6, 2, False, id="there is free air"),
     ],
 )
 def test_a_stream_that_has_run_may_lose_its_rank_only_if_nothing_shows_it(shows_versions, crash, mbps, is_excused):
