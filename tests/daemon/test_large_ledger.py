@@ -3,12 +3,17 @@
 import asyncio
 import re
 import shutil
+from contextlib import closing
 from pathlib import Path
 
 import pytest
 
 from airfare.client import Client
-from airfare.model.stream import MAX_STREAMS, Result, Stream, Why
+from airfare.daemon.store import Store
+from airfare.model.ladder import MAX_LAYERS
+from airfare.model.stream import MAX_STREAMS, Result, State, Stream, Why
+from airfare.protocol.encoding import encode
+from airfare.protocol.ledger.migration import OldManifest, OldSession
 from tests.daemon.rooftops import chain, wait_for
 
 pytestmark = pytest.mark.realtime
@@ -43,3 +48,30 @@ def test_a_home_takes_10_000_streams_refuses_the_next_at_once_and_recovers_them_
         wait_for(lambda: home.call("GET", "/v1/streams")[0] == 200, seconds=120)
         assert len(home.live_streams()) == MAX_STREAMS
         assert peak_kb(home) < MEMORY_MAX_KB
+
+
+def test_a_home_with_an_empty_disk_recovers_the_largest_ledger_of_1_1_0_within_its_memory(tmp_path):
+    """That has 4,096 streams of 32 layers with the longest names, and as many that have stopped."""
+    ladder = tuple((1 + 1000 * layer, 1 + 10 * layer**0.5) for layer in range(MAX_LAYERS))
+    rows = {"ledger/b/manifest": encode(OldManifest(1, (1, 9000), ("a", "c"), voters=("a", "c")))}
+    for slot in range(8192):
+        stream, end = Stream(f"{slot:064}", "c", ladder, slot), None if slot < 4096 else State.STOPPED
+        rows[f"ledger/b/{slot}"] = encode(OldSession(slot, stream, end=end))
+
+    async def plant(folder):
+        with closing(Store(folder)) as store:
+            store.load()
+            await store.write(rows)
+
+    with chain(tmp_path) as rooftops:
+        first, home, last = rooftops
+        for rooftop in rooftops:
+            rooftop.stop()
+            shutil.rmtree(rooftop.folder / "disk")
+        for replica in first, last:
+            asyncio.run(plant(replica.folder / "disk"))
+        for rooftop in rooftops:
+            rooftop.start()
+        wait_for(lambda: home.call("GET", "/v1/streams")[0] == 200, seconds=120)
+        assert len(home.live_streams()) == 4096
+        assert max(map(peak_kb, rooftops)) < MEMORY_MAX_KB
