@@ -11,4 +11,4 @@ A tester broke the first version in two ways. One reset late in the wait ended i
 
 **Cost.** Closing takes 17 s, and not 5, if the home is paused or cut off, and up to two minutes if it or a proxy only answers 5xx. After that the stream is still left to be abandoned.
 
-**Test.** `test_it_waits_for_a_single_stop_while_the_home_says_to_ask_again` and the test after it, in `tests/client/test_partings.py`, and `test_an_origin_ends_soon_although_its_home_cannot_save_its_stops`.
+**Test.** `test_a_closing_client_waits_for_a_single_stop_while_the_home_says_to_ask_again` and the test after it, in `tests/client/test_partings.py`, and `test_an_origin_ends_soon_although_its_home_cannot_save_its_stops`.

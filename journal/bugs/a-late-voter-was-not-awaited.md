@@ -10,4 +10,4 @@
 
 **What it cost.** After a power cut that leaves a spare voter dead, the home answers 12 s later, as it already did with a dead replica.
 
-**Test.** `test_that_voter_is_not_outvoted_if_it_boots_a_few_seconds_late`.
+**Test.** `test_a_neighbour_is_not_outvoted_if_it_boots_a_few_seconds_late`.

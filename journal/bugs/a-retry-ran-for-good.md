@@ -10,4 +10,4 @@
 
 **The cost.** A field at the end of a gap, of 3 to 11 bytes. A stop that had no answer before a power cut, and that reached only the absent neighbour, can now take effect later than ten minutes after it.
 
-**Tests.** `test_that_stop_or_cap_takes_effect_however_long_the_right_disk_stays_away` and the test after it, in `tests/protocol/ledger/test_gaps.py`.
+**Tests.** `test_the_stop_or_cap_of_a_retried_start_takes_effect_however_long_the_right_disk_stays_away` and the test after it, in `tests/protocol/ledger/test_gaps.py`.

@@ -8,4 +8,4 @@
 
 **The fix.** After an `ok`, `send` stops the stream whatever ends it. After `Rejected` it does so [as its asker](send-stopped-anothers-stream.md), since the home may have forgotten the stream. 408, 425 and 429 are retried. The API's page has the settings for nginx.
 
-**The tests.** `test_a_stream_whose_subscription_a_proxy_turns_away_is_stopped` and `test_one_that_it_only_puts_off_subscribes_again`.
+**The tests.** `test_a_stream_whose_subscription_a_proxy_turns_away_is_stopped` and `test_a_stream_whose_subscription_a_proxy_only_puts_off_subscribes_again`.

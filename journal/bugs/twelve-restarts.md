@@ -33,4 +33,4 @@ In 13 the old rules were right and the new ones are not. All but three of those 
 Then a start is not merged, and a cap or a forgotten stop can be missed too (`test_a_start_is_merged_although_the_home_has_since_skipped_at_every_restart`). A datagram cannot hold the whole past.
 A tester then found [a false stop](a-start-of-1-0-0-has-no-date.md), [a lost stop](a-kept-end-hid-a-stop.md) and [a lost cap](a-cap-after-thirteen-restarts.md). The terms that are kept shorten the rest of the list, so the limits can begin at eight restarts.
 
-**Tests.** `tests/protocol/ledger/test_long_histories.py`, and `test_a_forgotten_stop_holds_although_no_copy_lists_the_term_of_the_start` in `test_stale_copies.py`.
+**Tests.** `tests/protocol/ledger/test_long_histories.py`, and `test_a_forgotten_stop_holds_against_a_stale_copy_from_many_restarts_ago` in `test_stale_copies.py`.

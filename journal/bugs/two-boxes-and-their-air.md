@@ -14,7 +14,7 @@ A recording answers no new poll, so a stranger cannot cause that.
 A tester of that fix found that it did nothing if the neighbour hears both boxes on one interface, since a poll then goes to one box only. So the radio now tells the relay of each name that beacons show twice, with the same effect, for up to 15 s after the second box has gone.
 The beacons often failed to show it, too: the box that had lost its place in the neighbour's table got no echo, and so stopped proving that it was alive. It now always gets one.
 
-**Tests.** `test_their_common_neighbour_squeezes_no_start_in_while_both_run` and the one after it, in `tests/protocol/test_same_name.py`, and `test_so_they_do_although_the_newer_one_always_has_the_later_proof` in `tests/radio/test_discovery.py`.
+**Tests.** `test_a_neighbour_of_two_boxes_with_one_name_squeezes_no_start_in` and the one after it, in `tests/protocol/test_same_name.py`, and `test_so_they_do_although_the_newer_one_always_has_the_later_proof` in `tests/radio/test_discovery.py`.
 
 **Cost.** While both boxes run, nothing starts or resumes through their common neighbours on that channel, even if both are idle. `airfare doctor` names the duplicate.
 So `test_a_box_that_takes_over_again_keeps_what_the_other_has_confirmed_meanwhile`, which starts a stream then, is an expected failure. Its twin has only the stop and the cap.

@@ -10,7 +10,7 @@
 
 **Fix.** That line is undone. A stale copy's stream now comes back in doubt, and waits for the voters that the redirects name.
 
-**Test.** `test_a_start_returns_with_its_replicas_although_a_spare_box_has_gone_on_with_its_redirects`, in `tests/protocol/ledger/test_merges.py`.
+**Test.** `test_a_start_returns_with_its_replicas_although_a_spare_box_has_gone_on_with_other_neighbours`, in `tests/protocol/ledger/test_merges.py`.
 
 **Cost.** Such a stream holds up the listing and its name for up to `abandon_after_s`. `test_a_stale_copy_brings_back_no_stream_that_only_redirects_know_of` is an expected failure, beside `test_it_only_waits_in_doubt_and_never_runs`.
 
@@ -38,7 +38,7 @@
 
 **Cost.** A new field, of about 22 bytes for each such neighbour. One that never returns stays in it. With over 12, or too many for a datagram, a merged start from before the redirects waits until it is stopped or abandoned, or for `--trust-disk`.
 
-**Tests.** `test_a_stopped_stream_waits_although_the_home_has_restarted_since_it_read_the_redirects` and the four after it, in `tests/protocol/ledger/test_stale_copies.py`.
+**Tests.** `test_a_stopped_stream_on_a_stale_copy_does_not_run_although_the_home_has_restarted` and the four after it, in `tests/protocol/ledger/test_stale_copies.py`.
 A tester found the same loss after a pause of the home, and when the redirects no longer listed the term of the start. `test_redirects.py` has those.
 
 The forgotten stop of a stream whose term no copy lists is in [an entry of its own](twelve-restarts.md), and so is [a new start with the same body as a void stream](a-void-stream-held-its-name.md).

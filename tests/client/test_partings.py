@@ -99,7 +99,7 @@ def test_a_closing_client_does_not_wait_long_for_a_home_that_is_down(monkeypatch
 
 
 @in_a_loop
-async def test_it_waits_for_a_single_stop_while_the_home_says_to_ask_again(monkeypatch):
+async def test_a_closing_client_waits_for_a_single_stop_while_the_home_says_to_ask_again(monkeypatch):
     for name in "sender.PARTING_S", "partings.PARTING_S":
         monkeypatch.setattr(f"airfare.client.{name}", 0.05)
     home = Home()
@@ -128,7 +128,7 @@ async def test_a_closing_client_waits_for_its_stops_through_a_restart_of_their_h
 
 
 @in_a_loop
-async def test_it_gives_up_a_single_stop_soon_if_the_home_is_down(monkeypatch):
+async def test_a_closing_client_gives_up_a_single_stop_soon_if_the_home_is_down(monkeypatch):
     monkeypatch.setattr("airfare.client.partings.PARTING_S", 0.05)
     async with asyncio.timeout(60), Client("127.0.0.1:9") as client:
         stop = client.stop_soon("news")

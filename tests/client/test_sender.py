@@ -330,7 +330,7 @@ def test_a_stream_whose_subscription_a_proxy_turns_away_is_stopped():
 
 
 @pytest.mark.parametrize("status", [408, 429])
-def test_one_that_it_only_puts_off_subscribes_again(status):
+def test_a_stream_whose_subscription_a_proxy_only_puts_off_subscribes_again(status):
     grants, _ = seen([ok(1)], [status, [grant(2), grant(3, state=State.STOPPED)]])
     assert [state for _, state, _ in grants] == ["active", "stalled", "active", "stopped"]
 

@@ -181,7 +181,7 @@ def test_a_send_that_is_given_up_leaves_another_programs_stream_of_that_name(roo
     assert home.live_streams() == {"news": None}
 
 
-def test_one_whose_start_was_admitted_unheard_stops_it(rooftops, monkeypatch):
+def test_a_send_whose_start_was_admitted_unheard_stops_its_stream(rooftops, monkeypatch):
     home, start = rooftops[0], Client.start
 
     async def lose_the_answer(*arguments, **options):

@@ -70,14 +70,14 @@ def test_a_home_goes_on_once_the_other_box_is_off_and_keeps_what_it_confirms(for
     assert listing(simulation, 80) == CHANGED
 
 
-def test_so_it_does_after_the_other_box_has_restarted_again_and_again():
+def test_a_home_goes_on_after_the_other_box_has_restarted_again_and_again():
     restarts = [event for t in range(13, 30, 3) for event in (Crash(t, "n"), Restart(t + 0.5, "n"))]
     simulation = two_boxes("a", *restarts, Crash(32, "n"))
     simulation.run_until(50)
     assert simulation.grant("via-a").state is State.ACTIVE
 
 
-def test_their_common_neighbour_does_not_keep_starting_afresh_while_both_run():
+def test_a_neighbour_of_two_boxes_with_one_name_does_not_keep_starting_afresh():
     simulation = two_boxes("a")
     simulation.run_until(9)
     epoch = epoch_of(simulation.hosts["a"])
@@ -93,7 +93,7 @@ def test_a_box_that_takes_over_again_keeps_what_the_other_has_confirmed_meanwhil
     assert not [rate for rate in rates(simulation.finish(), "stopped") if rate.t > 25 and rate.kbps]
 
 
-def test_it_keeps_the_stops_and_caps_which_are_all_that_can_be_confirmed_while_both_run():
+def test_a_home_keeps_the_stops_and_caps_that_the_other_box_has_confirmed_while_both_ran():
     simulation = two_boxes("abc", Crash(30, "n"), Crash(60, "h"), Restart(61, "h"))
     simulation.run_until(20)
     for request in stream.Stop("stopped"), stream.Cap("capped", 1000):
@@ -103,7 +103,7 @@ def test_it_keeps_the_stops_and_caps_which_are_all_that_can_be_confirmed_while_b
     assert not [rate for rate in rates(simulation.finish(), "stopped") if rate.t > 25 and rate.kbps]
 
 
-def test_so_it_does_although_the_other_has_restarted_while_a_neighbour_was_off():
+def test_a_home_keeps_the_changes_of_a_box_that_has_restarted_while_a_neighbour_was_off():
     power_cut = Crash(15, "n"), Crash(15, "a"), Crash(15, "c"), Restart(16, "a"), Restart(16, "n"), Restart(35, "c")
     away = Pause(9, "h"), Crash(50, "n"), Resume(60, "h")
     simulation = two_boxes("abc", *away, *power_cut, Crash(75, "h"), Restart(76, "h"))
@@ -113,7 +113,7 @@ def test_so_it_does_although_the_other_has_restarted_while_a_neighbour_was_off()
 
 @pytest.mark.parametrize("setup", ["lost disk", "trusted"])
 @pytest.mark.parametrize("c_was_off", [False, True])
-def test_so_it_does_although_it_meets_one_neighbour_first(c_was_off, setup):
+def test_a_home_keeps_the_other_boxs_changes_although_it_meets_one_neighbour_first(c_was_off, setup):
     """The home has not read c's copy, if c was off when the home last started."""
     boot = (Crash(4, "c"), Crash(4, "h"), Restart(4.5, "h"), Restart(9.5, "c")) if c_was_off else ()
     late = Crash(30, "a"), Crash(30, "b"), Restart(47, "a"), Restart(47, "b")
@@ -197,7 +197,7 @@ def test_a_home_saves_again_after_its_only_neighbour_is_renamed():
 
 
 @pytest.mark.parametrize("is_on", [False, True])
-def test_their_common_neighbour_squeezes_no_start_in_while_both_run(is_on):
+def test_a_neighbour_of_two_boxes_with_one_name_squeezes_no_start_in(is_on):
     links = link("hb", 0.9), link("ha", channel=2), link("ac", 0.9), link("na", channel=2, cost=9)
     events = start(1, "hb"), Crash(0, "n"), *[Restart(10, "n", "empty")][:is_on], start(40, "ac", "late")
     hears = Hearing("a", "h", 1), *[Hearing("a", "n", 1)][:is_on]

@@ -174,7 +174,7 @@ def gone_on_twice(restarts_in_between):
 
 @pytest.mark.usefixtures("short_memory")
 @pytest.mark.parametrize("restarts", [0, 1])
-def test_the_second_abandonment_does_not_take_the_first_ones_copies_for_its_own(restarts):
+def test_a_stop_after_a_trusted_disk_holds_although_the_home_is_restored_to_before_it(restarts):
     simulation = gone_on_twice(restarts)
     told = follow_like_curl(simulation, "stopped", SECOND_AT + 2, 220)
     simulation.add(*restart(SECOND_AT + SERVING_S + 10, "zd"))
@@ -184,7 +184,7 @@ def test_the_second_abandonment_does_not_take_the_first_ones_copies_for_its_own(
 
 
 @pytest.mark.parametrize("back", ["xyzd", "xzd"])
-def test_the_first_abandonments_copies_do_not_overrule_what_was_confirmed_after_the_second(back):
+def test_a_start_after_a_restore_outlasts_the_copies_of_a_history_that_had_trusted_its_disk(back):
     simulation = gone_on_twice(restarts_in_between=1)
     t = SECOND_AT + SERVING_S + 15
     simulation.add(start(SECOND_AT + 5, "hx", "new"), *crash(t, "hxy"), *restart(t + 1, "h" + back))
@@ -205,7 +205,7 @@ def test_a_stream_that_both_histories_serve_gets_a_higher_version_the_second_tim
     assert next(grant for grant in issued if grant.stream == "stopped").version > simulation.stopped_at
 
 
-def test_its_sender_is_never_answered_with_a_version_below_the_one_that_it_shows():
+def test_a_follower_from_another_history_is_answered_above_the_version_that_it_shows():
     """It would ignore that grant, and so stay stalled for good."""
     simulation = gone_on_twice(restarts_in_between=1)
     trust_the_disk(simulation, SECOND_AT + 1)
@@ -284,7 +284,7 @@ def with_a_spare_voter_outvoted(*events):
     return simulation
 
 
-def test_the_changes_that_are_confirmed_afterwards_stand_when_that_voter_is_back():
+def test_changes_that_are_confirmed_after_a_neighbour_was_outvoted_stand_when_it_is_back():
     simulation = with_a_spare_voter_outvoted(Crash(100, "h"), Restart(100, "d"), Restart(101, "h"))
     simulation.run_until(80)
     confirmed(simulation, stream.Cap("capped", 1000))
@@ -292,5 +292,5 @@ def test_the_changes_that_are_confirmed_afterwards_stand_when_that_voter_is_back
     assert listing(simulation, 120) == {"capped": 1000}
 
 
-def test_that_voter_is_not_outvoted_if_it_boots_a_few_seconds_late():
+def test_a_neighbour_is_not_outvoted_if_it_boots_a_few_seconds_late():
     assert listing(with_a_spare_voter_outvoted(Restart(68, "d")), 67) is None

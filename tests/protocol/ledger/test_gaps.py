@@ -142,13 +142,15 @@ def start_and_cap(simulation):
 @pytest.mark.parametrize(
     ("changes", "after"), [(start_and_stop, {}), (stop_before_the_start, {}), (start_and_cap, {"cam": 5000})]
 )
-def test_that_stop_or_cap_takes_effect_however_long_the_right_disk_stays_away(changes, after, meanwhile):
+def test_the_stop_or_cap_of_a_retried_start_takes_effect_however_long_the_right_disk_stays_away(
+    changes, after, meanwhile
+):
     simulation, back_at = outvoted(changes, 2 * REMEMBER_S, *meanwhile)
     confirmed(simulation, CAM)
     assert listing(simulation, back_at + 10) == {"first": None} | after
 
 
-def test_the_same_request_is_a_new_stream_once_that_stop_would_have_been_forgotten():
+def test_a_repeated_start_is_a_new_stream_once_its_outvoted_stop_would_have_been_forgotten():
     simulation, back_at = outvoted(start_and_stop, 2 * REMEMBER_S)
     simulation.run_until(70 + REMEMBER_S)
     confirmed(simulation, CAM)
@@ -186,7 +188,7 @@ def test_a_follower_with_no_version_that_came_during_the_recovery_waits_for_the_
     assert set(results) == {Result.UNAVAILABLE, Result.OK}
 
 
-def test_such_a_follower_keeps_no_start_of_that_name_waiting_and_is_denied_once_the_gap_has_closed():
+def test_a_follower_of_an_unknown_name_holds_up_no_start_and_is_denied_after_ten_minutes():
     simulation = play(star("xyz", *crash(10, "hxyz"), *restart(11, "hxz"), duration_s=900))
     for name in "cam", "typo":
         follow_like_curl(simulation, name, 12, 40)

@@ -68,7 +68,7 @@ def test_a_stopped_stream_that_a_stale_copy_brings_back_never_runs():
     assert all(served(simulation, t) == {} for t in range(161, 199))
 
 
-def test_a_start_returns_with_its_replicas_although_a_spare_box_has_gone_on_with_its_redirects():
+def test_a_start_returns_with_its_replicas_although_a_spare_box_has_gone_on_with_other_neighbours():
     """The spare, with its empty disk, cannot know that the home's own box was serving the stream meanwhile."""
     simulation = play(star("xyzvw", *crash(0, "vw"), *restart(20, "vw"), duration_s=200))
     simulation.run_until(10)

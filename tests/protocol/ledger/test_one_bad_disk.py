@@ -343,7 +343,7 @@ def test_a_disk_that_is_lost_twice_keeps_the_start_that_only_the_second_ledger_h
     assert listing(simulation, served + 16 + REMEMBER_S) == {"new": None}
 
 
-def test_a_disk_from_before_an_abandonment_does_not_overrule_every_replica():
+def test_a_first_disk_that_is_put_back_does_not_overrule_every_replica():
     """h loses its disk and goes on by abandonment. Later its first disk is put back, while every relay is up."""
     served = 17 + SERVES_WITHIN_S
     lost = *crash(16, "hz"), Restart(17, "h", "empty"), Restart(served, "z"), start(served + 5, "hd", "new")

@@ -41,7 +41,7 @@ def gone_on_with_the_redirects(restarts=0, after_the_stop_s=5):
 
 
 @pytest.mark.parametrize("pauses", [False, True])
-def test_a_stopped_stream_waits_although_the_home_has_been_paused_since_it_read_the_redirects(pauses):
+def test_a_stopped_stream_on_a_stale_copy_does_not_run_although_the_home_has_been_paused(pauses):
     simulation, t = gone_on_with_the_redirects()
     simulation.add(*[Pause(t + 71, "h"), Resume(t + 77, "h")] * pauses)
     assert not listing(simulation, t + 100)

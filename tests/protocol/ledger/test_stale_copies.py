@@ -57,14 +57,14 @@ def stopped_behind_redirects():
 
 
 @pytest.mark.parametrize("order", ["abc", "bac", "bca"])
-def test_a_stopped_stream_waits_for_the_voters_that_only_a_redirect_names(order):
+def test_a_stopped_stream_on_a_stale_copy_waits_for_the_later_replicas(order):
     simulation = stopped_behind_redirects()
     simulation.add(*(Restart(160 + 5 * n, name) for n, name in enumerate(order)))
     assert not listing(simulation, 180)
     assert listing(simulation, 200) == {}
 
 
-def test_a_stopped_stream_waits_although_the_home_has_restarted_since_it_read_the_redirects():
+def test_a_stopped_stream_on_a_stale_copy_does_not_run_although_the_home_has_restarted():
     simulation = stopped_behind_redirects()
     simulation.add(*restart(150, "bc"), Crash(160, "h"), Restart(161, "h"), Restart(170, "a"))
     assert not listing(simulation, 180)
@@ -115,7 +115,7 @@ def test_a_stream_on_a_stale_copy_does_not_run_although_its_stop_has_been_forgot
     assert listing(simulation, 1000) == {}
 
 
-def test_a_forgotten_stop_holds_although_no_copy_lists_the_term_of_the_start():
+def test_a_forgotten_stop_holds_against_a_stale_copy_from_many_restarts_ago():
     """h restarts 13 times before x goes off, and 13 times after."""
     simulation = play(star("xyzvd", *crash(0, "vd"), Crash(200, "x"), duration_s=1300))
     simulation.run_until(30)

@@ -81,7 +81,7 @@ def restored_to_before_the_trust():
     return simulation
 
 
-def test_the_long_skip_does_not_pass_for_the_continuation_of_a_later_branch():
+def test_a_start_after_a_restore_outlasts_the_return_of_a_trusted_disks_replica():
     simulation = restored_to_before_the_trust()
     simulation.run_until(110)
     confirmed(simulation, stream.Start(stream.Stream("cam", "x", LADDERS["flat"], 0)))

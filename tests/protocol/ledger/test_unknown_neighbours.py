@@ -60,7 +60,7 @@ def test_the_stops_and_caps_that_a_backup_of_1_0_0_has_missed_take_effect_when_t
     assert listing(simulation, 120) == {"capped": 1000, "cam": None}
 
 
-def test_a_start_that_it_has_missed_returns_when_it_is_repeated():
+def test_a_start_that_a_backup_of_1_0_0_has_missed_returns_when_it_is_repeated():
     simulation, _ = restored_after_all_its_replicas_were_replaced()
     simulation.run_until(120)
     confirmed(simulation, CAM)

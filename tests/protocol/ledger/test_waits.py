@@ -53,7 +53,7 @@ def test_replicas_that_die_together_cost_15_s_even_if_one_is_noticed_first(neigh
     assert 0 < replies(play(scenario).finish())[-1].t - 10 <= 15
 
 
-def test_a_short_pause_does_not_begin_the_wait_for_abandonment_again():
+def test_a_short_pause_of_an_empty_home_does_not_put_off_a_new_start():
     paused_at = 17 + ABANDON_AFTER_S - 5
     faults = *crash(16, "hx"), Restart(17, "h", "empty"), Pause(paused_at, "h"), Resume(paused_at + 2, "h")
     simulation = play(star("xyzd", *faults, start(20, "hd", "new"), duration_s=200))
