@@ -137,6 +137,23 @@ def test_olsrv2_gives_measured_speeds_and_gateways_and_its_networks_are_no_roofs
     assert speeds(mesh) == {"n1": 26, "n2": 55} and mesh.roofs["n2"].gateway
 
 
+@pytest.mark.parametrize("perfect", [1, 1024])
+def test_olsrds_own_json_gives_losses_gateways_and_second_addresses(read, perfect):
+    ends = ("10.0.0.1", "10.0.0.2", 1), ("10.1.0.2", "10.0.0.3", 2), ("10.0.0.3", "10.0.0.4", 4096)
+    topology = [{"lastHopIP": a, "destinationIP": b, "tcEdgeCost": etx * perfect} for a, b, etx in ends]
+    main = {"ipAddress": "10.0.0.2"}
+    mid = [(main if perfect == 1024 else {"main": main}) | {"aliases": [{"ipAddress": "10.1.0.2"}]}]
+    hna = [{"gateway": "10.0.0.1", "genmask": 0}, {"gateway": "10.0.0.3", "genmask": 24}]
+    mesh = read({"topology": topology, "mid": mid, "hna": hna})
+    assert {name: roof.gateway for name, roof in mesh.roofs.items()} == {
+        "10.0.0.1": True,
+        "10.0.0.2": False,
+        "10.0.0.3": False,
+    }
+    assert speeds(mesh)["10.0.0.3"] == pytest.approx(speeds(mesh)["10.0.0.2"] / 2, abs=1)
+    assert noted(mesh, "down", "10.0.0.4")
+
+
 def test_a_link_whose_status_is_down_is_left_out_and_named(read):
     content = graph([1, 1])
     content["links"].append({"source": "n0", "target": "n2", "cost": 1, "properties": {"status": "down"}})
