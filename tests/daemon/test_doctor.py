@@ -236,3 +236,25 @@ def test_the_settings_of_the_light_rate_still_load_although_it_is_gone(tmp_path)
     gate = '[radio.light]\nkbps = 200\n[[gate.households]]\nprefix = "10.64.0.0/16"\nlength = 24'
     (tmp_path / "relay.toml").write_text(f"{EXAMPLE.read_text()}\n{gate}")
     assert "describes the relay" in doctor(tmp_path / "relay.toml").output
+
+
+def test_a_route_that_depends_on_a_firewall_mark_is_reported_until_its_mend_is_made(rooftop):
+    rooftop.set("ipv6/conf/all/forwarding", 1)
+    rooftop.run("ip route add fd02::/64 via fe80::1 dev eth1 table 42", "ip -6 rule add fwmark 1 lookup 42")
+    assert "fd02::/64 depends on a firewall mark" in doctor("relay.toml").output
+    rooftop.run(*(f"ip -6 rule add iif {name} lookup 42" for name in ("wlan0", "eth0", "eth1")))
+    assert "firewall mark" not in doctor("relay.toml").output
+
+
+def test_an_uplink_whose_default_route_bird_installs_is_not_taken_for_a_mesh_link(rooftop):
+    rooftop.run("ip -6 route add default via fe80::1 dev eth2 proto bird")
+    assert "it is not listed" not in doctor("relay.toml").output
+
+
+def test_households_that_are_reached_only_through_a_tunnel_or_a_bridge_are_reported(rooftop, tmp_path):
+    with (tmp_path / "relay.toml").open("a") as config:
+        config.write('\n[[gate.households]]\nprefix = "fd02::/48"\nlength = 64')
+    rooftop.run("ip route add fd02::/64 dev eth2")
+    assert "routed by eth2 and by no mesh interface" in doctor("relay.toml").output
+    rooftop.run("ip route add fd02:0:0:1::/64 via fe80::1 dev eth0")
+    assert "no mesh interface" not in doctor("relay.toml").output

@@ -38,7 +38,18 @@ def test_a_blackhole_is_told_from_a_source_that_the_reverse_path_filter_refuses(
     entrance = Entrance(socket.if_nametoindex("mesh1"), [ip_address("10.0.1.2")])
     with contextlib.closing(Kernel()) as kernel:
         routed, dropped = (
-            Forwarding(kernel).passing(ip_address(to), Packets(source="192.168.1.5"), entrance)
+            Forwarding(kernel, read_machine([]))
+            .passing(ip_address(to), Packets(source="192.168.1.5"), entrance)
+            .likeliest
             for to in ("10.7.0.1", "10.8.0.1")
         )
     assert ([str(way.gateway) for way in routed.ways], dropped) == (["10.0.2.2"], None)
+
+
+def test_the_kernel_answers_about_a_packet_that_meets_a_rule_on_a_mark_a_tos_or_a_user(router):
+    router.run("ip route add 10.7.0.0/16 via 10.0.1.2")
+    for table, rule in enumerate(("fwmark 1", "tos 0x08", "uidrange 900-999"), 2):
+        router.run(f"ip route add 10.7.0.0/16 via 10.0.2.{table} table {table}", f"ip rule add {rule} lookup {table}")
+    with contextlib.closing(Kernel()) as kernel:
+        outlook = Forwarding(kernel, read_machine([])).at_home(ip_address("10.7.0.1"), Packets())
+    assert {str(fate.ways[0].gateway) for fate in outlook.fates} == {"10.0.1.2", "10.0.2.2", "10.0.2.3", "10.0.2.4"}

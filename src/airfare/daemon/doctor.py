@@ -55,7 +55,9 @@ def examine(path: Path) -> Iterator[Finding]:
     yield from _api_host(config.api.host)
     yield from _gate(config)
     if isinstance(config.radio, LinuxSettings):
-        yield from check_network(config.radio, [pool.prefix for pool in config.gate.households] if config.gate else [])
+        pools = config.gate.households if config.gate else ()
+        downloaders = [pool.prefix for pool in pools if not pool.uploads_to]
+        yield from check_network(config.radio, downloaders, [pool.prefix for pool in pools if pool.uploads_to])
     yield _clock()
     yield _disk(config.data_dir)
     yield from _daemon(config)

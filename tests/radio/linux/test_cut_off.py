@@ -71,14 +71,21 @@ def test_a_stream_to_a_public_address_that_is_cut_off_stays_stalled_while_its_ga
     roofs.play("a", story)
 
 
-def test_a_public_address_that_was_cut_off_before_the_gateways_first_start_is_unreachable(roofs):
-    """The relay of the household at 44.1.7.0/24 is switched off. Only the configuration can say that it is ours."""
+UNTOLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it knows only the prefixes that it has routed")
+
+
+@pytest.mark.parametrize(
+    "setting",
+    [pytest.param("", marks=UNTOLD, id="by default"), pytest.param('mesh_prefixes = ["44.1.0.0/16"]', id="told")],
+)
+def test_a_public_address_that_was_cut_off_before_the_gateways_first_start_is_unreachable(roofs, setting):
+    """The relay of the household at 44.1.7.0/24 is switched off."""
     roofs.wire("a", "g")
     roofs.route("ag", "default")
     roofs["g"].namespace.join("ppp0", roofs.namespace(), "provider")
     roofs["g"].namespace.run("ip route add default dev ppp0")
     config = roofs["g"].config
-    config.write_text(config.read_text().replace('kind = "linux"', 'kind = "linux"\nmesh_prefixes = ["44.1.0.0/16"]'))
+    config.write_text(config.read_text().replace('kind = "linux"', f'kind = "linux"\n{setting}'))
     roofs.start()
 
     async def story(client):

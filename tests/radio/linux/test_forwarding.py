@@ -50,6 +50,13 @@ class Router:
     def hop(self, to, previous_hop=None, **packets):
         return self._station.call("next_hop", RouteQuery(to, previous_hop, Packets(**packets) if packets else None))
 
+    def split_by(self, rule, prefix="10.7.0.0/16"):
+        """Routes the prefix to `right` for the packets that the rule selects, and otherwise to `left`."""
+        self.run(f"ip route add {prefix} via 10.0.2.2", f"ip route add {prefix} via 10.0.3.2 table 20")
+        self.run(f"ip rule add {rule} lookup 20", "ip route add 10.255.0.0/16 via 10.0.3.2 table 21")
+        self.run("ip rule add fwmark 99 lookup 21")
+        self.comes_to(DeadEnd.MULTIPATH, "10.255.0.1")  # which shows that the relay has read the rules
+
     def comes_to(self, expected, *query):
         wait(lambda: self.hop(*query) == expected, expected)
 
@@ -72,16 +79,56 @@ def test_a_rule_by_incoming_interface_routes_passing_streams_and_not_our_own(rou
     assert [router.hop("44.9.9.9"), router.hop("44.9.9.9", "right")] == ["a", "a"]
 
 
-def test_rules_by_source_protocol_and_port_route_the_streams_that_name_them(router):
-    router.run("ip route add 10.7.0.0/16 via 10.0.2.2", "ip route add 10.7.0.0/16 via 10.0.3.2 table 20")
-    rules = "from 10.8.0.0/16", "ipproto udp dport 5004", "ipproto tcp sport 443", "iif lan"
-    router.run(*(f"ip rule add {rule} lookup 20" for rule in rules))
+@pytest.mark.parametrize(
+    ("rule", "selected", "others"),
+    [
+        ("from 10.0.1.0/25", {"source": "10.0.1.7"}, {"source": "10.0.1.207"}),
+        ("ipproto udp dport 5004", {"protocol": "udp", "destination_port": 5004}, {"protocol": "tcp"}),
+        ("ipproto tcp sport 443", {"protocol": "tcp", "source_port": 443}, {"protocol": "tcp", "source_port": 80}),
+        ("ipproto tcp", {"protocol": "tcp"}, {"protocol": "udp"}),
+    ],
+)
+def test_a_rule_routes_the_streams_that_name_what_it_selects_and_no_guess_is_made_for_others(
+    router, rule, selected, others
+):
+    router.split_by(rule)
     for previous_hop in None, "prev":
-        assert router.hop("10.7.0.1", previous_hop, protocol="tcp", destination_port=5004) == "left"
-        assert router.hop("10.7.0.1", previous_hop, protocol="udp", destination_port=5004) == "right"
-        assert router.hop("10.7.0.1", previous_hop, protocol="tcp", source_port=443) == "right"
-        assert router.hop("10.7.0.1", previous_hop, source="10.8.1.0/24") == "right"
+        assert router.hop("10.7.0.1", previous_hop, **selected) == "right"
+        assert router.hop("10.7.0.1", previous_hop, **others) == "left"
+    assert router.hop("10.7.0.1", "prev") is DeadEnd.MULTIPATH
+    assert router.hop("10.7.0.1", "prev", source="10.0.1.0/24") is DeadEnd.MULTIPATH
+
+
+def test_a_rule_on_a_lan_routes_the_streams_from_that_lan(router):
+    router.split_by("iif lan")
     assert [router.hop("10.7.0.1", source=source) for source in ("10.0.4.0/24", "127.0.0.1")] == ["right", "left"]
+
+
+def test_a_source_that_nat_may_have_replaced_does_not_decide_between_rules(router):
+    router.split_by("from 10.0.1.0/24")
+    assert router.hop("10.7.0.1", "prev", source="172.30.0.2") is DeadEnd.MULTIPATH
+
+
+def test_no_guess_is_made_at_the_address_from_which_a_server_answers(router):
+    router.split_by("from 10.0.4.1")
+    assert router.hop("10.7.0.1", protocol="tcp", source_port=7480) is DeadEnd.MULTIPATH
+    assert router.hop("10.7.0.1", protocol="udp", source="127.0.0.1") == "left"
+
+
+def test_no_guess_is_made_at_which_of_two_links_from_one_neighbour_a_stream_comes_by(namespace, station):  # noqa: F811
+    here, previous, left, right = (namespace() for _ in range(4))
+    here.set("ipv6/conf/all/forwarding", 1)
+    links = {"one": previous, "two": previous, "left": left, "right": right}
+    for name, other in links.items():
+        here.join(name, other, name)
+        other.run(f"ip address add fe80::2/64 dev {name}")
+    here.run("ip route add fd07::/64 via fe80::2 dev left", "ip route add fd07::/64 via fe80::2 dev right table 20")
+    a = station("a", here, *map(InterfaceSettings, links))
+    station("prev", previous, InterfaceSettings("one"), InterfaceSettings("two"))
+    station("left", left, InterfaceSettings("left")), station("right", right, InterfaceSettings("right"))
+    for rule, hop in ("iif two", DeadEnd.MULTIPATH), ("iif one", "right"):
+        here.run(f"ip -6 rule add {rule} lookup 20")
+        wait(lambda hop=hop: a.call("next_hop", RouteQuery("fd07::1", "prev")) == hop, hop)
 
 
 def test_a_source_specific_default_route_leads_an_upload_to_its_own_gateway(router):
@@ -89,26 +136,68 @@ def test_a_source_specific_default_route_leads_an_upload_to_its_own_gateway(rout
     assert [router.hop("2620:fe::9", source=source) for source in ("fd00:4::/64", "::/0")] == ["right", "left"]
 
 
-def test_a_gates_stream_follows_the_table_of_packets_from_the_uplink(router):
-    router.run("ip route add 10.7.0.0/16 via 10.0.2.2 table 20", "ip rule add iif wan lookup 20")
-    assert router.hop("10.7.0.1", destination="10.7.0.0/24") == "left"
+def test_a_stream_that_names_no_source_is_not_told_that_there_is_no_route_where_one_is_source_specific(router):
+    router.run("ip -6 route add ::/0 from fd00:4::/64 via fd00:3::2")
+    assert {router.hop("2620:fe::9", previous_hop) for previous_hop in (None, "prev")} == {DeadEnd.MULTIPATH}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the previous hop's address stands for the unknown source"
+)
+def test_no_guess_is_made_between_source_specific_routes_for_a_stream_that_names_no_source(router):
+    router.run(
+        "ip -6 route add ::/0 from fd00:1::/64 via fd00:2::2", "ip -6 route add ::/0 from fd08::/16 via fd00:3::2"
+    )
+    assert router.hop("2620:fe::9", "prev") is DeadEnd.MULTIPATH
+
+
+@pytest.mark.parametrize("uplink", ["wan", "lan"], ids=["of the default route", "a tunnel beside it"])
+def test_a_gates_stream_follows_the_table_of_packets_from_the_uplink(router, uplink):
+    router.run("ip route add 10.7.0.0/16 via 10.0.2.2 table 20", f"ip rule add iif {uplink} lookup 20")
+    wait(lambda: router.hop("10.7.0.1", destination="10.7.0.0/24") == "left", "the rule")
     assert router.hop("10.7.0.1", protocol="udp", source="127.0.0.1") is DeadEnd.NO_ROUTE
 
 
+def test_a_gates_stream_follows_a_table_that_only_marks_select_since_its_packets_are_seen_to_enter_the_mesh(router):
+    router.run("ip route add 10.7.0.0/16 via 10.0.2.2 table 42", "ip rule add fwmark 1 lookup 42")
+    wait(lambda: router.hop("10.7.0.1", destination="10.7.0.0/24") == "left", "the rule")
+
+
+def test_a_gates_stream_does_not_take_the_routers_own_route_for_that_of_packets_from_the_uplink(router):
+    router.split_by("iif wan")
+    assert router.hop("10.7.0.1", destination="10.7.0.0/24") in ("right", DeadEnd.MULTIPATH)
+
+
 def test_a_gates_stream_is_not_routed_by_a_rule_for_the_meshs_own_sources(router):
-    router.run("ip route add 10.7.0.0/16 via 10.0.2.2", "ip route add 10.7.0.0/16 via 10.0.3.2 table 20")
-    router.run("ip rule add from 10.0.0.0/8 lookup 20")
+    router.split_by("from 10.0.0.0/8")
     assert router.hop("10.7.0.1", "prev", destination="10.7.0.0/24") == "left"
-    assert router.hop("10.7.0.1", "prev", protocol="tcp", source_port=7480, destination="10.7.0.1") == "right"
+    film = {"protocol": "tcp", "source_port": 7480, "destination": "10.7.0.1"}
+    assert router.hop("10.7.0.1", "prev", **film, source="10.0.1.2") == "right"
+    assert router.hop("10.7.0.1", "prev", **film) is DeadEnd.MULTIPATH
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a question about a route does not pass the firewall")
-def test_a_stream_follows_a_rule_on_a_mark_that_the_firewall_sets(router):
-    router.run("ip route add 10.7.0.0/16 via 10.0.2.2", "ip route add 10.7.0.0/16 via 10.0.3.2 table 20")
-    router.run("ip rule add fwmark 1 lookup 20")
-    marking = "type filter hook prerouting priority mangle; meta mark set 1;"
-    router.here.feed("nft -f -", [f"table inet uplinks {{ chain marking {{ {marking} }}; }}"])
-    assert router.hop("10.7.0.1", "prev") == "right"
+@pytest.mark.parametrize("rule", ["fwmark 1", "not fwmark 0x100/0x3f00", "tos 0x08", "uidrange 900-999"])
+def test_no_guess_is_made_where_the_route_depends_on_what_no_stream_can_name(router, rule):
+    router.split_by(rule)
+    assert router.hop("10.7.0.1", None if "uid" in rule else "prev", source="127.0.0.1") is DeadEnd.MULTIPATH
+    router.run("ip route replace 10.7.0.0/16 via 10.0.2.2 table 20")
+    router.comes_to("left", "10.7.0.1", "prev")
+
+
+def test_a_table_that_marks_select_is_followed_once_a_rule_selects_it_by_interface_too(router):
+    router.run("ip route add fd07::/64 via fd00:3::2 table 42", "ip -6 rule add fwmark 1 lookup 42")
+    router.comes_to(DeadEnd.MULTIPATH, "fd07::1", "prev")
+    router.run("ip -6 rule add iif prev lookup 42")
+    router.comes_to("right", "fd07::1", "prev")
+
+
+def test_marks_that_choose_an_uplink_drop_packets_or_divert_them_to_a_proxy_cost_no_stream(router):
+    router.run("ip route add 10.7.0.0/16 via 10.0.2.2", "ip route add 44.1.0.0/16 via 10.0.2.2")
+    router.run("ip route add default via 10.0.4.2 table 1", "ip route add local default dev lo table 2")
+    rules = "1 lookup 1", "2 lookup 2", "3 blackhole", "4 unreachable"
+    router.run(*(f"ip rule add fwmark {rule}" for rule in rules))
+    router.split_by("fwmark 5 to 10.9.0.0/16", "10.9.0.0/16")
+    assert [router.hop(to, "prev") for to in ("10.7.0.1", "44.1.0.1", "9.9.9.9")] == ["left", "left", "a"]
 
 
 def test_streams_follow_nexthop_objects_and_ipv6_rules_as_they_change(router):

@@ -8,8 +8,9 @@ from airfare.radio.discovery import Discovery, Self
 from airfare.radio.frames import FrameKind
 from airfare.radio.linux.interface import Interface
 from airfare.radio.linux.kernel import HERE, Device, KernelRoute, TableEntry
-from airfare.radio.linux.machine import Table
+from airfare.radio.linux.machine import Machine, Table
 from airfare.radio.linux.routing import FORGET_S, REVIEW_S, REVIEW_SLICE, Routing
+from airfare.radio.linux.selectors import Rules, Selector
 from airfare.radio.settings import InterfaceSettings
 
 
@@ -58,6 +59,16 @@ def test_endless_news_that_moves_no_stream_costs_a_bounded_number_of_lookups():
         routing.review(tick / 10)
         counts.append(len(kernel.asked))
     assert max(counts) == REVIEW_SLICE and sum(counts) <= 5 * 3000
+
+
+def test_rules_that_multiply_the_lookups_do_not_lengthen_a_turn():
+    routing = Routing("a", kernel := Kernel(), [])
+    routing.note_machine(Machine(rules=Rules(frozenset(Selector(6, mark) for mark in range(1, 20)))))
+    for household in range(300):
+        routing.next_hop(RouteQuery(f"fd00::{household}"))
+    kernel.asked.clear()
+    routing.review(0)
+    assert len(kernel.asked) == REVIEW_SLICE
 
 
 def test_a_faint_relay_is_kept_if_a_route_leads_through_it_or_straight_to_it():

@@ -1,5 +1,6 @@
 """`make hwsim` checks the setting of a Wi-Fi card. Here the loopback interface stands for a bridged radio's cable."""
 
+import asyncio
 import time
 
 import pytest
@@ -7,6 +8,8 @@ from prometheus_client import generate_latest
 
 from airfare.radio.linux import nl80211
 from airfare.radio.linux.checks import advise_rts
+from airfare.radio.linux.interface import Interface
+from airfare.radio.linux.kernel import Device
 from airfare.radio.linux.rts import RtsSwitch
 from airfare.radio.neighbourhood import RTS_HOLD_S
 from airfare.radio.settings import InterfaceSettings
@@ -24,6 +27,16 @@ def test_doctor_advises_rts_for_a_bridged_radio_only_while_it_is_needed():
     assert "cable" in advised()
     switch.apply(1, LOOPBACK, wanted=False)
     assert "cable" not in advised()
+
+
+@pytest.mark.parametrize("channel", [None, 36])
+def test_only_a_radio_needs_rts_although_a_bridge_of_cables_can_have_hidden_senders_too(tmp_path, channel):
+    settings = InterfaceSettings("bridge", channel, mbps=10, rts_file=tmp_path / "rts")
+    interface = Interface("a", settings, [bytes(32)], observe_only=False)
+    interface.note_device(Device(LOOPBACK, True, True, 1500, bytes(6), ()))
+    interface.neighbourhood.wants_rts = True
+    asyncio.run(interface.measure(time.monotonic()))
+    assert (tmp_path / "rts").exists() is (channel is not None)
 
 
 def test_the_choice_is_written_to_the_operators_file(tmp_path):

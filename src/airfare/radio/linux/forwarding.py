@@ -3,9 +3,12 @@
 A rule can select a table by a packet's source, its ports or the interface by which it arrives. So the question names
 as much of those as the stream does. Where the kernel insists on a source and the stream names none, it gets a likely
 one: an address on the internet for a gate's stream, and the previous hop's for any other.
+
+If a rule depends on something that the stream leaves open, such as a firewall mark, the kernel is also asked about
+a packet that meets that rule.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from functools import lru_cache
 from ipaddress import ip_address, ip_network
 
@@ -15,16 +18,19 @@ from msgspec.structs import replace
 from airfare.model.stream import Packets
 from airfare.radio.linux.kernel import (
     INTERNET,
+    LOOPBACK_INDEX,
     Address,
     Kernel,
     KernelRoute,
-    Nexthops,
     Packet,
     TableEntry,
     hashes_only_addresses,
 )
+from airfare.radio.linux.machine import Machine
+from airfare.radio.linux.selectors import Rules, middle
 
 CACHED = 8192  # more than the streams that a relay carries
+NO_RULES = Rules()
 
 
 class Entrance(Struct, frozen=True):
@@ -47,71 +53,119 @@ def parse_address(text: str) -> Address | None:
         return None
 
 
+class Outlook(Struct, frozen=True):
+    """What may become of a stream's packets."""
+
+    likeliest: Fate | None  # None if they would be dropped
+    others: tuple[Fate, ...] = ()  # under rules on something that the stream leaves open
+
+    @property
+    def fates(self) -> tuple[Fate, ...]:
+        return (self.likeliest, *self.others) if self.likeliest else self.others
+
+
 class Forwarding:
-    def __init__(self, kernel: Kernel) -> None:
-        self.nexthops: Nexthops = {}
+    def __init__(self, kernel: Kernel, machine: Machine) -> None:
+        self.machine = machine
+        self.lookups = 0  # so far. Rules can make one question take dozens
         self._kernel = kernel
 
-    def at_home(self, to: Address, packets: Packets) -> Fate | None:
+    def at_home(self, to: Address, packets: Packets) -> Outlook:
         """Packets from another machine arrive by the interface that leads back to it."""
         packet = _packet(to, packets)
         back = self._kernel.route(packet.source) if packet.source else None
         if back is None:
-            return self._fate(replace(packet, source=None), is_exact=False)
+            is_a_server = packet.source_port and self.machine.rules.sources  # It answers from any of our addresses.
+            ours = self.machine.addresses if is_a_server else ()
+            return self._outlook(replace(packet, source=None), False, ours, may_be_the_meshs=True)
         if not back.interface:
-            return self._fate(packet, _names_both_ends(to, packets))
-        return self._forwarded(packet, Entrance(back.interface, ()), _names_both_ends(to, packets))
+            return self._outlook(packet, _names_both_ends(to, packets))
+        return self._forwarded(packet, packets, Entrance(back.interface, ()))
 
-    def from_the_internet(self, to: Address, packets: Packets) -> Fate | None:
-        source = INTERNET[to.version]
+    def from_the_internet(self, to: Address, packets: Packets, mesh: Collection[int | None]) -> Iterator[Outlook]:
+        """One for the default route's interface, and one for each that a rule names, since it may be an uplink too."""
+        rules, source, excluded = self.machine.rules, INTERNET[to.version], {0, LOOPBACK_INDEX, *mesh}
+        if rules == NO_RULES:  # Such packets then go where our own do.
+            return
         uplink = self._kernel.route(source)
-        if uplink is None or not uplink.interface:
-            return None
-        return self._fate(replace(_packet(to, packets), source=source, arrives_by=uplink.interface), is_exact=False)
+        for index in {uplink.interface if uplink else 0, *rules.interfaces_besides(excluded)} - excluded:
+            yield self._outlook(replace(_packet(to, packets), source=source, arrives_by=index), is_exact=False)
 
-    def passing(self, to: Address, packets: Packets, entrance: Entrance) -> Fate | None:
-        if packets.destination and not packets.protocol:  # all that goes to a household, as for a gate
+    def passing(self, to: Address, packets: Packets, entrance: Entrance) -> Outlook:
+        if _is_for_a_household(packets):
             entrance = Entrance(entrance.interface, (INTERNET[to.version], *entrance.addresses))
-        return self._forwarded(_packet(to, packets), entrance, _names_both_ends(to, packets))
+        return self._forwarded(_packet(to, packets), packets, entrance)
 
-    def _forwarded(self, packet: Packet, entrance: Entrance, is_exact: bool) -> Fate | None:
+    def _forwarded(self, packet: Packet, packets: Packets, entrance: Entrance) -> Outlook:
         """A source that the reverse-path filter refuses says nothing of the route: NAT may have replaced it."""
+        names_no_sender = packet.source is None and not _is_for_a_household(packets)
         for source in _sources(packet, entrance):
             arriving = replace(packet, source=source, arrives_by=entrance.interface)
-            fate = self._fate(arriving, is_exact and source == packet.source)
-            if fate or self._kernel.accepts(source, entrance.interface):
-                return fate
-        return self._fate(replace(packet, source=None), is_exact=False)
+            is_exact = source == packet.source and _names_both_ends(packet.to, packets)
+            others = self._other_sources(packet, packets, entrance)
+            outlook = self._outlook(arriving, is_exact, others, may_be_the_meshs=names_no_sender)
+            if outlook.likeliest or self._kernel.accepts(source, entrance.interface):
+                return outlook
+        return self._outlook(replace(packet, source=None), False)
+
+    def _other_sources(self, packet: Packet, packets: Packets, entrance: Entrance) -> list[Address]:
+        """Those that the stream's packets may have here, and that a rule could tell from the likeliest."""
+        rules, source = self.machine.rules, packet.source
+        if not rules.sources or (source is None and _is_for_a_household(packets)):
+            return []
+        is_unknown = source is None or not (source.is_global or self._leads_back(source, entrance.interface))
+        if packets.source and not is_unknown:
+            return rules.sources_within(ip_network(packets.source, strict=False))
+        return [*_sources(packet, entrance), *rules.sources_within(ip_network((packet.to, 0), strict=False))]
+
+    def _outlook(
+        self, packet: Packet, is_exact: bool, other_sources: Sequence[Address] = (), *, may_be_the_meshs: bool = False
+    ) -> Outlook:
+        """If the source `may_be_the_meshs`, our own addresses stand for it in a search for source-specific routes."""
+        likeliest, version = self._fate(packet, is_exact), packet.to.version
+        if likeliest is None and version == 6 and may_be_the_meshs:
+            other_sources = *other_sources, *self.machine.addresses
+        selectors = [each for each in self.machine.rules.selectors if each.version == version]
+        if not (selectors or other_sources):
+            return Outlook(likeliest)
+        sourced = [packet, *(replace(packet, source=each) for each in other_sources if each.version == version)]
+        variants = {*sourced, *(like for rule in selectors for each in sourced for like in rule.packets_like(each))}
+        fates = (self._fate(each, is_exact and each.source == packet.source) for each in variants - {packet})
+        return Outlook(likeliest, tuple(filter(None, fates)))
 
     def _fate(self, packet: Packet, is_exact: bool) -> Fate | None:
         """`is_exact` says that all of the stream's packets have this one's addresses."""
+        self.lookups += 1
         entry = self._kernel.entry(packet)
         if entry is None:
             return None
         if len(entry.ways) == 1:
             return Fate(entry, entry.ways)
-        ways = entry.all_ways(self.nexthops)
+        ways = entry.all_ways(self.machine.nexthops)
         if len(ways) > 1 and not (is_exact and self._predicts_hash(packet)):
             return Fate(entry, ways)
         chosen = self._kernel.route(packet)
         return Fate(entry, (chosen,)) if chosen else None
 
     def _predicts_hash(self, packet: Packet) -> bool:
-        """IPv6 hashes a random flow label. A private source with no route back has probably been replaced by NAT."""
+        """IPv6 hashes a random flow label."""
         if packet.source is None or packet.to.version == 6 or not hashes_only_addresses():
             return False
-        back = self._kernel.entry(Packet(packet.source))
-        if back is None or (back.is_default and not packet.source.is_global):
+        return self._leads_back(packet.source, packet.arrives_by)
+
+    def _leads_back(self, source: Address, arrives_by: int) -> bool:
+        """A private source with no route back the way that it came has probably been replaced by NAT."""
+        back = self._kernel.entry(Packet(source))
+        if back is None or (back.is_default and not source.is_global):
             return False
-        return not packet.arrives_by or any(way.interface == packet.arrives_by for way in back.all_ways(self.nexthops))
+        return not arrives_by or any(way.interface == arrives_by for way in back.all_ways(self.machine.nexthops))
 
 
 @lru_cache(CACHED)
 def _packet(to: Address, packets: Packets) -> Packet:
-    """From the middle of the source's prefix, since a router usually has its first or its last address."""
     prefix = ip_network(packets.source, strict=False) if packets.source else None
     is_known = prefix is not None and prefix.version == to.version and prefix.prefixlen and not prefix.is_loopback
-    source = prefix[prefix.num_addresses // 2] if prefix and is_known else None
+    source = middle(prefix) if prefix and is_known else None
     return Packet(to, source, 0, packets.protocol, packets.source_port, packets.destination_port)
 
 
@@ -119,6 +173,11 @@ def _packet(to: Address, packets: Packets) -> Packet:
 def _names_both_ends(to: Address, packets: Packets) -> bool:
     is_one_source = packets.source is not None and ip_network(packets.source, strict=False).num_addresses == 1
     return is_one_source and ip_network(packets.destination or to, strict=False) == ip_network(to)
+
+
+def _is_for_a_household(packets: Packets) -> bool:
+    """All that goes to a prefix, as for a gate."""
+    return bool(packets.destination and not packets.protocol)
 
 
 def _sources(packet: Packet, entrance: Entrance) -> Iterator[Address]:

@@ -29,9 +29,9 @@ _DUMMY = b"dummy\0"
 _ENCAPSULATING = b"vxlan\0", b"geneve\0", b"gretap\0", b"ip6gretap\0", b"tun\0", b"batadv\0"  # and look like Ethernet
 _ADDRESS = struct.Struct("=4xI")  # index
 _ADDRESS_ANY, _ADDRESS_LOCAL = 1, 2
-_ROUTE = struct.Struct("=BBB2xBxBI")  # family, prefix lengths of the destination and the source, protocol, type, flags
+_ROUTE = struct.Struct("=BBBBxBxBI")  # family, lengths of the destination and the source, TOS, protocol, type, flags
 _TO, _FROM, _ARRIVES_BY, _INTERFACE, _GATEWAY, _MULTIPATH, _VIA = 1, 2, 3, 4, 5, 9, 18
-_IP_PROTOCOL, _SOURCE_PORT, _DESTINATION_PORT, _NEXTHOP_ID = 27, 28, 29, 30
+_MARK, _USER, _IP_PROTOCOL, _SOURCE_PORT, _DESTINATION_PORT, _NEXTHOP_ID = 16, 25, 27, 28, 29, 30
 _UNICAST, _LOCAL = 1, 2
 _DISCARDING = 6, 7, 8  # blackhole, unreachable, prohibit
 _WHOLE_ENTRY = 0x2000  # RTM_F_FIB_MATCH
@@ -45,8 +45,8 @@ _IP_PROTOCOLS = {"tcp": socket.IPPROTO_TCP, "udp": socket.IPPROTO_UDP}
 _BROADCAST = IPv4Address("255.255.255.255")
 
 # The multicast groups, by their numbers in <linux/rtnetlink.h>.
-DEVICE_NEWS = 1, 5, 9, 32  # links, IPv4 and IPv6 addresses, nexthop objects
-ROUTE_NEWS = 7, 8, 11, 19, 24, 25  # IPv4 routes and rules, the same for IPv6, and each one's forwarding switches
+DEVICE_NEWS = 1, 5, 8, 9, 19, 32  # links, IPv4 addresses and rules, the same for IPv6, nexthop objects
+ROUTE_NEWS = 7, 11, 24, 25  # IPv4 and IPv6 routes, and each one's forwarding switches
 
 
 class Device(Struct, frozen=True):
@@ -95,6 +95,9 @@ class Packet(Struct, frozen=True):
     protocol: str | None = None
     source_port: int | None = None
     destination_port: int | None = None
+    mark: int = 0  # the firewall's
+    tos: int = 0
+    user: int | None = None  # who sends it, if that is on this machine
 
 
 class Kernel:
@@ -172,7 +175,7 @@ class Kernel:
         return frozenset(found)
 
     def discarded_prefixes(self) -> list[Network]:
-        questions = (_ROUTE.pack(family, 0, 0, 0, kind, 0) for family in _FAMILIES.values() for kind in _DISCARDING)
+        questions = (_ROUTE.pack(family, 0, 0, 0, 0, kind, 0) for family in _FAMILIES.values() for kind in _DISCARDING)
         replies = (reply for question in questions for reply in self._netlink.stream(_GET_ROUTE, question))
         return [_prefix(reply, attributes(reply[_ROUTE.size :])) for reply in replies]
 
@@ -205,7 +208,7 @@ def entries_through(interface: int, most: int) -> list[TableEntry] | None:
     found: list[TableEntry] = []
     with contextlib.closing(Netlink(ROUTE, strict=True)) as netlink:
         for family in _FAMILIES.values():
-            question = _ROUTE.pack(family, 0, 0, 0, _UNICAST, 0) + _u32(_INTERFACE, interface)
+            question = _ROUTE.pack(family, 0, 0, 0, 0, _UNICAST, 0) + _u32(_INTERFACE, interface)
             for reply in netlink.stream(_GET_ROUTE, question):
                 if entry := _parse_entry(reply):
                     found.append(entry)
@@ -231,12 +234,16 @@ def routing_news(groups: tuple[int, ...] = DEVICE_NEWS + ROUTE_NEWS) -> socket.s
 
 def _question(packet: Packet, flags: int) -> bytes:
     to, source = packet.to, packet.source
-    question = _ROUTE.pack(_FAMILIES[to.version], to.max_prefixlen, to.max_prefixlen if source else 0, 0, 0, flags)
-    question += attribute(_TO, to.packed)
+    lengths = to.max_prefixlen, to.max_prefixlen if source else 0
+    question = _ROUTE.pack(_FAMILIES[to.version], *lengths, packet.tos, 0, 0, flags) + attribute(_TO, to.packed)
     if source:
         question += attribute(_FROM, source.packed)
     if packet.arrives_by:
         question += _u32(_ARRIVES_BY, packet.arrives_by)
+    if packet.mark:
+        question += _u32(_MARK, packet.mark)
+    if packet.user is not None:
+        question += _u32(_USER, packet.user)
     if packet.protocol:
         question += attribute(_IP_PROTOCOL, bytes([_IP_PROTOCOLS[packet.protocol]]))
     for kind, port in (_SOURCE_PORT, packet.source_port), (_DESTINATION_PORT, packet.destination_port):
@@ -254,7 +261,7 @@ def _u32(kind: int, value: int) -> bytes:
 
 
 def _parse_entry(reply: bytes) -> TableEntry | None:
-    _, _, _, protocol, kind, _ = _ROUTE.unpack_from(reply)
+    _, _, _, _, protocol, kind, _ = _ROUTE.unpack_from(reply)
     if kind not in (_UNICAST, _LOCAL):
         return None
     found = attributes(reply[_ROUTE.size :])

@@ -19,6 +19,7 @@ from airfare.radio.linux.kernel import (
     entries_through,
 )
 from airfare.radio.linux.prefixes import MAX_PREFIXES
+from airfare.radio.linux.selectors import Rules, read_rules
 
 MAX_LAN_ROUTES = 2048  # an unlisted interface with more routes than this is an uplink that carries a BGP table
 WILDCARDS = {"0.0.0.0": 4, "::": 6}  # and the IP version that each listens on
@@ -29,6 +30,7 @@ class Machine(Struct, frozen=True):
     addresses: tuple[Address, ...] = ()  # that can be routed. Those on `lo`, where routers keep theirs, come first
     sinks: frozenset[int] = frozenset({LOOPBACK_INDEX})
     nexthops: Nexthops = {}
+    rules: Rules = Rules()
 
 
 class Table(Struct, frozen=True):
@@ -42,7 +44,8 @@ def read_machine(interfaces: Sequence[str]) -> Machine:
     with contextlib.closing(Kernel()) as kernel:
         everywhere = dict.fromkeys((*kernel.addresses(LOOPBACK_INDEX), *kernel.addresses()))
         addresses = tuple(filter(_can_be_routed, everywhere))
-        return Machine(tuple(map(kernel.device, interfaces)), addresses, kernel.sinks(), kernel.nexthops())
+        devices = tuple(map(kernel.device, interfaces))
+        return Machine(devices, addresses, kernel.sinks(), kernel.nexthops(), read_rules())
 
 
 def read_table(mesh: Collection[int], nexthops: Nexthops) -> Table:
