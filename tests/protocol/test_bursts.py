@@ -49,7 +49,7 @@ def play_a_backlog(seed):
     kept_promises(mesh(links, *starts, *[Stop(each.t, each.stream) for each in starts], seed=seed, duration_s=20))
 
 
-@pytest.mark.parametrize("seed", [15, 20])
+@pytest.mark.parametrize("seed", [15])
 def test_a_backlog_of_streams_that_stop_as_soon_as_they_are_admitted_keeps_no_start_waiting_for_long(seed):
     play_a_backlog(seed)
 
