@@ -55,6 +55,7 @@ def test_a_sound_machine_has_no_failure_in_its_network_or_key(rooftop):
     assert [line for line in failures if "in memory" not in line] == []
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("damage", "fact", "mend"),
     [
@@ -205,6 +206,7 @@ def test_a_relay_that_cannot_write_is_a_fault():
     assert finding.level is Level.FAIL and "cannot write" in finding.fact
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("api", "complaint"),
     [

@@ -1,7 +1,10 @@
+import pytest
+
 from airfare_lab import bench
 from airfare_lab.generate import generate
 
 
+@pytest.mark.slow
 def test_the_demo_keeps_its_promises_and_makes_a_row_of_each_table():
     run = bench.measure(generate("demo", duration_s=30), cores=1)
     header, _, row = bench.results_table([run]).splitlines()

@@ -99,6 +99,7 @@ def test_a_malformed_record_names_the_line_and_the_field(tmp_path, line, field):
     assert field in str(caught.value)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("name", "content"), [("cut.json", b'{"a'), ("plain.json.gz", b"{}"), ("absent.json", None)])
 def test_the_command_answers_an_unusable_file_with_one_line(tmp_path, name, content):
     if content:

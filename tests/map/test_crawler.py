@@ -5,6 +5,7 @@ import time
 from collections import Counter
 
 import msgspec
+import pytest
 from aiohttp import web
 
 from airfare.model.summary import Contact, LinkSummary, Summary
@@ -48,6 +49,7 @@ async def crawl(budget_kbps, until):
         return requests, time.monotonic() - began
 
 
+@pytest.mark.slow
 def test_every_relay_is_found_and_judged_although_many_are_slow_or_dead():
     def all_judged(directory, _):
         healths = Counter(directory.health(relay) for relay in directory.relays.values())

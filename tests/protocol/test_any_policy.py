@@ -30,6 +30,7 @@ def test_they_make_way_for_a_preempted_stream_that_has_room_again():
     assert [rate.state for rate in rates(lines, "first")] == [State.ACTIVE, State.PREEMPTED, State.ACTIVE]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("policy", ["silent", "random"])
 @pytest.mark.parametrize("seed", range(1, 9))
 def test_chaos_breaks_no_promise(policy, seed):

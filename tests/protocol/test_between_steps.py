@@ -2,6 +2,8 @@
 
 from random import Random
 
+import pytest
+
 from airfare_lab.chaos.watched import WatchedRelay
 from airfare_lab.scenario import Control, Hearing
 from airfare_lab.simulator import Simulation
@@ -9,6 +11,7 @@ from airfare_lab.simulator.hazards import Hazards, SlowProcessor
 from tests.protocol.meshes import link, mesh, start
 
 
+@pytest.mark.slow
 def test_a_relay_can_be_read_while_it_has_new_groups_and_a_rival_link_goes_down():
     """Two rival links appear, so `a` has groups that it has yet to plan. A third goes down.
 

@@ -52,19 +52,23 @@ def slowest_stall(hops, faults, delays):
 WORST_DELAYS = PROBE_S - 0.01, SILENCE_S - 0.01
 
 
+@pytest.mark.slow
 def test_two_crashes_in_a_row_on_eight_hops_stall_the_stream_within_3_s():
     assert slowest_stall(8, 2, (*WORST_DELAYS, 0, 0.2, 0.37, 0.55, 0.72, 0.9, 1.2)) < 3
 
 
+@pytest.mark.slow
 def test_they_do_even_at_5_percent_loss():
     lossy = Control(180, 0, 0.05)
     assert max(seconds_to_stall(8, (8, 1), [0.95], control=lossy, seed=seed) for seed in range(200)) < 3
 
 
+@pytest.mark.slow
 def test_three_crashes_in_a_row_on_five_hops_stall_the_stream_within_3_s():
     assert slowest_stall(5, 3, (*WORST_DELAYS, 0.2, 0.72)) < 3
 
 
+@pytest.mark.slow
 def test_each_further_crash_on_eight_hops_adds_only_the_time_to_suspect():
     assert slowest_stall(8, 3, WORST_DELAYS) < 8 * HOP_S + 3 * PROBE_S + SUSPICION_S
 
@@ -77,11 +81,13 @@ def seconds_to_stall_without_a_home(fault, after_s):
     return rates(simulation.finish(), "s")[1].t - 6
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("fault", [Crash, Pause])
 def test_a_home_that_loses_power_or_freezes_with_the_news_in_hand_stalls_its_sender_within_3_s(fault):
     assert max(seconds_to_stall_without_a_home(fault, n / 50) for n in range(80, 130)) < 3
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("faded", ["ab", "bc"])
 @pytest.mark.parametrize("broken", ["ab", "bc", "b", "c"])
 def test_an_eviction_that_is_being_saved_does_not_put_off_a_stall(faded, broken):
@@ -99,6 +105,7 @@ def test_an_eviction_that_is_being_saved_does_not_put_off_a_stall(faded, broken)
     assert max(seconds(n / 10) for n in range(-3, 14)) < PROBE_S + SUSPICION_S + 2 * HOP_S
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("control", [Control(180, 0, 0.05), Control(160, 20, 0.05), Control(20, 160, 0.05)])
 def test_suspicions_stall_nothing_on_eight_lossy_hops(control):
     _, lines = kept_promises(path(8, control=control, duration_s=600))

@@ -35,6 +35,7 @@ def burst(seed):
     return reasons, check(simulation.scenario, lines)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(12))
 def test_starts_that_block_each_other_are_all_decided_on_their_merits(seed):
     reasons, broken = burst(seed)
@@ -49,11 +50,13 @@ def play_a_backlog(seed):
     kept_promises(mesh(links, *starts, *[Stop(each.t, each.stream) for each in starts], seed=seed, duration_s=20))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", [15])
 def test_a_backlog_of_streams_that_stop_as_soon_as_they_are_admitted_keeps_no_start_waiting_for_long(seed):
     play_a_backlog(seed)
 
 
+@pytest.mark.slow
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/streams-counted-twice.md")
 def test_no_order_of_a_backlog_of_short_streams_keeps_a_start_waiting_for_long():
     """Which of these seeds fail shifts with any change of timing."""
@@ -61,6 +64,7 @@ def test_no_order_of_a_backlog_of_short_streams_keeps_a_start_waiting_for_long()
         play_a_backlog(seed)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", [7, 15, 16, 20])
 def test_a_backlog_of_short_streams_keeps_no_start_waiting_for_over_25_s(seed):
     rng = Random(seed)
@@ -97,11 +101,13 @@ def scramble(seed, rough):
     return mesh(links, *events, seed=seed, duration_s=span_s + 10, control=Control(180, 0, 0.05), ladders=ladders)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", [55, 66, 70])
 def test_a_long_queue_is_worked_off_before_a_start_that_fits_times_out(seed):
     kept_promises(scramble(seed, rough=False))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", [14, 95])
 def test_a_start_that_is_too_late_for_a_turn_keeps_no_air_from_those_behind_it(seed):
     kept_promises(scramble(seed, rough=True))

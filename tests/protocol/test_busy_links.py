@@ -64,6 +64,7 @@ def test_eighty_streams_that_are_each_small_beside_the_rest_come_within_5_percen
     assert share_of_the_optimum(scenario) >= 0.95
 
 
+@pytest.mark.slow
 def test_a_trunk_with_more_streams_than_a_register_holds_comes_within_5_percent_although_they_have_three_homes():
     links = [link("ab", 1125), *(link((home, "a"), 4500, channel=n) for n, home in enumerate("xyz", 2))]
     starts = [

@@ -64,6 +64,7 @@ def test_streams_move_without_a_stall_although_their_routes_share_a_full_link(co
     assert all(states_and_last_path(lines, f"s{n}") == ({State.ACTIVE}, "abpd") for n in range(count))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("sent_at", [11.5, 12.2, 12.6, 13, 13.5])
 @pytest.mark.parametrize(("count", "result"), [(6, Result.OK), (7, Result.REFUSED)])
 def test_a_start_on_that_link_finds_each_of_them_there_once(count, result, sent_at):
@@ -71,6 +72,7 @@ def test_a_start_on_that_link_finds_each_of_them_there_once(count, result, sent_
     assert replies(lines)[-1].result is result
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("fades_at", [12, 12.4, 12.8, 13.2, 13.6])
 @pytest.mark.parametrize("mbps", [4, 7])
 def test_a_fade_of_that_link_during_the_move_is_handled_in_time(mbps, fades_at):
@@ -146,6 +148,7 @@ def test_a_long_preempted_stream_keeps_no_seat_beyond_a_break_where_no_guard_see
     assert replies(lines)[-1].t < 25
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("sent_at", [22.2, 22.5, 25])
 def test_a_start_waits_for_that_seat_to_lapse_and_is_not_refused(sent_at):
     old = [link("ab", 100), link("bp", ((0, 100), (5, 2), (20, 0)), channel=2), link("pq", 10, channel=3)]

@@ -11,6 +11,7 @@ from airfare_lab.simulator.hazards import OneWayLoss
 from tests.protocol.meshes import kept_promises, link, mesh, start
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("mbps", [8.3, 6.5])
 @pytest.mark.parametrize("hops", [1, 5, 7, 8])
 def test_two_new_layers_of_which_neither_guard_has_heard_are_cut_in_time(hops, mbps):
@@ -26,6 +27,7 @@ def test_two_new_layers_of_which_neither_guard_has_heard_are_cut_in_time(hops, m
         kept_promises(mesh(links, *events, hears=hears, control=Control(170, 10), duration_s=23))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("lost_s", [0.1, 0.8])
 def test_a_moving_stream_is_not_thinned_to_nothing_untold_although_its_old_path_loses_datagrams(lost_s):
     """The news of the move is held up on its way down the old path, and that of the preemption on its way home."""
@@ -50,6 +52,7 @@ def chain_of_ranks(streams, hops):
     return mesh(links, *starts, control=Control(170, 10, 0.05, 0.01), duration_s=31)
 
 
+@pytest.mark.slow
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-chain-of-preempted-streams.md")
 def test_a_chain_of_preempted_streams_comes_back_within_10_s():
     for streams in 6, 12:

@@ -24,6 +24,7 @@ def preemptions(mbps, hops=3, seconds=130):
     return [rate.t for rate in rates(lines, "s") if rate.state is State.PREEMPTED], rates(lines, "s")[-1]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("period_s", [2, 4, 7])
 def test_a_preempted_stream_stays_out_while_its_link_wobbles_across_the_limit(period_s):
     times, _ = preemptions(lambda t: EDGE_MBPS * (1 + 0.0075 * math.sin(2 * math.pi * t / period_s)))

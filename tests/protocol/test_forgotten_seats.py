@@ -27,6 +27,7 @@ def assert_nobody_is_evicted(scenario):
     assert not check(scenario, lines).keys() - {"answer"}
 
 
+@pytest.mark.slow
 @LADDER_PAIRS
 @pytest.mark.parametrize("pair", ["ab", "Ab"])
 @pytest.mark.parametrize("faults", AWAY.values(), ids=AWAY)
@@ -73,6 +74,7 @@ def test_a_restart_that_is_long_past_keeps_no_start_waiting_at_a_relay_that_only
     assert rates(lines, "newcomer")[0].t < 33
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("home_is_back_at", [35, 61])
 @pytest.mark.parametrize("ends", ["aA", "bB"], ids=["beside its link", "on its link"])
 def test_a_recovered_start_whose_sender_has_gone_does_not_evict_a_stream_whose_guard_was_away(ends, home_is_back_at):

@@ -85,6 +85,7 @@ def groups_of_the_air(scenario, t):
         yield from true_groups(busy, links + [(each.a, each.b) for each in heard])
 
 
+@pytest.mark.slow
 @given(st.integers(0, 2**32))
 @settings(max_examples=20, deadline=None, derandomize=True)
 def test_every_guard_finds_its_true_groups_as_hearing_comes_and_goes(seed):
@@ -113,12 +114,14 @@ def trios(rivals, *events, ours=10, **more):
     return mesh(links, start(0, "xX", "ours"), *starts, *events, hears=tuple(hears), **more)
 
 
+@pytest.mark.slow
 def test_a_link_with_more_than_2048_groups_keeps_a_stream_that_fits():
     """The last start takes the link xX from 1,458 groups to 2,187. None of them is over 40%."""
     scenario = trios(21, duration_s=11)
     assert "preemption" not in check(scenario, Simulation(scenario).finish())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("mbps", "state"), [(0.7, State.ACTIVE), (0.6, State.PREEMPTED)])
 def test_a_link_with_too_many_groups_preempts_just_when_one_of_them_is_full(mbps, state, monkeypatch):
     """Three trios take 15% of each of the 27 groups, and 45% between them."""

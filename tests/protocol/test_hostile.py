@@ -101,6 +101,7 @@ def betray(seed):
         msgspec.json.encode([simulation.relay(name).status(), simulation.relay(name).sessions()])
 
 
+@pytest.mark.slow
 @given(st.integers(0, 2**32))
 @example(144)
 @settings(max_examples=60, deadline=None, derandomize=True)
@@ -108,6 +109,7 @@ def test_no_sealed_message_ends_a_relay(seed):
     betray(seed)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(20))
 def test_no_stake_or_claim_ends_a_relay(seed):
     starts = [start(0, ends, ends, "news") for ends in ("ac", "ca", "mc", "bm", "am")]

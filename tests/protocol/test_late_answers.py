@@ -23,6 +23,7 @@ def backbone(relays):
     return [link(ends, channel=n + 1) for n, ends in enumerate(pairwise(relays))]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("reroute_s", "at"), [pytest.param(0, 5.3, marks=late), (0.5, 9), (1, 9)])
 def test_a_start_is_answered_in_time_while_its_route_flaps_five_hops_away(reroute_s, at):
     """The link e-f comes and goes every 2 s for half a minute, and the detour through x is always whole."""
@@ -54,6 +55,7 @@ def test_a_start_that_fits_in_fairly_full_air_is_answered_in_time_after_a_power_
     assert answer.result == "ok" and answer.t <= 11.2 + 10
 
 
+@pytest.mark.slow
 def test_a_busy_valley_answers_every_start_in_time_after_a_power_cut():
     plan = busy_valley_with_a_power_cut(58)
     assert check(plan, Simulation(plan).finish()) == {}
@@ -76,11 +78,13 @@ def check_outages(seeds):
         raise lateness
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seeds", [[3], pytest.param([1, 2], marks=LATE)], ids=str)
 def test_a_start_that_was_first_sent_in_an_outage_is_answered_in_time(seeds):
     check_outages(seeds)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seeds", [[911305654], [3], pytest.param([1, 2], marks=LATE)], ids=str)
 def test_a_start_is_answered_in_time_although_its_sender_does_not_say_how_long_it_has_waited(seeds, monkeypatch):
     monkeypatch.setattr("airfare_lab.simulator.driver.replace", lambda request, **_: request)

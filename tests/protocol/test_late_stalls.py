@@ -33,6 +33,7 @@ def last_active(lines):
     return max(after.t for before, after in pairwise(told) if before.state is State.ACTIVE)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("hops", "control"), [(7, Control(180, 0)), (8, Control(180, 0)), (8, Control(150, 20))])
 def test_a_link_that_fails_only_in_the_streams_direction_stalls_it_within_3_s(hops, control):
     """There is one fault. The last relay no longer hears the one before it, which still hears the last."""
@@ -64,6 +65,7 @@ def test_a_home_that_is_paused_five_times_after_its_next_hop_has_died_stalls_its
     assert max(seconds_after_a_crash(2, 1, pauses) for pauses in rows) <= 3
 
 
+@pytest.mark.slow
 def test_relays_that_each_pause_briefly_with_the_news_in_hand_stall_the_sender_within_3_s():
     """No pause is long enough to count as a break by itself."""
 
@@ -80,6 +82,7 @@ def test_crashes_in_a_row_on_eight_hops_stall_the_sender_within_3_s(crashes):
     assert seconds_to_stall(8, tuple(range(8, 8 - crashes, -1)), delays, duration_s=14) <= 3
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("hops", "crashes"), [(8, 3), (6, 3), (4, 4)])
 def test_crashes_in_a_row_stall_the_stream_within_3_s(hops, crashes):
     assert slowest_stall(hops, crashes, WORST_DELAYS) <= 3

@@ -26,6 +26,7 @@ def long(name):
     return name.ljust(MAX_NAME_BYTES, "-")
 
 
+@pytest.mark.slow
 def test_the_longest_stream_on_the_longest_path_is_admitted_preempted_and_recalled():
     relays = [long(str(n)) for n in range(MAX_HOPS + 1)]
     home, before_last, to = relays[0], relays[-2], relays[-1]
@@ -73,6 +74,7 @@ def test_a_link_works_on_a_new_channel_after_its_ends_have_met_on_many_others():
     assert simulation.grant("s").state is State.ACTIVE
 
 
+@pytest.mark.slow
 def test_a_hub_repairs_its_advertisement_for_many_neighbours_at_once():
     def sent_bytes(loss):
         spokes = [f"r{n}" for n in range(40)]

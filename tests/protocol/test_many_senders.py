@@ -81,6 +81,7 @@ def check(calls, listed, now):
     assert in_force is None or in_force.result in (None, Result.OK, Result.GONE), f"a failed cap holds at {now}"
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(10))
 def test_no_answer_is_undone(seed):
     rng, calls, serials = Random(seed), [], count(1)

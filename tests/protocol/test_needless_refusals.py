@@ -26,6 +26,7 @@ def test_a_start_toward_a_dead_relay_is_still_refused_within_10_s(hops):
     assert [(reply.result, reply.t < 15) for reply in replies(lines)] == [("refused", True)]
 
 
+@pytest.mark.slow
 def test_relays_that_take_8_ms_for_every_event_refuse_no_start_that_fits_and_admit_none_that_does_not():
     simulation = crowded_villages(0.008, until_s=20)
     assert not check(simulation.scenario, simulation.finish()).keys() & {"refusal", "squeezed", "preemption"}

@@ -90,6 +90,7 @@ def test_a_stop_of_a_pending_start_is_not_undone_by_a_retry(fault, asked_at):
     assert (reply.result, reply.cause.why, live(simulation)) == (Result.REFUSED, Why.CANCELLED, {})
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("after_s", [n / 10 for n in range(0, 40, 2)])
 @pytest.mark.parametrize("fade_at", [5.5, 5.95, 100])
 def test_a_stop_holds_whatever_stage_the_start_has_reached(fade_at, after_s):
@@ -141,6 +142,7 @@ def test_a_stop_reaches_a_start_that_waits_for_a_dead_replica():
     assert live(simulation) == {"first": None}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("fault", ["no fault", "a pause", "a crash"])
 def test_a_stop_is_remembered_behind_hundreds_of_others(fault):
     simulation = running(links=["ab"], control=Control(2, 1))
@@ -224,6 +226,7 @@ def admitted(**more):
     return simulation
 
 
+@pytest.mark.slow
 @across_faults
 @pytest.mark.parametrize("arrived_before", [True, False], ids=["a retry", "the only attempt"])
 @pytest.mark.parametrize("later_is_numbered", [True, False], ids=["numbered", "plain"])
@@ -457,6 +460,7 @@ def test_another_sender_has_its_ok_at_once_after_a_crash_without_room(other):
     assert live(simulation) == {"s": None}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("after_the_crash", [False, True], ids=["before a crash", "after it"])
 @other_senders
 def test_a_sender_whose_ok_was_lost_does_not_disown_the_ok_of_another(other, after_the_crash):
@@ -605,6 +609,7 @@ def end_as_busy(session):
     session.end(SessionPhase.REFUSED, BUSY.cause)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("control", [Control(150, 20), Control(40, 30)], ids=["slow hops", "jitter"])
 @pytest.mark.parametrize("after_s", [n / 20 for n in range(2, 30)])
 def test_a_start_that_a_stop_overtakes_while_it_is_saved_is_either_refused_or_stays_known(after_s, control):

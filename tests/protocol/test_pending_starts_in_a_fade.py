@@ -31,6 +31,7 @@ def test_a_start_that_is_then_refused_evicts_nobody_in_a_fade():
     assert not is_evicted_in_vain(path_that_fades("abcdefgh", "ab", 11.2, 0.8), "ab", "ah")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("at", [10.6 + n / 10 for n in range(12)])
 @pytest.mark.parametrize(("fading", "mbps"), [("ab", 0.56), ("bc", 0.9)], ids=["at its home", "a hop further"])
 def test_a_start_that_is_refused_while_it_is_being_saved_evicts_nobody(fading, mbps, at):
@@ -54,6 +55,7 @@ def test_a_start_that_is_then_refused_evicts_nobody_among_starved_relays(at, mon
     assert not is_evicted_in_vain(path_that_fades("abcd", "cd", at, 0.8), "cd", "ad")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("at", [10.6 + n / 10 for n in range(12)])
 def test_a_start_that_is_then_refused_evicts_nobody_in_a_fade_that_preempts_many_others(at):
     links = link("ab", channel=2), link("bc", ((0, 20), (at, 0.8)))
@@ -72,11 +74,13 @@ def fades_as_a_far_start_is_admitted():
         yield at, lines, check(scenario, lines)
 
 
+@pytest.mark.slow
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-pending-start-evicts-in-a-fade.md")
 def test_an_overload_ends_within_2_s_although_a_far_start_is_admitted_just_after_the_fade():
     assert not any(broken for _, _, broken in fades_as_a_far_start_is_admitted())
 
 
+@pytest.mark.slow
 def test_an_overload_ends_within_3_s_although_a_far_start_is_admitted_just_after_the_fade():
     for at, lines, broken in fades_as_a_far_start_is_admitted():
         assert broken.keys() <= {"overload"}
@@ -84,6 +88,7 @@ def test_an_overload_ends_within_3_s_although_a_far_start_is_admitted_just_after
             assert next(rate.t for rate in rates(lines, "old") if rate.state is State.PREEMPTED) < at + 3
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("end", "ab")
 @pytest.mark.parametrize("at", [11 + n / 10 for n in range(8)])
 def test_a_start_that_was_admitted_as_its_guard_fell_silent_counts_in_a_later_fade(at, end, fade_after_s=0.3):
@@ -139,6 +144,7 @@ def test_a_start_that_was_refused_after_its_guard_fell_silent_evicts_nobody_with
     test_a_start_that_was_promised_and_then_refused_evicts_nobody_in_a_later_fade(is_silent=True)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("at", [12.6 + n / 5 for n in range(10)])
 def test_on_the_longest_and_slowest_path_such_an_overload_ends_within_4500_ms(at):
     starts = start(0, "ai", "old"), start(10, "ai", "new", priority=5)

@@ -16,6 +16,7 @@ def preempted_on_eight_hops(full_hop, *events, loss=0.0, duration_s=15):
     return mesh(links, start(0, "ai"), *events, control=Control(170, 10, loss), duration_s=duration_s)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("full_hop", [0, 7])
 @pytest.mark.parametrize(("second", "hops_back"), [("h", 0), ("e", 3), ("b", 6), ("a", 7)])
 @pytest.mark.parametrize("after_s", [0.8, 0.9, 1.0])

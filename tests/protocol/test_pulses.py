@@ -120,10 +120,12 @@ def stalls_as_loss_begins(loss, seed, before=SLOW_HOPS):
     return any(rate.state is State.STALLED for rate in rates(simulation.finish(), "s"))
 
 
+@pytest.mark.slow
 def test_a_stream_runs_on_when_eight_slow_hops_begin_to_lose_a_quarter_of_their_datagrams():
     assert not any(stalls_as_loss_begins(0.25, seed) for seed in range(30))
 
 
+@pytest.mark.slow
 def test_a_stream_seldom_stalls_when_eight_hops_slow_down_and_lose_a_fifth_of_their_datagrams():
     """If pulses always went in the usual copies, it would in every second run."""
     assert sum(stalls_as_loss_begins(0.2, seed, Control(2, 1)) for seed in range(20)) <= 4
@@ -188,6 +190,7 @@ def test_crashes_in_a_row_stall_the_sender_within_3_s_although_its_hops_were_qui
     assert rates(simulation.finish(), "later")[-1].t <= 20 + 3
 
 
+@pytest.mark.slow
 @open_bug
 def test_a_stream_runs_on_when_eight_slow_hops_begin_to_lose_40_percent_of_their_datagrams():
     losses = tuple(OneWayLoss(*hop[::way], 8, 20, 0.4) for hop in pairwise(RELAYS) for way in (1, -1))

@@ -123,6 +123,7 @@ def test_a_retry_that_arrives_just_after_the_refusal_is_refused_too_but_a_new_st
     assert results == [Result.REFUSED, Result.REFUSED, Result.OK]
 
 
+@pytest.mark.slow
 def test_a_relay_that_turns_busy_again_does_not_believe_what_it_knew_before_it_went_idle():
     links, hears = [link("ab", 1), link("cd", 1), link("ce", 100)], (Hearing("a", "c", 1),)
     events = start(0, "ce", "stays"), start(1, "cd", "goes"), start(3, "ab", "early"), Stop(5, "early"), Stop(8, "goes")
@@ -137,6 +138,7 @@ def test_a_stream_that_just_fits_is_not_preempted_for_the_last_bit_of_a_float():
     assert kept_promises(scenario)[0].grant("s").state is State.ACTIVE
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("after_s", [-0.1, 0.1, 0.4])
 @pytest.mark.parametrize(("mbps", "state"), [(0.8, State.ACTIVE), (0.5, State.PREEMPTED)])
 def test_the_path_that_a_stream_is_leaving_does_not_count_against_it_in_a_fade(after_s, mbps, state):
@@ -241,6 +243,7 @@ def test_a_start_that_was_saved_before_a_crash_does_not_run_in_air_that_has_fade
     assert check(simulation.scenario, lines) == {}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("fade_at", [11 + n / 5 for n in range(12)])
 def test_a_stream_that_is_leaving_a_long_path_is_not_thinned_to_nothing_without_being_told(fade_at):
     """The new path is reserved long before the last hop of the old one hears of the move."""
@@ -311,6 +314,7 @@ def states(lines, name):
     return [rate.state for rate in rates(lines, name)]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("control", [Control(150, 20), Control(2, 1)], ids=["slow hops", "fast hops"])
 @pytest.mark.parametrize("late_s", [0.6, 1, 2, 10, 60])
 def test_a_start_that_was_never_answered_takes_no_air_however_late_it_is_asked_again(late_s, control):
@@ -486,6 +490,7 @@ def followed_late(simulation, late_s):
     sender.reconnect = lambda: simulation.at(simulation.now + late_s, reconnect)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("control", [Control(150, 20), Control(2, 1)], ids=["slow hops", "fast hops"])
 @pytest.mark.parametrize("late_s", [0.375, 3, 5.5])
 @pytest.mark.parametrize(

@@ -158,18 +158,21 @@ def random_mesh(seed):
     race(seed, links, hears, comings_and_goings(rng, [rng.sample(relays, 2) for _ in range(5)], 10))
 
 
+@pytest.mark.slow
 @given(SEEDS)
 @settings(max_examples=40, deadline=None, derandomize=True)
 def test_three_links_that_each_hear_only_the_next_ones_receiver_do_not_all_commit(seed):
     assert three_links(seed) == 2
 
 
+@pytest.mark.slow
 @given(SEEDS)
 @settings(max_examples=40, deadline=None, derandomize=True)
 def test_one_of_two_guards_that_cannot_hear_each_other_gets_the_air(seed):
     assert hidden_rivals(seed) == 1
 
 
+@pytest.mark.slow
 @given(SEEDS)
 @example(55)
 @example(641)
@@ -178,6 +181,7 @@ def test_a_rival_is_never_lost_from_sight_while_hearing_flickers(seed):
     flickering_rivals(seed)
 
 
+@pytest.mark.slow
 @given(SEEDS)
 @example(30)
 @example(546)
@@ -190,11 +194,13 @@ def test_a_rival_is_never_lost_from_sight_while_a_conflict_is_handed_over(seed):
     handed_over_rivals(seed)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(20))
 def test_a_rival_is_seen_even_if_the_conflict_changes_hands_faster_than_letters_fly(seed):
     juggled_rivals(seed)
 
 
+@pytest.mark.slow
 @given(SEEDS)
 @settings(max_examples=40, deadline=None, derandomize=True)
 def test_no_schedule_of_messages_overloads_a_random_mesh(seed):

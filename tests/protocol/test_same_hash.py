@@ -48,6 +48,7 @@ def in_a_row(places, mbps, conflict_from):
 PLACES = list(combinations(range(6), 2))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("places", PLACES, ids=str)
 def test_no_start_is_squeezed_in_wherever_the_two_are(places):
     """The two links have room for one stream between them."""
@@ -57,6 +58,7 @@ def test_no_start_is_squeezed_in_wherever_the_two_are(places):
         assert not check(scenario, Simulation(scenario).finish()), (first, second)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("places", PLACES, ids=str)
 def test_streams_that_already_run_when_their_links_come_to_conflict_are_cut_to_fit(places):
     for row, (left, right) in in_a_row(places, 5, conflict_from=10):
@@ -64,6 +66,7 @@ def test_streams_that_already_run_when_their_links_come_to_conflict_are_cut_to_f
         assert not check(scenario, Simulation(scenario).finish()).keys() & ABOUT_AIR, (left, right)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("overhearing", [False, True])
 @pytest.mark.parametrize("restarts", [False, True])
 @pytest.mark.parametrize("names", [(ONE, OTHER), (OTHER, ONE)], ids=str)
@@ -106,6 +109,7 @@ def test_both_neighbours_of_one_relay_carry_streams_before_and_after_restarts(ov
     assert simulation.grant("s").kbps == simulation.grant("t").kbps == 4000
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("places", PLACES, ids=str)
 def test_streams_that_fit_get_all_their_layers_wherever_the_two_are(places):
     for row, (left, right) in in_a_row(places, 20, conflict_from=0):
@@ -137,6 +141,7 @@ def test_two_relays_with_the_very_same_name_three_hops_apart_share_the_air_and_a
     assert simulation.relay("m").status().duplicate_names == (ONE,)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("places", [each for each in PLACES if each[1] - each[0] > 2], ids=str)
 def test_no_start_is_squeezed_in_before_relays_with_the_very_same_name_are_noticed(places, one_name):
     for (row, ends), order in product(in_a_row(places, 0.9, conflict_from=0), [1, -1]):
@@ -145,6 +150,7 @@ def test_no_start_is_squeezed_in_before_relays_with_the_very_same_name_are_notic
         assert not check(scenario, Simulation(scenario).finish()).keys() & ABOUT_AIR, (first, second)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("places", [each for each in PLACES if each[1] - each[0] > 2], ids=str)
 def test_running_streams_are_cut_to_fit_beside_relays_with_the_very_same_name(places, one_name):
     for row, (left, right) in in_a_row(places, 5, conflict_from=10):

@@ -59,6 +59,7 @@ def listing(simulation, t, box="h"):
 CHANGED = {"via-a": None, "capped": 1000, "fresh": None}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("setup", ["lost disk", "trusted"])
 @pytest.mark.parametrize("shared", ["a", "ab", "abc"])
 @pytest.mark.parametrize("for_s", [1, 3, 20])

@@ -52,6 +52,7 @@ def share_of_optimum(claims):
     return chosen[:, 1].sum() / best.bound if best.bound > 1e-9 else 1
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("streams", "groups"), [(2, 1), (6, 3), (20, 1), (20, 12), (60, 20)])
 def test_a_deal_fits_and_is_close_to_the_optimum(streams, groups):
     assert min(share_of_optimum(draw_claims(Random(seed), streams, groups)) for seed in range(10)) > 0.98

@@ -114,6 +114,7 @@ def test_a_start_behind_the_seat_of_a_stalled_stream_is_refused_in_time():
     assert (first.result, second.result, second.t < 17) == (Result.OK, Result.REFUSED, True)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("ends", ["xs", "sx"], ids=["at its first hop", "at its last"])
 @pytest.mark.parametrize("asked_at", [14 + n / 2 for n in range(6)])
 def test_a_long_start_behind_the_seat_of_a_stream_that_was_stopped_at_a_break_is_answered_rightly_and_in_time(
@@ -180,6 +181,7 @@ def test_flows_of_one_stream_with_different_base_layers_leave_no_seat_behind(slo
     assert group.load.seats == 0
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("fade_at", [11.0, 11.2, 11.3, 11.5])
 def test_a_fade_that_catches_two_reserved_starts_neither_overloads_nor_squeezes(fade_at):
     """One is at its home's own link. The other must give way eight hops from its home, which is about to admit it."""

@@ -25,6 +25,7 @@ def assert_that_the_start_evicts_nobody(broken, lines):
     assert [rate.state for rate in rates(lines, "old")] == [State.ACTIVE, State.STALLED, State.ACTIVE]
 
 
+@pytest.mark.slow
 @PAIRS
 @pytest.mark.parametrize("seconds", [1.4, 4, 9])
 def test_a_start_does_not_take_the_air_of_a_link_that_is_down_for_a_while(seconds, pair):

@@ -65,6 +65,7 @@ AWAY = {
 }
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("reroute_s", [None, 2])
 @pytest.mark.parametrize("hearing", ["ac", "bc"])
 @pytest.mark.parametrize("events", AWAY.values(), ids=AWAY)

@@ -48,6 +48,7 @@ def test_streams_of_the_common_neighbour_run_on_and_start_with_all_their_layers(
     assert simulation.grant("early").kbps == simulation.grant("late").kbps == 4000
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("more_links", [(), ("nx",)], ids=["alone", "with a neighbour of its own"])
 def test_streams_cross_the_first_box_again_within_10_s_if_the_second_cannot_replace_it(more_links, seed):
@@ -64,6 +65,7 @@ def test_a_stream_through_the_first_box_does_not_stall_when_the_second_is_switch
     assert states(second_box("a", start(1, "cb")).finish(), "s") == {State.ACTIVE}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(3))
 def test_the_first_box_stays_in_use_when_the_common_neighbour_restarts(seed):
     simulation = second_box("a", start(1, "cb"), Crash(35, "a"), Restart(36, "a"), seed=seed)

@@ -31,6 +31,7 @@ def long_stream_among_short_ones():
     return mesh(links, *events, ladders={"fine": FINE, "two": TWO_LAYERS}, duration_s=90)
 
 
+@pytest.mark.slow
 def test_a_sender_steps_down_when_its_path_costs_too_much_and_up_when_the_price_falls():
     simulation = Simulation(long_stream_among_short_ones())
     simulation.run_until(10)

@@ -36,11 +36,13 @@ def states(lines):
     return {line.state for line in lines if isinstance(line, record.Rate)}
 
 
+@pytest.mark.slow
 def test_relays_that_take_2_ms_for_every_event_keep_every_promise():
     simulation = crowded_villages(0.002, until_s=30)
     assert not check(simulation.scenario, simulation.finish())
 
 
+@pytest.mark.slow
 def test_at_4_ms_they_keep_their_streams_say_what_they_lack_and_recover():
     simulation = crowded_villages(0.004, until_s=20)
     seconds_short = 0
@@ -82,6 +84,7 @@ def test_a_stream_runs_on_through_a_relay_that_pauses_again_and_again_for_900_ms
         assert states(stuttering(seed).finish()) == {State.ACTIVE}
 
 
+@pytest.mark.slow
 def test_a_stream_runs_on_through_repeated_pauses_of_900_ms_in_a_quarter_of_all_runs_at_least():
     """It did in 2 of 40 while a pulse could wait through two pauses, and does in 16 to 18."""
     assert sum(states(stuttering(seed).finish()) == {State.ACTIVE} for seed in range(40)) >= 10
@@ -114,6 +117,7 @@ def test_such_a_flood_is_answered_in_time_although_it_comes_in_a_steady_state():
     kept_promises(scenario, hazards=Hazards(processors=(SlowProcessor("b", begin=14, call_s=1e-5),)))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("ends", ["ac", "ca"])
 def test_a_cut_overtakes_a_flood_of_starts_that_a_slow_relay_has_yet_to_read(ends):
     """The flood comes from the home's side, or from the same neighbour as the cut."""
@@ -134,6 +138,7 @@ def flood_beside_a_fade(slow, starts, call_s):
     return Simulation(scenario, Hazards(processors=(SlowProcessor(slow, begin=4, call_s=call_s),))).finish()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("slow", "starts", "call_s"), [("a", 600, 1e-5), ("a", 150, 3e-5), ("b", 200, 3e-5)])
 def test_a_relay_that_is_seconds_behind_with_its_work_is_still_heard(slow, starts, call_s):
     assert states(flood_beside_a_fade(slow, starts, call_s)) == {State.ACTIVE}
@@ -190,6 +195,7 @@ def test_relays_that_take_the_longest_turns_report_a_break_within_the_usual_time
     assert crash_at < last.t <= crash_at + SILENCE_S + HOP_S
 
 
+@pytest.mark.slow
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/starved-relays.md")
 def test_relays_that_take_8_ms_for_every_event_are_late_and_not_wrong():
     simulation = crowded_villages(0.008, until_s=20)
@@ -205,6 +211,7 @@ def test_a_burst_of_starts_at_a_starved_home_stalls_none_of_the_100_streams_that
     assert states(Simulation(scenario, hazards).finish()) == {State.ACTIVE}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("event_s", [0.008, 0.012])
 def test_starved_relays_refuse_no_start_that_fits_admit_none_that_does_not_and_recover(event_s):
     """The busiest relay's steps take several seconds, so its neighbours cannot tell it from one that has died."""
@@ -243,6 +250,7 @@ def with_plans_of_1200_ms(monkeypatch):
     return epochs, simulation.finish()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("plan_s", [1, 1.2, 2.5, 5])
 def test_a_relay_whose_plans_outlast_a_timeout_carries_fewer_streams_steadily_and_all_once_it_can(plan_s, monkeypatch):
     epochs, simulation = with_slow_plans(
@@ -269,6 +277,7 @@ NONE_RUNS = pytest.mark.xfail(
 )
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("streams", [4, pytest.param(200, marks=NONE_RUNS)])
 def test_a_relay_that_is_too_slow_at_everything_for_its_streams_still_carries_some(streams):
     starts = [start(0, "ac", f"s{n}", "tiny") for n in range(streams)]

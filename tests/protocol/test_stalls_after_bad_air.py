@@ -8,6 +8,7 @@ from airfare_lab.simulator.hazards import Hazards, OneWayLoss
 from tests.protocol.meshes import chain, mesh, start
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", [2, 3])
 @pytest.mark.parametrize("loss", [0, 0.7])
 def test_a_crash_just_after_a_spell_of_bad_air_stalls_the_stream_within_3_s(loss, seed):
@@ -31,5 +32,6 @@ def is_late(seed):
     return bool(simulation.grant("s").kbps)
 
 
+@pytest.mark.slow
 def test_a_crash_after_bad_air_stalls_the_stream_within_3_s_at_the_promised_loss():
     assert not [seed for seed in range(20) if is_late(seed)]

@@ -40,6 +40,7 @@ def test_a_stream_that_runs_on_a_detour_does_not_count_on_its_broken_path_too():
     assert answer_to_the_news(links, *events) == "ok"
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("sent_at", [12.5, 13, 13.5, 14])
 def test_a_stream_that_is_moving_counts_on_one_of_its_paths(sent_at):
     links = [link("ap", ((0, 0), (10, 100)), channel=20), link("pd", 10), link("gd", 10), link("zd", 10)]

@@ -80,12 +80,14 @@ def odd_streams(seed, weights):
     return mesh(links, *starts, ladders=ODD_LADDERS, seed=seed, duration_s=42)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(3))
 def test_cuts_cross_eight_lossy_hops_in_time(seed):
     _, lines = kept_promises(far_drop(8, seed))
     assert {reply.result for reply in replies(lines)} == {"ok"}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(3))
 def test_hidden_rivals_far_from_their_senders_share_their_cuts_in_time(seed, monkeypatch):
     """Each fall is given its own 2 s here. The next test asks for 2 s in all."""
@@ -93,11 +95,13 @@ def test_hidden_rivals_far_from_their_senders_share_their_cuts_in_time(seed, mon
     kept_promises(far_rivals(12, seed))
 
 
+@pytest.mark.slow
 def test_hidden_rivals_far_from_their_senders_end_an_overload_in_time_although_both_fade():
     for seed in range(6):
         kept_promises(far_rivals(12, seed))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("channels", [1, 6])
 def test_a_hub_serves_all_its_spokes_through_a_fade(channels):
     simulation, _ = kept_promises(hub(18, channels))
@@ -118,6 +122,7 @@ def test_a_start_gets_the_last_of_the_air_although_rates_are_not_whole_kbps():
     assert simulation.grant("f").state is State.ACTIVE
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("weights", [[1], [1e-6, 1, 1e6], [1e-6], [1e6]], ids=str)
 def test_odd_ladders_and_extreme_weights_come_near_the_optimum(weights):
     scenario = odd_streams(1, weights)

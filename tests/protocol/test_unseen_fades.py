@@ -16,6 +16,7 @@ from tests.protocol.silence.rivals import (
 )
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("pair", ["ab", "AB"])
 @pytest.mark.parametrize("disk", ["kept", "old", "empty"])
 @pytest.mark.parametrize("fades_at", [12.5, 14.5], ids=["while they are down", "after their restart"])
@@ -64,6 +65,7 @@ def test_no_start_is_squeezed_in_beside_a_rival_that_fades_in_a_loss_of_35_s_wit
     assert "squeezed" not in beside_a_rival_that_fades_in_a_loss(35)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("pair", ["ab", "aB", "Ab", "AB"])
 @pytest.mark.parametrize("ways", [(1, -1), (1,), (-1,)], ids=["both ways", "from us", "to us"])
 @pytest.mark.parametrize("until", [29, 45])

@@ -18,6 +18,7 @@ def beside_a_stream_whose_route_is_withdrawn(last_mbps, *events, mbps=0.9, rerou
     return kept_promises(mesh(links, start(0, "hz", "old"), *events, **more))[1]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("reroute_s", [0, 2])
 @pytest.mark.parametrize("priority", [-1, 1])
 @pytest.mark.parametrize("outage", OUTAGES)

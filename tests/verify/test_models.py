@@ -8,6 +8,7 @@ from verify.models import MODELS, cases_of
 CASES = [pytest.param(case, id=f"{model}: {case.name}") for model in MODELS for case in cases_of(model, quick=True)]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("case", CASES)
 def test_no_interleaving_breaks_an_invariant(case):
     failure = explore(case).failure

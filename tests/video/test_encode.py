@@ -27,6 +27,7 @@ def make_title(tmp_path, *inputs):
     return title
 
 
+@pytest.mark.slow
 def test_each_layer_has_a_measured_quality_and_steers_to_its_own_rendition(tmp_path):
     title = make_title(tmp_path, "testsrc2=s=320x180,noise=c0s=20:c0f=t", "sine")
     check_ladder(title.ladder)
@@ -64,6 +65,7 @@ def pack(video):
     return video.parent / "title"
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("late", ["neither.mp4", "sound.ts", "picture.mkv", "picture.ts"])
 def test_sound_and_picture_stay_in_step_although_one_begins_later(tmp_path, late):
     trim = {"neither": (), "sound": ("-af", "atrim=start=0.7"), "picture": ("-vf", "trim=start=1.4")}
@@ -72,6 +74,7 @@ def test_sound_and_picture_stay_in_step_although_one_begins_later(tmp_path, late
     assert beep == pytest.approx(flash, abs=0.06)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("from_s", [0.3, 1.5, 2.9])
 def test_a_clip_that_was_cut_between_key_frames_keeps_its_sound_in_step(tmp_path, from_s):
     ffmpeg.run([*FLASH, *BEEP, *CODECS, str(tmp_path / "film.mp4")])
@@ -104,6 +107,7 @@ def test_the_sound_stays_in_step_after_a_dropout(tmp_path):
     assert flash_and_beep(pack(tmp_path / "film.mkv")) == pytest.approx((4, 4), abs=0.15)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", ["film.mkv", "film.ts"])
 def test_the_sound_stays_in_step_after_a_dropout_of_12_s(tmp_path, name):
     later = (word.replace("d=8", "d=16").replace("4,4.3", "14,14.3") for word in (*FLASH, *BEEP))
@@ -124,6 +128,7 @@ def test_a_half_copied_avi_makes_no_title(tmp_path):
     test_a_half_copied_film_makes_no_title(tmp_path, "film.avi")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "muxer", ["avi", "avi -seekable 0", "flv", "flv -seekable 0", "flv -flvflags add_keyframe_index", "mxf"]
 )
@@ -187,6 +192,7 @@ def test_a_half_copied_film_with_uncompressed_sound_makes_no_title(tmp_path, cod
         pack(video)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", ["film.mp4", "film.mkv", "film.ts"])
 @pytest.mark.parametrize(("picture_s", "sound_s"), [(12, 4), (4, 12), (0.12, 12)])
 def test_both_tracks_last_to_the_films_end_although_one_ends_early(tmp_path, picture_s, sound_s, name):

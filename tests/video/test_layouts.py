@@ -45,6 +45,7 @@ async def frames(source) -> list[str]:
     return [line.split(",")[5] for line in played.stdout.splitlines() if not line.startswith("#")]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("proxied", [False, True], ids=["folder", "server"])
 @pytest.mark.parametrize("name", [name for name in LAYOUTS if not LAYOUTS[name].obstacle])
 @in_a_loop
@@ -79,6 +80,7 @@ async def test_naming_a_title_in_a_url_does_not_give_out_a_file_that_belongs_to_
             assert (await player.get(f"/private.mp4?airfare-auto=ann,{title}")).status == 404
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("states_codecs", [True, False], ids=["by the manifest", "by the segments"])
 @pytest.mark.parametrize(
     ("higher", "status"), [("", 200), ("-c:a:1 ac3", 501), ("-c:a:1 mp3", 501), (f"-c:v:1 {HEVC}", 501)]

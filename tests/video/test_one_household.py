@@ -180,6 +180,7 @@ async def test_a_channel_with_no_timeline_is_listed_once_for_each_segment_howeve
     assert first is same and later.end_number == first.end_number + 1
 
 
+@pytest.mark.slow
 @in_a_loop
 async def test_the_lone_viewer_of_a_very_long_live_window_stays_within_its_processor_time(tmp_path, monkeypatch):
     """Two days of segments of 2 s, so that a fast machine fails too. A usual one does from some four hours on."""

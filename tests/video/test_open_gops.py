@@ -19,6 +19,7 @@ OPEN = {
 }
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("layout", ["ffmpeg HLS, fMP4", "ffmpeg HLS, MPEG-TS", "ffmpeg DASH, timeline"])
 @pytest.mark.parametrize(("codec", "index"), [("hevc", None), ("h264", None), ("hevc", 0)])
 @in_a_loop
@@ -36,6 +37,7 @@ async def test_a_title_with_open_gops_is_left_to_the_player(tmp_path, monkeypatc
         assert given.count(b" height=") + given.count(b"RESOLUTION=") == len(HEIGHTS)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("layout", ["ffmpeg HLS, fMP4", "ffmpeg HLS, MPEG-TS"])
 @in_a_loop
 async def test_the_one_rendition_with_open_gops_is_never_chosen(tmp_path, monkeypatch, layout):
@@ -84,6 +86,7 @@ async def test_a_slow_server_is_asked_for_two_renditions_at_once(tmp_path):
         assert (await fetch(player, "/master.mpd", headers={"User-Agent": "VLC"})).count(b" height=") == 1
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("layout", ["ffmpeg HLS, fMP4", "ffmpeg HLS, MPEG-TS"])
 @in_a_loop
 async def test_no_frame_is_garbled_in_a_title_whose_gops_are_open_only_later(tmp_path, monkeypatch, layout):

@@ -275,6 +275,7 @@ async def test_the_page_lists_the_titles_that_can_be_served(title, channel):
     assert not home.starts
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("how", ["silence", "goodbye", "the origin closes"])
 @in_a_loop
 async def test_leaving_stops_the_stream(title, how):
@@ -355,6 +356,7 @@ async def test_behind_a_relay_that_shapes_it_serves_at_once_and_then_at_full_spe
         held.cancel()
 
 
+@pytest.mark.slow
 @in_a_loop
 async def test_an_origin_with_no_relay_is_unhealthy_and_does_not_tell_viewers_that_the_mesh_is_full(title):
     async with Client("http://127.0.0.1:1", patience_s=0) as client:
@@ -379,6 +381,7 @@ async def test_an_origin_whose_relay_says_to_ask_again_does_not_tell_viewers_tha
             assert answer.status == 503 and "cannot take another video" in await answer.text()
 
 
+@pytest.mark.slow
 @in_a_loop
 async def test_an_origin_ends_soon_although_its_home_cannot_save_its_stops(title):
     home, said = Home(), asyncio.Queue()
@@ -390,6 +393,7 @@ async def test_an_origin_ends_soon_although_its_home_cannot_save_its_stops(title
     assert home.failed_stops
 
 
+@pytest.mark.slow
 @in_a_loop
 async def test_a_viewer_is_served_although_the_home_says_to_ask_again_for_over_30_s(title):
     home, said = Home(), asyncio.Queue()

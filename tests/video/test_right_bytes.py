@@ -101,6 +101,7 @@ async def test_a_player_gets_the_rest_of_its_download_in_the_same_rendition_afte
         assert first_part == segment("high", 2)[:CUT]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("end", ["", "200"], ids=["open", "closed"])
 @pytest.mark.parametrize("other", ["nobody", "another player", "a player with the same URL"])
 @pytest.mark.parametrize("event", ["a fade", "a restart", "a goodbye", "it leaves the window", "it has gone on"])
@@ -226,6 +227,7 @@ def write_hls(folder, **renditions):
     return shows
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "high",
     [(0, [2, 2, 4, 2, 2, 2, 2]), (1, [2] * 8), (0, [2, 2, 2, 2, 8])],

@@ -72,6 +72,7 @@ async def test_the_newest_live_segment_is_replaced_only_once_the_next_cut_can_be
         assert await waiting == segment("high", 8)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("event", ["a restart", "the manifest is gone", "the segment is not listed yet"])
 @pytest.mark.parametrize("layout", ["ffmpeg DASH, timeline", "ffmpeg HLS, fMP4 by byte ranges, as PeerTube packs"])
 @in_a_loop

@@ -140,6 +140,7 @@ async def test_a_screen_that_plays_is_not_cut_off_for_an_earlier_one_whose_title
 # Bytes with no stream
 
 
+@pytest.mark.slow
 @in_a_loop
 async def test_while_a_relay_that_shapes_is_down_a_new_viewer_gets_no_video(title):
     home = Home()
@@ -162,6 +163,7 @@ async def test_while_a_relay_that_shapes_is_down_a_new_viewer_gets_no_video(titl
         assert received <= 1
 
 
+@pytest.mark.slow
 @in_a_loop
 async def test_a_viewer_who_comes_just_after_a_relay_that_shapes_has_died_gets_no_video(title, monkeypatch):
     monkeypatch.setattr("airfare_video.viewers.booking.CHECK_RELAY_EVERY_S", 600)
@@ -490,6 +492,7 @@ async def test_an_operators_cap_survives_when_a_second_screen_has_the_stream_rep
         assert [home.cap_of.get(name) for name in home.starts] == [1000, 1000]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("cap", [1200, 500], ids=["higher", "the same, later"])
 @in_a_loop
 async def test_an_operators_cap_stays_when_the_origin_lifts_its_own(title, monkeypatch, cap):

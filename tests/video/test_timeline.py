@@ -39,6 +39,7 @@ def assert_refused(recording):
     assert (pack(mended) / "manifest.mpd").exists()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", ["film.ts", "film.mpg", "film.vob", "film.ogv"])
 @pytest.mark.parametrize("track", ["picture", "sound"])
 def test_a_long_dropout_of_one_track_is_kept(tmp_path, track, name):
@@ -46,6 +47,7 @@ def test_a_long_dropout_of_one_track_is_kept(tmp_path, track, name):
     assert flash_and_beep(pack(tmp_path / name)) == pytest.approx((16, 16), abs=0.15)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("picture_s", "sound_s"), [(5, 5), (9.8, 10.4)])
 def test_dropouts_of_both_tracks_leave_them_in_step(tmp_path, picture_s, sound_s):
     record(tmp_path / "film.ts", 18, *without("picture", 2, 2 + picture_s), *without("sound", 2, 2 + sound_s))
@@ -53,6 +55,7 @@ def test_dropouts_of_both_tracks_leave_them_in_step(tmp_path, picture_s, sound_s
     assert beep == pytest.approx(flash, abs=0.15)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("offsets_s", [(0, 3600), (3600, 0), (0, 0)], ids=["forwards", "backwards", "from the start"])
 def test_a_spliced_recording_is_refused(tmp_path, offsets_s):
     first_s, second_s = map(str, offsets_s)
@@ -62,6 +65,7 @@ def test_a_spliced_recording_is_refused(tmp_path, offsets_s):
     assert_refused(tmp_path / "film.ts")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("late", [("-vf", "trim=start=12"), ("-af", "atrim=start=12")], ids=["picture", "sound"])
 def test_a_track_may_begin_long_after_the_other(tmp_path, late):
     record(tmp_path / "film.ts", 18, *late)
@@ -74,6 +78,7 @@ def test_a_dropout_is_kept_while_the_clock_wraps_around(tmp_path):
     assert flash_and_beep(pack(tmp_path / "film.ts")) == pytest.approx((16, 16), abs=0.15)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("track", "packets", "byte"),
     [(VIDEO, [50], 2), (VIDEO, [150], 2), (AUDIO, [10], 2), (VIDEO, range(20, 320, 2), 1)],
@@ -88,6 +93,7 @@ def test_a_recording_with_damaged_timestamps_is_refused(tmp_path, track, packets
     assert_refused(tmp_path / "film.ts")
 
 
+@pytest.mark.slow
 def test_a_recording_whose_sound_steps_back_a_little_is_refused(tmp_path):
     content = bytearray(record(tmp_path / "film.ts", 18, "-muxrate", "500k"))
     for field in [found.start() + 10 for found in re.finditer(AUDIO, content)][15:]:
@@ -103,11 +109,13 @@ def test_a_long_still_at_the_beginning_keeps_its_length(tmp_path):
     assert flash_and_beep(pack(tmp_path / "film.ts")) == pytest.approx((16, 16), abs=0.15)
 
 
+@pytest.mark.slow
 def test_the_picture_stays_in_step_after_a_long_still_in_an_mp4_file(tmp_path):
     record(tmp_path / "film.mp4", 20, *without("picture", 0.01, 15))
     assert flash_and_beep(pack(tmp_path / "film.mp4")) == pytest.approx((18, 18), abs=0.15)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("name", "programme_s", "advert_s"),
     [("film.ts", 3600, 0), ("film.ts", 100, 0), ("film.ts", 9000, 50), ("film.ts", 90_000, 0), ("film.vob", 3600, 0)],

@@ -45,6 +45,7 @@ def has_packed(folder, number) -> bool:
     return False
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("how", [signal.SIGINT, signal.SIGKILL], ids=["Ctrl-C", "a crash"])
 def test_a_title_whose_packing_was_interrupted_is_not_served(film, tmp_path, how):
     command = [sys.executable, "-c", MAKE_TITLE, film, tmp_path / "film"]

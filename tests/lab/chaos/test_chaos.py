@@ -84,6 +84,7 @@ def test_a_failure_says_how_to_replay_it_and_replays(monkeypatch, tmp_path):
     assert record.read(tmp_path / f"{outcome.seed}.jsonl") == run(outcome.seed).lines
 
 
+@pytest.mark.slow
 def test_a_staged_run_can_be_stepped_through_and_comes_out_the_same():
     simulation = stage(3)
     for t in range(20):
@@ -107,6 +108,7 @@ def test_the_command_runs_a_batch_on_several_cores():
     assert subprocess.check_output(command, text=True) == "All 4 runs kept their promises.\n"
 
 
+@pytest.mark.slow
 def test_the_command_does_not_pass_a_run_in_which_a_start_was_late():
     """Few seeds are late, so the command is given a scenario with a dead relay."""
     trial = next(Path(__file__).with_name("scenarios").rglob("start-beside-a-dead-relay-that-has-no-link-*"))

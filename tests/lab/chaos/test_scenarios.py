@@ -37,11 +37,13 @@ def play(path):
     return {promise: [each.what for each in its] for promise, its in found.items() if its}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("path", cases("*.json"))
 def test_a_mended_bug_stays_mended(path):
     assert not play(path)
 
 
+@pytest.mark.slow
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 @pytest.mark.parametrize("path", cases("open/*/*.json"))
 def test_an_open_bug_is_mended(path):

@@ -40,6 +40,7 @@ def test_audit_prints_json(run):
     assert (verdict["broken"], verdict["figures"]["picture"]) == ({}, 1)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("story", [Story(), story_at(750, "<script>")])
 def test_a_report_is_one_file_that_fetches_and_runs_nothing(run, story, tmp_path):
     assert run("report", story, "--out", tmp_path / "report.html").exit_code == 0

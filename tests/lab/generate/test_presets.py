@@ -14,6 +14,7 @@ def routes(scenario):
     return [path for stream in Run(scenario, []).streams.values() for path in stream.route.paths]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("relays", [3, 12, 80])
 @pytest.mark.parametrize("preset", PRESETS)
 def test_every_preset_comes_at_any_size_and_its_streams_have_routes(preset, relays, tmp_path):

@@ -2,7 +2,10 @@ import os
 import subprocess
 import sys
 
+import pytest
 
+
+@pytest.mark.slow
 def test_a_seed_gives_the_same_valley_in_every_process(tmp_path):
     for hash_seed in "12":
         command = [sys.executable, "-c", "from airfare.cli import main; main()", "generate", "thousand"]

@@ -35,6 +35,7 @@ def most_kbps_together(where, down_s):
     return max(total for _, total, _ in totals)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("down_s", [0.05, 0.3, 0.7])
 @pytest.mark.parametrize("where", WHERE)
 def test_the_air_of_a_stream_is_not_given_away_before_its_sender_has_stalled(where, down_s):

@@ -40,6 +40,7 @@ def assert_the_seat_is_kept(scenario, hazards=None):
     assert not check(scenario, lines).keys() - {"answer"}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "faults",
     [power_cut(EVERYONE), (Pause(10, "b"), Resume(12, "b"))],
@@ -61,16 +62,19 @@ def test_restarts_in_a_row_do_not_add_up():
     assert rates(lines, "newcomer")[0].t < 22
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("late", BACKBONE)
 def test_the_seat_is_kept_while_any_relay_upstream_has_yet_to_boot(late):
     assert_the_seat_is_kept(far_from_its_home(*power_cut(EVERYONE, late)))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("way", ["hs", "sh", "xb", "bB", "Bb"])
 def test_the_seat_is_kept_while_datagrams_upstream_are_lost(way):
     assert_the_seat_is_kept(far_from_its_home(*power_cut(EVERYONE)), Hazards(losses=(OneWayLoss(*way, 12, 17, 1),)))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("disk", ["kept", "empty", "old"])
 def test_the_seat_is_kept_for_a_home_that_the_radios_have_yet_to_find(disk, monkeypatch):
     def survey(links, *more):
@@ -148,6 +152,7 @@ def test_its_seats_are_kept_once_more_if_it_is_then_heard_again():
     assert_the_seat_is_kept(beside_a_relay_that_left_the_range_and_died([(60, 60.5), (67, 90)], *events))
 
 
+@pytest.mark.slow
 def test_relays_that_are_short_of_processor_time_repay_their_debts_without_waiting_for_turns(monkeypatch):
     """With a turn at each step of the count, the start took 8.3 s on average."""
     monkeypatch.setattr(Pace, "on_wake", lambda pace, _: pace.on_asked(MAX_TURN_GAP_S))

@@ -45,6 +45,7 @@ def follow(simulation, follower, until):
     return results
 
 
+@pytest.mark.slow
 @MEANWHILE
 @pytest.mark.parametrize(("back_at", "has_receipt"), [(120, False), (120, True), (800, True), (800, False)])
 def test_a_followed_start_is_never_denied_and_returns_however_long_the_right_disk_stays_away(
@@ -115,6 +116,7 @@ def stop_before_the_start(simulation):
     assert ask(simulation, "h", stream.Stop("cam")).result is Result.UNKNOWN
 
 
+@pytest.mark.slow
 @MEANWHILE
 @pytest.mark.parametrize("changes", [start_and_stop, stop_before_the_start])
 @pytest.mark.parametrize("retry_at", [61, 140], ids=["before it is back", "after"])
@@ -163,6 +165,7 @@ def start_and_follow(simulation):
     simulation.run_until(simulation.now + 1)
 
 
+@pytest.mark.slow
 @MEANWHILE
 @pytest.mark.parametrize(("asks", "cap"), [(stream.Refresh("cam"), None), (stream.Cap("cam", 5000), 5000)])
 def test_a_start_that_was_in_use_returns_for_a_cap_or_a_follower_that_shows_no_version(asks, cap, meanwhile):
@@ -215,6 +218,7 @@ def test_another_stream_that_has_taken_the_name_since_stays():
     assert listing(simulation, back_at + 20) == {"first": None, "cam": None}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("back_after_s", [80, 2 * REMEMBER_S])
 def test_a_stop_takes_effect_although_the_right_disk_has_forgotten_the_stream(back_after_s):
     def stop_and_wait(simulation):

@@ -52,6 +52,7 @@ def outvoted(changes, cuts_before=0):
 CUTS = pytest.mark.parametrize(("before", "after"), [(1, 1), (0, 6), (6, 1), (6, 6)])
 
 
+@pytest.mark.slow
 @CUTS
 def test_a_start_returns_despite_harmless_power_cuts_before_and_after_the_old_disks(before, after):
     simulation = outvoted(start_and_follow, before)
@@ -61,6 +62,7 @@ def test_a_start_returns_despite_harmless_power_cuts_before_and_after_the_old_di
     assert ask(simulation, "h", stream.Refresh("cam")).result is Result.OK
 
 
+@pytest.mark.slow
 @CUTS
 def test_the_stop_of_a_retried_start_returns_despite_harmless_power_cuts(before, after):
     simulation = outvoted(start_and_stop, before)
@@ -71,6 +73,7 @@ def test_the_stop_of_a_retried_start_returns_despite_harmless_power_cuts(before,
     assert listing(simulation, simulation.now + 1) == {"first": None}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("cuts", [2, 6])
 def test_a_closed_gap_awaits_its_neighbour_through_power_cuts_from_which_another_is_late(cuts):
     simulation = play(star("xyzv", start(1, "hx", "first", "news"), Crash(14, "z"), Crash(14, "v"), duration_s=2000))

@@ -116,6 +116,7 @@ def test_a_later_stream_of_the_other_history_takes_the_name_of_an_earlier_one(is
     assert ask(simulation, "h", stream.Stop("first")).result is Result.OK
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(20))
 def test_two_boxes_lose_nothing_in_a_random_history(seed):
     run = History(seed)

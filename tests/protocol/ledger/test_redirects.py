@@ -53,6 +53,7 @@ def test_a_stopped_stream_on_a_stale_copy_does_not_run_however_often_the_home_ha
     assert not listing(simulation, t + 100)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("restarts", [2, MANY_RESTARTS])
 def test_a_forgotten_stop_then_holds_once_every_disk_is_back(restarts):
     simulation, t = gone_on_with_the_redirects(restarts, REMEMBER_S + 25)

@@ -28,6 +28,7 @@ def hung(monkeypatch, relays, since):
     return Hazards(disks=tuple(DiskTrouble(relay, since, math.inf, DiskState.SLOW) for relay in relays))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("neighbours", "stuck"), [("xd", "x"), ("xyzd", "xy")])
 def test_a_replica_whose_disk_hangs_is_replaced(monkeypatch, neighbours, stuck):
     scenario = star(neighbours, start(1, "hd", "s", "news"), Cap(10, "s", 1000), duration_s=1000)
@@ -77,6 +78,7 @@ def test_a_power_cut_during_a_change_of_replicas_does_not_hold_up_a_new_name():
     assert "new" in served(simulation, 11 + SERVES_WITHIN_S)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("version", [(7, 0), (2**20, 0), (1, 2**63 - 1), (2**63 - 1, 2**63 - 1)])
 @pytest.mark.parametrize("name", ["never-heard-of", "other"])
 def test_a_follower_with_a_false_version_holds_up_its_own_stream_at_most(name, version):

@@ -54,6 +54,7 @@ def test_a_large_start_that_fits_is_admitted_within_10_s_of_the_end_of_the_loss(
     assert admitted_at(lines, "ours") < 90 + 10
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("control", [FAST, Control(150, 20)], ids=["fast", "slow"])
 @pytest.mark.parametrize("later_s", [0, 0.1, 0.4, 1, 2.5, 6])
 def test_one_of_two_large_starts_is_admitted_within_10_s_of_the_end_of_the_loss(later_s, control):
@@ -64,6 +65,7 @@ def test_one_of_two_large_starts_is_admitted_within_10_s_of_the_end_of_the_loss(
     assert min(admitted_at(lines, name) or 999 for name in ("ours", "rival")) < 90 + 10
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("control", [FAST, Control(150, 20)], ids=["fast", "slow"])
 @pytest.mark.parametrize("later_s", [0, 0.1, 0.4, 1, 2.5, 6])
 @pytest.mark.parametrize("size", ["400", "600"])
@@ -130,18 +132,21 @@ def beside_a_third_link(hears, lost, *events):
     return play([*hears, "bc"], lost, (10, 50), *events, links=links, mbps=1, ladders=ladders, control=FAST)[0]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("hears", [("ab", "ac"), ("Ab", "Ac"), ("ab", "Ac")], ids=" and ".join)
 def test_no_start_is_admitted_into_the_upper_layers_of_two_unheard_relays(hears):
     events = start(0, "bB", "rival", "to 450"), start(0, "cC", "third", "to 450"), start(18, "aA", "ours", "300")
     assert not beside_a_third_link(hears, [pair[::way] for pair in hears for way in (1, -1)], *events) & WRONG
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("hears", [("ab", "ac"), ("Ab", "Ac"), ("ab", "Ac"), ("Ab", "ac")], ids=" and ".join)
 def test_no_start_is_admitted_into_unheard_upper_layers_if_a_third_link_leaves_no_room(hears):
     events = start(0, "bB", "rival", "to 680"), start(0, "cC", "third", "200"), start(18, "aA", "ours", "250")
     assert not beside_a_third_link(hears, (hears[0], hears[0][::-1]), *events) & WRONG
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("control", [FAST, Control(150, 20)], ids=["fast", "slow"])
 @pytest.mark.parametrize("hears", [("ab", "ac"), ("Ab", "Ac"), ("ab", "Ac"), ("Ab", "ac")], ids=" and ".join)
 def test_a_second_start_does_not_let_the_first_into_those_layers(hears, control):

@@ -35,6 +35,7 @@ def test_a_short_loss_squeezes_no_start_in_and_makes_no_answer_late(lost, second
 PRESUMED_DEAD = known("after 40 s a silent neighbour is taken for dead, or starts beside a dead one would never end")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seconds", [4, 30, 39, pytest.param(90, marks=PRESUMED_DEAD)])
 @pytest.mark.parametrize("pair", ["ab", "aB", "Ab", "AB"])
 @pytest.mark.parametrize("ways", [(1, -1), (1,), (-1,)], ids=["both ways", "from us", "to us"])

@@ -20,6 +20,7 @@ def slowest_preemption(pair, control):
     return max(took_s)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("pair", ["ab", "aB", "Ab", "AB"])
 @pytest.mark.parametrize("control", [FAST, Control(100, 20)], ids=["5 ms", "100 ms"])
 def test_a_fade_just_as_the_loss_begins_preempts_within_2_s_at_any_moment(pair, control):

@@ -39,6 +39,7 @@ def test_a_preempted_stream_resumes_when_the_unheard_rival_stops_and_not_before(
     assert [t for state, t in states(lines, "ours") if state is State.ACTIVE][1] > 30
 
 
+@pytest.mark.slow
 @PAIRS
 @pytest.mark.parametrize("dies_at", [10, 12, 25])
 def test_a_preempted_stream_resumes_within_10_s_if_the_unheard_rival_dies(dies_at, pair):
@@ -48,6 +49,7 @@ def test_a_preempted_stream_resumes_within_10_s_if_the_unheard_rival_dies(dies_a
     assert t < dies_at + 10
 
 
+@pytest.mark.slow
 @HOPS
 @PAIRS
 @pytest.mark.parametrize("fades_at", [11.5, 14, 35])
@@ -69,6 +71,7 @@ def fade_as_the_loss_begins(pair, control):
         yield rates(lines, "ours")[-1].t - 10.1
 
 
+@pytest.mark.slow
 @HOPS
 @PAIRS
 def test_a_fade_just_as_the_loss_begins_preempts_it_within_3_s(pair, control):
@@ -81,6 +84,7 @@ def test_a_fade_just_as_the_loss_begins_preempts_it_within_2_s(pair, control):
     assert max(fade_as_the_loss_begins(pair, control)) < 2
 
 
+@pytest.mark.slow
 @HOPS
 @PAIRS
 @pytest.mark.parametrize("later_s", [0, 0.2, 0.6])
@@ -100,6 +104,7 @@ def test_the_end_of_the_loss_preempts_no_stream_that_runs_in_the_air_of_a_preemp
     assert states(lines, "small")[-1][1] < 25
 
 
+@pytest.mark.slow
 @PAIRS
 def test_a_fade_preempts_by_rank_among_70_streams(pair):
     starts = [start(n / 20, ("aA", "bB")[n % 2], f"stream {n:02}", "50") for n in range(70)]
@@ -110,6 +115,7 @@ def test_a_fade_preempts_by_rank_among_70_streams(pair):
     assert after_6_s == [State.ACTIVE] * 28 + [State.PREEMPTED] * 42
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("count", range(10, 22))
 def test_a_fade_that_preempts_many_streams_beside_an_unheard_rival_breaks_no_promise(count):
     starts = [start(n / 20, "aA", f"stream {n:02}", "50") for n in range(count)]
@@ -122,6 +128,7 @@ def detour(fails_at):
     return link("bv", channel=4), link("vB", ((0, 10), (fails_at, 0)), channel=5)
 
 
+@pytest.mark.slow
 @HOPS
 @PAIRS
 @pytest.mark.parametrize("at", [12, 16, 28, 45])
@@ -183,6 +190,7 @@ def between_two(pairs, *hears, rivals=("bB", "cC")):
     return broken, [state for state, _ in states(lines, "aA")]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("pairs", "hears"),
     [
@@ -208,6 +216,7 @@ def test_a_stream_from_one_unheard_rival_to_the_other_counts_once():
     assert between_two(("ab", "ac"), rivals=("bc",)) == (set(), [State.ACTIVE])
 
 
+@pytest.mark.slow
 @PAIRS
 @pytest.mark.parametrize(("count", "name_bytes"), [(6, 64), (18, 3)])
 def test_a_stream_that_ranks_among_many_unheard_ones_is_preempted(count, name_bytes, pair):
@@ -225,6 +234,7 @@ def among_long_names(count):
     return broken, [states(lines, each.stream) for each in starts]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("count", [40, 100])
 def test_a_fade_preempts_by_rank_within_5_s_among_many_streams_with_long_names(count):
     broken, histories = among_long_names(count)
@@ -285,6 +295,7 @@ def beside_a_third_link(hears, fading, *more, rival="bB", until=50):
 FADE = (0, 1), (20, 0.45)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("rival", ["bB", "Bb", "vB"])
 @pytest.mark.parametrize("fading", ["aA", "bB"])
 @pytest.mark.parametrize("hears", [("ac", "Bc"), ("Ac", "BC")])
@@ -295,6 +306,7 @@ def test_a_fade_preempts_beside_a_third_link_that_hears_only_the_other_end_of_th
     assert beside_a_third_link(hears, {fading: FADE}, rival=rival) == (set(), [State.ACTIVE, State.PREEMPTED])
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("rival", ["bB", "Bb"])
 @pytest.mark.parametrize("hears", [("ac", "Bc"), ("Ac", "BC")])
 @pytest.mark.parametrize("at", [12, 20, 24, 31])
@@ -308,6 +320,7 @@ def test_a_fade_of_that_third_link_itself_preempts_within_2_s():
     assert not beside_a_third_link(["Ac", "BC"], {"cC": FADE})[0]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("hears", [("ac", "Bc"), ("Ac", "BC")])
 @pytest.mark.parametrize("fading", ["aA", "bB", "cC"])
 @pytest.mark.parametrize("at", [24, 29])

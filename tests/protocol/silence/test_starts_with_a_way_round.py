@@ -15,6 +15,7 @@ from tests.protocol.silence.rivals import (
 )
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("pair", ["ab", "Ab"])
 @pytest.mark.parametrize("ends", [None, "bB", "Bb"], ids=["idle", "a guard", "a receiver"])
 @pytest.mark.parametrize("after_s", [0.1, 3, 20])
@@ -36,6 +37,7 @@ def test_a_start_is_admitted_in_time_beside_a_relay_that_has_never_got_a_datagra
     assert not around(BOTH_WAYS, (-60, 40), start(0, "bB", "rival", "300"), start(5, "aA", "ours", "400"))[0]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("ends", ["bB", "Bb"])
 @pytest.mark.parametrize("dies", [False, True], ids=["unheard", "dead"])
 @pytest.mark.parametrize("fades_at", [10.5, 12, 13, 14])
@@ -45,6 +47,7 @@ def test_no_start_is_squeezed_in_beside_a_silent_rival_whose_link_has_faded(fade
     assert "squeezed" not in broken
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("dies", [False, True], ids=["unheard", "dead"])
 @pytest.mark.parametrize("fades_at", [at / 10 for at in range(174, 180)])
 def test_no_start_from_eight_hops_away_is_squeezed_in_if_the_rivals_link_fades_just_after_it_was_read(fades_at, dies):
@@ -72,6 +75,7 @@ def test_no_start_is_squeezed_in_while_one_partner_cannot_be_reached():
     assert "squeezed" not in around(lost, (10, 35), *events, links=[link("bC", ((0, 2), (12, 0.6)))])[0]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("at", [at / 4 for at in range(76, 96)])
 def test_no_start_is_squeezed_in_beside_a_stream_that_is_rerouted_onto_the_unheard_link(at):
     detour = link("hb", cost=2, channel=5), link("Bz", channel=6), link("hz", ((0, 40), (at, 0)), channel=4)

@@ -22,6 +22,7 @@ def translate(host, transmit, now, send):
     transmit(now, Send(send.datagram, tuple(name for name in send.to if name not in others)))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("hears", ["ac", "ad", "bc", "bd"])
 @pytest.mark.parametrize("back_at", [20.5, 27, 70])
 def test_a_relay_that_has_skipped_a_release_notices_the_neighbour_that_it_cannot_read(hears, back_at):
