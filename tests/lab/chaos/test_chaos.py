@@ -1,33 +1,43 @@
 import os
 import subprocess
 import sys
+from contextlib import closing
 from pathlib import Path
 
 import pytest
 
 from airfare_lab import record, scenario
 from airfare_lab.chaos import replay, run, stage, trunks
+from airfare_lab.chaos.batch import run_many
 from airfare_lab.chaos.timetable import Timetable
 from airfare_lab.chaos.trial import FIRST_FRESH_SEED, Climate, Trial, draw_trial
 from airfare_lab.simulator.hazards import Habits, Hazards
 from tests.lab.chaos.plants import PLANTS, answer_before_catching_up
 from tests.protocol.meshes import link, mesh, replies, start
 
+MOST_JOBS = 8
+
+
+def outcomes_of(seeds):
+    return closing(run_many(seeds, jobs=min(len(os.sched_getaffinity(0)), len(seeds), MOST_JOBS)))
+
 
 def first_failure(promise):
-    return next((outcome for outcome in map(run, range(1, 400)) if promise in outcome.broken), None)
+    with outcomes_of(range(1, 400)) as outcomes:
+        return next((outcome for outcome in outcomes if promise in outcome.broken), None)
 
 
 def check_batch(seeds, late_share, overdue_share=0.0):
     """No run may answer wrongly. A share may wait within the known bounds, and a smaller share may miss a deadline."""
-    outcomes = [run(seed) for seed in seeds]
-    for outcome in outcomes:
-        scenario.check(outcome.scenario)
-        assert not outcome.is_wrong, outcome.describe()
-    overdue = [outcome.describe() for outcome in outcomes if outcome.broken]
-    assert len(overdue) <= overdue_share * len(outcomes), "\n".join(overdue)
-    late = [outcome.seed for outcome in outcomes if outcome.late or outcome.waiting]
-    assert len(late) <= late_share * len(outcomes), late
+    overdue, late = [], []
+    with outcomes_of(seeds) as outcomes:
+        for outcome in outcomes:
+            scenario.check(outcome.scenario)
+            assert not outcome.is_wrong, outcome.describe()
+            overdue += [outcome.describe()] if outcome.broken else []
+            late += [outcome.seed] if outcome.late or outcome.waiting else []
+    assert len(overdue) <= overdue_share * len(seeds), "\n".join(overdue)
+    assert len(late) <= late_share * len(seeds), late
 
 
 @pytest.mark.parametrize("seed", range(1, 21))
