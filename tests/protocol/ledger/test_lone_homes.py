@@ -2,7 +2,7 @@
 
 import pytest
 
-from airfare.model.stream import Result, Show
+from airfare.model.stream import Refresh, Result, Show
 from airfare_lab.scenario import Restart
 from airfare_lab.simulator import Simulation
 from tests.protocol.ledger.stars import (
@@ -44,3 +44,16 @@ def test_a_home_that_trusts_an_empty_disk_asks_its_neighbours_before_it_denies_a
     lose_senders(simulation, "capped", "stopped")
     assert listing(simulation, 11.01) is None
     assert ask(simulation, "h", Show("capped")).result is Result.OK
+
+
+def test_an_empty_home_does_not_deny_a_follower_while_the_seats_that_a_neighbour_names_are_away():
+    """d has never had a seat, and so has the panel but not the roster."""
+    faults = *crash(10, "hxyzvw"), Restart(11, "h", "empty"), *restart(2 * REMEMBER_S, "xyzvw")
+    simulation = play(star("xyzvwd", *STARTS, *faults, duration_s=3 * REMEMBER_S))
+    simulation.run_until(9)
+    follow = Refresh("capped", simulation.grant("capped").version)
+    lose_senders(simulation, "capped", "stopped")
+    simulation.run_until(REMEMBER_S + 100)
+    assert ask(simulation, "h", follow).result is Result.UNAVAILABLE
+    simulation.run_until(2 * REMEMBER_S + 5)
+    assert ask(simulation, "h", follow).result is Result.OK

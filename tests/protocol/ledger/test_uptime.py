@@ -5,7 +5,7 @@ import pytest
 from airfare.model.stream import Refresh, Start, State, Stop, Stream
 from airfare_lab.scenario import Crash, Restart
 from airfare_lab.simulator import Simulation
-from tests.protocol.ledger.stars import REMEMBER_S, confirmed, listing, star
+from tests.protocol.ledger.stars import REMEMBER_S, confirmed, crash, listing, restart, star
 from tests.protocol.meshes import LADDERS, wait
 
 CAM, OTHER = (Start(Stream(name, "x", LADDERS["flat"], 1)) for name in ("cam", "other"))
@@ -53,3 +53,22 @@ def test_a_stop_keeps_its_ten_minutes_on_a_disk_that_has_run_for_longer(restarts
     assert confirmed(simulation, CAM).grant.state is State.STOPPED
     wait(simulation, 100)
     assert confirmed(simulation, CAM).grant.state is State.ACTIVE
+
+
+@pytest.mark.parametrize("restarts", [0, 1])
+def test_a_stop_on_a_disk_that_was_away_for_long_does_not_end_a_later_stream_of_its_name(restarts):
+    """The home loses its disk while its seats are off, and goes on with d, which has never had a seat."""
+    simulation = Simulation(star("xyzvwd", duration_s=9999))
+    simulation.run_until(2 * REMEMBER_S)
+    cam = Start(Stream("cam", "d", LADDERS["flat"], 1))
+    confirmed(simulation, cam)
+    confirmed(simulation, Stop("cam"))
+    simulation.add(*crash(simulation.now, "xyzvw"))
+    reboot(simulation, {})
+    wait(simulation, REMEMBER_S + 60)
+    for _ in range(restarts):
+        reboot(simulation)
+    wait(simulation, 60)
+    assert not confirmed(simulation, cam).grant.state.final
+    simulation.add(*restart(simulation.now, "xyzvw"))
+    assert listing(simulation, simulation.now + 30) == {"cam": None}
