@@ -51,6 +51,10 @@ A scenario was shrunk while `938e6bbb` had to pass it, so other seeds favour tha
 
 Our first guess for the late ones was that a home now takes longer to say that its streams are back. The times were the same to within 0.3 s. A plain backlog, with no fault, takes the same 1.1 s a start as before.
 
+**A sixth scenario fails, and is not mended:** a backlog of 24 short streams on a ring. If three happen to be admitted together, the air looks full and the rest are refused by 30 s. Otherwise they are served one a second.
+With other seeds, `938e6bbb` took the slow way in 3 of 12 and ended just in time, by 43.4 s. The new code took it in 5 of 7, and 3 of those were late. We did not find out why, and the samples are small.
+Counting a seat sooner would bring the refusals about, but could refuse a start that fits, so we did not try it.
+
 Seed 70168 is the old dip just before a start that has waited 40 s: upper layers make way 0.17 s before its `ok`.
 
 ## The saved runs

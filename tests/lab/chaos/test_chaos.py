@@ -41,14 +41,14 @@ def check_batch(seeds, late_share, overdue_share=0.0):
 
 
 @pytest.mark.parametrize("seed", range(1, 21))
-def test_a_run_of_chaos_gives_no_wrong_answer(seed):
+def test_a_run_of_chaos_keeps_its_promises(seed):
     outcome = run(seed)
-    assert not outcome.is_wrong, outcome.describe()
+    assert not outcome.broken, outcome.describe()
 
 
 @pytest.mark.slow
-def test_120_runs_of_chaos_give_no_wrong_answer_and_are_seldom_late():
-    check_batch(range(1, 121), late_share=0.05, overdue_share=0.01)
+def test_120_runs_of_chaos_keep_their_promises_and_at_most_one_has_a_known_wait():
+    check_batch(range(1, 121), late_share=0.01)
 
 
 @pytest.mark.slow
