@@ -91,6 +91,42 @@ This table is of the ninth round. [The list of promises](../docs/promise-list.md
 | The library drops older grants | not checked | these clients are their own; what they are sent is checked |
 | Changes of hearing, jumping clocks, over 5% loss, 1,000 relays, bounded tables, 4,096 followers, forgetting after ten minutes or 512 sessions | not checked | left to chaos, the benchmarks and the other tests |
 
+## The runs of 2.0
+
+The ledger, the API, the handling of silent neighbours and the identifiers had been replaced, and an author had changed the judge. A reader who wrote none of that played the runs again.
+
+**On 32 cores, at `61a23c9f`, with seed 20270108,** 177 runs were played in [six parts](experiments/outside-in-six-parts/play.py). 123 kept every promise, 31 were only late, 9 had a wrong answer, and **14 were cut off before their verdict.**
+Those that were judged had 69,461 requests and 1,177 faults. The cut was the reader's mistake: the first part was given 420 s, which was too little for the 12 longest runs under load, and those are the ones that most often find something.
+`six-hundred-relays` ran beside them, and was cut off too. So these counts cannot be compared with the 106, 55 and 9 below, where most of those runs were late.
+
+| runs | what was wrong | since then |
+| --- | --- | --- |
+| `two-old-disks-and-the-right-one-off`, `-long-off`, `start-again-after-two-old-disks` | A stop and a cap were undone while the right disk was off. | A proved limit. Backups that are restored file by file wait instead. |
+| `start-beside-a-loss-of-90-s`, `upper-layers-in-a-long-loss` | A squeezed start, and groups at 125% and 160%. | A proved limit, as there is no way round. The runs that have one were kept. |
+| `largest-ledger`, `more-requests-than-a-relay-takes` | 212 and 204 MB, where the runs allow 200. | The service now allows 400. 1.1.0 took 214 and 197. The limit of the runs was left as it was. |
+| `flood-of-marked-packets` | Other traffic had 4.4%. | At `6eaf7e95` it has its 5%. On saturated cores the stream then had 4,646 of its 5,455 kbps. |
+| `rules-in-the-kernel` | Beside an operator's own queue, the stream had 0 kbps. This was new. | At `6eaf7e95` it had 1,024. On saturated cores two other rates were off, by 10 and 14%. |
+
+**On five cores,** where lateness proves little, the runs that had been cut off were played as far as time allowed.
+
+| commit | runs | wrong answers |
+| --- | --- | --- |
+| `36478e84` | `any-fault`, `asked-again`, `long-waits`, `unwritable` and five more, with 42,685 requests and 372 faults | None. Starts waited for up to 111 s on the saturated cores. |
+| `b89d2447` | `upgrade-from-1.0.0`, `upgrade-from-1.1.0`, and four runs of memory | Only the two of memory, at 215 and 205 MB. 20,000 subscriptions take 124 MB. |
+| `61a23c9f` | 91 directed runs, with `start-beside-a-long-loss` | The five proved limits above, and `follower-of-a-lost-commit`. |
+| `6eaf7e95` | The two runs of packets above, `map-of-a-troubled-mesh`, `follower-of-a-lost-commit` and the run of receipts | Only the rates in those two. |
+
+**Two leads were traced.**
+
+- `follower-of-a-lost-commit` listed a cap that the home already knew to be stale, for the round trip in which it saved the stream's end. It had been put down to a follower that came late, but the record shows that follower waiting for 1.2 s. It depends on timing, and the run passed on 32 cores. The bug [was mended](breaking-the-ledger.md), and the run was kept at `6eaf7e95`.
+- One start in `asked-again` had been squeezed in, by 0.6 points. Two streams had had their `ok` just after a relay on their path died, and their seats were worth 4 points. That fits the bug which `fdfa09a3` mended after that run. It was not replayed. The wait of 66 s in the same run spanned three spells of crashes on its route, and 18 s in which its home was dead.
+
+**The judge's changes** are the accepted cost of an interrupted start, in `seated` and `service`. The one in `seated` is wider than it need be: it skips such a start altogether. `late-cap-with-no-number` now passes only because its request looks like nginx's, so no run shows the proved limit any more.
+
+**A second opinion.** `tests/outside/second_opinion.py` shares no code with the judge. It kills and pauses five relays, and gives one or two of them an empty disk, a copied backup or an image, of any age. In eight runs on three commits up to `61a23c9f`, it saw 78,110 tries of requests, 393 kills and 132 lost disks, and no wrong answer.
+It reports every kind of loss when all five disks are put back. A subtler plant, a home that never waits to read its replicas, got past it in 80 s with five lost disks, so a short run shows little.
+The new run `receipts-after-every-disk-is-old` shows receipts restoring a start, a cap and a stop that no disk has.
+
 ## All the runs at `32d8d91`
 
 Someone who wrote none of the code played all 170 runs once, with seed 201273, 48 at a time on 32 cores, which were 60% busy. No check was changed, and no run was repeated. The last change of code is `c8f6939`.

@@ -132,7 +132,7 @@ async def greedy_reader(stage: Stage) -> None:
                 await send(readers, HUGE_HEAD[first : first + 100_000])
                 await asyncio.sleep(0.2)
             used_mb = resident_mb(stage.mesh.pids["a"])
-            stage.observe(used_mb < MEMORY_MB, f"the relay has {used_mb:.0f} MB, and its service allows {MEMORY_MB}")
+            stage.observe(used_mb < MEMORY_MB, f"the relay has {used_mb:.0f} MB, and 1.1.0 allowed {MEMORY_MB}")
         async with connections(stage, 4000) as readers:
             for _ in range(2):
                 await send(readers, 3 * web.request("GET", "/metrics", None, READ))
