@@ -8,7 +8,7 @@ import pytest
 
 from airfare.model.stream import Match, Stream
 from airfare.radio.frames import NETWORK_CONTROL
-from airfare.radio.linux.shaping.classes import LANES, RESOLUTION, SMALL, STREAMS, UNGRANTED, class_id
+from airfare.radio.linux.shaping.classes import LANES, RESOLUTION, ROOT, SMALL, STREAMS, UNGRANTED, class_id
 from airfare.radio.linux.shaping.pace import HEADERS
 from tests.radio.linux.roofs import Marks, start, udp_socket, wait
 from tests.radio.linux.traffic import until
@@ -83,6 +83,25 @@ def test_what_a_flood_is_sure_of_fits_beside_a_stream_that_fills_its_link(roofs)
 
 def test_other_traffic_is_sure_of_5_percent_beside_a_stream_that_fills_its_link(roofs):
     assert rates_beside_a_stream_that_wants_94_percent(roofs)[UNGRANTED] >= 0.05 * 6000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither sender reaches its radio's ceiling alone")
+def test_other_traffic_is_sure_of_5_percent_of_the_pace_where_two_hops_fill_one_channel(roofs):
+    for here, there in "ab", "bc":
+        roofs.wire(here, there, "channel = 36\nmbps = 12\nlearn = false")
+    roofs.route("abc")
+    roofs.start()
+
+    async def story(client):
+        await start(client, Stream("s", roofs["c"].v4, ((1000, 50.0), (5640, 90.0)), 0, port=6000))
+        await asyncio.sleep(10)  # for the top layer, if it is to come
+
+    roofs.play("a", story)
+    listing = roofs["a"].namespace.run("tc class show dev to-b")
+    pace, others = (
+        int(re.search(rf"htb {class_id(each)} .*?rate (\d+)Kbit", listing)[1]) for each in (ROOT, UNGRANTED)
+    )
+    assert others >= 0.049 * pace
 
 
 @pytest.mark.parametrize("version", ["v4", "v6"])
