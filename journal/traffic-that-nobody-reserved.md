@@ -53,7 +53,8 @@ One household fetched 1 MB every 2.5 s, beside six downloads on 12 Mbps:
 
 Floors would leave newcomers 5% of a full link, which is too little to earn a stream. Turns give films as much back, and a household with no stream still has a film's turn.
 
-`make packets` could not decide this on four cores. On `valley`, ns-3 was behind for 8% of the time with equal turns, and for 15% with 1.1.0. Their VMAF of 82.8 and 83.4 proves nothing.
+`make packets` could not decide this on four cores. On `valley`, ns-3 was behind for 8% of the time with equal turns, and for 15% with 1.1.0. Their VMAF of 82.8 and 83.4 proves nothing. Nor do the 83.0 and 84.0 of two runs with all these changes, which were behind for 10% and 7%.
+Their worst players had 65.9 and 76.5, against about 74 before.
 
 ## Two faults
 
