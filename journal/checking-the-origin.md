@@ -7,6 +7,7 @@ played each with ffmpeg from nginx and through the origin with a change of rendi
 | --- | --- | --- |
 | Cuts within 0.09 s counted as one. | With key frames one frame late, 147 of 150 frames in DASH, and five jumps in MPEG-TS. | See below. |
 | A header's rotation was not compared. | 75 of 150 frames upside down. | Rotation, pixel aspect and HDR transfer must agree. |
+| A frame's duration may stand only in the header, and a header with no parameters let flags vouch for a closed GOP. | By reading, and with made-up segments. | Such durations must agree, and H.264 and HEVC are always judged by their slices. |
 | ffmpeg 9 stops after the first `EXT-X-BYTERANGE` of fragmented MP4, from nginx too. The origin turned single-file DASH into that. | 44 of 259 frames of sound. The tests compared only pictures. | A steered player's ranges all go into its marks. |
 | A redirect could lead to any file under the folder, or by `%2e%2e` above it, with the operator's login. | A server with an open redirect gave a viewer `users.json`. | A target must be media, or a key of 16 bytes on that server. Credentials end at the first other server. |
 | Seven suffixes, `.TS`, and DASH with only sound. | 404 or 502. | They are served. |

@@ -4,15 +4,18 @@ import asyncio
 import itertools
 import shlex
 import subprocess
+from dataclasses import replace
 
 import pytest
 
+from airfare_video.manifests import mp4
 from airfare_video.packager import ffmpeg
 from airfare_video.sources.source import Source
 from airfare_video.viewers.chooser import Chooser
 from tests.video.home import fetch, in_a_loop, links, root
 from tests.video.layouts import LAYOUTS
 from tests.video.test_layouts import frames, serving
+from tests.video.titles import box, init, segment
 
 HLS = "-f hls -hls_time 0.9 -hls_playlist_type vod"
 TS = f"{HLS} -master_pl_name master.m3u8 -var_stream_map 'v:0 v:1' %v.m3u8"
@@ -96,6 +99,22 @@ async def test_a_rendition_whose_header_has_it_shown_differently_replaces_no_oth
         response = await player.get("/master.auto.m3u8")
         assert response.status == 501 and "rotation" in await response.text()
         assert await frames(f"{root(player)}/master.m3u8") == await frames(tmp_path / "0.mp4")
+
+
+@in_a_loop
+async def test_renditions_whose_frame_rates_stand_only_in_their_headers_do_not_replace_each_other(title):
+    for ticks, track in enumerate(["high", "middle", "low"], 1):
+        ftyp, tracks = init(track)[:8], init(track)[16:]
+        defaults = box(b"mvex", box(b"trex", bytes(12) + ticks.to_bytes(4) + bytes(8)))
+        (title / f"init-{track}.m4s").write_bytes(ftyp + box(b"moov", tracks + defaults))
+    async with serving(title, proxied=False) as player:
+        assert (await player.get("/manifest.auto.m3u8")).status == 501
+
+
+@pytest.mark.parametrize("is_closed", [True, False])
+def test_a_segment_whose_header_has_no_parameters_is_judged_by_its_first_slice_and_not_by_its_flags(is_closed):
+    setup = replace(mp4.read_setup(init("low")), parameters=b"")
+    assert mp4.read_cut(segment("low", 1, is_closed=is_closed), setup).is_closed == is_closed
 
 
 @pytest.mark.parametrize("name", ["Shaka DASH, indexed", "ffmpeg DASH, by byte ranges"])
