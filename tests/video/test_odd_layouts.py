@@ -2,17 +2,19 @@
 
 import asyncio
 import itertools
+import re
 import shlex
 import subprocess
 from dataclasses import replace
 
 import pytest
+from yarl import URL
 
 from airfare_video.manifests import mp4
 from airfare_video.packager import ffmpeg
 from airfare_video.sources.source import Source
 from airfare_video.viewers.chooser import Chooser
-from tests.video.home import fetch, in_a_loop, links, root
+from tests.video.home import Home, fetch, in_a_loop, links, origin, root
 from tests.video.layouts import LAYOUTS
 from tests.video.test_layouts import frames, serving
 from tests.video.titles import box, init, segment
@@ -124,6 +126,22 @@ async def test_ffmpeg_hears_all_the_sound_of_a_dash_title_whose_tracks_are_singl
     async with serving(tmp_path, proxied=True) as player:
         heard = await sound_frames(f"{root(player)}/film/master.mpd")
     assert heard == pytest.approx(await sound_frames(tmp_path / "h264-0.mp4"), abs=2)
+
+
+@pytest.mark.parametrize("in_village", [False, True], ids=["town", "village"])
+@in_a_loop
+async def test_a_steered_players_sound_segment_is_its_range_of_the_file_and_can_be_resumed(tmp_path, in_village):
+    sources = "-f lavfi -i testsrc2=s=128x72:d=6 -f lavfi -i sine=d=6 -map 0 -map 0 -map 1 -g 25"
+    live = "-hls_time 1 -hls_list_size 0 -hls_flags single_file+omit_endlist -master_pl_name master.m3u8"
+    run(tmp_path, f"{sources} {live} -var_stream_map 'v:0,agroup:a v:1,agroup:a a:0,agroup:a' %v.m3u8")
+    size, start = map(int, re.findall(r"(\d+)@(\d+)", (tmp_path / "2.m3u8").read_text())[1])
+    expected = (tmp_path / "2.ts").read_bytes()[start : start + size]
+    async with origin(tmp_path, Home()) as town, origin(root(town), Home(), village_cache_bytes=2**25) as villager:
+        player = villager if in_village else town
+        sound = re.search('URI="(.*?)"', (await fetch(player, "/master.auto.m3u8")).decode())[1]
+        url = (await links(player, URL(f"/{sound}", encoded=True)))[1]
+        assert await fetch(player, url, allow_redirects=False) == expected
+        assert await fetch(player, url, headers={"Range": "bytes=100-"}, allow_redirects=False) == expected[100:]
 
 
 @pytest.mark.parametrize("proxied", [False, True], ids=["folder", "server"])
