@@ -42,7 +42,9 @@ Only the last of these was built.
 | A neighbour keeps the first while it answers. | It harms nobody, and is the best for a stray box. But every restart must first wait for the old epoch to time out, by our sums 0.2 to 0.45 s, and a replacement is not heard while the old box is on. |
 | **The later is a restart. The earlier is told, and stands by or takes its name back.** | Chosen. All other relays see only restarts and links that are down. |
 
-The first box takes its name back if it has a live partner that the second lacks, and had run for 8 s. The second is then too new to do the same, so the two cannot alternate.
+The first box takes its name back if it has a live partner that the second lacks. It says so in its polls, and a box that has given way to it never does the same, so the two cannot alternate.
+At first only a box that had run for 8 s could take its name back. Then a stray box won whenever it booted last after a power cut, or restarted within 8 s, and the streams through the real one stayed stalled for good.
+That happened in 12 of 26 directed runs, and now happens only after a power cut, when each box has a partner that the other lacks. One of them must then stand by, and neither knows which carried more streams.
 
 **Its cost** is that streams through the first box stall once when the second is switched on, and resume within 10 s. `test_a_stream_through_the_first_box_does_not_stall_when_the_second_is_switched_on` is an expected failure.
 Two boxes with no common neighbour both run, and count as one relay, so a group can be taken for larger than it is.

@@ -7,9 +7,9 @@ from airfare.daemon import doctor
 from airfare.model.stream import Result, Start, State, Stream
 from airfare.protocol.relay import Relay
 from airfare_lab.audit import check
-from airfare_lab.scenario import Crash, Hearing, Restart
+from airfare_lab.scenario import Crash, Hearing, Pause, Restart, Resume
 from airfare_lab.simulator import Simulation
-from tests.protocol.meshes import LADDERS, ask, link, mesh, rates, start
+from tests.protocol.meshes import LADDERS, ask, epoch_of, link, mesh, rates, start
 
 
 class Box(Relay):
@@ -72,6 +72,40 @@ def test_the_first_box_stays_in_use_when_the_common_neighbour_restarts(seed):
     simulation.run_until(50)
     assert simulation.grant("s").state is State.ACTIVE
     assert states(simulation.finish(), "s", since_s=50) <= {State.ACTIVE}
+
+
+def power_cut(order):
+    return [event for place, name in enumerate(order) for event in (Crash(35, name), Restart(37 + place / 2, name))]
+
+
+UPSETS = {
+    "a power cut": power_cut("abchn"),
+    "the second box restarts soon": (Crash(23, "n"), Restart(23.5, "n")),
+    "the first box has just restarted": (Crash(15, "h"), Restart(16, "h")),
+    "the first box restarts": power_cut("h"),
+    "the first box pauses": (Pause(30, "h"), Resume(40, "h")),
+    "its other neighbour is off": (Crash(19, "b"), Restart(30, "b")),
+}
+
+
+def is_carried_from_55_s(*events, more_links):
+    simulation = second_box("a", start(1, "cb"), *events, more_links=more_links)
+    simulation.run_until(55)
+    epochs = [epoch_of(simulation.hosts[name]) for name in "hn"]
+    lines = simulation.finish()
+    assert epochs == [epoch_of(simulation.hosts[name]) for name in "hn"]
+    return rates(lines, "s")[-1].state is State.ACTIVE and rates(lines, "s")[-1].t < 55
+
+
+@pytest.mark.parametrize("upset", UPSETS)
+@pytest.mark.parametrize("more_links", [(), ("nx",)], ids=["alone", "with a neighbour of its own"])
+def test_a_second_box_that_cannot_replace_the_first_does_not_keep_its_streams_stalled(more_links, upset):
+    assert is_carried_from_55_s(*UPSETS[upset], more_links=more_links)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/long-identifiers-and-second-boxes.md")
+def test_streams_resume_after_a_power_cut_whichever_of_two_boxes_with_neighbours_of_their_own_boots_first():
+    assert all(is_carried_from_55_s(*power_cut(order), more_links=("nx",)) for order in ("abchn", "abcnh"))
 
 
 def test_the_second_box_and_the_common_neighbour_report_the_name_until_the_second_is_off():
