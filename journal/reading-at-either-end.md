@@ -74,14 +74,13 @@ Each row is one simulated run of a valley of 150 relays with 65 streams at a tim
 | version | control traffic, kbps | control's share of the air | served |
 | --- | --- | --- | --- |
 | 1.1.0 | 104 | 0.64 | 0.14 |
-| **floods with no limit, as shipped** | 510 | 1.33 | 0 |
+| floods with no limit | 510 | 1.33 | 0 |
 | [fewer on fast hops](experiments/silence/fewer-inquiries-on-wifi.patch) | 521 | 1.33 | 0 |
 | [one in 3 s from each relay](experiments/silence/limited-floods.patch) | 167 | 0.82 | 0.08 |
 | no floods at all | 85 | 0.49 | 0.46 |
 
 The third did nothing, probably because crowded hops no longer measure as fast. Turning the watch on heartbeats off changed under 2% of the traffic.
-This is still open. The limit passed the tests of silence and 200 random losses, but made a start late in one saved scenario, for a reason that was not traced.
-It is also still worse than 1.1.0, and the last row shows what is left to gain. That village also showed a crash, in a review of the silences that began within another.
+The fourth was still worse than 1.1.0. [Limiting the floods](limiting-the-floods.md) has the rule that replaced it. That village also showed a crash, in a review of the silences that began within another.
 
 ## Mends that failed
 

@@ -63,11 +63,13 @@ class Silence:
         self.asking_until = math.inf  # it is set once we are busy, and lack a cover
         self.copies: dict[int, ReportCopy] = {}  # by feed
         self.cover: list[ReportCopy] = []  # those of them that we read
+        self.has_cover = False  # whether those, which may be none, show all its links
         self.last_word: list[Change] = []  # its last advertisement, while only its beacons tell of it
         self.had_links = False  # when it last answered itself
         self.lists_read: dict[int, int] = {}  # by partner: its `list_changes` when we last had its list
         self.asked_at: dict[int, float] = {}  # by the number of each recent inquiry
         self.flooded_at = -math.inf
+        self.queued_at = alive_at  # since when it has gone without a flood
         self.polled_at = -math.inf
         self._partners: set[int] = set()  # all that any list has named
         self._has_too_many_partners = False
