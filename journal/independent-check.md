@@ -104,8 +104,8 @@ Those that were judged had 69,461 requests and 1,177 faults. The cut was the rea
 | `two-old-disks-and-the-right-one-off`, `-long-off`, `start-again-after-two-old-disks` | A stop and a cap were undone while the right disk was off. | A proved limit. Backups that are restored file by file wait instead. |
 | `start-beside-a-loss-of-90-s`, `upper-layers-in-a-long-loss` | A squeezed start, and groups at 125% and 160%. | A proved limit, as there is no way round. The runs that have one were kept. |
 | `largest-ledger`, `more-requests-than-a-relay-takes` | 212 and 204 MB, where the runs allow 200. | The service now allows 400. 1.1.0 took 214 and 197. The limit of the runs was left as it was. |
-| `flood-of-marked-packets` | Other traffic had 4.4%. | At `6eaf7e95` it has its 5%. On saturated cores the stream then had 4,646 of its 5,455 kbps. |
-| `rules-in-the-kernel` | Beside an operator's own queue, the stream had 0 kbps. This was new. | At `6eaf7e95` it had 1,024. On saturated cores two other rates were off, by 10 and 14%. |
+| `flood-of-marked-packets` | Other traffic had 4.4%. | At `6eaf7e95` it has its 5%. On saturated cores the stream then had 4,646 of its 5,455 kbps. Played once more at a higher priority, the run was kept. |
+| `rules-in-the-kernel` | Beside an operator's own queue, the stream had 0 kbps. This was new. | At `6eaf7e95` it had 1,024. On saturated cores two other rates were off, by 10 and 14%. Played once more at a higher priority, the run was kept. |
 
 **On five cores,** where lateness proves little, the runs that had been cut off were played as far as time allowed.
 
@@ -114,7 +114,7 @@ Those that were judged had 69,461 requests and 1,177 faults. The cut was the rea
 | `36478e84` | `any-fault`, `asked-again`, `long-waits`, `unwritable` and five more, with 42,685 requests and 372 faults | None. Starts waited for up to 111 s on the saturated cores. |
 | `b89d2447` | `upgrade-from-1.0.0`, `upgrade-from-1.1.0`, and four runs of memory | Only the two of memory, at 215 and 205 MB. 20,000 subscriptions take 124 MB. |
 | `61a23c9f` | 91 directed runs, with `start-beside-a-long-loss` | The five proved limits above, and `follower-of-a-lost-commit`. |
-| `6eaf7e95` | The two runs of packets above, `map-of-a-troubled-mesh`, `follower-of-a-lost-commit` and the run of receipts | Only the rates in those two. |
+| `6eaf7e95` | `any-fault-rerouted`, `crashes-in-a-row` and `lost-disks`, with 18,184 requests and 91 faults, and six directed runs | Only the rates in the two runs of packets above. Two stalls took up to 3.7 s. |
 
 **Two leads were traced.**
 
