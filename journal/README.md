@@ -3,6 +3,60 @@
 One entry for each design decision: what the problem was, what was tried, the numbers, and the wrong guesses. An entry is not rewritten when the code moves on, so
 older ones use older names, and their figures are of the commits that they name. [experiments/](experiments/README.md) has the designs that lost.
 
+## Read these first
+
+| | decision |
+| --- | --- |
+| 1 | [A price rises by the worth of the marginal layer](the-price-law.md), so that its stability depends only on the delay. |
+| 2 | [Senders choose from prices](senders-decide.md), and a planner adds about half a point. |
+| 3 | [Guards write a budget and then read their rivals'](the-hold-protocol.md), so that two cannot take the same airtime. |
+| 4 | [A guard learns its groups from both ends of its links.](finding-groups.md) |
+| 5 | [Preemption is a state that follows from ranks](preemption-is-a-state.md), so nothing about it is saved. |
+| 6 | [An overload has one deadline](one-deadline-for-an-overload.md), however many falls it has. |
+| 7 | [A search finds the last 5%](deals.md) on a steady network. |
+| 8 | [A stalled stream keeps its seat](seats.md) beyond the break. |
+| 9 | [A silent neighbour's links are read at either end](reading-at-either-end.md), by any path. |
+| 10 | [The ledger is facts that only grow](a-ledger-that-only-joins.md), so any two copies merge. |
+| 11 | [Waiting is better than a wrong answer.](late-rather-than-wrong.md) |
+| 12 | [A relay that falls behind slows down](slow-down-do-not-collapse.md), and does not collapse. |
+| 13 | [Capacity is what keeps a link's queue short.](learning-capacity.md) |
+| 14 | [Unused airtime is lent](lending-airtime.md), to films before downloads. |
+| 15 | [The gate fails open.](a-gate-that-fails-open.md) |
+| 16 | [The kernel is asked where a stream's own packet would go.](following-the-packets.md) |
+| 17 | [The origin swaps only segments that it has verified.](swapping-only-verified-segments.md) |
+| 18 | [Safety is a small kernel of pure functions](a-core-to-read.md), which [is explored exhaustively](checking-the-kernel.md). |
+| 19 | [The audit works on step functions](an-audit-with-no-ticks.md), and shares no logic with the protocol. |
+| 20 | [A saved fault waits for its cue](faults-with-cues.md), and not for a time. |
+
+[results.md](results.md) has the latest figures.
+
+## Toward 2.0
+
+| entry | question | answer |
+| --- | --- | --- |
+| [a-ledger-that-only-joins](a-ledger-that-only-joins.md) | How can copies of a ledger never conflict? | They hold facts that only grow, and quorums say only when the home may answer. |
+| [breaking-the-ledger](breaking-the-ledger.md) | What did its model not cover? | Ten faults in timers, cloned disks and upgrades. |
+| [a-simpler-api](a-simpler-api.md) | What must a sender know? | Six rules, with new names, receipts and redirects. |
+| [a-store-that-knows-it-was-restored](a-store-that-knows-it-was-restored.md) | Can a disk tell that it is a backup? | Yes, unless it is an image of the whole device. |
+| [reading-at-either-end](reading-at-either-end.md) | What is known of a silent relay's links? | All that their other ends know. |
+| [limiting-the-floods](limiting-the-floods.md) | Why did inquiries swamp a lossy village? | Each relay counted only its own floods. |
+| [long-identifiers-and-second-boxes](long-identifiers-and-second-boxes.md) | What replaces the handling of clashes? | Tags of 64 bits, and a second box that stands by. |
+| [mends-of-the-deals](mends-of-the-deals.md) | Why did a steady gateway run out of memory, and stall streams? | The deals. Four mends of the 5% failed. |
+| [faults-with-cues](faults-with-cues.md) | How does a saved fault keep its aim? | It waits for an event. |
+| [what-the-redesigns-made-worse](what-the-redesigns-made-worse.md) | Which saved scenarios broke, and why? | See its list. |
+| [a-gate-that-fails-open](a-gate-that-fails-open.md) | What does a household with no stream get? | A fair share, with no limit. |
+| [traffic-that-nobody-reserved](traffic-that-nobody-reserved.md) | How are base layers kept from that traffic? | It yields when it makes them queue. |
+| [rules-that-do-not-change](rules-that-do-not-change.md) | How does a grant change without rewriting the rules? | Fixed rules, and named maps. |
+| [following-the-packets](following-the-packets.md) | Which way does a stream go? | The way that the kernel would send its packet. |
+| [thirteen-real-setups](thirteen-real-setups.md) | Is that right on real meshes' layouts? | Yes, once it made no guess at marks and sources. |
+| [reading-real-maps](reading-real-maps.md) | How is a published map read? | By its metric's scale, and saying what was guessed. |
+| [swapping-only-verified-segments](swapping-only-verified-segments.md) | How can the origin steer players and never show a wrong picture? | It verifies both cuts of each swapped segment. |
+| [checking-the-origin](checking-the-origin.md) | Did it still show one? | Yes, at late key frames and rotations, which are mended. |
+| [tests-in-tiers](tests-in-tiers.md) | What can a newcomer run on two cores? | Two of three tiers. |
+| [changed-tests-of-2.0](changed-tests-of-2.0.md) | Which fault tests changed, and are they as strict? | See its verdicts. |
+
+The entries below that describe the ledger, silent neighbours, the gate's light rate or the origin's guesses are replaced by these. [The changes of 1.1.0](the-changes-of-1.1.0.md) lists what that version mended.
+
 ## Sharing the air
 
 | entry | question | answer | status |

@@ -50,3 +50,12 @@ Designs that were built and measured, and lost. Each patch adds its design behin
 `lazy-steps-and-fewer-rises.patch` applies to `c2d6b53`, and has three independent changes, one in each file; see [what-a-relay-spends.md](../what-a-relay-spends.md).
 `restart-bbr.patch` applies to `ba76896`; see [gstreamer-and-the-last-freezes.md](../gstreamer-and-the-last-freezes.md).
 `deals-and-names/` has three patches that apply to `e7089d44` and a script; see [mends-of-the-deals.md](../mends-of-the-deals.md).
+
+| folder | what it has | entry |
+| --- | --- | --- |
+| `ledger/`, `ledger-faults/` | the ledger's first model and checker, and scripts that play faults on it | [a-ledger-that-only-joins](../a-ledger-that-only-joins.md), [breaking-the-ledger](../breaking-the-ledger.md) |
+| `silence/` | the first patch for silent neighbours, and the mends and limits that lost | [reading-at-either-end](../reading-at-either-end.md), [limiting-the-floods](../limiting-the-floods.md) |
+| `gate/` | a prototype of standing fences, and load tests | [a-gate-that-fails-open](../a-gate-that-fails-open.md) |
+| `real-setups/` | real meshes' routing, in namespaces | [thirteen-real-setups](../thirteen-real-setups.md) |
+| `cues/` | the scripts that turned saved runs into scenarios | [faults-with-cues](../faults-with-cues.md) |
+| `outside-in-six-parts/` | a pass of the outside runs in six parts | [independent-check](../independent-check.md) |

@@ -1,0 +1,52 @@
+# The fault tests that changed on the way to 2.0
+
+Replacing the ledger, the handling of silent neighbours, the gate's light rate and the origin's guesses changed several hundred tests. Each area's changes were read by a model that had written none of them,
+against `938e6bbb`. This is what it found. Plain ports to the public interface, and deleted unit tests of deleted mechanisms, are left out.
+
+## Passed at `938e6bbb`, and are now expected failures
+
+All of these are late, and none is wrong.
+
+| test | why | verdict |
+| --- | --- | --- |
+| `test_dead_replicas` and `test_waits`, with three of five replicas dead at once | The old ledger went on with two of five, and needed four to restart. The new one needs three for both. | It follows from the quorum rule, but was not foreseen. A passing test shows that streams run on, and that changes are saved once one is back. |
+| `test_stale_copies`, three cases | A name is held by a stream that waits for its quorum. | An accepted cost. |
+| `test_new_voters`, an empty disk just after a neighbour's replacement | It waits ten minutes, where it took 5 s. | An accepted cost. The port had hidden it by keeping the disk. |
+| `test_any_policy[7-random]` | The only replica dies while a start is being saved. The old ledger answered after 23 s. | The ledger's first proved limit. |
+| the scenario `start-behind-one-whose-home-crashes-before-the-ok-is-answered-in-time` | Late in 5 of 20 stretched runs, against 1 of 20. | A cost of giving `ok` to a repeated start. |
+| the scenario `start-in-a-backlog-of-short-streams-on-a-ring-is-answered-in-time` | Starts wait 27 s. On other seeds it fails 3 of 7, against 0 of 12. | **A regression whose cause was not found.** It tipped at a change that only moves a home's first moments. A plain backlog is no slower: over 24 fresh seeds the longest wait averaged 10.5 s, against 11.3. |
+| the scenario `utility-reaches-the-optimum-after-a-home-crashes-soon-after-an-ok` | Utility dips. | An old bug: `938e6bbb` dips 0.34 s after the scenario's end. |
+
+Three more saved backlogs (606700168, 717400596 and 72102979) had become late by 21 to 27 s when they were last played whole, and have no test.
+
+## Had been loosened, and were restored or mended
+
+| test | what was done |
+| --- | --- |
+| A follower with a version got 404 after two lost disks; an empty disk waited for a renamed neighbour; a home waited after one of two neighbours was replaced | All three had been marked. The ledger was mended, and the marks came off. |
+| Three scenarios of streams that stayed stalled, or were late, after a power cut | The same. |
+| The far start in `test_pending_starts_in_a_fade`, `test_late_answers`, and seed 20 of the backlog | Their marks had come off because timing had moved. They are back. Seeds that flip with any timing now share one mark, which is weaker: it can hide that one of them has been mended. |
+| The ledger's checker | It excused every later stream of a name that had ever been stopped, and so missed a lost start. It now excuses ten minutes, and finds that bug. |
+| The fixed batch of 120 chaos runs | It allowed 1% overdue and 5% late. It again allows no breach and one known wait, though that wait no longer has its bound of 30 s. |
+| A refused start after a stale copy; a version's counter running out; a spare box with no quorum; a ledger of 32-layer streams; a deep queue in the gate's evening | They had been dropped, and were ported. All pass. |
+| The public address that a gateway has never routed | Its expected failure had gone by configuring the gateway. It is back for the default. |
+
+## Changed, and accepted
+
+| test | change |
+| --- | --- |
+| Starts that are repeated after a crash | They expect `ok` with a stalled grant, where they expected 503 or a refusal. That nobody is evicted is still asserted. Six tests of "judged afresh" are deleted. |
+| Homes with no quorum | They no longer go on after 300 s, so stories use `--trust-disk` or a partial listing, and waits of 315 s became 615 s. The audit allows that to new names too, which is wider than needed. |
+| 21 expected failures that wanted a start admitted before 40 s beside a relay that cannot be reached at either end | Deleted, since the proof forbids it. Their twins at 40 s pass. |
+| A start after `--trust-disk` | Its links moved to other channels than its dead replicas. **That hides a real wait of 41 s** on an emulated radio. |
+| A trusted box beside a running home | The home is now paused, since a running home keeps its name. |
+| A new outside run's limit for a refusal | Raised from 5 s to the promised 10 s, after it measured 5.06 s. |
+| The memory of a full home | 10,000 streams take 210 MB, so the service's limit rose from 200 to 400 MB. |
+| 102 saved chaos runs | 86 became [71 scenarios](faults-with-cues.md). The other 16 keep every promise. A sweep of 200 seeds became one scenario, and an open wait may last 45 s where most had 30 s. Both are weaker. |
+| The chaos judge of waits | It no longer reads disks, and is a little more lenient: its first version allowed 10 of 339 waits that the old one ruled out. |
+| The gate's outside runs | They expect full speed or a fair share in place of the light rate. A stream may take 6 s to start, where it had 3. |
+| Joined or damaged recordings | The packager refuses them, and prints the command that mends them. They used to give a title. |
+| DASH with several sets of pictures, or with open GOPs | It must be left to the player. |
+| The recorded datagrams | They are skipped until `make golden` records 2.0, so the wire format has no guard until then. |
+
+The origin's deleted files and three of the gate's were compared mostly by their tests' names.
