@@ -28,7 +28,7 @@ async def origin(source: object, relay: str, port: int, log: Path, *options: str
     with running(
         [AIRFARE, "origin", source, "--relay", relay, "--port", port, "--host=0.0.0.0", *options], log
     ) as process:
-        await _listening(port, process, log)
+        await asyncio.wait_for(_listening(port, process, log), 600)
         yield process
 
 
@@ -37,7 +37,7 @@ async def nginx(root: Path, folder: Path) -> AsyncIterator[int]:
     port = free_port()
     command = configure_nginx(folder, SERVER.format(port=port, root=root, schema=SCHEMA))
     with running(command, log := folder / "nginx.log") as process:
-        await _listening(port, process, log)
+        await asyncio.wait_for(_listening(port, process, log), 600)
         yield port
 
 

@@ -67,7 +67,7 @@ def test_a_start_that_is_then_refused_evicts_nobody_in_a_fade_that_preempts_many
 
 def fades_as_a_far_start_is_admitted():
     """Both streams' home is five hops from the link that fades. The fades cover the whole of the start's admission."""
-    for at in (11 + n / 10 for n in range(24)):
+    for at in (11 + n / 20 for n in range(48)):
         starts = start(0, "ag", "old"), start(10, "ag", "new", priority=5)
         scenario = mesh(path_that_fades("abcdefg", "fg", at, 0.8), *starts, duration_s=25)
         lines = Simulation(scenario).finish()

@@ -61,7 +61,7 @@ def test_a_restarted_origins_viewers_are_not_refused_for_the_streams_that_it_lef
     control, port, log = free_port(), free_port(), tmp_path / "mesh.log"
     options = "--control-port", control, "--map-port", free_port(), "--data-dir", tmp_path / "disks"
     with running([AIRFARE, "up", scenario, *options], log) as mesh:
-        asyncio.run(until_up(mesh))
+        asyncio.run(asyncio.wait_for(until_up(mesh), 600))
         asyncio.run(play())
 
 

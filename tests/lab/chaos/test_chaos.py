@@ -1,7 +1,8 @@
+import math
 import os
 import subprocess
 import sys
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 import pytest
@@ -12,6 +13,7 @@ from airfare_lab.chaos.batch import run_many
 from airfare_lab.chaos.timetable import Timetable
 from airfare_lab.chaos.trial import FIRST_FRESH_SEED, Climate, Trial, draw_trial
 from airfare_lab.simulator.hazards import Habits, Hazards
+from tests.lab.chaos.lateness import check_promises
 from tests.lab.chaos.plants import PLANTS, answer_before_catching_up
 from tests.protocol.meshes import link, mesh, replies, start
 
@@ -27,13 +29,16 @@ def first_failure(promise):
         return next((outcome for outcome in outcomes if promise in outcome.broken), None)
 
 
-def check_batch(seeds, late_share, overdue_share=0.0):
+def check_batch(seeds, late_share, overdue_share=0.0, most_s=math.inf):
     """No run may answer wrongly. A share may wait within the known bounds, and a smaller share may miss a deadline."""
     overdue, late = [], []
     with outcomes_of(seeds) as outcomes:
         for outcome in outcomes:
             scenario.check(outcome.scenario)
             assert not outcome.is_wrong, outcome.describe()
+            if most_s < math.inf:
+                with suppress(TimeoutError):  # Known waits are counted below.
+                    check_promises(outcome, most_s)
             overdue += [outcome.describe()] if outcome.broken else []
             late += [outcome.seed] if outcome.late or outcome.waiting else []
     assert len(overdue) <= overdue_share * len(seeds), "\n".join(overdue)
@@ -48,7 +53,7 @@ def test_a_run_of_chaos_keeps_its_promises(seed):
 
 @pytest.mark.slow
 def test_120_runs_of_chaos_keep_their_promises_and_at_most_one_has_a_known_wait():
-    check_batch(range(1, 121), late_share=0.01)
+    check_batch(range(1, 121), late_share=0.01, most_s=30)
 
 
 @pytest.mark.slow

@@ -53,8 +53,12 @@ def test_a_slow_streams_queue_holds_a_tenth_of_a_second(roofs):
     assert max(limits()) <= 0.1 * 500 * 125 * 1.06
 
 
-def rates_beside_a_stream_that_wants_94_percent(roofs):
-    """What HTB guarantees to each class that is under the pace, by number, in kbps of frames. 91% is granted."""
+UPPER_LAYER_OF_94_PERCENT = ((1000, 50.0), (5455, 85.0), (5640, 90.0)), 5455
+BASE_LAYER_OF_92_PERCENT = ((5510, 90.0),), 5510  # about the most that a start is admitted with
+
+
+def rates_beside(roofs, ladder, granted_kbps):
+    """What HTB guarantees to each class that is under the pace, by number, in kbps of frames."""
     roofs.wire("a", "b", "channel = 36\nmbps = 6\nlearn = false")
     roofs.route("ab")
     roofs.start()
@@ -65,8 +69,8 @@ def rates_beside_a_stream_that_wants_94_percent(roofs):
         return {int(number, 16): int(kbps) for number, kbps in found}
 
     async def story(client):
-        await start(client, Stream("s", roofs["b"].v4, ((1000, 50.0), (5455, 85.0), (5640, 90.0)), 0, port=6000))
-        await until(lambda: round(5455 * HEADERS) in rates().values(), "its second layer")
+        await start(client, Stream("s", roofs["b"].v4, ladder, 0, port=6000))
+        await until(lambda: round(granted_kbps * HEADERS) in rates().values(), "its grant")
         await until(lambda: rates()[SMALL] < 200, "the other classes to make room")
         await asyncio.sleep(5)  # for a top layer, if it were to come
 
@@ -74,15 +78,21 @@ def rates_beside_a_stream_that_wants_94_percent(roofs):
     return rates()
 
 
-def test_what_a_flood_is_sure_of_fits_beside_a_stream_that_fills_its_link(roofs):
-    rates = rates_beside_a_stream_that_wants_94_percent(roofs)
+@pytest.mark.parametrize("stream", [UPPER_LAYER_OF_94_PERCENT, BASE_LAYER_OF_92_PERCENT], ids=["upper", "base"])
+def test_what_a_flood_is_sure_of_fits_beside_a_stream_that_fills_its_link(roofs, stream):
+    rates = rates_beside(roofs, *stream)
     assert max(rates.get(number, 0) for number in STREAMS) + rates[UNGRANTED] + rates[RESOLUTION] <= 6000 * IPERF_FRAMES
     assert 0 < rates[SMALL] <= rates[UNGRANTED]  # which is its parent
     assert rates[UNGRANTED] >= 0.01 * 6000
 
 
 def test_other_traffic_is_sure_of_5_percent_beside_a_stream_that_fills_its_link(roofs):
-    assert rates_beside_a_stream_that_wants_94_percent(roofs)[UNGRANTED] >= 0.05 * 6000
+    assert rates_beside(roofs, *UPPER_LAYER_OF_94_PERCENT)[UNGRANTED] >= 0.05 * 6000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="base layers come first, and do not stop at 91%")
+def test_other_traffic_is_sure_of_5_percent_beside_a_base_layer_that_fills_its_link(roofs):
+    assert rates_beside(roofs, *BASE_LAYER_OF_92_PERCENT)[UNGRANTED] >= 0.05 * 6000
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither sender reaches its radio's ceiling alone")
