@@ -5,7 +5,7 @@ import multiprocessing
 import signal
 import traceback
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -153,13 +153,16 @@ def _a_start_waits(simulation: Simulation) -> bool:
     return any(each.starting for host in simulation.hosts.values() if host.running for each in host.senders.values())
 
 
-def run_many(seeds: Iterable[int], jobs: int, policy: str = "airfare") -> Iterator[Outcome]:
-    """Runs the seeds, and yields their outcomes in order."""
-    run_one = partial(run, policy=policy)
+def run_many(
+    seeds: Iterable[int], jobs: int, policy: str = "airfare", play: Callable[..., Outcome] | None = None
+) -> Iterator[Outcome]:
+    """Runs the seeds with `play`, or else with `run`, and yields their outcomes in order."""
+    run_one = partial(play or run, policy=policy)
     if jobs == 1:
         yield from map(run_one, seeds)
         return
-    with multiprocessing.get_context("fork").Pool(jobs, _prepare_worker) as pool:
+    # Once this process has solved an optimum, a forked worker would wait for ever for the solver's threads.
+    with multiprocessing.get_context("spawn").Pool(jobs, _prepare_worker) as pool:
         yield from pool.imap(run_one, seeds)
 
 

@@ -2,6 +2,8 @@
 
 import math
 
+import pytest
+
 from airfare.protocol.disk import Disk
 from airfare.protocol.guarding import reservations
 from airfare.protocol.ledger.ledger import Ledger
@@ -9,6 +11,7 @@ from airfare.protocol.ledger.quorums import Quorums
 from airfare.protocol.linkstate.budget import LinkBudget
 from airfare.protocol.policy.pricebook import PriceBook
 from airfare.protocol.transport.liveness import Liveness, PeerState
+from airfare_lab.chaos import run
 
 
 def ok_before_any_save(patch):
@@ -53,3 +56,9 @@ PLANTS = {
     silence_goes_unnoticed: "stale",
     prices_are_never_saved: "prices",
 }
+
+
+def run_with(plant, seed, policy):
+    with pytest.MonkeyPatch.context() as patch:
+        plant(patch)
+        return run(seed, policy)

@@ -3,6 +3,7 @@ import os
 import subprocess
 import sys
 from contextlib import closing, suppress
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -14,19 +15,19 @@ from airfare_lab.chaos.timetable import Timetable
 from airfare_lab.chaos.trial import FIRST_FRESH_SEED, Climate, Trial, draw_trial
 from airfare_lab.simulator.hazards import Habits, Hazards
 from tests.lab.chaos.lateness import check_promises
-from tests.lab.chaos.plants import PLANTS, answer_before_catching_up
+from tests.lab.chaos.plants import PLANTS, answer_before_catching_up, run_with
 from tests.protocol.meshes import link, mesh, replies, start
 
 MOST_JOBS = 8
 
 
-def outcomes_of(seeds):
-    return closing(run_many(seeds, jobs=min(len(os.sched_getaffinity(0)), len(seeds), MOST_JOBS)))
+def outcomes_of(seeds, play=run):
+    return closing(run_many(seeds, jobs=min(len(os.sched_getaffinity(0)), len(seeds), MOST_JOBS), play=play))
 
 
-def first_failure(promise):
-    with outcomes_of(range(1, 400)) as outcomes:
-        return next((outcome for outcome in outcomes if promise in outcome.broken), None)
+def first_failure(plant):
+    with outcomes_of(range(1, 400), partial(run_with, plant)) as outcomes:
+        return next((outcome for outcome in outcomes if PLANTS[plant] in outcome.broken), None)
 
 
 def check_batch(seeds, late_share, overdue_share=0.0, most_s=math.inf):
@@ -84,15 +85,14 @@ def test_the_fixed_batch_meets_every_climate():
 
 @pytest.mark.slow
 @pytest.mark.parametrize("plant", PLANTS)
-def test_a_planted_bug_is_found(plant, monkeypatch):
-    plant(monkeypatch)
-    assert first_failure(PLANTS[plant])
+def test_a_planted_bug_is_found(plant):
+    assert first_failure(plant)
 
 
 @pytest.mark.slow
 def test_a_failure_says_how_to_replay_it_and_replays(monkeypatch, tmp_path):
     answer_before_catching_up(monkeypatch)
-    outcome = first_failure("durability")
+    outcome = first_failure(answer_before_catching_up)
     assert f"airfare chaos --seed {outcome.seed} --runs 1" in outcome.describe()
     assert "restart" in outcome.story()
     outcome.save(tmp_path)
