@@ -5,14 +5,14 @@ against `938e6bbb`. This is what it found. Plain ports to the public interface, 
 
 ## Passed at `938e6bbb`, and are now expected failures
 
-All of these are late, and none is wrong.
+All but the last are late, and not wrong.
 
 | test | why | verdict |
 | --- | --- | --- |
 | `test_dead_replicas` and `test_waits`, with three of five replicas dead at once | The old ledger went on with two of five, and needed four to restart. The new one needs three for both. | It follows from the quorum rule, but was not foreseen. A passing test shows that streams run on, and that changes are saved once one is back. |
 | `test_stale_copies`, three cases | A name is held by a stream that waits for its quorum. | An accepted cost. |
-| `test_new_voters`, an empty disk just after a neighbour's replacement | It waits ten minutes, where it took 5 s. | An accepted cost. The port had hidden it by keeping the disk. |
-| `test_any_policy[7-random]` | The only replica dies while a start is being saved. The old ledger answered after 23 s. | The ledger's first proved limit. |
+| `test_new_voters`, an empty disk just after a neighbour's replacement | It waits ten minutes, where it took 5 s. | One reader took it for an accepted cost, and the second for **a regression**. The port had hidden it by keeping the disk. |
+| `test_any_policy[7-random]` | The only replica dies while a start is being saved. It waits 675 s, where the old ledger answered after 23 s. | The ledger's first limit explains it, but no accepted cost names it. **A regression.** Saving the start again on a new panel was not tried. |
 | the scenario `start-behind-one-whose-home-crashes-before-the-ok-is-answered-in-time` | Late in 5 of 20 stretched runs, against 1 of 20. | A cost of giving `ok` to a repeated start. |
 | the scenario `start-in-a-backlog-of-short-streams-on-a-ring-is-answered-in-time` | Starts wait 27 s. On other seeds it fails 3 of 7, against 0 of 12. | **A regression whose cause was not found.** It tipped at a change that only moves a home's first moments. A plain backlog is no slower: over 24 fresh seeds the longest wait averaged 10.5 s, against 11.3. |
 | the scenario `utility-reaches-the-optimum-after-a-home-crashes-soon-after-an-ok` | Utility dips. | An old bug: `938e6bbb` dips 0.34 s after the scenario's end. |
@@ -27,7 +27,7 @@ Three more saved backlogs (606700168, 717400596 and 72102979) had become late by
 | Three scenarios of streams that stayed stalled, or were late, after a power cut | The same. |
 | The far start in `test_pending_starts_in_a_fade`, `test_late_answers`, and seed 20 of the backlog | Their marks had come off because timing had moved. They are back. Seeds that flip with any timing now share one mark, which is weaker: it can hide that one of them has been mended. |
 | The ledger's checker | It excused every later stream of a name that had ever been stopped, and so missed a lost start. It now excuses ten minutes, and finds that bug. |
-| The fixed batch of 120 chaos runs | It allowed 1% overdue and 5% late. It again allows no breach and one known wait, though that wait no longer has its bound of 30 s. |
+| The fixed batch of 120 chaos runs | It allowed 1% overdue and 5% late. It again allows no breach, and one known wait of up to 30 s. |
 | A refused start after a stale copy; a version's counter running out; a spare box with no quorum; a ledger of 32-layer streams; a deep queue in the gate's evening | They had been dropped, and were ported. All pass. |
 | The public address that a gateway has never routed | Its expected failure had gone by configuring the gateway. It is back for the default. |
 
@@ -48,5 +48,20 @@ Three more saved backlogs (606700168, 717400596 and 72102979) had become late by
 | Joined or damaged recordings | The packager refuses them, and prints the command that mends them. They used to give a title. |
 | DASH with several sets of pictures, or with open GOPs | It must be left to the player. |
 | The recorded datagrams | They are skipped until `make golden` records 2.0, so the wire format has no guard until then. |
+
+## The readers' own changes
+
+A second reader went through the changes that the first ones had made, and found no checker that could hide lost data, a squeeze or an eviction.
+
+| change | verdict |
+| --- | --- |
+| The audit excuses a stall in full air if a home crashed within 0.5 s of a stream's first airtime, or if a start met a crash. | Looser, as the new rule of rank requires. Five tests hold the edges. |
+| The chaos judge lets a new neighbour take a dead third seat. | Looser, as the ledger now does that. It has no test of its own. |
+| Three tests of other traffic's 5% expect a grant of 91%, and not 94%. | That follows the new ceiling, but hid that base layers still take the 5%. That case now has an expected failure. |
+| A route by a firewall mark, or by a field that a stream leaves open, must be refused. | The old tests wanted the marked path, or accepted a guess. Marks are still not followed. |
+| The precondition of the gate's deep fade is measured on the wire. | The limit is the same. It was changed after 3 failures in 36 under load, whose cause is not proved. |
+| A sweep of fades had lost 12 cases, and two waits for a server had lost their limits. | Restored. The waits allow 600 s, where they had 60. |
+
+Those last restorations, the mark on the ring's backlog and the spawning of chaos's workers came after the second reading.
 
 The origin's deleted files and three of the gate's were compared mostly by their tests' names.
