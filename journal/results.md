@@ -1,5 +1,41 @@
 # Results
 
+## Toward 2.0
+
+The ledger, the handling of silent neighbours, the gate's limits and the origin's guesses are replaced. The core that shares the air is not, so the evening is as it was. Figures are of `99679b0f` unless they name a commit.
+
+**A reference evening on 600 real relays,** alternately with `938e6bbb`, on 32 quiet AMD EPYC cores. Each cell has seeds 8101, 8102 and 8103. The host was busy in both runs of the first. No promise was broken, and all viewing time was served.
+
+| | `938e6bbb` | now | target |
+| --- | --- | --- | --- |
+| picture | 0.952, 0.959, 0.966 | 0.952, 0.956, 0.967 | 0.975 |
+| switches that a viewer sees in a minute | 2.53, 2.56, 2.20 | 2.55, 2.67, 2.29 | 2.0 |
+| slowest 1% of starts, s | 4.13, 3.59, 3.70 | 3.96, 3.82, 3.68 | 3.6 |
+| the mean relay's processor, % | 1.79, 1.60, 1.61 | 1.73, 1.64, 1.70 | 0.4 |
+| its control traffic, kbps | 11.7, 12.4, 11.9 | 12.9, 13.5, 13.1 | 3 |
+| its syncs a minute | 27.0, 27.4, 27.5 | 22.1, 25.5, 26.0 | 6 |
+
+The longer identifiers account for about 6 of the 10% more traffic. In simulation, the ledger is in under 2 of the syncs, and the old core makes the rest.
+
+| check | result |
+| --- | --- |
+| `make verify` | 857 cases and 38.6 million states pass, with the ledger's own rules and its merge |
+| Fresh chaos, from seed 300000 | 1,763 runs: 1,733 kept every promise, 26 had a known wait, 2 missed a deadline, 1 could not be judged in 100 s, and **1 had a wrong answer:** 301657 (driver) |
+| [`make outside`](independent-check.md#the-runs-of-20), at `61a23c9f` | **Incomplete.** Of 177 runs, 123 kept every promise, 31 were late, 9 were wrong and 14 were cut off. Five of the nine are proved limits, and two pass a memory limit that has since doubled. Two runs of packets have passed once since |
+| A start beside a dead relay whose links can be read | 3.0 s, from 43 s, in simulation |
+| A download behind a router with no relay | 78 Mbps of 79, from 0.3 |
+| 1,000 browsing households | A page takes 0.02 s at the 95th percentile, as with no gate. It used to time out |
+| Not run in full | `make players`, `make packets`, `make mutants`, `make deb-test`, and `thousand`, `rush` and `peak` |
+
+| lines of source | `938e6bbb` | now | aim |
+| --- | --- | --- | --- |
+| all | 48,963 | 51,090 | 43,000 |
+| `protocol` | 19,098 | 17,887 | 13,000 |
+| the ledger | 2,777 | 2,261 | 1,200 |
+| the origin | 6,270 | 6,022 | 4,500 |
+
+[The fault tests that changed](changed-tests-of-2.0.md) have their own entry. The chaos judge's search through lineups takes minutes on a few seeds, such as 200158, which is not mended.
+
 ## Toward 1.1.0
 
 These are of the last round of fixes since `60a44b9`. Its last change of code is `c8f69391`, and each figure is of that code unless it names another commit. **Confirmed changes can still be lost in rare cases, and many promises are still broken.**

@@ -46,6 +46,6 @@ def test_12_kb_of_chunks_and_a_bad_one_do_not_take_megabytes(server, before):
 
 
 @pytest.mark.parametrize("header", [[b"Transfer-Encoding"], [b"tRANSFER-", b"encoding"]], ids=["whole", "in pieces"])
-def test_nor_do_they_in_a_request_that_aiohttp_refuses_before_any_handler_sees_it(header):
+def test_broken_chunks_take_no_megabytes_in_a_request_that_aiohttp_refuses_before_any_handler_sees_it(header):
     rest, chunks = b": chunked\r\nExpect: nothing\r\n\r\n", BROKEN.partition(b"\r\n\r\n")[2]
     assert peak_bytes("public", HEAD + b"\r\n", HEAD, *header, rest, chunks) < 1_500_000

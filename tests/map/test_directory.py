@@ -124,7 +124,7 @@ def test_the_streams_of_a_relay_that_cannot_be_read_are_unknown_and_count_for_no
     assert ([stream.state for stream in mesh.streams], mesh.granted_kbps) == (["unknown"], 0)
 
 
-def test_so_are_those_that_a_restarted_relay_has_yet_to_recover():
+def test_the_streams_that_a_restarted_relay_has_yet_to_recover_are_unknown():
     directory, shown = chain(), []
     for more in {"incomplete": True}, {"incomplete": True}, {"incomplete": True, "streams": (NEWS,)}, {}:
         answer(directory, 2, summary("a", **more))

@@ -59,7 +59,7 @@ def test_the_read_only_token_can_neither_change_nor_follow_a_stream(rooftops):
     assert rooftops[0].call("GET", "/v1/summary")[0] == 401
 
 
-def test_it_finds_the_mesh_from_one_address_and_shows_who_is_down(browser, rooftops, tmp_path):
+def test_the_map_finds_the_mesh_from_one_address_and_shows_who_is_down(browser, rooftops, tmp_path):
     nodes = [
         {"hostname": name, "location": {"latitude": 54.5, "longitude": east}}
         for name, east in (("b", -3.09), ("c", -3.08))

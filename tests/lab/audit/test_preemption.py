@@ -149,7 +149,7 @@ def test_a_preempted_stream_comes_back_within_ten_seconds_of_having_room(story, 
 
 
 @pytest.mark.parametrize(("load", "broken"), [(0.946, set()), (0.944, {"resume"})])
-def test_it_need_not_come_back_into_the_last_half_percent(story, load, broken):
+def test_a_preempted_stream_need_not_come_back_into_the_last_half_percent(story, load, broken):
     story.link("ab", (3, 0.4), (8, 1 / load))
     story.start(0, "first", "ab")
     story.start(1, "s", "ab")

@@ -141,7 +141,7 @@ def test_a_listing_ends_a_steady_state_only_if_a_stream_was_waiting_for_that_hom
     assert story.broken() == {"optimum"}
 
 
-def test_nor_does_it_if_that_stream_stays_stalled(story):
+def test_a_listing_does_not_end_a_steady_state_if_the_waiting_stream_stays_stalled(story):
     story.duration_s = 45
     story.link("bc", (2, 0), channel=1)
     story.start(0, "cut off", "abc")

@@ -1,0 +1,16 @@
+# Tests in tiers
+
+**The problem.** `make test` ran everything: 16 minutes on 32 cores, as root, with apt and ns-3. At `938e6bbb` its simulated part alone took 89 core-minutes, of which one sweep of 200 seeds took 17.
+
+**Where to cut.** Of 2,039 simulated test functions, those that took up to 1, 3, 5 and 10 s added up to 324, 740, 955 and 1,378 s. Ten minutes on two cores is 1,200 s, less lint, so the line is at 3 s.
+A script marked the 202 functions over it as `slow`, from one timed run. A file of recorded times would have chosen the tiers by itself, but a mark is visible beside its test, and needs no upkeep by a tool.
+
+| tier | on two cores of a busy machine, one run, with `.venv` made | tests |
+| --- | --- | --- |
+| `make check` | 39 s | 684 |
+| `make test` | 533 s | 3,361 |
+
+`make test-system` has the rest, and `.ci/run` runs it too, so no test was dropped.
+
+**What went wrong.** Two batches of chaos became single tests of over ten minutes each, so they were given a pool of processes. That pool was forked, and three tests then hung in one run of two:
+their process had already solved an optimum, and its children spun waiting for HiGHS's threads, which a fork does not copy. The workers are now spawned.
