@@ -62,6 +62,6 @@ A second reader went through the changes that the first ones had made, and found
 | The precondition of the gate's deep fade is measured on the wire. | The limit is the same. It was changed after 3 failures in 36 under load, whose cause is not proved. |
 | A sweep of fades had lost 12 cases, and two waits for a server had lost their limits. | Restored. The waits allow 600 s, where they had 60. |
 
-Those last restorations, the mark on the ring's backlog and the spawning of chaos's workers came after the second reading.
+Those last restorations, the mark on the ring's backlog, the spawning of chaos's workers and [one more command that a restarted enforcer may run](bugs/a-cap-leaked-at-a-slow-restart.md) came after the second reading.
 
 The origin's deleted files and three of the gate's were compared mostly by their tests' names.

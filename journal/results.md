@@ -20,7 +20,7 @@ The longer identifiers account for about 6 of the 10% more traffic. In simulatio
 | check | result |
 | --- | --- |
 | `make verify` | 857 cases and 38.6 million states pass, with the ledger's own rules and its merge |
-| Fresh chaos, from seed 300000 | 1,763 runs: 1,733 kept every promise, 26 had a known wait, 2 missed a deadline, 1 could not be judged in 100 s, and **1 had a wrong answer:** 301657 (driver) |
+| Fresh chaos, from seed 300000 | 1,763 runs: 1,733 kept every promise, 26 had a known wait, 2 missed a deadline, 1 could not be judged in 100 s, and **1 failed:** in 301657 a restarted home never gave its listing, which is not traced |
 | [`make outside`](independent-check.md#the-runs-of-20), at `61a23c9f` | **Incomplete.** Of 177 runs, 123 kept every promise, 31 were late, 9 were wrong and 14 were cut off. Five of the nine are proved limits, and two pass a memory limit that has since doubled. Two runs of packets have passed once since |
 | A start beside a dead relay whose links can be read | 3.0 s, from 43 s, in simulation |
 | A download behind a router with no relay | 78 Mbps of 79, from 0.3 |

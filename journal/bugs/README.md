@@ -385,4 +385,4 @@ It also says who found the bug. "The survey of `60a44b9`" is the reading and tes
 - [`why` showed a cap that was not saved](why-showed-an-unsaved-cap.md)
 - [Wrong bytes were served as a segment](wrong-bytes-as-a-segment.md)
 - [A zero in a capacity file gave the bare figure](zero-in-a-capacity-file.md)
-- [A capped stream passed its cap while its home restarted slowly](a-cap-leaked-at-a-slow-restart.md)
+- [A capped stream passed its cap when its home restarted](a-cap-leaked-at-a-slow-restart.md)

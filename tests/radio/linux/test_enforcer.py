@@ -671,6 +671,7 @@ def test_a_restarted_relay_changes_its_streams_classes_in_place_and_repeats_no_o
         enforcer.when_applied((applied := asyncio.Event()).set)
         await applied.wait()
         assert [line.split()[:2] for line in commands.read_text().splitlines() if line] == [
+            ["qdisc", "del"],  # Its queue may hold another stream's packets.
             ["class", "replace"],
             ["qdisc", "replace"],
         ]
