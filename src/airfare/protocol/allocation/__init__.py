@@ -1,0 +1,1 @@
+"""What a steward decides for the groups of one zone: admission, preemption, prices, cuts and raises."""
