@@ -19,6 +19,7 @@ from airfare.model.stream import QUIET_S, Refresh, Start, Stream
 from airfare.protocol.ports import Answer
 from airfare.protocol.relay import Relay
 from airfare_lab.simulator import Simulation
+from tests.daemon.test_followers import Ages
 from tests.daemon.test_power_cut import home_with_a_replica
 from tests.protocol.meshes import LADDERS, mesh, start
 
@@ -55,7 +56,7 @@ def test_a_subscription_does_not_wait_behind_hundreds_of_starts(shows_a_version)
 
 def test_a_home_that_is_behind_beats_so_often_that_a_step_of_800_ms_stalls_no_sender():
     async def run():
-        followers, rng, now, beat_at, gaps = Followers(lambda _: 0, lambda _: None), Random(1), 0, 0, []
+        followers, rng, now, beat_at, gaps = Followers(Ages(), lambda _: None), Random(1), 0, 0, []
         with followers.connected() as mailbox:
             for _ in range(100):
                 wait_s = followers.keep_alive(now, is_behind=True)

@@ -6,13 +6,26 @@ from airfare.model.following import Bulletin
 from airfare.model.stream import KEEPALIVE_S, QUIET_S, Grant, Reply, Result, State
 
 
+class Ages(dict):
+    """The age of each suspicion, by stream."""
+
+    asked = 0
+
+    def suspected(self):
+        return self.keys()
+
+    def suspected_s(self, stream):
+        self.asked += 1
+        return self.get(stream, 0)
+
+
 def grant(counter, state=State.ACTIVE, stream="news"):
     return Grant(stream, (1, counter), state)
 
 
 def test_a_subscription_begins_with_its_refresh_and_a_slow_reader_gets_only_the_newest_grant():
     async def story():
-        followers = Followers(lambda _: 0, lambda _: None)
+        followers = Followers(Ages(), lambda _: None)
         with followers.connected() as mailbox:
             subscription = followers.join(mailbox, 7, "news")
             followers.tell(grant(1))
@@ -29,7 +42,7 @@ def test_a_subscription_begins_with_its_refresh_and_a_slow_reader_gets_only_the_
 
 def test_a_sign_of_life_tells_of_every_suspicion_and_a_grant_only_of_its_own():
     async def story():
-        followers = Followers({"news": 0.25, "sport": 0.5, "film": 0}.get, lambda _: None)
+        followers = Followers(Ages(news=0.25, sport=0.5), lambda _: None)
         with followers.connected() as mailbox:
             for id, stream in enumerate(["news", "sport", "film"]):
                 followers.begin(followers.join(mailbox, id, stream), Reply(Result.OK, grant(1, stream=stream)))
@@ -41,17 +54,31 @@ def test_a_sign_of_life_tells_of_every_suspicion_and_a_grant_only_of_its_own():
     asyncio.run(story())
 
 
+def test_a_heartbeat_among_many_streams_asks_only_about_those_of_its_connection_that_are_suspected():
+    async def story():
+        followers = Followers(ages := Ages({"7": 0.25, "sport": 0.5}), lambda _: None)
+        with followers.connected() as mailbox, followers.connected() as other:
+            followers.join(other, 8, "sport")
+            for id in range(1000):
+                followers.join(mailbox, id, str(id))
+            followers.keep_alive()
+            assert ((await mailbox.next()).suspicions, ages.asked) == ({7: 0.25}, 1)
+
+    asyncio.run(story())
+
+
 def test_a_sender_hears_in_time_of_a_suspicion_that_is_withdrawn_late():
     """The home stalls no stream for a suspicion of 0.95 s, so its sender must not stall itself either."""
     withdrawn_at, now = 0.95, 0.0
 
     async def play():
         nonlocal now
-        followers = Followers(lambda stream: now if now < withdrawn_at else 0, lambda stream: None)
+        followers = Followers(ages := Ages(), lambda stream: None)
         with followers.connected() as mailbox:
             followers.join(mailbox, 1, "film")
             now = 0.2
             while True:
+                ages["film"] = now if now < withdrawn_at else 0
                 wait_s = followers.keep_alive()
                 if not (await mailbox.next()).suspicions:
                     break

@@ -34,7 +34,14 @@ class WatchedRelay(Relay):
         has_work_left = self.deadline <= now  # so its tables may be half changed
         if has_work_left or self._polls % POLLS_PER_LISTING == 0:
             self._read_as_the_api_does()
+            self._check_that_no_suspicion_is_missed(now)
         return outputs
+
+    def _check_that_no_suspicion_is_missed(self, now: float) -> None:
+        """A heartbeat asks only about the streams in `suspected`."""
+        names = {session.stream.name for session in self.sessions(partial=True) or ()}
+        missed = [name for name in names - self.suspected(now) if self.suspected_since(name) < now - 1e-6]
+        assert not missed, f"{self.name} leaves {sorted(missed)} out of its suspected streams"
 
     def _read_between_an_input_and_its_poll(self) -> None:
         self._inputs += 1

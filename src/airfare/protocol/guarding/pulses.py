@@ -164,6 +164,10 @@ class Pulses:
         del self._route(onward).lease.holders[holder]
         self._drop_if_unused(onward)
 
+    def holders_of_leases_ending_by(self, time: float) -> list[object]:
+        leases = (route.lease for route in self._routes.values() if route.lease.holders)
+        return [holder for lease in leases if lease.ends_at <= time for holder in lease.holders]
+
     def add_flow(self, onward: Relays, source: Peer, hops: int) -> None:
         readers = self._route(onward).readers
         if source not in readers:

@@ -102,6 +102,14 @@ class HeadEnd:
         return self._source.confirmed
 
     @property
+    def stream(self) -> str:
+        return self._flow.terms.name
+
+    @property
+    def suspects_a_hop(self) -> bool:
+        return self._suspicions.oldest is not None
+
+    @property
     def moved(self) -> bool:
         return bool(self.offer and self.offer.moved)
 

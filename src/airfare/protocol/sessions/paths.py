@@ -5,7 +5,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from airfare.model.ladder import slopes
-from airfare.model.stream import Borrowing, Stream, Version
+from airfare.model.stream import QUIET_S, Borrowing, Stream, Version
 from airfare.protocol.clock import Alarm
 from airfare.protocol.guarding.transit import Transit
 from airfare.protocol.policy.buyer import Buyer, PriceGuide
@@ -41,6 +41,11 @@ class Paths:
 
     def release(self, terms: Terms) -> None:
         release_seats(self._transit, terms)
+
+    def short_of_lease(self, now: float) -> list[str]:
+        """Returns the streams whose leases are so near their end that it counts as a suspicion."""
+        holders = self._transit.pulses.holders_of_leases_ending_by(now + QUIET_S)
+        return [holder.stream for holder in holders if isinstance(holder, HeadEnd)]
 
     def new_terms(self, terms: Terms, session: Session, waited_s: int | None) -> Terms:
         """Returns the terms for a stream's next path. `waited_s` is None if the stream may be owed a seat."""
