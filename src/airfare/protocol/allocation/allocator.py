@@ -1,0 +1,317 @@
+"""Makes a steward's plans: it takes in facts, decides when to plan, and sends the rulings that have changed.
+
+A plan decides who may run (admission and preemption), then what each should have (sharing), and last what each may have
+now (the commit rule). It looks only at the paths that have changed, and at those of groups that are short of airtime.
+"""
+
+import math
+from collections.abc import Callable, Iterable
+from typing import TypeVar
+
+from airfare.model.ladder import MAX_LAYERS
+from airfare.model.stream import MAX_CHANNEL
+from airfare.protocol.allocation import admission, commit, preemption, prices
+from airfare.protocol.allocation import constants as c
+from airfare.protocol.allocation.books import Group, Link, Path, Route
+from airfare.protocol.allocation.facts import AllocatorListener, Clearance, LinkFacts, LinkLoad, PathFacts, Ruling
+from airfare.protocol.allocation.overloads import Overloads
+from airfare.protocol.allocation.policy import Policy
+from airfare.protocol.allocation.radio_limits import is_over_ceiling, radio_limits
+from airfare.protocol.allocation.reports import NO_LOAD, Reports
+from airfare.protocol.allocation.sharing import Sharing
+from airfare.protocol.allocation.zone import Zone
+from airfare.protocol.clock import Alarm, Clock
+from airfare.protocol.constants import MAX_LOAD
+from airfare.protocol.wire import Obstacle, Standing
+
+Member = TypeVar("Member")
+
+_DECIDING_SUMS: tuple[Callable[[Link], float], ...] = (
+    lambda link: link.air.kept,
+    lambda link: link.air.planned,
+    lambda link: link.air.certain,
+    lambda link: link.air.seats + link.air.applying,
+)
+
+
+class Allocator:
+    """It never calls its listener from inside a method that gives it a fact."""
+
+    def __init__(self, clock: Clock, channel: int, policy: Policy, listener: AllocatorListener) -> None:
+        self._clock, self._listener = clock, listener
+        self._zone = Zone(is_cable=channel > MAX_CHANNEL)
+        self._sharing = Sharing(self._zone, policy, self._may_rise)
+        self._overloads = Overloads()
+        self._reports = Reports(channel)
+        self._alarm = Alarm(clock, self._plan)
+        self._rested_at = -math.inf  # the time of the last plan, and a pause in proportion to its work
+        self._is_closed = False
+        self._clearances: dict[tuple[Link, Clearance], Clearance] = {}  # as of this plan
+        self._fallen: dict[Link, None] = {}  # the links that have changed for the worse since the last plan
+        self._braking: dict[Link, None] = {}
+        self._has_ceilings = False
+        self._starts: dict[Path, None] = {}
+        self._preempted: dict[Path, Group] = {}
+        self._rising: dict[Path, None] = {}  # the paths whose targets are not yet reserved
+        self._radio_limited: dict[Path, int] = {}
+        self._watching: dict[Path, None] = {}  # the paths whose rulings describe their groups
+        self.is_pressed = False  # whether a base layer waits for airtime
+
+    def set_hearing(self, relay: int, heard: frozenset[int], changed_at: float) -> None:
+        self._zone.set_hearing(relay, heard, changed_at)
+        if self._zone.must_regroup:
+            self._plan_after(0)
+
+    def set_link(self, link: LinkFacts, changed_at: float) -> None:
+        known = self._zone.links.get(link)
+        was_usable = bool(known and known.cost)
+        own = self._zone.set_link(link, changed_at)
+        self._has_ceilings |= link.ceiling_kbps is not None
+        _include(self._braking, own, link.brake_kbps is not None)
+        if own.changed_at < math.inf:
+            self._fallen[own] = None
+        if not self._is_closed and (own in self._braking or (own in self._fallen and not self._fits(own))):
+            self._alarm.hurry()
+        self._plan_after(c.TICK_S if was_usable and not self._zone.must_regroup else c.SOON_S)
+
+    def remove_link(self, link: LinkFacts) -> None:
+        if own := self._zone.links.get(link):
+            self._braking.pop(own, None)
+            self._zone.remove_link(link)
+            self._plan_after(c.TICK_S)
+
+    def set_path(self, path: PathFacts) -> None:
+        own = self._zone.set_path(path, self._clock.now)
+        _include(self._starts, own, path.standing is Standing.APPLYING)
+        _include(self._watching, own, path.explain or path.terms.borrows)
+        if own not in self._starts and own not in self._preempted:
+            own.obstacle = Obstacle.NONE
+        self._plan_after(c.SOON_S)
+
+    def remove_path(self, path: PathFacts) -> None:
+        if own := self._zone.paths.get(path):
+            self._zone.remove_path(own, self._clock.now)
+            for paths in self._starts, self._preempted, self._rising, self._radio_limited, self._watching:
+                paths.pop(own, None)
+            self._plan_after(c.SOON_S)
+
+    def wake(self) -> None:
+        """A clearance may have risen."""
+        self._plan_after(0)
+
+    def is_settled(self, link: LinkFacts) -> bool:
+        """Whether each of a link's groups fits at the present capacities, once the rulings so far are obeyed."""
+        own = self._zone.links.get(link)
+        return own is None or (not self._zone.must_regroup and self._fits(own))
+
+    def load_of(self, link: LinkFacts) -> LinkLoad:
+        own = self._zone.links.get(link)
+        return self._reports.load_of(own) if own else NO_LOAD
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._alarm.cancel()
+
+    def _fits(self, link: Link) -> bool:
+        added = commit.by_group({each: each.sums.kept * each.cost - each.air.kept for each in self._fallen})
+        return all(group.load.kept + added.get(group, 0) <= MAX_LOAD for group in link.groups)
+
+    def _plan_after(self, gap_s: float) -> None:
+        if not self._is_closed:
+            self._alarm.by(max(self._rested_at + gap_s, self._clock.now))
+
+    # One plan
+
+    def _plan(self) -> None:
+        now, zone, sharing = self._clock.now, self._zone, self._sharing
+        self._clearances.clear()
+        self._take_in(now)
+        self._admit(now)
+        self._preempt(now)
+        self._aim(sharing.classify())
+        self._obey_radios()
+        if now >= sharing.survey_at:
+            sharing.survey(now)
+            zone.changed |= self._watching
+        orders = self._overloads.review(now, zone.groups)
+        for link in self._fallen:
+            link.changed_at = math.inf
+        self._fallen.clear()
+        sharing.plan(now, orders, self._waiting_bases(now))
+        sharing.thin(now, orders)
+        self._rested_at = now + c.GAP_PER_PATH_S * (len(zone.changed) + len(self._rising))
+        self._rule(now)
+        if self._is_closed:
+            return
+        self._alarm.by(min(orders.in_grace.values(), default=math.inf))
+        is_waiting = self._starts or self._preempted or self._rising or self._watching
+        if is_waiting or any(group.price or not group.ahead for group in zone.groups):
+            self._alarm.by(min(sharing.survey_at, now + c.PRICE_PERIOD_S))
+        self._listener.on_planned()
+
+    def _take_in(self, now: float) -> None:
+        zone = self._zone
+        if zone.must_regroup:
+            were_short = [group for group in zone.groups if group.ahead < MAX_LAYERS or group.price]
+            heirs = zone.regroup(now)
+            prices.inherit(heirs)
+            self._overloads.regroup(zone.groups)
+            self._fallen |= dict.fromkeys(zone.links.values())
+            for group in were_short:
+                heir = heirs.get(group)
+                same = set(group.links) & set(heir.links) if heir and heir.is_planned == group.is_planned else ()
+                for link in (*group.links, *(heir.links if heir else ())):
+                    zone.changed |= {} if link in same else link.paths
+        zone.weigh()
+        self._aim(zone.changed)
+        for link in self._fallen:
+            if link.facts.saved_price:
+                prices.resume(link, now)
+        for route in {path.route for path in zone.changed if not path.route.price}:
+            prices.quote(route)
+        if zone.has_unlisted_groups:
+            for airtime in _DECIDING_SUMS:
+                list(zone.list_heaviest(airtime, now))
+            zone.weigh()
+
+    def _aim(self, paths: Iterable[Path]) -> None:
+        for path in paths:
+            self._sharing.aim(path)
+            self._zone.recount(path)
+            self._zone.changed[path] = None
+        self._zone.weigh()
+
+    def _admit(self, now: float) -> None:
+        if not self._starts:
+            return
+        contested = set(filter(admission.is_contested, self._zone.groups))
+        before = {
+            path: (path.obstacle, path.has_turn)
+            for path in self._starts
+            if not (path.has_turn and path.facts.reserved and contested.isdisjoint(path.route.shares))
+        }
+        admission.Queue(now, contested, self._clearance).judge(before)
+        for path in before.keys() & self._preempted.keys():
+            path.obstacle, path.blocked_in = Obstacle.PREEMPTED, self._preempted[path]
+        self._aim([path for path, verdict in before.items() if verdict != (path.obstacle, path.has_turn)])
+
+    def _preempt(self, now: float) -> None:
+        before, self._preempted = self._preempted, preemption.shut_out(now, self._zone.groups, self._preempted)
+        resumed = [path for path in before if path not in self._preempted]
+        stopped = [path for path in self._preempted if path not in before]
+        for path in resumed:
+            path.obstacle = Obstacle.QUEUED if path in self._starts else Obstacle.NONE
+        for path in stopped:
+            path.obstacle, path.blocked_in = Obstacle.PREEMPTED, self._preempted[path]
+            path.preemptions += 1
+        self._aim(resumed + stopped)
+
+    def _obey_radios(self) -> None:
+        over_ceiling = filter(is_over_ceiling, self._zone.groups) if self._has_ceilings else ()
+        before, self._radio_limited = self._radio_limited, radio_limits(self._braking, over_ceiling)
+        limits = dict.fromkeys(before, MAX_LAYERS) | self._radio_limited
+        changed = [path for path, limit in limits.items() if limit != path.radio_limit]
+        for path in changed:
+            path.radio_limit = limits[path]
+        self._aim(changed)
+
+    def _waiting_bases(self, now: float) -> list[Path]:
+        waiting = []
+        for path in self._rising | self._zone.changed:
+            if path.target and not path.kept:
+                path.waits_since = min(path.waits_since, now)
+                waiting.append(path)
+            else:
+                path.waits_since = math.inf
+        return waiting
+
+    def _clearance(self, route: Route, wanted: Clearance) -> Clearance:
+        least = wanted
+        for link in route.links:
+            if (link, wanted) not in self._clearances:
+                self._clearances[link, wanted] = self._listener.clearance(link.facts, wanted)
+            least = min(least, self._clearances[link, wanted])
+        return least
+
+    def _may_rise(self, path: Path) -> bool:
+        return path.facts.is_whole and self._clearance(path.route, Clearance.LAYERS) >= Clearance.LAYERS
+
+    # Rulings
+
+    def _rule(self, now: float) -> None:
+        """Sends the cuts, and then the raises that the commit rule allows. No upper layer overtakes a base layer."""
+        zone = self._zone
+        changed, zone.changed = zone.changed, {}
+        self._reports.forget()
+        for path in changed:
+            if path.target < path.kept and path.ceiling:
+                path.limit = path.target
+                self._overloads.note_cut(now, path)
+            elif path.obstacle is Obstacle.PREEMPTED:
+                path.limit = 0
+            _include(self._rising, path, path.target > path.facts.reserved and path.facts.is_whole)
+            if path not in self._rising:
+                self._send(path, min(path.facts.reserved, path.target))
+        zone.weigh()
+        held = {group: group.load.held for group in zone.groups}
+        pressed: set[Group] = set()
+        for path in sorted(self._rising, key=lambda path: (path.kept > 0, not path.facts.standing, path.born_at)):
+            reserved = self._reserve(path, held, pressed)
+            if path in changed or reserved != path.facts.reserved:
+                self._send(path, reserved)
+            _include(self._rising, path, reserved < path.target)
+        self.is_pressed = bool(pressed)
+        zone.weigh()
+        self._reports.forget()
+
+    def _reserve(self, path: Path, held: dict[Group, float], pressed: set[Group]) -> int:
+        """Returns the layers to reserve: its target, or else what it has or its base layer. Adds them to `held`."""
+        least = min(max(path.kept, 1), path.target)
+        most = path.target if pressed.isdisjoint(path.route.shares) else least
+        clearance = self._clearance(path.route, commit.clearance_for(path, path.target))
+        for layers in (most, least) if most > least else (least,):
+            if layers > path.facts.reserved and commit.may_reserve(path, layers, clearance, held):
+                added = commit.added_airtime(path, layers)
+                if not self._zone.has_unlisted_groups or self._fits_unlisted_groups(added, held):
+                    for group, airtime in commit.by_group(added).items():
+                        held[group] += airtime
+                    return layers
+        if not path.kept and clearance >= commit.clearance_for(path, 1):
+            added_loads = commit.by_group(commit.added_airtime(path, 1))
+            pressed.update(group for group, airtime in added_loads.items() if held[group] + airtime > MAX_LOAD)
+        return path.facts.reserved
+
+    def _fits_unlisted_groups(self, added: dict[Link, float], held: dict[Group, float]) -> bool:
+        def airtime(link: Link) -> float:
+            return link.air.held + added.get(link, 0) if link.kbps else float(link.sums.held > 0)
+
+        self._zone.weigh()
+        bounds = list(self._zone.list_heaviest(airtime, self._clock.now))
+        self._zone.weigh()
+        held |= {group: group.load.held for group in self._zone.groups}
+        return all(bound <= MAX_LOAD or added.keys().isdisjoint(links) for links, bound in bounds)
+
+    def _send(self, path: Path, reserved: int) -> None:
+        facts, last = path.facts, path.ruling
+        path.idle_since = math.inf if reserved or facts.sending else min(path.idle_since, self._clock.now)
+        if not facts.takes_rulings:
+            return
+        path.limit = max(path.limit, reserved)
+        if path.obstacle and path.obstacle is last.obstacle:
+            cause = last.cause
+        else:
+            cause = self._reports.cause(path) if path.obstacle or facts.explain else None
+        groups = self._reports.spare_air(path) if facts.terms.borrows else ()
+        allowed = self._sharing.allowed(path, self._clock.now)
+        ruling = Ruling(reserved, path.limit, allowed, path.obstacle, cause, last.price, path.thin_to, groups)
+        if ruling != last or reserved != facts.reserved or self._sharing.has_news(path):
+            path.ruling = ruling._replace(price=1000 * path.route.quoted)
+            self._listener.on_ruling(facts, path.ruling)
+            self._zone.recount(path)
+
+
+def _include(members: dict[Member, None], member: Member, is_in: bool) -> None:
+    if is_in:
+        members[member] = None
+    else:
+        members.pop(member, None)

@@ -1,0 +1,259 @@
+"""A zone's books: its links, groups and paths, with sums that are kept up to date as single streams change."""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Iterable
+from operator import add, sub
+from typing import NamedTuple
+
+from airfare.model.ladder import MAX_LAYERS
+from airfare.protocol.allocation.capacity import Readings
+from airfare.protocol.allocation.curve import curve_of
+from airfare.protocol.allocation.facts import LinkFacts, PathFacts, Ruling
+from airfare.protocol.wire import Obstacle, Standing
+
+
+class Sums(NamedTuple):
+    """What streams add up to: in kbps on a link, and as shares of the airtime in a group."""
+
+    held: float = 0  # the most that senders can be sending
+    kept: float = 0  # what they may send once they have obeyed the rulings so far
+    planned: float = 0  # their targets
+    wanted: float = 0  # their own choices
+    hoped: float = 0  # the same, up to one layer more than their other zones allow
+    seats: float = 0  # the base layers of all that have a seat
+    admitted: float = 0  # the same, without starts that may never have been admitted, and on one path for each stream
+    certain: float = 0  # of those, the streams that are known to be still admitted
+    applying: float = 0  # the base layers of starts
+    starting: float = 0  # of those, the ones that hold airtime
+
+
+NOTHING = Sums()
+NO_RULING = Ruling()
+
+
+class Link:
+    __slots__ = (
+        "air",
+        "changed_at",
+        "cost",
+        "facts",
+        "groups",
+        "kbps",
+        "kind",
+        "paths",
+        "readings",
+        "stirred_at",
+        "sums",
+    )
+
+    def __init__(self, facts: LinkFacts) -> None:
+        self.facts = facts
+        self.kbps = 0.0
+        self.cost = 0.0  # the airtime that one kbps takes: none while the link is down or unknown
+        self.kind = facts.is_owned, facts.is_seniors  # as of the present groups
+        self.readings = Readings()
+        self.groups: list[Group] = []
+        self.paths: dict[Path, None] = {}  # Dictionaries serve as sets, because their order is the same in every run.
+        self.sums = self.air = NOTHING
+        self.changed_at = math.inf  # the earliest change for the worse that no plan has seen
+        self.stirred_at = -math.inf  # when a stream last came or went
+
+    def weigh(self) -> None:
+        """Converts its sums to airtime. A link that is down may be back at any moment, so what it holds counts."""
+        cost = 1 / self.kbps if self.kbps else 0
+        self.air = Sums._make([kbps * cost for kbps in self.sums])
+        if not self.cost:
+            self.air = self.air._replace(kept=0, planned=0, wanted=0, hoped=0)
+
+
+class Group:
+    __slots__ = (
+        "ahead",
+        "formed_at",
+        "is_known",
+        "is_seniors",
+        "links",
+        "load",
+        "price",
+        "price_stands_until",
+        "used_at",
+    )
+
+    def __init__(self, links: tuple[Link, ...], now: float) -> None:
+        self.links, self.formed_at = links, now
+        self.is_seniors = any(link.facts.is_seniors for link in links)
+        self.is_known = False  # whether the airtime of all that its links hold is known
+        self.load = NOTHING
+        self.ahead = MAX_LAYERS  # it has room to reserve this many layers more than streams' other zones allow
+        self.price = 0.0  # in utility per unit of airtime
+        self.price_stands_until = -math.inf
+        self.used_at = now  # the last survey at which a stream ran in it
+
+    def weigh(self) -> None:
+        self.load = Sums._make(map(sum, zip(*[link.air for link in self.links], strict=True)))
+        self.is_known = all(link.kbps or not (link.sums.held or link.sums.seats) for link in self.links)
+
+    @property
+    def is_planned(self) -> bool:
+        """Whether it is short of airtime, and this steward shares that out."""
+        return not self.ahead and not self.is_seniors
+
+    def deviation(self, now: float) -> float:
+        """Returns the standard deviation of its load over one second."""
+        return math.sqrt(sum([link.air.kept**2 * link.readings.variance(now) for link in self.links]))
+
+
+class Route:
+    """The paths that cross the same links of the zone share their airtime for each kbps, and their price."""
+
+    __slots__ = ("_shares", "links", "price", "quoted", "users")
+
+    def __init__(self, links: tuple[Link, ...]) -> None:
+        self.links, self.users = links, 0
+        self.price = self.quoted = 0.0  # in utility per kbps. Senders are told the second, which moves in steps
+        self._shares: dict[Group, float] | None = None
+
+    @property
+    def shares(self) -> dict[Group, float]:
+        """The airtime that one kbps takes in each of its groups."""
+        if self._shares is None:
+            shares = self._shares = {}
+            for link in self.links:
+                for group in link.groups:
+                    shares[group] = shares.get(group, 0) + link.cost
+        return self._shares
+
+    def forget_shares(self) -> None:
+        self._shares = None
+
+
+class Path:
+    """A path's facts, and what has been decided about it."""
+
+    def __init__(self, facts: PathFacts, stream: Stream, route: Route, now: float) -> None:
+        self.facts, self.stream, self.route, self.born_at = facts, stream, route, now
+        self.curve = curve_of(facts.terms.rates, facts.terms.slopes)
+        self.rank = facts.terms.rank
+        self.ruling = NO_RULING  # the last that was sent
+        self.limit = self.thin_to = MAX_LAYERS  # as in the next ruling
+        self.radio_limit = MAX_LAYERS  # the most that brakes and ceilings leave it
+        self.ceiling = 0  # the most layers that a plan may give it
+        self.target = 0  # the layers that it is to have, once the commit rule lets it
+        self.kept = 0  # as of the last count
+        self.is_planned = False  # whether any of its groups is
+        self.obstacle = Obstacle.NONE
+        self.blocked_in: Group | None = None
+        self.has_turn = False  # whether admission lets this start reserve
+        self.is_superseded = False  # a later path of its stream shows that it is owed no seat
+        self.preemptions = 0
+        self.refused_at = -math.inf
+        self.idle_since = now  # since when it has had no layer, or infinity
+        self.uncleared_since = math.inf  # since when this start has waited for clearance
+        self.waits_since = math.inf  # for the airtime of its base layer
+
+    @property
+    def asks(self) -> bool:
+        """Whether its sender wants a ruling on its base layer."""
+        facts = self.facts
+        is_seat_only = Standing.APPLYING < facts.standing < Standing.NEW
+        return facts.takes_rulings and facts.want > 0 and not is_seat_only
+
+    @property
+    def may_run(self) -> bool:
+        """Whether nothing but a lack of free airtime, or of clearance, keeps it from its base layer."""
+        facts = self.facts
+        if self.obstacle or not self.asks or not (facts.is_whole or facts.sending or facts.reserved):
+            return False
+        if facts.standing is Standing.APPLYING:
+            return self.has_turn and not facts.obstacle_elsewhere
+        return facts.obstacle_elsewhere < Obstacle.PREEMPTED
+
+    def count(self) -> Sums:
+        """Returns what it adds to each of its links."""
+        facts, kbps = self.facts, self.curve.kbps
+        if not facts.takes_rulings:
+            self.kept = min(facts.sending, self.curve.top)
+        elif facts.obstacle_elsewhere >= Obstacle.PREEMPTED:
+            self.kept = 0
+        else:
+            self.kept = min(max(facts.reserved, facts.sending), self.limit, self.curve.top)
+        wanted = hoped = self.kept
+        if self.ceiling:
+            wanted, hoped = facts.want, min(facts.want, facts.allowed_elsewhere + 1)
+        base, standing = 0 if self.is_superseded else kbps[1], facts.standing
+        return Sums(
+            kbps[facts.held],
+            kbps[self.kept],
+            kbps[self.target if self.ceiling else self.kept],
+            kbps[wanted],
+            kbps[hoped],
+            base if standing else 0,
+            base if standing >= Standing.ORPHANED else 0,
+            base if standing >= Standing.NEW else 0,
+            0 if standing else base,
+            base if facts.held and not standing else 0,
+        )
+
+
+class Stream:
+    """The paths of one stream, and what they have added to the sums of their links."""
+
+    __slots__ = ("counted", "paths")
+
+    def __init__(self) -> None:
+        self.paths: list[Path] = []
+        self.counted: dict[Link, Sums] = {}
+
+    def recount(self) -> Iterable[Link]:
+        """Brings the links' sums up to date, and returns the links at which they may have changed."""
+        old, paths = self.counted, self.paths
+        new = dict.fromkeys(paths[0].route.links, paths[0].count()) if len(paths) == 1 else self._merge()
+        if new == old:
+            return ()
+        self.counted, links = new, old | new
+        for link in links:
+            change = map(sub, new.get(link, NOTHING), old.get(link, NOTHING))
+            link.sums = Sums._make(map(add, link.sums, change)) if link.paths else NOTHING
+        return links
+
+    def _merge(self) -> dict[Link, Sums]:
+        """A sender sends on one path at a time, so the largest counts. A name that is used again has a new sender."""
+        self._supersede()
+        by_sender: dict[tuple[Link, float], Sums] = {}
+        ranked = sorted(
+            self.paths, key=lambda path: (path.is_superseded, -path.facts.standing, -path.facts.terms.path_id)
+        )
+        seated: set[frozenset[str]] = set()
+        for path in ranked:
+            terms, whole = path.facts.terms, path.count()
+            for link in path.route.links:
+                # Only one path is a reason to refuse a start, and only one of the two seats across a break.
+                ends = frozenset((link.facts.guard, link.facts.receiver))
+                is_spare = terms.path_id != ranked[0].facts.terms.path_id or ends in seated
+                sums = whole._replace(admitted=0, certain=0) if is_spare else whole
+                if not is_spare:
+                    seated.add(ends)
+                key = link, terms.asked_at
+                by_sender[key] = Sums._make(map(max, sums, by_sender.get(key, NOTHING)))
+        merged: dict[Link, Sums] = {}
+        for (link, _), sums in by_sender.items():
+            merged[link] = Sums._make(map(add, sums, merged.get(link, NOTHING)))
+        return merged
+
+    def _supersede(self) -> None:
+        """A seat beyond a break is void once a later path carries the stream, or was opened with no seat owed."""
+        for later in self.paths:
+            terms = later.facts.terms
+            if terms.waited_s is not None or terms.lapsed or later.facts.sending:
+                for path in self.paths:
+                    if path.facts.terms.path_id < terms.path_id and path.facts.standing < Standing.NEW:
+                        path.is_superseded = True
+
+
+def paths_in(groups: Iterable[Group]) -> dict[Path, None]:
+    paths: dict[Path, None] = {}
+    for link in {link: None for group in groups for link in group.links}:
+        paths |= link.paths
+    return paths

@@ -1,0 +1,81 @@
+"""The allocator's constants, each with its unit and its reason. Loads are shares of a group's airtime."""
+
+from airfare.protocol.constants import REACTION_S
+
+# Groups
+MAX_GROUPS = 512  # listed in one zone. Their number can grow exponentially with the links
+MAX_BRANCHES = 2048  # in one search for the heaviest group of a link that has too many to list
+MAX_REPORTED_GROUPS = 3  # in a link's status
+MAX_LENDING_GROUPS = 6  # reported to a borrowing stream's home. Each adds about 10 bytes to a ruling
+SPARE_STEP, SHARED_STEP = 2, 10  # their airtime is reported in these steps of percent, to save rulings
+
+# Admission and preemption
+ADMIT_LIMIT = 0.92  # the base load up to which starts are admitted. At `MAX_LOAD`, any fade would preempt them
+REFUSE_LIMIT = 0.902  # above this base load, just over the promised 0.90, a start does not wait for other starts
+RESUME_LIMIT = 0.946  # the highest load at which a preempted stream resumes, just over the promised 0.945
+ROOMY_LIMIT = 0.85  # up to this load a preempted stream resumes at once, and a group needs no plan
+HOLD_DOWN_S = 3.0  # from its second preemption on, a stream resumes only if it has fitted for this long
+QUEUE_S = 2.5  # about one start's time. A start that has waited longer gives up its airtime
+STAYS_REFUSED_S = 2.7  # and stays refused this long. The promise allows 6 s, less the travel of a stop and a refusal
+
+# Capacities
+WOBBLE = 1.02  # the optimum is promised while a link's highest capacity is within this factor of its lowest
+HISTORY_S = 20.0  # of readings. A wobble that has stopped is forgotten with 10 s of the promised 30 left
+STILL_S = 5.0  # the air is still after this long with the same streams and no more than a wobble
+FADE_CLIP = 0.1  # the bound on a step of ln(capacity). A larger step is a one-off, and does not predict fading
+FADE_MEMORY_S = 6.0  # the time over which the squares of those steps are averaged
+SLIDE_GAP_S = 0.75  # two falls in a row within this time are a slide
+
+# Overloads
+QUEUE_LOAD = 1.0  # packets queue above this load, so streams are thinned at once
+DEEP_LOAD = 1.06  # an overload this deep seldom passes by itself, so it gets no grace
+FIRST_CUT_BY_S = 1.4  # from the start of an overload until its first cut reaches the senders, at the latest
+LAST_CUT_BY_S = REACTION_S - 0.16  # the same for any cut. The rest is for the sender to slow down
+LANDING_S = 0.05  # the error allowed for in the time at which a cut reaches its sender
+LATE_S = 0.3  # a first cut leaves a margin too, if a second one could be this late
+CUT_MARGIN = 1.5  # the deviations of load that a cut leaves free for each earlier cut of the same overload
+SLIDE_MARGIN = 3.0  # or this multiple of the airtime that a slide has taken since the overload began
+SENIOR_WAIT_S = 2.5  # a base layer waits this long for a senior steward to make room for it
+MAKE_WAY_S = 0.4  # room for a base layer comes first from the senders that a cut reaches within this time
+
+# Prices
+PRICE_PERIOD_S = 1.0
+PRICE_GAIN = 0.6  # the step of a zone's prices, as a share of their sum, for each unit of ln(demand / PRICED_LOAD)
+PRICED_LOAD = 0.93  # the demand at which a price stands still
+PRICE_STEP = 1.1  # a route is quoted anew when its price has moved by this factor
+STALE_PRICE = 1.5  # a ruling is sent for a price that changes no choice only when it has moved by this factor
+DISCOUNT = 0.4  # prices fall to this share at once if demand would still fit, as it does after a deep fade
+WARM_S = 10.0  # a group takes up its links' saved prices for this long after it has formed
+SAVED_STANDS_S = 4.0  # such a price does not fall for this long, while the streams come back
+DORMANT_S = 20.0  # nor does the price of a group whose streams have all stalled, since they will resume at once
+RAISE_WORTH = 0.5  # a sender asks for a layer that is worth this share of its cost, so that freed airtime is soon used
+KEEP_WORTH = 0.4  # and goes on asking down to this share, so that a ripple in the price changes nothing
+
+# Planning
+ROOMY_GAP = 0.04  # a group that was short of airtime is roomy again only this far under `ROOMY_LIMIT`
+SWITCH_SHARE = 0.1  # a change of layer must gain this share of the utility of the stream's top layer
+MAX_SWITCH_STEPS = 0.6  # but at most this share of its mean layer's utility, or a fine ladder would never move
+YOUNG_S = 5.5  # for this long a new stream is still finding its layer
+LOW_FRICTION = 0.1  # the share of a switch's cost that applies then, and in still air
+RENT_SHARE = 0.15  # the share of its own prices that a plan charges, to keep airtime for better layers
+RAISE_MARGIN = 0.5  # the deviations of load that a raise leaves free
+KNEE = 0.955  # the load at which the barrier has half its slope
+BARRIER_SLOPE = 2.0  # the barrier's full slope, as a multiple of the zone's prices
+BARRIER_WIDTH = 1.3  # in deviations of load
+MIN_BARRIER_WIDTH = 0.003
+PLANNER_ROUNDS = 8  # of raises or of one swap, in one plan
+RAISE_STEPS = 2  # the most layers that one round adds to a stream
+SWAPS_TRIED = 5  # the best raises and the cheapest cuts that are tried in pairs
+SHORTLIST = 48  # between surveys, a large zone plans only for this many of the best raises and of the cheapest cuts
+
+# The search in still air
+SEARCH_WORK = 60_000  # the partial allocations that one pass may examine: about 0.1 s of a core
+MAX_BEAM = 150
+SEARCH_GAP_S = 3.0  # the least time between searches
+KEPT_BONUS = 0.004  # the share of a stream's utility that changing its layer must gain
+
+# Pacing
+SOON_S = 0.02  # the least gap between plans after a change that a base layer or a raise may be waiting for
+TICK_S = 0.2  # the same after other changes
+GAP_PER_PATH_S = 0.0002  # added to either for each path that the last plan examined
+SURVEY_PER_PATH_S = 0.0005  # the least time between surveys, for each path that one examines

@@ -1,0 +1,119 @@
+"""A plan in the making: the targets of some paths, and the loads that they would make in the groups that are short."""
+
+import heapq
+import math
+from collections.abc import Callable, Iterable, Mapping
+
+from airfare.protocol.allocation import constants as c
+from airfare.protocol.allocation.books import Group, Path, Route
+from airfare.protocol.constants import MAX_LOAD
+
+
+class Draft:
+    """Its lists of loads, limits and shares have one item for each of `groups`."""
+
+    def __init__(
+        self,
+        now: float,
+        groups: list[Group],
+        paths: Iterable[Path],
+        margins: Mapping[Group, float],
+        may_rise: Callable[[Path], bool],
+    ) -> None:
+        self.now, self.groups, self.may_rise = now, groups, may_rise
+        links = {link: None for group in groups for link in group.links}
+        self.calm_since = max([max(link.stirred_at, link.readings.calm_since) for link in links])
+        self.is_still = now >= self.calm_since + c.STILL_S
+        # In still air it plans for capacities that no wobble goes below, so that its layers can stay.
+        self._costs = {
+            link: 1 / link.readings.firm(now) if self.is_still and link.cost else link.cost for link in links
+        }
+        airtimes = {link: link.sums.planned * cost for link, cost in self._costs.items()}
+        self.loads = [sum(map(airtimes.__getitem__, group.links)) for group in groups]
+        self.limits = [MAX_LOAD - 5e-13 - margins.get(group, 0) for group in groups]
+        self.moved: dict[Path, int] = {}  # the paths whose targets it has set, each with its earlier target
+        self._places = {group: place for place, group in enumerate(groups)}
+        self._shares: dict[Route, list[float]] = {}
+        self.paths = [path for path in paths if path.ceiling and any(self.shares(path.route))]
+
+    def shares(self, route: Route) -> list[float]:
+        """Returns the airtime that one kbps on a route takes in each group."""
+        shares = self._shares.get(route)
+        if shares is None:
+            shares = self._shares[route] = [0.0] * len(self.groups)
+            for link in route.links:
+                for group in link.groups:
+                    if (place := self._places.get(group)) is not None:
+                        shares[place] += self._costs[link]
+        return shares
+
+    def loads_with(self, path: Path, layers: int, loads: list[float]) -> list[float]:
+        more = path.curve.kbps[layers] - path.curve.kbps[path.target]
+        return [load + more * share for load, share in zip(loads, self.shares(path.route), strict=True)]
+
+    def move(self, path: Path, layers: int) -> None:
+        """Sets a path's target, which always includes its base layer."""
+        layers = max(min(layers, path.ceiling), 1)
+        self.moved.setdefault(path, path.target)
+        self.loads, path.target = self.loads_with(path, layers, self.loads), layers
+
+    def undo(self) -> dict[Path, int]:
+        """Restores the earlier targets, and returns those that it had set."""
+        targets = {path: path.target for path in self.moved}
+        for path, target in self.moved.items():
+            path.target = target
+        return targets
+
+    def gain(self, path: Path, layers: int) -> float:
+        """Returns the utility that a new target adds, less the rent of its airtime and the cost of a switch."""
+        curve, target, kept = path.curve, path.target, path.kept
+        is_cheap = self.is_still or self.now < path.born_at + c.YOUNG_S
+        switch_cost = curve.switch_cost * (c.LOW_FRICTION if is_cheap else 1)
+        rent = path.facts.rent / 1000 + (0 if self.is_still else c.RENT_SHARE * path.route.price)
+        return (
+            curve.utility[layers]
+            - curve.utility[target]
+            - rent * (curve.kbps[layers] - curve.kbps[target])
+            - switch_cost * ((layers != kept) - (target != kept))
+        )
+
+    def excess(self, delays: Mapping[Group, float]) -> float:
+        """Returns the most by which any of these groups is over its limit."""
+        places = map(self._places.__getitem__, delays)
+        return max([self.loads[place] - self.limits[place] for place in places], default=0)
+
+    def cut_to_fit(self, delays: Mapping[Group, float]) -> None:
+        """Cuts these groups until they fit, fullest first. Senders beyond a group's delay are cut only at need."""
+        for group in sorted(delays, key=lambda group: -self.excess({group: 0})):
+            place = self._places[group]
+            if self.loads[place] > self.limits[place]:
+                self._cut(place, delays[group])
+
+    def _cut(self, place: int, delay_s: float) -> None:
+        """Each time, takes the layers that lose least for the excess that they end.
+
+        A cut only gets dearer as the excess shrinks, so the heap's costs are lower bounds and are checked when popped.
+        """
+
+        def cheapest(number: int) -> tuple[float, float, int, int]:
+            path, excess = self.paths[number], self.loads[place] - self.limits[place]
+            kbps, share, best = path.curve.kbps, self.shares(path.route)[place], (math.inf, path.target - 1)
+            for layers in range(path.target - 1, 0, -1):
+                freed = share * (kbps[path.target] - kbps[layers])
+                best = min(best, (-self.gain(path, layers) / min(freed, excess), layers))
+                if freed >= excess:
+                    break
+            is_late = path.target <= path.kept and path.facts.delay_s > delay_s
+            return path.facts.delay_s if is_late else 0, best[0], number, best[1]
+
+        heap = [cheapest(n) for n, path in enumerate(self.paths) if path.target > 1 and self.shares(path.route)[place]]
+        heapq.heapify(heap)
+        while heap and self.loads[place] > self.limits[place]:
+            cut = cheapest(heapq.heappop(heap)[2])
+            if heap and cut > heap[0]:
+                heapq.heappush(heap, cut)
+                continue
+            _, _, number, layers = cut
+            self.move(self.paths[number], layers)
+            if self.paths[number].target > 1 and self.loads[place] > self.limits[place]:
+                heapq.heappush(heap, cheapest(number))

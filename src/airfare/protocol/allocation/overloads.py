@@ -1,0 +1,114 @@
+"""Decides when an overloaded group is cut, and how deeply.
+
+Most overloads pass by themselves, so the first cut waits for a *grace*. The grace ends early enough for a second cut to
+reach the senders within the promised time, in case capacity falls again just before the first one does. Each further
+cut leaves a wider margin. If a cut is the last that can arrive in time, and nothing shows how far the capacity will
+fall, no margin is enough, so the streams that no later cut could reach go to their base layers.
+"""
+
+import math
+from collections.abc import Iterable
+from dataclasses import dataclass, field, replace
+
+from airfare.protocol.allocation import constants as c
+from airfare.protocol.allocation.books import Group, Path, paths_in
+from airfare.protocol.constants import MAX_LOAD
+
+
+@dataclass(slots=True)
+class Overload:
+    """A period in which a group may have been over its limit without a break."""
+
+    began_at: float
+    ends_at: float = math.inf  # when it fitted again, or will once the cuts so far have reached their senders
+    cuts: int = 0
+    delay_s: float | None = None  # the time that a cut takes to reach enough of the senders
+
+
+@dataclass(slots=True)
+class Orders:
+    """What one plan must do about overloads."""
+
+    margins: dict[Group, float] = field(default_factory=dict)  # the airtime to leave free while an overload lasts
+    due: dict[Group, float] = field(default_factory=dict)  # the groups to cut, with the longest delay that is in time
+    in_grace: dict[Group, float] = field(default_factory=dict)  # the groups to leave overloaded, and until when
+    to_base: list[Path] = field(default_factory=list)
+
+
+class Overloads:
+    def __init__(self) -> None:
+        self._open: dict[Group, Overload] = {}
+        self._margins: dict[Group, float] = {}
+
+    def regroup(self, groups: Iterable[Group]) -> None:
+        """A new group continues the oldest overload that any of its links was in."""
+        latest_first = sorted(self._open.items(), key=lambda each: -each[1].began_at)
+        by_link = {link: overload for group, overload in latest_first for link in group.links}
+        same = {group.links: overload for group, overload in latest_first}
+        margins = {group.links: margin for group, margin in self._margins.items()}
+        self._open, self._margins = {}, {}
+        for group in groups if by_link else ():
+            earlier = [by_link[link] for link in group.links if link in by_link]
+            if group.links in same:
+                self._open[group], self._margins[group] = same[group.links], margins.get(group.links, 0)
+            elif earlier and group.load.held > MAX_LOAD:
+                self._open[group] = replace(min(earlier, key=lambda overload: overload.began_at))
+
+    def review(self, now: float, groups: Iterable[Group]) -> Orders:
+        orders = Orders(self._margins)
+        for group in groups:
+            overload = self._open.get(group)
+            if group.load.kept > MAX_LOAD:
+                fell_at = min([now, *(link.changed_at for link in group.links if link.air.kept)])
+                if overload is None or fell_at > overload.ends_at:
+                    overload = self._open[group] = Overload(fell_at)
+                    self._margins.pop(group, None)
+                self._order(now, group, overload, orders)
+            elif overload:
+                if overload.ends_at == math.inf:
+                    overload.ends_at = now
+                if now > overload.ends_at + _lag_s(group):  # Until then, news of an earlier fall may still come.
+                    del self._open[group]
+                    self._margins.pop(group, None)
+        return orders
+
+    def note_cut(self, now: float, path: Path) -> None:
+        for group in path.route.shares if self._open else ():
+            if (overload := self._open.get(group)) and group.load.kept > MAX_LOAD:
+                arrives_at = now + path.facts.delay_s + c.LANDING_S
+                overload.ends_at = arrives_at if overload.ends_at == math.inf else max(overload.ends_at, arrives_at)
+
+    def _order(self, now: float, group: Group, overload: Overload, orders: Orders) -> None:
+        if overload.delay_s is None:
+            delays = sorted([path.facts.delay_s for path in paths_in([group]) if path.kept > 1 and path.ceiling])
+            overload.delay_s = delays[len(delays) // 2] if delays else 0
+        began_at, delay_s, lag_s = overload.began_at, overload.delay_s, _lag_s(group)
+        last_at = began_at + c.LAST_CUT_BY_S
+        arrive_by = min(began_at + c.FIRST_CUT_BY_S, math.inf if group.is_seniors else last_at - lag_s - delay_s)
+        if not overload.cuts and now < arrive_by - delay_s - 1e-6 and (group.is_seniors or _may_pass(group, began_at)):
+            orders.in_grace[group], overload.ends_at = arrive_by - delay_s, math.inf
+            return
+        orders.due[group] = max(arrive_by - now, delay_s) + c.LANDING_S
+        if group.load.planned <= MAX_LOAD or began_at == -math.inf:
+            return  # Other zones' cuts have ended it, or it is only new to this steward.
+        slide = sum([link.air.kept * link.readings.slide(began_at) for link in group.links])
+        is_last = now + 2 * delay_s + lag_s > last_at + c.LATE_S
+        deviations = c.CUT_MARGIN * max(overload.cuts, is_last)
+        is_wobble = all(link.readings.calm_since < now - c.STILL_S for link in group.links)
+        self._margins[group] = 0 if is_wobble else max(deviations * group.deviation(now), c.SLIDE_MARGIN * slide)
+        overload.cuts += 1
+        measured = [link for link in group.links if link.air.kept and link.facts.guess_kbps is None]
+        if any(link.readings.fell_from_calm(began_at) for link in measured):
+            in_time_s = (last_at + c.LANDING_S - now - lag_s) / 2
+            orders.to_base += [path for path in paths_in([group]) if path.facts.delay_s > in_time_s]
+
+
+def _lag_s(group: Group) -> float:
+    return max([link.facts.lag_s for link in group.links])
+
+
+def _may_pass(group: Group, began_at: float) -> bool:
+    """A capacity that is learned gets no grace, since it falls only when packets are already being lost."""
+    learned = [link for link in group.links if link.facts.guess_kbps is not None and link.kbps]
+    has_lost_packets = any(max(link.readings.since(began_at - 1e-6)) > link.kbps for link in learned)
+    return group.load.planned <= c.DEEP_LOAD and not has_lost_packets

@@ -1,0 +1,95 @@
+"""The rule of preemption: take the streams in rank order, and run each whose base layer fits beside those above it.
+
+A steward can apply the rule only to its own groups, but a stream needs room in every zone on its path. So a stream that
+another zone shuts out takes no room here. By induction on rank, there is then exactly one outcome on which all zones
+agree, whatever the order of messages.
+
+A stream that only just fits would be preempted by every small fade. So it resumes only with a margin and, from its
+second preemption on, only if it would have fitted throughout the last few seconds.
+"""
+
+from collections.abc import Collection, Iterable
+from functools import cache
+from itertools import groupby
+from operator import attrgetter
+
+from airfare.protocol.allocation.books import Group, Link, Path, Route, paths_in
+from airfare.protocol.allocation.commit import by_group
+from airfare.protocol.allocation.constants import HOLD_DOWN_S, RESUME_LIMIT, ROOMY_LIMIT
+from airfare.protocol.constants import MAX_LOAD
+from airfare.protocol.wire import Obstacle, Standing
+
+
+def shut_out(now: float, groups: Iterable[Group], preempted: Collection[Path]) -> dict[Path, Group]:
+    """Returns the paths whose base layers do not fit, each with a group that has no room for it.
+
+    A start takes part once it holds airtime, since its home may have admitted it. But it may yet be refused, so it does
+    not count against a stream that runs.
+    """
+    limit = ROOMY_LIMIT if preempted else MAX_LOAD
+    crowded = {group for group in groups if group.load.seats + group.load.starting > limit}
+    ranked = sorted(filter(_takes_part, paths_in(crowded)), key=attrgetter("rank", "born_at"))
+    if not ranked:
+        return {}
+    beside_all = _go_down(now, ranked, crowded, preempted)
+    admitted = [path for path in ranked if not _is_pending(path)]
+    if len(admitted) == len(ranked) or all(path in preempted or _is_pending(path) for path in beside_all):
+        return beside_all
+    waiting = {path: group for path, group in beside_all.items() if path in preempted or _is_pending(path)}
+    return waiting | _go_down(now, [path for path in admitted if path not in waiting], crowded, preempted)
+
+
+def _takes_part(path: Path) -> bool:
+    facts = path.facts
+    if not path.asks:
+        return facts.sending > 0 and facts.standing not in (Standing.UNCERTAIN, Standing.ORPHANED)
+    return facts.standing >= Standing.NEW or facts.held > 0
+
+
+def _is_pending(path: Path) -> bool:
+    return path.facts.standing is Standing.APPLYING and path.facts.takes_rulings
+
+
+def _takes_room(path: Path) -> bool:
+    """A path that has yet to reach its destination may be broken further on, so it displaces nobody."""
+    facts = path.facts
+    return facts.obstacle_elsewhere < Obstacle.PREEMPTED and (facts.is_whole or facts.sending > 0)
+
+
+def _go_down(now: float, ranked: list[Path], crowded: set[Group], preempted: Collection[Path]) -> dict[Path, Group]:
+    """A stream with several paths sends on only one. Each is judged alone, and the largest counts against the rest."""
+
+    @cache
+    def worst_cost(link: Link) -> float:
+        return link.cost and 1 / min(link.readings.since(now - HOLD_DOWN_S))
+
+    @cache
+    def shares(route: Route) -> list[tuple[Group, float, float]]:
+        worst = by_group({link: worst_cost(link) for link in route.links})
+        return [(group, share, worst[group]) for group, share in route.shares.items() if share and group in crowded]
+
+    loads = dict.fromkeys(crowded, (0.0, 0.0))  # at the present capacities, and at the lowest of the hold-down
+    left_out: dict[Path, Group] = {}
+    for _, paths in groupby(ranked, attrgetter("stream")):
+        taken: list[tuple[Group, float, float]] = []
+        for path in paths:
+            kbps = path.curve.kbps[1]
+            after = [
+                (g, loads[g][0] + kbps * share, loads[g][1] + kbps * worst) for g, share, worst in shares(path.route)
+            ]
+            for group, load, worst_load in after:
+                if load > ROOMY_LIMIT and not _fits(path, path in preempted, load, worst_load):
+                    left_out[path] = group
+                    if group is path.blocked_in:
+                        break
+            if path not in left_out and _takes_room(path):
+                taken += after
+        for group, load, worst_load in taken:
+            loads[group] = max(loads[group], (load, worst_load))
+    return left_out
+
+
+def _fits(path: Path, is_preempted: bool, load: float, worst_load: float) -> bool:
+    if not is_preempted:
+        return load <= MAX_LOAD
+    return (worst_load if path.preemptions > 1 else load) <= RESUME_LIMIT

@@ -1,0 +1,88 @@
+"""Each group's price, which rises while the layers that are worth their price would overload it.
+
+Prices are in utility per unit of airtime. A route's price is the sum, over its groups, of the price of the airtime that
+one kbps takes there. docs/protocol.md derives this from the problem of maximising the total utility.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Mapping
+
+from airfare.protocol.allocation import constants as c
+from airfare.protocol.allocation.books import Group, Link, Path, Route
+
+
+def next_prices(groups: Collection[Group], paths: Collection[Path]) -> list[float]:
+    """Returns the groups' prices for the next period. `paths` are those that may run in them.
+
+    The step is in proportion to the sum of the prices, so that it depends neither on the number of streams nor on the
+    scale of their utilities. Groups overlap, so those that move together share one step.
+    """
+    loads, bases = demand(paths, 1), demand(paths, math.inf)
+    prices = [group.price for group in groups]
+    if any(prices) and max([loads[group] for group in groups]) < c.REFUSE_LIMIT:
+        at_a_discount = demand(paths, c.DISCOUNT)
+        if max([at_a_discount[group] for group in groups]) < c.PRICED_LOAD:
+            prices = [c.DISCOUNT * price for price in prices]
+    aims = [max(c.PRICED_LOAD, bases[group] + 0.01) for group in groups]
+    errors = [math.log(min(max(loads[group] / aim, 0.6), math.e)) for group, aim in zip(groups, aims, strict=True)]
+    rising = sum([error > 0 for error in errors])
+    moving = sum([error > 0 or price > 0 for error, price in zip(errors, prices, strict=True)])
+    step = c.PRICE_GAIN * max(sum(prices), least_total(paths))
+    return [
+        max(price + step * error / (rising if error > 0 else math.sqrt(moving or 1)), 0)
+        for price, error in zip(prices, errors, strict=True)
+    ]
+
+
+def least_total(paths: Collection[Path]) -> float:
+    """Returns a price that is small for these streams, by which prices can leave zero and reach it."""
+    return sum([path.curve.utility[-1] for path in paths]) / len(paths) if paths else 1
+
+
+def demand(paths: Iterable[Path], scale: float) -> dict[Group, float]:
+    """Returns the loads if each stream sent the layers that are worth their price, with this zone's prices scaled."""
+    kbps: dict[Route, float] = defaultdict(float)
+    for path in paths:
+        route, curve, facts = path.route, path.curve, path.facts
+        most = path.ceiling if scale >= 1 else max(min(curve.top, facts.allowed_elsewhere), 1)
+        kbps[route] += curve.kbps[
+            1 if scale == math.inf else curve.demand(scale * route.price + facts.rent / 1000, most)
+        ]
+    loads: dict[Group, float] = defaultdict(float)
+    for route, total in kbps.items():
+        for group, share in route.shares.items():
+            loads[group] += total * share
+    return loads
+
+
+def inherit(heirs: Mapping[Group, Group]) -> None:
+    for group, heir in heirs.items():
+        heir.price += 0 if heir.is_seniors else group.price
+        heir.formed_at = min(heir.formed_at, group.formed_at)
+        heir.price_stands_until = max(heir.price_stands_until, group.price_stands_until)
+        heir.ahead = min(heir.ahead, group.ahead)
+        heir.used_at = min(heir.used_at, group.used_at)
+
+
+def resume(link: Link, now: float) -> None:
+    """Gives the price that a link's guard has saved to its fullest group, if its groups are new and have none."""
+    own = [group for group in link.groups if not group.is_seniors]
+    if own and all(not group.price and now < group.formed_at + c.WARM_S for group in own):
+        fullest = max(own, key=lambda group: group.load.seats)
+        if fullest.price_stands_until == -math.inf:
+            fullest.price, fullest.price_stands_until = link.facts.saved_price, now + c.SAVED_STANDS_S
+
+
+def quote(route: Route) -> bool:
+    """Brings a route's price up to date, and returns whether the price for its senders has moved."""
+    route.price = sum([group.price * share for group, share in route.shares.items()])
+    has_moved = differ(route.price, route.quoted, c.PRICE_STEP)
+    if has_moved:
+        route.quoted = route.price
+    return has_moved
+
+
+def differ(price: float, other: float, factor: float) -> bool:
+    low, high = min(price, other), max(price, other)
+    return high > factor * low

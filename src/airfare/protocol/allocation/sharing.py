@@ -1,0 +1,191 @@
+"""Sets each path's target, which is the layers that it is to have once the commit rule allows it.
+
+Where there is room, a path's target depends on nothing but its own facts, so a change costs the same however many
+streams there are. Only the groups that are short of airtime are planned. Once a period, a *survey* of their paths moves
+the prices and shortlists the paths whose layers are nearest the margin. The plans in between look only at those.
+"""
+
+import heapq
+import math
+from collections.abc import Callable, Collection, Iterable
+
+from airfare.model.ladder import MAX_LAYERS
+from airfare.protocol.allocation import constants as c
+from airfare.protocol.allocation import prices
+from airfare.protocol.allocation.books import Path, paths_in
+from airfare.protocol.allocation.draft import Draft
+from airfare.protocol.allocation.overloads import Orders
+from airfare.protocol.allocation.policy import Policy
+from airfare.protocol.allocation.zone import Zone
+
+
+class Sharing:
+    def __init__(self, zone: Zone, policy: Policy, may_rise: Callable[[Path], bool]) -> None:
+        self._zone, self._policy, self._may_rise = zone, policy, may_rise
+        self.survey_at = -math.inf
+        self._shortlist: dict[Path, None] = {}
+        self._thinned: dict[Path, int] = {}
+        self._search_at = -math.inf
+        self._searched: object = None  # what the last search was given
+
+    def aim(self, path: Path) -> None:
+        """Brings a path's ceiling and target in line with its own facts.
+
+        Where there is room, it reserves more than its other zones allow, so that a raise there need not wait for us.
+        """
+        facts = path.facts
+        if not path.may_run:
+            path.ceiling = path.target = 0
+            return
+        most = min(facts.want, path.radio_limit, path.curve.top)
+        ahead, is_planned = MAX_LAYERS, False
+        for group in path.route.shares:
+            if group.ahead < MAX_LAYERS:
+                ahead, is_planned = min(ahead, group.ahead), is_planned or group.is_planned
+        if not is_planned:
+            path.target = min(most, facts.allowed_elsewhere + ahead)
+        elif not facts.reserved:  # It keeps what it has from an earlier steward, or on the path that it is leaving.
+            path.target = max(path.target, *(min(each.facts.sending, each.limit) for each in path.stream.paths))
+        path.ceiling = max(min(most, facts.allowed_elsewhere + ahead), 1)
+        path.target = max(min(path.target, path.ceiling), 1)
+        path.is_planned = is_planned
+
+    def classify(self) -> dict[Path, None]:
+        """Works out how much room each group has, and returns the paths of those in which that has changed."""
+        changed = []
+        for group in self._zone.groups:
+            load, before = group.load, group.ahead
+            if load.wanted <= c.ROOMY_LIMIT - c.ROOMY_GAP * (before < MAX_LAYERS):
+                group.ahead = MAX_LAYERS
+            else:
+                group.ahead = int(load.hoped <= c.ROOMY_LIMIT - c.ROOMY_GAP * (not before))
+            if group.ahead != before:
+                changed.append(group)
+        return paths_in(changed)
+
+    def survey(self, now: float) -> None:
+        zone = self._zone
+        groups = [group for group in zone.groups if group.is_planned or group.price]
+        paths = [path for path in paths_in(groups) if path.ceiling]
+        self.survey_at = now + max(c.PRICE_PERIOD_S, c.SURVEY_PER_PATH_S * len(paths))
+        for route in zone.routes.values():
+            prices.quote(route)
+        for group, price in zip(groups, self._policy.next_prices(groups, paths) if groups else (), strict=True):
+            if group.load.wanted:
+                group.used_at = now
+            stands = now < group.price_stands_until or group.used_at < now < group.used_at + c.DORMANT_S
+            group.price = max(price, group.price if stands else 0)
+        for route in zone.routes.values():
+            prices.quote(route)
+        zone.changed |= {
+            path: None for path in paths if self.has_news(path) or self.allowed(path, now) != path.ruling.allowed
+        }
+        self._shortlist = dict.fromkeys(_nearest_the_margin(paths))
+
+    def has_news(self, path: Path) -> bool:
+        """Whether a path's price is worth a ruling by itself: it has moved far, or would change the sender's choice."""
+        facts, told, price = path.facts, path.ruling.price, 1000 * path.route.quoted
+        if price == told:
+            return False
+        if facts.explain or prices.differ(price, told, c.STALE_PRICE):
+            return True
+        choose = self._policy.choose
+        return choose(facts.terms, price + facts.rent, facts.want) != choose(facts.terms, told + facts.rent, facts.want)
+
+    def allowed(self, path: Path, now: float) -> int:
+        """Returns the layers that a path could have here, if its other zones agreed."""
+        if not (path.ceiling and path.is_planned):
+            return path.radio_limit
+        if path.target < path.ceiling:
+            return path.target
+        worthwhile = path.curve.demand(path.route.price + path.facts.rent / 2000, path.curve.top)
+        return min(max(path.target, worthwhile), path.radio_limit)
+
+    def plan(self, now: float, orders: Orders, waiting: Collection[Path]) -> None:
+        """Cuts the groups that must fit, and lets the policy share out the rest. `waiting` lack their base layers."""
+        zone = self._zone
+        for path in orders.to_base:
+            self._set_target(path, min(path.target, 1))
+        planned = [group for group in zone.groups if group.is_planned]
+        delays = {group: math.inf for group in planned if group not in orders.in_grace}
+        for path in waiting:
+            is_overdue = now >= path.waits_since + c.SENIOR_WAIT_S
+            delays |= {g: c.MAKE_WAY_S for g in path.route.shares if g.is_planned or (is_overdue and not g.ahead)}
+        delays |= orders.due
+        if planned:
+            self._shortlist |= zone.changed
+        if seniors := [group for group in delays if not group.is_planned]:
+            draft = Draft(now, seniors, paths_in(seniors), orders.margins, self._may_rise)
+            draft.cut_to_fit({group: delays.pop(group) for group in seniors})
+            self._adopt(draft)
+        if planned:
+            draft = Draft(now, planned, self._shortlist, orders.margins, self._may_rise)
+            if draft.excess(delays) > _one_layer_each(draft) / 2:
+                draft = Draft(now, planned, paths_in(planned), orders.margins, self._may_rise)
+            draft.cut_to_fit(delays)
+            if draft.paths:
+                self._policy.plan(draft)
+                self._search(draft)
+                draft.cut_to_fit(delays)  # No policy can keep a base layer waiting, or a group overloaded.
+            self._adopt(draft)
+
+    def thin(self, now: float, orders: Orders) -> None:
+        """Where packets would queue, has relays drop the layers that have been cut, or will be after the grace."""
+        thinned = {path: path.limit for path in self._thinned if path.facts.held > path.limit == path.target}
+        queueing = [group for group in (*orders.due, *orders.in_grace) if group.load.kept > c.QUEUE_LOAD]
+        paths = paths_in(queueing)
+        thinned |= {
+            path: path.target
+            for path in paths
+            if path.target < path.kept and (path.ceiling or path.obstacle.stops_stream)
+        }
+        if in_grace := [group for group in queueing if group in orders.in_grace and not group.is_seniors]:
+            draft = Draft(now, in_grace, paths, {}, self._may_rise)
+            draft.cut_to_fit(dict.fromkeys(in_grace, math.inf))
+            thinned |= draft.undo()
+        for path in self._thinned | thinned:
+            if path.facts in self._zone.paths and path.thin_to != thinned.get(path, MAX_LAYERS):
+                path.thin_to, self._zone.changed[path] = thinned.get(path, MAX_LAYERS), None
+        self._thinned = {path: layers for path, layers in thinned.items() if path.facts in self._zone.paths}
+
+    def _search(self, draft: Draft) -> None:
+        if draft.is_still and draft.now >= self._search_at:
+            given = {path: (path.ceiling, path.facts.rent, draft.shares(path.route)) for path in draft.paths}
+            self._search_at = draft.now + c.SEARCH_GAP_S
+            if given != self._searched:
+                self._searched = given
+                self._policy.search(draft)
+
+    def _adopt(self, draft: Draft) -> None:
+        for path, before in draft.moved.items():
+            if path.target != before:
+                self._set_target(path, path.target)
+            if path.target < min(before, path.kept):  # A cut frees nothing while another of its paths keeps the layer.
+                for other in path.stream.paths:
+                    self._set_target(other, min(other.target, path.target))
+
+    def _set_target(self, path: Path, layers: int) -> None:
+        path.target, self._zone.changed[path] = layers, None
+        self._zone.recount(path)
+
+
+def _one_layer_each(draft: Draft) -> float:
+    """Returns the least airtime that any overloaded group would gain if each of the draft's paths lost a layer."""
+    over = [place for place, load in enumerate(draft.loads) if load > draft.limits[place]]
+    upper = [path for path in draft.paths if path.target > 1] if over else []
+    steps = [(draft.shares(p.route), p.curve.kbps[p.target] - p.curve.kbps[p.target - 1]) for p in upper]
+    return min([sum([shares[place] * kbps for shares, kbps in steps]) for place in over], default=0)
+
+
+def _nearest_the_margin(paths: list[Path]) -> Iterable[Path]:
+    """Returns the paths with the best raises and the cheapest cuts."""
+    if len(paths) <= 2 * c.SHORTLIST:
+        return paths
+
+    def worth(path: Path, low: int, high: int) -> float:
+        return max(path.curve.slopes[low : high + 1]) / (path.route.price + path.facts.rent / 1000 + 1e-30)
+
+    raises = {path: worth(path, path.target + 1, path.ceiling) for path in paths if path.target < path.ceiling}
+    cuts = {path: worth(path, path.target, path.target) for path in paths if path.target > 1}
+    count = max(c.SHORTLIST, len(paths) // 50)
+    return heapq.nlargest(count, raises, key=raises.__getitem__) + heapq.nsmallest(count, cuts, key=cuts.__getitem__)

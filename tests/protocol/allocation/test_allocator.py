@@ -1,0 +1,192 @@
+"""What an allocator rules, seen through its interface alone."""
+
+import pytest
+from msgspec.structs import replace
+
+from airfare.model.ladder import MAX_LAYERS
+from airfare.model.stream import MAX_CHANNEL, Why
+from airfare.protocol.allocation.facts import Clearance
+from airfare.protocol.allocation.policy import Policy
+from airfare.protocol.wire import Obstacle, Standing
+from tests.protocol.allocation.bench import Bench
+
+FLAT = ((1000, 50),)
+
+
+def running(kbps, count, **more):
+    bench = Bench()
+    bench.link("ab", kbps)
+    paths = [bench.start("ab", **more) for _ in range(count)]
+    bench.run(20)
+    bench.log.clear()
+    return bench, paths
+
+
+def test_a_start_with_room_gets_every_layer_in_one_ruling():
+    bench, _ = running(50_000, 3)
+    path = bench.start("ab")
+    bench.run(5)
+    assert [(each, ruling.reserved) for _, each, ruling in bench.log] == [(path, 4)]
+
+
+def test_a_start_without_room_is_refused_and_evicts_nobody():
+    bench, paths = running(3500, 3, ladder=FLAT)
+    late = bench.start("ab", FLAT, priority=9)
+    bench.run(1)
+    ruling = bench.rulings[late]
+    assert (ruling.obstacle, ruling.cause.why, ruling.cause.group.links) == (Obstacle.REFUSED, Why.FULL, (("a", "b"),))
+    assert all(path.sending for path in paths)
+
+
+def test_a_start_in_a_full_group_is_reserved_only_once_a_cut_has_been_obeyed():
+    bench, (first,) = running(4300, 1)
+    second = bench.start("ab")
+    bench.run(0.15)
+    assert bench.rulings[first].limit < 4 and not second.reserved and bench.allocator.is_pressed
+    bench.run(0.2)
+    assert second.reserved and not bench.allocator.is_pressed
+
+
+@pytest.mark.parametrize("facts", [{"is_whole": False}, {"obstacle_elsewhere": Obstacle.REFUSED}])
+def test_a_start_that_cannot_run_costs_nobody_a_layer(facts):
+    bench, (first,) = running(4300, 1)
+    second = bench.start("ab", **facts)
+    bench.run(5)
+    assert (first.sending, second.reserved) == (4, 0)
+
+
+def test_a_start_without_clearance_waits_and_is_not_refused():
+    bench, _ = running(1500, 1, ladder=FLAT)
+    bench.cleared = Clearance.LAYERS
+    late = bench.start("ab", FLAT)
+    bench.run(5)
+    assert bench.rulings[late].obstacle is Obstacle.QUEUED
+
+
+def test_a_start_waits_for_an_orphans_seat_until_a_later_path_supersedes_it():
+    bench = Bench()
+    bench.link("ab", 1500), bench.link("xy", 1500)
+    orphan = bench.start("ab", FLAT, standing=Standing.ORPHANED, takes_rulings=False)
+    late = bench.start("ab", FLAT)
+    bench.run(1)
+    assert bench.rulings[late].obstacle is Obstacle.EXPIRING
+    bench.start("xy", FLAT, terms=replace(orphan.terms, path_id=1, waited_s=None), standing=Standing.SETTLED)
+    bench.run(1)
+    assert late.sending
+
+
+def test_a_fade_preempts_by_rank_and_the_streams_resume_after_it():
+    bench, paths = running(3500, 3, ladder=FLAT)
+    bench.link("ab", 1500)
+    bench.run(1)
+    assert [bench.rulings[path].obstacle for path in paths] == [Obstacle.NONE, Obstacle.PREEMPTED, Obstacle.PREEMPTED]
+    bench.change(paths[0], obstacle_elsewhere=Obstacle.PREEMPTED)
+    bench.run(1)
+    assert [path.sending for path in paths] == [0, 1, 0]
+    bench.change(paths[0], obstacle_elsewhere=Obstacle.NONE)
+    bench.link("ab", 3500)
+    bench.run(1)
+    assert all(path.sending for path in paths)
+
+
+def test_a_slight_overload_is_unsettled_during_its_grace_and_is_then_cut():
+    bench, (path,) = running(4250, 1)
+    link = bench.link("ab", 4100)
+    assert not bench.allocator.is_settled(link)
+    bench.run(1)
+    assert path.reserved == 4 and not bench.allocator.is_settled(link)
+    bench.run(0.4)
+    assert path.reserved == 3 and bench.allocator.is_settled(link)
+
+
+def test_a_deep_fall_is_cut_at_once_and_thinned_until_the_sender_obeys():
+    bench, (path,) = running(4250, 1)
+    bench.link("ab", 2200)
+    bench.run(0)
+    assert (bench.rulings[path].limit, bench.rulings[path].thin_to) == (3, 3)
+    bench.run(0.5)
+    assert bench.rulings[path].thin_to == MAX_LAYERS
+
+
+def test_a_new_steward_adopts_running_streams_and_saved_prices():
+    bench = Bench()
+    bench.cleared = Clearance.NOTHING
+    link = bench.link("ab", 8500, saved_price=0.6)
+    paths = [bench.start("ab", standing=Standing.SETTLED, held=3, sending=3) for _ in range(4)]
+    bench.run(0.5)
+    assert bench.allocator.load_of(link).price == pytest.approx(0.6, rel=0.1)
+    assert not any(path.reserved for path in paths)
+    bench.cleared = Clearance.LAYERS
+    bench.allocator.wake()
+    bench.run(3)
+    assert all(path.reserved == 3 for path in paths) and all(ruling.limit >= 3 for _, _, ruling in bench.log)
+
+
+def test_a_loose_bound_on_a_path_that_takes_no_rulings_blocks_raises_and_cuts_nobody():
+    bench, (first,) = running(6000, 1)
+    bench.start("ab", standing=Standing.SETTLED, takes_rulings=False, held=4, sending=1)
+    late = bench.start("ab", ((500, 50),))
+    bench.run(3)
+    assert (first.sending, late.reserved) == (4, 0)
+
+
+def test_a_stream_that_moves_counts_once_on_a_link_that_both_paths_cross():
+    bench, (old,) = running(4300, 1)
+    new = bench.start("ab", terms=replace(old.terms, path_id=1, waited_s=None))
+    bench.run(0.1)
+    assert (old.reserved, new.reserved) == (4, 4)
+
+
+@pytest.mark.parametrize(("channel", "layers"), [(1, 3), (MAX_CHANNEL + 1, 4)])
+def test_the_two_directions_of_a_link_share_airtime_unless_it_is_a_cable(channel, layers):
+    bench = Bench(channel)
+    bench.link("ab", 4300), bench.link("ba", 4300)
+    paths = bench.start("ab"), bench.start("ba")
+    bench.run(20)
+    assert [path.sending for path in paths] == [layers, layers]
+
+
+def test_a_ceiling_holds_for_a_whole_group():
+    bench = Bench()
+    bench.link("ab", 10_000, ceiling_kbps=7000), bench.link("bc", 10_000, ceiling_kbps=7000)
+    path = bench.start("abc")
+    bench.run(10)
+    assert path.sending == max(ruling.reserved for _, _, ruling in bench.log) == 3
+
+
+def test_a_brake_takes_upper_layers_until_it_is_released():
+    bench, paths = running(50_000, 2)
+    bench.link("ab", 50_000, brake_kbps=100)
+    bench.run(1)
+    assert [path.sending for path in paths] == [1, 1]
+    bench.link("ab", 50_000, brake_kbps=None)
+    bench.run(1)
+    assert [path.sending for path in paths] == [4, 4]
+
+
+def test_a_greedy_policy_overloads_no_group_and_keeps_no_base_layer_waiting():
+    class Greedy(Policy):
+        def plan(self, draft):
+            for path in draft.paths:
+                draft.move(path, MAX_LAYERS)
+
+    bench = Bench(policy=Greedy())
+    bench.link("ab", 9000)
+    for _ in range(12):
+        path = bench.start("ab")
+        for _ in range(10):
+            bench.run(0.1)
+            assert bench.load("ab") <= 0.95
+        assert path.sending
+
+
+def test_links_with_too_many_groups_to_list_are_filled_and_not_overloaded():
+    """Each link conflicts with all but its twin, so 12 pairs make 4,096 groups of 12 links."""
+    bench, ends = Bench(), [(f"a{n}", f"b{n}") for n in range(24)]
+    for n, pair in enumerate(ends):
+        bench.link(pair, 10_000)
+        bench.hear(pair[0], [other for m, (other, _) in enumerate(ends) if m // 2 != n // 2])
+    paths = [bench.start(pair) for pair in ends]
+    bench.run(3)
+    fullest = sum(max(bench.load(ends[n]), bench.load(ends[n + 1])) for n in range(0, 24, 2))
+    assert all(path.sending for path in paths) and 0.8 < fullest <= 0.95 + 1e-9
