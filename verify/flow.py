@@ -15,7 +15,7 @@ from typing import NamedTuple, TypeAlias
 
 from airfare.protocol.guarding.flow import Block, Flow, Guidance
 from airfare.protocol.kernel.hop import UNCUT, PathSource, raise_reservation
-from airfare.protocol.sessions.head_end import confirmed
+from airfare.protocol.old_core.head_end import confirmed
 from airfare.protocol.wire import Ask, Limit, Obstacle, Offer, Open, Standing, Terms, Wish
 
 TERMS = Terms("a", "s", "z", None, 0, 0, (1, 2, 3), (0, 0))

@@ -2,7 +2,7 @@
 
 import pytest
 
-from airfare.protocol.guarding.pulses import Lease
+from airfare.protocol.flows.pulses import Lease
 from airfare_lab.audit import check
 from airfare_lab.scenario import Control, Crash, Hearing, Restart
 from airfare_lab.simulator import Simulation

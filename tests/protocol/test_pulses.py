@@ -8,7 +8,7 @@ import pytest
 from airfare.model.stream import State
 from airfare.protocol.clock import Clock
 from airfare.protocol.constants import HOP_S, MAX_LATE_PULSES, PULSE_S
-from airfare.protocol.guarding.pulses import Lease, Pulses
+from airfare.protocol.flows.pulses import Lease, Pulses
 from airfare.protocol.transport.message import Topic
 from airfare.protocol.wire import Kind
 from airfare_lab.scenario import Control, Crash, Restart, Stop

@@ -1,19 +1,18 @@
 """Opens paths for a home's streams. Requests, saving and grants reach the mesh only through this and `Session`."""
 
 from collections.abc import Callable
+from typing import cast
 
 from msgspec.structs import replace
 
 from airfare.model.ladder import slopes
 from airfare.model.stream import QUIET_S, Borrowing, Stream, Version
+from airfare.protocol.allocation.policy import Policy
 from airfare.protocol.clock import Alarm
-from airfare.protocol.guarding.transit import Transit
-from airfare.protocol.policy.buyer import Buyer, PriceGuide
-from airfare.protocol.policy.deals.dealer import Claimant, Dealer
-from airfare.protocol.policy.rules import Policy
-from airfare.protocol.sessions.head_end import HeadEnd, release_seats
+from airfare.protocol.flows.head_end import HeadEnd, release_seats
+from airfare.protocol.flows.transit import Transit
 from airfare.protocol.sessions.session import Session, SessionPhase
-from airfare.protocol.wire import Standing, Terms, stream_tag, to_log_scale
+from airfare.protocol.wire import Standing, Terms, to_log_scale
 from airfare.protocol.wire.packets import pack
 
 HALF = 2**32  # a path's id has 64 bits: the home's epoch, and a count that no run can exhaust
@@ -28,24 +27,21 @@ def terms_of(home: str, stream: Stream) -> Terms:
 
 
 class Paths:
-    def __init__(self, transit: Transit, dealer: Dealer, policy: Policy, next_serial: Callable[[], Version]) -> None:
+    def __init__(self, transit: Transit, policy: Policy, next_serial: Callable[[], Version]) -> None:
         """The values of `next_serial` rise, across restarts too."""
-        self.peers = transit.peers
-        self._transit, self._dealer, self._policy, self._next_serial = transit, dealer, policy, next_serial
-        self._guide = PriceGuide()
+        self.peers, self._pulses = transit.peers, transit.pulses
+        self._transit, self._policy, self._next_serial = transit, policy, next_serial
 
     def open(self, stream: Stream, terms: Terms, standing: Standing, wake: Alarm) -> HeadEnd:
-        claimant = Claimant(self._dealer, stream_tag(terms.home, terms.name), stream, self._next_serial, wake)
-        buyer = Buyer(self._policy, terms, self._transit.first_hop(terms), self._guide, claimant, wake)
-        return HeadEnd(self._transit, terms, standing, buyer, wake)
+        return HeadEnd(self._transit, terms, standing, self._policy, wake)
 
     def release(self, terms: Terms) -> None:
         release_seats(self._transit, terms)
 
     def short_of_lease(self, now: float) -> list[str]:
         """Returns the streams whose leases are so near their end that it counts as a suspicion."""
-        holders = self._transit.pulses.holders_of_leases_ending_by(now + QUIET_S)
-        return [holder.stream for holder in holders if isinstance(holder, HeadEnd)]
+        holders = self._pulses.holders_of_leases_ending_by(now + QUIET_S)
+        return [cast(HeadEnd, holder).stream for holder in holders]
 
     def new_terms(self, terms: Terms, session: Session, waited_s: int | None) -> Terms:
         """Returns the terms for a stream's next path. `waited_s` is None if the stream may be owed a seat."""

@@ -7,31 +7,18 @@ import math
 from itertools import pairwise
 
 from airfare.model.stream import QUIET_S, Cause, Why
+from airfare.protocol.allocation.policy import Policy
 from airfare.protocol.clock import Alarm
-from airfare.protocol.constants import BREAK_CLEARS_S, BREAK_STANDS_S, MAX_FLOWS, ORPHAN_S, SLOW_DOWN_S, SUSPICION_S
-from airfare.protocol.guarding.flow import Block, route_digest
-from airfare.protocol.guarding.pulses import Lease
-from airfare.protocol.guarding.transit import Transit
-from airfare.protocol.kernel.hop import NO_REPORT, HopReport, PathSource, steer
-from airfare.protocol.policy.buyer import Buyer
-from airfare.protocol.policy.deals.pages import read_outlook
+from airfare.protocol.constants import BREAK_CLEARS_S, BREAK_STANDS_S, ORPHAN_S, SLOW_DOWN_S, SUSPICION_S
+from airfare.protocol.flows.constants import MAX_FLOWS
+from airfare.protocol.flows.flow import Block
+from airfare.protocol.flows.messages import FREE, Ask, Offer, Open, Route, Wish
+from airfare.protocol.flows.promise import Source, steer
+from airfare.protocol.flows.pulses import Lease
+from airfare.protocol.flows.transit import Transit
 from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.transport.peers import Peers
-from airfare.protocol.wire import Ask, Forecast, Key, Obstacle, Offer, Open, Outlook, Route, Standing, Terms, Wish
-
-
-def confirmed(source: PathSource, offer: Offer | None, path: tuple[str, ...], want: int, now: float) -> PathSource:
-    """The home's step: grants the layers that are wanted, that no hop forbids, and that are reserved on the whole path.
-
-    Reservations do not count if they are on a route other than the known one, or if the route has moved while the
-    stream was not sending.
-    """
-    if offer is None:
-        return steer(source, NO_REPORT, 0, now, SLOW_DOWN_S)
-    is_useless = offer.route != route_digest(path) or (offer.moved and not source.confirmed)
-    report = NO_REPORT if is_useless else HopReport(offer.version, offer.reserved)
-    allowed = 0 if offer.obstacle.stops_stream else offer.limit.layers
-    return steer(source, report, min(want, allowed), now, SLOW_DOWN_S)
+from airfare.protocol.wire import Obstacle, Standing, Terms, from_log_scale
 
 
 def release_seats(transit: Transit, terms: Terms) -> None:
@@ -42,7 +29,7 @@ def release_seats(transit: Transit, terms: Terms) -> None:
     """
     closing = Alarm(transit.peers.clock, lambda: transit.close(flow))
 
-    def on_report(report: Offer | Route | Forecast, _: Urgency) -> None:
+    def on_report(report: Offer | Route, _: Urgency) -> None:
         if isinstance(report, Route):
             closing.within(0)
 
@@ -77,16 +64,16 @@ class Suspicions:
 
 
 class HeadEnd:
-    def __init__(self, transit: Transit, terms: Terms, standing: Standing, buyer: Buyer, wake: Alarm) -> None:
+    def __init__(self, transit: Transit, terms: Terms, standing: Standing, policy: Policy, wake: Alarm) -> None:
         """`wake` fires when `confirm` and `send_ask` need to be called again."""
         self.offer: Offer | None = None
         self.path: tuple[str, ...] = ()  # the path on which the confirmed layers are reserved
         self.block = Block()
-        self._transit, self._peers, self._buyer, self._wake = transit, transit.peers, buyer, wake
-        self._source = PathSource()
+        self._transit, self._peers, self._policy, self._wake = transit, transit.peers, policy, wake
+        self._source = Source()
+        self._price, self._choice = FREE, len(terms.rates)  # the sender's choice at the path's price
+        self._want = 0  # that, within its cap
         self._route: tuple[str, ...] = ()  # as last reported
-        self._forecasts: dict[Key, Forecast] = {}
-        self._outlook: Outlook | None = None
         self._suspicions = Suspicions(transit.peers)
         self._lease: Lease | None = None  # on that route
         self._is_closed = False
@@ -94,12 +81,12 @@ class HeadEnd:
         self.blocked_at = self._now  # when the latest offer's obstacle was first reported
         self.refusal: Cause | None = None  # the cause of the latest refusal, even if it has been withdrawn since
         # A home has no hop upstream, so the slots and serials of its own flow are 0.
-        self._flow = transit.open(Open(0, 0, terms, ()), Ask(0, 0, 0, 0, buyer.wish(standing)), self._on_report)
+        self._flow = transit.open(Open(0, 0, terms, ()), Ask(0, 0, 0, 0, Wish(standing)), self._on_report)
 
     @property
     def confirmed(self) -> int:
         """The layers that are wanted, allowed and reserved on every hop, and so are granted."""
-        return self._source.confirmed
+        return self._source.granted
 
     @property
     def stream(self) -> str:
@@ -162,27 +149,30 @@ class HeadEnd:
         if not self.confirmed:
             self.path = self._route
         self.block = self._break_by_suspicion() or (Block(offer.obstacle, offer.cause) if offer else Block())
-        self._buyer.choose(offer, self._outlook, top, self.confirmed, self.path)
-        want = 0 if self.block.obstacle is Obstacle.BROKEN else self._buyer.want
-        self._source = PathSource() if self._is_turned_down else confirmed(self._source, offer, self.path, want, now)
+        if offer and offer.price != self._price:
+            self._price = offer.price
+            self._choice = self._policy.choose(self._flow.terms, from_log_scale(offer.price), self._choice)
+        self._want = min(self._choice, top)
+        limit = 0 if offer is None or self.block.obstacle.stops_stream else min(offer.limit, self._want)
+        reserved = offer.reserved if offer and not (offer.moved and not self.confirmed) else 0
+        self._source = Source() if self._is_turned_down else steer(self._source, reserved, limit, now, SLOW_DOWN_S)
         if now < self._source.slowed_by:
             self._wake.by(self._source.slowed_by)
 
     def send_ask(self, standing: Standing, sending: bool = False, explain: bool = False) -> None:
         """Tells the path what `confirm` has decided."""
         version = self.offer.version if self.offer else 0
-        wish = self._buyer.wish(standing, sending, explain)
+        wish = Wish(standing, self._want, self.confirmed, sending, explain)
         obstacle = Obstacle.BROKEN if self._break_by_suspicion() else Obstacle.NONE
-        ask = Ask(0, 0, version, self._source.ceiling, wish, obstacle=obstacle)
+        ask = Ask(0, 0, version, self._source.promise, wish, obstacle=obstacle)
         if ask != self._flow.ask:
             self._transit.ask(self._flow, ask)
 
     def close(self) -> None:
         """Closes the head-end. Its airtime is freed once the sender has had time to stop."""
-        self._buyer.close()
         self._release_lease()
         self._is_closed = True
-        delay = SLOW_DOWN_S if self._source.ceiling else 0
+        delay = SLOW_DOWN_S if self._source.promise else 0
         Alarm(self._peers.clock, lambda: self._transit.close(self._flow)).within(delay)
 
     @property
@@ -223,7 +213,7 @@ class HeadEnd:
             self._transit.pulses.release_lease(self._route[1:], self)
             self._lease = None
 
-    def _on_report(self, report: Offer | Route | Forecast, urgency: Urgency) -> None:
+    def _on_report(self, report: Offer | Route, urgency: Urgency) -> None:
         match report:
             case Offer():
                 if self.offer is None or report.obstacle is not self.offer.obstacle:
@@ -231,9 +221,6 @@ class HeadEnd:
                 if report.obstacle is Obstacle.REFUSED:
                     self.refusal = report.cause
                 self.offer = report
-            case Forecast():
-                self._forecasts[report.key] = report
-                self._outlook = read_outlook(self._forecasts, report.slot, report.serial)
             case Route() if report.path != self._route and not self._is_closed:
                 self._release_lease()
                 self._route = report.path

@@ -1,0 +1,280 @@
+"""The state of one stream at one relay, and the messages that it sends to the hops on either side.
+
+Permits are summed up along the path in both directions. So each contact can tell its steward what the other zones
+allow, and a stream speeds up or resumes as soon as the last zone has room, without a round trip to its home.
+"""
+
+import math
+from collections.abc import Callable
+from operator import attrgetter
+from typing import NamedTuple
+
+from msgspec import UNSET, UnsetType
+
+from airfare.model.ladder import MAX_LAYERS
+from airfare.model.stream import MAX_HOPS, Cause, DeadEnd, Why
+from airfare.protocol.constants import MAX_LENDING_GROUPS
+from airfare.protocol.flows.messages import FREE, Ask, Offer, Open, Permit, Route, Wish, add_prices
+from airfare.protocol.flows.promise import first_promise, next_promise
+from airfare.protocol.flows.stamps import Stamp, gather_stamps, lead
+from airfare.protocol.transport.peer import Peer
+from airfare.protocol.wire import GroupAir, Obstacle, Standing
+
+
+class Block(NamedTuple):
+    """An obstacle, and where it is."""
+
+    obstacle: Obstacle = Obstacle.NONE
+    cause: Cause | None = None
+
+
+CLEAR = Block()
+
+
+class Elsewhere(NamedTuple):
+    """What the rest of a path says, for one zone's steward."""
+
+    allowed: int
+    price: int
+    obstacle: Obstacle
+
+
+class Flow:
+    """One stream at one relay."""
+
+    __slots__ = (
+        "_has_all_stamps", "_present_block", "_stopped_by", "ask", "channel", "contact_is_further", "dead_end",
+        "further", "further_route", "may_be_starved", "moved", "next_hop", "next_hop_is_late", "opened", "own_cut",
+        "own_thinning", "owner", "promise", "relay", "route", "sender", "stamps", "target", "terms", "turned_away",
+    )  # fmt: skip
+
+    def __init__(self, relay: str, next_hop: str | None, opened: Open, ask: Ask, sender: Peer | None) -> None:
+        self.relay = relay
+        self.next_hop = next_hop  # the relay itself, if the destination is behind it
+        self.dead_end: DeadEnd | UnsetType = UNSET  # why it has no next hop
+        self.sender = sender  # the neighbour that it came from, unless this is its home
+        self.target: Peer | None = None  # the neighbour that it goes on to
+        self.channel = self.owner = 0  # those of the link to `target`. The owner is 0 while the relay has no steward
+        self.opened, self.terms, self.ask = opened, opened.terms, ask
+        self.further: Offer | None = None  # the next hop's offer
+        self.further_route: Route | None = None
+        self.route: Route | None = None  # ours
+        self.stamps: dict[int, Stamp] = {}  # by zone
+        self.contact_is_further = False  # whether some zone's contact is downstream
+        self.promise = first_promise(ask.version, ask.promise)
+        self.own_cut = self.own_thinning = MAX_LAYERS  # what its guard has done while a steward has yet to act
+        self.next_hop_is_late = False
+        self.turned_away = False  # whether this relay's table of flows had no room for it
+        self.may_be_starved = False  # whether a break on either side may only be a lack of processor time
+        self.moved = False  # whether the routing daemon has since chosen another next hop
+        self._has_all_stamps = False
+        self._present_block = CLEAR
+        # It is kept until the sender has stopped. One that is sending already has been through a restart of ours.
+        self._stopped_by: Block | None = self._break() if ask.promise else None
+
+    @property
+    def is_last_relay(self) -> bool:
+        return self.next_hop == self.relay
+
+    @property
+    def wish(self) -> Wish:
+        return self.ask.wish
+
+    @property
+    def delay_s(self) -> float:
+        """From here to the home."""
+        return self.opened.delay_ms / 1000
+
+    @property
+    def layers(self) -> int:
+        """The layers that its sender was last known to send."""
+        return min(self.ask.wish.layers, self.promise.layers, len(self.terms.rates))
+
+    @property
+    def block(self) -> Block:
+        """The block at this hop."""
+        return self._stopped_by or self._present_block
+
+    @property
+    def obstacle(self) -> Obstacle:
+        """The worst obstacle on the whole path."""
+        return max(self.ask.obstacle, self.block.obstacle, self.further.obstacle if self.further else Obstacle.NONE)
+
+    @property
+    def forwarded(self) -> int | None:
+        """The most layers that the relay forwards, or None if it forwards all that may arrive.
+
+        A stream that is changing paths may cross this relay on both. Only the flow that its sender is known to use is
+        ever thinned to nothing, because a cut on the other path would otherwise black out the picture.
+        """
+        most = min([self.own_thinning, *[permit.thin_to for permit in self._permits()]])
+        if not most and not (self.wish.sending and Obstacle.BROKEN not in (self.ask.obstacle, self.block.obstacle)):
+            most = 1
+        return most if most < min(self.promise.layers, len(self.terms.rates)) else None
+
+    def find_route(self, next_serial: Callable[[], int]) -> None:
+        """Brings `route` up to date, after a change to the stamps here or on either side."""
+        further, old = self.further_route, self.route
+        if not (further or self.is_last_relay):
+            self.route, self._has_all_stamps, self.contact_is_further = None, False, False
+            for stamp in self.stamps.values():
+                lead(stamp, (), next_serial)
+            return
+        after = further.stamps if further else ()
+        stamps, self._has_all_stamps = gather_stamps(self.opened.stamps, self.stamps, after, next_serial)
+        if not self.opened.path:
+            self._has_all_stamps &= all(each.has_contact for each in stamps)
+        self.contact_is_further = any(each.has_contact for each in after)
+        path = (self.relay, *further.path[:MAX_HOPS]) if further else (self.relay,)
+        if old is None or (path, stamps) != (old.path, old.stamps):
+            self.route = Route(self.opened.slot, self.opened.serial, next_serial(), path, stamps)
+
+    def step(self, broken: bool) -> None:
+        """Updates the promise from the latest inputs. `broken` says that the link on either side is broken."""
+        block = self._break() if broken else CLEAR
+        for permit in self._permits():
+            if permit.obstacle > block.obstacle:
+                block = Block(permit.obstacle, permit.cause)
+        self._present_block = block
+        if block.obstacle.stops_stream and block.obstacle >= self.block.obstacle:
+            self._stopped_by = block
+        self.promise = next_promise(self.promise, self.ask.version, self.ask.promise, self._reserved())
+        if self._stopped_by and not self.promise.layers:
+            self._stopped_by = None
+            self.promise = next_promise(self.promise, self.ask.version, self.ask.promise, self._reserved())
+
+    def elsewhere(self, zone: int) -> Elsewhere:
+        """Until the next hop has made an offer, nothing more than the base layer is worth making room for."""
+        allowed, price, obstacle = self._so_far(except_in=zone)
+        if further := self.further:
+            worst = max(obstacle, further.obstacle)
+            return Elsewhere(min(allowed, further.allowed), add_prices(price, further.price), worst)
+        return Elsewhere(allowed if self.is_last_relay else min(allowed, 1), price, obstacle)
+
+    # Outgoing messages
+
+    def onward_ask(self, slot: int, serial: int) -> Ask:
+        """Hops beyond the last contact need no news of other zones, and the last relay needs none of layers."""
+        version, promise, wish = self.further.version if self.further else 0, self.promise.layers, self.wish
+        so_far = self._so_far()
+        if self.contact_is_further or not self.further_route:
+            return Ask(slot, serial, version, promise, wish, *so_far)
+        wish = Wish(wish.standing) if self._is_last_link else Wish(wish.standing, 0, wish.layers, wish.sending)
+        obstacle = so_far.obstacle if so_far.obstacle.stops_stream else Obstacle.NONE
+        return Ask(slot, serial, version, MAX_LAYERS if promise else 0, wish, obstacle=obstacle)
+
+    def offer(self, is_first: bool) -> Offer | None:
+        """Returns the offer for the hop upstream. The first waits for every later zone, unless it reports a problem."""
+        further, block, permits = self.further, self.block, self._permits()
+        limit = allowed = self.own_cut
+        price, groups, moved = FREE, tuple[GroupAir, ...](), self.moved
+        parts: list[Permit | Offer] = [*permits, further] if further else [*permits]
+        for part in parts:
+            limit, allowed = min(limit, part.limit), min(allowed, part.allowed)
+            price, groups = add_prices(price, part.price), groups + part.groups
+        if further:
+            moved |= further.moved
+            if further.obstacle > block.obstacle:
+                block = Block(further.obstacle, further.cause)
+        if is_first and not (moved or block.obstacle > Obstacle.QUEUED or self._is_judged):
+            return None
+        is_shut_out = self.obstacle.stops_stream and block.obstacle is not Obstacle.BROKEN  # It too must stall in time.
+        return Offer(
+            slot=self.opened.slot,
+            serial=self.opened.serial,
+            version=self.promise.version,
+            route=self.route.version if self.route else 0,
+            reserved=self.promise.offered,
+            limit=limit,
+            allowed=allowed,
+            price=price,
+            obstacle=block.obstacle,
+            cause=block.cause if block.obstacle else self._limit_cause(permits),
+            moved=moved,
+            suspicions=self._suspicions() if self.promise.layers or is_shut_out else 0,
+            groups=_fullest(groups),
+            warned=self._is_warned(),
+        )
+
+    def _permits(self) -> list[Permit]:
+        return [stamp.permit for stamp in self.stamps.values() if stamp.permit]
+
+    def _reserved(self) -> int:
+        """Returns the layers that every zone from here on has reserved for the present route."""
+        if self.block.obstacle or self.ask.obstacle is Obstacle.BROKEN or not self._has_all_stamps:
+            return 0
+        most = min([self.own_cut, *[stamp.reserved for stamp in self.stamps.values() if stamp.led]])
+        if self.is_last_relay:
+            return most
+        further, route = self.further, self.further_route
+        if not (self.owner and further and route and further.route == route.version):
+            return 0
+        if self._suspicions():  # No more layers are promised across a hop that may be dead.
+            most = min(most, self.promise.offered)
+        return min(most, further.reserved)
+
+    def _so_far(self, except_in: int = 0) -> Elsewhere:
+        """Sums up the path as far as this relay, and the relay itself."""
+        ask = self.ask
+        allowed, price = min(ask.allowed, self.own_cut), ask.price
+        obstacle = Obstacle.BROKEN if self.block.obstacle is Obstacle.BROKEN else ask.obstacle
+        for zone, stamp in self.stamps.items():
+            if (permit := stamp.permit) and zone != except_in:
+                allowed, obstacle = min(allowed, permit.allowed), max(obstacle, permit.obstacle)
+                price = add_prices(price, permit.price)
+        return Elsewhere(allowed, price, obstacle)
+
+    @property
+    def _is_judged(self) -> bool:
+        """Whether the zones that have their contacts here or further on have all ruled on the flow."""
+        is_judged_further_on = self.is_last_relay or self.further is not None
+        return is_judged_further_on and all(stamp.permit for stamp in self.stamps.values() if stamp.led)
+
+    @property
+    def _is_last_link(self) -> bool:
+        """Whether the next hop is the last relay, which has no outgoing link to guard."""
+        return self.further_route is not None and len(self.further_route.path) == 1
+
+    def _break(self) -> Block:
+        """A start that meets a busy relay is told to ask again, and is not refused."""
+        is_busy = self.turned_away or (self.may_be_starved and self.wish.standing is Standing.APPLYING)
+        why = Why.BUSY if is_busy else Why.UNREACHABLE
+        return Block(Obstacle.BROKEN, Cause(why, self.relay, self.next_hop, dead_end=self.dead_end))
+
+    def _limit_cause(self, permits: list[Permit]) -> Cause | None:
+        """Names the group that allows least, or else costs most. Returns None until every later zone has answered."""
+        if not self.wish.explain:
+            return None
+        parts: list[Permit | Offer] = (
+            [*permits, self.further] if self.further and self.contact_is_further else [*permits]
+        )
+        if not (parts and all(part.cause for part in parts)):
+            return None
+        return max(parts, key=self._tightness).cause
+
+    def _tightness(self, part: Permit | Offer) -> tuple[float, float, float]:
+        group = part.cause.group if part.cause else None
+        return (-min(part.allowed, len(self.terms.rates)), group.price, group.load) if group else (-math.inf, 0, 0)
+
+    def _is_warned(self) -> bool:
+        """Whether neither this relay nor any later one will thin a stream that is moving to nothing."""
+        wish = self.wish
+        is_leaving = wish.standing >= Standing.NEW and not wish.sending and wish.layers > 0
+        is_known_further_on = self._is_last_link or bool(self.further and self.further.warned)
+        return is_leaving and is_known_further_on and not self.obstacle.stops_stream
+
+    def _suspicions(self) -> int:
+        """Returns a bit for each hop from here on, which is set if that hop's next relay is late.
+
+        Suspicions travel to the home before a break is declared, so a second relay that dies on the way delays the
+        stall only a little.
+        """
+        return ((self.further.suspicions if self.further else 0) << 1 | self.next_hop_is_late) % (1 << MAX_HOPS)
+
+
+def _fullest(groups: tuple[GroupAir, ...]) -> tuple[GroupAir, ...]:
+    """Where two stewards describe one group, the report with least to spare counts."""
+    if not groups:
+        return ()
+    once = {each.group: each for each in sorted(groups, key=attrgetter("spare", "group", "cost"), reverse=True)}
+    return tuple(sorted(once.values(), key=attrgetter("spare", "group"))[:MAX_LENDING_GROUPS])

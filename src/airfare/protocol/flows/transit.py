@@ -1,0 +1,426 @@
+"""The flows that cross a relay, and the messages that join them from hop to hop.
+
+| a flow is | event                                              | next                                       |
+| --------- | -------------------------------------------------- | ------------------------------------------ |
+| attached  | the hop upstream closes it                         | gone                                       |
+|           | the hop upstream restarts, or has long been silent | an orphan if it may be admitted, else gone |
+| an orphan | its stream comes through again, and can go on      | gone                                       |
+|           | it has been cut off from its home for `SEAT_S`     | gone                                       |
+
+Once its sender has stalled, an orphan holds no airtime. It keeps its stream's seat beyond a break in the path, so that
+no start can take the airtime that the stream will need when it resumes.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from functools import partial
+from itertools import count
+from typing import Protocol, TypeAlias
+
+from airfare.protocol.clock import Alarm
+from airfare.protocol.constants import SEAT_S, UNHEARD_BREAK_S
+from airfare.protocol.flows.constants import FLOWS_PER_STREAM, MAX_FLOWS
+from airfare.protocol.flows.flow import Flow
+from airfare.protocol.flows.messages import ASK, OFFER, OPEN, ROUTE, Ask, Offer, Open, Route, Wish, milliseconds
+from airfare.protocol.flows.pulses import Pulses
+from airfare.protocol.flows.routing import next_hop_of
+from airfare.protocol.flows.stamps import stamps_so_far
+from airfare.protocol.flows.urgency import ask_urgency, offer_urgency
+from airfare.protocol.ports import Crossing, NextHop, Output, Thin
+from airfare.protocol.transport.feed import Change, Urgency
+from airfare.protocol.transport.message import Topic
+from airfare.protocol.transport.peer import Peer
+from airfare.protocol.transport.peers import Peers
+from airfare.protocol.transport.slots import Slots
+from airfare.protocol.wire import Kind, Obstacle, Standing
+from airfare.protocol.wire.packets import unpack
+from airfare.protocol.worklist import Worklist
+
+Upstream: TypeAlias = Callable[[Offer | Route, Urgency], None]
+
+MAX_FIRST_VERSION = 2**52  # a flow counts on from the version in its first ask, and its offers must stay decodable
+
+
+class FlowListener(Protocol):
+    """The relay's zones, which stamp its flows and report them to their stewards."""
+
+    def on_opened(self, flow: Flow) -> None:
+        """Stamps a new flow, and sets its owner."""
+
+    def on_reopened(self, flow: Flow) -> None:
+        """The flow's `opened` has changed."""
+
+    def on_orphans(self, peer: Peer) -> None:
+        """The neighbour no longer knows of the flows that came from it."""
+
+    def on_stopped(self, flow: Flow) -> None:
+        """Stamps a flow anew, because it has been cut off from its home and its sender has stopped."""
+
+    def on_stepped(self, flow: Flow) -> None: ...
+
+    def on_closed(self, flow: Flow) -> None: ...
+
+
+@dataclass(eq=False, slots=True)
+class Wiring:
+    """How a flow is connected to the hops on either side, and what was last sent to them."""
+
+    upstream: Upstream | None  # None for an orphan
+    slot: int = 0  # with `serial`, its name at the next hop
+    serial: int = 0
+    route_is_stale: bool = True
+    offer: Offer | None = None
+    ask: Ask | None = None
+    thinned: int | None = None
+    pulsed: tuple[str, ...] | None = None  # the onward route whose pulses the hop upstream gets for this flow
+    cut_off_at: float = math.inf  # when a break anywhere upstream cut it off from its home
+    idle_since: float = math.inf  # since when its stream cannot have run here
+    may_be_sending: bool = False  # it is an orphan whose sender may not have heard of the break yet
+    is_replaced: bool = False  # it is an orphan whose stream has come through again
+
+
+class Transit:
+    """The relay's table of flows."""
+
+    listener: FlowListener
+
+    def __init__(self, peers: Peers, next_hop: NextHop, outputs: list[Output]) -> None:
+        self.peers, self.pulses = peers, Pulses(peers)
+        self.next_serial = count(1).__next__
+        self._next_hop, self._outputs, self._clock = next_hop, outputs, peers.clock
+        self._flows: dict[Flow, Wiring] = {}
+        self._to_update = Worklist(peers.clock, self.update, vital=True)
+        self._suspected = Worklist(peers.clock, self.update, vital=True)  # have yet to hear of a change in `Peer.late`
+        self._asks: Worklist[tuple[Peer, int]] = Worklist(peers.clock, lambda unread: self._read_upstream(*unread))
+        self._offers: Worklist[tuple[Peer, int]] = Worklist(peers.clock, lambda unread: self._read_downstream(*unread))
+        self._from: defaultdict[Peer, dict[int, Flow]] = defaultdict(dict)  # by the upstream hop's slot
+        self._to: defaultdict[Peer, dict[int, Flow]] = defaultdict(dict)  # by our own slot
+        self._slots: defaultdict[Peer, Slots] = defaultdict(Slots)
+        self._orphans: dict[tuple[str, str], list[Flow]] = {}  # by stream
+
+    def __len__(self) -> int:
+        return len(self._flows)
+
+    def open(self, opened: Open, ask: Ask, upstream: Upstream, sender: Peer | None = None) -> Flow:
+        next_hop, dead_end = next_hop_of(opened, self.peers.name, self._next_hop)
+        flow = Flow(self.peers.name, next_hop, opened, ask, sender)
+        flow.dead_end = dead_end
+        self._flows[flow] = wiring = Wiring(upstream)
+        self._join_link(flow, wiring)
+        self.listener.on_opened(flow)
+        self.update(flow)
+        if flow.target or flow.is_last_relay:
+            for orphan in list(self._orphans.get(flow.terms.stream, ())):
+                self._replace_orphan(orphan)
+        return flow
+
+    def close(self, flow: Flow) -> None:
+        self._to_update.discard(flow)
+        self._suspected.discard(flow)
+        wiring = self._flows.pop(flow)
+        self._output_thinning(flow, wiring, None)
+        self._pass_on_pulses(flow, wiring, None)
+        if peer := flow.target:
+            del self._to[peer][wiring.slot]
+            self._slots[peer].give_back(wiring.slot)
+            for kind in OPEN, ASK:
+                peer.lane(Topic.FLOWS).feed.drop((kind, 0, wiring.slot), Urgency.SOON)
+            self._review_heartbeats(peer)
+        self.listener.on_closed(flow)
+
+    def ask(self, flow: Flow, ask: Ask) -> None:
+        """Applies a new ask from the hop upstream, or from the home."""
+        flow.ask = ask
+        self.update(flow)
+
+    def on_restamped(self, flows: Iterable[Flow]) -> None:
+        """Takes in that the stamps or the owners of these flows have changed."""
+        flows = list(flows)
+        for flow in flows:
+            self._flows[flow].route_is_stale = True
+        self._to_update.add(flows)
+
+    def update(self, flow: Flow, interrupted: bool = False) -> None:
+        """Steps a flow, and sends whatever has changed. `interrupted` reports a break that has already ended."""
+        wiring, now, promised = self._flows[flow], self._clock.now, flow.promise.layers
+        target = flow.target
+        flow.next_hop_is_late = target is not None and target.late
+        joined_upstream = _is_joined_upstream(flow, wiring)
+        joined_downstream = target.link_is_up if target else flow.is_last_relay
+        is_broken = not (joined_upstream and joined_downstream)
+        is_cut_off = not joined_upstream or flow.ask.obstacle is Obstacle.BROKEN
+        wiring.cut_off_at = min(wiring.cut_off_at, now) if is_cut_off else math.inf
+        if is_broken:
+            silent = target if joined_upstream else flow.sender
+            flow.may_be_starved = silent is not None and not silent.alive and silent.may_be_starved
+        if wiring.route_is_stale:
+            self._send_route(flow, wiring)
+        flow.step(interrupted or is_broken)
+        if is_cut_off and promised and not flow.promise.layers:
+            self.listener.on_stopped(flow)
+            self._send_route(flow, wiring)
+        may_run = flow.promise.layers and flow.obstacle is not Obstacle.PREEMPTED
+        wiring.idle_since = math.inf if may_run and not is_cut_off else min(wiring.idle_since, now)
+        self._send_offer(flow, wiring)
+        if target:
+            self._output_thinning(flow, wiring, flow.forwarded)
+            self._send_ask(flow, wiring, target)
+        self.listener.on_stepped(flow)
+
+    def crossings(self) -> list[Crossing]:
+        found = []
+        for flow in self._flows:
+            if flow.next_hop and not flow.is_last_relay:
+                terms, layers = flow.terms, flow.layers
+                stream = terms.home, terms.name, terms.to, terms.port
+                hops = next(reversed(flow.opened.path), None), flow.next_hop
+                kbps, base_kbps, height = terms.kbps(layers or 1), terms.kbps(1), len(terms.rates)
+                packets = unpack(terms.packets)
+                found.append(Crossing(*stream, *hops, layers, kbps, terms.borrows, base_kbps, height, packets))
+        return found
+
+    def lift_thinning(self) -> None:
+        """Lifts all thinning, because the relay is starting afresh."""
+        for flow, wiring in self._flows.items():
+            self._output_thinning(flow, wiring, None)
+
+    def reroute(self) -> None:
+        attached = [flow for flow, wiring in self._flows.items() if wiring.upstream]
+        moved = [flow for flow in attached if not flow.moved and self._has_moved(flow)]
+        for flow in moved:
+            flow.moved = True
+        self._to_update.add(moved)
+
+    def sends_to(self, peer: Peer) -> bool:
+        return bool(self._to.get(peer))
+
+    def receives_from(self, peer: Peer) -> bool:
+        return bool(self._from.get(peer))
+
+    # Updates from neighbours
+
+    def on_changes(self, peer: Peer, changes: list[Change]) -> None:
+        """Acts on urgent offers at once. Other updates go on worklists, so that no cut waits behind a flood of them."""
+        flows = self._to[peer]
+        for (kind, _, slot), entry in changes:
+            if kind == OFFER and slot in flows and _cannot_wait(flows[slot], entry):
+                self._read_downstream(peer, slot)
+            elif kind == Kind.PULSE:
+                self.pulses.on_change(peer, slot, entry)
+        self._offers.add((peer, slot) for (kind, _, slot), _ in changes if kind in (OFFER, ROUTE) and slot in flows)
+        self._asks.add((peer, slot) for (kind, _, slot), _ in changes if kind in (OPEN, ASK))
+
+    def on_reachability_changed(self, peer: Peer) -> None:
+        """Handles a neighbour, or the link to it, coming up or going down."""
+        self._to_update.add([*self._to.get(peer, {}).values(), *self._from.get(peer, {}).values()])
+        if peer.forgotten:
+            self._orphan_all(peer)
+        elif (Topic.FLOWS, 0) in peer.lanes:  # first give it time to say which of its old flows have ended
+            Alarm(self._clock, lambda: self._read_all_upstream(peer)).within(2 * peer.retry_s)
+
+    def on_late(self, peer: Peer) -> None:
+        """Raises or withdraws suspicions. A withdrawal waits behind none that have yet to be raised."""
+        flows = self._to.get(peer, {}).values()
+        for flow in flows:
+            self._suspected.discard(flow)
+        self._suspected.add(flow for flow in flows if flow.next_hop_is_late != peer.late)
+        if not peer.late:
+            arriving = self._from.get(peer, {}).values()
+            self._to_update.add([flow for flow in arriving if self._flows[flow].cut_off_at < math.inf])
+
+    def on_restart(self, peer: Peer) -> None:
+        self._orphan_all(peer, is_news=True)
+
+    def _read_all_upstream(self, peer: Peer) -> None:
+        self._asks.add([(peer, slot) for kind, _, slot in peer.lane(Topic.FLOWS).mirror.entries if kind == OPEN])
+
+    def _read_upstream(self, peer: Peer, slot: int) -> None:
+        """Opens, updates or closes one flow to match the entries of its upstream hop."""
+        lane, flows = peer.lane(Topic.FLOWS), self._from[peer]
+        opened, ask = lane.mirror.entries.get((OPEN, 0, slot)), lane.mirror.entries.get((ASK, 0, slot))
+        if slot in flows and not (opened and opened.serial == flows[slot].opened.serial):
+            self.close(self._detach(peer, slot))
+        if not (opened and ask and opened.serial == ask.serial) or peer.forgotten:
+            return
+        if (flow := flows.get(slot)) is None:
+            if ask.version <= MAX_FIRST_VERSION and opened.path:
+                flows[slot] = self.open(opened, ask, lane.feed.put, peer)
+                self._review_heartbeats(peer)
+        elif opened != flow.opened and opened.path == flow.opened.path:
+            flow.opened, self._flows[flow].route_is_stale = opened, True
+            self.listener.on_reopened(flow)
+            self.ask(flow, ask)
+        elif ask != flow.ask:
+            self.ask(flow, ask)
+
+    def _detach(self, peer: Peer, slot: int) -> Flow:
+        for kind in OFFER, ROUTE:
+            peer.lane(Topic.FLOWS).feed.drop((kind, 0, slot), Urgency.LAZY)
+        flow = self._from[peer].pop(slot)
+        self._review_heartbeats(peer)
+        return flow
+
+    def _read_downstream(self, peer: Peer, slot: int) -> None:
+        """Reads the next hop's entries. If its offer has vanished, it has lost the flow, and the sender must stop."""
+        if (flow := self._to[peer].get(slot)) is None:
+            return
+        wiring, entries = self._flows[flow], peer.lane(Topic.FLOWS).mirror.entries
+        offer, route = entries.get((OFFER, 0, slot)), entries.get((ROUTE, 0, slot))
+        offer = offer if offer and offer.serial == wiring.serial else None
+        route = route if route and route.serial == wiring.serial else None
+        if offer != flow.further or route != flow.further_route:
+            has_vanished = flow.further is not None and offer is None
+            wiring.route_is_stale |= route != flow.further_route
+            flow.further, flow.further_route = offer, route
+            self.update(flow, interrupted=has_vanished)
+
+    def _review_heartbeats(self, peer: Peer) -> None:
+        peer.set_streams(self.sends_to(peer), self.receives_from(peer))
+
+    # Orphans
+
+    def _orphan_all(self, peer: Peer, is_news: bool = False) -> None:
+        """Orphans every flow from a neighbour at once. The rest of the work is deferred, as there may be thousands.
+
+        After a long silence their senders have stalled. After a quick restart the break `is_news` to them too.
+        """
+        clock = self._clock
+        lapsing: dict[float, list[Flow]] = defaultdict(list)
+        for slot in list(self._from.get(peer, ())):
+            flow = self._detach(peer, slot)
+            wiring = self._flows[flow]
+            self._pass_on_pulses(flow, wiring, None)
+            wiring.upstream, wiring.may_be_sending = None, is_news and flow.promise.layers > 0
+            self._orphans.setdefault(flow.terms.stream, []).append(flow)
+            lapsing[min(wiring.cut_off_at, clock.now) + len(flow.opened.path) * self.peers.hop_s].append(flow)
+        if lapsing:
+            self.listener.on_orphans(peer)
+        for stalled_by, flows in lapsing.items():
+            if sending := [flow for flow in flows if self._flows[flow].may_be_sending]:
+                Alarm(clock, partial(Worklist(clock, self._release).add, sending)).by(stalled_by + UNHEARD_BREAK_S)
+            Worklist(clock, self._keep_seat).add(flows)
+            Alarm(clock, partial(Worklist(clock, self._drop_orphan).add, flows)).by(stalled_by + SEAT_S)
+
+    def _keep_seat(self, orphan: Flow) -> None:
+        """Reduces an orphan to its seat, though not before its sender has stopped."""
+        if orphan not in self._flows:
+            return
+        if orphan.wish.standing is Standing.APPLYING and not orphan.promise.layers:  # It cannot have been admitted.
+            self._drop_orphan(orphan)
+            return
+        self.update(orphan)
+        if not self._flows[orphan].may_be_sending:
+            self._release(orphan)
+
+    def _release(self, orphan: Flow) -> None:
+        """Its sender has stopped by now, which counts as an answer to our offer.
+
+        A stream that has long ceased to run is owed no seat if it has a new route, so its seat may refuse no start.
+        """
+        if (wiring := self._flows.get(orphan)) is None:
+            return
+        wiring.may_be_sending = False
+        if wiring.is_replaced:
+            self._drop_orphan(orphan)
+            return
+        is_owed = orphan.wish.standing > Standing.UNCERTAIN and self._clock.now < wiring.idle_since + SEAT_S
+        standing = Standing.ORPHANED if is_owed else Standing.UNCERTAIN
+        self.update(orphan)
+        self.ask(orphan, Ask(0, 0, orphan.promise.version, 0, Wish(standing)))
+
+    def _replace_orphan(self, orphan: Flow) -> None:
+        wiring = self._flows[orphan]
+        wiring.is_replaced = True
+        if not wiring.may_be_sending:
+            self._drop_orphan(orphan)
+
+    def _drop_orphan(self, orphan: Flow) -> None:
+        if orphan in self._flows:
+            siblings = self._orphans[orphan.terms.stream]
+            siblings.remove(orphan)
+            if not siblings:
+                del self._orphans[orphan.terms.stream]
+            self.close(orphan)
+
+    # Routes
+
+    def _join_link(self, flow: Flow, wiring: Wiring) -> None:
+        peer = self.peers.by_name.get(flow.next_hop or "")
+        if not (peer and peer.link):
+            return
+        is_start_from_another_home = flow.wish.standing is Standing.APPLYING and flow.opened.path
+        if len(self._flows) > (MAX_FLOWS if is_start_from_another_home else FLOWS_PER_STREAM * MAX_FLOWS):
+            flow.turned_away = True
+            return
+        flow.target, flow.channel = peer, peer.link.channel
+        wiring.slot, wiring.serial = self._slots[peer].take(), self.next_serial()
+        self._to[peer][wiring.slot] = flow
+        self._review_heartbeats(peer)
+
+    def _has_moved(self, flow: Flow) -> bool:
+        """Whether the flow now has another next hop, or another link to the same one."""
+        if next_hop_of(flow.opened, self.peers.name, self._next_hop) != (flow.next_hop, flow.dead_end):
+            return True
+        peer = self.peers.by_name.get(flow.next_hop or "")
+        return bool(peer and peer.link and not (flow.target and flow.channel == peer.link.channel))
+
+    # Sending updates
+
+    def _send_route(self, flow: Flow, wiring: Wiring) -> None:
+        """Sends the flow's stamps both ways. A route that is no longer whole stands, since no offer belongs to it."""
+        wiring.route_is_stale = False
+        if peer := flow.target:
+            opened = flow.opened
+            path, delay_ms = (*opened.path, self.peers.name), milliseconds(flow.delay_s + peer.trips.delay_s)
+            stamps = stamps_so_far(opened.stamps, flow.stamps)
+            onward = Open(wiring.slot, wiring.serial, flow.terms, path, delay_ms, flow.channel, flow.owner, stamps)
+            feed = peer.lane(Topic.FLOWS).feed
+            sent = feed.entries.get(onward.key)
+            if not sent or (sent.owner, sent.stamps) != (flow.owner, stamps):
+                feed.put(onward, Urgency.PROMPT)
+        old = flow.route
+        flow.find_route(self.next_serial)
+        if flow.route is not old and wiring.upstream:
+            self._pass_on_pulses(flow, wiring, flow.route.path[1:] if flow.route else None)
+            if flow.route:
+                wiring.upstream(flow.route, Urgency.PROMPT)
+
+    def _pass_on_pulses(self, flow: Flow, wiring: Wiring, onward: tuple[str, ...] | None) -> None:
+        """Has the hop upstream get the pulses of this onward route, in place of those of any earlier one."""
+        if flow.sender and onward != wiring.pulsed:
+            if onward is not None:
+                self.pulses.add_flow(onward, flow.sender, len(flow.opened.path))
+            if wiring.pulsed is not None:
+                self.pulses.remove_flow(wiring.pulsed, flow.sender, len(flow.opened.path))
+            wiring.pulsed = onward
+
+    def _send_offer(self, flow: Flow, wiring: Wiring) -> None:
+        if wiring.upstream and (offer := flow.offer(wiring.offer is None)) and offer != wiring.offer:
+            old, wiring.offer = wiring.offer, offer
+            wiring.upstream(offer, offer_urgency(old, offer, flow))
+
+    def _send_ask(self, flow: Flow, wiring: Wiring, target: Peer) -> None:
+        if (ask := flow.onward_ask(wiring.slot, wiring.serial)) != wiring.ask:
+            target.lane(Topic.FLOWS).feed.put(ask, ask_urgency(wiring.ask, ask, flow))
+            wiring.ask = ask
+
+    def _output_thinning(self, flow: Flow, wiring: Wiring, layers: int | None) -> None:
+        if layers != wiring.thinned and flow.next_hop:
+            terms = flow.terms
+            kbps = None if layers is None else terms.kbps(layers)
+            self._outputs.append(Thin(terms.home, terms.name, terms.to, terms.port, flow.next_hop, layers, kbps))
+            wiring.thinned = layers
+
+
+def _is_joined_upstream(flow: Flow, wiring: Wiring) -> bool:
+    """Whether the previous hop is there. A break ends only when it is heard: its link may be back without it."""
+    if wiring.upstream is None:
+        return False
+    return flow.sender is None or (flow.sender.alive if wiring.cut_off_at == math.inf else not flow.sender.late)
+
+
+def _cannot_wait(flow: Flow, offer: Offer | None) -> bool:
+    """Whether the next hop's offer has vanished, or brings a cut, a break or a change of suspicions."""
+    return offer is None or offer_urgency(flow.further, offer, flow) >= Urgency.URGENT

@@ -1,0 +1,36 @@
+"""Decides how urgently a change to a flow must be sent to the hop upstream or downstream."""
+
+from airfare.protocol.flows.flow import Flow
+from airfare.protocol.flows.messages import Ask, Offer
+from airfare.protocol.transport.feed import Urgency
+from airfare.protocol.wire import Obstacle, Standing
+
+
+def offer_urgency(old: Offer | None, new: Offer, flow: Flow) -> Urgency:
+    if old is None:
+        return Urgency.PROMPT
+    if old.suspicions & ~new.suspicions:
+        return Urgency.SURE  # Losing the withdrawal of a suspicion would stall a healthy stream.
+    promised = min(flow.promise.layers, len(flow.terms.rates))
+    is_cut = new.limit < min(promised, old.limit)
+    is_stopped = promised and new.obstacle >= Obstacle.REFUSED and new.obstacle > old.obstacle
+    if is_cut or is_stopped or new.suspicions > old.suspicions:
+        return Urgency.URGENT
+    if (new.obstacle, new.moved) != (old.obstacle, old.moved) or new.warned > old.warned:
+        return Urgency.PROMPT
+    if (new.reserved, new.allowed, new.cause) != (old.reserved, old.allowed, old.cause):
+        return Urgency.SOON if flow.wish.sending else Urgency.PROMPT
+    return Urgency.LAZY
+
+
+def ask_urgency(old: Ask | None, new: Ask, flow: Flow) -> Urgency:
+    if old is None or new.obstacle != old.obstacle:
+        return Urgency.PROMPT
+    was, now = old.wish, new.wish
+    if was.standing < Standing.NEW <= now.standing and flow.further and flow.further.obstacle is Obstacle.REFUSED:
+        return Urgency.URGENT  # That refusal came too late, and a preemption waits for this news.
+    if flow.contact_is_further:
+        is_only_a_price = (new.version, new.promise, now, new.allowed) == (old.version, old.promise, was, old.allowed)
+        return Urgency.LAZY if is_only_a_price else Urgency.SOON
+    is_admitted = was.standing < Standing.NEW <= now.standing
+    return Urgency.SOON if is_admitted or new.promise < old.promise or now.sending != was.sending else Urgency.LAZY

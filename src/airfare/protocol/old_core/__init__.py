@@ -1,0 +1,1 @@
+"""What joins the guards of `guarding` to a relay and its sessions."""

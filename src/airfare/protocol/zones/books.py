@@ -1,0 +1,287 @@
+"""A steward's books: the flows that its members claim, and a bound on what each one's sender can be sending.
+
+The claims that a contact's lead lists form a path that takes rulings. Any other claims of the flow are *leftovers*:
+those of a flow that has yet to reach its destination, or that lie beyond a break, or whose contact is not heard. They
+hold seats, and whatever airtime they held when they were last listed.
+"""
+
+from collections import defaultdict
+from dataclasses import dataclass, field
+from typing import TypeAlias
+
+from airfare.protocol.allocation.allocator import Allocator
+from airfare.protocol.allocation.facts import LinkFacts, PathFacts, Ruling
+from airfare.protocol.flows.messages import FREE, Permit
+from airfare.protocol.transport.feed import Urgency
+from airfare.protocol.wire import Obstacle, Standing, Terms, from_log_scale, to_log_scale
+from airfare.protocol.zones.links import BusyLink, Links
+from airfare.protocol.zones.messages import Claim, Lead
+from airfare.protocol.zones.roll import Member, Roll
+
+FlowKey: TypeAlias = tuple[str, int]
+
+
+@dataclass(eq=False, slots=True)
+class _Entry:
+    """One claim."""
+
+    member: Member
+    claim: Claim
+    record: "_Record"
+    links: list[tuple[BusyLink, bool]]  # each with whether the claim says that we own it
+    held: int  # the bound on the sender while no lead lists the claim
+
+
+@dataclass(eq=False, slots=True)
+class _Tenure:
+    """One tenure of one contact."""
+
+    entry: _Entry
+    lead: Lead
+    permit: Permit | None = None
+    unanswered: list[Permit] = field(default_factory=list)
+    is_spent: bool = False  # the sender has stopped since, and one of the stamps is gone, so no permit can be used
+
+    @property
+    def held(self) -> int:
+        if self.is_spent:
+            return 0
+        permits = [*self.unanswered, self.permit] if self.permit else []
+        return max([self.lead.promise, *[permit.reserved for permit in permits]])
+
+
+@dataclass(eq=False, slots=True)
+class _Record:
+    """One path of one stream."""
+
+    terms: Terms
+    entries: dict[int, _Entry] = field(default_factory=dict)  # by stamp
+    tenures: dict[_Entry, _Tenure] = field(default_factory=dict)
+    chief: _Tenure | None = None  # the one for which layers are reserved. There are others only while contacts change
+    led: PathFacts | None = None
+    leftovers: PathFacts | None = None
+    ruling: Ruling | None = None
+
+
+class Books:
+    def __init__(self, roll: Roll, links: Links, allocator: Allocator) -> None:
+        self._roll, self._links, self._allocator = roll, links, allocator
+        self._records: dict[FlowKey, _Record] = {}
+        self._record_of: dict[PathFacts, _Record] = {}
+        self._entries: defaultdict[Member, dict[int, _Entry]] = defaultdict(dict)  # by slot
+        self._leads: defaultdict[Member, dict[int, Lead]] = defaultdict(dict)
+
+    def has_claims_by(self, member: Member) -> bool:
+        return bool(self._entries.get(member))
+
+    def on_claim(self, member: Member, slot: int, claim: Claim | None) -> None:
+        old = self._entries[member].get(slot)
+        if old and claim and old.claim.stamp == claim.stamp:
+            old.claim = claim
+            if old.record.leftovers or not old.record.chief:
+                self._review(old.record)
+            return
+        new = self._enter(member, claim) if claim else None
+        if old:
+            has_stopped = not (new and new.record is old.record and new.held)
+            self._strike(old, has_stopped)
+        if new:
+            self._take_lead(new)
+            self._review(new.record)
+
+    def on_lead(self, member: Member, slot: int, lead: Lead | None) -> None:
+        if lead:
+            self._leads[member][slot] = lead
+        else:
+            self._leads[member].pop(slot, None)
+        if (entry := self._entries[member].get(slot)) is None:
+            return
+        record, tenure = entry.record, entry.record.tenures.get(entry)
+        if lead and tenure and tenure.lead.tenure == lead.tenure:
+            tenure.lead = lead
+            tenure.unanswered = [permit for permit in tenure.unanswered if permit.version > lead.version]
+            if record.led and len(record.tenures) == 1 and len(record.entries) == len(lead.stamps):
+                self._describe(record, record.led, tenure)
+                return
+        else:
+            self._take_lead(entry)
+        self._review(record)
+
+    def on_presence(self, member: Member) -> None:
+        for entry in list(self._entries[member].values()):
+            self._review(entry.record)
+
+    def end_tenures(self, member: Member) -> None:
+        self._leads.pop(member, None)
+        for entry in list(self._entries[member].values()):
+            self._end_tenure(entry)
+            self._review(entry.record)
+
+    def free_airtime(self, member: Member) -> None:
+        """Takes the streams that only this member claims to have stalled. Their seats remain."""
+        for entry in list(self._entries[member].values()):
+            entry.held = 0
+            self._review(entry.record)
+
+    def forget(self, member: Member) -> None:
+        while entries := self._entries[member]:
+            self._strike(next(reversed(entries.values())), has_stopped=False)
+        del self._entries[member]
+
+    def on_ruling(self, path: PathFacts, ruling: Ruling) -> None:
+        record = self._record_of[path]
+        record.ruling = ruling
+        for tenure in record.tenures.values():
+            self._permit(tenure, ruling, ruling.reserved if tenure is record.chief else 0)
+        path.reserved, path.held = ruling.reserved, _held(record)
+
+    def _permit(self, tenure: _Tenure, ruling: Ruling, reserved: int) -> None:
+        lead, old = tenure.lead, tenure.permit
+        version = (old.version if old else 0) + 1
+        rest = to_log_scale(ruling.price), ruling.obstacle, ruling.thin_to, ruling.cause, ruling.groups
+        permit = tenure.permit = Permit(lead.slot, lead.tenure, version, reserved, ruling.limit, ruling.allowed, *rest)
+        tenure.unanswered = [*[each for each in tenure.unanswered if each.reserved > reserved], permit]
+        tenure.entry.member.mailbox.put(permit, _permit_urgency(old, permit, lead))
+
+    # Claims and tenures
+
+    def _enter(self, member: Member, claim: Claim) -> _Entry:
+        self._roll.on_era(member, claim.era)
+        key, name, links = (claim.terms.home, claim.terms.path_id), member.card.name, []
+        if claim.before:
+            links.append((self._links.acquire(claim.before, name, is_owned=False), False))
+        if claim.after:
+            links.append((self._links.acquire(name, claim.after, claim.is_owned), claim.is_owned))
+            if claim.is_owned and claim.standing is Standing.APPLYING:
+                self._roll.expect_start(links[-1][0].ends)
+        if key in self._records and (twin := self._records[key].entries.get(claim.stamp)):
+            self._strike(twin, has_stopped=False)
+        record = self._records.get(key) or self._records.setdefault(key, _Record(claim.terms))
+        entry = _Entry(member, claim, record, links, claim.promise)
+        self._entries[member][claim.slot] = record.entries[claim.stamp] = entry
+        return entry
+
+    def _strike(self, entry: _Entry, has_stopped: bool) -> None:
+        """Removes a claim. If the sender `has_stopped`, no tenure that lists the claim can let it rise again."""
+        record, stamp, entries = entry.record, entry.claim.stamp, self._entries[entry.member]
+        if entries.get(entry.claim.slot) is entry:
+            del entries[entry.claim.slot]
+        for tenure in record.tenures.values():
+            tenure.is_spent |= has_stopped and stamp in tenure.lead.stamps
+        self._end_tenure(entry)
+        del record.entries[stamp]
+        self._review(record)
+        if not record.entries:
+            self._records.pop((record.terms.home, record.terms.path_id), None)
+        for link, is_owned in entry.links:
+            self._links.release(link, is_owned)
+
+    def _take_lead(self, entry: _Entry) -> None:
+        """Begins the tenure of a claim's lead. The last ruling stands, but for what it reserves."""
+        self._end_tenure(entry)
+        record, lead = entry.record, self._leads[entry.member].get(entry.claim.slot)
+        if lead and entry.claim.stamp in lead.stamps:
+            tenure = record.tenures[entry] = _Tenure(entry, lead)
+            if record.ruling:
+                self._permit(tenure, record.ruling, 0)
+
+    def _end_tenure(self, entry: _Entry) -> None:
+        record = entry.record
+        if tenure := record.tenures.pop(entry, None):
+            for stamp in tenure.lead.stamps:
+                if listed := record.entries.get(stamp):
+                    listed.held = tenure.held
+            if tenure.permit:
+                entry.member.mailbox.drop(tenure.permit.key, Urgency.LAZY)
+
+    # What the allocator is told
+
+    def _review(self, record: _Record) -> None:
+        chief = min(record.tenures.values(), key=_precedence, default=None)
+        listed = [record.entries[each] for each in chief.lead.stamps if each in record.entries] if chief else []
+        if chief:
+            path = record.led = record.led or PathFacts(record.terms)
+            self._record_of[path] = record
+            if chief is not record.chief:
+                path.reserved = chief.permit.reserved if chief.permit else 0
+            path.links = _links_of(listed)
+            path.takes_rulings = chief.entry.member.is_present and not chief.is_spent
+            path.is_whole = len(listed) == len(chief.lead.stamps) and _has_both_ends_of_owned_links(listed)
+            self._describe(record, path, chief)
+        elif record.led:
+            self._allocator.remove_path(record.led)
+            del self._record_of[record.led]
+            record.led = record.ruling = None
+        record.chief = chief
+        self._review_leftovers(record, [entry for entry in record.entries.values() if entry not in listed])
+
+    def _describe(self, record: _Record, path: PathFacts, chief: _Tenure) -> None:
+        lead, top = chief.lead, len(record.terms.rates)
+        path.held = _held(record)
+        path.standing = _cut_off(lead.standing) if chief.is_spent else lead.standing
+        path.sending, path.want = min(lead.layers, path.held), min(lead.want, top)
+        path.allowed_elsewhere = lead.allowed
+        path.obstacle_elsewhere = Obstacle.BROKEN if chief.is_spent else lead.obstacle
+        path.rent = 0 if lead.rent == FREE else from_log_scale(lead.rent)
+        path.delay_s, path.explain = chief.entry.member.delay_s + lead.delay_ms / 1000, lead.explain
+        self._allocator.set_path(path)
+
+    def _review_leftovers(self, record: _Record, entries: list[_Entry]) -> None:
+        """A lead that is joined to its home bounds the sender, so on its links the leftovers add nothing."""
+        led, top = record.led, len(record.terms.rates)
+        entries = [each for each in entries if each.held or each.claim.standing is not Standing.APPLYING]
+        links = _links_of(entries)
+        if is_joined := bool(led and led.takes_rulings and led.obstacle_elsewhere is not Obstacle.BROKEN):
+            links = tuple(link for link in links if not (led and link in led.links))
+        if not links:
+            if record.leftovers:
+                self._allocator.remove_path(record.leftovers)
+            record.leftovers = None
+            return
+        path = record.leftovers = record.leftovers or PathFacts(record.terms)
+        path.links, path.standing = links, max(map(_standing, entries))
+        path.held = min(max([_held(record), *[each.held for each in entries]]), top)
+        path.sending = led.sending if led and is_joined else min(max(each.claim.layers for each in entries), path.held)
+        path.obstacle_elsewhere = Obstacle.NONE if path.sending else Obstacle.BROKEN
+        self._allocator.set_path(path)
+
+
+def _held(record: _Record) -> int:
+    return min(max([tenure.held for tenure in record.tenures.values()], default=0), len(record.terms.rates))
+
+
+def _precedence(tenure: _Tenure) -> tuple[bool, bool, bool, int]:
+    is_broken = tenure.lead.obstacle is Obstacle.BROKEN
+    return tenure.is_spent, not tenure.entry.member.is_present, is_broken, -len(tenure.lead.stamps)
+
+
+def _links_of(entries: list[_Entry]) -> tuple[LinkFacts, ...]:
+    return tuple({link.facts: None for entry in entries for link, _ in entry.links})
+
+
+def _has_both_ends_of_owned_links(entries: list[_Entry]) -> bool:
+    """The roll is called for the eras of both ends, and only their stamps show that those eras are still theirs."""
+    hops = {entry.claim.hop for entry in entries}
+    return all(entry.claim.hop + 1 in hops for entry in entries if entry.claim.is_owned)
+
+
+def _standing(entry: _Entry) -> Standing:
+    return _cut_off(entry.claim.standing) if entry.member.has_ended else entry.claim.standing
+
+
+def _cut_off(standing: Standing) -> Standing:
+    """A stream of which no news comes may have been stopped since."""
+    return min(standing, Standing.ORPHANED)
+
+
+def _permit_urgency(old: Permit | None, new: Permit, lead: Lead) -> Urgency:
+    if old is None:
+        return Urgency.URGENT if new.limit < lead.layers else Urgency.PROMPT
+    sending = max(lead.layers, min(old.reserved, lead.want))
+    is_cut = new.limit < min(old.limit, sending) or new.thin_to < min(old.thin_to, sending)
+    if is_cut or (sending and new.obstacle > old.obstacle):
+        return Urgency.URGENT
+    if new.obstacle != old.obstacle or (new.reserved and not lead.layers):
+        return Urgency.PROMPT
+    changes = (new.reserved, new.limit, new.allowed, new.thin_to, new.cause)
+    return Urgency.LAZY if changes == (old.reserved, old.limit, old.allowed, old.thin_to, old.cause) else Urgency.SOON

@@ -1,0 +1,73 @@
+"""The constants of zones, each with its unit and its reason."""
+
+from airfare.protocol.constants import HOP_S, SEAT_S
+
+# The routes to a steward
+LINK_COST = 2  # of a hop over a link on the zone's channel
+EARSHOT_COST = 3  # of a hop between relays that only hear each other, which is less reliable
+OTHER_CHANNEL_COST = 100  # such a hop is a last resort, and leads to no relay's own steward
+HUB_REACH = 4 * LINK_COST  # of a steward with a second radio. Most streams come through such a relay
+REACH = 2 * LINK_COST  # of any other steward. Its distance from their paths delays cuts
+SEARCH_HOPS = 4  # how far a silent relay is sought from those that hear it. That finds its partners in most meshes
+MAX_MAIL_HOPS = 16
+
+# Elections
+HUB_ELECTION_S = 0.6  # a relay with a second radio waits this long to hear of a senior steward: a handshake and a hop
+ELECTION_S = HUB_ELECTION_S + 5 * HOP_S  # any other relay waits for a hub's announcement to reach it
+HASTY_ELECTION_S = 0.05  # the wait if a stream needs a steward now
+TAKEOVER_S = 5.0  # a senior relay leaves a working steward in office this long, in case it is about to crash again
+IDLE_TERM_S = 60.0  # a steward whose own links have been idle this long begins a new term, to release its guests
+
+# Mail
+LETTERS_IN_FLIGHT = 1024  # to one neighbour. Any more replace the oldest, which are then sent again from end to end
+LETTER_ROOM = 1000  # bytes for a letter's entries, so that it fits a datagram
+MAX_RETURN_ROUTES = 4096  # the members to which one relay can pass letters back
+MAX_SESSIONS = 4096  # at one steward, and the ended ones that it remembers
+MAX_ZONES = 256  # that one relay knows of
+REPLY_WITHIN_S = 0.03  # a receipt that was asked for waits this long for a letter to go with
+URGENT_PATIENCE_S = 0.2  # past a round trip, a member that has had no receipt for bad news doubts its steward
+PATIENCE_S = 1.3  # the same for other mail, which allows for two retransmissions on the way
+STARVED_PATIENCE_S = 5.0  # added to every such wait while a relay nearby is short of processor time
+LEAVE_AFTER_S = 1.5  # a member that has doubted its steward for this and another round trip leaves the zone
+KEEPALIVE_S = 5.0  # a member with streams asks for a receipt after this long without mail
+DEPARTURE_S = 2.0  # a neighbour counts as heard this much longer, as its conflicts may be passing to another relay
+
+# Roll calls
+CALL_PATIENCE_S = 0.7  # past a round trip, a member that has not answered is silent
+FRESH_S = 0.9  # a start needs answers to calls that are at most this and the zone's longest round trip old
+CALL_AGAIN_S = 0.6  # a start that is on its way has members called unless they were called this recently
+QUICK_TRIP_S = 0.2  # if every round trip is shorter, it calls only the rivals of its own links
+CHECK_S = 3.0  # a member with streams is called after this long without mail
+PRESSED_CHECK_S = 1.5  # the same while some base layer waits for airtime
+DARK_BASES_S = 3.0  # base layers wait this long beside a dark relay. If it is dead, its streams have stalled by then
+DARK_LAYERS_S = 20.0  # upper layers wait this long, which leaves 10 s of the promised 30 to reach the optimum
+DARK_STARTS_S = 41.0  # and starts this long. See the proved limits in docs/promises.md
+SEARCH_REVIEW_S = 10.0  # the interval at which a steward ends the searches that it no longer needs
+LAPSE_S = 3.5  # the airtime of a silent member's streams is kept this long
+SEATS_LAPSE_S = SEAT_S + 4 * HOP_S  # and their seats this long
+
+# A guard's own cuts
+URGENT_FALL = 0.85  # a capacity that falls below this share of its last reading is sent in more copies
+ROOMY_LOAD = 0.85  # a fall needs no answer if the link's groups would be under this load
+FALLS_AT_ONCE = 3  # even with this many such falls
+THINNING_AIRTIME = 0.1  # a fall that adds this much airtime is thinned at once, if it overfills a group
+CUT_SLACK_S = 0.15  # a guard's own cut reaches the sender this long before the promised time
+HANDOVER_S = 0.5  # it stands this long after the steward has settled the fall, for the steward's cuts to take over
+
+# What guards are told of their links
+NEWS_GAP_S = 0.5  # the least time between a steward's reviews of that
+NEWS_REFRESH_S = 10.0  # a small change is sent after this long
+NEWS_QUIET_S = 2.0  # or after this long, if no capacity has changed meanwhile
+LOAD_STEP, BASE_LOAD_STEP, PRICE_RATIO = 0.06, 0.03, 1.25  # a larger change is sent at the next review
+MAX_NEWS_GROUPS = 2
+
+# Saved seats
+SEATS_SLACK = 0.05  # a link's base layers are saved with this share to spare
+SEATS_FALL_S = 4.0  # a fall is saved after this long
+
+# Saved prices
+SAVE_PERIOD_S = 5.0  # the least time between writes of prices, which wear out flash memory
+SAVE_CHANGE = 1.3  # prices are written when a channel's has moved by this factor
+SAVE_SAMPLES = 5  # prices are sampled once a second, and the median of this many samples is saved
+DORMANT_S = 20.0  # an idle link's price is kept this long, because its streams may all resume at once
+UNUSED_PRICE_S = 600.0  # a saved price waits this long after a restart for its streams

@@ -1,0 +1,223 @@
+"""A relay's end of a busy link. It reports the link's capacity to stewards, and cuts streams itself if they are late.
+
+A steward that lies upstream on a stream's path can cut that stream as soon as the guard could, and its failure breaks
+the path anyway. Any other stream is *exposed*. If a fall of capacity has not been settled when only just enough time is
+left for a cut to reach an exposed stream's sender, the guard takes the link back to the airtime that it had.
+"""
+
+import math
+from collections.abc import Collection
+from dataclasses import dataclass
+
+from airfare.model.ladder import MAX_LAYERS
+from airfare.model.status import LinkStatus
+from airfare.protocol.clock import Alarm, VitalAlarm
+from airfare.protocol.constants import REACTION_S, RETRY_S, SILENCE_S, SURVEY_S
+from airfare.protocol.flows.flow import Flow
+from airfare.protocol.flows.transit import Transit
+from airfare.protocol.ports import Link, LinkUse
+from airfare.protocol.transport.feed import Urgency
+from airfare.protocol.transport.peer import Peer
+from airfare.protocol.wire import Standing
+from airfare.protocol.zones import constants as c
+from airfare.protocol.zones.membership import Membership
+from airfare.protocol.zones.messages import READING, LinkNews, Reading, Settled
+
+
+@dataclass(eq=False, slots=True)
+class _Report:
+    """What one steward has been told of the link, and has said of it."""
+
+    reading: Reading
+    news: LinkNews | None = None
+    fell_from_kbps: float = 0  # the highest reading since the oldest fall that it has not settled, or 0
+    fell_at: float = math.inf
+    question: int = 0  # the number of the latest fall that it was asked to settle
+
+
+class Guard:
+    def __init__(self, transit: Transit, peer: Peer, channel: int, slot: int) -> None:
+        self.peer, self.slot = peer, slot
+        self.outgoing: dict[Flow, None] = {}
+        self.incoming: dict[Flow, None] = {}
+        self.has_orphans = False  # whether the neighbour may have forgotten flows that came from it
+        self.owed_kbps: tuple[float, float] | None = None
+        self._transit, self._clock, self._channel = transit, transit.peers.clock, channel
+        self._reports: dict[Membership, _Report] = {}
+        self._kbps = self._kbps_when_heard = 0.0
+        self._held_back: dict[Flow, None] = {}  # the flows that it has cut or thinned
+        self._deadline = VitalAlarm(self._clock, self._hold_back)
+        self._handover = Alarm(self._clock, self._let_go)
+
+    @property
+    def is_idle(self) -> bool:
+        return not (self.outgoing or self.incoming or self.owed_kbps)
+
+    @property
+    def price(self) -> float | None:
+        prices = [report.news.price for report in self._reports.values() if report.news]
+        return sum(prices) if prices else None
+
+    def remove(self, flow: Flow) -> None:
+        for flows in self.outgoing, self.incoming, self._held_back:
+            flows.pop(flow, None)
+        self.has_orphans &= bool(self.incoming)
+
+    def report(self, to: Collection[Membership], share: float, saved_price: float) -> None:
+        """Brings these stewards' readings up to date, and withdraws any others."""
+        stands_in = not self.peer.alive or self.has_orphans
+        if not (self.outgoing or self.owed_kbps or (self.incoming and stands_in)):
+            to = ()
+        for membership in [each for each in self._reports if each not in to]:
+            self._withdraw(membership)
+        link = self.peer.link if self.peer.link and self.peer.link.channel == self._channel else Link(self._channel, 0)
+        self._kbps = _shortened(share * (link.kbps or self.peer.past_readings.last.kbps))
+        if not (stands_in and self._kbps_when_heard):
+            then = self.peer.past_readings.at(self._clock.now - SILENCE_S - RETRY_S)
+            self._kbps_when_heard = (share * then or self._kbps) if stands_in else 0
+        for membership in to:
+            report = self._reports.get(membership)
+            urgency = self._note_change(membership, report) if report and link.kbps else Urgency.PROMPT
+            reading = Reading(
+                slot=self.slot,
+                to=self.peer.name,
+                kbps=self._kbps,
+                question=report.question if report else 0,
+                is_up=link.kbps > 0,
+                stands_in=stands_in,
+                was_kbps=self._kbps_when_heard,
+                is_seniors=membership.is_outranked,
+                guess_kbps=link.guess_kbps,
+                brake_kbps=link.brake_kbps,
+                ceiling_kbps=link.ceiling_kbps,
+                saved_price=0.0 if report and report.news else saved_price,
+                owed_kbps=self.owed_kbps,
+            )
+            if report is None or reading != report.reading:
+                self._reports.setdefault(membership, _Report(reading)).reading = reading
+                membership.mailbox.put(reading, urgency)
+
+    def on_mail(self, membership: Membership, entry: Settled | LinkNews) -> None:
+        if (report := self._reports.get(membership)) is None:
+            return
+        if isinstance(entry, LinkNews):
+            if entry.to == self.peer.name:
+                report.news = entry
+        elif entry.question >= report.question:
+            report.fell_from_kbps, report.fell_at = 0, math.inf
+            self._review_falls()
+        elif report.fell_from_kbps:  # The next fall came less than a round trip ago.
+            report.fell_at = max(report.fell_at, self._clock.now - 2 * membership.zone.delay_s)
+
+    def status(self) -> LinkStatus:
+        radio = self.peer.link or Link(self._channel, 0)
+        groups = {group.links: group for news in self._news() for group in news.groups}
+        streams = self._sent_kbps(), len(self.outgoing)
+        return LinkStatus(self.peer.name, self._channel, radio.kbps, *streams, tuple(groups.values()), radio.guess_kbps)
+
+    def use(self) -> LinkUse:
+        """The link's own airtime stands in for its groups' load, until a steward has given that."""
+        sent, capacity, news = self._sent_kbps(), self._kbps or math.inf, self._news()
+        seats = sum(flow.terms.rates[0] for flow in self.outgoing if flow.wish.standing is not Standing.APPLYING)
+        applying = sum(flow.terms.rates[0] for flow in self.outgoing) - seats
+        return LinkUse(
+            reserved_kbps=sent,
+            base_kbps=seats,
+            load=max([sent / capacity, *[each.load for each in news]]),
+            base_load=max([seats / capacity, *[each.base_load for each in news]]),
+            applying_load=max([applying / capacity, *[each.applying_load for each in news]]),
+            lent=all(flow.terms.borrows for flow in self.outgoing),
+        )
+
+    def _news(self) -> list[LinkNews]:
+        return [report.news for report in self._reports.values() if report.news]
+
+    def _sent_kbps(self) -> float:
+        return sum(flow.terms.kbps(flow.layers) for flow in self.outgoing)
+
+    def _withdraw(self, membership: Membership) -> None:
+        membership.mailbox.drop((READING, 0, self.slot), Urgency.LAZY)
+        if self._reports.pop(membership).fell_from_kbps:
+            self._review_falls()
+
+    # The safety net
+
+    def _note_change(self, membership: Membership, report: _Report) -> Urgency:
+        """Asks the steward to settle a fall that may overload a group. Returns how urgent the new reading is."""
+        was = report.reading.kbps
+        if self._kbps >= was:
+            return Urgency.SOON if report.reading.is_up else Urgency.PROMPT
+        is_deep = self._kbps < c.URGENT_FALL * was
+        if not membership.zone.is_ours:
+            fell_from = max(report.fell_from_kbps, was)
+            added, load = self._added_airtime(fell_from), report.news.load if report.news else 1
+            if load + c.FALLS_AT_ONCE * added <= c.ROOMY_LOAD:
+                return Urgency.SOON
+            is_exposed = any(_is_exposed(flow, membership) for flow in self.outgoing)
+            if is_exposed or added >= c.THINNING_AIRTIME:
+                report.question = self._transit.next_serial()
+                report.fell_from_kbps, report.fell_at = fell_from, min(report.fell_at, self._clock.now)
+                self._deadline.within(0)
+            if is_exposed:
+                membership.expect_receipt(c.URGENT_PATIENCE_S if is_deep else c.PATIENCE_S)
+        return Urgency.URGENT if is_deep else Urgency.PROMPT
+
+    def _added_airtime(self, fell_from_kbps: float) -> float:
+        return self._sent_kbps() * (1 / self._kbps - 1 / fell_from_kbps)
+
+    def _review_falls(self) -> None:
+        if not any(report.fell_from_kbps for report in self._reports.values()):
+            self._deadline.cancel()
+            if self._held_back:
+                self._handover.within(c.HANDOVER_S)
+
+    def _hold_back(self) -> None:
+        """Thins for each deep fall that is not settled, and cuts for each fall whose time has run out."""
+        for membership, report in self._reports.items():
+            if report.fell_from_kbps <= self._kbps:
+                continue
+            self._handover.cancel()
+            added = self._added_airtime(report.fell_from_kbps)
+            if added >= c.THINNING_AIRTIME:
+                room = max(1 - report.news.load, 0) if report.news else 0
+                for flow, layers in _cheapest_cuts(self.outgoing, (added - room) * self._kbps).items():
+                    self._apply(flow, flow.own_cut, min(flow.own_thinning, layers))
+            exposed = [flow for flow in self.outgoing if _is_exposed(flow, membership)]
+            furthest_s = max((flow.delay_s for flow in exposed), default=0)
+            due = report.fell_at - SURVEY_S + REACTION_S - c.CUT_SLACK_S - furthest_s
+            if due <= self._clock.now:
+                for flow, layers in _cheapest_cuts(exposed, added * self._kbps).items():
+                    self._apply(flow, min(flow.own_cut, layers), flow.own_thinning)
+            elif exposed:
+                self._deadline.by(due)
+
+    def _apply(self, flow: Flow, cut: int, thinning: int) -> None:
+        if (cut, thinning) != (flow.own_cut, flow.own_thinning):
+            flow.own_cut, flow.own_thinning, self._held_back[flow] = cut, thinning, None
+            self._transit.update(flow)
+
+    def _let_go(self) -> None:
+        for flow in list(self._held_back):
+            self._apply(flow, MAX_LAYERS, MAX_LAYERS)
+        self._held_back.clear()
+
+
+def _is_exposed(flow: Flow, membership: Membership) -> bool:
+    return flow.layers > 0 and membership.zone.steward not in flow.opened.path
+
+
+def _cheapest_cuts(flows: Collection[Flow], kbps: float) -> dict[Flow, int]:
+    """Takes off the least valuable upper layers until they add up to `kbps`, and returns the layers that are left."""
+    upper = [(flow, number) for flow in flows for number in range(flow.layers, 1, -1)]
+    left = {}
+    for flow, number in sorted(upper, key=lambda layer: max(layer[0].terms.slopes[layer[1] - 2 :])):
+        if kbps <= 0:
+            break
+        kbps -= flow.terms.kbps(number) - flow.terms.kbps(number - 1)
+        left[flow] = number - 1
+    return left
+
+
+def _shortened(kbps: float) -> float:
+    """A whole number takes fewer bytes."""
+    return int(kbps) if kbps == int(kbps) else kbps

@@ -1,0 +1,146 @@
+"""A steward's table of busy links, which it keeps from its members' readings and cards."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+from functools import lru_cache
+
+from airfare.protocol.allocation.allocator import Allocator
+from airfare.protocol.allocation.facts import LinkFacts
+from airfare.protocol.clock import Clock
+from airfare.protocol.constants import SURVEY_S
+from airfare.protocol.encoding import link_of, tag_of
+from airfare.protocol.zones.messages import Reading
+from airfare.protocol.zones.roll import Member, Roll
+
+cached_tag = lru_cache(4096)(tag_of)
+
+
+@dataclass(eq=False, slots=True)
+class BusyLink:
+    facts: LinkFacts
+    ends: tuple[int, int]
+    uses: int = 0  # the claims and debts that keep it in the table
+    owners: int = 0  # the claims by which this zone owns it
+    forth_kbps: float = 0  # while its receiver stands in for its guard: its capacity each way when that began
+    back_kbps: float = 0
+
+
+class Links:
+    def __init__(self, clock: Clock, roll: Roll, allocator: Allocator) -> None:
+        self._clock, self._roll, self._allocator = clock, roll, allocator
+        self._by_ends: dict[tuple[int, int], BusyLink] = {}
+        self._at: defaultdict[int, dict[BusyLink, None]] = defaultdict(dict)  # by the tag of either end
+        self._readings: defaultdict[Member, dict[int, Reading]] = defaultdict(dict)  # by the receiver's tag
+        self._receivers: defaultdict[Member, dict[int, int]] = defaultdict(dict)  # by slot
+        self._debts: dict[tuple[Member, int], list[BusyLink]] = {}
+
+    def __iter__(self) -> Iterator[BusyLink]:
+        return iter(self._by_ends.values())
+
+    def __getitem__(self, ends: tuple[int, int]) -> BusyLink:
+        return self._by_ends[ends]
+
+    def is_busy(self, relay: int) -> bool:
+        return relay in self._at
+
+    def acquire(self, guard: str, receiver: str, is_owned: bool) -> BusyLink:
+        ends = cached_tag(guard), cached_tag(receiver)
+        if (link := self._by_ends.get(ends)) is None:
+            link = self._by_ends[ends] = BusyLink(LinkFacts(link_of(*ends), guard, receiver), ends)
+            for end in ends:
+                if end not in self._at and (member := self._roll.members.get(end)):
+                    self._allocator.set_hearing(end, frozenset(member.card.hears), -math.inf)
+                self._at[end][link] = None
+        link.uses += 1
+        link.owners += is_owned
+        if link.uses == 1 or (is_owned and not link.facts.is_owned):
+            self._refresh(link)
+        return link
+
+    def release(self, link: BusyLink, is_owned: bool) -> None:
+        link.uses -= 1
+        link.owners -= is_owned
+        if not link.uses:
+            self._allocator.remove_link(self._by_ends.pop(link.ends).facts)
+            for end in set(link.ends):
+                del self._at[end][link]
+                if not self._at[end]:
+                    del self._at[end]
+
+    def reading_of(self, link: BusyLink) -> tuple[Member, Reading] | None:
+        """Returns the link's guard and its reading, unless the guard is missing or has sent none."""
+        guard = self._roll.members.get(link.ends[0])
+        reading = self._reading(*link.ends)
+        return (guard, reading) if guard and guard.is_present and reading else None
+
+    def on_reading(self, member: Member, slot: int, reading: Reading | None) -> BusyLink | None:
+        """Returns the link that the reading is of, if that is in the table."""
+        readings, receivers = self._readings[member], self._receivers[member]
+        was, debts = receivers.pop(slot, 0), self._debts.pop((member, slot), ())
+        if was in readings and readings[was].slot == slot:
+            del readings[was]
+        link = None
+        if reading:
+            receiver = receivers[slot] = cached_tag(reading.to)
+            readings[receiver] = reading
+            if reading.owed_kbps:
+                names = member.card.name, reading.to
+                self._debts[member, slot] = [self.acquire(*each, is_owned=False) for each in (names, names[::-1])]
+            link = self._refresh_both_ways(member.tag, receiver)
+        if debts:
+            self._refresh_both_ways(member.tag, was)
+        for debt in debts:
+            self.release(debt, is_owned=False)
+        return link
+
+    def on_hearing(self, member: Member, changed_at: float) -> None:
+        if member.tag in self._at:
+            self._allocator.set_hearing(member.tag, frozenset(member.card.hears), changed_at)
+
+    def on_presence(self, member: Member) -> None:
+        for link in self._at.get(member.tag, ()):
+            self._refresh(link)
+
+    def forget(self, member: Member) -> None:
+        for slot in list(self._receivers[member]):
+            self.on_reading(member, slot, None)
+        del self._receivers[member]
+        self._readings.pop(member, None)
+
+    def _reading(self, relay: int, to: int) -> Reading | None:
+        member = self._roll.members.get(relay)
+        return self._readings[member].get(to) if member else None
+
+    def _refresh_both_ways(self, relay: int, other: int) -> BusyLink | None:
+        if back := self._by_ends.get((other, relay)):
+            self._refresh(back)
+        if link := self._by_ends.get((relay, other)):
+            self._refresh(link)
+        return link
+
+    def _refresh(self, link: BusyLink) -> None:
+        """A link's capacity counts as unknown until we know whom both its ends hear, or that one of them is silent."""
+        facts, (a, b), members = link.facts, link.ends, self._roll.members
+        forth, back = self._reading(a, b), self._reading(b, a)
+        stand_in = back if back and back.stands_in and members[b].is_present else None
+        if stand_in and not (forth and members[a].is_present):
+            if not link.back_kbps:  # From now on, the link fades as the other direction does.
+                link.back_kbps, link.forth_kbps = stand_in.was_kbps or stand_in.kbps, facts.kbps
+            scale = stand_in.kbps / link.back_kbps if link.back_kbps else 1
+            facts.kbps, facts.is_up = link.forth_kbps * scale or stand_in.kbps, stand_in.is_up
+            facts.lag_s = SURVEY_S + members[b].delay_s
+        elif forth and (facts.kbps or b in members or forth.stands_in):
+            link.back_kbps = 0
+            facts.kbps, facts.is_up, facts.is_seniors = forth.kbps or facts.kbps, forth.is_up, forth.is_seniors
+            facts.guess_kbps, facts.brake_kbps, facts.ceiling_kbps = (
+                forth.guess_kbps,
+                forth.brake_kbps,
+                forth.ceiling_kbps,
+            )
+            facts.lag_s, facts.saved_price = SURVEY_S + members[a].delay_s, forth.saved_price or facts.saved_price
+        owed_forth = forth.owed_kbps[0] if forth and forth.owed_kbps else 0
+        facts.owed_kbps = max(owed_forth, back.owed_kbps[1] if back and back.owed_kbps else 0)
+        facts.is_owned |= link.owners > 0  # Rivals may be relying on our permits even after it has changed hands.
+        self._allocator.set_link(facts, self._clock.now - facts.lag_s)

@@ -1,0 +1,233 @@
+"""A relay's session with one steward: what it reports, and how long it waits before it gives the steward up."""
+
+import math
+from dataclasses import dataclass
+from random import Random
+from typing import Protocol
+
+from msgspec.structs import replace
+
+from airfare.protocol.clock import Alarm
+from airfare.protocol.flows.flow import Flow
+from airfare.protocol.flows.messages import Permit
+from airfare.protocol.flows.stamps import Stamp
+from airfare.protocol.flows.transit import Transit
+from airfare.protocol.transport.feed import Change, Urgency
+from airfare.protocol.transport.slots import Slots
+from airfare.protocol.wire import Standing
+from airfare.protocol.worklist import Worklist
+from airfare.protocol.zones import constants as c
+from airfare.protocol.zones.mail import Mailbox, RemoteMailbox
+from airfare.protocol.zones.messages import CLAIM, LEAD, Answer, Call, Card, Claim, Lead, LinkNews, Settled
+from airfare.protocol.zones.neighbourhood import Neighbourhood
+from airfare.protocol.zones.routes import Zone
+
+
+class MembershipListener(Protocol):
+    def on_link_mail(self, membership: "Membership", entry: Settled | LinkNews) -> None: ...
+
+    def review_soon(self) -> None:
+        """`is_doubted`, `has_failed` or `is_answered` has changed."""
+
+
+@dataclass(eq=False, slots=True)
+class _Claimed:
+    """What the steward has been told of one flow."""
+
+    flow: Flow
+    stamp: Stamp
+    claim: Claim
+    first_tenure: int  # a permit for an earlier one was meant for another flow in this slot
+    lead: Lead | None = None
+
+
+class Membership:
+    def __init__(
+        self, zone: Zone, mailbox: Mailbox, transit: Transit, rng: Random, listener: MembershipListener
+    ) -> None:
+        self.zone, self.mailbox = zone, mailbox
+        self.is_member = False  # otherwise it only reports its links to members
+        self.is_anchor = False
+        self.is_answered = zone.is_ours  # whether the steward has written in this session
+        self.is_doubted = False  # whether the steward's receipt is overdue
+        self.has_failed = False  # whether the session must end
+        self.is_outranked = False  # whether a senior steward owns this relay's links
+        self._transit, self._rng, self._listener = transit, rng, listener
+        self._peers, self._clock = transit.peers, transit.peers.clock
+        self._remote = mailbox if isinstance(mailbox, RemoteMailbox) else None
+        self._slots = Slots()
+        self._by_flow: dict[Flow, _Claimed] = {}
+        self._by_slot: dict[int, _Claimed] = {}
+        self._card: Card | None = None
+        self._call = 0
+        self._path: tuple[int, ...] | None = None
+        self._permitted = Worklist(self._clock, transit.update)
+        self._overdue = Alarm(self._clock, self._on_overdue)
+        self._keepalive = Alarm(self._clock, self._keep_alive)
+        mailbox.read = self._read
+
+    def join(self) -> None:
+        """Makes the relay a member. The caller claims its flows in the same step."""
+        self.is_member = True
+        self.mailbox.put(Answer(self._call, is_member=True), Urgency.PROMPT)
+
+    def close(self) -> None:
+        self.mailbox.close()
+        self._overdue.cancel()
+        self._keepalive.cancel()
+        for flow in self._by_flow:
+            self._permitted.discard(flow)
+            del flow.stamps[self.zone.id]
+
+    def send_card(self, neighbourhood: Neighbourhood, is_busy: bool) -> None:
+        """Brings our card up to date, and sends our mail again if its route has changed."""
+        route, old = self.zone.route, self._card
+        assert route
+        absences = neighbourhood.absences(route.sought, old.absences if old else ())
+        is_detoured = route.cost >= c.OTHER_CHANNEL_COST
+        card = self._card = Card(self._peers.name, neighbourhood.tags, route.delay_ms, is_detoured, absences)
+        if self._remote:
+            self._remote.round_trip_s = 2 * self.zone.delay_s
+        if card != old:
+            has_new_conflicts = is_busy and old is not None and not set(card.hears).issubset(old.hears)
+            self.mailbox.put(card, Urgency.URGENT if has_new_conflicts else Urgency.PROMPT)
+            if has_new_conflicts:
+                self.expect_receipt(c.URGENT_PATIENCE_S)
+        if self._remote and route.path != self._path:
+            self._path = route.path
+            self._remote.send_again()
+            self.expect_receipt(c.PATIENCE_S)
+
+    def expect_receipt(self, patience_s: float) -> None:
+        """Doubts the steward unless it confirms our mail so far within a round trip and this much more."""
+        if self._remote and not self.is_doubted:
+            self._remote.ask_for_receipt()
+            self._overdue.within(self._remote.round_trip_s + patience_s)
+
+    # Flows
+
+    def stamp(self, flow: Flow, era: int) -> None:
+        """Claims a flow under a new stamp, which voids any permit that it has."""
+        opened, channel, old = flow.opened, self.zone.channel, self._by_flow.get(flow)
+        after = flow.target.name if flow.target and flow.channel == channel else None
+        claim = Claim(
+            slot=old.claim.slot if old else self._slots.take(),
+            stamp=self._rng.getrandbits(32),
+            era=era,
+            terms=flow.terms,
+            hop=len(opened.path),
+            before=flow.sender.name if flow.sender and opened.channel == channel else None,
+            after=after,
+            is_owned=after is not None and flow.owner == self.zone.id,
+            standing=_claimed_standing(flow),
+            promise=flow.promise.layers,
+            layers=flow.layers,
+        )
+        if old:
+            old.claim, old.stamp.number = claim, claim.stamp
+        else:
+            stamp = flow.stamps[self.zone.id] = Stamp(claim.stamp, self.zone.is_ours)
+            self._by_flow[flow] = self._by_slot[claim.slot] = _Claimed(flow, stamp, claim, self._transit.next_serial())
+        self.mailbox.put(claim, Urgency.PROMPT)
+        if self._remote:
+            self._keepalive.within(c.KEEPALIVE_S)
+
+    def release(self, flow: Flow) -> None:
+        slot = self._by_flow.pop(flow).claim.slot
+        del self._by_slot[slot]
+        self._slots.give_back(slot)
+        self._permitted.discard(flow)
+        for kind in LEAD, CLAIM:
+            self.mailbox.drop((kind, 0, slot), Urgency.SOON)
+
+    def report(self, flow: Flow) -> None:
+        """Tells the steward what has changed in a step of the flow."""
+        claimed = self._by_flow[flow]
+        if (standing := _claimed_standing(flow)) is not claimed.claim.standing:
+            claimed.claim = replace(claimed.claim, standing=standing)
+            self.mailbox.put(claimed.claim, Urgency.SOON)
+        old, lead = claimed.lead, self._lead(claimed) if claimed.stamp.led else None
+        if lead != old:
+            claimed.lead = lead
+            if lead:
+                self.mailbox.put(lead, _lead_urgency(old, lead))
+            else:
+                self.mailbox.drop((LEAD, 0, claimed.claim.slot), Urgency.PROMPT)
+
+    def _lead(self, claimed: _Claimed) -> Lead:
+        flow, stamp, wish = claimed.flow, claimed.stamp, claimed.flow.wish
+        version = stamp.permit.version if stamp.permit and stamp.permit.tenure == stamp.tenure else 0
+        contact = claimed.claim.slot, stamp.tenure, stamp.led, version, flow.promise.layers
+        sender = wish.standing, flow.layers, wish.want
+        return Lead(*contact, *sender, *flow.elsewhere(self.zone.id), flow.opened.delay_ms, wish.explain)
+
+    # Mail from the steward
+
+    def _read(self, changes: list[Change]) -> None:
+        if self._remote:
+            self._note_receipt(self._remote)
+        for _, entry in changes:
+            match entry:
+                case Permit():
+                    self._take_permit(entry)
+                case Call():
+                    self._call = entry.number
+                    self.mailbox.put(Answer(entry.number, self.is_member), Urgency.PROMPT)
+                case Settled() | LinkNews():
+                    self._listener.on_link_mail(self, entry)
+
+    def _take_permit(self, permit: Permit) -> None:
+        """Passes a cut on at once. Any other ruling may wait behind the relay's other work."""
+        claimed = self._by_slot.get(permit.slot)
+        if claimed and claimed.stamp.led and permit.tenure > claimed.first_tenure:
+            claimed.stamp.permit = permit
+            if min(permit.limit, permit.thin_to) < claimed.flow.promise.layers:
+                self._transit.update(claimed.flow)
+            else:
+                self._permitted.add([claimed.flow])
+
+    def _note_receipt(self, mailbox: RemoteMailbox) -> None:
+        was = self.is_answered, self.is_doubted
+        self.is_answered = True
+        if not mailbox.awaits_receipt:
+            self.is_doubted = False
+            self._overdue.cancel()
+        if was != (self.is_answered, self.is_doubted):
+            self._listener.review_soon()
+
+    def _on_overdue(self) -> None:
+        assert self._remote
+        if self._clock.now < (excused_until := self._excused_until(self._remote)):
+            self._overdue.by(excused_until)
+            return
+        self.has_failed, self.is_doubted = self.is_doubted, True
+        self._remote.send_again()
+        self._overdue.within(self._remote.round_trip_s + c.LEAVE_AFTER_S)
+        self._listener.review_soon()
+
+    def _excused_until(self, mailbox: RemoteMailbox) -> float:
+        """Among relays that are short of processor time, another election would only make more work."""
+        return mailbox.heard_at + c.STARVED_PATIENCE_S if self._peers.pace.gap_s else -math.inf
+
+    def _keep_alive(self) -> None:
+        assert self._remote
+        if self._by_flow:
+            if self._clock.now >= self._remote.used_at + c.KEEPALIVE_S:
+                self.expect_receipt(c.PATIENCE_S)
+                self._keepalive.within(c.KEEPALIVE_S)
+            else:
+                self._keepalive.by(self._remote.used_at + c.KEEPALIVE_S)
+
+
+def _claimed_standing(flow: Flow) -> Standing:
+    """Only a lead says when a stream has settled, which saves every other member a letter."""
+    return min(flow.wish.standing, Standing.NEW)
+
+
+def _lead_urgency(old: Lead | None, new: Lead) -> Urgency:
+    if old is None or (new.tenure, new.obstacle) != (old.tenure, old.obstacle):
+        return Urgency.PROMPT
+    if old.standing < Standing.NEW <= new.standing:
+        return Urgency.PROMPT
+    is_news = new.promise < old.promise or (new.want, new.allowed, new.explain) != (old.want, old.allowed, old.explain)
+    return Urgency.SOON if is_news else Urgency.LAZY

@@ -1,0 +1,249 @@
+"""What neighbours tell each other about zones, and what members and stewards send each other by mail."""
+
+from enum import IntEnum
+from typing import Annotated, TypeAlias
+
+from msgspec import Meta
+
+from airfare.model.stream import MAX_HOPS, GroupStatus, Name
+from airfare.protocol.constants import MAX_PEERS
+from airfare.protocol.encoding import Count, Key, Serial, Value
+from airfare.protocol.flows.messages import Milliseconds, Permit, Stamps
+from airfare.protocol.transport.feed import Urgency
+from airfare.protocol.transport.message import Gone
+from airfare.protocol.wire import Obstacle, Standing, Terms
+from airfare.protocol.wire.values import Layers, LogScaled
+from airfare.protocol.zones.constants import MAX_MAIL_HOPS, SEARCH_HOPS
+
+ANNOUNCEMENT, HELLO, LETTER, CARD, ANSWER, READING, CLAIM, LEAD, CALL, SETTLED, LINK_NEWS = range(50, 61)
+
+Tags: TypeAlias = Annotated[tuple[Count, ...], Meta(max_length=MAX_PEERS)]
+Kbps: TypeAlias = Count | Annotated[float, Meta(ge=0, le=1e18)]
+Share: TypeAlias = Annotated[float, Meta(ge=0, le=1e18)]
+Seniority: TypeAlias = tuple[Count, Count, Count]
+"""A steward's radios, links and tag."""
+
+
+# Between neighbours
+
+
+class Role(IntEnum):
+    OUTSIDER = 0
+    MEMBER = 1
+    ANCHOR = 2  # an end of a link that the zone owns, and that has carried streams. All who hear it must be members
+
+
+class Announcement(Value, frozen=True, omit_defaults=True, tag=ANNOUNCEMENT):
+    """A route to a steward, as in a path-vector protocol."""
+
+    slot: Count
+    zone: Count  # a random number, which is new for each term of a steward
+    channel: int
+    steward: Name
+    seniority: Seniority
+    path: Annotated[tuple[Count, ...], Meta(max_length=MAX_MAIL_HOPS)]  # addresses, from the steward to the sender
+    cost: Annotated[int, Meta(ge=0, lt=2**16)] = 0
+    delay_ms: Milliseconds = 0
+    role: Role = Role.OUTSIDER  # the sender's
+    sought: Tags = ()  # these relays and their partners must be members too
+    search_hops: Annotated[int, Meta(ge=0, le=SEARCH_HOPS)] = 0  # how much further they are sought, on any channel
+
+    @property
+    def key(self) -> Key:
+        return ANNOUNCEMENT, 0, self.slot
+
+
+class Memory(IntEnum):
+    """What a relay knows of the seats on its links."""
+
+    NONE = 0  # it has just started, with an empty disk
+    SAVED = 1  # it has just started, and has a bound on them
+    WHOLE = 2
+
+
+class Hello(Value, frozen=True, omit_defaults=True, tag=HELLO):
+    """What a relay tells all who hear it on one channel."""
+
+    slot: Count
+    channel: int
+    partners: Count  # the exclusive or of the tags at the other ends of its links
+    memory: Memory
+    unreadable: Annotated[tuple[Count, ...], Meta(max_length=16)] = ()  # the wire formats that it hears and cannot read
+
+    @property
+    def key(self) -> Key:
+        return HELLO, 0, self.slot
+
+
+# From a member to a steward
+
+
+class Absence(Value, frozen=True):
+    """What a member knows of a neighbour that the steward seeks."""
+
+    relay: Count
+    partners: Count | None  # from its last `Hello`
+    is_partner: bool
+    silent_s: Count  # how long it had been silent when the member first said this
+    is_beaconing: bool
+
+
+class Card(Value, frozen=True, omit_defaults=True, tag=CARD):
+    name: Name
+    hears: Tags
+    delay_ms: Milliseconds  # of its mail
+    is_detoured: bool = False  # its mail crosses another channel
+    absences: Annotated[tuple[Absence, ...], Meta(max_length=MAX_PEERS)] = ()
+
+    @property
+    def key(self) -> Key:
+        return CARD, 0, 0
+
+
+class Answer(Value, frozen=True, tag=ANSWER):
+    """Answers a `Call`. A relay that is no member only reports a link whose other end is one."""
+
+    call: Count
+    is_member: bool
+
+    @property
+    def key(self) -> Key:
+        return ANSWER, 0, 0
+
+
+class Reading(Value, frozen=True, omit_defaults=True, tag=READING):
+    """The capacity of the link from a member to one of its neighbours."""
+
+    slot: Count
+    to: Name
+    kbps: Kbps  # the last above zero
+    question: Count = 0  # rises with each fall that the guard wants to have `Settled`
+    is_up: bool = True
+    stands_in: bool = False  # the neighbour cannot report, so this must do for the other direction too
+    was_kbps: Kbps = 0  # while it does: the reading from when the neighbour was last heard
+    is_seniors: bool = False  # a senior steward owns the link
+    guess_kbps: Kbps | None = None
+    brake_kbps: Kbps | None = None
+    ceiling_kbps: Kbps | None = None
+    saved_price: Share = 0.0  # until this steward has given one
+    owed_kbps: tuple[Kbps, Kbps] | None = None  # the seats from before the member's restart, outward and inward
+
+    @property
+    def key(self) -> Key:
+        return READING, 0, self.slot
+
+
+class Claim(Value, frozen=True, tag=CLAIM):
+    """A flow that crosses a member on the zone's channel."""
+
+    slot: Count
+    stamp: Count
+    era: Count  # the member's, when it made the stamp
+    terms: Terms
+    hop: Annotated[int, Meta(ge=0, le=MAX_HOPS + 1)]  # the member's distance from the home
+    before: Name | None  # the relays on either side, if their links are on the zone's channel
+    after: Name | None
+    is_owned: bool  # whether the zone owns the link to `after`
+    standing: Standing
+    promise: Layers  # when the stamp was made. The sender can exceed this only by a permit for this stamp
+    layers: Layers  # what it was sending then
+
+    @property
+    def key(self) -> Key:
+        return CLAIM, 0, self.slot
+
+
+class Lead(Value, frozen=True, tag=LEAD):
+    """Asks for a `Permit`. The flow's contact sends it, in the slot of its own claim."""
+
+    slot: Count
+    tenure: Count
+    stamps: Stamps
+    version: Count  # of the last permit that it has seen in this tenure
+    promise: Layers
+    standing: Standing
+    layers: Layers
+    want: Layers
+    allowed: Layers  # these three are of the rest of the path
+    rent: LogScaled
+    obstacle: Obstacle
+    delay_ms: Milliseconds  # from the contact to the home
+    explain: bool
+
+    @property
+    def key(self) -> Key:
+        return LEAD, 0, self.slot
+
+
+# From a steward to a member. `Permit` is one of these too.
+
+
+class Call(Value, frozen=True, tag=CALL):
+    number: Count
+
+    @property
+    def key(self) -> Key:
+        return CALL, 0, 0
+
+
+class Settled(Value, frozen=True, tag=SETTLED):
+    """The steward has made all the cuts that a reading needs."""
+
+    slot: Count
+    question: Count
+
+    @property
+    def key(self) -> Key:
+        return SETTLED, 0, self.slot
+
+
+class LinkNews(Value, frozen=True, tag=LINK_NEWS):
+    """The load and the price of a link's groups, for its guard."""
+
+    slot: Count
+    to: Name
+    groups: tuple[GroupStatus, ...]
+    base_load: Share
+    applying_load: Share
+    price: Share
+
+    @property
+    def load(self) -> float:
+        return max((group.load for group in self.groups), default=0)
+
+    @property
+    def key(self) -> Key:
+        return LINK_NEWS, 0, self.slot
+
+
+MailEntry: TypeAlias = Card | Answer | Reading | Claim | Lead | Call | Permit | Settled | LinkNews
+
+
+class Remark(IntEnum):
+    NONE = 0
+    SEND_A_RECEIPT = 1
+    SEND_AGAIN = 2  # everything after `have`
+    UNKNOWN_SESSION = 3  # so the member must begin another
+
+
+class Letter(Value, frozen=True, tag=LETTER):
+    """Changes to the table that a member keeps at a steward, or the reverse. Relays pass it on from hop to hop."""
+
+    slot: Count
+    zone: Count  # 0 on the way from a steward to a member
+    session: Count  # a random number, which is new each time that a relay joins a zone
+    hops_left: Annotated[int, Meta(ge=0, le=MAX_MAIL_HOPS)]
+    urgency: Urgency
+    remark: Remark
+    have: Serial  # the sender's position in the other table
+    low: Serial  # these are as in the transport's `Delta`
+    length: Serial
+    further: Serial
+    entries: tuple[MailEntry | Gone, ...]
+
+    @property
+    def key(self) -> Key:
+        return LETTER, 0, self.slot
+
+
+ZoneEntry: TypeAlias = Announcement | Hello | Letter

@@ -1,0 +1,94 @@
+"""Whom a relay hears on one channel, and what it can tell a steward about those who fall silent."""
+
+import math
+from collections.abc import Callable, Iterable
+from functools import reduce
+from operator import xor
+
+from airfare.protocol.clock import Alarm
+from airfare.protocol.transport.feed import Urgency
+from airfare.protocol.transport.message import Topic
+from airfare.protocol.transport.peer import Peer
+from airfare.protocol.transport.peers import Peers
+from airfare.protocol.zones.constants import DEPARTURE_S
+from airfare.protocol.zones.messages import Absence, Hello, Memory
+from airfare.protocol.zones.partners import PartnerDigests
+
+
+class Neighbourhood:
+    def __init__(
+        self, peers: Peers, channel: int, slot: int, digests: PartnerDigests, on_change: Callable[[], None]
+    ) -> None:
+        self.heard: dict[Peer, None] = {}
+        self.partners: dict[Peer, None] = {}  # the other ends of our links, whether those are up or down
+        self.memory = Memory.NONE
+        self.beaconing: frozenset[str] = frozenset()
+        self._peers, self._channel, self._slot, self._on_change = peers, channel, slot, on_change
+        self._digests = digests
+        self._unreadable_at: dict[Peer, tuple[int, ...]] = {}
+        self._unreadable: tuple[int, ...] = ()
+        self._departing: dict[Peer, float] = {}  # until when each counts as heard
+        self._alarm = Alarm(peers.clock, self._depart)
+
+    @property
+    def tags(self) -> tuple[int, ...]:
+        """The relays with which our links conflict. Those that we cannot read have their own share of the air."""
+        return tuple(sorted(peer.tag for peer in (*self.heard, *self._departing) if peer.formats.unreadable is None))
+
+    def update(self, heard: Iterable[Peer], partners: Iterable[Peer]) -> None:
+        was_heard, self.heard, self.partners = self.heard, dict.fromkeys(heard), dict.fromkeys(partners)
+        until = self._peers.clock.now + DEPARTURE_S
+        departing = self._departing | dict.fromkeys(was_heard, until)
+        self._departing = {peer: until for peer, until in departing.items() if peer not in self.heard}
+        self._alarm.by(min(self._departing.values(), default=math.inf))
+        self.greet()
+
+    def greet(self) -> None:
+        formats = {peer.formats.unreadable for peer in self.heard}
+        self._unreadable = tuple(sorted(each for each in formats if each is not None))
+        partners = reduce(xor, (peer.tag for peer in self.partners), 0)
+        hello = Hello(self._slot, self._channel, partners, self.memory, self._unreadable)
+        for peer in self.heard:
+            peer.lane(Topic.ZONES).feed.put(hello, Urgency.PROMPT)
+        self._on_change()
+
+    def on_hello(self, peer: Peer, hello: Hello) -> None:
+        self._digests.set(self._channel, peer.tag, hello.partners)
+        if hello.unreadable != self._unreadable_at.get(peer, ()):
+            self._unreadable_at[peer] = hello.unreadable
+            self._on_change()
+
+    def share_of_link_to(self, peer: Peer) -> float:
+        """Returns our share of a link's capacity, which is split equally between incompatible wire formats.
+
+        Relays that cannot decode each other cannot see each other's streams. Two links conflict only if an end of one
+        hears an end of the other. So in a group with links of several formats, every link has an end that hears each of
+        the other formats, and the shares add up to the whole.
+        """
+        return 1 / (1 + len({*self._unreadable, *self._unreadable_at.get(peer, ())}))
+
+    def hears_any(self, tags: Iterable[int]) -> bool:
+        return any(self._peers.by_tag.get(tag) in self.heard for tag in tags)
+
+    def is_partner_of_any(self, tags: Iterable[int]) -> bool:
+        return any(self._peers.by_tag.get(tag) in self.partners for tag in tags)
+
+    def absences(self, sought: Iterable[int], before: Iterable[Absence]) -> tuple[Absence, ...]:
+        """Describes the neighbours that a steward seeks. A silence is dated once, so that a card does not change."""
+        dated = {each.relay: each.silent_s for each in before}
+        found = []
+        for tag in sought:
+            peer = self._peers.by_tag.get(tag)
+            if peer and (peer in self.heard or peer in self.partners):
+                if tag not in dated:
+                    peer.check_if_quiet()
+                    dated[tag] = 0 if peer.alive else int(max(self._peers.clock.now - peer.liveness.due_at, 0))
+                digest, is_beaconing = self._digests.of(self._channel, tag), peer.name in self.beaconing
+                found.append(Absence(tag, digest, peer in self.partners, dated[tag], is_beaconing))
+        return tuple(found)
+
+    def _depart(self) -> None:
+        now = self._peers.clock.now
+        self._departing = {peer: until for peer, until in self._departing.items() if until > now}
+        self._alarm.by(min(self._departing.values(), default=math.inf))
+        self._on_change()

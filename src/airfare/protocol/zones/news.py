@@ -1,0 +1,83 @@
+"""What a steward tells guards: that it has settled their falls of capacity, and the loads and prices of their links."""
+
+import math
+from typing import NamedTuple
+
+from airfare.protocol.allocation.allocator import Allocator
+from airfare.protocol.clock import Alarm, Clock
+from airfare.protocol.transport.feed import Urgency
+from airfare.protocol.zones import constants as c
+from airfare.protocol.zones.links import BusyLink, Links
+from airfare.protocol.zones.messages import LinkNews, Settled
+from airfare.protocol.zones.roll import Member
+
+
+class _Told(NamedTuple):
+    guard: Member
+    news: LinkNews
+    at: float
+
+
+class News:
+    def __init__(self, clock: Clock, links: Links, allocator: Allocator) -> None:
+        self._clock, self._links, self._allocator = clock, links, allocator
+        self._questions: dict[BusyLink, None] = {}
+        self._told: dict[BusyLink, _Told] = {}
+        self.read_at = -math.inf  # when any capacity last changed
+        self._reviewed_at = -math.inf
+        self._alarm = Alarm(clock, self._review)
+
+    def on_question(self, link: BusyLink) -> None:
+        self._questions[link] = None
+        self._answer()
+
+    def on_withdrawn(self, guard: Member, slot: int) -> None:
+        """Takes in that a guard has forgotten what it was told of a link."""
+        self._told = {link: told for link, told in self._told.items() if (told.guard, told.news.slot) != (guard, slot)}
+
+    def on_planned(self) -> None:
+        if self._questions:
+            self._answer()
+        self._alarm.by(max(self._clock.now, self._reviewed_at + c.NEWS_GAP_S))
+
+    def close(self) -> None:
+        self._alarm.cancel()
+
+    def _answer(self) -> None:
+        for link in [each for each in self._questions if not each.uses or self._allocator.is_settled(each.facts)]:
+            del self._questions[link]
+            if asker := self._links.reading_of(link):
+                guard, reading = asker
+                guard.mailbox.put(Settled(reading.slot, reading.question), Urgency.PROMPT)
+
+    def _review(self) -> None:
+        now = self._reviewed_at = self._clock.now
+        was_told, self._told = self._told, {}
+        for link in self._links:
+            if (reporter := self._links.reading_of(link)) is None:
+                continue
+            (guard, reading), load, told = reporter, self._allocator.load_of(link.facts), was_told.get(link)
+            groups = load.groups[: c.MAX_NEWS_GROUPS] if guard.delay_s else load.groups
+            news = LinkNews(reading.slot, reading.to, groups, load.base_load, load.applying_load, load.price)
+            if not told or told.guard is not guard or _differs_much(told.news, news):
+                told = self._tell(guard, news)
+            elif news != told.news:
+                due = min(told.at + c.NEWS_REFRESH_S, max(told.at, self.read_at) + c.NEWS_QUIET_S)
+                if now >= due or not guard.delay_s:
+                    told = self._tell(guard, news)
+                else:
+                    self._alarm.by(due)
+            self._told[link] = told
+
+    def _tell(self, guard: Member, news: LinkNews) -> _Told:
+        guard.mailbox.put(news, Urgency.SOON)
+        return _Told(guard, news, self._clock.now)
+
+
+def _differs_much(old: LinkNews, new: LinkNews) -> bool:
+    if old.slot != new.slot or bool(old.groups) != bool(new.groups) or abs(old.load - new.load) >= c.LOAD_STEP:
+        return True
+    base_changes = abs(old.base_load - new.base_load), abs(old.applying_load - new.applying_load)
+    return max(base_changes) >= c.BASE_LOAD_STEP or max(old.price, new.price) > c.PRICE_RATIO * min(
+        old.price, new.price
+    )

@@ -1,0 +1,256 @@
+"""A steward's roll of members, and the calls by which it makes sure that it knows every rival of its own links.
+
+A relay may leave a zone without the steward's knowing. But it then begins a new *era*, and its own links get no more
+airtime until their steward has called the roll again. So of two rivals that have each left the other's zone, the later
+to leave finds that the other is missing. This is Dekker's rule for mutual exclusion: write, and only then read.
+"""
+
+import math
+from collections.abc import Callable, Iterable
+from functools import reduce
+from operator import xor
+
+from airfare.protocol.allocation.facts import Clearance
+from airfare.protocol.clock import Alarm
+from airfare.protocol.transport.feed import Urgency
+from airfare.protocol.transport.peers import Peers
+from airfare.protocol.zones import constants as c
+from airfare.protocol.zones.mail import Mailbox, RemoteMailbox
+from airfare.protocol.zones.messages import Absence, Answer, Call, Card
+
+
+class Member:
+    """One session of one relay with the steward."""
+
+    def __init__(self, session: int, mailbox: Mailbox, now: float) -> None:
+        self.session, self.mailbox = session, mailbox
+        self.card = Card("?", (), 0)
+        self.tag = 0  # until its first card has come
+        self.answer = Answer(0, is_member=False)
+        self.heard_at = now
+        self.era, self.era_known_at = 0, now
+        self.call, self.called_at = 0, -math.inf  # the latest
+        self.owes_an_answer = False
+        self.vouched_at = -math.inf  # when the latest call was sent that it has answered as a member
+        self.silent_since = math.inf
+        self.has_ended = False
+
+    @property
+    def is_present(self) -> bool:
+        return self.silent_since == math.inf
+
+    @property
+    def delay_s(self) -> float:
+        return self.card.delay_ms / 1000
+
+
+class Roll:
+    def __init__(self, peers: Peers, on_change: Callable[[], None], on_silence: Callable[[Member], None]) -> None:
+        """`on_change` is called when a clearance may have risen, and `on_silence` when `is_present` has changed."""
+        self.members: dict[int, Member] = {}  # by tag
+        self.sought: dict[int, float] = {}  # the relays that are missing, and since when
+        self.on_search: Callable[[], None] = lambda: None  # is called when `sought` has changed
+        self._peers, self._clock, self._on_change, self._on_silence = peers, peers.clock, on_change, on_silence
+        self._absences: dict[int, dict[Member, Absence]] = {}  # what members say of each relay that is sought
+        self._expected: dict[int, float] = {}  # the rivals that have yet to join, and since when they are needed
+        self._oldest_vouch: dict[int, float] = {}  # of each relay and all that it hears. This is a cache
+        self._longest_trip_s = 0.0
+        self._is_awaited = False  # whether some clearance has fallen short
+        self._called_all_at = -math.inf
+        self._alarm = Alarm(self._clock, self._review)
+
+    def close(self) -> None:
+        self._alarm.cancel()
+
+    def add(self, member: Member) -> None:
+        self.members[member.tag] = member
+        self._expected.pop(member.tag, None)
+
+    def remove(self, member: Member) -> None:
+        self.on_card(member, Card(member.card.name, member.card.hears, member.card.delay_ms))
+        del self.members[member.tag]
+
+    def on_card(self, member: Member, card: Card) -> None:
+        for absence in member.card.absences:
+            reports = self._absences.get(absence.relay, {})
+            reports.pop(member, None)
+            if not reports:
+                self._absences.pop(absence.relay, None)
+        for absence in card.absences:
+            self._absences.setdefault(absence.relay, {})[member] = absence
+        member.card = card
+        if isinstance(member.mailbox, RemoteMailbox):
+            member.mailbox.round_trip_s = 2 * member.delay_s
+        self._longest_trip_s = max(self._longest_trip_s, 2 * member.delay_s)
+        self._changed()
+
+    def on_era(self, member: Member, era: int) -> None:
+        if era > member.era:
+            member.era, member.era_known_at = era, self._clock.now
+
+    def on_letter(self, member: Member) -> None:
+        """An answer counts only once all the mail before it has come, which has the claims of a new member."""
+        member.heard_at = self._clock.now
+        if member.owes_an_answer and member.answer.call == member.call and member.mailbox.is_complete:
+            member.owes_an_answer = False
+            if member.answer.is_member:
+                member.vouched_at = member.called_at
+            if not member.is_present:
+                member.silent_since = math.inf
+                self._on_silence(member)
+            self._changed()
+        if member.answer.is_member and member.vouched_at == -math.inf:
+            self.call(member)
+
+    def call(self, member: Member) -> None:
+        if not member.owes_an_answer:
+            member.call, member.called_at, member.owes_an_answer = member.call + 1, self._clock.now, True
+            member.mailbox.put(Call(member.call), Urgency.PROMPT)
+            self._alarm.by(self._overdue_at(member))
+
+    def expect_start(self, ends: Iterable[int]) -> None:
+        """Calls the roll while a start is still on its way. On slow hops, that cannot wait until its path is known."""
+        now = self._clock.now
+        if self._longest_trip_s < c.QUICK_TRIP_S:
+            tags: Iterable[int] = self.rivals_of(ends)
+        elif now >= self._called_all_at + c.CALL_AGAIN_S:
+            tags, self._called_all_at = self.members, now
+        else:
+            return
+        for tag in tags:
+            if (member := self.members.get(tag)) and now >= member.called_at + c.CALL_AGAIN_S:
+                self.call(member)
+
+    def clearance(self, ends: tuple[int, int], wanted: Clearance) -> Clearance:
+        """Returns what may be reserved on a link of our own, and calls or seeks whoever keeps that below `wanted`."""
+        guard, receiver = self.members.get(ends[0]), self.members.get(ends[1])
+        if not (guard and receiver):
+            return Clearance.NOTHING
+        since = max(guard.era_known_at, receiver.era_known_at)
+        if min(self._oldest_vouch_around(guard), self._oldest_vouch_around(receiver)) >= self._needed(since, wanted):
+            return wanted
+        clearance = min(self._clearance_by(tag, since, wanted) for tag in self.rivals_of(ends))
+        self._is_awaited |= clearance < wanted
+        return clearance
+
+    def rivals_of(self, ends: Iterable[int]) -> list[int]:
+        """Returns these relays, and all that they hear."""
+        members = [self.members[end] for end in ends if end in self.members]
+        return list({tag: None for member in members for tag in (member.tag, *member.card.hears)})
+
+    def is_beaconing(self, tag: int) -> bool:
+        return any(absence.is_beaconing for absence in self._absences.get(tag, {}).values())
+
+    def seek(self, tag: int, since: float) -> None:
+        if tag not in self.sought:
+            self.sought[tag] = since
+            self.on_search()
+
+    def end_needless_searches(self, needed: Iterable[int]) -> None:
+        """A search stays for as long as its relay is a rival, and is missing or depends on the route that it laid."""
+        members = self.members
+        kept = {tag for tag in needed if tag not in members or members[tag].card.is_detoured}
+        kept |= {tag for tag in self.sought if tag in members and not members[tag].is_present}
+        if not kept.issuperset(self.sought):
+            self.sought = {tag: since for tag, since in self.sought.items() if tag in kept}
+            self.on_search()
+        self._longest_trip_s = max((2 * member.delay_s for member in members.values()), default=0)
+
+    def _needed(self, since: float, wanted: Clearance) -> float:
+        """Returns how recent a call must be for its answer to give this clearance."""
+        if wanted is Clearance.STARTS:
+            return max(since, self._clock.now - c.FRESH_S - self._longest_trip_s - self._excuse_s)
+        return since
+
+    def _oldest_vouch_around(self, member: Member) -> float:
+        if member.tag not in self._oldest_vouch:
+            around = [self.members.get(tag) for tag in (member.tag, *member.card.hears)]
+            vouches = (each.vouched_at if each and each.is_present else -math.inf for each in around)
+            self._oldest_vouch[member.tag] = min(vouches)
+        return self._oldest_vouch[member.tag]
+
+    def _clearance_by(self, tag: int, since: float, wanted: Clearance) -> Clearance:
+        """Returns the clearance that one rival allows."""
+        member = self.members.get(tag)
+        if member and member.is_present and member.answer.is_member:
+            return self._clearance_by_answer(member, since, wanted)
+        if tag not in self.sought:
+            if member and not member.is_present:
+                self.seek(tag, member.silent_since)
+            else:
+                self._alarm.by(self._expected.setdefault(tag, self._clock.now) + self._joining_s)
+                return Clearance.NOTHING
+        partners = self._covering(tag)
+        by_partners = min(
+            (self._clearance_by_answer(each, since, wanted) for each in partners), default=Clearance.NOTHING
+        )
+        return by_partners if by_partners == wanted else max(by_partners, min(self._clearance_in_the_dark(tag), wanted))
+
+    def _clearance_by_answer(self, member: Member, since: float, wanted: Clearance) -> Clearance:
+        if member.vouched_at >= self._needed(since, wanted):
+            return wanted
+        self.call(member)
+        return Clearance.LAYERS if member.vouched_at >= since else Clearance.NOTHING
+
+    def _covering(self, tag: int) -> list[Member]:
+        """Returns all the partners of a missing relay, if they are all present. Between them they claim its flows."""
+        reports = {member: absence for member, absence in self._absences.get(tag, {}).items() if member.is_present}
+        partners = [member for member, absence in reports.items() if absence.is_partner and member.answer.is_member]
+        digests = {absence.partners for absence in reports.values()} - {None}
+        if digests == {0}:  # It has no link on this channel, on the word of those who hear it.
+            return [member for member in reports if member.answer.is_member]
+        return partners if digests == {reduce(xor, (member.tag for member in partners), 0)} else []
+
+    def _clearance_in_the_dark(self, tag: int) -> Clearance:
+        """A dead relay and an unheard one look the same, so only time decides."""
+        if self.is_beaconing(tag):
+            return Clearance.BASES if tag in self.members else Clearance.NOTHING
+        earlier_s = min((absence.silent_s for absence in self._absences.get(tag, {}).values()), default=0)
+        since = self.members[tag].silent_since if tag in self.members else math.inf
+        since = self.sought[tag] - earlier_s if since == math.inf else since
+        clearance = Clearance.NOTHING
+        for wait_s in c.DARK_BASES_S, c.DARK_LAYERS_S, c.DARK_STARTS_S:
+            if self._clock.now < since + wait_s:
+                self._alarm.by(since + wait_s)
+                break
+            clearance = Clearance(clearance + 1)
+        return clearance
+
+    @property
+    def _excuse_s(self) -> float:
+        return c.STARVED_PATIENCE_S if self._peers.pace.gap_s else 0
+
+    @property
+    def _joining_s(self) -> float:
+        return self._longest_trip_s / 2 + c.CALL_PATIENCE_S + self._excuse_s
+
+    def _overdue_at(self, member: Member) -> float:
+        """A member whose mail keeps coming is alive, although its answer may be behind a gap."""
+        return max(member.called_at + 2 * member.delay_s, member.heard_at) + c.CALL_PATIENCE_S + self._excuse_s
+
+    def _changed(self) -> None:
+        self._oldest_vouch.clear()
+        if self._is_awaited:
+            self._is_awaited = False
+            self._on_change()
+
+    def _review(self) -> None:
+        now = self._clock.now
+        for member in [each for each in self.members.values() if each.owes_an_answer and each.is_present]:
+            if now >= member.called_at + 2 * member.delay_s + c.CALL_PATIENCE_S:
+                member.mailbox.send_again()
+            if now < self._overdue_at(member):
+                self._alarm.by(self._overdue_at(member))
+                continue
+            member.silent_since = max(member.called_at, member.heard_at)
+            if member.tag in self.sought:
+                self.sought[member.tag] = member.silent_since
+            self._on_silence(member)
+        for tag, since in list(self._expected.items()):
+            if tag in self.members and self.members[tag].answer.is_member:
+                del self._expected[tag]
+            elif now >= since + self._joining_s:
+                self.seek(tag, self._expected.pop(tag))
+            else:
+                self._alarm.by(since + self._joining_s)
+        self._changed()

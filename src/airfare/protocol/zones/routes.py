@@ -1,0 +1,139 @@
+"""Routes to stewards. Neighbours announce them to each other, as in a path-vector protocol with a short range."""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterable
+
+from msgspec.structs import replace
+
+from airfare.protocol.flows.messages import milliseconds
+from airfare.protocol.transport.feed import Urgency
+from airfare.protocol.transport.message import Topic, address_of
+from airfare.protocol.transport.peer import Peer
+from airfare.protocol.transport.peers import Peers
+from airfare.protocol.transport.slots import Slots
+from airfare.protocol.zones import constants as c
+from airfare.protocol.zones.messages import ANNOUNCEMENT, Announcement, Role, Seniority
+
+
+def reach_of(seniority: Seniority) -> int:
+    radios = seniority[0]
+    return c.HUB_REACH if radios > 1 else c.REACH
+
+
+class Zone:
+    """A zone that a relay knows of, and the relay's route to its steward."""
+
+    def __init__(self, first: Announcement, slot: int) -> None:
+        self.id, self.channel, self.steward, self.seniority = first.zone, first.channel, first.steward, first.seniority
+        self.is_ours = not first.path  # whether this relay is its steward
+        self.heard: dict[Peer, Announcement] = {}
+        self.parent: Peer | None = None  # the next hop toward the steward
+        self.route: Announcement | None = first if self.is_ours else None  # the parent's, with the last hop added
+        self._slot = slot
+        self._told: dict[Peer, None] = {}
+        self._announced: Announcement | None = None
+
+    @property
+    def is_in_reach(self) -> bool:
+        """Whether its steward may own this relay's links."""
+        return self.route is not None and self.route.cost <= reach_of(self.seniority)
+
+    @property
+    def delay_s(self) -> float:
+        return self.route.delay_ms / 1000 if self.route else 0
+
+    @property
+    def sought(self) -> tuple[int, ...]:
+        return self.route.sought if self.route else ()
+
+    def role_of(self, peer: Peer) -> Role:
+        return self.heard[peer].role if peer in self.heard else Role.OUTSIDER
+
+    def choose_route(self, address: int) -> None:
+        """Takes the cheapest route that does not lead through us. On a tie, the parent stays."""
+        if self.is_ours:
+            return
+        usable = [
+            (heard.cost + self._hop_cost(peer), peer is not self.parent, peer.tag, peer)
+            for peer, heard in self.heard.items()
+            if peer.alive and not peer.forgotten and address not in heard.path and len(heard.path) < c.MAX_MAIL_HOPS
+        ]
+        if not usable:
+            self.parent = self.route = None
+            return
+        cost, _, _, parent = min(usable)
+        heard, old = self.heard[parent], self.route
+        delay_ms = milliseconds(heard.delay_ms / 1000 + parent.trips.delay_s)
+        if old and old.path == heard.path and 0.8 * old.delay_ms <= delay_ms <= 1.2 * old.delay_ms:
+            delay_ms = old.delay_ms
+        self.parent, self.route = parent, replace(heard, cost=min(cost, 2**16 - 1), delay_ms=delay_ms)
+
+    def search_hops(self) -> int:
+        """Returns how much further a search goes that has come from our neighbours."""
+        return (
+            max([each.search_hops - 1 for peer, each in self.heard.items() if peer.alive] + [0]) if self.sought else 0
+        )
+
+    def announce(self, audience: Iterable[Peer], address: int, role: Role, search_hops: int) -> None:
+        """Tells these neighbours our route, and withdraws it from any others."""
+        told = dict.fromkeys(audience if self.route else ())
+        for peer in self._told:
+            if peer not in told:
+                peer.lane(Topic.ZONES).feed.drop((ANNOUNCEMENT, 0, self._slot), Urgency.PROMPT)
+        old, was_told, self._told, self._announced = self._announced, self._told, told, None
+        if not self.route:
+            return
+        path = (*self.route.path, address)
+        new = self._announced = replace(self.route, slot=self._slot, path=path, role=role, search_hops=search_hops)
+        is_only_our_role = old is not None and replace(old, role=role) == new
+        for peer in told:
+            if new != old or peer not in was_told:
+                can_wait = is_only_our_role and peer in was_told and self.role_of(peer)
+                peer.lane(Topic.ZONES).feed.put(new, Urgency.LAZY if can_wait else Urgency.PROMPT)
+
+    def _hop_cost(self, peer: Peer) -> int:
+        if self.channel not in peer.channels:
+            return c.OTHER_CHANNEL_COST
+        return c.LINK_COST if peer.link and peer.link.channel == self.channel else c.EARSHOT_COST
+
+
+class Routes:
+    """All the zones that a relay knows of, on any channel."""
+
+    def __init__(self, peers: Peers, on_change: Callable[[Zone], None]) -> None:
+        self.address = address_of(peers.epoch)
+        self.by_id: dict[int, Zone] = {}
+        self.by_channel: defaultdict[int, dict[int, Zone]] = defaultdict(dict)
+        self._on_change = on_change
+        self._slots, self._slot_of = Slots(), dict[Zone, int]()
+        self._from: defaultdict[Peer, dict[int, Zone]] = defaultdict(dict)  # by the neighbour's slot
+
+    def add(self, first: Announcement) -> Zone:
+        slot = self._slots.take()
+        zone = self.by_id[first.zone] = self.by_channel[first.channel][first.zone] = Zone(first, slot)
+        self._slot_of[zone] = slot
+        return zone
+
+    def remove(self, zone: Zone) -> None:
+        zone.route = None
+        zone.announce((), self.address, Role.OUTSIDER, 0)
+        del self.by_id[zone.id], self.by_channel[zone.channel][zone.id]
+        self._slots.give_back(self._slot_of.pop(zone))
+
+    def on_announcement(self, peer: Peer, slot: int, heard: Announcement | None) -> None:
+        """A neighbour that has lost its route may have seen the steward die, so we then make sure of our own."""
+        zone = self._from[peer].pop(slot, None)
+        if zone and peer in zone.heard and zone.heard[peer].slot == slot:
+            old = zone.heard.pop(peer)
+            is_worse = not (heard and heard.zone == zone.id and heard.cost <= old.cost)
+            if is_worse and zone.parent:
+                zone.parent.check_if_quiet()
+            self._on_change(zone)
+        if heard and heard.path and (heard.zone in self.by_id or len(self.by_id) < c.MAX_ZONES):
+            zone = self._from[peer][slot] = self.by_id.get(heard.zone) or self.add(heard)
+            zone.heard[peer] = heard
+            self._on_change(zone)
+
+    def on_peer_changed(self, peer: Peer) -> None:
+        for zone in self._from.get(peer, {}).values():
+            self._on_change(zone)

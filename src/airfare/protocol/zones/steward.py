@@ -1,0 +1,201 @@
+"""One term of a steward. It reads its members' mail into the roll and the books, and mails its rulings."""
+
+import math
+from collections.abc import Callable
+from functools import partial
+
+from msgspec.structs import replace
+
+from airfare.protocol.allocation.allocator import Allocator
+from airfare.protocol.allocation.facts import Clearance, LinkFacts, PathFacts, Ruling
+from airfare.protocol.allocation.policy import Policy
+from airfare.protocol.clock import Alarm
+from airfare.protocol.constants import MAX_PEERS, SURVEY_S
+from airfare.protocol.encoding import ends_of
+from airfare.protocol.transport.feed import Change, Urgency
+from airfare.protocol.transport.peers import Peers
+from airfare.protocol.zones import constants as c
+from airfare.protocol.zones.books import Books
+from airfare.protocol.zones.links import Links, cached_tag
+from airfare.protocol.zones.mail import Mailbox, RemoteMailbox
+from airfare.protocol.zones.messages import ANSWER, CARD, CLAIM, LEAD, READING, Card, Letter, Reading, Remark
+from airfare.protocol.zones.news import News
+from airfare.protocol.zones.roll import Member, Roll
+from airfare.protocol.zones.routes import Zone
+
+
+class Steward:
+    def __init__(
+        self, zone: Zone, peers: Peers, policy: Policy, post: Callable[[Letter], None], on_change: Callable[[], None]
+    ) -> None:
+        """`on_change` is called when it has changed the zone's `route`, which is what it announces."""
+        self._zone, self._peers, self._clock, self._post, self._on_change = zone, peers, peers.clock, post, on_change
+        self._allocator = Allocator(peers.clock, zone.channel, policy, self)
+        self._roll = Roll(peers, self._allocator.wake, self._on_presence)
+        self._roll.on_search = self._announce_search
+        self._links = Links(peers.clock, self._roll, self._allocator)
+        self._books = Books(self._roll, self._links, self._allocator)
+        self._news = News(peers.clock, self._links, self._allocator)
+        self._sessions: dict[int, RemoteMailbox] = {}
+        self._ended: dict[int, None] = {}  # sessions, oldest first
+        self._unread: dict[Member, list[Change]] = {}  # mail that has overtaken its member's first card
+        self._owned_a_link_at = math.inf
+        self._is_closed = False
+        self._check_alarm = Alarm(self._clock, self._check_on_members)
+        self._tidy_alarm = Alarm(self._clock, self._tidy)
+
+    def admit(self, session: int, mailbox: Mailbox) -> None:
+        mailbox.read = partial(self._read, Member(session, mailbox, self._clock.now))
+
+    def on_letter(self, letter: Letter) -> None:
+        mailbox = self._sessions.get(letter.session)
+        if mailbox is None:
+            if letter.have or letter.session in self._ended or len(self._sessions) >= c.MAX_SESSIONS:
+                address = 0, 0, letter.session, c.MAX_MAIL_HOPS
+                self._post(Letter(*address, Urgency.PROMPT, Remark.UNKNOWN_SESSION, 0, 0, 0, 0, ()))
+                return
+            mailbox = RemoteMailbox(self._peers, 0, letter.session, self._post)
+            self._sessions[letter.session] = mailbox
+            self.admit(letter.session, mailbox)
+        mailbox.on_letter(letter)
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._allocator.close()
+        self._roll.close()
+        self._news.close()
+        for mailbox in self._sessions.values():
+            mailbox.close()
+        for member in self._roll.members.values():
+            member.mailbox.close()
+        self._check_alarm.cancel()
+        self._tidy_alarm.cancel()
+
+    # For the allocator
+
+    def clearance(self, link: LinkFacts, wanted: Clearance) -> Clearance:
+        """Another zone's link is its own steward's to clear."""
+        ends = ends_of(link.id)
+        return self._roll.clearance(ends, wanted) if self._links[ends].owners else wanted
+
+    def on_ruling(self, path: PathFacts, ruling: Ruling) -> None:
+        self._books.on_ruling(path, ruling)
+
+    def on_planned(self) -> None:
+        self._news.on_planned()
+        self._check_alarm.within(self._check_s)
+        self._tidy_alarm.within(c.SEARCH_REVIEW_S)
+
+    # Mail
+
+    def _read(self, member: Member, changes: list[Change]) -> None:
+        if self._is_closed:
+            return
+        if not member.tag:
+            changes = self._unread[member] = list(dict([*self._unread.get(member, ()), *changes]).items())
+            if (card := dict(changes).get((CARD, 0, 0))) is None:
+                return
+            del self._unread[member]
+            self._enrol(member, card)
+        for (kind, _, slot), entry in changes:
+            if kind == READING:
+                self._on_reading(member, slot, entry)
+            elif kind == LEAD:
+                self._books.on_lead(member, slot, entry)
+            elif kind == CLAIM:
+                self._books.on_claim(member, slot, entry)
+            elif kind == ANSWER and entry:
+                member.answer = entry
+            elif kind == CARD and entry and entry.name == member.card.name:
+                self._on_card(member, entry)
+        self._roll.on_letter(member)
+
+    def _enrol(self, member: Member, card: Card) -> None:
+        member.tag = cached_tag(card.name)
+        if earlier := self._roll.members.get(member.tag):
+            self._end_session(earlier)
+        self._roll.add(member)
+        self._roll.on_card(member, card)
+        self._links.on_hearing(member, -math.inf)
+        self._links.on_presence(member)
+
+    def _on_card(self, member: Member, card: Card) -> None:
+        heard = member.card.hears
+        self._roll.on_card(member, card)
+        if card.hears != heard:
+            self._links.on_hearing(member, self._clock.now - member.delay_s - SURVEY_S)
+
+    def _on_reading(self, member: Member, slot: int, reading: Reading | None) -> None:
+        link = self._links.on_reading(member, slot, reading)
+        self._news.read_at = self._clock.now
+        if reading is None:
+            self._news.on_withdrawn(member, slot)
+        elif link and reading.question:
+            self._news.on_question(link)
+        if reading and reading.stands_in and (other := self._roll.members.get(cached_tag(reading.to))):
+            self._roll.call(other)
+
+    # Members that fall silent
+
+    @property
+    def _check_s(self) -> float:
+        return c.PRESSED_CHECK_S if self._allocator.is_pressed else c.CHECK_S
+
+    def _check_on_members(self) -> None:
+        """Calls the guards that have sent nothing lately. If a link's receiver fails, its guard says so."""
+        for link in self._links:
+            self._check_alarm.within(self._check_s / 2)
+            present = (member for end in link.ends if (member := self._roll.members.get(end)) and member.is_present)
+            if (member := next(present, None)) and self._clock.now >= member.heard_at + self._check_s / 2:
+                self._roll.call(member)
+
+    def _on_presence(self, member: Member) -> None:
+        self._links.on_presence(member)
+        self._books.on_presence(member)
+        if not member.is_present:
+            self._check_alarm.within(0)
+            if self._books.has_claims_by(member):
+                self._roll.seek(member.tag, member.silent_since)
+            self._at(member.silent_since + c.LAPSE_S, partial(self._give_up, member, member.silent_since))
+
+    def _give_up(self, member: Member, silent_since: float) -> None:
+        """A member whose beacons are heard may still be sending, so its claims stand."""
+        if member.has_ended or member.silent_since != silent_since:
+            return
+        if self._roll.is_beaconing(member.tag):
+            self._at(self._clock.now + c.LAPSE_S, partial(self._give_up, member, silent_since))
+        else:
+            self._end_session(member)
+
+    def _end_session(self, member: Member) -> None:
+        member.has_ended, member.silent_since = True, min(member.silent_since, self._clock.now)
+        member.mailbox.close()
+        self._sessions.pop(member.session, None)
+        self._ended[member.session] = None
+        if len(self._ended) > c.MAX_SESSIONS:
+            del self._ended[next(iter(self._ended))]
+        self._links.forget(member)
+        self._roll.remove(member)
+        self._books.end_tenures(member)
+        self._at(member.silent_since + c.LAPSE_S, partial(self._books.free_airtime, member))
+        self._at(member.silent_since + c.SEATS_LAPSE_S, partial(self._books.forget, member))
+
+    def _at(self, time: float, action: Callable[[], None]) -> None:
+        Alarm(self._clock, lambda: None if self._is_closed else action()).by(time)
+
+    def _announce_search(self) -> None:
+        if self._zone.route:
+            self._zone.route = replace(self._zone.route, sought=tuple(self._roll.sought)[:MAX_PEERS])
+            self._on_change()
+
+    def _tidy(self) -> None:
+        """Ends needless searches. After a long idle time it ends the term, since guests never leave by themselves."""
+        owned = [end for link in self._links if link.facts.is_owned for end in link.ends]
+        self._roll.end_needless_searches(self._roll.rivals_of(owned))
+        if any(link.owners for link in self._links):
+            self._owned_a_link_at = self._clock.now
+        if self._clock.now >= self._owned_a_link_at + c.IDLE_TERM_S:
+            self._zone.route = None
+            self._on_change()
+        elif self._owned_a_link_at < math.inf or self._roll.sought:
+            self._tidy_alarm.within(c.SEARCH_REVIEW_S)

@@ -1,0 +1,204 @@
+"""A relay's part in all its zones. It joins the relay's flows, its radio and its neighbours' mail to its channels."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from random import Random
+
+from airfare.model.status import LinkStatus
+from airfare.protocol.allocation.policy import Policy
+from airfare.protocol.disk import Disk
+from airfare.protocol.flows.flow import Flow
+from airfare.protocol.flows.transit import Transit
+from airfare.protocol.ports import LinkUse, Survey
+from airfare.protocol.transport.feed import Change
+from airfare.protocol.transport.lane import Lane
+from airfare.protocol.transport.peer import Peer
+from airfare.protocol.zones.channel import Channel
+from airfare.protocol.zones.constants import MAX_RETURN_ROUTES
+from airfare.protocol.zones.debts import Debts
+from airfare.protocol.zones.guard import Guard
+from airfare.protocol.zones.mail import Mailbox, RemoteMailbox, hand_over, local_mailboxes
+from airfare.protocol.zones.messages import ANNOUNCEMENT, Announcement, Hello, Letter, Memory, Remark, Seniority
+from airfare.protocol.zones.partners import PartnerDigests
+from airfare.protocol.zones.prices import LinkPrices
+from airfare.protocol.zones.routes import Routes, Zone
+from airfare.protocol.zones.steward import Steward
+
+
+class Zones:
+    def __init__(self, transit: Transit, disk: Disk, policy: Policy, rng: Random, has_lost_its_disk: bool) -> None:
+        self.transit, self.rng, self._policy = transit, rng, policy
+        self._peers = transit.peers
+        self.routes = Routes(self._peers, lambda zone: self._channel(zone.channel).review_soon())
+        self.prices = LinkPrices(self._peers, disk)
+        self._debts = Debts(self._peers.clock, disk, has_lost_its_disk, self._review_debts)
+        self.seniority: Seniority = 0, 0, self._peers.tag
+        self._channels: dict[int, Channel] = {}
+        self._stewards: dict[int, Steward] = {}  # by zone
+        self._sessions: dict[int, tuple[Zone, RemoteMailbox]] = {}  # our own, with other relays' stewards
+        self._return_routes: dict[int, Peer] = {}  # by session, the least recently used first
+        self._partners = PartnerDigests(self._peers.clock, disk)
+        transit.listener = self
+
+    @property
+    def stewards(self) -> dict[int, str]:
+        return {number: channel.own.steward for number, channel in self._channels.items() if channel.own}
+
+    def links(self) -> tuple[LinkStatus, ...]:
+        return tuple(guard.status() for guard in self._guards())
+
+    def uses(self) -> dict[str, LinkUse]:
+        return {guard.peer.name: guard.use() for guard in self._guards() if guard.peer.link_is_up}
+
+    def is_waiting_for(self, peer: Peer) -> bool:
+        channels = [self._channels[number] for number in peer.channels if number in self._channels]
+        is_sought = any(peer.tag in zone.sought for zone in self.routes.by_id.values())
+        return is_sought or any(channel.guards for channel in channels)
+
+    def _guards(self) -> Iterator[Guard]:
+        return (guard for channel in self._channels.values() for guard in channel.guards.values() if guard.outgoing)
+
+    def _channel(self, number: int) -> Channel:
+        if number not in self._channels:
+            self._channels[number] = Channel(self, number, len(self._channels), self._partners)
+        return self._channels[number]
+
+    # From the radio
+
+    def on_neighbours_changed(self, survey: Survey) -> None:
+        """Takes in that the radio hears other relays than before, or has other links."""
+        self._partners.links_never_change = not survey.proves_life
+        heard: defaultdict[int, list[Peer]] = defaultdict(list)
+        partners: defaultdict[int, list[Peer]] = defaultdict(list)
+        for peer in self._peers:
+            for number in sorted(peer.channels):
+                heard[number].append(peer)
+            if peer.link:
+                partners[peer.link.channel].append(peer)
+        self.seniority = len(partners), sum(map(len, partners.values())), self._peers.tag
+        for number in dict.fromkeys([*self._channels, *heard, *partners]):
+            neighbourhood = self._channel(number).neighbourhood
+            neighbourhood.beaconing, neighbourhood.memory = survey.beaconing, self._debts.memory
+            neighbourhood.update(heard[number], partners[number])
+        if self._debts.memory is not Memory.WHOLE:
+            self._review_debts()
+
+    def _review_debts(self) -> None:
+        for channel in self._channels.values():
+            channel.set_debts(self._debts)
+
+    def on_reading(self, peer: Peer) -> None:
+        channel = self._channels.get(peer.link.channel) if peer.link else None
+        if channel and (guard := channel.guards.get(peer)):
+            channel.report(guard)
+
+    # From neighbours
+
+    def on_reachability_changed(self, peer: Peer) -> None:
+        self.routes.on_peer_changed(peer)
+        for channel in self._channels.values():
+            if guard := channel.guards.get(peer):
+                channel.report(guard)
+
+    def on_readability(self, peer: Peer) -> None:
+        for number in peer.channels:
+            self._channel(number).neighbourhood.greet()
+
+    def on_changes(self, peer: Peer, changes: list[Change]) -> None:
+        for (kind, _, slot), entry in changes:
+            if kind == ANNOUNCEMENT:
+                self.routes.on_announcement(peer, slot, entry)
+            elif isinstance(entry, Hello):
+                self._channel(entry.channel).neighbourhood.on_hello(peer, entry)
+                self._debts.on_hello(peer, entry.memory)
+
+    def on_mail(self, peer: Peer, lane: Lane, changes: list[Change]) -> None:
+        lane.mirror.entries.clear()
+        for _, letter in changes:
+            if isinstance(letter, Letter) and letter.zone:
+                self._return_routes.pop(letter.session, None)
+                self._return_routes[letter.session] = peer
+                if len(self._return_routes) > MAX_RETURN_ROUTES:
+                    del self._return_routes[next(iter(self._return_routes))]
+                self._post_to_steward(letter)
+            elif isinstance(letter, Letter):
+                self._post_to_member(letter)
+
+    def _post_to_steward(self, letter: Letter) -> None:
+        if steward := self._stewards.get(letter.zone):
+            steward.on_letter(letter)
+        elif (zone := self.routes.by_id.get(letter.zone)) and zone.parent:
+            hand_over(letter, zone.parent)
+
+    def _post_to_member(self, letter: Letter) -> None:
+        if letter.session in self._sessions:
+            zone, mailbox = self._sessions[letter.session]
+            if letter.remark is Remark.UNKNOWN_SESSION:
+                self._channels[zone.channel].rejoin(zone)
+            else:
+                mailbox.on_letter(letter)
+        elif peer := self._return_routes.get(letter.session):
+            hand_over(letter, peer)
+
+    # From the table of flows
+
+    def on_opened(self, flow: Flow) -> None:
+        self._debts.count(flow, 1)
+        for channel in self._channels_of(flow):
+            channel.add(flow)
+
+    def on_reopened(self, flow: Flow) -> None:
+        self._channel(flow.opened.channel).note_owner(flow.opened.owner)
+
+    def on_orphans(self, peer: Peer) -> None:
+        for channel in self._channels.values():
+            if guard := channel.guards.get(peer):
+                guard.has_orphans = True
+                channel.report(guard)
+
+    def on_stopped(self, flow: Flow) -> None:
+        for channel in self._channels_of(flow):
+            channel.stamp(flow)
+
+    def on_stepped(self, flow: Flow) -> None:
+        for zone in flow.stamps:
+            self._channels[self.routes.by_id[zone].channel].memberships[zone].report(flow)
+
+    def on_closed(self, flow: Flow) -> None:
+        self._debts.count(flow, -1)
+        for channel in self._channels_of(flow):
+            channel.remove(flow)
+
+    def _channels_of(self, flow: Flow) -> list[Channel]:
+        numbers = [flow.opened.channel] if flow.sender else []
+        if flow.target and flow.channel not in numbers:
+            numbers.append(flow.channel)
+        return [self._channel(number) for number in numbers]
+
+    # For the channels
+
+    def take_office(self, channel: int) -> Zone:
+        zone = self.routes.add(Announcement(0, self._new_id(), channel, self._peers.name, self.seniority, ()))
+        on_change = self._channels[channel].review_soon
+        self._stewards[zone.id] = Steward(zone, self._peers, self._policy, self._post_to_member, on_change)
+        return zone
+
+    def leave_office(self, zone: Zone) -> None:
+        self._stewards.pop(zone.id).close()
+        zone.route = None
+
+    def connect(self, zone: Zone) -> Mailbox:
+        session = self._new_id()
+        if zone.is_ours:
+            ours, stewards = local_mailboxes(self._peers.clock)
+            self._stewards[zone.id].admit(session, stewards)
+            return ours
+        mailbox = RemoteMailbox(self._peers, zone.id, session, self._post_to_steward)
+        self._sessions[session] = zone, mailbox
+        return mailbox
+
+    def disconnect(self, zone: Zone) -> None:
+        self._sessions = {session: each for session, each in self._sessions.items() if each[0] is not zone}
+
+    def _new_id(self) -> int:
+        return self.rng.getrandbits(63) | 1
