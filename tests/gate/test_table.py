@@ -10,7 +10,7 @@ from airfare.gate.household import Household
 from airfare.gate.settings import Pool
 from airfare.gate.table import PAGE_MS, Counts, Table
 from airfare.model.marks import VOICE_MARK
-from airfare.radio.linux.shaping.programs import succeeds
+from airfare.radio.linux.datapath.programs import succeeds
 from airfare_lab.harness.namespace import Namespace
 from tests.radio.linux.namespaces import require
 from tests.radio.linux.roofs import wrap

@@ -20,10 +20,10 @@ import pytest
 from airfare.model.marks import DEMOTED_MARKS, MARKS
 from airfare.radio.frames import NETWORK_CONTROL
 from airfare.radio.linux import nl80211
+from airfare.radio.linux.datapath.ruleset import Ruleset
+from airfare.radio.linux.datapath.table import Table
 from airfare.radio.linux.rts import RtsSwitch
 from airfare.radio.linux.shaping.demoter import TABLE, demotion
-from airfare.radio.linux.shaping.ruleset import Ruleset
-from airfare.radio.linux.shaping.table import Table
 from airfare.radio.neighbourhood import RTS_THRESHOLD_BYTES
 from airfare.radio.settings import InterfaceSettings
 from airfare_lab.harness.namespace import Namespace

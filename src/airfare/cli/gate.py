@@ -10,7 +10,7 @@ def gate(config: Annotated[Path, typer.Option(help="The relay's TOML file, which
     """Request bandwidth for households, at the relay where their traffic enters the mesh. SIGTERM stops it."""
     from airfare.daemon.config import ConfigError
     from airfare.daemon.gate import run_gate
-    from airfare.radio.linux.shaping.programs import ProgramError
+    from airfare.radio.linux.datapath.programs import ProgramError
 
     try:
         run_gate(config)

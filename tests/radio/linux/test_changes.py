@@ -6,11 +6,10 @@ from msgspec.structs import replace
 
 from airfare.model.stream import Borrowing, Grant, Match, State, Stream
 from airfare.protocol.ports import GroupCost, PathCosts
-from airfare.radio.linux.shaping.classes import Classes
+from airfare.radio.linux.shaping.classes import POOLS, Classes
 from airfare.radio.linux.shaping.lending import Loans
 from airfare.radio.linux.shaping.limits import Limits
 from airfare.radio.linux.shaping.rules import Classifying
-from airfare.radio.linux.shaping.ruleset import changes
 
 LADDER = ((500, 50.0), (1000, 60.0))
 STREAMS = (
@@ -35,33 +34,29 @@ def without_numbers(plan):
     return {flow: (replace(rule, number=0), plan.shapers[rule.number]) for flow, rule in plan.rules.items()}
 
 
+def follow(plan, classifying, classes):
+    for flow in plan.rules.take_changed():
+        classifying.put(flow, plan.rules.get(flow))
+    classes.change(plan.shapers, plan.shapers.take_changed(), Loans())
+
+
+def elements(classifying):
+    return {name: dict(each.elements) for name, each in classifying.ruleset(["a"]).sets.items() if each.elements}
+
+
 @given(HISTORIES)
 def test_plans_rules_and_classes_after_a_history_are_those_of_its_last_state(history):
-    limits, classifying, classes = Limits(), Classifying(inherits=False), Classes("mesh0")
+    limits, classifying, classes = Limits(), Classifying(inherits=False), Classes()
     for count, event in enumerate(history, 1):
         tell(limits, *event)
-        plan, afresh, new_classes = limits.plan(), Limits(), Classes("mesh0")
+        follow(plan := limits.plan(), classifying, classes)
+        afresh, new_classifying, new_classes = Limits(), Classifying(inherits=False), Classes()
         for each in history[:count]:
             tell(afresh, *each)
         assert without_numbers(plan) == without_numbers(afresh.plan())
-        assert classifying.ruleset(["a"], plan.rules) == Classifying(inherits=False).ruleset(["a"], plan.rules)
-        for each in classes, new_classes:
-            list(each.change(None, plan.shapers, Loans()))
-        assert set(new_classes.asked()) <= set(classes.asked())
-
-
-def test_one_grant_among_a_thousand_changes_one_element_and_one_class():
-    limits, classifying, classes = Limits(), Classifying(inherits=False), Classes("mesh0")
-
-    def written():
-        plan = limits.plan()
-        return classifying.ruleset(["a"], plan.rules), list(classes.change(None, plan.shapers, Loans()))
-
-    streams = [Stream(str(port), "10.0.0.2", LADDER, 0, port=port) for port in range(1, 1001)]
-    for stream in streams:
-        tell(limits, stream, (State.ACTIVE, 500), False)
-    before, _ = written()
-    tell(limits, streams[7], (State.ACTIVE, 1000), False)
-    after, commands = written()
-    assert [line.split()[:2] for line in changes("t", before, after)][1:] == [["delete", "element"], ["add", "element"]]
-    assert len(commands) == 1
+        for each in plan.rules.items():
+            new_classifying.put(*each)
+        assert elements(classifying) == elements(new_classifying)
+        new_classes.change(plan.shapers, plan.shapers, Loans())
+        assert set(new_classes.tree.items()) <= set(classes.tree.items())
+        assert all(number in POOLS for number in classes.tree.keys() - new_classes.tree.keys())

@@ -1,11 +1,10 @@
-"""The commands for `tc`, against a model of one queue."""
-
-import re
+"""The tree of classes, against a model of one queue."""
 
 import pytest
 
 from airfare.model.stream import Borrowing, Packets
 from airfare.protocol.ports import Crossing
+from airfare.radio.linux.datapath.htb import Counts
 from airfare.radio.linux.shaping.classes import (
     CATCH_UP_CHECKS,
     FILMS,
@@ -14,6 +13,7 @@ from airfare.radio.linux.shaping.classes import (
     HOUSEHOLDS,
     LAYERED_QUEUE_BYTES,
     LAYERED_QUEUE_S,
+    POOLS,
     RESOLUTION,
     ROOT,
     SMALL,
@@ -21,7 +21,6 @@ from airfare.radio.linux.shaping.classes import (
     UNGRANTED,
     Classes,
     Shaper,
-    class_id,
 )
 from airfare.radio.linux.shaping.lending import Loans
 from airfare.radio.linux.shaping.limits import Limits
@@ -31,12 +30,11 @@ FRAMING = 1242 / 1200  # of UDP over IPv4
 
 
 def test_an_obedient_senders_queue_is_short_again_half_a_minute_after_a_cut_behind_a_key_frame():
-    classes, number = Classes("mesh0"), STREAMS.start
+    classes, number = Classes(), STREAMS.start
 
     def shape(kbps):
-        list(classes.change(None, {number: Shaper(kbps, layered=True)}, Loans()))
-        commands = "\n".join(each for each in classes.asked() if f"{class_id(number)} " in each)
-        return int(re.search(r"htb rate (\d+)", commands)[1]), int(re.search(r"limit (\d+)", commands)[1])
+        classes.change({number: Shaper(kbps, layered=True)}, [number], Loans())
+        return classes.tree[number].kbps, classes.tree[number].leaf.bytes
 
     shape(4000)
     backlog_bytes = 216_000
@@ -44,17 +42,17 @@ def test_an_obedient_senders_queue_is_short_again_half_a_minute_after_a_cut_behi
         rate_kbps, limit_bytes = shape(500)
         taken_bytes = min(500 * 125 * FRAMING, max(0, limit_bytes + rate_kbps * 125 - backlog_bytes))
         backlog_bytes = max(0, backlog_bytes + taken_bytes - rate_kbps * 125)
-        classes.note_backlogs({class_id(number): backlog_bytes})
+        classes.note_counts({number: Counts(backlog=backlog_bytes)})
     assert backlog_bytes <= LAYERED_QUEUE_BYTES
 
 
 def rates_after_a_cut(overflowing):
     """At each check, for a queue that never drains."""
-    classes, number, rates = Classes("mesh0"), STREAMS.start, []
+    classes, number, rates = Classes(), STREAMS.start, []
     for kbps in 4000, *[500] * 100:
-        list(classes.change(None, {number: Shaper(kbps, layered=True)}, Loans()))
-        rates.append(int(re.search(rf"{class_id(number)} htb rate (\d+)", "\n".join(classes.asked()))[1]))
-        classes.note_backlogs({class_id(number): 200_000}, [class_id(number)] * overflowing)
+        classes.change({number: Shaper(kbps, layered=True)}, [number], Loans())
+        rates.append(classes.tree[number].kbps)
+        classes.note_counts({number: Counts(backlog=200_000, drops=len(rates) * overflowing)})
     return rates[1:]
 
 
@@ -67,16 +65,21 @@ def test_a_sender_that_keeps_its_queue_long_on_purpose_does_not_catch_up_for_eve
     assert max(rates) == 562 and set(rates[CATCH_UP_CHECKS.stop :]) == {530}
 
 
+def tree_of(pace, shapers=None):
+    classes = Classes()
+    classes.pace = pace
+    classes.change(shapers or {}, shapers or (), Loans())
+    return classes.tree
+
+
 def rates_of(pace, shapers=None):
     """What HTB guarantees to each class, in kbps of frames."""
-    commands = "\n".join(Classes("mesh0").change(pace, shapers or {}, Loans()))
-    found = re.findall(r"classid af:(\w+) htb rate ([\d.]+)", commands)
-    return {int(number, 16): float(kbps) for number, kbps in found}
+    return {number: each.kbps for number, each in tree_of(pace, shapers).items()}
 
 
 def sure_of_together(rates):
     """Small packets count against their parent's rate."""
-    streams = (kbps for number, kbps in rates.items() if number >= FILMS.start)
+    streams = (kbps for number, kbps in rates.items() if FILMS.start <= number < POOLS.stop)
     return sum(streams) + max(rates[UNGRANTED], rates[SMALL] + rates[UNGRANTED] * (rates[SMALL] > rates[UNGRANTED]))
 
 
@@ -103,10 +106,7 @@ def test_a_borrower_is_sure_of_its_whole_grant_on_a_full_link(borrows):
 
 @pytest.mark.parametrize("link_kbps", [50_000, 10_000])
 def test_upper_layers_can_wait_no_longer_at_a_later_relay_than_at_their_first(link_kbps):
-    classes = Classes("mesh0")
-    commands = "\n".join([*classes.build(), *classes.change(Pace(link_kbps), {}, Loans())])
-    queue, limit = re.findall(rf"qdisc .* parent {class_id(GRANTED)} (.*)limit (\d+)", commands)[-1]
-    room_bytes = int(limit) * (FRAME_BYTES if "pfifo" in queue else 1)
+    room_bytes = tree_of(Pace(link_kbps))[GRANTED].leaf.bytes
     assert room_bytes / 125 / link_kbps <= LAYERED_QUEUE_S
 
 
@@ -183,13 +183,11 @@ def test_a_film_keeps_its_class_behind_source_nat():
 
 def test_the_queues_of_many_passing_films_hold_half_a_second_of_the_link_together():
     films = [film(str(n), f"10.0.0.{n}", 250, 250) for n in range(16)]
-    commands = "\n".join(Classes("mesh0").change(carrying(6000, films), {}, Loans()))
-    limits = [re.search(rf"parent {class_id(each)} .*limit (\d+)", commands)[1] for each in FILMS[:16]]
-    assert sum(map(int, limits)) / 125 / 6000 <= LAYERED_QUEUE_S
+    tree = tree_of(carrying(6000, films))
+    assert sum(tree[each].leaf.bytes for each in FILMS[:16]) / 125 / 6000 <= LAYERED_QUEUE_S
 
 
 @pytest.mark.parametrize("kbps", [500, 230, 200])
 def test_a_slow_streams_queue_holds_ten_frames(kbps):
     shapers = {STREAMS.start: Shaper(kbps, layered=False)}
-    commands = "\n".join(Classes("mesh0").change(None, shapers, Loans()))
-    assert int(re.search(rf"parent {class_id(STREAMS.start)} .*limit (\d+)", commands)[1]) == 10 * FRAME_BYTES
+    assert tree_of(Pace(), shapers)[STREAMS.start].leaf.bytes == 10 * FRAME_BYTES

@@ -1,4 +1,4 @@
-"""Real `tc`, on one veth pair."""
+"""The real kernel, on one veth pair."""
 
 import asyncio
 import contextlib
@@ -21,8 +21,10 @@ from airfare.protocol.ports import Crossing, GroupCost, PathCosts, Thin
 from airfare.radio.frames import Frame, FrameKind
 from airfare.radio.linux import enforcer as enforcer_module
 from airfare.radio.linux.enforcer import Observer, TcEnforcer
+from airfare.radio.linux.netlink import Netlink
 from airfare.radio.linux.wire import Wire
 from airfare.radio.settings import InterfaceSettings, LinuxSettings
+from tests.radio.linux import netlink_faults as faults
 from tests.radio.linux.roofs import udp_socket, wrap
 from tests.radio.linux.traffic import Download, Traffic, until
 
@@ -568,8 +570,15 @@ def test_a_rule_that_could_not_be_made_is_reported_and_made_later(bench, monkeyp
         assert "rate 1060Kbit" in bench.here.run("tc class show dev mesh0 classid af:1000")
         await comes_to_pass(bench.traffic(), 2)
 
+    def garbled(request):
+        is_its_class = request.kind == faults.NEW_CLASS and faults.handle_of(0x1000) in request.body
+        return request._replace(body=request.body[:20]) if is_its_class else request
+
     (failing := tmp_path / "failing").touch()
-    wrap(program, f'case "$script" in *af:1000*) test -e {failing} && exit 1;; esac', tmp_path, monkeypatch)
+    if program == "nft":
+        wrap(program, f'case "$script" in *af:1000*) test -e {failing} && exit 1;; esac', tmp_path, monkeypatch)
+    else:
+        faults.before_each_batch(monkeypatch, lambda requests: failing.exists() and list(map(garbled, requests)))
     monkeypatch.setattr(enforcer_module, "CHECK_S", 0.2)
     bench.run(story)
 
@@ -592,22 +601,26 @@ def test_rules_come_back_after_their_table_is_flushed(bench, monkeypatch, table)
     bench.run(story)
 
 
-def test_a_thin_does_not_wait_for_tc(bench, monkeypatch, tmp_path):
-    """`tc` needs the kernel's network lock, which any driver or program may hold."""
+def test_a_thin_does_not_wait_for_a_change_of_classes(bench, monkeypatch, tmp_path):
+    """A class needs the kernel's network lock, which any driver or program may hold."""
 
     async def story(enforcer):
         locked.touch()
         try:
             enforcer.pace("mesh0", 50_000)
-            await until(waiting.exists, "tc to wait")
+            await until(waiting.exists, "the classes to wait")
             enforcer.thin(thin(1))
             await comes_to_pass(bench.traffic(), 1)
         finally:
             locked.unlink()
 
+    def wait_for_the_lock(requests):
+        while requests[0].kind in faults.TRAFFIC_CONTROL and locked.exists():
+            waiting.touch()
+            time.sleep(0.1)
+
     locked, waiting = tmp_path / "locked", tmp_path / "waiting"
-    wrap("tc", f"while test -e {locked}; do touch {waiting}; sleep 0.1; done", tmp_path, monkeypatch)
-    monkeypatch.setattr("airfare.radio.linux.shaping.programs.PATIENCE_S", 600)
+    faults.before_each_batch(monkeypatch, wait_for_the_lock)
     bench.run(story)
 
 
@@ -625,11 +638,14 @@ def test_neither_a_thin_nor_a_lower_pace_waits_for_a_check_of_the_rules(bench, m
         finally:
             locked.unlink()
 
-    locked = tmp_path / "locked"
-    for program, reading in ("tc", "-json"), ("nft", "list"):
-        waits = f'while test "$1" = {reading} -a -e {locked}; do touch {tmp_path / program}; sleep 0.1; done'
-        wrap(program, waits, tmp_path, monkeypatch)
-    monkeypatch.setattr("airfare.radio.linux.shaping.programs.PATIENCE_S", 600)
+    def hold_up(reading):
+        while locked.exists():
+            (tmp_path / reading).touch()
+            time.sleep(0.1)
+
+    locked, dump = tmp_path / "locked", Netlink.dump
+    faults.before_each_batch(monkeypatch, lambda requests: requests[0].kind == faults.GET_CLASS and hold_up("tc"))
+    monkeypatch.setattr(Netlink, "dump", lambda *arguments: hold_up("nft") or dump(*arguments))
     monkeypatch.setattr(enforcer_module, "CHECK_S", 0.2)
     bench.run(story)
 
@@ -662,23 +678,23 @@ def crash_with(bench, *sessions):
         uvloop.run(crash())
 
 
-def test_a_restarted_relay_changes_its_streams_classes_in_place_and_repeats_no_others(bench, monkeypatch, tmp_path):
+def test_a_restarted_relay_changes_its_streams_classes_in_place_and_repeats_no_others(bench, monkeypatch):
     """Each command waits for the kernel's network lock, and a stream whose class is deleted is not shaped."""
 
     async def story(enforcer):
-        commands.write_text("")
+        sent.clear()
         enforcer.resume([session(1000)])
         enforcer.when_applied((applied := asyncio.Event()).set)
         await applied.wait()
-        assert [line.split()[:2] for line in commands.read_text().splitlines() if line] == [
-            ["qdisc", "del"],  # Its queue may hold another stream's packets.
-            ["class", "replace"],
-            ["qdisc", "replace"],
+        assert [each.kind for each in sent if each.kind in faults.TRAFFIC_CONTROL] == [
+            faults.DELETE_QDISC,  # Its queue may hold another stream's packets.
+            faults.NEW_CLASS,
+            faults.NEW_QDISC,
         ]
         assert "rate 1060Kbit" in bench.here.run("tc class show dev mesh0 classid af:1000")
 
     crash_with(bench, session(500))
-    wrap("tc", f'echo "$script" >> {(commands := tmp_path / "commands")}', tmp_path, monkeypatch)
+    faults.before_each_batch(monkeypatch, (sent := []).extend)
     bench.run(story)
 
 
@@ -754,6 +770,45 @@ def test_a_slow_batch_of_many_commands_is_not_given_up(bench, monkeypatch, tmp_p
     async def story(enforcer):
         assert enforcer.shapes
 
-    wrap("tc", 'case "$script" in *"qdisc add"*) sleep 3.5;; esac', tmp_path, monkeypatch)
-    monkeypatch.setattr("airfare.radio.linux.shaping.programs.PATIENCE_S", 3)
+    def delay_the_first(requests):
+        if requests[0].kind == faults.NEW_CLASS and delays:
+            time.sleep(delays.pop())
+
+    delays = [3.5]
+    faults.before_each_batch(monkeypatch, delay_the_first)
+    bench.run(story)
+
+
+def test_one_grant_among_a_thousand_changes_one_class_and_one_element(bench, monkeypatch):
+    async def story(enforcer):
+        enforcer.resume([session(500, port=PORT + each) for each in range(1000)])
+        await applied(enforcer)
+        faults.before_each_batch(monkeypatch, (sent := []).extend)
+        grant(enforcer, 1000, port=PORT + 7)
+        await applied(enforcer)
+        assert [each.kind for each in sent if each.kind in faults.TRAFFIC_CONTROL] == [faults.NEW_CLASS]
+        assert [len(each.body) < 200 for each in sent if b"airfare\0" in each.body] == [True, True]
+
+    bench.run(story)
+
+
+def test_grants_thins_starts_stops_and_checks_run_no_program(bench, monkeypatch, caplog):
+    async def story(enforcer):
+        enforcer.resume([session(2000), matched("film", 500, protocol="tcp")])
+        await applied(enforcer)
+        with monkeypatch.context() as patch:
+            patch.setattr("subprocess.run", lambda *arguments, **_: pytest.fail(f"it ran {arguments}"))
+            for change in (0, State.STOPPED), (1000, State.ACTIVE, V4, PORT + 1), (500, State.ACTIVE, V4, PORT + 1):
+                grant(enforcer, *change)
+                await applied(enforcer)
+            enforcer.resume([matched("other film", 500, "10.0.0.3", protocol="tcp")])
+            enforcer.thin(thin(2, V6))
+            enforcer.demote("mesh0", True)
+            await asyncio.sleep(0.5)
+            enforcer.demote("mesh0", False)
+            await comes_to_pass(bench.traffic(port=PORT + 1), 1)
+            await comes_to_pass(bench.traffic(V6), 2)
+        assert enforcer.shapes and "disturbed" not in caplog.text
+
+    monkeypatch.setattr(enforcer_module, "CHECK_S", 0.1)
     bench.run(story)

@@ -91,8 +91,9 @@ def test_a_starved_film_gets_no_second_quick_start():
 
 @pytest.mark.parametrize(("kbps", "least_s", "most_s"), [(125, 0.3, 0.6), (2000, 0.2, 0.3), (8000, 0.15, 0.3)])
 def test_a_slow_borrowers_queue_is_short_in_time(kbps, least_s, most_s):
-    commands = Classes("mesh0").change(None, {0x4000: Shaper(kbps, False, FIRST, "next")}, Loans())
-    [limit] = (int(command.split()[-1]) for command in commands if "handle 4000:" in command)
+    classes = Classes()
+    classes.change({0x4000: Shaper(kbps, False, FIRST, "next")}, [0x4000], Loans())
+    limit = classes.tree[0x4000].leaf.bytes
     assert least_s < limit / 125 / kbps < most_s
 
 

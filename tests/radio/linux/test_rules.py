@@ -9,6 +9,7 @@ import pytest
 
 from airfare.model.stream import Result
 from airfare.radio.discovery import HEARING_S
+from tests.radio.linux.netlink_faults import before_classes_change
 from tests.radio.linux.roofs import LADDER, at_the_top, received_kbps, receives_the_top, start, stream, wait, wrap
 from tests.radio.linux.traffic import until
 
@@ -16,8 +17,8 @@ pytestmark = pytest.mark.realtime
 
 
 def test_the_first_grants_of_a_relay_that_has_just_started_are_enforced_at_once(roofs, tmp_path, monkeypatch):
-    """Here `tc` takes 3 s over the classes that every interface has, as it does on a busy machine."""
-    wrap("tc", 'case "$script" in *"classid af:7fff "*) sleep 3;; esac', tmp_path, monkeypatch)
+    """Here the kernel takes 3 s over the classes that every interface has, as it does on a busy machine."""
+    before_classes_change("time.sleep(3)", tmp_path, monkeypatch, number=0x7FFF)
     roofs.wire("a", "b")
     roofs.route("ab")
     for rooftop in roofs.values():
@@ -123,9 +124,10 @@ def test_a_crashed_relay_that_is_restarted_to_observe_touches_no_packet(roofs):
 
 
 def test_a_sender_hears_of_a_raise_only_once_the_kernel_has_it_and_of_a_cut_at_once(roofs, tmp_path, monkeypatch):
-    """`tc` needs the kernel's network lock, which any driver or program may hold."""
+    """A class needs the kernel's network lock, which any driver or program may hold."""
     locked, waiting = tmp_path / "locked", tmp_path / "waiting"
-    wrap("tc", f"while test -e {locked}; do touch {waiting}; sleep 0.1; done", tmp_path, monkeypatch)
+    waits = f"while os.path.exists('{locked}'): open('{waiting}', 'w').close(); time.sleep(0.1)"
+    before_classes_change(waits, tmp_path, monkeypatch)
     roofs.wire("a", "b")
     roofs.route("ab")
     roofs.start()
@@ -154,8 +156,8 @@ def test_the_marks_of_a_relay_are_trusted_only_from_when_its_rules_are_made_unti
 ):
     """Before and after, its machine forwards whatever its households have marked."""
     (locked := tmp_path / "locked").touch()
-    at_a = "ip link show to-b > /dev/null 2>&1"
-    wrap("tc", f"while {at_a} && test -e {locked}; do sleep 0.1; done", tmp_path, monkeypatch)
+    waits = f"while 'to-b' in interfaces and os.path.exists('{locked}'): time.sleep(0.1)"
+    before_classes_change(waits, tmp_path, monkeypatch)
     roofs.wire("a", "b")
     for rooftop in roofs.values():
         rooftop.start_relay()

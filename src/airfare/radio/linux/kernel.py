@@ -11,7 +11,7 @@ from typing import TypeAlias
 
 from msgspec import Struct
 
-from airfare.radio.linux.netlink import ROUTE, Attributes, Netlink, attribute, attributes, number
+from airfare.radio.linux.netlink import ROUTE, Attributes, Netlink, attribute, attributes, number, u32
 
 Address: TypeAlias = IPv4Address | IPv6Address
 Network: TypeAlias = IPv4Network | IPv6Network
@@ -208,13 +208,21 @@ def entries_through(interface: int, most: int) -> list[TableEntry] | None:
     found: list[TableEntry] = []
     with contextlib.closing(Netlink(ROUTE, strict=True)) as netlink:
         for family in _FAMILIES.values():
-            question = _ROUTE.pack(family, 0, 0, 0, 0, _UNICAST, 0) + _u32(_INTERFACE, interface)
+            question = _ROUTE.pack(family, 0, 0, 0, 0, _UNICAST, 0) + u32(_INTERFACE, interface)
             for reply in netlink.stream(_GET_ROUTE, question):
                 if entry := _parse_entry(reply):
                     found.append(entry)
                 if len(found) > most:
                     return None
     return found
+
+
+def primary_name(interface: str) -> str:
+    """`ip` and `tc` also know an interface by its altnames, but nftables does not."""
+    try:
+        return socket.if_indextoname(socket.if_nametoindex(interface))
+    except OSError:
+        return interface
 
 
 def hashes_only_addresses() -> bool:
@@ -239,11 +247,11 @@ def _question(packet: Packet, flags: int) -> bytes:
     if source:
         question += attribute(_FROM, source.packed)
     if packet.arrives_by:
-        question += _u32(_ARRIVES_BY, packet.arrives_by)
+        question += u32(_ARRIVES_BY, packet.arrives_by)
     if packet.mark:
-        question += _u32(_MARK, packet.mark)
+        question += u32(_MARK, packet.mark)
     if packet.user is not None:
-        question += _u32(_USER, packet.user)
+        question += u32(_USER, packet.user)
     if packet.protocol:
         question += attribute(_IP_PROTOCOL, bytes([_IP_PROTOCOLS[packet.protocol]]))
     for kind, port in (_SOURCE_PORT, packet.source_port), (_DESTINATION_PORT, packet.destination_port):
@@ -254,10 +262,6 @@ def _question(packet: Packet, flags: int) -> bytes:
 
 def _kind(link: Attributes) -> bytes | None:
     return attributes(link.get(_LINK_INFO, b"")).get(_INFO_KIND)
-
-
-def _u32(kind: int, value: int) -> bytes:
-    return attribute(kind, struct.pack("=I", value))
 
 
 def _parse_entry(reply: bytes) -> TableEntry | None:

@@ -5,18 +5,16 @@ signature. It keeps only the first arrival of each. An address is believed once 
 has verified, and that answers a recent one of ours. So a forged datagram proves nothing, and a replay comes too late.
 """
 
-import re
 from collections import deque
 from collections.abc import Collection, Mapping
 
 from msgspec.structs import replace
 
 from airfare.radio.frames import FrameKind
+from airfare.radio.linux.datapath.ruleset import MESH, Chain, NamedSet, Ruleset
+from airfare.radio.linux.datapath.table import Table
 from airfare.radio.linux.interface import PROOF_BYTES, PROOF_S, Inlet
-from airfare.radio.linux.shaping.demoter import TABLE
-from airfare.radio.linux.shaping.programs import ProgramError, run
 from airfare.radio.linux.shaping.rules import HOOK_PRIORITY
-from airfare.radio.linux.shaping.ruleset import MESH, Chain, NamedSet, Ruleset
 
 CARRIERS = "carriers"  # the map from a beacon to the address that brought it first
 KEPT_S = round(PROOF_S) + 2  # longer than a beacon counts as proof, so that no replay can take its place in that time
@@ -33,14 +31,12 @@ def noting_rules(port: int) -> Ruleset:
     return Ruleset({"hearing": noting}, {CARRIERS: NamedSet(f"typeof {_SIGNATURE} : ether saddr; {limits}")})
 
 
-async def read_macs() -> dict[bytes, bytes]:
+async def read_macs(table: Table) -> dict[bytes, bytes]:
     """The address that first brought each recent beacon, by the start of its signature."""
     try:
-        listing = (await run(f"nft list map {TABLE} {CARRIERS}")).decode(errors="replace")
-    except ProgramError:
+        return {each.key: each.value for each in await table.read(CARRIERS)}
+    except OSError:
         return {}
-    found = re.findall(r"0x([0-9a-f]{1,8}) [^:]*: ([0-9a-f:]{17})", listing)
-    return {int(proof, 16).to_bytes(PROOF_BYTES): bytes.fromhex(mac.replace(":", "")) for proof, mac in found}
 
 
 class Carriers:

@@ -1,4 +1,4 @@
-"""Just enough netlink to ask the kernel a question. See netlink(7)."""
+"""Just enough netlink to ask the kernel questions, and to send it batches of changes. See netlink(7)."""
 
 import contextlib
 import errno
@@ -6,22 +6,32 @@ import os
 import socket
 import struct
 import sys
-from collections.abc import Iterator
-from typing import TypeAlias
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple, TypeAlias
 
 Attributes: TypeAlias = dict[int, bytes]
 
-ROUTE, GENERIC = 0, 16  # protocols
+ROUTE, NETFILTER, GENERIC = 0, 12, 16  # protocols
+ECHO, REPLACE, EXCLUSIVE, CREATE = 0x8, 0x100, 0x200, 0x400  # flags of a request
 
 _HEADER = struct.Struct("=IHHII")  # length, kind, flags, sequence, port
 _ATTRIBUTE = struct.Struct("=HH")  # length, kind
-_KIND_MASK = 0x3FFF
+_KIND_MASK, _NESTED = 0x3FFF, 0x8000
 _ERROR, _DONE = 2, 3
 _REQUEST, _ACKNOWLEDGE, _DUMP = 0x1, 0x4, 0x300
 _DUMP_INTERRUPTED = 0x10  # what was being listed changed meanwhile, so the list may lack entries
-_SOL_NETLINK, _STRICT = 270, 12
+_SOL_NETLINK, _SHORT_ERRORS, _STRICT = 270, 10, 12
+_FORCE_SEND_BUFFER = 32  # SO_SNDBUFFORCE
+_USUAL_BUFFER_BYTES = 100_000
+_REQUESTS_AT_ONCE = 32  # Their answers must fit in the receive buffer together.
 _PATIENCE_S = 2.0
 _DUMP_ATTEMPTS = 5
+
+
+class Request(NamedTuple):
+    kind: int
+    flags: int
+    body: bytes
 
 
 class Netlink:
@@ -30,6 +40,7 @@ class Netlink:
         self._socket = socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, protocol)
         if strict:
             self._socket.setsockopt(_SOL_NETLINK, _STRICT, 1)
+        self._socket.setsockopt(_SOL_NETLINK, _SHORT_ERRORS, 1)
         self._socket.settimeout(_PATIENCE_S)
         self._sequence = 0
 
@@ -48,9 +59,33 @@ class Netlink:
         """A list that may be too long to hold. A reader that stops early must close the socket."""
         return self._ask(kind, _REQUEST | _DUMP, question)
 
-    def change(self, kind: int, order: bytes) -> None:
+    def change(self, kind: int, order: bytes, flags: int = 0) -> None:
         """Raises OSError with the kernel's reason."""
-        list(self._ask(kind, _REQUEST | _ACKNOWLEDGE, order))
+        list(self._ask(kind, _REQUEST | _ACKNOWLEDGE | flags, order))
+
+    def each(self, requests: Sequence[Request]) -> list[bytes | OSError | None]:
+        """Returns the answer to each request, or its refusal, or None for a change that was made."""
+        batches = (requests[at : at + _REQUESTS_AT_ONCE] for at in range(0, len(requests), _REQUESTS_AT_ONCE))
+        return [answer for batch in batches for answer in self.together(batch)]
+
+    def together(self, requests: Sequence[Request]) -> list[bytes | OSError | None]:
+        """Like `each`, in one write. The kernel works within that write, so all its answers are there afterwards."""
+        first = self._sequence % 2**31 + 1
+        self._sequence = first + len(requests)
+        batch = b"".join(
+            _HEADER.pack(_HEADER.size + len(body), kind, _REQUEST | flags, sequence, 0) + body
+            for sequence, (kind, flags, body) in enumerate(requests, first)
+        )
+        if len(batch) > _USUAL_BUFFER_BYTES:
+            self._socket.setsockopt(socket.SOL_SOCKET, _FORCE_SEND_BUFFER, len(batch))
+        self._socket.send(batch)
+        answers: list[bytes | OSError | None] = [None] * len(requests)
+        with contextlib.suppress(BlockingIOError):
+            while True:  # Unlike `recv`, `read` does not wait for the socket's timeout.
+                for kind, _, sequence, body in _messages(os.read(self._socket.fileno(), 65536)):
+                    if first <= sequence < first + len(requests):
+                        answers[sequence - first] = _refusal(body) if kind == _ERROR else body
+        return answers
 
     def close(self) -> None:
         self._socket.close()
@@ -66,8 +101,8 @@ class Netlink:
                 was_interrupted |= bool(reply_flags & _DUMP_INTERRUPTED)
                 if reply not in (_ERROR, _DONE):
                     yield body
-                elif code := -int.from_bytes(body[:4], sys.byteorder, signed=True):
-                    raise OSError(code, os.strerror(code))
+                elif refusal := _refusal(body):
+                    raise refusal
                 elif was_interrupted:
                     raise BlockingIOError(errno.EAGAIN, "the list changed while it was being read")
                 else:
@@ -76,6 +111,27 @@ class Netlink:
 
 def attribute(kind: int, value: bytes) -> bytes:
     return _ATTRIBUTE.pack(_ATTRIBUTE.size + len(value), kind) + value.ljust(_aligned(len(value)), b"\0")
+
+
+def nested(kind: int, value: bytes) -> bytes:
+    return attribute(kind | _NESTED, value)
+
+
+def text(kind: int, value: str) -> bytes:
+    return attribute(kind, value.encode() + b"\0")
+
+
+def u32(kind: int, value: int) -> bytes:
+    return attribute(kind, value.to_bytes(4, sys.byteorder))
+
+
+def listed(data: bytes) -> Iterator[bytes]:
+    """The values of a list of attributes, which may all be of one kind."""
+    at = 0
+    while at + _ATTRIBUTE.size <= len(data):
+        length = max(_ATTRIBUTE.unpack_from(data, at)[0], _ATTRIBUTE.size)
+        yield data[at + _ATTRIBUTE.size : at + length]
+        at += _aligned(length)
 
 
 def attributes(data: bytes) -> Attributes:
@@ -92,6 +148,11 @@ def attributes(data: bytes) -> Attributes:
 def number(found: Attributes, kind: int) -> int:
     """An unsigned attribute of any width; 0 if it is missing."""
     return int.from_bytes(found.get(kind, b""), sys.byteorder)
+
+
+def _refusal(body: bytes) -> OSError | None:
+    code = -int.from_bytes(body[:4], sys.byteorder, signed=True)
+    return OSError(code, os.strerror(code)) if code else None
 
 
 def _messages(data: bytes) -> Iterator[tuple[int, int, int, bytes]]:

@@ -18,13 +18,13 @@ from ipaddress import collapse_addresses
 from airfare.model.marks import MARKS
 from airfare.model.stream import Packets
 from airfare.protocol.ports import Crossing
+from airfare.radio.linux.datapath.ruleset import MESH, Chain, NamedSet, Ruleset
 from airfare.radio.linux.interface import Inlet
+from airfare.radio.linux.kernel import primary_name
 from airfare.radio.linux.macs import Carriers, noting_rules
 from airfare.radio.linux.shaping.flows import PacketFlow, layered_flow, matched_flow
 from airfare.radio.linux.shaping.pace import HEADERS as OVERHEAD
-from airfare.radio.linux.shaping.queue import primary_name
 from airfare.radio.linux.shaping.rules import HEADERS, HOOK_PRIORITY, either_header
-from airfare.radio.linux.shaping.ruleset import MESH, Chain, NamedSet, Ruleset
 
 RATE_STEP = 1.1  # limits are rounded up to these steps, so that few changes of layer rewrite the table
 MAX_KBPS = 10_000_000  # reservations follow what other relays say, so they are kept to what `nft` accepts

@@ -7,8 +7,8 @@ that one hop under background marks, and the next relay gives them back their ow
 from collections.abc import Iterable, Mapping
 
 from airfare.model.marks import DEMOTED_MARKS
+from airfare.radio.linux.datapath.ruleset import MESH, Chain, NamedSet, Ruleset
 from airfare.radio.linux.shaping.rules import HOOK_PRIORITY, either_header
-from airfare.radio.linux.shaping.ruleset import MESH, Chain, NamedSet, Ruleset
 
 TABLE = "inet airfare_demotion"
 

@@ -10,7 +10,7 @@ from typing import Self
 
 from msgspec import Struct, field
 
-from airfare.radio.linux.shaping.programs import braced
+from airfare.radio.linux.datapath.programs import braced, without_table
 
 MESH = "@mesh"
 """The set of the mesh interfaces' names, in a table that was begun by `Ruleset.for_mesh`."""
@@ -23,7 +23,8 @@ class Chain(Struct, frozen=True):
 
 class NamedSet(Struct, frozen=True):
     declaration: str
-    elements: Mapping[str, str] = {}  # The values are empty unless it is a map.
+    elements: Mapping[str, str] = {}
+    """The values are empty unless it is a map. A large one should be a `Tracked`, which may be changed in place."""
 
     @classmethod
     def of(cls, key_type: str, keys: Iterable[str]) -> Self:
@@ -39,20 +40,36 @@ class Ruleset(Struct, frozen=True):
 
     chains: dict[str, Chain] = field(default_factory=dict)
     sets: dict[str, NamedSet] = field(default_factory=dict)
+    inherited: tuple[str, ...] = ()  # chains that an earlier run has left, and that stay as they are
 
     @classmethod
     def for_mesh(cls, interfaces: Iterable[str]) -> Self:
         return cls(sets={MESH.removeprefix("@"): NamedSet.of("ifname", (f'"{name}"' for name in interfaces))})
 
     def __or__(self, other: "Ruleset") -> "Ruleset":
-        return Ruleset(self.chains | other.chains, self.sets | other.sets)
+        return Ruleset(self.chains | other.chains, self.sets | other.sets, self.inherited + other.inherited)
+
+    def has_rules_of(self, other: "Ruleset") -> bool:
+        """Whether the two differ in nothing but their sets' elements."""
+        return self is other or (self.chains == other.chains and self.sets.keys() == other.sets.keys())
 
 
-def changes(table: str, old: Ruleset, new: Ruleset) -> Iterator[str]:
+class SetChange(Struct):
+    """The elements to delete from a set, and those to add. Each is given for `nft`, and then for netlink."""
+
+    stale: dict[str, bytes] = field(default_factory=dict)
+    fresh: dict[str, bytes] = field(default_factory=dict)
+
+
+def script(table: str, old: Ruleset | None, new: Ruleset, changes: Mapping[str, SetChange]) -> Iterator[str]:
     """Yields the lines for `nft`. What only `new` has is emptied first, in case an earlier run has left it behind."""
+    if old is None and not new.inherited:
+        yield from without_table(table)
+    old = old or Ruleset()
     rewritten = {name: chain for name, chain in new.chains.items() if old.chains.get(name) != chain}
     gone = old.chains.keys() - new.chains.keys()
     yield f"add table {table}"
+    yield from (f"add chain {table} {name}" for name in new.inherited)
     for name in rewritten.keys() - old.chains.keys():
         hook = rewritten[name].hook
         yield f"add chain {table} {name}" + (f" {{ type filter hook {hook}; }}" if hook else "")
@@ -61,15 +78,10 @@ def changes(table: str, old: Ruleset, new: Ruleset) -> Iterator[str]:
         if name not in old.sets:
             yield f"add {wanted.kind} {table} {name} {{ {wanted.declaration} }}"
             yield f"flush {wanted.kind} {table} {name}"
-        if old.sets.get(name) is not wanted:
-            yield from _element_changes(f"{table} {name}", old.sets[name].elements if name in old.sets else {}, wanted)
+        if changes[name].stale:
+            yield f"delete element {table} {name} {braced(changes[name].stale)}"
+        if changes[name].fresh:
+            yield f"add element {table} {name} {braced(changes[name].fresh)}"
     yield from (f"add rule {table} {name} {rule}" for name, chain in rewritten.items() for rule in chain.rules)
     yield from (f"delete {each.kind} {table} {name}" for name, each in old.sets.items() if name not in new.sets)
     yield from (f"delete chain {table} {name}" for name in gone)
-
-
-def _element_changes(where: str, old: Mapping[str, str], wanted: NamedSet) -> Iterator[str]:
-    if stale := old.items() - wanted.elements.items():
-        yield f"delete element {where} {braced(key for key, _ in stale)}"
-    if fresh := wanted.elements.items() - old.items():
-        yield f"add element {where} {braced(f'{key} : {value}' if value else key for key, value in fresh)}"

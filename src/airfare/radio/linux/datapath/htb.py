@@ -1,0 +1,170 @@
+"""HTB classes and their queues, as plain values and as netlink requests. See linux/pkt_sched.h and tc-htb(8)."""
+
+import socket
+import struct
+from typing import TypeAlias
+
+from msgspec import Struct
+
+from airfare.radio.linux.netlink import CREATE, ECHO, EXCLUSIVE, REPLACE, Request, attribute, attributes, text, u32
+
+MAJOR = 0xAF  # the handle of our root queue
+TOP = 0  # the parent of a class that hangs from the root queue itself
+
+_NEW_QDISC, _DELETE_QDISC, _GET_QDISC, _NEW_CLASS, _DELETE_CLASS, _GET_CLASS, _NEW_FILTER = 36, 37, 38, 40, 41, 42, 44
+_MESSAGE = struct.Struct("=4xiIII")  # the interface's index, a handle, its parent, and a filter's priority and protocol
+_KIND, _OPTIONS, _STATISTICS = 1, 2, 7
+_ROOT, _OURS = 0xFFFF_FFFF, MAJOR << 16
+_RATE = struct.Struct("=xB6xI")  # the link layer, and bytes a second
+_ETHERNET = 1  # The kernel wants a table of transmission times unless it is told the link layer.
+_CLASS = struct.Struct("=III4xI")  # after the two rates: their bursts in ticks, the quantum, and the priority
+_TICKS_PER_S = 1e9 / 64
+_MAX_U32 = 2**32 - 1  # As bytes a second, that is 34 Gbps.
+_SEGMENT_ABOVE_BYTES = 10_000  # Any frame still fits, even a jumbo one.
+_SENT_STATISTICS, _QUEUE_STATISTICS = 1, 3  # See linux/gen_stats.h.
+_SENT, _QUEUED = struct.Struct("=Q"), struct.Struct("=4xII")
+_ARP = 0x0806
+
+
+class Fifo(Struct, frozen=True):
+    packets: int
+
+
+class ByteFifo(Struct, frozen=True):
+    """A TBF that limits no rate. It is the one FIFO that splits offloaded packets, which may outsize the queue."""
+
+    bytes: int
+
+
+class FairQueue(Struct, frozen=True):
+    """An fq_codel, or the `fallback` on a kernel that has none."""
+
+    flows: int
+    packets: int
+    fallback: Fifo | ByteFifo | None = None
+
+
+Leaf: TypeAlias = Fifo | ByteFifo | FairQueue
+
+
+class HtbClass(Struct, frozen=True, gc=False):
+    """Rates count whole frames. A class that has children has no `leaf`."""
+
+    parent: int
+    kbps: float
+    ceiling_kbps: float
+    burst_bytes: int
+    ceiling_burst_bytes: int
+    priority: int
+    quantum: int
+    leaf: Leaf | None = None
+
+
+class Counts(Struct, frozen=True, gc=False):
+    bytes: int = 0  # that it has sent
+    backlog: int = 0  # bytes
+    drops: int = 0
+
+
+class Qdisc(Struct, frozen=True):
+    kind: str
+    major: int  # of its handle. It is 0 for a queue that nobody has configured.
+    is_root: bool
+
+    @property
+    def is_ours(self) -> bool:
+        return (self.kind, self.major, self.is_root) == ("htb", MAJOR, True)
+
+
+class Requests:
+    """Builds the requests about one device. A class is known by its number under our root queue."""
+
+    def __init__(self, index: int) -> None:
+        self.index = index
+
+    def add_root(self, default_class: int) -> Request:
+        options = attribute(2, struct.pack("=III8x", 3, 10, default_class))  # HTB's version, and its usual `r2q`
+        return Request(_NEW_QDISC, CREATE | EXCLUSIVE, self._about(_OURS, _ROOT) + _of_kind("htb", options))
+
+    def delete_root(self) -> Request:
+        """The kernel refuses it if the root queue is someone else's."""
+        return Request(_DELETE_QDISC, 0, self._about(_OURS, _ROOT))
+
+    def set_class(self, number: int, wanted: HtbClass) -> Request:
+        rate, ceiling = _bytes_per_s(wanted.kbps), _bytes_per_s(wanted.ceiling_kbps)
+        bursts = _ticks(wanted.burst_bytes, rate), _ticks(wanted.ceiling_burst_bytes, ceiling)
+        rates = _RATE.pack(_ETHERNET, rate) + _RATE.pack(_ETHERNET, ceiling)
+        options = attribute(1, rates + _CLASS.pack(*bursts, wanted.quantum, wanted.priority))
+        about = self._about(_OURS | number, _OURS | wanted.parent)
+        return Request(_NEW_CLASS, CREATE, about + _of_kind("htb", options))
+
+    def delete_class(self, number: int) -> Request:
+        return Request(_DELETE_CLASS, 0, self._about(_OURS | number, 0))
+
+    def set_leaf(self, number: int, leaf: Leaf) -> Request:
+        """A FIFO of the same kind is resized, and keeps its packets. An fq_codel has to be deleted first."""
+        handle = 0
+        if isinstance(leaf, ByteFifo):
+            limits = _RATE.pack(_ETHERNET, _MAX_U32) + struct.pack("=12xI8x", min(leaf.bytes, _MAX_U32))
+            handle, queue = number << 16, _of_kind("tbf", attribute(1, limits) + u32(6, _SEGMENT_ABOVE_BYTES))
+        elif isinstance(leaf, Fifo):
+            queue = _of_kind("pfifo", struct.pack("=I", leaf.packets))
+        else:
+            queue = _of_kind("fq_codel", u32(2, leaf.packets) + u32(5, leaf.flows))
+        return Request(_NEW_QDISC, CREATE | REPLACE, self._about(handle, _OURS | number) + queue)
+
+    def delete_leaf(self, number: int) -> Request:
+        return Request(_DELETE_QDISC, 0, self._about(0, _OURS | number))
+
+    def classify_arp(self, number: int) -> Request:
+        """A u32 filter, 800::1, whose one key matches every ARP frame."""
+        about = _MESSAGE.pack(self.index, 0x8000_0001, _OURS, 1 << 16 | socket.htons(_ARP))
+        selector = struct.pack("=BxB13x16x", 1, 1)  # It is terminal, and has one key, whose mask is 0.
+        return Request(_NEW_FILTER, CREATE, about + _of_kind("u32", u32(1, _OURS | number) + attribute(5, selector)))
+
+    def get_class(self, number: int) -> Request:
+        """The kernel answers this request only if it is asked to echo."""
+        return Request(_GET_CLASS, ECHO, self._about(_OURS | number, 0))
+
+    def list_classes(self) -> Request:
+        return Request(_GET_CLASS, 0, self._about(0, _OURS))
+
+    def list_qdiscs(self) -> Request:
+        return Request(_GET_QDISC, 0, self._about(0, 0))
+
+    def parse_qdisc(self, reply: bytes) -> Qdisc | None:
+        """None for a queue of another device, since the kernel lists those of all."""
+        index, handle, parent, _ = _MESSAGE.unpack_from(reply)
+        if index != self.index:
+            return None
+        return Qdisc(attributes(reply[_MESSAGE.size :])[_KIND].rstrip(b"\0").decode(), handle >> 16, parent == _ROOT)
+
+    def _about(self, handle: int, parent: int) -> bytes:
+        return _MESSAGE.pack(self.index, handle, parent, 0)
+
+
+def is_deletion(request: Request) -> bool:
+    return request.kind in (_DELETE_CLASS, _DELETE_QDISC)
+
+
+def parse_place(reply: bytes) -> tuple[int, int]:
+    """The numbers of a class and of its parent."""
+    _, handle, parent, _ = _MESSAGE.unpack_from(reply)
+    return handle & 0xFFFF, TOP if parent == _ROOT else parent & 0xFFFF
+
+
+def parse_counts(reply: bytes) -> Counts:
+    found = attributes(attributes(reply[_MESSAGE.size :])[_STATISTICS])
+    return Counts(*_SENT.unpack_from(found[_SENT_STATISTICS]), *_QUEUED.unpack_from(found[_QUEUE_STATISTICS]))
+
+
+def _of_kind(kind: str, options: bytes) -> bytes:
+    return text(_KIND, kind) + attribute(_OPTIONS, options)
+
+
+def _bytes_per_s(kbps: float) -> int:
+    return round(min(max(kbps * 125, 1), _MAX_U32))
+
+
+def _ticks(burst_bytes: int, bytes_per_s: int) -> int:
+    return round(min(burst_bytes / bytes_per_s * _TICKS_PER_S, _MAX_U32))

@@ -1,0 +1,65 @@
+"""The netlink requests about one nftables table. See linux/netfilter/nf_tables.h. Each may raise OSError."""
+
+import struct
+from collections.abc import Iterator, Sequence
+
+from airfare.radio.linux.datapath.elements import Element, parse_element
+from airfare.radio.linux.netlink import CREATE, Netlink, Request, attributes, listed, nested, text
+
+_SUBSYSTEM = 10
+_BEGIN, _END = 16, 17
+_DELETE_TABLE, _GET_CHAIN, _GET_RULE, _ADD_ELEMENTS, _GET_ELEMENTS, _DELETE_ELEMENTS = (
+    _SUBSYSTEM << 8 | each for each in (2, 4, 7, 12, 13, 14)
+)
+_FAMILY = struct.Struct(">BxH")  # the table's family, and the subsystem of a transaction
+_FAMILIES = {"inet": 1, "netdev": 5}
+_TABLE, _SET, _RULES_CHAIN, _ELEMENTS, _CHAINS_NAME, _CHAINS_HOOK = 1, 2, 2, 3, 3, 4
+_HOOKS_DEVICE, _HOOKS_DEVICES = 3, 4
+_ELEMENTS_AT_ONCE = 256  # An attribute holds 64 kB.
+
+
+class TableRequests:
+    def __init__(self, table: str) -> None:
+        """Takes its family and its name, such as "inet airfare"."""
+        family, name = table.split()
+        self._table = _FAMILY.pack(_FAMILIES[family], 0) + text(_TABLE, name)
+
+    def add(self, set_name: str, elements: Sequence[bytes]) -> Iterator[Request]:
+        return (Request(_ADD_ELEMENTS, CREATE, body) for body in self._lists(set_name, elements))
+
+    def delete(self, set_name: str, elements: Sequence[bytes]) -> Iterator[Request]:
+        return (Request(_DELETE_ELEMENTS, 0, body) for body in self._lists(set_name, elements))
+
+    def flush(self, set_name: str) -> Request:
+        return Request(_DELETE_ELEMENTS, 0, self._table + text(_SET, set_name))
+
+    def delete_table(self) -> Request:
+        return Request(_DELETE_TABLE, 0, self._table)
+
+    def count_rules(self, netlink: Netlink, chain: str = "") -> int:
+        """Of one chain, or else of all. A table that does not exist has none."""
+        return len(netlink.dump(_GET_RULE, self._table + text(_RULES_CHAIN, chain) if chain else self._table))
+
+    def hooked_devices(self, netlink: Netlink, chain: str) -> set[str]:
+        found = attributes(netlink.get(_GET_CHAIN, self._table + text(_CHAINS_NAME, chain))[_FAMILY.size :])
+        hook = attributes(found.get(_CHAINS_HOOK, b""))
+        names = hook.get(_HOOKS_DEVICE, b""), *listed(hook.get(_HOOKS_DEVICES, b""))
+        return {name.rstrip(b"\0").decode(errors="replace") for name in names if name}
+
+    def read_elements(self, netlink: Netlink, set_name: str) -> list[Element]:
+        replies = netlink.dump(_GET_ELEMENTS, self._table + text(_SET, set_name))
+        lists = (attributes(reply[_FAMILY.size :]).get(_ELEMENTS, b"") for reply in replies)
+        return [parse_element(element) for each in lists for element in listed(each)]
+
+    def _lists(self, set_name: str, elements: Sequence[bytes]) -> Iterator[bytes]:
+        for at in range(0, len(elements), _ELEMENTS_AT_ONCE):
+            some = b"".join(elements[at : at + _ELEMENTS_AT_ONCE])
+            yield self._table + text(_SET, set_name) + nested(_ELEMENTS, some)
+
+
+def commit(netlink: Netlink, requests: Sequence[Request]) -> None:
+    """One transaction: packets see all of it or none."""
+    edge = _FAMILY.pack(0, _SUBSYSTEM)
+    for answer in netlink.together([Request(_BEGIN, 0, edge), *requests, Request(_END, 0, edge)]):
+        if isinstance(answer, OSError):
+            raise answer

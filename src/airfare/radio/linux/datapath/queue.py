@@ -1,0 +1,241 @@
+"""Keeps one interface's HTB classes true to a tree of wanted classes, and reads their counters."""
+
+import asyncio
+import contextlib
+import logging
+import socket
+from collections.abc import Iterable, Sequence
+from functools import partial
+
+from msgspec import Struct
+
+from airfare.radio.frames import NETWORK_CONTROL
+from airfare.radio.linux import nl80211
+from airfare.radio.linux.datapath import htb
+from airfare.radio.linux.datapath.channel import Channel
+from airfare.radio.linux.datapath.detour import Detour
+from airfare.radio.linux.datapath.htb import Counts, FairQueue, HtbClass, Qdisc, Requests
+from airfare.radio.linux.datapath.tracked import Tracked
+from airfare.radio.linux.datapath.tree import HeldTree
+from airfare.radio.linux.netlink import Netlink, Request
+
+log = logging.getLogger(__name__)
+
+PROBE_TO = "ff02::114", 9  # a link-local group that is set aside for experiments (RFC 4727), and the discard port
+TRIAL_CLASS = 0xFFFE  # It exists only while the kernel is asked whether it has fq_codel.
+
+
+class Landmarks(Struct, frozen=True):
+    """The numbers of the classes that every tree has."""
+
+    root: int  # the ancestor of all that is shaped
+    control: int  # where the rules put control datagrams
+    default: int  # for what the rules have not classed
+    arp: int
+
+
+def qdiscs(netlink: Netlink, device: str) -> list[Qdisc]:
+    requests = Requests(socket.if_nametoindex(device))
+    kind, _, question = requests.list_qdiscs()
+    return [qdisc for reply in netlink.stream(kind, question) if (qdisc := requests.parse_qdisc(reply))]
+
+
+def foreign(found: Iterable[Qdisc]) -> Qdisc | None:
+    """Someone else's egress queue, which ours would replace. Ingress rules and `clsact` are not in our way."""
+    found = [qdisc for qdisc in found if qdisc.kind not in ("ingress", "clsact")]
+    if any(qdisc.is_ours for qdisc in found):
+        return None
+    return next((qdisc for qdisc in found if qdisc.major), None)
+
+
+class Queue:
+    """Our HTB is the interface's root queue, or else that of its `Detour`. If it vanishes, it is built again."""
+
+    def __init__(self, interface: str, tree: Tracked[int, HtbClass], landmarks: Landmarks, channel: Channel) -> None:
+        """All interfaces can share one routing channel, since they need the same lock of the kernel's."""
+        self.interface = interface
+        self._tree, self._landmarks = tree, landmarks
+        self._channel = channel
+        self._detour = Detour(interface, self._channel)
+        self._held: HeldTree | None = None
+        self._counts: dict[int, Counts] = {}
+        self._refused: set[int] = set()  # classes that are tried again after each check
+        self._overdue: set[int] = set()  # classes to write at the next `apply`, even if they have not changed
+        self._complaint = ""
+        self._control_bytes = 0  # as of the last check
+        self._is_blind = False  # Packets leave, but none is put in the class that the rules should give it.
+        self._is_detoured = False
+        self._needs_building = True
+
+    @property
+    def working(self) -> bool:
+        return self._held is not None and not (self._refused or self._is_blind)
+
+    @property
+    def needs_repair(self) -> bool:
+        """Whether `apply` has work to do even if the tree has not changed."""
+        return self._needs_building or bool(self._overdue)
+
+    def counts(self, number: int) -> Counts:
+        """Of one class, as of its last `read`."""
+        return self._counts.get(number) or Counts()
+
+    async def read(self, numbers: Iterable[int]) -> None:
+        """If that fails, the next check will find out why."""
+        with contextlib.suppress(OSError):
+            counts = await self._read(list(numbers))
+            self._counts.update((number, each) for number, each in counts.items() if number in self._tree)
+
+    async def adopt(self) -> None:
+        """Takes over the classes that a crash has left. Those that the tree lacks go on shaping until `apply`."""
+        for device in self.interface, self._detour.device:
+            with contextlib.suppress(OSError):
+                if await self._adopt(device):
+                    return
+        await self.apply()
+
+    async def apply(self) -> None:
+        """A class that the kernel refuses is left out, so that it cannot take the others down with it."""
+        changed, self._overdue = self._tree.take_changed() | self._overdue, set()
+        for number in changed:
+            if number not in self._tree:
+                self._counts.pop(number, None)
+        try:
+            if self._held and not self._needs_building:
+                await self._write(self._held, changed)
+            if self._needs_building:
+                await self._build()
+        except OSError as error:
+            if str(error) != self._complaint:
+                log.error("grants are not enforced on %s: %s", self.interface, error)
+            self._held, self._complaint, self._needs_building = None, str(error), False
+
+    async def check(self, *, has_rules: bool) -> None:
+        """Has the next `apply` put back classes that have vanished, or try again where it failed.
+
+        If the rules are loaded, it also finds out whether they see this interface's packets.
+        """
+        self._overdue |= self._refused
+        if (held := self._held) is None:
+            self._needs_building |= bool(self._complaint)
+            return
+        with contextlib.suppress(OSError):
+            counts = await self._read([self._landmarks.control, self._landmarks.root])
+            if len(counts) < 2 or (self._is_detoured and not await self._detour.in_use()):
+                self._note_removal(held)
+            elif has_rules:
+                await self._check_sight(counts)
+
+    async def remove(self) -> None:
+        await self._detour.remove()
+        with contextlib.suppress(OSError):
+            await self._send([Requests(socket.if_nametoindex(self.interface)).delete_root()])
+
+    def _note_removal(self, held: HeldTree) -> None:
+        if held is self._held and not self._needs_building:
+            log.warning("the queue on %s was disturbed, and is being built again", self.interface)
+            self._needs_building = True
+
+    async def _check_sight(self, before: dict[int, Counts]) -> None:
+        """Beacons usually show it, and else a probe does. An interface that sends nothing has nothing to shape."""
+        root, control, after, is_blind = self._landmarks.root, self._landmarks.control, before, False
+        if before[control].bytes <= self._control_bytes and _send_probe(self.interface):
+            after = before | await self._read([root, control])
+            is_blind = after[control].bytes == before[control].bytes and after[root].bytes > before[root].bytes
+        if is_blind and not self._is_blind:
+            log.error("grants are not enforced on %s: its packets do not pass the rules", self.interface)
+        self._is_blind, self._control_bytes = is_blind, after[control].bytes
+
+    async def _adopt(self, device: str) -> bool:
+        """Streams' classes are numbered afresh, so what one had queued would be sent at the rate of another."""
+        requests = Requests(socket.if_nametoindex(device))
+        kind, _, question = requests.list_classes()
+        parents = await self._channel.change(lambda netlink: dict(map(htb.parse_place, netlink.stream(kind, question))))
+        if any(parents.get(number) != wanted.parent for number, wanted in self._tree.items()):
+            return False
+        held, left_over = await self._hold(requests), parents.keys() - self._tree.keys()
+        held.adopt(parents, with_old_packets=left_over)
+        await self._fill(held)
+        self._held, self._overdue = held, left_over
+        self._is_detoured, self._needs_building = device != self.interface, False
+        return True
+
+    async def _build(self) -> None:
+        self._held, self._refused, self._counts = None, set(), {}
+        await self.remove()
+        found = await self._channel.change(lambda netlink: qdiscs(netlink, self.interface))
+        if other := foreign(found) or await _early_wifi_queue(self.interface, found):
+            await self._detour.lay()
+        requests = Requests(socket.if_nametoindex(self._detour.device if other else self.interface))
+        kind, flags, root = requests.add_root(self._landmarks.default)
+        await self._channel.change(lambda netlink: netlink.change(kind, root, flags))
+        await self._fill(held := await self._hold(requests))
+        if other:
+            await self._detour.divert()
+        log.info("enforcing grants on %s%s", self.interface, f", ahead of its own {other.kind} queue" if other else "")
+        self._held, self._complaint, self._is_detoured, self._needs_building = held, "", bool(other), False
+
+    async def _hold(self, requests: Requests) -> HeldTree:
+        """It tries fq_codel only once, since the kernel looks for a missing module at every try."""
+        trial = [
+            requests.set_class(TRIAL_CLASS, HtbClass(htb.TOP, 1, 1, 1, 1, 0, 1514)),
+            requests.set_leaf(TRIAL_CLASS, FairQueue(1, 1)),
+            requests.delete_class(TRIAL_CLASS),
+        ]
+        _, refusal, _ = await self._send(trial)
+        if refusal:
+            log.info("this kernel has no fq_codel, so each lane on %s has a plain queue", self.interface)
+        return HeldTree(requests, has_fq_codel=not refusal)
+
+    async def _fill(self, held: HeldTree) -> None:
+        await self._write(held, set(self._tree))
+        if any(await self._send([held.requests.classify_arp(self._landmarks.arp)])):
+            log.warning("this kernel has no cls_u32, so ARP on %s waits behind other traffic", self.interface)
+
+    async def _write(self, held: HeldTree, numbers: set[int]) -> None:
+        steps = held.change(self._tree, numbers)
+        answers = await self._send([request for _, request in steps])
+        refusals = {
+            number: answer
+            for (number, request), answer in zip(steps, answers, strict=True)
+            if answer and not htb.is_deletion(request)  # A class that stays behind gets no packets.
+        }
+        if refusals and held is self._held and not await self._read([self._landmarks.root]):
+            self._note_removal(held)
+        elif refusals and not self._refused:
+            log.error("some streams on %s are not shaped: %s", self.interface, next(iter(refusals.values())))
+        for number in refusals:
+            held.doubt(number)
+        self._refused = (self._refused - numbers) | refusals.keys()
+
+    async def _read(self, numbers: Sequence[int]) -> dict[int, Counts]:
+        """Leaves out a class that does not exist."""
+        if self._held is None or not numbers:
+            return {}
+        return await self._channel.read(partial(_read_counts, self._held.requests, numbers))
+
+    async def _send(self, requests: Sequence[Request]) -> list[bytes | OSError | None]:
+        return await self._channel.change(lambda netlink: netlink.each(requests)) if requests else []
+
+
+def _read_counts(requests: Requests, numbers: Sequence[int], netlink: Netlink) -> dict[int, Counts]:
+    answers = zip(numbers, netlink.each(list(map(requests.get_class, numbers))), strict=True)
+    return {number: htb.parse_counts(answer) for number, answer in answers if isinstance(answer, bytes)}
+
+
+def _send_probe(interface: str) -> bool:
+    """An empty datagram that is marked as control traffic. It cannot be sent while the interface is down."""
+    with contextlib.suppress(OSError), socket.socket(socket.AF_INET6, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK) as out:
+        out.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_TCLASS, NETWORK_CONTROL << 2)
+        out.sendto(b"", (*PROBE_TO, 0, socket.if_nametoindex(interface)))
+        return True
+    return False
+
+
+async def _early_wifi_queue(interface: str, found: Iterable[Qdisc]) -> Qdisc | None:
+    """Before Linux 6.2, some Wi-Fi drivers have an `mq`, and overwrite a packet's priority before any root sees it."""
+    multiqueue = next((qdisc for qdisc in found if qdisc.is_root and qdisc.kind == "mq"), None)
+    if multiqueue is None:
+        return None
+    is_wifi = await asyncio.to_thread(nl80211.is_wifi, interface)
+    return multiqueue if is_wifi else None

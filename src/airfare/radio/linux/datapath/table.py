@@ -1,0 +1,164 @@
+"""Keeps an nftables table true to its description, and puts it back when someone removes it.
+
+Rules are text that an operator can read and try, so `nft` compiles them. All else goes by netlink: changes of the
+sets' elements, readings and checks.
+"""
+
+import contextlib
+import logging
+from collections.abc import Mapping, Sequence
+
+from airfare.radio.linux.datapath.channel import Channel
+from airfare.radio.linux.datapath.elements import Element, encoder_for
+from airfare.radio.linux.datapath.nftables import TableRequests, commit
+from airfare.radio.linux.datapath.programs import ProgramError, run
+from airfare.radio.linux.datapath.ruleset import NamedSet, Ruleset, SetChange, script
+from airfare.radio.linux.datapath.tracked import Tracked
+from airfare.radio.linux.netlink import NETFILTER, Request
+
+log = logging.getLogger(__name__)
+
+
+class HeldSet:
+    """The elements that the kernel has been asked to hold in one set."""
+
+    def __init__(self) -> None:
+        self.elements: dict[str, str] = {}
+        self.refused: set[str] = set()
+        self._source: Mapping[str, str] | None = None
+
+    def follow(self, wanted: NamedSet) -> SetChange:
+        """An element that does not fit its type is left out, so that it cannot take the others down with it."""
+        change, elements = SetChange(), wanted.elements
+        for key in self._suspects(elements):
+            value = elements.get(key)
+            if value is None:
+                self.refused.discard(key)
+            if value == self.elements.get(key):
+                continue
+            encoder = encoder_for(wanted.declaration)
+            if self.elements.pop(key, None) is not None:
+                change.stale[key] = encoder.encode(key)
+            if value is None:
+                continue
+            try:
+                change.fresh[f"{key} : {value}" if value else key] = encoder.encode(key, value)
+            except ValueError:
+                if key not in self.refused:
+                    log.error("nftables cannot hold the element %s, which is not enforced", key)
+                self.refused.add(key)
+            else:
+                self.elements[key] = value
+                self.refused.discard(key)
+        return change
+
+    def _suspects(self, elements: Mapping[str, str]) -> set[str]:
+        """The keys that may have changed. Only a `Tracked` may be changed in place."""
+        changed = elements.take_changed() if isinstance(elements, Tracked) else set()
+        before, self._source = self._source, elements
+        return changed if elements is before else {*elements, *self.elements, *self.refused}
+
+
+class Table:
+    def __init__(self, name: str, channel: Channel | None = None) -> None:
+        """Takes its family and its name, such as "inet airfare". Tables may share a netfilter channel."""
+        self.complaint = ""  # why the table could not be loaded
+        self._name, self._requests = name, TableRequests(name)
+        self._channel = channel or Channel(NETFILTER)
+        self._loaded: Ruleset | None = None
+        self._sets: dict[str, HeldSet] = {}
+        self._loads = 0  # counts each beginning and each end of a run of `nft`
+        self.needs_repair = False
+
+    @property
+    def is_loaded(self) -> bool:
+        return self._loaded is not None
+
+    @property
+    def working(self) -> bool:
+        """Whether every rule and element is in force."""
+        return self.is_loaded and not any(each.refused for each in self._sets.values())
+
+    @property
+    def failing(self) -> bool:
+        """Whether the table could not be loaded at all."""
+        return bool(self.complaint)
+
+    async def apply(self, wanted: Ruleset) -> None:
+        """Calls must not overlap. After a failure it does nothing until the next `check`."""
+        needs_repair, self.needs_repair = self.needs_repair, False
+        if self.failing and not needs_repair:
+            return
+        if self._loaded and not needs_repair:
+            try:
+                return await self._change(self._loaded, wanted)
+            except (OSError, ProgramError) as error:
+                log.warning("the table %s was disturbed, and is being loaded again: %s", self._name, error)
+        try:
+            self._sets = {}
+            await self._change(None, wanted)
+        except ProgramError as error:
+            if str(error) != self.complaint:
+                log.error("the rules of the table %s are not enforced: %s", self._name, error)
+            self._loaded, self.complaint = None, str(error)
+
+    async def check(self) -> None:
+        """Has the next `apply` put back rules that have vanished, or try again where it has failed."""
+        loaded, loads = self._loaded, self._loads
+        if loaded is None:
+            self.needs_repair = self.failing
+            return
+        with contextlib.suppress(OSError):
+            found = await self._channel.read(self._requests.count_rules)
+            is_settled = loads == self._loads and loads % 2 == 0
+            self.needs_repair |= is_settled and found < sum(len(chain.rules) for chain in loaded.chains.values())
+
+    async def has_rules(self, chain: str) -> bool:
+        """Whether the kernel has any rule in this chain, from whichever run."""
+        with contextlib.suppress(OSError):
+            return bool(await self._channel.read(lambda netlink: self._requests.count_rules(netlink, chain)))
+        return False
+
+    async def is_hooked_to(self, chain: str, device: str) -> bool:
+        with contextlib.suppress(OSError):
+            return device in await self._channel.read(lambda netlink: self._requests.hooked_devices(netlink, chain))
+        return False
+
+    async def read(self, set_name: str) -> list[Element]:
+        """What the kernel has in a set, with the counters. Raises OSError, as when the table has been removed."""
+        return await self._channel.read(lambda netlink: self._requests.read_elements(netlink, set_name))
+
+    async def renew(self, set_name: str) -> None:
+        """Restarts the timeouts of a set's elements. If the table is gone, the next check finds that."""
+        if self._loaded and set_name in self._sets:
+            encoder = encoder_for(self._loaded.sets[set_name].declaration)
+            elements = [encoder.encode(*each) for each in self._sets[set_name].elements.items()]
+            with contextlib.suppress(OSError):
+                await self._commit([self._requests.flush(set_name), *self._requests.add(set_name, elements)])
+
+    async def remove(self) -> None:
+        self._loaded, self.complaint = None, ""
+        with contextlib.suppress(OSError):
+            await self._commit([self._requests.delete_table()])
+
+    async def _change(self, loaded: Ruleset | None, wanted: Ruleset) -> None:
+        self._sets = {name: self._sets.get(name) or HeldSet() for name in wanted.sets}
+        changes = {name: self._sets[name].follow(each) for name, each in wanted.sets.items()}
+        if loaded and loaded.has_rules_of(wanted):
+            requests: list[Request] = []
+            for name, change in changes.items():
+                if change.stale or change.fresh:
+                    requests += self._requests.delete(name, list(change.stale.values()))
+                    requests += self._requests.add(name, list(change.fresh.values()))
+            await self._commit(requests)
+        else:
+            self._loads += 1
+            try:
+                await run("nft -f -", script(self._name, loaded, wanted, changes))
+            finally:
+                self._loads += 1
+        self._loaded, self.complaint = wanted, ""
+
+    async def _commit(self, requests: Sequence[Request]) -> None:
+        if requests:
+            await self._channel.change(lambda netlink: commit(netlink, requests))
