@@ -20,7 +20,7 @@ _KIND_MASK, _NESTED = 0x3FFF, 0x8000
 _ERROR, _DONE = 2, 3
 _REQUEST, _ACKNOWLEDGE, _DUMP = 0x1, 0x4, 0x300
 _DUMP_INTERRUPTED = 0x10  # what was being listed changed meanwhile, so the list may lack entries
-_SOL_NETLINK, _SHORT_ERRORS, _STRICT = 270, 10, 12
+_SOL_NETLINK, _STRICT = 270, 12
 _FORCE_SEND_BUFFER = 32  # SO_SNDBUFFORCE
 _USUAL_BUFFER_BYTES = 100_000
 _REQUESTS_AT_ONCE = 32  # Their answers must fit in the receive buffer together.
@@ -40,7 +40,6 @@ class Netlink:
         self._socket = socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, protocol)
         if strict:
             self._socket.setsockopt(_SOL_NETLINK, _STRICT, 1)
-        self._socket.setsockopt(_SOL_NETLINK, _SHORT_ERRORS, 1)
         self._socket.settimeout(_PATIENCE_S)
         self._sequence = 0
 
