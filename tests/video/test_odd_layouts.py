@@ -70,13 +70,16 @@ async def test_a_live_channel_whose_key_frames_are_all_one_frame_apart_is_left_t
         assert (await player.get("/master.auto.m3u8")).status == 501
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Refusing such cuts would keep it at the lowest.")
 @in_a_loop
 async def test_no_frame_is_skipped_if_a_transcoding_server_places_key_frames_one_frame_late(tmp_path, monkeypatch):
     monkeypatch.setattr(Source, "transcodes", True)
     pack(tmp_path, TS, ALL_LATE)
     async with serving(tmp_path, proxied=False) as player:
         assert len(await frames(f"{root(player)}/master.m3u8")) == 150
+        response = await player.get("/master.auto.m3u8")
+        assert response.status == 501 and "same moments" in await response.text()
+        player.headers["User-Agent"] = "libmpv"
+        assert (await fetch(player, "/master.m3u8")).count(b"#EXT-X-STREAM-INF") == 2
 
 
 @pytest.mark.parametrize("packing", [TS, FMP4, DASH], ids=["MPEG-TS", "fMP4", "DASH"])
