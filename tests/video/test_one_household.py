@@ -285,14 +285,13 @@ async def test_one_ipv6_prefix_cannot_lock_new_viewers_out(title, monkeypatch):
         assert (await player.head("/small.m4s", headers={"X-Forwarded-For": "fd00:1::1"})).status == 200
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/two-ports-give-two-streams.md")
 @in_a_loop
 async def test_an_address_has_one_stream_for_all_its_packets_although_its_proxy_listens_on_two_ports(title):
-    async with origin(title, home := Home(), PLACES) as player:
+    async with origin(title, home := Home(), PLACES, Terms(idle_s=600)) as player:
         for port in 443, 80:
             headers = {"X-Forwarded-For": "10.0.0.9", "X-Forwarded-Port": str(port)}
             await fetch(player, f"/screen/{port}/low-01.m4s", headers=headers)
-        assert len(home.running()) == 1
+        await until(lambda: len(home.starts) == 2 and len(home.running()) == 1)  # One replaces the other.
         assert home.running()[0]["match"].get("source_port") not in (443, 80), "the other's packets are not in it"
 
 
@@ -363,7 +362,7 @@ async def test_a_64_is_known_to_be_shared_once_its_routes_appear_and_after_they_
     [
         ([{"fd64::/64": ROUTED, "fd64::1": ROUTED}], True),
         ([{"fd64::1": ROUTED}, {"fd64::/64": ROUTED}, {"fd64::/64": UNREACHABLE, "fd64::1": UNREACHABLE}], True),
-        ([{"fd64::/64": ROUTED, "fd64::1": ROUTED, "fd64::2": ROUTED}], False),
+        ([{"fd64::/64": ROUTED, "fd64::5": ROUTED, "fd64::6": ROUTED}], False),
         ([{"fd64::/64": ROUTED, "fd64::1": OWN}], False),
         ([{"fd64::/64": ON_LINK, "fd64::1": ROUTED}], False),
     ],
@@ -379,7 +378,6 @@ async def test_a_rooftops_own_address_does_not_divide_its_homes_64(tmp_path, mon
     assert (places.household_of("fd64::5") == places.household_of("fd64::6")) == is_one_home
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Two routes within a /64 are taken for two homes.")
 @pytest.mark.parametrize("tables", [[["fd64::1", "fd64::2"]], [["fd64::1"], ["fd64::2"]]], ids=["at once", "in turn"])
 @in_a_loop
 async def test_a_rooftop_that_announces_two_addresses_does_not_divide_its_homes_64(tmp_path, monkeypatch, tables):

@@ -135,11 +135,11 @@ class Places:
 
     def _has_a_prefix(self, address: IPv4Address | IPv6Address) -> bool:
         """Whether its household has a whole /64. It has not if parts of that lie in different places."""
-        if address.version == 4 or address.is_loopback:
+        if isinstance(address, IPv4Address) or address.is_loopback:
             return False
         prefix = IPv6Network((address, IPV6_HOUSEHOLD), strict=False)
         parts = (subnet for subnet in self.relays if subnet.prefixlen > IPV6_HOUSEHOLD)
-        return prefix not in self.shared and not any(part.network_address in prefix for part in parts)
+        return address not in self.shared and not any(part.network_address in prefix for part in parts)
 
     def _server_port(self, request: web.Request) -> int:
         """Behind a proxy, the packets that cross the mesh are the proxy's."""

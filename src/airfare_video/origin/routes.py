@@ -3,7 +3,7 @@
 import asyncio
 from collections import defaultdict
 from contextlib import suppress
-from ipaddress import IPv6Network
+from ipaddress import IPv6Address, IPv6Network
 from pathlib import Path
 
 ROUTES = Path("/proc/net/ipv6_route")
@@ -16,9 +16,10 @@ _THROUGH_A_ROUTER, _OWN_ADDRESS = 0x2, 0x80000000
 
 
 class SharedPrefixes:
-    """Those with a route to only a part of them. One stream could not reach all of their addresses.
+    """One stream can reach all of a /64 only if one route leads to it.
 
-    But a rooftop announces its own address beside its home's /64, so one address beside the whole is no sign.
+    If the whole /64 is routed through a neighbour, it is one home's, apart from the addresses that have narrower
+    routes. Those may be other homes', or the rooftop's own, which it announces beside its home's prefix.
     No route is ever forgotten, since they come and go with every outage.
     """
 
@@ -27,9 +28,12 @@ class SharedPrefixes:
         self._routed_whole: set[IPv6Network] = set()
         self._own: set[IPv6Network] = set()
 
-    def __contains__(self, prefix: IPv6Network) -> bool:
-        addresses = sum(part.num_addresses for part in self._parts.get(prefix, ()))
-        return prefix in self._own or addresses > (1 if prefix in self._routed_whole else 0)
+    def __contains__(self, address: IPv6Address) -> bool:
+        """Whether this address is a household by itself."""
+        prefix = IPv6Network((address, IPV6_HOUSEHOLD), strict=False)
+        parts = self._parts.get(prefix, ())
+        is_apart = any(address in part for part in parts) if prefix in self._routed_whole else bool(parts)
+        return is_apart or prefix in self._own
 
     async def read(self) -> None:
         for prefix, subnet, flags in await asyncio.to_thread(_routes):
