@@ -159,6 +159,7 @@ class Routers(Rooftops):
         for peer in self._valley.graph[relay]:
             link = self._valley.link_at[frozenset((relay, peer))]
             lines += ["[[radio.interfaces]]", f'name = "to-{peer}"', f"channel = {link.channel}", "learn = false"]
+            lines.append("width_mhz = 5")  # so that a scenario's channels do not overlap
             lines.append(f'capacity_file = "{self._capacity_file(link)}"')
         return "\n".join(lines)
 

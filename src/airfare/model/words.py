@@ -35,7 +35,9 @@ DEAD_ENDS = {
     DeadEnd.TOO_FAR: f"is {MAX_HOPS} hops away, which is the most, and the destination lies beyond it",
     DeadEnd.LOOP: "routes the destination back to a relay that the stream has crossed",
     DeadEnd.LOCAL: "reaches the destination without crossing a mesh link, so there is no airtime to reserve",
-    DeadEnd.MULTIPATH: "cannot tell which of several routes the packets will take (multipath, or see `ip rule`)",
+    DeadEnd.MULTIPATH: (
+        "cannot tell which of several routes the packets will take (multipath, source-specific, or see `ip rule`)"
+    ),
 }
 RESULTS = {
     Result.REFUSED: "was refused",

@@ -133,7 +133,8 @@ def test_no_guess_is_made_at_which_of_two_links_from_one_neighbour_a_stream_come
 
 def test_a_source_specific_default_route_leads_an_upload_to_its_own_gateway(router):
     router.run("ip route add ::/0 via fd00:2::2", "ip -6 route add ::/0 from fd00:4::/64 via fd00:3::2")
-    assert [router.hop("2620:fe::9", source=source) for source in ("fd00:4::/64", "::/0")] == ["right", "left"]
+    assert [router.hop("2620:fe::9", source=source) for source in ("fd00:4::/64", "fd00:5::/64")] == ["right", "left"]
+    assert router.hop("2620:fe::9", source="::/0") is DeadEnd.MULTIPATH
 
 
 def test_a_stream_that_names_no_source_is_not_told_that_there_is_no_route_where_one_is_source_specific(router):
@@ -141,14 +142,26 @@ def test_a_stream_that_names_no_source_is_not_told_that_there_is_no_route_where_
     assert {router.hop("2620:fe::9", previous_hop) for previous_hop in (None, "prev")} == {DeadEnd.MULTIPATH}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the previous hop's address stands for the unknown source"
-)
 def test_no_guess_is_made_between_source_specific_routes_for_a_stream_that_names_no_source(router):
     router.run(
         "ip -6 route add ::/0 from fd00:1::/64 via fd00:2::2", "ip -6 route add ::/0 from fd08::/16 via fd00:3::2"
     )
     assert router.hop("2620:fe::9", "prev") is DeadEnd.MULTIPATH
+
+
+def test_source_specific_routes_leave_alone_the_streams_that_they_cannot_divert(router):
+    router.run("ip route add fd07::/64 via fd00:2::2", "ip route add ::/0 via fd00:2::2")
+    router.run("ip -6 route add ::/0 from 2a02:4::/48 via fd00:3::2")
+    assert {router.hop("fd07::1", previous_hop) for previous_hop in (None, "prev")} == {"left"}
+    assert router.hop("2620:fe::9", protocol="udp", source="::1") == "left"
+    hops = [router.hop("2620:fe::9", "prev", source=source) for source in ("2a02:4::/64", "2a02:5::/64", "2a02::/16")]
+    assert hops == ["right", "left", DeadEnd.MULTIPATH]
+
+
+def test_source_specific_routes_are_found_in_the_table_by_a_relay_that_missed_their_news(router):
+    router.run("ip -6 route add ::/0 from fd08::/16 via fd00:3::2")
+    with router.here.entered():
+        assert [str(each.source) for each in read_table((), {}).specific_routes] == ["fd08::/16"]
 
 
 @pytest.mark.parametrize("uplink", ["wan", "lan"], ids=["of the default route", "a tunnel beside it"])

@@ -333,3 +333,49 @@ def test_a_household_that_has_lost_its_route_is_not_taken_to_be_on_the_internet(
     here.run(*(f"ip route del {route}" for route in (*households, "8.8.8.8 dev wan")))
     wait(lambda: {a.call("next_hop", to) for to in households.values()} == {DeadEnd.NO_ROUTE}, "them to be unreachable")
     assert {a.call("next_hop", to) for to in ("8.8.8.8", "199.9.9.9", "2620:fe::9")} == {"a"}
+
+
+@pytest.mark.parametrize("deaf", ["a", "ab"], ids=["one way", "both ways"])
+def test_a_live_idle_neighbour_whose_multicasts_are_all_lost_is_not_called_silent(
+    namespace, station, monkeypatch, deaf
+):
+    monkeypatch.setattr(discovery, "HEARING_S", 8)
+    monkeypatch.setattr(discovery, "UNPROVEN_S", 0.8)
+    monkeypatch.setattr("airfare.radio.neighbourhood.ALIVE_S", 3)
+    hosts = {name: namespace() for name in "ab"}
+    hosts["a"].join("eth0", hosts["b"], "eth0")
+    a, b = (station(name, host, InterfaceSettings("eth0")) for name, host in hosts.items())
+    wait(lambda: a.survey.beaconing and b.survey.beaconing, "them to meet")
+    loss = "type filter hook input priority 0; ip6 daddr ff02::a1f drop;"
+    for name in deaf:
+        hosts[name].feed("nft -f -", [f"table inet air {{ chain lossy {{ {loss} }}; }}"])
+    met = len(a.surveys) - 1
+    time.sleep(5)
+    assert all(survey.beaconing == {"b"} for survey in a.surveys[met:])
+    b.close()
+    wait(lambda: not a.survey.beaconing, "a dead neighbour to be silent")
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "width_mhz", "counts_as"), [(1, 2, 20, 1), (1, 6, 20, 6), (1, 2, 5, 2), (36, 40, 40, 36)]
+)
+def test_a_relays_radios_that_overlap_count_as_one_channel_as_far_as_either_reaches(
+    namespace, station, first, second, width_mhz, counts_as
+):
+    """`b` has both radios. The radio of `c` that hears it shares its channel with one that leads on to `d`."""
+
+    def radio(name, channel):
+        return InterfaceSettings(name, channel=channel, mbps=20, learn=False, width_mhz=width_mhz)
+
+    def channels(relay):
+        return {name: link.channel for name, link in relay.survey.links.items()}
+
+    hosts = {name: namespace() for name in "abcd"}
+    for link in "ab", "bc", "cd":
+        hosts[link[0]].join(link, hosts[link[1]], link)
+    station("a", hosts["a"], radio("ab", first))
+    b = station("b", hosts["b"], radio("ab", first), radio("bc", second))
+    c = station("c", hosts["c"], radio("bc", second), radio("cd", second))
+    d = station("d", hosts["d"], radio("cd", second))
+    expected = [{"a": first, "c": counts_as}, {"b": counts_as, "d": counts_as}, {"c": counts_as}]
+    wait(lambda: list(map(channels, (b, c, d))) == expected and d.survey.channels == (counts_as,), "the channels")

@@ -4,8 +4,8 @@ A rule can select a table by a packet's source, its ports or the interface by wh
 as much of those as the stream does. Where the kernel insists on a source and the stream names none, it gets a likely
 one: an address on the internet for a gate's stream, and the previous hop's for any other.
 
-If a rule depends on something that the stream leaves open, such as a firewall mark, the kernel is also asked about
-a packet that meets that rule.
+If a rule or a source-specific route depends on something that the stream leaves open, such as a firewall mark, the
+kernel is also asked about a packet that meets it.
 """
 
 from collections.abc import Collection, Iterator, Sequence
@@ -22,12 +22,13 @@ from airfare.radio.linux.kernel import (
     Address,
     Kernel,
     KernelRoute,
+    Network,
     Packet,
     TableEntry,
     hashes_only_addresses,
 )
 from airfare.radio.linux.machine import Machine
-from airfare.radio.linux.selectors import Rules, middle
+from airfare.radio.linux.selectors import Rules, is_within, middle
 
 CACHED = 8192  # more than the streams that a relay carries
 NO_RULES = Rules()
@@ -68,6 +69,7 @@ class Forwarding:
     def __init__(self, kernel: Kernel, machine: Machine) -> None:
         self.machine = machine
         self.lookups = 0  # so far. Rules can make one question take dozens
+        self.specific_routes: set[TableEntry] = set()  # those that only some sources take
         self._kernel = kernel
 
     def at_home(self, to: Address, packets: Packets) -> Outlook:
@@ -77,7 +79,8 @@ class Forwarding:
         if back is None:
             is_a_server = packet.source_port and self.machine.rules.sources  # It answers from any of our addresses.
             ours = self.machine.addresses if is_a_server else ()
-            return self._outlook(replace(packet, source=None), False, ours, may_be_the_meshs=True)
+            others = *ours, *self._specific_sources(to, None, only_ours=_is_from_loopback(packets))
+            return self._outlook(replace(packet, source=None), False, others, may_be_the_meshs=True)
         if not back.interface:
             return self._outlook(packet, _names_both_ends(to, packets))
         return self._forwarded(packet, packets, Entrance(back.interface, ()))
@@ -109,14 +112,26 @@ class Forwarding:
         return self._outlook(replace(packet, source=None), False)
 
     def _other_sources(self, packet: Packet, packets: Packets, entrance: Entrance) -> list[Address]:
-        """Those that the stream's packets may have here, and that a rule could tell from the likeliest."""
+        """Those that the stream's packets may have here, and that a rule or a route could tell from the likeliest."""
         rules, source = self.machine.rules, packet.source
-        if not rules.sources or (source is None and _is_for_a_household(packets)):
+        if not (rules.sources or self.specific_routes) or (source is None and _is_for_a_household(packets)):
             return []
         is_unknown = source is None or not (source.is_global or self._leads_back(source, entrance.interface))
         if packets.source and not is_unknown:
-            return rules.sources_within(ip_network(packets.source, strict=False))
-        return [*_sources(packet, entrance), *rules.sources_within(ip_network((packet.to, 0), strict=False))]
+            possible = ip_network(packets.source, strict=False)
+            return [*rules.sources_within(possible), *self._specific_sources(packet.to, possible)]
+        selected = [*rules.sources_within(ip_network((packet.to, 0), False)), *self._specific_sources(packet.to, None)]
+        return [*_sources(packet, entrance), *selected] if rules.sources or selected else []
+
+    def _specific_sources(self, to: Address, possible: Network | None, *, only_ours: bool = False) -> list[Address]:
+        """A source for each source-specific route to that address. Of routes that are otherwise alike, one is tried."""
+        sources = {}
+        for route in self.specific_routes:
+            if route.source and to in route.prefix and (possible is None or is_within(route.source, possible)):
+                for source in self.machine.addresses if only_ours else [middle(route.source)]:
+                    if source in route.source:
+                        sources[replace(route, source=None)] = source
+        return list(sources.values())
 
     def _outlook(
         self, packet: Packet, is_exact: bool, other_sources: Sequence[Address] = (), *, may_be_the_meshs: bool = False
@@ -173,6 +188,10 @@ def _packet(to: Address, packets: Packets) -> Packet:
 def _names_both_ends(to: Address, packets: Packets) -> bool:
     is_one_source = packets.source is not None and ip_network(packets.source, strict=False).num_addresses == 1
     return is_one_source and ip_network(packets.destination or to, strict=False) == ip_network(to)
+
+
+def _is_from_loopback(packets: Packets) -> bool:
+    return packets.source is not None and ip_network(packets.source, strict=False).is_loopback
 
 
 def _is_for_a_household(packets: Packets) -> bool:

@@ -11,7 +11,7 @@ from typing import TypeAlias
 
 from msgspec import Struct
 
-from airfare.radio.linux.netlink import ROUTE, Attributes, Netlink, attribute, attributes, number, u32
+from airfare.radio.linux.netlink import ROUTE, Attributes, Netlink, attribute, attributes, messages, number, u32
 
 Address: TypeAlias = IPv4Address | IPv6Address
 Network: TypeAlias = IPv4Network | IPv6Network
@@ -21,7 +21,7 @@ INTERNET: dict[int, Address] = {4: IPv4Address("192.175.48.1"), 6: IPv6Address("
 LOOPBACK_INDEX = 1
 LONGEST_DEFAULT = 3  # bits of prefix. VPNs route 0.0.0.0/1 and 128.0.0.0/1, or 2000::/3, in place of a default route
 
-_GET_LINK, _GET_ADDRESS, _GET_ROUTE, _GET_NEXTHOP = 18, 22, 26, 106
+_GET_LINK, _GET_ADDRESS, _NEW_ROUTE, _GET_ROUTE, _GET_NEXTHOP = 18, 22, 24, 26, 106
 _LINK = struct.Struct("=4xiI4x")  # index, flags
 _LINK_MAC, _LINK_NAME, _LINK_MTU, _LINK_INFO, _INFO_KIND = 1, 3, 4, 18, 1
 _POINT_TO_POINT, _RUNNING, _NO_ARP, _MULTICAST = 0x10, 0x40, 0x80, 0x1000
@@ -47,6 +47,7 @@ _BROADCAST = IPv4Address("255.255.255.255")
 # The multicast groups, by their numbers in <linux/rtnetlink.h>.
 DEVICE_NEWS = 1, 5, 8, 9, 19, 32  # links, IPv4 addresses and rules, the same for IPv6, nexthop objects
 ROUTE_NEWS = 7, 11, 24, 25  # IPv4 and IPv6 routes, and each one's forwarding switches
+NEWS_BYTES = 4096
 
 
 class Device(Struct, frozen=True):
@@ -77,6 +78,7 @@ class TableEntry(Struct, frozen=True):
     protocol: int  # says which program made it
     ways: tuple[KernelRoute, ...]  # several for a multipath route. It may have none if it names a nexthop object
     nexthop: int = 0  # that object's id
+    source: Network | None = None  # of a source-specific route, which only IPv6 has
 
     @property
     def is_default(self) -> bool:
@@ -240,6 +242,12 @@ def routing_news(groups: tuple[int, ...] = DEVICE_NEWS + ROUTE_NEWS) -> socket.s
     return news
 
 
+def specific_routes_in(news: bytes) -> list[TableEntry]:
+    """The source-specific routes that a datagram from `routing_news` announces."""
+    added = (body for kind, _, _, body in messages(news) if kind == _NEW_ROUTE and _ROUTE.unpack_from(body)[2])
+    return [entry for entry in map(_parse_entry, added) if entry]
+
+
 def _question(packet: Packet, flags: int) -> bytes:
     to, source = packet.to, packet.source
     lengths = to.max_prefixlen, to.max_prefixlen if source else 0
@@ -265,12 +273,13 @@ def _kind(link: Attributes) -> bytes | None:
 
 
 def _parse_entry(reply: bytes) -> TableEntry | None:
-    _, _, _, _, protocol, kind, _ = _ROUTE.unpack_from(reply)
+    _, _, source_length, _, protocol, kind, _ = _ROUTE.unpack_from(reply)
     if kind not in (_UNICAST, _LOCAL):
         return None
     found = attributes(reply[_ROUTE.size :])
-    prefix = _prefix(reply, found)
-    return TableEntry(prefix, protocol, (HERE,) if kind == _LOCAL else tuple(_ways(found)), number(found, _NEXTHOP_ID))
+    ways = (HERE,) if kind == _LOCAL else tuple(_ways(found))
+    source = ip_network((found[_FROM], source_length), strict=False) if source_length and _FROM in found else None
+    return TableEntry(_prefix(reply, found), protocol, ways, number(found, _NEXTHOP_ID), source)
 
 
 def _prefix(reply: bytes, found: Attributes) -> Network:

@@ -38,6 +38,7 @@ class Table(Struct, frozen=True):
 
     mesh_ways: frozenset[KernelRoute] | None = None  # of the routes into the mesh. None if they are not all known
     inner_prefixes: tuple[Network, ...] = ()  # the public ones that are routed into the mesh or to a LAN
+    specific_routes: tuple[TableEntry, ...] = ()  # those that only some sources take
 
 
 def read_machine(interfaces: Sequence[str]) -> Machine:
@@ -51,14 +52,16 @@ def read_machine(interfaces: Sequence[str]) -> Machine:
 def read_table(mesh: Collection[int], nexthops: Nexthops) -> Table:
     ways: set[KernelRoute] = set()
     prefixes: list[Network] = []
+    specific: list[TableEntry] = []
     is_whole = True
     for index, entries in entries_by_interface(mesh).items():
+        specific += [entry for entry in entries or () if entry.source]
         if index in mesh:
             is_whole &= entries is not None
             ways.update(way for entry in entries or () for way in entry.all_ways(nexthops))
         if entries and (index in mesh or not is_uplink(entries)):
             prefixes += [entry.prefix for entry in entries if is_public(entry)]
-    return Table(frozenset(ways) if is_whole else None, tuple(prefixes))
+    return Table(frozenset(ways) if is_whole else None, tuple(prefixes), tuple(specific))
 
 
 def entries_by_interface(mesh: Collection[int]) -> dict[int, list[TableEntry] | None]:

@@ -81,7 +81,7 @@ class Netlink:
         answers: list[bytes | OSError | None] = [None] * len(requests)
         with contextlib.suppress(BlockingIOError):
             while True:  # Unlike `recv`, `read` does not wait for the socket's timeout.
-                for kind, _, sequence, body in _messages(os.read(self._socket.fileno(), 65536)):
+                for kind, _, sequence, body in messages(os.read(self._socket.fileno(), 65536)):
                     if first <= sequence < first + len(requests):
                         answers[sequence - first] = _refusal(body) if kind == _ERROR else body
         return answers
@@ -94,7 +94,7 @@ class Netlink:
         self._socket.send(_HEADER.pack(_HEADER.size + len(question), kind, flags, self._sequence, 0) + question)
         was_interrupted = False
         while True:
-            for reply, reply_flags, sequence, body in _messages(self._socket.recv(65536)):
+            for reply, reply_flags, sequence, body in messages(self._socket.recv(65536)):
                 if sequence != self._sequence:
                     continue  # the answer to a question that timed out
                 was_interrupted |= bool(reply_flags & _DUMP_INTERRUPTED)
@@ -154,7 +154,7 @@ def _refusal(body: bytes) -> OSError | None:
     return OSError(code, os.strerror(code)) if code else None
 
 
-def _messages(data: bytes) -> Iterator[tuple[int, int, int, bytes]]:
+def messages(data: bytes) -> Iterator[tuple[int, int, int, bytes]]:
     at = 0
     while at < len(data):
         length, kind, flags, sequence, _ = _HEADER.unpack_from(data, at)

@@ -8,13 +8,16 @@ from contextlib import closing
 from msgspec import Struct
 
 from airfare.radio.capacity.readings import Counters
-from airfare.radio.linux.netlink import GENERIC, Attributes, Netlink, attribute, attributes, number
+from airfare.radio.channels import USUAL_WIDTH_MHZ, Band
+from airfare.radio.linux.netlink import GENERIC, Attributes, Netlink, attribute, attributes, number, u32
 from airfare.radio.settings import MAX_CHANNEL
 
 _HEADER = struct.Struct("=BB2x")  # command, version
 _CONTROLLER, _GET_FAMILY, _FAMILY_ID, _FAMILY_NAME = 16, 3, 1, 2
 _GET_RADIO, _SET_RADIO, _GET_INTERFACE, _GET_STATION, _GET_SURVEY = 1, 2, 5, 17, 50
 _INDEX, _MAC, _STATION, _FREQUENCY, _RTS_THRESHOLD, _SURVEY = 3, 6, 21, 38, 64, 84
+_WIDTH, _CENTRE = 159, 160
+_WIDTHS_MHZ = {2: 40, 3: 80, 4: 80, 5: 160, 6: 5, 7: 10, 8: 1, 9: 2, 10: 4, 11: 8, 12: 16, 13: 320}
 _NO_RTS = 2**32 - 1
 _TX_BITRATE, _MEAN_SIGNAL, _EXPECTED_KBPS, _PRIORITIES = 8, 13, 27, 31
 _BITRATE_100_KBPS = 5
@@ -42,6 +45,7 @@ class InterfaceReading(Struct, frozen=True):
     counters: dict[bytes, Counters]  # likewise, for those whose queues the driver shows
     signals_dbm: dict[bytes, int]  # likewise, the mean strength of their frames
     airtime: Airtime | None
+    band: Band | None = None
 
 
 def read(index: int) -> InterfaceReading | None:
@@ -63,14 +67,14 @@ def is_wifi(interface: str) -> bool:
 def rts_threshold(index: int) -> int | None:
     """The interface's radio sends RTS/CTS before longer frames; None if it never does. Raises OSError."""
     with closing(Netlink(GENERIC)) as netlink:
-        radio = netlink.get(_family(netlink), _HEADER.pack(_GET_RADIO, 0) + _u32(_INDEX, index))
+        radio = netlink.get(_family(netlink), _HEADER.pack(_GET_RADIO, 0) + u32(_INDEX, index))
     threshold = number(attributes(radio[_HEADER.size :]), _RTS_THRESHOLD)
     return None if threshold == _NO_RTS else threshold
 
 
 def set_rts_threshold(index: int, threshold: int | None) -> None:
     """For every interface of that radio. It needs CAP_NET_ADMIN, and raises OSError."""
-    order = _u32(_INDEX, index) + _u32(_RTS_THRESHOLD, _NO_RTS if threshold is None else threshold)
+    order = u32(_INDEX, index) + u32(_RTS_THRESHOLD, _NO_RTS if threshold is None else threshold)
     with closing(Netlink(GENERIC)) as netlink:
         netlink.change(_family(netlink), _HEADER.pack(_SET_RADIO, 0) + order)
 
@@ -80,12 +84,8 @@ def _family(netlink: Netlink) -> int:
     return number(attributes(reply[_HEADER.size :]), _FAMILY_ID)
 
 
-def _u32(kind: int, value: int) -> bytes:
-    return attribute(kind, struct.pack("=I", value))
-
-
 def _read(netlink: Netlink, index: int) -> InterfaceReading:
-    family, about = _family(netlink), _u32(_INDEX, index)
+    family, about = _family(netlink), u32(_INDEX, index)
     interface = netlink.get(family, _HEADER.pack(_GET_INTERFACE, 0) + about)
     stations = _by_mac(netlink.dump(family, _HEADER.pack(_GET_STATION, 0) + about))
     try:
@@ -96,8 +96,11 @@ def _read(netlink: Netlink, index: int) -> InterfaceReading:
     expected = {mac: kbps for mac, kbps in claims.items() if 0 < kbps <= MOST_KBPS}
     counters = {mac: counted for mac, station in stations.items() if (counted := _counters(station))}
     signals = {mac: dbm for mac, each in stations.items() if (dbm := _signed_byte(each, _MEAN_SIGNAL))}
-    mhz = number(attributes(interface[_HEADER.size :]), _FREQUENCY)
-    return InterfaceReading(_channel(mhz) if mhz else None, expected, counters, signals, _airtime(surveys))
+    tuning = attributes(interface[_HEADER.size :])
+    if not (mhz := number(tuning, _FREQUENCY)):
+        return InterfaceReading(None, expected, counters, signals, _airtime(surveys))
+    band = Band(number(tuning, _CENTRE) or mhz, _WIDTHS_MHZ.get(number(tuning, _WIDTH), USUAL_WIDTH_MHZ))
+    return InterfaceReading(_channel(mhz), expected, counters, signals, _airtime(surveys), band)
 
 
 def _channel(mhz: int) -> int:

@@ -60,7 +60,7 @@ class Rules(Struct, frozen=True):
 
     def sources_within(self, possible: Network) -> list[Address]:
         """One from each group of rules that select some of these sources, but not all of them."""
-        narrower = (next((each for each in group if _is_within(each, possible)), None) for group in self.sources)
+        narrower = (next((each for each in group if is_within(each, possible)), None) for group in self.sources)
         return [middle(each) for each in narrower if each]
 
     def interfaces_besides(self, excluded: Collection[int | None]) -> set[int]:
@@ -122,5 +122,5 @@ def _selector(version: int, tos: int, found: Attributes) -> Selector:
     return Selector(version, number(found, _MARK), tos, user, names_protocol, source_port, destination_port)
 
 
-def _is_within(prefix: Network, wider: Network) -> bool:
+def is_within(prefix: Network, wider: Network) -> bool:
     return prefix.prefixlen > wider.prefixlen and prefix.network_address in wider
