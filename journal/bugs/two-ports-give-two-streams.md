@@ -9,6 +9,8 @@
 **What was tried.** With the port left out of the name there is one stream, but it matches only the port that came first. The origin does not pace what a relay shapes, so the other screen would be held to no grant and be sure of none, which is worse.
 A `match` with no port would take in the household's downloads from the gate as well.
 
-**It is open.** The cure is a `match` with several ports, which changes the API and the ledger. Until then, let the proxy redirect http to https.
+**The fix.** The port no longer names a household. Its stream matches the port that it fetches from, and is replaced by one with no port once it fetches from a second.
+That takes in the household's own TCP downloads, but only in this rare case, and they then share one queue with its films as they would with no shaper. The origin does not cap such a stream, so the downloads can borrow.
+A `match` with several ports would be exact, but would change the API, the wire format and the ledger.
 
-**Test.** `test_an_address_has_one_stream_for_all_its_packets_although_its_proxy_listens_on_two_ports` in `tests/video/test_one_household.py` is expected to fail.
+**Test.** `test_an_address_has_one_stream_for_all_its_packets_although_its_proxy_listens_on_two_ports` in `tests/video/test_one_household.py`.
