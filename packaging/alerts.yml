@@ -61,7 +61,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has no tc rules on {{ $labels.interface }}"
-          description: Run `airfare doctor` on it. Its log says what `tc` or `nft` objected to.
+          description: Run `airfare doctor` on it. Its log says what the kernel or `nft` objected to.
 
       - alert: CapacityUnknown
         expr: airfare_unmeasured_links > 0

@@ -219,7 +219,7 @@ def _readiness(config: Config, status: RelayStatus) -> Iterator[Finding]:
 
 def _shaping(config: Config, status: RelayStatus) -> Iterator[Finding]:
     if isinstance(config.radio, LinuxSettings) and not (config.radio.observe_only or status.shapes):
-        mend = "Restart it if observe_only has changed. Otherwise its log says why: it needs tc, nft and CAP_NET_ADMIN."
+        mend = "Restart it if observe_only has changed. Otherwise its log says why: it needs nft and CAP_NET_ADMIN."
         yield Finding(Level.WARN, "relay", "it is not shaping streams to their grants", mend)
 
 

@@ -1,20 +1,14 @@
-"""Runs `tc`, `nft` and `ip`, whose input an operator can read and try."""
+"""Runs `nft`, which compiles rules from text, and helps to write that text."""
 
 import asyncio
 import os
 import shutil
 import subprocess
-from collections import defaultdict
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
-from weakref import WeakKeyDictionary
 
-PATIENCE_S = 10.0
-PATIENCE_S_PER_LINE, MAX_EXTRA_PATIENCE_S = 0.2, 50.0  # each command of a batch waits for the network lock anew
-THREADS = 4  # for each program
+PATIENCE_S = 60.0
 MAX_COMPLAINT = 300  # characters; `nft` quotes the whole of a line that it objects to
-
-_threads: WeakKeyDictionary[asyncio.AbstractEventLoop, dict[str, ThreadPoolExecutor]] = WeakKeyDictionary()
 
 
 class ProgramError(Exception):
@@ -24,24 +18,24 @@ class ProgramError(Exception):
 async def run(command: str, script: Iterable[str] = ()) -> bytes:
     """From a thread, since uvloop raises RuntimeError at a child that exits before it has read its input.
 
-    Each program has its own threads, so `nft` never waits behind runs of `tc` that wait for the kernel's network lock.
+    The thread is its own, since those of the event loop may all be waiting for the kernel's network lock.
     """
     name, *arguments = command.split()
     program = shutil.which(name, path=os.pathsep.join([*os.get_exec_path(), "/usr/sbin", "/sbin"]))
     if program is None:
         raise ProgramError(f"`{name}` is not installed")
     lines = "".join(f"{line}\n" for line in script).encode()
-    patience_s = PATIENCE_S + min(PATIENCE_S_PER_LINE * lines.count(b"\n"), MAX_EXTRA_PATIENCE_S)
 
     def call() -> "subprocess.CompletedProcess[bytes]":
-        return subprocess.run([program, *arguments], input=lines, capture_output=True, timeout=patience_s)
+        return subprocess.run([program, *arguments], input=lines, capture_output=True, timeout=PATIENCE_S)
 
-    loop = asyncio.get_running_loop()
-    threads = _threads.setdefault(loop, defaultdict(lambda: ThreadPoolExecutor(THREADS)))[name]
+    thread = ThreadPoolExecutor(1)
     try:
-        done = await loop.run_in_executor(threads, call)
+        done = await asyncio.get_running_loop().run_in_executor(thread, call)
     except (OSError, subprocess.TimeoutExpired) as error:
         raise ProgramError(f"cannot run `{name}`: {error}") from error
+    finally:
+        thread.shutdown(wait=False)
     if done.returncode:
         raise ProgramError(f"{name}: {' '.join(done.stderr.decode(errors='replace').split())[:MAX_COMPLAINT]}")
     return done.stdout

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import socket
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from functools import partial
 
 from msgspec import Struct
@@ -70,11 +70,6 @@ class Queue:
     @property
     def working(self) -> bool:
         return self._held is not None and not (self._refused or self._is_blind)
-
-    @property
-    def needs_repair(self) -> bool:
-        """Whether `apply` has work to do even if the tree has not changed."""
-        return self._needs_building or bool(self._overdue)
 
     def counts(self, number: int) -> Counts:
         """Of one class, as of its last `read`."""
@@ -216,6 +211,11 @@ class Queue:
 
     async def _send(self, requests: Sequence[Request]) -> list[bytes | OSError | None]:
         return await self._channel.change(lambda netlink: netlink.each(requests)) if requests else []
+
+
+def sent_bytes(queues: Collection[Queue], numbers: Iterable[int]) -> dict[int, int]:
+    """Of each of these classes, over all the interfaces, as of its last `read`."""
+    return {number: sum(queue.counts(number).bytes for queue in queues) for number in numbers}
 
 
 def _read_counts(requests: Requests, numbers: Sequence[int], netlink: Netlink) -> dict[int, Counts]:

@@ -68,7 +68,7 @@ class Table:
         self._loaded: Ruleset | None = None
         self._sets: dict[str, HeldSet] = {}
         self._loads = 0  # counts each beginning and each end of a run of `nft`
-        self.needs_repair = False
+        self._needs_repair = False
 
     @property
     def is_loaded(self) -> bool:
@@ -86,7 +86,7 @@ class Table:
 
     async def apply(self, wanted: Ruleset) -> None:
         """Calls must not overlap. After a failure it does nothing until the next `check`."""
-        needs_repair, self.needs_repair = self.needs_repair, False
+        needs_repair, self._needs_repair = self._needs_repair, False
         if self.failing and not needs_repair:
             return
         if self._loaded and not needs_repair:
@@ -106,12 +106,12 @@ class Table:
         """Has the next `apply` put back rules that have vanished, or try again where it has failed."""
         loaded, loads = self._loaded, self._loads
         if loaded is None:
-            self.needs_repair = self.failing
+            self._needs_repair = self.failing
             return
         with contextlib.suppress(OSError):
             found = await self._channel.read(self._requests.count_rules)
             is_settled = loads == self._loads and loads % 2 == 0
-            self.needs_repair |= is_settled and found < sum(len(chain.rules) for chain in loaded.chains.values())
+            self._needs_repair |= is_settled and found < sum(len(chain.rules) for chain in loaded.chains.values())
 
     async def has_rules(self, chain: str) -> bool:
         """Whether the kernel has any rule in this chain, from whichever run."""
