@@ -99,7 +99,7 @@ class Table:
             await self._change(None, wanted)
         except ProgramError as error:
             if str(error) != self.complaint:
-                log.error("the rules of the table %s are not enforced: %s", self._name, error)
+                log.error("grants are not enforced without the table %s: %s", self._name, error)
             self._loaded, self.complaint = None, str(error)
 
     async def check(self) -> None:
