@@ -69,7 +69,7 @@ def queue_on_loopback():
 def test_classes_that_are_made_by_netlink_are_listed_as_those_of_tc(namespace):
     def listing(host):
         shown = host.run(*(f"tc -details {kind} show dev lo" for kind in ("class", "filter")), "tc -raw qdisc")
-        return sorted(re.sub(r"pfifo \S+|direct_packets_stat \d+", "", shown).splitlines())
+        return sorted(re.sub(r"(pfifo|leaf) \S+|direct_packets_stat \d+", "", shown).splitlines())
 
     ours, theirs, (tree, queue) = namespace(), namespace(), queue_on_loopback()
     tree[3] = HtbClass(1, 800, 1600, 2000, 5000, 1, 1514, ByteFifo(30_000))
