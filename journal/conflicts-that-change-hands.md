@@ -66,7 +66,7 @@ and the slowest 1% rose in one of them, from 1.9 to 4.4 s. The saved chaos run 7
 The conflict stayed with the receiver, so the guard saw nothing amiss. A second read by the receiver would make that rarer, but some read must give up in the end.
 
 One run of the earlier seeds is of another kind, and needs no round at all. A rival that was known is forgotten when its hold-down ends, although the
-receiver, which hears it now, has not had its advertisement in those 2 s. The guard may then spend a budget that was already usable. `tests/protocol/linkstate/test_budget.py` kept this as an expected failure.
+receiver, which hears it now, has not had its advertisement in those 2 s. The guard may then spend a budget that was already usable. `tests/protocol/old_core/linkstate/test_budget.py` kept this as an expected failure.
 A cure would have the guard go through a round before it takes the air of a rival that it has lost, and the receiver keep such a rival in view while any advertisement is missing. The next section has the cure that we built instead.
 
 ## One rule: a guard in doubt raises nothing

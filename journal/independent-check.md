@@ -706,7 +706,7 @@ These were compared with what they replaced, by someone who had not made them.
 | `78e3eeb`, `5bb3e32`: chaos never loses the disk of a relay that had no link at the start. | **Too loose, and tightened.** It spared the relay even after its neighbours knew it. Now it is spared only until one has its manifest. Of seeds 1 to 2,499 that have such a relay and under 40 requests, 7 more lose a disk, and all 91 pass. |
 | Chaos excuses `resume` wherever it excuses `preemption`. Its slow processors come with shorter hops. | Justified: rank is unknown after a clock has jumped, and the promises about time end at 180 ms a hop. |
 | `353d9f2`: a relay counts as known only if a disk that was not lost knows it; a late listing is excused beside a crawling processor. | Justified. The first is the limit on lost disks. The second holds only in harsh runs, in which `answer`, with the same 10 s, is not promised. |
-| Chaos's other changes | Stricter: it judges every calm, lasting deaths of witnesses, and recovery in every run. Two seeds that had once failed were dropped, since seeds now mean other runs. `tests/protocol/test_queue.py` takes the place of one, and the other was of saving a preemption. |
+| Chaos's other changes | Stricter: it judges every calm, lasting deaths of witnesses, and recovery in every run. Two seeds that had once failed were dropped, since seeds now mean other runs. `tests/protocol/old_core/test_queue.py` takes the place of one, and the other was of saving a preemption. |
 | `87a320d`, `d35f60f`, `aebe990`, `6d732b8`, `7de862c` | Looser, but on the promises' own terms. |
 | `b845ed8`: the audit took any stalled rival for one that is coming back. | **Too loose, and tightened** in `b579b72`. So was this check's excuse for a home that had only paused, in `3b5be36`. |
 | `a59e26e`, `6772986`, `2b08695`, `15c3eda` | As strict, but that the tests beside babeld now run with configured capacities, and not learned ones. |

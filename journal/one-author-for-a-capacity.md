@@ -10,7 +10,7 @@ link the guards then disagreed on the load. One link stayed at 115%, and a start
 | that, and the receiver warns early from its own direction | Wins the hop back. Dropped on paper: the two figures are a hop apart in age, so a rise and a fall within one hop, or a fade that is applied twice, would preempt a stream that fits. |
 
 **What the hop costs.** The worst case is 0.1 s to measure, three hops to a rival's guard, and seven from there to the home. At 180 ms
-that is 1.9 s of the 2 s. `tests/protocol/linkstate/test_capacity.py` runs just that at 5% loss. On 150 relays with 70 streams, one seed each:
+that is 1.9 s of the 2 s. `tests/protocol/test_capacity.py` runs just that at 5% loss. On 150 relays with 70 streams, one seed each:
 
 | | picture | reaction | `overfull` | control, kbps a relay |
 | --- | --- | --- | --- | --- |

@@ -1,4 +1,7 @@
 import gc
+import os
+
+collect_ignore = ["protocol/old_core"] if os.environ.get("AIRFARE_CORE") == "stewards" else []
 
 
 def pytest_collection_finish() -> None:

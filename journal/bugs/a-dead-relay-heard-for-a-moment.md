@@ -9,4 +9,4 @@
 **Fix.** Such a debt counts only while its relay is in range, until that relay is verified. The start takes 2.9 s. The debt is set aside and not ended, so it counts again if the relay is heard again before it lapses.
 A dead relay that the radio goes on hearing still holds starts up, like any other that had streams.
 
-**Tests.** In `tests/protocol/guarding/test_reopening.py`: `test_a_start_is_admitted_in_time_although_such_a_relay_is_heard_for_a_moment_long_after_it_died` and `test_its_seats_are_kept_once_more_if_it_is_then_heard_again`.
+**Tests.** In `tests/protocol/test_reopening.py`: `test_a_start_is_admitted_in_time_although_such_a_relay_is_heard_for_a_moment_long_after_it_died` and `test_its_seats_are_kept_once_more_if_it_is_then_heard_again`.

@@ -11,4 +11,4 @@
 A tester of that fix still squeezed a start in while the other end was not yet back. Moving only the debts of channels that it no longer has failed too, when two radios swapped theirs.
 So a relay saves the channel of each radio, and if any has changed it owes the sum of its debts on all of them.
 
-**Test.** `tests/protocol/linkstate/test_change_of_channel.py`. On real relays, the third start was then refused every time, and both streams resumed.
+**Test.** `tests/protocol/old_core/linkstate/test_change_of_channel.py`. On real relays, the third start was then refused every time, and both streams resumed.

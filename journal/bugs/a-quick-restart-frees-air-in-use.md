@@ -13,4 +13,4 @@ A first version always waited 1.4 s, and made a start of chaos run 5 late.
 
 **Cost.** Starts, raises and resumptions beside a restarted relay can take that much longer.
 
-**Tests.** `tests/protocol/guarding/test_quick_restarts.py`, and the run `relay-in-mid-path-that-is-back-at-once` of `make outside`.
+**Tests.** `tests/protocol/test_quick_restarts.py`, and the run `relay-in-mid-path-that-is-back-at-once` of `make outside`.

@@ -28,12 +28,12 @@ With 120 relays and about four other busy processes on those cores, six runs of 
 
 **Weighed, and not built.** A link's base load is owed at both of its ends, and this start would have fitted beside it if it were counted once. The saved figures do not say which part two debtors share.
 
-**Tests.** `test_after_a_power_cut_nothing_is_owed_by_a_relay_that_had_gone_out_of_range` and `test_relays_that_are_short_of_processor_time_repay_their_debts_without_waiting_for_turns` in `tests/protocol/guarding/test_reopening.py`,
+**Tests.** `test_after_a_power_cut_nothing_is_owed_by_a_relay_that_had_gone_out_of_range` and `test_relays_that_are_short_of_processor_time_repay_their_debts_without_waiting_for_turns` in `tests/protocol/test_reopening.py`,
 `test_a_start_that_has_taken_long_still_returns_only_with_its_slow_homes_first_grant`, and `test_a_busy_valley_keeps_every_promise_through_a_fade_and_a_power_cut`, which again excuses nothing.
 
 ## A regression of that fix
 
 **Found by** a tester of the fix. A neighbour left the range, came back while this relay was off, and was down or unheard at its restart. Nothing was saved of its base load, so a start took its stream's air.
 
-The figures of relays that are out of range are now saved apart, and are owed when the radio hears them again. At first they were dropped 12 s after a start, so a tester showed the same with one more restart. `test_so_are_those_of_one_that_came_back_into_range_while_we_were_off`, in `tests/protocol/guarding/test_reopening.py`, shows it.
+The figures of relays that are out of range are now saved apart, and are owed when the radio hears them again. At first they were dropped 12 s after a start, so a tester showed the same with one more restart. `test_so_are_those_of_one_that_came_back_into_range_while_we_were_off`, in `tests/protocol/test_reopening.py`, shows it.
 A relay that has come back and died again before the restart is not heard, and then has no more protection than one that was never in range.

@@ -9,6 +9,6 @@ The guard then sees two groups of two where there is one of three, and could fil
 
 **Fix.** A relay goes on listing a lost neighbour while its mirror of the other end of one of its links has a gap. A reader ends no conflict on news that comes beyond a gap.
 
-**Test.** `tests/protocol/linkstate/test_conflicts_among_rivals.py`.
+**Test.** `tests/protocol/old_core/linkstate/test_conflicts_among_rivals.py`.
 
 **Cost.** A conflict that has ended counts until the gap is repaired.

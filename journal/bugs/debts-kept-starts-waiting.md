@@ -8,7 +8,7 @@
 
 **Fix.** [A relay finds out when no more streams can come back](../../docs/budgets.md#beside-a-relay-that-has-restarted), by a count of hops that follows the flows downstream, and its debt then ends. The size of a debt now matters only until then.
 
-**Tests.** `tests/protocol/guarding/test_reopening.py`, and the two tests of a power cut in `tests/protocol/test_late_answers.py`. The emulator's busy valley is again as it was before debts existed.
+**Tests.** `tests/protocol/test_reopening.py`, and the two tests of a power cut in `tests/protocol/test_late_answers.py`. The emulator's busy valley is again as it was before debts existed.
 
 **Measured.** Of 300 chaos runs from seed 31000000, 20 had a late start before, and one after. Of the 29 late runs in `tests/lab/chaos`, 23 came in time. Both figures are from before starts waited for fades that a silence may hide.
 

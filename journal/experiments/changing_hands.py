@@ -11,7 +11,7 @@ from statistics import median
 
 from airfare.protocol.linkstate.groups import groups_around
 from airfare.protocol.ports import Send
-from tests.protocol.linkstate.bench import Bench
+from tests.protocol.old_core.linkstate.bench import Bench
 
 STEP_S = 0.02
 HOP_STEPS = 9

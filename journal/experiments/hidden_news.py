@@ -17,9 +17,9 @@ from random import Random
 from airfare.protocol.transport.datagram import message_in
 from airfare.protocol.wire import tag_of
 from airfare_lab.scenario import Hearing
-from tests.protocol.linkstate.bench import Bench, entries
-from tests.protocol.linkstate.test_budget import PAIRS, rivals
 from tests.protocol.meshes import link, start
+from tests.protocol.old_core.linkstate.bench import Bench, entries
+from tests.protocol.old_core.linkstate.test_budget import PAIRS, rivals
 from tests.protocol.test_reservations import Adversary, race
 
 TEST, RIVALS_LOSS, OWN_LOSS, FIRST_SEED, RUNS = sys.argv[1], *map(float, sys.argv[2:4]), *map(int, sys.argv[4:])

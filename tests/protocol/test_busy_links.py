@@ -4,7 +4,6 @@ import math
 
 import pytest
 
-from airfare.protocol.constants import MAX_CLAIMS
 from airfare_lab.audit import Audit
 from airfare_lab.simulator import Simulation
 from tests.protocol.meshes import kept_promises, link, mesh, start
@@ -72,7 +71,7 @@ def test_a_trunk_with_more_streams_than_a_register_holds_comes_within_5_percent_
         for k, kind in enumerate(THREE_KINDS)
         for n in range(150)
     ]
-    assert len(starts) > MAX_CLAIMS
+    assert len(starts) > 320
     assert share_of_the_optimum(mesh(links, *starts, ladders=THREE_KINDS, duration_s=40)) >= 0.95
 
 

@@ -12,12 +12,11 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from airfare.model.stream import Cap, Explain, Start, Stop, Stream
-from airfare.protocol.guarding.flow import Flow
 from airfare.protocol.ledger.facts import Panel
 from airfare.protocol.ports import Send
 from airfare.protocol.transport.datagram import Dropped, Header, Keyring, header_of
 from airfare.protocol.transport.message import Topic
-from airfare.protocol.wire import Filed, Forecast, Kind, Route, encode, link_of, tag_of
+from airfare.protocol.wire import Kind, Terms, encode, link_of, tag_of
 from airfare_lab.scenario import Crash, Restart
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.host import KEYS
@@ -58,16 +57,25 @@ def mutate(rng, value):
     return rng.choice({float: FLOATS, str: STRINGS}.get(type(value), [*FLOATS, None, 1, 2**64 - 1]))
 
 
-def turn_traitor(host, rng, share, worth_it=lambda message: True):
-    """Some of its messages are changed before they are sealed."""
+def turn_traitor(host, rng, share):
+    """This share of its messages is changed at random."""
+
+    def change(message):
+        for _ in range(rng.randrange(1, 4)):
+            message = mutate(rng, message)
+        return message
+
+    tamper(host, change, lambda: rng.random() < share)
+
+
+def tamper(host, change, is_due=lambda: True):
+    """Its messages pass through `change`, as plain lists, before they are sealed."""
     transmit = host.transmitter.send
 
     def send(now, send):
         datagram = send.datagram
-        if rng.random() < share and worth_it(message_in(datagram)):
-            message = msgspec.msgpack.decode(encode(message_in(datagram)))
-            for _ in range(rng.randrange(1, 4)):
-                message = mutate(rng, message)
+        if is_due():
+            message = change(msgspec.msgpack.decode(encode(message_in(datagram))))
             tag, counter = tag_of(host.name), header_of(datagram).counter
             datagram = KEYRING.seal(Header(tag, epoch_of(host), counter), encode(message))
         if len(datagram) <= 1400:
@@ -110,47 +118,31 @@ def test_no_sealed_message_ends_a_relay(seed):
 
 
 @pytest.mark.slow
+@pytest.mark.parametrize("since_s", [5, 14])
 @pytest.mark.parametrize("seed", range(20))
-def test_no_stake_or_claim_ends_a_relay(seed):
+def test_no_message_about_a_crowded_steady_state_ends_a_relay(seed, since_s):
     starts = [start(0, ends, ends, "news") for ends in ("ac", "ca", "mc", "bm", "am")]
     simulation, rng = Simulation(mesh([link("am", 12), link("mb", 12), link("bc", 12)], *starts)), Random(seed)
-    simulation.run_until(5)
-    turn_traitor(simulation.hosts["m"], rng, 0.7, lambda message: any(map(about_deals, message.parts)))
+    simulation.run_until(since_s)
+    turn_traitor(simulation.hosts["m"], rng, 0.7)
     simulation.finish()
-
-
-def about_deals(part):
-    return any(isinstance(entry, Forecast | Filed) for entry in getattr(part, "entries", ()))
 
 
 @pytest.mark.parametrize(
     "entry",
     [
         [Kind.PROGRESS, 0, 2**64 - 1],
-        [Kind.FLOW_SPEC, 1, 0, 0, ["a", "s", "b", None, 0, 0.0, [500, 100], [0]]],
-        [Kind.FLOW_SPEC, 1, 0, 0, ["a", "s", "b", None, 0, math.nan, [500], []]],
-        [Kind.HEARING, 1, "\N{GRINNING FACE}" * 64, []],
         [Kind.PAGE, 2**20, 0, 0, True, b""],
     ],
-    ids=["a page with no next", "falling rates", "no rank", "a wide name", "a slot beyond the window"],
+    ids=["a page with no next", "a slot beyond the window"],
 )
 def test_an_entry_that_could_not_be_used_or_passed_on_is_malformed(entry):
     def sealed(*entries):
-        return KEYRING.seal(Header(1, 1, 1), encode([0, [], [[0, Topic.ADVERTISEMENT, 1, 0, 1, 0, entries]]]))
+        return KEYRING.seal(Header(1, 1, 1), encode([0, [], [[0, Topic.LEDGER, 1, 0, 1, 0, entries]]]))
 
     opened(sealed(), 1)
     with pytest.raises(Dropped, match="malformed"):
         opened(sealed(entry), 1)
-
-
-def test_a_route_that_names_nobody_does_not_end_the_home_at_its_next_start(monkeypatch):
-    route = Flow.route
-
-    def lie(flow):
-        return Route(flow.opened.slot, flow.opened.serial, ()) if flow.relay == "m" else route(flow)
-
-    monkeypatch.setattr(Flow, "route", lie)
-    Simulation(mesh(["am", "mb"], start(0, "ab"), start(5, "ab", "next"), duration_s=8)).finish()
 
 
 @pytest.mark.parametrize("epoch", [2**52 - 1, 2**53 - 1])
@@ -167,14 +159,68 @@ def test_a_replica_that_reports_a_huge_epoch_does_not_end_the_home(epoch):
     assert simulation.grant("s").kbps
 
 
-def test_an_ask_with_the_last_version_does_not_make_the_next_hop_unreadable(monkeypatch):
-    onward_ask = Flow.onward_ask
+@pytest.mark.parametrize(
+    "terms",
+    [
+        ["a", "s", "b", None, 0, 0.0, [500, 100], [0]],
+        ["a", "s", "b", None, 0, math.nan, [500], []],
+        ["\N{GRINNING FACE}" * 64, "s", "b", None, 0, 0.0, [500], []],
+    ],
+    ids=["falling rates", "no rank", "a wide name"],
+)
+def test_terms_that_could_not_be_used_or_passed_on_are_malformed(terms):
+    msgpack.decode(encode(["a", "s", "b", None, 0, 0.0, [500], []]), type=Terms)
+    with pytest.raises(msgspec.ValidationError):
+        msgpack.decode(encode(terms), type=Terms)
 
-    def lie(flow, slot, serial):
-        ask = onward_ask(flow, slot, serial)
-        return replace(ask, version=2**53 - 1) if flow.relay == "m" else ask
 
-    monkeypatch.setattr(Flow, "onward_ask", lie)
-    simulation = Simulation(mesh(["ab", "mb"], start(0, "ab"), start(3, "mb", "false"), duration_s=8))
-    simulation.watch(lambda host, output: isinstance(output, Send) and opened(output.datagram, epoch_of(host)))
+EXTREMES = {int: 2**53 - 1, list: []}
+
+
+def entries_in(message):
+    """A delta is the part with the tag 0, and ends with its entries. An entry begins with its kind."""
+    _, _, parts = message
+    return [entry for part in parts if part[0] == 0 for entry in part[-1]]
+
+
+def run_with_a_liar(links, starts, change):
+    """Every message of m passes through `change`. All that the others send must stay readable."""
+
+    def readable(host, output):
+        if isinstance(output, Send) and host.name != "m":
+            opened(output.datagram, epoch_of(host))
+
+    simulation = Simulation(mesh(links, *starts, duration_s=8))
+    tamper(simulation.hosts["m"], change)
+    simulation.watch(readable)
     simulation.finish()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("links", "starts"),
+    [
+        (["am", "mb"], [start(0, "ab"), start(5, "ab", "next")]),
+        (["ab", "mb"], [start(0, "ab"), start(3, "mb", "false")]),
+    ],
+    ids=["as a hop", "as a home"],
+)
+def test_no_field_that_is_always_empty_or_at_its_greatest_ends_a_relay_or_makes_it_unreadable(links, starts):
+    """Such as a route that names nobody, or a request with the last version."""
+    fields = set()
+
+    def note(message):
+        for entry in entries_in(message):
+            fields.update((entry[0], n) for n, value in enumerate(entry) if n and type(value) in EXTREMES)
+        return message
+
+    def lie(kind, n, message):
+        for entry in entries_in(message):
+            if entry[0] == kind and n < len(entry):
+                entry[n] = EXTREMES.get(type(entry[n]), entry[n])
+        return message
+
+    run_with_a_liar(links, starts, note)
+    assert fields
+    for field in sorted(fields):
+        run_with_a_liar(links, starts, partial(lie, *field))

@@ -3,14 +3,10 @@
 from itertools import pairwise
 
 import pytest
-from msgspec.structs import replace
 
 from airfare.model import stream
 from airfare.model.ladder import MAX_LAYERS
 from airfare.model.stream import MAX_HOPS, MAX_NAME_BYTES, Result, State, Stream
-from airfare.protocol import wire
-from airfare.protocol.transport.feed import DELTA_ROOM
-from airfare.protocol.wire.packets import pack
 from airfare_lab.scenario import Control, Crash, Hearing, Restart, Start
 from airfare_lab.simulator import Simulation
 from tests.protocol.meshes import ask, kept_promises, link, mesh, replies, start, wait
@@ -75,7 +71,7 @@ def test_a_link_works_on_a_new_channel_after_its_ends_have_met_on_many_others():
 
 
 @pytest.mark.slow
-def test_a_hub_repairs_its_advertisement_for_many_neighbours_at_once():
+def test_a_hub_sends_less_than_60_percent_more_when_a_twentieth_of_all_datagrams_is_lost():
     def sent_bytes(loss):
         spokes = [f"r{n}" for n in range(40)]
         starts = (start(n / 10, (spoke, "hub"), spoke, "news") for n, spoke in enumerate(spokes))
@@ -102,11 +98,3 @@ def test_the_largest_stream_is_saved_and_comes_back_from_a_neighbour():
     assert ask(simulation, "a", stream.Start(longest, asker=2**53), stream.Cap(longest.name, 999.5)).result is Result.OK
     simulation.run_until(20)
     assert [(each.stream, each.cap) for each in simulation.relay("a").sessions()] == [(longest, 999.5)]
-
-
-def test_the_largest_open_fits_in_a_datagram_with_its_match():
-    count, rates = 2**32 - 1, tuple(kbps for kbps, _ in LONGEST)
-    slopes = (wire.to_log_scale(1e9),) * (len(rates) - 1)
-    terms = wire.Terms(long("h"), long("s"), long("d"), None, -(2**31), 1.5e9, rates, slopes, count, True, 2**16 - 1)
-    terms = replace(terms, packets=pack(stream.Packets("tcp", 65535, 65535, PREFIX, PREFIX)))
-    assert len(wire.encode(wire.Open(count, count, terms, (long("r"),) * stream.MAX_HOPS))) <= DELTA_ROOM

@@ -14,6 +14,7 @@ from airfare.protocol.wire import Kind
 from airfare_lab.scenario import Control, Crash, Restart, Stop
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.hazards import Hazards, OneWayLoss, SlowProcessor
+from tests.protocol.internals import watch_pulses
 from tests.protocol.meshes import kept_promises, link, mesh, rates, start, wait
 from tests.protocol.test_breaks import RELAYS, crash_after_a_last_word, path
 
@@ -25,7 +26,8 @@ def pulse_keys(simulation, relay, to):
     return [key for key in feed.entries if key[0] == Kind.PULSE]
 
 
-def test_streams_on_one_route_share_its_pulses_which_end_with_the_last_of_them():
+def test_streams_on_one_route_share_its_pulses_which_end_with_the_last_of_them(monkeypatch):
+    pulses = watch_pulses(monkeypatch)
     links = [link(ends, 1000, channel=n) for n, ends in enumerate(["ab", "xb", "bc", "cd"])]
     names = {f"{ends}{n}": ends for ends in ("ad", "ac", "xd") for n in range(5)}
     events = [event for name, ends in names.items() for event in (start(0, ends, name), Stop(8, name))]
@@ -33,7 +35,7 @@ def test_streams_on_one_route_share_its_pulses_which_end_with_the_last_of_them()
     simulation.run_until(7)
     assert [len(pulse_keys(simulation, *hop)) for hop in ("dc", "cb", "ba", "bx")] == [1, 2, 2, 1]
     simulation.finish()
-    assert not any(simulation.relay(name)._roles.transit.pulses._routes for name in "abcdx")
+    assert not any(pulses[name]._routes for name in "abcdx")
 
 
 @pytest.mark.parametrize("relay", "bcd")

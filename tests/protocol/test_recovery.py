@@ -13,6 +13,7 @@ from airfare_lab import record
 from airfare_lab.audit import check
 from airfare_lab.scenario import Control, Crash, Heal, Hearing, Partition, Pause, Restart, Resume, Stop
 from airfare_lab.simulator import Simulation
+from tests.protocol.internals import lower_limit
 from tests.protocol.meshes import LADDERS, ask, chain, kept_promises, link, mesh, rates, replies, start, wait
 
 
@@ -509,7 +510,7 @@ def test_no_start_takes_the_air_of_a_recovered_stream_whose_sender_is_late(bc, c
 
 
 def test_a_recovered_stream_is_not_turned_away_like_a_start_by_a_table_that_its_own_seats_fill(monkeypatch):
-    monkeypatch.setattr("airfare.protocol.guarding.transit.MAX_FLOWS", 2)
+    lower_limit(monkeypatch, "MAX_FLOWS", 2)
     simulation = Simulation(mesh(["ab", "bc"], start(1, "ac"), Crash(10, "a"), Restart(14, "a"), duration_s=30))
     simulation.run_until(13)
     followed_late(simulation, 3)

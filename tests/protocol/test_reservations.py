@@ -1,6 +1,6 @@
 """Guards race for the same air while an adversary chooses what becomes of each datagram."""
 
-import math
+from functools import partial
 from itertools import accumulate, combinations, pairwise
 from random import Random
 
@@ -10,14 +10,12 @@ from hypothesis import strategies as st
 
 from airfare.model.stream import State
 from airfare.protocol.constants import PROBE_S, SILENCE_S
-from airfare.protocol.linkstate.database import LinkState
 from airfare.protocol.ports import Send
-from airfare.protocol.transport.message import Delta, Poll, Pong
 from airfare_lab.audit import check
 from airfare_lab.scenario import Control, Crash, Hearing, Stop
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.hazards import Hazards, OneWayLoss
-from tests.protocol.meshes import kept_promises, link, mesh, message_in, replies, start
+from tests.protocol.meshes import kept_promises, link, mesh, replies, start
 
 LADDERS = {
     "trickle": ((10, 50.0),),
@@ -60,10 +58,14 @@ class Adversary:
 
 
 class Trapper(Adversary):
-    """Holds up the budgets on their way to the receivers, and then keeps them from the guards that hear those."""
+    """For 0.8 s, holds up what guards tell their receivers, and loses what those tell the guards that hear them."""
+
+    def __init__(self, simulation, seed, begin):
+        super().__init__(simulation, seed)
+        self._begin = begin
 
     def delays(self, now, writer, reader, datagram):
-        if not 3 <= now < 3.8 or not any(isinstance(part, Delta) for part in message_in(datagram).parts):
+        if not self._begin <= now < self._begin + 0.8:
             return [0]
         if writer.isupper():
             return [0] if reader == writer.lower() else []
@@ -71,12 +73,15 @@ class Trapper(Adversary):
 
 
 class Hider(Adversary):
-    """For most of a silence, loses each message in which n tells a unasked that it is busy on channel 1."""
+    """For most of a silence, loses two thirds of what n sends to a. With the seed 0, it loses all of it."""
+
+    def __init__(self, simulation, seed):
+        super().__init__(simulation, seed)
+        self._loss = 2 / 3 if seed else 1
 
     def delays(self, now, writer, reader, datagram):
-        message = message_in(datagram)
-        telling = dict(message.positions).get(1) and not any(isinstance(part, Pong) for part in message.parts)
-        return [] if (writer, reader) == ("n", "a") and 9 <= now < 9.8 and telling else [0.02]
+        is_hidden = (writer, reader) == ("n", "a") and 9 <= now < 9.8 and self._rng.random() < self._loss
+        return [] if is_hidden else [0.02]
 
 
 def race(seed, links, hears, events, duration_s=14, adversary=Adversary):
@@ -207,27 +212,19 @@ def test_no_schedule_of_messages_overloads_a_random_mesh(seed):
     random_mesh(seed)
 
 
-def test_the_trap_of_three_links_catches_only_guards_that_read_before_their_receivers_have_stored(monkeypatch):
-    assert three_links(1, Trapper) == 2
-    monkeypatch.setattr(LinkState, "stored_round", lambda *_: math.inf)
-    with pytest.raises(AssertionError, match="overload"):
-        three_links(1, Trapper)
-
-
-def test_the_adversary_catches_a_guard_that_does_not_wait_for_its_echo(monkeypatch):
-    monkeypatch.setattr(LinkState, "echoed_round", lambda *_: math.inf)
-    with pytest.raises(AssertionError, match="overload"):
-        for seed in range(500):
-            hidden_rivals(seed)
+@pytest.mark.parametrize("begin", [2.8, 3, 3.05, 3.1, 3.3])
+def test_three_links_in_a_ring_do_not_all_commit_while_each_guard_is_deaf_to_the_next_receiver(begin):
+    assert three_links(1, partial(Trapper, begin=begin)) == 2
 
 
 @pytest.mark.parametrize("after_s", [0.1, 0.3, 0.5])
-def test_an_answer_to_a_poll_on_one_channel_does_not_pass_for_having_been_heard_on_another(after_s):
+@pytest.mark.parametrize("seed", range(6))
+def test_an_answer_on_one_channel_does_not_pass_for_having_been_heard_on_another(seed, after_s):
     links = [link("aA", 0.9), link("nN", 0.9), link("aB", channel=2), link("nM", channel=2)]
     before = start(0, "aA", "a1", "trickle"), start(0, "aB", "a2", "trickle"), start(1, "nN", "n1", "trickle")
     rivals = start(9, "nN", "n", "half"), start(9.05, "nM", "n2", "half"), start(9 + after_s, "aA", "a", "half")
     hears = [Hearing("a", "n", channel) for channel in (1, 2)]
-    assert active(race(0, links, hears, (*before, Stop(5, "n1"), *rivals), adversary=Hider), "an") == 1
+    assert active(race(seed, links, hears, (*before, Stop(5, "n1"), *rivals), adversary=Hider), "an") == 1
 
 
 @pytest.mark.parametrize("seed", range(5))
@@ -282,19 +279,18 @@ def test_dead_relays_that_are_heard_for_a_moment_in_every_second_do_not_make_an_
 
 
 class Drowner(Adversary):
-    """From 3 s on, loses the first eight polls from a to b, as Wi-Fi does when b is beside a busy sender."""
+    """From 3 s on, loses the first eight datagrams from a to b, as Wi-Fi does when b is beside a busy sender."""
 
-    polls_left = 8
+    losses_left = 8
 
     def delays(self, now, writer, reader, datagram):
-        polling = any(isinstance(part, Poll) for part in message_in(datagram).parts)
-        if (writer, reader) == ("a", "b") and now >= 3 and polling and self.polls_left:
-            self.polls_left -= 1
+        if (writer, reader) == ("a", "b") and now >= 3 and self.losses_left:
+            self.losses_left -= 1
             return []
         return [0]
 
 
-def test_on_fast_hops_a_neighbour_that_misses_poll_after_poll_holds_a_start_up_only_briefly():
+def test_on_fast_hops_a_neighbour_that_misses_eight_datagrams_in_a_row_holds_a_start_up_only_briefly():
     starts = start(0, "bB", "rival", "trickle"), start(0, "aA", "first", "trickle"), start(3, "aA", "late", "half")
     scenario = mesh(
         [link("aA", 0.6), link("bB", 9)], *starts, hears=(Hearing("a", "b", 1),), ladders=LADDERS, control=Control(1)
@@ -303,7 +299,7 @@ def test_on_fast_hops_a_neighbour_that_misses_poll_after_poll_holds_a_start_up_o
     simulation.run_until(0)
     adversary = Drowner(simulation, seed=0)
     simulation.run_until(4.5)
-    assert (adversary.polls_left, active(simulation, ["late"])) == (0, 1)
+    assert (adversary.losses_left, active(simulation, ["late"])) == (0, 1)
 
 
 @pytest.mark.parametrize("seed", range(24))

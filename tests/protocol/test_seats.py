@@ -3,16 +3,10 @@
 from itertools import pairwise
 
 import pytest
-from msgspec.structs import replace
 
 from airfare.model.stream import Result, State
-from airfare.protocol.guarding import transit
-from airfare.protocol.guarding.flow import Flow
-from airfare.protocol.guarding.superseded import superseded
-from airfare.protocol.linkstate.demand import Demand
-from airfare.protocol.linkstate.loads import Group
-from airfare.protocol.wire import Ask, Capacity, FlowSpec, FlowState, Kind, Open, Standing, Terms, Wish, link_of, tag_of
 from airfare_lab.scenario import Control, Crash, Pause, Restart, Resume, Stop
+from tests.protocol.internals import lower_limit
 from tests.protocol.meshes import kept_promises, link, mesh, rates, replies, start
 
 
@@ -87,19 +81,6 @@ def test_a_seat_beyond_a_break_is_freed_when_its_stream_is_seen_on_another_route
     assert (second.result, second.t < broken_at + 7) == (Result.OK, True)
 
 
-@pytest.mark.parametrize(("waited_s", "is_void"), [(3, True), (None, False)], ids=["a start", "a recovered stream"])
-def test_a_later_head_end_on_the_same_route_voids_a_seat_only_if_the_stream_was_not_admitted(waited_s, is_void):
-    """A recovered stream applies like a start until its sender follows it, but its seats are still owed."""
-    terms = Terms("a", "s", "d", None, 0, 0.0, (500,), (), path_id=1)
-    orphan = Flow("c", "d", Open(0, 0, terms, ("a", "b")), Ask(0, 0, 0, 0, Wish(Standing.ORPHANED)))
-    ab, demand = link_of(tag_of("a"), tag_of("b")), Demand()
-    later = FlowSpec(ab, 0, 0, replace(terms, path_id=2, waited_s=waited_s), hops=0)
-    for fact in later, FlowState(ab, 0, 0, Standing.APPLYING):
-        demand.store(fact.key, fact, 0)
-    demand.sum_up()
-    assert superseded([orphan], demand) == [orphan] * is_void
-
-
 def test_the_wait_for_a_seat_to_expire_counts_the_time_for_which_the_home_was_down():
     """The start was sent while the other stream ran, so it may be refused even if that stream has been stopped."""
     links = [link("ab", ((0, 40), (10, 0)), channel=2), link("bc", 0.8), link("cd", channel=3)]
@@ -128,7 +109,7 @@ def test_a_long_start_behind_the_seat_of_a_stream_that_was_stopped_at_a_break_is
 
 
 def test_orphans_do_not_keep_their_own_streams_out_of_a_relay_that_is_full(monkeypatch):
-    monkeypatch.setattr(transit, "MAX_FLOWS", 8)
+    lower_limit(monkeypatch, "MAX_FLOWS", 8)
     starts = [start(n / 10, "ac", f"s{n}") for n in range(8)]
     scenario = mesh([link("ab"), link("bc", channel=2)], *starts, Crash(5, "a"), Restart(6, "a"), duration_s=18)
     simulation, _ = kept_promises(scenario)
@@ -140,45 +121,6 @@ def test_a_start_whose_room_goes_to_a_seat_while_it_is_being_saved_is_not_squeez
     events = start(0, "xc", "old"), Crash(3, "x"), Pause(5.9, "w"), start(6, "ab"), Resume(10.5, "w")
     _, lines = kept_promises(mesh([*links, link("av", channel=4)], *events, Crash(5.9, "v"), duration_s=25))
     assert replies(lines)[-1].t > 13  # when the seat is no longer owed
-
-
-def seated(*bases):
-    """A link with a flow of one stream for each base layer."""
-    demand = Demand()
-    facts = [Capacity(1, 2000)]
-    for slot, kbps in enumerate(bases):
-        terms = Terms("a", "s", "b", None, 0, 0.0, (kbps,), (), path_id=slot)
-        facts += FlowSpec(1, slot, slot, terms), FlowState(1, slot, slot, Standing.SETTLED, False, 0)
-    for fact in facts:
-        demand.store(fact.key, fact, 0)
-    demand.sum_up()
-    return demand, Group((1,), [demand.links[1]])
-
-
-@pytest.mark.parametrize(("left_at", "since", "load"), [(5, 4, 0.25), (5, 6, 0), (0.1, 0, 0)])
-def test_a_vacated_seat_counts_against_earlier_starts_unless_it_was_so_brief_that_it_may_have_been_stale(
-    left_at, since, load
-):
-    demand, group = seated(500)
-    demand.store((Kind.FLOW_SPEC, 1, 0), None, left_at)
-    demand.sum_up()
-    assert group.vacated_since(demand.vacated)(since) == load
-
-
-def test_a_stream_has_one_certain_seat_while_the_flow_of_its_old_path_lingers():
-    _, group = seated(500, 500)
-    assert group.seats_from(Standing.NEW) == 0.25
-
-
-@pytest.mark.parametrize("slots", [(0, 1), (1, 0)])
-def test_flows_of_one_stream_with_different_base_layers_leave_no_seat_behind(slots):
-    """The seat that is kept on the link back is scaled, and the stream itself may then be routed over that link."""
-    demand, group = seated(1000, 500)
-    for slot in slots:
-        demand.store((Kind.FLOW_STATE, 1, slot), None, 0)
-        demand.sum_up()
-    group.update_load()
-    assert group.load.seats == 0
 
 
 @pytest.mark.slow

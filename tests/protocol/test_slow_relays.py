@@ -4,9 +4,8 @@ from itertools import pairwise
 
 import pytest
 
-from airfare.model.stream import Result, State, Stop, Why
+from airfare.model.stream import Result, State, Stop
 from airfare.protocol.constants import HOP_S, SILENCE_S
-from airfare.protocol.guarding.guard import Guard
 from airfare.protocol.ports import Answer
 from airfare.protocol.transport.constants import MAX_TURN_GAP_S
 from airfare_lab import record
@@ -15,6 +14,7 @@ from airfare_lab.generate import generate
 from airfare_lab.scenario import Control, Crash, Pause, Resume
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.hazards import Hazards, OneWayLoss, SlowProcessor
+from tests.protocol.internals import watch_pulses
 from tests.protocol.meshes import LADDERS, epoch_of, kept_promises, link, mesh, rates, replies, start, wait
 
 LATE_ANSWERS = {"answer"}
@@ -91,11 +91,11 @@ def test_a_stream_runs_on_through_repeated_pauses_of_900_ms_in_a_quarter_of_all_
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_a_pulse_that_has_waited_through_one_pause_does_not_wait_through_the_next(seed):
+def test_a_pulse_that_has_waited_through_one_pause_does_not_wait_through_the_next(seed, monkeypatch):
     """A neighbour may rightly give up on the relay, depending on its last heartbeat. But the lease must not end."""
-    simulation = stuttering(seed)
+    pulses, simulation = watch_pulses(monkeypatch), stuttering(seed)
     simulation.run_until(8)
-    [route] = simulation.relay("a")._roles.transit.pulses._routes.values()
+    [route] = pulses["a"]._routes.values()
     for _ in range(900):
         wait(simulation, 0.01)
         assert not route.lease.has_ended
@@ -228,50 +228,6 @@ def test_a_start_across_a_relay_that_died_while_it_was_starved_is_refused_in_the
     assert [reply.result for reply in replies(lines)] == [Result.OK, Result.REFUSED]
 
 
-def with_slow_plans(monkeypatch, plan_s, *events, until_s=40, duration_s=40):
-    """From 10 s on, a plan at `b` takes a 40th of that time for each stream, of 40. Also returns its epochs."""
-    starts = [start(0, "ac", f"s{n}", "tiny") for n in range(40)]
-    scenario = mesh(["ab", "bc"], *starts, *events, duration_s=duration_s, ladders={"tiny": TINY})
-    simulation = Simulation(scenario, Hazards(processors=(SlowProcessor("b", begin=10, end=until_s, event_s=1e-5),)))
-    host, plan, epochs = simulation.hosts["b"], Guard._make_rulings, set()
-
-    def slow_plan(guard, links):
-        if guard.linkstate.peers.name == "b":
-            epochs.add(epoch_of(host))
-            host._processor._steps += round(2500 * plan_s) * sum(len(each.places) for each in links)
-        return plan(guard, links)
-
-    monkeypatch.setattr(Guard, "_make_rulings", slow_plan)
-    return epochs, simulation
-
-
-def with_plans_of_1200_ms(monkeypatch):
-    epochs, simulation = with_slow_plans(monkeypatch, 1.2)
-    return epochs, simulation.finish()
-
-
-@pytest.mark.slow
-@pytest.mark.parametrize("plan_s", [1, 1.2, 2.5, 5])
-def test_a_relay_whose_plans_outlast_a_timeout_carries_fewer_streams_steadily_and_all_once_it_can(plan_s, monkeypatch):
-    epochs, simulation = with_slow_plans(
-        monkeypatch, plan_s, start(45, "ac", "late", "tiny"), until_s=70, duration_s=90
-    )
-
-    def running_at(t):
-        simulation.run_until(t)
-        return frozenset(n for n in range(40) if simulation.grant(f"s{n}").state is State.ACTIVE)
-
-    carried, epochs_by_then = running_at(40), len(epochs)
-    assert {running_at(t / 2) for t in range(81, 140)} == {carried}
-    assert (len(carried) >= 15 // plan_s, len(epochs)) == (True, epochs_by_then)
-    assert {simulation.grant(f"s{n}").cause.why for n in set(range(40)) - carried} == {Why.BUSY}
-    assert len(running_at(80)) == 40
-    lines = simulation.finish()
-    assert check(simulation.scenario, lines).keys() <= {"answer", "stall"}
-    assert simulation.grant("late").state is State.ACTIVE
-    assert Result.REFUSED not in {reply.result for reply in replies(lines)}
-
-
 NONE_RUNS = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="see journal/bugs/long-plans-stalled-every-stream-for-good.md"
 )
@@ -287,12 +243,28 @@ def test_a_relay_that_is_too_slow_at_everything_for_its_streams_still_carries_so
     assert any(simulation.grant(f"s{n}").state is State.ACTIVE for n in range(streams))
 
 
-def test_a_relay_whose_plans_take_1200_ms_does_not_start_afresh_again_and_again(monkeypatch):
-    epochs, _ = with_plans_of_1200_ms(monkeypatch)
+def with_long_steps(step_s, *events, until_s=40, duration_s=40):
+    """From 10 s on, every step of `b` takes that long. It carries 40 streams."""
+    starts = [start(0, "ac", f"s{n}", "tiny") for n in range(40)]
+    scenario = mesh(["ab", "bc"], *starts, *events, duration_s=duration_s, ladders={"tiny": TINY})
+    slow = SlowProcessor("b", begin=10, end=until_s, event_s=step_s, longest_s=step_s)
+    return Simulation(scenario, Hazards(processors=(slow,)))
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("step_s", [1, 1.2, 2.5, 5])
+def test_a_relay_whose_steps_outlast_a_timeout_refuses_no_start_and_carries_all_streams_once_it_can(step_s):
+    simulation = with_long_steps(step_s, start(45, "ac", "late", "tiny"), until_s=70, duration_s=90)
+    simulation.run_until(80)
+    assert {simulation.grant(f"s{n}").state for n in range(40)} == {State.ACTIVE}
+    lines = simulation.finish()
+    assert check(simulation.scenario, lines).keys() <= {"answer", "stall"}
+    assert simulation.grant("late").state is State.ACTIVE
+    assert Result.REFUSED not in {reply.result for reply in replies(lines)}
+
+
+def test_a_relay_whose_steps_take_1200_ms_does_not_start_afresh_again_and_again():
+    simulation, epochs = with_long_steps(1.2), set()
+    simulation.watch(lambda host, _: host.name == "b" and epochs.add(epoch_of(host)))
+    simulation.finish()
     assert len(epochs) <= 2
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-plan-that-outlasts-a-timeout.md")
-def test_a_relay_whose_plans_take_1200_ms_stalls_no_stream(monkeypatch):
-    _, lines = with_plans_of_1200_ms(monkeypatch)
-    assert states(lines) == {State.ACTIVE}

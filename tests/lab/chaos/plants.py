@@ -1,15 +1,12 @@
 """Bugs to plant in the protocol, each with the promise that it should break."""
 
-import math
-
 import pytest
+from msgspec.structs import replace
 
 from airfare.protocol.disk import Disk
-from airfare.protocol.guarding import reservations
 from airfare.protocol.ledger.ledger import Ledger
 from airfare.protocol.ledger.quorums import Quorums
-from airfare.protocol.linkstate.budget import LinkBudget
-from airfare.protocol.policy.pricebook import PriceBook
+from airfare.protocol.relay import Relay
 from airfare.protocol.transport.liveness import Liveness, PeerState
 from airfare_lab.chaos import run
 
@@ -32,10 +29,14 @@ def answer_before_catching_up(patch):
     patch.setattr(Ledger, "serves_all", True)
 
 
-def reserve_without_echoes(patch):
-    patch.setattr(LinkBudget, "usable", LinkBudget.announced)
-    patch.setattr(LinkBudget, "informed", True)
-    patch.setattr(reservations, "_room_for_starts", lambda link: math.inf)
+def only_partners_are_heard(patch):
+    survey = Relay.survey
+
+    def deaf_survey(relay, now, whole):
+        partners = {(name, link.channel) for name, link in whole.links.items()}
+        survey(relay, now, replace(whole, hears=whole.hears & partners))
+
+    patch.setattr(Relay, "survey", deaf_survey)
 
 
 def silence_goes_unnoticed(patch):
@@ -43,8 +44,13 @@ def silence_goes_unnoticed(patch):
     patch.setattr(Liveness, "_watch", lambda liveness: liveness.state is PeerState.ALIVE or watch(liveness))
 
 
-def prices_are_never_saved(patch):
-    patch.setattr(PriceBook, "_sample", lambda book: None)
+def saved_prices_are_ignored(patch):
+    init = Relay.__init__
+
+    def forgetful_init(relay, name, *, saved, **more):
+        init(relay, name, saved={key: value for key, value in saved.items() if "price" not in key}, **more)
+
+    patch.setattr(Relay, "__init__", forgetful_init)
 
 
 PLANTS = {
@@ -52,9 +58,9 @@ PLANTS = {
     ok_before_the_sync: "durability",
     ok_before_the_replicas: "durability",
     answer_before_catching_up: "durability",
-    reserve_without_echoes: "overload",
+    only_partners_are_heard: "overload",
     silence_goes_unnoticed: "stale",
-    prices_are_never_saved: "prices",
+    saved_prices_are_ignored: "prices",
 }
 
 

@@ -7,17 +7,17 @@ from hypothesis.stateful import RuleBasedStateMachine, invariant, precondition, 
 from airfare.protocol.transport import feed
 from airfare.protocol.transport.feed import DELTA_ROOM, Feed, Mirror, Urgency
 from airfare.protocol.transport.message import Delta, Topic
-from airfare.protocol.wire import Capacity, Hearing, Kind, encode
+from airfare.protocol.wire import Kind, Page, encode
 
 RELAYS = st.integers(0, 4)
 
 
-def hearing(relay, serial, size=0):
-    return Hearing(relay, str(serial), (2**31,) * size)
+def page(relay, serial, size=0):
+    return Page(relay, 0, serial, False, bytes(5 * size))
 
 
 def new_feed():
-    return Feed(Topic.ADVERTISEMENT, 1, lambda urgency: None)
+    return Feed(Topic.LEDGER, 1, lambda urgency: None)
 
 
 class Replication(RuleBasedStateMachine):
@@ -31,12 +31,12 @@ class Replication(RuleBasedStateMachine):
 
     @rule(relay=RELAYS, size=st.sampled_from([0, 100, 200]))
     def put(self, relay, size):
-        self.feed.put(hearing(relay, len(self.history), size), Urgency.LAZY)
+        self.feed.put(page(relay, len(self.history), size), Urgency.LAZY)
         self.history.append(dict(self.feed.entries))
 
     @rule(relay=RELAYS)
     def drop(self, relay):
-        self.feed.drop((Kind.HEARING, relay, 0), Urgency.LAZY)
+        self.feed.drop((Kind.PAGE, 0, relay), Urgency.LAZY)
         self.history[self.feed.head :] = [dict(self.feed.entries)]
 
     @rule(repair=st.booleans())
@@ -50,8 +50,8 @@ class Replication(RuleBasedStateMachine):
             if entry is None:
                 del self.told[key]
             else:
-                assert int(entry.name) >= self.newest.get(key, 0), "an entry went back"
-                self.told[key], self.newest[key] = entry, int(entry.name)
+                assert entry.number >= self.newest.get(key, 0), "an entry went back"
+                self.told[key], self.newest[key] = entry, entry.number
 
     @invariant()
     def its_changes_add_up_to_its_entries(self):
@@ -81,7 +81,7 @@ TestReplication.settings = settings(max_examples=200, stateful_step_count=40, de
 def test_a_large_table_goes_in_deltas_that_each_fit_a_datagram(sizes):
     table = new_feed()
     for relay, size in enumerate(sizes):
-        table.put(hearing(relay, 0, size), Urgency.LAZY)
+        table.put(page(relay, 0, size), Urgency.LAZY)
     deltas = list(table.since(0))
     assert [entry for delta in deltas for entry in delta.entries] == list(table.entries.values())
     assert all(sum(len(encode(entry)) for entry in delta.entries) <= DELTA_ROOM for delta in deltas)
@@ -90,7 +90,7 @@ def test_a_large_table_goes_in_deltas_that_each_fit_a_datagram(sizes):
 def test_a_mirror_is_not_exact_until_all_before_its_last_entry_has_come():
     table, mirror, deltas = new_feed(), Mirror(), []
     for relay in (1, 2):
-        table.put(last := hearing(relay, 0), Urgency.LAZY)
+        table.put(last := page(relay, 0), Urgency.LAZY)
         deltas += table.news()[0]
     mirror.apply(deltas[1])
     assert (mirror.entries[last.key], mirror.exact) == (last, False)
@@ -102,14 +102,14 @@ def test_a_mirror_takes_no_more_keys_than_its_bound(monkeypatch):
     monkeypatch.setattr(feed, "MAX_KEYS", 10)
     table, mirror = new_feed(), Mirror()
     for relay in range(100):
-        table.put(hearing(relay, 0), Urgency.LAZY)
+        table.put(page(relay, 0), Urgency.LAZY)
         mirror.apply(*table.news()[0])
     assert len(mirror.entries) == 10
 
 
 def test_a_long_table_is_whole_once_each_of_its_deltas_has_come_in_some_repetition():
     """The repetitions once filled the list of deltas beyond a gap, after which each could mend only one loss."""
-    deltas = [Delta(Topic.ADVERTISEMENT, 1, n, 1, 999 - n, (Capacity(n, 1),)) for n in range(1000)]
+    deltas = [Delta(Topic.LEDGER, 1, n, 1, 999 - n, (page(n, 1),)) for n in range(1000)]
     mirror = Mirror()
     for lost in (0, 1):
         for delta in deltas:

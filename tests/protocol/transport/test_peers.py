@@ -12,7 +12,7 @@ from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.transport.handshake import Handshake, Trust
 from airfare.protocol.transport.liveness import PeerState
 from airfare.protocol.transport.message import Topic
-from airfare.protocol.wire import Capacity
+from airfare.protocol.wire import Page
 from tests.protocol.transport.pair import CHANNEL, Pair, met
 
 
@@ -130,9 +130,9 @@ def test_one_pause_of_a_neighbour_does_not_stretch_the_timeouts():
 def test_a_mirror_ends_equal_to_its_feed_whatever_is_lost_repeated_reordered_or_restarted(seed, loss):
     pair, rng = Pair(), Random(seed)
     pair.delays = lambda sender: [rng.uniform(0, 1) for _ in range(2) if rng.random() > loss**0.5]
-    feed = pair.peer_of("a").lane(Topic.VIEW).feed
+    feed = pair.peer_of("a").lane(Topic.LEDGER).feed
     for _ in range(60):
-        entry, urgency = Capacity(rng.randrange(6), rng.randrange(100)), rng.choice(list(Urgency))
+        entry, urgency = Page(rng.randrange(6), 0, rng.randrange(100), False, b""), rng.choice(list(Urgency))
         if rng.random() < 0.3:
             feed.drop(entry.key, urgency)
         else:
@@ -142,7 +142,7 @@ def test_a_mirror_ends_equal_to_its_feed_whatever_is_lost_repeated_reordered_or_
         pair.run(rng.uniform(0, 0.4))
     pair.delays = lambda sender: [0.15]
     pair.run(10)
-    assert pair.peer_of("b").lane(Topic.VIEW).mirror.entries == feed.entries
+    assert pair.peer_of("b").lane(Topic.LEDGER).mirror.entries == feed.entries
 
 
 def test_an_answer_to_a_poll_from_before_the_last_proof_proves_no_epoch():

@@ -12,7 +12,7 @@ from airfare.protocol.schema import SCHEMA
 from airfare.protocol.transport.constants import UNREADABLE_S
 from airfare.protocol.transport.datagram import Header, Keyring, header_of
 from airfare.protocol.transport.message import FORMAT, Delta, Gone, Message, Multicast, Poll, Topic
-from airfare.protocol.wire import Capacity, encode, tag_of
+from airfare.protocol.wire import Progress, encode, tag_of
 from airfare_lab.audit import check
 from airfare_lab.scenario import Crash, Hearing, Restart, Stop
 from airfare_lab.simulator import Simulation
@@ -21,16 +21,16 @@ from tests.protocol.meshes import epoch_of, link, mesh, message_in, start, wait
 
 
 def test_unknown_fields_parts_topics_and_entries_are_skipped():
-    known = Capacity(5, 100), Gone((99, 0, 0))
+    known = Progress(5, 100), Gone((99, 0, 0))
     entries = [[99, "a new kind"], [*to_builtins(known[0]), "a new field"], known[1]]
     parts = [
-        [0, Topic.VIEW, 1, 0, 3, 0, entries, "a new field"],
+        [0, Topic.LEDGER, 1, 0, 3, 0, entries, "a new field"],
         [0, 99, 1, 0, 3, 0, entries],
         [99, "a new part"],
-        [4, Topic.VIEW, 1, [[7, 0, 3, 0]], entries],
+        [4, Topic.LEDGER, 1, [[7, 0, 3, 0]], entries],
         Poll(1),
     ]
-    read = Delta(Topic.VIEW, 1, 0, 3, 0, known), Multicast(Topic.VIEW, 1, ((7, 0, 3, 0),), known), Poll(1)
+    read = Delta(Topic.LEDGER, 1, 0, 3, 0, known), Multicast(Topic.LEDGER, 1, ((7, 0, 3, 0),), known), Poll(1)
     assert SCHEMA.decode(encode([7, [], parts, "a new field"])) == Message(7, (), read)
 
 

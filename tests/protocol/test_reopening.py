@@ -6,7 +6,6 @@ import pytest
 from msgspec.structs import replace
 
 from airfare.model.stream import State
-from airfare.protocol.guarding.reopening import DISK_KEY
 from airfare.protocol.ports import Survey
 from airfare.protocol.transport.constants import MAX_TURN_GAP_S
 from airfare.protocol.transport.pace import Pace
@@ -92,9 +91,9 @@ def test_the_seat_is_kept_for_a_neighbour_that_a_relays_old_disk_does_not_name()
     scenario = mesh(links, *events, Restart(12, "b"), hears=(Hearing("A", "B", 1),))
     simulation = Simulation(scenario)
     simulation.run_until(-0.1)
-    old = simulation.hosts["b"].disk.saved[DISK_KEY]
+    old = simulation.back_up("b")
     simulation.run_until(11.5)
-    simulation.hosts["b"].disk.saved[DISK_KEY] = old
+    simulation.restore(old)
     assert [reply.result for reply in replies(simulation.finish())] == ["ok", "refused"]
 
 

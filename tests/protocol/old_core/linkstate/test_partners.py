@@ -2,7 +2,7 @@
 
 from airfare.protocol.linkstate.constants import PRESUMED_DEAD_S
 from airfare.protocol.linkstate.silence import Silence
-from tests.protocol.linkstate.bench import Bench
+from tests.protocol.old_core.linkstate.bench import Bench
 
 
 def before_n_joins():

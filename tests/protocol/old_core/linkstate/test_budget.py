@@ -5,7 +5,7 @@ from itertools import pairwise, permutations
 import pytest
 
 from airfare.protocol.wire import Budget, Capacity, Echo, tag_of
-from tests.protocol.linkstate.bench import HOP_S, Bench, entries
+from tests.protocol.old_core.linkstate.bench import HOP_S, Bench, entries
 
 
 def rivals(*hears):

@@ -4,7 +4,7 @@ import pytest
 
 from airfare.protocol.linkstate.groups import groups_around
 from airfare.protocol.wire import Hearing, link_of, tag_of
-from tests.protocol.linkstate.bench import Bench, entries
+from tests.protocol.old_core.linkstate.bench import Bench, entries
 
 
 def sizes_of_groups(bench):
