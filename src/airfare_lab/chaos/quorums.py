@@ -4,10 +4,13 @@ The judge does not know which neighbours a home has seated. It follows every cho
 home that seats too few cannot excuse its own wait.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import combinations, pairwise
 from math import inf
-from typing import NamedTuple
+from typing import NamedTuple, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
 
 from airfare_lab.audit.air import Air
 from airfare_lab.audit.signal import INSTANT_S, instants
@@ -23,16 +26,47 @@ PROVING_S = 15.0
 """A restarted home has caught up once enough neighbours have worked for this long, which allows for a late boot."""
 
 
-class Standing(NamedTuple):
-    """One state that a panel may be in."""
+Lineups: TypeAlias = NDArray[np.bool_]
+"""A set of lineups, as a flag for each one in `AllLineups`."""
 
-    seats: frozenset[str] = frozenset()
+
+class AllLineups:
+    """Every way to seat up to five neighbours. A hub has tens of thousands, so they are examined all at once."""
+
+    def __init__(self, neighbours: Iterable[str]) -> None:
+        self._bits = {name: 1 << n for n, name in enumerate(neighbours)}
+        seats = [sum(each) for size in range(SEATS + 1) for each in combinations(self._bits.values(), size)]
+        self._seats = np.array(seats, np.int64)
+        self.sizes = np.bitwise_count(self._seats)
+        self.quorums = (self.sizes + 1) // 2
+
+    def seated(self, names: Iterable[str]) -> NDArray[np.uint8]:
+        """Returns how many of these relays each lineup seats."""
+        return np.bitwise_count(self._seats & self._mask(names))
+
+    def absentees(self, lineups: Lineups, live: frozenset[str]) -> list[frozenset[str]]:
+        """Returns the different sets of seats, among those lineups, whose neighbours are not live."""
+        masks = np.unique(self._seats[lineups] & ~self._mask(live))
+        return [frozenset(name for name, bit in self._bits.items() if mask & bit) for mask in masks.tolist()]
+
+    def choices(self, live: frozenset[str], dead: frozenset[str]) -> Lineups:
+        """Returns the lineups that a home may choose. A dead neighbour keeps its seat only as the third of three."""
+        best, kept = min(len(live), SEATS), min(len(dead), len(live) == 2)
+        return (self.seated(live) == best) & (self.seated(dead) == kept) & (self.sizes == best + kept)
+
+    def _mask(self, names: Iterable[str]) -> int:
+        return sum(self._bits.get(name, 0) for name in names)
+
+
+class Standing(NamedTuple):
+    """A panel's state, apart from its lineup."""
+
     is_unread: bool = False  # the home has restarted, and has yet to catch up
     emptied: frozenset[str] = frozenset()  # the relays whose disks have no copy, which may include the home
 
-    @property
-    def needed(self) -> int:
-        return (len(self.seats) + 1) // 2
+
+Panels: TypeAlias = dict[Standing, Lineups]
+"""The states that a panel may be in, each with the lineups that it may have in that state."""
 
 
 class Quorums:
@@ -48,28 +82,32 @@ class Quorums:
         self._home, self._saves, self._new_name_at = home, saves, new_name_at
         self._links = {name: air.working[link] for name, link in air.neighbours[home].items()}
         self._restarts = list(_restarts(air, backups))
+        self._all = AllLineups(self._links)
 
     def may_wait(self, begin: float, end: float) -> bool:
         """Whether a request may have to wait for this whole span."""
         live = frozenset(name for name, link in self._links.items() if link.always(begin, end))
-        return not all(self._works(each, live) for each in self._standings(end))
+        return any((lineups & ~self._working(each, live)).any() for each, lineups in self._panels(end).items())
 
-    def _works(self, standing: Standing, live: frozenset[str]) -> bool:
-        missing = (standing.seats - live) | (standing.emptied & (standing.seats | {self._home}))
-        can_be_read = not standing.seats or live == self._links.keys() or len(missing) < standing.needed
-        return len(standing.seats & live) >= standing.needed and (can_be_read or not standing.is_unread)
+    def _working(self, standing: Standing, live: frozenset[str]) -> Lineups:
+        every = self._all
+        has_quorum = every.seated(live) >= every.quorums
+        if not standing.is_unread or live == self._links.keys():
+            return has_quorum
+        missing = every.sizes - every.seated(live - standing.emptied) + (self._home in standing.emptied)
+        return has_quorum & ((every.sizes == 0) | (missing < every.quorums))
 
-    def _standings(self, end: float) -> set[Standing]:
+    def _panels(self, end: float) -> Panels:
         """Follows the home through each stretch of time in which the same links work."""
         changes = {*instants(list(self._links.values()))[1:], *(t for t, _, _ in self._restarts)}
-        standings = {Standing()}
+        panels = {Standing(): self._all.sizes == 0}
         for since, until in pairwise([-WARM_UP_S, *sorted(t for t in changes if -WARM_UP_S < t < end), end]):
             for t, relay, is_empty in self._restarts:
                 if t == since:
-                    standings = {self._after_a_restart(each, relay, is_empty) for each in standings}
+                    panels = _united((self._after_a_restart(each, relay, is_empty), panels[each]) for each in panels)
             if live := frozenset(name for name, link in self._links.items() if link.at(since + INSTANT_S / 2)):
-                standings = self._after_a_stretch(standings, live, since, until)
-        return standings
+                panels = _united(self._after_a_stretch(panels, live, since, until))
+        return panels
 
     def _after_a_restart(self, standing: Standing, relay: str, is_empty: bool) -> Standing:
         if is_empty and (relay == self._home or relay in self._links):
@@ -77,26 +115,31 @@ class Quorums:
         return standing._replace(is_unread=True) if relay == self._home else standing
 
     def _after_a_stretch(
-        self, standings: set[Standing], live: frozenset[str], since: float, until: float
-    ) -> set[Standing]:
-        working = {each for each in standings if self._works(each, live)}
-        stuck = standings - working
+        self, panels: Panels, live: frozenset[str], since: float, until: float
+    ) -> Iterator[tuple[Standing, Lineups]]:
+        working = _united((each, lineups & self._working(each, live)) for each, lineups in panels.items())
+        stuck = _united((each, lineups & ~self._working(each, live)) for each, lineups in panels.items())
         if stuck and since < min(self._saves, default=inf):  # Until its `ok`, the stream may be put in a new panel.
-            working.add(Standing())
+            working = _united([*working.items(), (Standing(), self._all.sizes == 0)])
         is_new = since + ROUND_TRIP_S < self._new_name_at < until - JOINING_S
         is_saved = any(since + ROUND_TRIP_S < t < until for t in self._saves)
-        later = set() if working and (is_new or is_saved) else stuck
-        has_noticed_deaths = any(since < t < until - JOINING_S for t in self._saves)
-        for each in working:
+        if not (working and (is_new or is_saved)):
+            yield from stuck.items()
+        for each, lineups in working.items():
             if until - since < (PROVING_S if each.is_unread else JOINING_S):
-                later.add(each)
-            unmissed = {name for name in each.seats if self._links[name].ever(until - ROUND_TRIP_S, until)}
-            for believed in [live] if has_noticed_deaths else [live | unmissed, live | each.seats]:
-                emptied = each.emptied - live - {self._home}
-                dead = each.seats - believed
-                for kept in dead, frozenset(name for name in dead if not self._may_be_replaced(name, live, until)):
-                    later.update(Standing(seats, emptied=emptied) for seats in _lineups(believed, kept))
-        return later
+                yield each, lineups
+            caught_up = Standing(emptied=each.emptied - live - {self._home})
+            for absent in self._all.absentees(lineups, live):
+                yield from ((caught_up, choices) for choices in self._reseated(live, absent, since, until))
+
+    def _reseated(self, live: frozenset[str], absent: frozenset[str], since: float, until: float) -> Iterator[Lineups]:
+        """Yields the lineups that a working panel with these absent seats may have changed to."""
+        has_noticed_deaths = any(since < t < until - JOINING_S for t in self._saves)
+        unmissed = {name for name in absent if self._links[name].ever(until - ROUND_TRIP_S, until)}
+        for believed in [live] if has_noticed_deaths else [live | unmissed, live | absent]:
+            dead = absent - believed
+            for kept in {dead, frozenset(name for name in dead if not self._may_be_replaced(name, live, until))}:
+                yield self._all.choices(believed, kept)
 
     def _may_be_replaced(self, dead: str, live: frozenset[str], t: float) -> bool:
         """Whether a live neighbour first appeared after a dead one's death, or too shortly before it."""
@@ -104,11 +147,12 @@ class Quorums:
         return not all(self._links[name].ever(-WARM_UP_S, died_at - ROUND_TRIP_S) for name in live)
 
 
-def _lineups(live: frozenset[str], dead: frozenset[str]) -> Iterator[frozenset[str]]:
-    """Yields the seats that a home may choose. A dead neighbour keeps its seat only as the third of three."""
-    for best in combinations(sorted(live), min(len(live), SEATS)):
-        for kept in combinations(sorted(dead), min(len(dead), len(best) == 2)):
-            yield frozenset((*best, *kept))
+def _united(parts: Iterable[tuple[Standing, Lineups]]) -> Panels:
+    panels: Panels = {}
+    for standing, lineups in parts:
+        if lineups.any():
+            panels[standing] = lineups | panels.get(standing, False)
+    return panels
 
 
 def _restarts(air: Air, backups: bool) -> Iterator[tuple[float, str, bool]]:
