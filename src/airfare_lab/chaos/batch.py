@@ -17,6 +17,9 @@ from msgspec.structs import replace
 from airfare_lab.audit.answers import BEHIND_A_LOST_START_S, UNREMEMBERED_S
 from airfare_lab.audit.run import Breach
 from airfare_lab.audit.unseen import SILENT_S
+from airfare_lab.chaos import zones
+from airfare_lab.chaos.ambushes import Ambushes
+from airfare_lab.chaos.blows import Blows
 from airfare_lab.chaos.cues import Cue, Prompter
 from airfare_lab.chaos.dead import WAITING, is_waiting, revive
 from airfare_lab.chaos.judge import LATE, is_lateness, judge
@@ -86,18 +89,29 @@ def _simulation(trial: Trial) -> Simulation:
     simulation = Simulation(trial.scenario, trial.hazards, partial(WatchedRelay, policy=POLICIES[trial.policy]()))
     for host in simulation.hosts.values():
         host.log_prices()
+        host.hides_new_scripts = trial.scenario.seed in zones.SEEDS  # The older seeds keep the runs that they had.
     return simulation
 
 
 def _stage(trial: Trial) -> Simulation:
     simulation = _simulation(trial)
     if trial.timetable.acts and trial.climate is not Climate.HARSH_STEADY:
-        saboteur = Saboteur(simulation, Random(f"{trial.scenario.seed}/saboteur"))
         *earlier, last = trial.timetable.acts
-        for act in earlier:
-            saboteur.plan_act(act, repair_at=act[1])
-        saboteur.plan_act(last, repair_at=trial.timetable.late_repair or last[1])
+        for saboteur in _saboteurs(trial, simulation):
+            for act in earlier:
+                saboteur.plan_act(act, repair_at=act[1])
+            saboteur.plan_act(last, repair_at=trial.timetable.late_repair or last[1])
     return simulation
+
+
+def _saboteurs(trial: Trial, simulation: Simulation) -> Iterator[Saboteur | Ambushes]:
+    """A quarter of the runs that aim at stewards have the usual faults as well."""
+    rng = Random(f"{trial.scenario.seed}/saboteur")
+    blows, aims_at_stewards = Blows(simulation, rng), trial.scenario.seed in zones.SEEDS
+    if aims_at_stewards:
+        yield Ambushes(simulation, blows, rng, may_starve=trial.climate is Climate.STARVED)
+    if not aims_at_stewards or rng.random() < 0.25:
+        yield Saboteur(simulation, blows, rng)
 
 
 def run(seed: int, policy: str = "airfare") -> Outcome:
@@ -125,11 +139,12 @@ def _finish(trial: Trial, simulation: Simulation, prolong: bool) -> Outcome:
             _wait_for_late_answers(simulation)
         check(simulation.scenario)  # since a cue that has moved may restart a relay twice
         lines = simulation.finish()
-        broken = judge(trial, simulation.scenario, lines)
+        broken = judge(replace(trial, hazards=simulation.hazards), simulation.scenario, lines)
     except Exception:
         broken = {"error": [Breach(simulation.now, traceback.format_exc())]}
+    played = replace(trial, scenario=simulation.scenario, hazards=simulation.hazards)
     waiting, late = broken.pop(WAITING, []), broken.pop(LATE, [])
-    return Outcome(replace(trial, scenario=simulation.scenario), broken, lines, waiting, late)
+    return Outcome(played, broken, lines, waiting, late)
 
 
 def _wait_for_late_answers(simulation: Simulation) -> None:

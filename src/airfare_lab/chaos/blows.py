@@ -8,9 +8,11 @@ import networkx as nx
 
 from airfare.model.stream import QUIET_S
 from airfare.protocol.constants import ADMISSION_S, LINGER_S, PROBE_S, SILENCE_S
+from airfare.radio.script import Steps
 from airfare_lab.audit.air import Air
 from airfare_lab.scenario import Crash, Disk, Fault, Heal, Partition, Pause, Restart, Resume
 from airfare_lab.simulator import Simulation
+from airfare_lab.simulator.hazards import SlowProcessor
 
 TIMEOUTS_S = (PROBE_S, SILENCE_S, SILENCE_S, QUIET_S, SILENCE_S + LINGER_S, ADMISSION_S)
 DISK_LOSS_HOPS = 4
@@ -76,6 +78,22 @@ class Blows:
         rng = self._rng
         length_s = rng.choice([0.12, 0.5, 1, 2, 4, 12]) * rng.uniform(1, 1.5)
         self._limit(a, b, t, t + length_s, round(rng.choice([0.3, 0.7, 1.5, 3]) * rng.uniform(0.8, 1.25), 3))
+
+    def fade(self, a: str, b: str, t: float) -> None:
+        """Takes between a twentieth and two thirds of a link's capacity, for longer than a cut may take."""
+        link = next(each for each in self._simulation.scenario.links if {each.a, each.b} == {a, b})
+        mbps = Steps(link.mbps).at(t) * self._rng.uniform(0.33, 0.95)
+        self._limit(a, b, t, t + self._rng.uniform(3, 12), round(mbps, 3))
+
+    def sever(self, a: str, b: str, t: float) -> None:
+        self._limit(a, b, t, self._mended_at(t), 0)
+
+    def starve(self, relay: str, t: float) -> None:
+        """Slows a relay's processor, at worst until a step outlasts its neighbours' timeouts."""
+        if self._is_up(relay, t):
+            rng, end = self._rng, min(t + self._rng.uniform(1, 12), self._act_ends)
+            slow = SlowProcessor(relay, t, end, rng.choice([0.01, 0.1, 1]), longest_s=rng.choice([0.2, 0.7, 1.5, 3]))
+            self._simulation.slow_down(slow)
 
     def _is_up(self, relay: str, t: float) -> bool:
         return self._back_at[relay] < t < self._act_ends

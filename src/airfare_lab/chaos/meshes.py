@@ -42,10 +42,10 @@ def sites(graph: nx.Graph) -> tuple[Site, ...]:
 
 
 def draw_air(
-    rng: Random, graph: nx.Graph, timetable: Timetable, steady: bool, crowded: bool
+    rng: Random, graph: nx.Graph, timetable: Timetable, steady: bool, crowded: bool, channels: tuple[int, ...] = ()
 ) -> tuple[tuple[Link, ...], tuple[Hearing, ...]]:
     """Draws links and hearing, with capacities that range from ample to only a few base layers for each group."""
-    channels = rng.choice([(1,), (1,), (1, 6), (1, 6, 11)])
+    channels = channels or rng.choice([(1,), (1,), (1, 6), (1, 6, 11)])
     usual_mbps = rng.choice([3, 6, 12, 25, 50]) * (6 if crowded else 1)
     unrest = 0 if steady else rng.choice([0, 0.3, 0.3, 1])
     wobble = 0 if steady else rng.choice([0, 0, 0.002, 0.009])

@@ -50,10 +50,10 @@ Strike = Callable[[Host], None]
 class Saboteur:
     """Arms each fault at a random time, and injects it at its cue: a matching output that is about to take effect."""
 
-    def __init__(self, simulation: Simulation, rng: Random) -> None:
+    def __init__(self, simulation: Simulation, blows: Blows, rng: Random) -> None:
         self._simulation, self._rng = simulation, rng
         self._relays = list(simulation.hosts)
-        self._blows = Blows(simulation, rng)
+        self._blows = blows
         self._armed: list[tuple[Cue, Strike]] = []
         self._wrote_at = dict.fromkeys(self._relays, -math.inf)
         simulation.watch(self._watch)

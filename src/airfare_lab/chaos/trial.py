@@ -10,7 +10,7 @@ from msgspec import Struct, convert, to_builtins
 from msgspec.structs import fields, replace
 
 from airfare.protocol.constants import PROBE_S, SAVE_PERIOD_S
-from airfare_lab.chaos import meshes, trunks, workload
+from airfare_lab.chaos import meshes, trunks, workload, zones
 from airfare_lab.chaos.cues import Cued
 from airfare_lab.chaos.timetable import Timetable, draw_timetable
 from airfare_lab.files import read_bytes, write_bytes
@@ -29,6 +29,7 @@ class Climate(StrEnum):
     ONE_WAY = "one-way loss"
     HARSH = "harsh"  # more loss, delay and processing time than the promises assume
     HARSH_STEADY = "harsh but steady"  # HARSH with no faults or fades, so only a bad reservation can overload
+    STARVED = "starved stewards"  # for a while, a steward or a relay on the way to it takes up to 3 s for a step
 
 
 _ODDS = {
@@ -40,6 +41,7 @@ _ODDS = {
     Climate.HARSH: 2,
     Climate.HARSH_STEADY: 3,
 }
+_ODDS_FOR_STEWARDS = {Climate.FAIR: 12, Climate.STARVED: 4, Climate.BAD_DISKS: 1, Climate.ONE_WAY: 2, Climate.HARSH: 1}
 
 _ABOUT_RESERVATIONS = frozenset({"overload", "queue"})
 _ABOUT_TIME = frozenset({"refusal", "preemption", "resume", "stale", "stall", "answer", "optimum"})
@@ -66,6 +68,7 @@ class Trial(Struct, frozen=True):
     hazards: Hazards
     policy: str = "airfare"  # any other is judged on every promise but `optimum`
     cued: tuple[Cued, ...] = ()  # what happens at cues, besides the scenario's own events
+    bystanders: tuple[str, ...] = ()  # no stream can cross these relays, so starving one excuses no overload
 
     def excuses(self, promise: str, t: float) -> bool:
         return any(promise in excuse.promises and excuse.begin <= t <= excuse.end for excuse in self._excuses())
@@ -89,7 +92,12 @@ class Trial(Struct, frozen=True):
         if self.climate is Climate.HARSH_STEADY:
             return [Excuse(_ABOUT_TIME), *overworked]
         spans = [(each.begin, each.end) for each in hazards.losses] + [(each.begin, each.end) for each in hazards.disks]
+        starved = hazards.processors if self.climate is Climate.STARVED else ()
+        spans += [(each.begin, each.end + each.longest_s) for each in starved]
+        carriers = [each for each in starved if each.relay not in self.bystanders]
         return [
+            *(Excuse(_ABOUT_TIME, slow.begin, slow.end + AFTERMATH_S) for slow in starved),
+            *(Excuse(_ABOUT_RESERVATIONS, slow.begin, slow.end + AFTERMATH_S) for slow in carriers),
             *(Excuse(_ABOUT_TIME | _ABOUT_RESERVATIONS, loss.begin, loss.end + AFTERMATH_S) for loss in hazards.losses),
             *(Excuse(_NEED_A_DISK, trouble.begin, trouble.end + AFTERMATH_S) for trouble in hazards.disks),
             *(Excuse(_LISTING, begin - AFTERMATH_S, end) for begin, end in spans),
@@ -133,11 +141,16 @@ def draw_trial(seed: int) -> Trial:
         trunk = trunks.draw_trunk(seed)
         return Trial(Climate.FAIR, Timetable((), trunks.STARTS_S, trunk.duration_s), trunk, Hazards())
     rng = Random(f"{seed}/trial")
-    (climate,) = rng.choices(list(_ODDS), list(_ODDS.values()))
+    odds = _ODDS_FOR_STEWARDS if seed in zones.SEEDS else _ODDS
+    (climate,) = rng.choices(list(odds), list(odds.values()))
     timetable = draw_timetable(rng)
     crowded = rng.random() < 0.04  # with so many streams that a table takes several datagrams
-    shape, graph = meshes.draw_mesh(rng, crowded)
-    links, hears = meshes.draw_air(rng, graph, timetable, climate is Climate.HARSH_STEADY, crowded)
+    if seed in zones.SEEDS:
+        shape, graph, links, hears, bystanders = zones.draw_mesh(rng, timetable)
+    else:
+        (shape, graph), bystanders = meshes.draw_mesh(rng, crowded), ()
+        links, hears = meshes.draw_air(rng, graph, timetable, climate is Climate.HARSH_STEADY, crowded)
+    ends = [name for name in graph if name not in bystanders]
     ladders = workload.draw_ladders(rng)
     scenario = Scenario(
         name=f"chaos {seed}: {shape} of {len(graph)}, {climate}",
@@ -149,10 +162,10 @@ def draw_trial(seed: int) -> Trial:
         links=links,
         hears=hears,
         ladders=ladders,
-        events=tuple(workload.draw_requests(rng, list(graph), ladders, timetable, crowded)),
+        events=tuple(workload.draw_requests(rng, ends, ladders, timetable, crowded)),
     )
     hazards = replace(_draw_hazards(rng, climate, scenario, timetable), habits=_draw_habits(seed))
-    return Trial(climate, timetable, scenario, hazards)
+    return Trial(climate, timetable, scenario, hazards, bystanders=bystanders)
 
 
 def _draw_habits(seed: int) -> Habits:

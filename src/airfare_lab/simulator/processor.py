@@ -15,10 +15,14 @@ class Processor:
     """Computing takes no time, except while a `SlowProcessor` hazard lasts."""
 
     def __init__(self, hazards: Sequence[SlowProcessor]) -> None:
-        self._hazards = hazards
+        self.hazards = list(hazards)
         self._counts_calls = any(hazard.call_s for hazard in hazards)
         self._steps = 0
         self._calls = 0
+
+    def add(self, hazard: SlowProcessor) -> None:
+        self.hazards.append(hazard)
+        self._counts_calls |= bool(hazard.call_s)
 
     def run(self, step: Callable[[*_Arguments], _Result], *arguments: *_Arguments) -> _Result:
         """Has the relay take one step: an input, or a poll."""
@@ -40,12 +44,12 @@ class Processor:
 
     def owed(self, now: float, outputs: int) -> float:
         """Returns what `charge` would. Its own arithmetic is not counted."""
-        if not self._hazards:
+        if not self.hazards:
             return 0.0
         profiler = sys.getprofile()
         sys.setprofile(None)
         events, calls = self._steps + outputs, self._calls
-        lasting = (hazard for hazard in self._hazards if hazard.begin <= now < hazard.end)
+        lasting = (hazard for hazard in self.hazards if hazard.begin <= now < hazard.end)
         seconds = sum(min(events * each.event_s + calls * each.call_s, each.longest_s) for each in lasting)
         sys.setprofile(profiler)
         return seconds

@@ -11,7 +11,7 @@ from airfare_lab import air, record
 from airfare_lab.scenario import Event, Heal, Hearing, Link, Partition, RelayFault, Scenario
 from airfare_lab.simulator.agenda import Action
 from airfare_lab.simulator.disk import Image
-from airfare_lab.simulator.hazards import NO_HAZARDS, Hazards
+from airfare_lab.simulator.hazards import NO_HAZARDS, Hazards, SlowProcessor
 from airfare_lab.simulator.host import RequestWatcher, Watcher
 from airfare_lab.simulator.shard import Shard, merge
 
@@ -30,6 +30,8 @@ class Simulation:
     ) -> None:
         self.scenario = scenario
         """The scenario, including the events and capacity limits that have been added."""
+        self.hazards = hazards
+        """The hazards, including the slow processors that have been added."""
         self._events = list(scenario.events)  # in the order that they were added, which numbers them until the end
         everyone = [site.id for site in scenario.relays]
         self._shard = Shard(scenario, hazards, air.scripts(scenario), [everyone], 0, make_relay)
@@ -94,6 +96,12 @@ class Simulation:
         )
         self.scenario = replace(self.scenario, links=tuple(links))
         self._amend_air()
+
+    def slow_down(self, slow: SlowProcessor) -> None:
+        """Adds a slow processor that begins in the future."""
+        assert self.now < slow.begin
+        self.hazards = replace(self.hazards, processors=(*self.hazards.processors, slow))
+        self.hosts[slow.relay].slow_down(slow)
 
     def prolong(self, by_s: float) -> None:
         """Makes the run longer. Hearing that lasted to the old end lasts to the new one."""

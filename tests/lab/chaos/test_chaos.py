@@ -80,7 +80,7 @@ def test_a_run_goes_on_until_a_relay_that_nobody_remembers_has_answered():
 
 
 def test_the_fixed_batch_meets_every_climate():
-    assert {draw_trial(seed).climate for seed in range(1, 121)} == set(Climate)
+    assert {draw_trial(seed).climate for seed in range(1, 121)} == set(Climate) - {Climate.STARVED}
 
 
 @pytest.mark.slow
