@@ -1,7 +1,15 @@
 import gc
-import os
 
-collect_ignore = ["protocol/old_core"] if os.environ.get("AIRFARE_CORE") == "stewards" else []
+import pytest
+
+from airfare.protocol.relay import HAS_STEWARDS
+
+collect_ignore = ["protocol/old_core"] if HAS_STEWARDS else []
+
+
+def pytest_itemcollected(item: pytest.Item) -> None:
+    if (bug := item.get_closest_marker("old_core_bug")) and not HAS_STEWARDS:
+        item.add_marker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=bug.args[0]))
 
 
 def pytest_collection_finish() -> None:

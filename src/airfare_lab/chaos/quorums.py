@@ -42,7 +42,7 @@ class AllLineups:
 
     def seated(self, names: Iterable[str]) -> NDArray[np.uint8]:
         """Returns how many of these relays each lineup seats."""
-        return np.bitwise_count(self._seats & self._mask(names))
+        return np.asarray(np.bitwise_count(self._seats & self._mask(names)))
 
     def absentees(self, lineups: Lineups, live: frozenset[str]) -> list[frozenset[str]]:
         """Returns the different sets of seats, among those lineups, whose neighbours are not live."""
@@ -52,7 +52,7 @@ class AllLineups:
     def choices(self, live: frozenset[str], dead: frozenset[str]) -> Lineups:
         """Returns the lineups that a home may choose. A dead neighbour keeps its seat only as the third of three."""
         best, kept = min(len(live), SEATS), min(len(dead), len(live) == 2)
-        return (self.seated(live) == best) & (self.seated(dead) == kept) & (self.sizes == best + kept)
+        return np.asarray((self.seated(live) == best) & (self.seated(dead) == kept) & (self.sizes == best + kept))
 
     def _mask(self, names: Iterable[str]) -> int:
         return sum(self._bits.get(name, 0) for name in names)
@@ -91,11 +91,12 @@ class Quorums:
 
     def _working(self, standing: Standing, live: frozenset[str]) -> Lineups:
         every = self._all
-        has_quorum = every.seated(live) >= every.quorums
+        has_quorum: Lineups = every.seated(live) >= every.quorums
         if not standing.is_unread or live == self._links.keys():
             return has_quorum
         missing = every.sizes - every.seated(live - standing.emptied) + (self._home in standing.emptied)
-        return has_quorum & ((every.sizes == 0) | (missing < every.quorums))
+        can_be_read: Lineups = (every.sizes == 0) | (missing < every.quorums)
+        return has_quorum & can_be_read
 
     def _panels(self, end: float) -> Panels:
         """Follows the home through each stretch of time in which the same links work."""
