@@ -48,7 +48,7 @@ class SmallCase:
     bad: int
     requests: str  # "new" is a start with a new name, and "again" repeats the last start
     has_a_stream: bool = True
-    keeps_seats: bool = False
+    keeps_replicas: bool = False
 
     @property
     def name(self) -> str:
@@ -56,7 +56,7 @@ class SmallCase:
 
     def initial(self) -> Iterable[State]:
         world = World(self.neighbours)
-        world.keeps_seats = self.keeps_seats
+        world.keeps_replicas = self.keeps_replicas
         world.begin_new()
         if self.has_a_stream:
             world.ask("h", world.request("start", "news"))

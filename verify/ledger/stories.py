@@ -7,7 +7,7 @@ from itertools import permutations
 from random import Random
 
 from airfare.model.stream import NEW_NUMBER
-from airfare.protocol.ledger.facts import Copy, Gone, Row, Seat
+from airfare.protocol.ledger.facts import Copy, Gone, Replica, Row
 from verify.ledger.judge import Reply, Request
 from verify.ledger.machines import Disk, Offer
 from verify.ledger.world import World
@@ -24,7 +24,7 @@ class Story:
     def __init__(self, seed: int, is_told: bool = False) -> None:
         self.rng = rng = Random(seed)
         self.world = world = World(rng.choice([1, 2, 2, 3, 3, 3, 4, 5, 6]), clock_is_right=rng.random() < 0.3)
-        world.log, world.keeps_seats = [] if is_told else None, rng.random() < 0.5
+        world.log, world.keeps_replicas = [] if is_told else None, rng.random() < 0.5
         self.most_bad, self.most_old = rng.choice([(1, 1), (1, 1), (1, 1), (2, 1), (9, 1), (9, 9), (9, 9)])
         self.weights = {step: weight * rng.choice([0.3, 1, 1, 2]) for step, weight in STEPS.items()}
         if self.most_old == 1:
@@ -34,7 +34,7 @@ class Story:
         self.seen: list[dict[str, Reply]] = [{}, {}]  # by client and name, the last answer that had a receipt
         self.late_ones: list[Request] = []
         self.offers: list[tuple[str, int, Offer]] = []  # on their way from a run to a neighbour
-        self.acks: list[tuple[int, Seat, int]] = []  # on their way back
+        self.acks: list[tuple[int, Replica, int]] = []  # on their way back
 
     def play(self) -> None:
         world, rng = self.world, self.rng
@@ -244,7 +244,7 @@ class Story:
                 self.offers.remove((node, run, offer))
             world.say("delivered to", node, "from run", run, offer)
             if world.store(node, run, offer):
-                self.acks.append((run, world.seat(node), offer.position))
+                self.acks.append((run, world.replica(node), offer.position))
         for ack in rng.sample(self.acks, min(2, len(self.acks))):
             world.say("acknowledged", ack)
             world.acknowledge(*ack)
@@ -258,7 +258,7 @@ class Story:
         world, rng = self.world, self.rng
         nodes = sorted(rng.sample(world.nodes, rng.randint(1, rng.randint(1, len(world.nodes[:5])))))
         world.say(box, "wants", nodes)
-        world.wanted, keeps = tuple(map(world.seat, nodes)), rng.choice([1, 1, 0.5, 0])
+        world.wanted, keeps = tuple(map(world.replica, nodes)), rng.choice([1, 1, 0.5, 0])
         for _ in range(rng.randint(1, 3)):
             world.tend(box)
             if rng.random() < 0.3:

@@ -28,7 +28,7 @@ def ledger_writes(simulation):
     return keys
 
 
-def test_a_cap_takes_one_round_trip_and_one_key_on_the_home_and_on_each_seat():
+def test_a_cap_takes_one_round_trip_and_one_key_on_the_home_and_on_each_replica():
     simulation = play(star("xyzvwd"))
     simulation.run_until(1)
     ask(simulation, "h", *(tiny(f"s{n}") for n in range(50)))
@@ -51,7 +51,7 @@ def test_a_restart_with_its_disk_rewrites_no_stream():
 
 
 @pytest.mark.parametrize("disk", ["kept", "empty"])
-@pytest.mark.parametrize("survivor", "xd", ids=["a seat", "a neighbour with no seat"])
+@pytest.mark.parametrize("survivor", "xd", ids=["a replica", "another neighbour"])
 def test_after_a_power_cut_one_live_neighbour_saves_a_start_with_a_new_name_within_5_s(survivor, disk):
     links = [link(f"h{name}", 90 - n, channel=n + 1) for n, name in enumerate("xyzvwd")]
     faults = *crash(10, "hxyzvwd"), Restart(11, "h", disk), Restart(11, survivor)
@@ -107,7 +107,7 @@ def test_a_hub_with_528_neighbours_keeps_its_streams_on_five_and_recovers_them_f
 
 
 @pytest.mark.parametrize("number", [None, NEW_NUMBER], ids=["plain", "numbered"])
-def test_when_most_seats_have_died_a_start_with_a_new_name_is_answered_within_5_s(number):
+def test_when_most_replicas_have_died_a_start_with_a_new_name_is_answered_within_5_s(number):
     links = [link(f"h{name}", ((0, 90), (10, 90 * (name == "x"))), channel=n + 1) for n, name in enumerate("xyzvw")]
     simulation = Simulation(mesh(links, *crash(10, "yzvw")))
     simulation.run_until(10.2)
@@ -116,15 +116,15 @@ def test_when_most_seats_have_died_a_start_with_a_new_name_is_answered_within_5_
     assert (reply.result, simulation.now < 15.2) == (Result.OK, True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it waits for the seats: see docs/ledger.md")
-def test_a_start_that_is_saved_on_seats_which_have_just_died_unnoticed_is_answered_within_10_s():
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it waits for the replicas: see docs/ledger.md")
+def test_a_start_that_is_saved_on_replicas_which_have_just_died_unnoticed_is_answered_within_10_s():
     links = [link(f"h{name}", 90, channel=n + 1) for n, name in enumerate("xyzvw")]
     simulation = Simulation(mesh(links, *crash(10, "yzvw")))
     simulation.run_until(10.2)
     assert ask(simulation, "h", tiny("fresh", new_name=True)).result is Result.OK
 
 
-def test_a_former_seat_is_told_of_each_forgotten_stream_only_once():
+def test_a_former_replica_is_told_of_each_forgotten_stream_only_once():
     """Every other stream stays, so that the ranges of the forgotten ones cannot merge."""
     simulation = play(star("xyzvwd", Crash(0.5, "y"), Restart(20, "y"), duration_s=2000))
     simulation.run_until(1)

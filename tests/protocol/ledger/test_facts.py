@@ -7,12 +7,12 @@ from msgspec.structs import replace
 
 from airfare.model.stream import Stream
 from airfare.protocol.ledger.book import Receipt
-from airfare.protocol.ledger.facts import Claim, Copy, End, Gone, Lapse, Lineup, Member, Old, Panel, Row, Seat, Use
+from airfare.protocol.ledger.facts import Claim, Copy, End, Gone, Lapse, Lineup, Member, Old, Panel, Replica, Row, Use
 from airfare.protocol.ledger.receipts import Notary
 
 small = st.integers(0, 5)
 stamps = st.tuples(small, small)
-lineups = st.builds(Lineup, small, small, small, st.just(1), st.just((Seat("x", 2),)), st.just(1))
+lineups = st.builds(Lineup, small, small, small, st.just(1), st.just((Replica("x", 2),)), st.just(1))
 ROW = Row((1, 1), "s", Stream("s", "d", ((1, 1.0),), 0.0), None, 1, (1, 1), Claim((1, 1), 1, True))
 rows = st.builds(
     lambda **fields: replace(ROW, **fields),
@@ -61,7 +61,7 @@ def test_what_a_copy_hands_to_its_disk_is_just_its_facts(some):
     assert {fact for fact in copy.unsaved.values() if fact} == set(copy.facts())
 
 
-RECEIPT = Receipt(ROW, Panel(1, Lineup(1, 1, 1, 1, (Seat("x", 2),), 1)))
+RECEIPT = Receipt(ROW, Panel(1, Lineup(1, 1, 1, 1, (Replica("x", 2),), 1)))
 OLD_KEY, NEW_KEY = bytes(32), bytes(range(32))
 
 

@@ -46,8 +46,8 @@ def test_a_home_that_trusts_an_empty_disk_asks_its_neighbours_before_it_denies_a
     assert ask(simulation, "h", Show("capped")).result is Result.OK
 
 
-def test_an_empty_home_does_not_deny_a_follower_while_the_seats_that_a_neighbour_names_are_away():
-    """d has never had a seat, and so has the panel but not the roster."""
+def test_an_empty_home_does_not_deny_a_follower_while_the_replicas_that_a_neighbour_names_are_away():
+    """d has never been a replica, and so has the panel but not the roster."""
     faults = *crash(10, "hxyzvw"), Restart(11, "h", "empty"), *restart(2 * REMEMBER_S, "xyzvw")
     simulation = play(star("xyzvwd", *STARTS, *faults, duration_s=3 * REMEMBER_S))
     simulation.run_until(9)

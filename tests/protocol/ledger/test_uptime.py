@@ -57,7 +57,7 @@ def test_a_stop_keeps_its_ten_minutes_on_a_disk_that_has_run_for_longer(restarts
 
 @pytest.mark.parametrize("restarts", [0, 1])
 def test_a_stop_on_a_disk_that_was_away_for_long_does_not_end_a_later_stream_of_its_name(restarts):
-    """The home loses its disk while its seats are off, and goes on with d, which has never had a seat."""
+    """The home loses its disk while its replicas are off, and goes on with d, which has never been a replica."""
     simulation = Simulation(star("xyzvwd", duration_s=9999))
     simulation.run_until(2 * REMEMBER_S)
     cam = Start(Stream("cam", "d", LADDERS["flat"], 1))

@@ -1,6 +1,6 @@
 """Reads the ledgers that releases 1.0.0 and 1.1.0 left on a disk.
 
-Each relay wraps each of its old copies as the panel `IMPORTED`, whose seats are that copy's voters. The home unpacks
+Each relay wraps each of its old copies as the panel `IMPORTED`, whose replicas are that copy's voters. The home unpacks
 the newest copy once it has read that panel, so an upgrade is as safe as any other restart.
 """
 
@@ -23,8 +23,8 @@ from airfare.protocol.ledger.facts import (
     Member,
     Old,
     Panel,
+    Replica,
     Row,
-    Seat,
     Stamp,
     Use,
 )
@@ -104,9 +104,9 @@ def _wrapped(home: str, manifest: OldManifest, sessions: list[OldSession], is_ou
     need = 2 if len(manifest.voters) > 2 and not manifest.former_voters else 1  # With 1, every voter must be read.
     roster: list[Fact] = [Member(STRANGER, 2), *(Member(name, 1) for name in sorted(voters))]
     if any(each.doubt for each in sessions):
-        voters, need = {*voters, NOBODY}, 1  # Nobody fills that seat, so a later copy or the operator decides.
-    seats = tuple(Seat(name, first_copy(name)) for name in sorted(voters))
-    lineup = Lineup(manifest.version[0], IMPORTED, manifest.version[1], first_copy(home), seats, need)
+        voters, need = {*voters, NOBODY}, 1  # Nobody fills that replica, so a later copy or the operator decides.
+    replicas = tuple(Replica(name, first_copy(name)) for name in sorted(voters))
+    lineup = Lineup(manifest.version[0], IMPORTED, manifest.version[1], first_copy(home), replicas, need)
     rows = {each.stream.name: _row(each, manifest) for each in reversed(sessions)}  # A missed start comes second.
     old = [] if manifest.is_redirect else [Old(manifest.version, rows=tuple(rows[name] for name in sorted(rows)))]
     return [Panel(IMPORTED, lineup), *roster, *old]
