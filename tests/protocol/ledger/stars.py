@@ -149,10 +149,14 @@ def follow_like_curl(simulation, name, since, until):
     return told
 
 
-def disks_of_1_0_0(story):
-    """Disks in the format of that release, as the first seconds of a test's story left them."""
-    disks = json.loads(Path(__file__).with_name("disks_of_1_0_0.json").read_text())[story]
+def old_disks(file, story):
+    """Disks in the format of an earlier release, as the first part of a test's story left them."""
+    disks = json.loads(Path(__file__).with_name(file).read_text())[story]
     return {relay: {key: bytes.fromhex(value) for key, value in disk.items()} for relay, disk in disks.items()}
+
+
+disks_of_1_0_0 = partial(old_disks, "disks_of_1_0_0.json")
+disks_of_1_1_0 = partial(old_disks, "disks_of_1_1_0.json")
 
 
 def mentions(rows, name):

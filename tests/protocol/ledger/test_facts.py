@@ -7,7 +7,8 @@ from msgspec.structs import replace
 
 from airfare.model.stream import Stream
 from airfare.protocol.ledger.book import Receipt
-from airfare.protocol.ledger.facts import Claim, Copy, End, Gone, Lapse, Lineup, Member, Old, Panel, Replica, Row, Use
+from airfare.protocol.ledger.census import Census
+from airfare.protocol.ledger.facts import Claim, Copy, End, Gone, Lapse, Lineup, Member, Panel, Replica, Row, Use
 from airfare.protocol.ledger.receipts import Notary
 
 small = st.integers(0, 5)
@@ -28,7 +29,7 @@ facts = st.one_of(
     st.builds(Panel, st.integers(0, 1), lineups, st.lists(lineups, max_size=2).map(tuple), st.booleans()),
     st.builds(Member, st.sampled_from("xy"), small),
     st.builds(lambda run, first, more: Gone(run, first, first + more), st.integers(0, 1), small, st.integers(0, 2)),
-    st.builds(Old, stamps, st.booleans(), st.lists(rows, max_size=1).map(tuple)),
+    st.builds(Census, stamps, st.just(()), st.just(()), st.just(())),
 )
 
 
