@@ -33,9 +33,5 @@ def test_they_make_way_for_a_preempted_stream_that_has_room_again():
 @pytest.mark.slow
 @pytest.mark.parametrize("policy", ["silent", "random"])
 @pytest.mark.parametrize("seed", range(1, 9))
-def test_chaos_breaks_no_promise(policy, seed, request):
-    outcome = chaos.run(seed, policy)
-    if (policy, seed) == ("random", 7) and not outcome.late:
-        reason = "a start was sent to its home's only replica just as that died: see the limits in docs/ledger.md"
-        request.applymarker(pytest.mark.xfail(strict=True, raises=TimeoutError, reason=reason))
-    check_promises(outcome)
+def test_chaos_breaks_no_promise(policy, seed):
+    check_promises(chaos.run(seed, policy))

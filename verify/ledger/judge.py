@@ -147,7 +147,9 @@ class Judge(Machines):
         match request.kind:
             case "start":
                 start = Start(stream_of(name, request.value), number=request.number, new_name=request.is_new_name)
-                return home.start(start, fits)
+                answer = home.start(start, fits)
+                number = home.save_elsewhere(start) if answer.verdict is Verdict.SAVING else None
+                return Answer(Verdict.NUMBERED, number=number) if number else answer
             case "cap":
                 return home.cap(Cap(name, request.value, request.number), request.receipt)
             case "stop":

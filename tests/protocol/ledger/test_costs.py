@@ -116,7 +116,6 @@ def test_when_most_replicas_have_died_a_start_with_a_new_name_is_answered_within
     assert (reply.result, simulation.now < 15.2) == (Result.OK, True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it waits for the replicas: see docs/ledger.md")
 def test_a_start_that_is_saved_on_replicas_which_have_just_died_unnoticed_is_answered_within_10_s():
     links = [link(f"h{name}", 90, channel=n + 1) for n, name in enumerate("xyzvw")]
     simulation = Simulation(mesh(links, *crash(10, "yzvw")))
