@@ -9,7 +9,6 @@ from tests.protocol.ledger.stars import (
     NOTICING_S,
     REMEMBER_S,
     ROLLBACK_S,
-    WAITS_FOR_A_QUORUM,
     backups,
     crash,
     listing,
@@ -66,7 +65,6 @@ def test_a_home_whose_neighbours_have_the_longest_names_changes_its_replicas_aft
     assert listing(simulation, 450) == {"s": None}
 
 
-@WAITS_FOR_A_QUORUM
 def test_a_home_with_an_empty_disk_does_not_wait_for_a_neighbour_that_a_new_box_has_replaced():
     simulation = with_a_renamed_neighbour(4, Crash(90, "h"), Restart(91, "h", "empty"), keeps_its_disk=False)
     assert listing(simulation, 96) == {"s": None}
