@@ -38,7 +38,7 @@ class AllLineups:
         seats = [sum(each) for size in range(SEATS + 1) for each in combinations(self._bits.values(), size)]
         self._seats = np.array(seats, np.int64)
         self.sizes = np.bitwise_count(self._seats)
-        self.quorums = (self.sizes + 1) // 2
+        self.quorums = np.minimum((self.sizes + 1) // 2, 2)
 
     def seated(self, names: Iterable[str]) -> NDArray[np.uint8]:
         """Returns how many of these relays each lineup seats."""

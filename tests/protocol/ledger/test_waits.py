@@ -11,7 +11,6 @@ from airfare_lab.simulator.hazards import DiskState, DiskTrouble, Habits, Hazard
 from tests.protocol.ledger.stars import (
     ABANDON_AFTER_S,
     SERVES_WITHIN_S,
-    WAITS_FOR_A_QUORUM,
     crash,
     listing,
     play,
@@ -45,9 +44,7 @@ def test_a_home_restarts_although_a_replicas_disk_hangs(monkeypatch):
     assert simulation.grant("s").state is State.ACTIVE
 
 
-@pytest.mark.parametrize(
-    ("neighbours", "dead"), [("xyzd", "xy"), pytest.param("xyzvd", "xyz", marks=WAITS_FOR_A_QUORUM)]
-)
+@pytest.mark.parametrize(("neighbours", "dead"), [("xyzd", "xy"), ("xyzvd", "xyz")])
 def test_replicas_that_die_together_cost_15_s_even_if_one_is_noticed_first(neighbours, dead):
     """x carries a stream, so its death is noticed first. The others are idle."""
     scenario = star(neighbours, start(1, "hx", "s", "news"), *crash(9, dead), Cap(10, "s", 1000))
