@@ -186,8 +186,8 @@ class Judge(Machines):
         self.expect(
             not ended or row.id in self.may_end, names or row.why_ended is not Why.LOST, "a stream ends unasked"
         )
-        if told.was_abandoned:  # An older backup and then a newer one look just like a spare box and then the home.
-            self.expect(ended, exact and self.home_disks < 3, "an abandoned stream goes on")
+        if told.was_abandoned:  # Only clocks tell an older backup and then a newer one from a spare and the home.
+            self.expect(ended, exact and (self.clock_is_right or self.home_disks < 3), "an abandoned stream goes on")
         else:
             self.expect(ended or not told.has_ended, exact, "a stopped stream runs")
         self.expect(ended or cap not in told.dead_caps, exact, "a cap is undone")

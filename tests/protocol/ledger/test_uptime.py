@@ -2,7 +2,8 @@
 
 import pytest
 
-from airfare.model.stream import Refresh, Start, State, Stop, Stream
+from airfare.model.stream import Refresh, Start, State, Stop, Stream, Why
+from airfare.protocol.relay import Relay
 from airfare_lab.scenario import Crash, Restart
 from airfare_lab.simulator import Simulation
 from tests.protocol.ledger.stars import REMEMBER_S, confirmed, crash, listing, restart, star
@@ -11,10 +12,10 @@ from tests.protocol.meshes import LADDERS, wait
 CAM, OTHER = (Start(Stream(name, "x", LADDERS["flat"], 1)) for name in ("cam", "other"))
 
 
-def reboot(simulation, disk=None):
+def reboot(simulation, disk=None, is_noticed=False):
     simulation.add(Crash(simulation.now, "h"), Restart(simulation.now + 1, "h"))
     if disk is not None:
-        simulation.restore({"h": disk})
+        simulation.restore({"h": disk}, is_noticed=is_noticed)
     wait(simulation, 20)
 
 
@@ -72,3 +73,45 @@ def test_a_stop_on_a_disk_that_was_away_for_long_does_not_end_a_later_stream_of_
     assert not confirmed(simulation, cam).grant.state.final
     simulation.add(*restart(simulation.now, "xyzvw"))
     assert listing(simulation, simulation.now + 30) == {"cam": None}
+
+
+@pytest.mark.parametrize("ahead_s", [20, 50])
+def test_a_stop_keeps_its_ten_minutes_on_a_disk_that_has_run_for_under_a_minute_longer(ahead_s):
+    simulation = Simulation(star("xyz", duration_s=9999))
+    simulation.run_until(5)
+    confirmed(simulation, CAM)
+    younger = simulation.back_up("h")["h"]
+    wait(simulation, 20 + ahead_s)
+    confirmed(simulation, OTHER)
+    older = simulation.back_up("h")["h"]
+    reboot(simulation, younger)
+    confirmed(simulation, Stop("cam"))
+    stopped_at = simulation.now
+    reboot(simulation, older)
+    simulation.run_until(stopped_at + REMEMBER_S)
+    assert confirmed(simulation, CAM).grant.state is State.STOPPED
+
+
+def without_a_clock(name, wall_time, **options):
+    return Relay(name, wall_time=0, **options)
+
+
+LIKE_A_SPARE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the fourth limit in docs/ledger.md")
+
+
+@pytest.mark.parametrize(
+    ("make_relay", "is_noticed"),
+    [(Relay, False), (without_a_clock, True), pytest.param(without_a_clock, False, marks=LIKE_A_SPARE)],
+)
+def test_an_abandoned_stream_stays_ended_after_an_older_backup_and_then_a_newer_one(make_relay, is_noticed):
+    simulation = Simulation(star("xyz", duration_s=9999), make_relay=make_relay)
+    simulation.run_until(5)
+    confirmed(simulation, CAM)
+    first = simulation.back_up("h")["h"]
+    wait(simulation, 30)
+    confirmed(simulation, OTHER)
+    second = simulation.back_up("h")["h"]
+    reboot(simulation, first, is_noticed)
+    confirmed(simulation, Stop("cam", Why.ABANDONED))
+    reboot(simulation, second, is_noticed)
+    assert confirmed(simulation, Refresh("cam")).grant.state is State.STOPPED

@@ -28,7 +28,7 @@ class Expiry:
             if row.is_dormant != (row.id in self.dormant) or not self._book.is_over(row):
                 self._drop(row.id)
             if self._book.is_over(row) and self._ending.get(row.id, (None,))[0] != row.ended_at:
-                ended_at = row.ended_at if row.is_dormant else max(row.ended_at, self._book.mixed_at)
+                ended_at = row.ended_at if row.is_dormant else self._book.skew.corrected(row.ended_at)
                 age_s = self._book.uptime - ended_at if row.ended_at and not row.is_live else 0
                 self._plan(row, now - age_s + (c.DORMANT_S if row.is_dormant else c.REMEMBER_S))
 

@@ -40,6 +40,8 @@ class Copies:
             old_copies = migration.take_old_copies(disk, name)
         except DecodeError as error:
             raise ValueError(f"a ledger is damaged: {error}") from None
+        if name not in self._labelled:  # A restored copy does not show that this box was serving.
+            self.trace = Trace(self.trace.uptime, skew=self.trace.skew)
         for home, facts in old_copies.items():
             self._by_home.setdefault(home, Copy(migration.first_copy(name)))
             for fact in facts:
