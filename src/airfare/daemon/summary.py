@@ -22,7 +22,7 @@ def summarize(shell: Shell, config: Config) -> Summary:
         gate=shell.gate.status,
         links=tuple(_links(shell)),
         streams=tuple(map(_stream, shell.listing())),
-        incomplete=not shell.relay.ready or bool(shell.relay.in_doubt),
+        incomplete=not shell.relay.lists_all or bool(shell.relay.in_doubt),
     )
 
 

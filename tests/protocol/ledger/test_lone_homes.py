@@ -2,12 +2,13 @@
 
 import pytest
 
-from airfare.model.stream import Refresh, Result, Show
+from airfare.model.stream import Cap, Refresh, Result, Show, Start, Stop, Stream
 from airfare_lab.scenario import Restart
 from airfare_lab.simulator import Simulation
 from tests.protocol.ledger.stars import (
     REMEMBER_S,
     STARTS,
+    confirmed,
     crash,
     listing,
     lose_senders,
@@ -16,7 +17,7 @@ from tests.protocol.ledger.stars import (
     star,
     trust_the_disk,
 )
-from tests.protocol.meshes import ask, link, mesh
+from tests.protocol.meshes import LADDERS, ask, link, mesh, start
 
 
 def disk_before_any_neighbour():
@@ -57,3 +58,25 @@ def test_an_empty_home_does_not_deny_a_follower_while_the_replicas_that_a_neighb
     assert ask(simulation, "h", follow).result is Result.UNAVAILABLE
     simulation.run_until(2 * REMEMBER_S + 5)
     assert ask(simulation, "h", follow).result is Result.OK
+
+
+@pytest.mark.parametrize("restarts", [0, 1])
+def test_an_empty_home_denies_no_name_while_its_replicas_are_away_and_still_takes_starts(restarts):
+    faults = *crash(10, "hxyzvw"), Restart(11, "h", "empty"), *restart(2 * REMEMBER_S, "xyzvw")
+    again = [*crash(REMEMBER_S + 50, "h"), Restart(REMEMBER_S + 51, "h")] * restarts
+    simulation = play(star("xyzvwd", *STARTS, *faults, *again, duration_s=3 * REMEMBER_S))
+    simulation.run_until(9)
+    lose_senders(simulation, "capped", "stopped")
+    assert listing(simulation, REMEMBER_S + 100) is None
+    for request in Show("capped"), Refresh("capped"), Cap("capped", 1000), Stop("stopped"), Show("typo"):
+        assert ask(simulation, "h", request).result is Result.UNAVAILABLE
+    confirmed(simulation, Start(Stream("plain", "d", LADDERS["flat"], 0)))
+    assert listing(simulation, 2 * REMEMBER_S + 5) == {"capped": None, "stopped": None, "plain": None}
+    assert ask(simulation, "h", Show("typo")).result is Result.UNKNOWN
+
+
+def test_a_restart_does_not_wait_for_long_dead_replicas_that_kept_no_stream():
+    faults = *crash(10, "xyz"), *crash(REMEMBER_S + 50, "h"), Restart(REMEMBER_S + 51, "h", "empty")
+    simulation = play(star("xyzd", *faults, start(20, "hd"), duration_s=2 * REMEMBER_S))
+    assert listing(simulation, REMEMBER_S + 60) == {"s": None}
+    assert ask(simulation, "h", Show("typo")).result is Result.UNKNOWN

@@ -77,7 +77,6 @@ def test_a_start_returns_with_its_replicas_although_a_spare_box_has_gone_on_with
     assert "cam" in listing(simulation, 150)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/two-histories.md")
 def test_a_stream_that_a_listing_has_lacked_does_not_return_with_replicas_that_were_given_up():
     faults = *crash(20, "hxyz"), Restart(21, "h", "empty"), *restart(700, "xyz")
     simulation = play(star("xyzvd", *faults, duration_s=800))
