@@ -8,6 +8,8 @@ from airfare.protocol.ledger.facts import Copy
 from verify.ledger.machines import Disk
 from verify.ledger.world import World
 
+CACHES = {"_cached_fillers", "_cached_quorums"}
+
 
 def _summary(value: object) -> Hashable:
     """Returns a value that is equal for equal states."""
@@ -15,7 +17,7 @@ def _summary(value: object) -> Hashable:
         case Copy():
             return value.id, frozenset(value.digests.items())
         case dict():
-            return frozenset((key, _summary(each)) for key, each in value.items())
+            return frozenset((key, _summary(each)) for key, each in value.items() if key not in CACHES)
         case set():
             return frozenset(value)
         case list() | tuple():

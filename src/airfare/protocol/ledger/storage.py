@@ -9,7 +9,7 @@ from msgspec import DecodeError, msgpack
 from airfare.protocol.disk import Disk
 from airfare.protocol.encoding import Serial, Value
 from airfare.protocol.ledger import migration
-from airfare.protocol.ledger.facts import Copy, Fact, Row
+from airfare.protocol.ledger.facts import Copy, Fact
 from airfare.protocol.ledger.streams import Trace
 
 FOLDER, TRACE = "copy/", "trace"
@@ -65,16 +65,19 @@ class Copies:
             self._labelled.add(home)
             self.disk.put(f"{folder}label", Label(copy.id, self._disk_id))
         for key, fact in copy.unsaved.items():
-            self.disk.put(folder + key, fact)
+            self.disk.put_through(folder + key, fact)
         copy.unsaved.clear()
 
     def _load(self) -> None:
-        stored = [(key.split("/")[1], _decode(data)) for key, data in self.disk.image.items() if key.startswith(FOLDER)]
-        for folder, value in sorted(stored, key=lambda each: isinstance(each[1], Row)):
-            copy = self.of(home := unquote(folder))
+        image = self.disk.image
+        for key in sorted(
+            (key for key in image if key.startswith(FOLDER)), key=lambda key: key.split("/")[2:3] == ["row"]
+        ):
+            copy, value = self.of(home := unquote(key.split("/")[1])), _decode(image[key])
             if not isinstance(value, Label):
                 copy.add(value)
                 copy.unsaved.clear()
+                del image[key]
             elif value.disk == self._disk_id:
                 copy.id = value.copy
                 self._labelled.add(home)
