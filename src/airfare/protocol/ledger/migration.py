@@ -184,7 +184,7 @@ def _notes(session: OldSession, manifest: OldManifest) -> OldNotes:
 
 
 def _end(session: OldSession) -> End:
-    return ENDS.get((session.cause or {}).get("why"), End.STOPPED) if session.end else End.NONE  # type: ignore[call-overload,no-any-return]
+    return ENDS.get((session.cause or {}).get("why"), End.STOPPED) if session.end else End.NONE  # type: ignore[call-overload]
 
 
 def _place(session: OldSession, notes: OldNotes) -> int:
