@@ -167,7 +167,7 @@ class Saga:
     def _check_the_listing(self):
         """Returns whether the API would give one."""
         host = self.simulation.hosts["h"]
-        if not host.running or not host.relay.ready or host.relay.in_doubt:
+        if not host.running or not host.relay.lists_all or host.relay.in_doubt:
             return False
         live = {each.stream.name: each.cap for each in host.relay.sessions() if not each.grant.state.final}
         for each in self.names.values():

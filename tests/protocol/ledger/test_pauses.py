@@ -91,4 +91,6 @@ def test_a_retry_that_a_paused_home_reads_late_waits_for_replicas_that_its_radio
 
 def test_a_long_row_of_pauses_does_not_prolong_the_wait_that_is_left_after_it():
     row = [(20 + 1.5 * n, 21.4 + 1.5 * n) for n in range(100)]
-    assert listing(restarted_without_x_and_y(row), 170 + REMEMBER_S + 15) is not None
+    simulation = restarted_without_x_and_y(row)
+    simulation.run_until(170 + REMEMBER_S + 15)
+    assert simulation.relay("h").ready
