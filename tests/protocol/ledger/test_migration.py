@@ -2,7 +2,7 @@
 
 import pytest
 
-from airfare.model.stream import Cap, Result, Show, Stop
+from airfare.model.stream import Cap, Result, Show, Start, Stop, Stream
 from airfare_lab.scenario import Crash, Restart
 from tests.protocol.ledger.stars import (
     REMEMBER_S,
@@ -18,7 +18,7 @@ from tests.protocol.ledger.stars import (
     star,
     trust_the_disk,
 )
-from tests.protocol.meshes import ask
+from tests.protocol.meshes import LADDERS, ask
 
 
 def upgraded(story, up, *events):
@@ -40,6 +40,14 @@ def test_a_cap_since_the_upgrade_beats_one_that_1_1_0_had_missed():
     simulation.run_until(30)
     confirmed(simulation, Cap("capped", 2000))
     assert listing(simulation, 70)["capped"] == 2000
+
+
+def test_a_start_that_1_1_0_had_missed_does_not_take_the_name_of_a_later_stream():
+    simulation = upgraded("missed changes", "hxzd", Restart(60, "y"))
+    simulation.run_until(30)
+    confirmed(simulation, Start(Stream("cam", "z", LADDERS["flat"], 30)))
+    simulation.run_until(70)
+    assert simulation.relay("h").session("cam").stream.to == "z"
 
 
 @pytest.mark.parametrize("back_at", [2, 60])

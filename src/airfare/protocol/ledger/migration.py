@@ -47,7 +47,7 @@ class OldNotes(Value, frozen=True):
     unproven_from: object = None
     begun: Stamp | None = None  # None if release 1.0.0 saved the session
     shared: bool = False
-    stopped_in: object = None
+    stopped_in: Count | None = None  # the incarnation of a stop that must also end a missed start of its name
     repeated_from: tuple[Host, ...] = ()
 
 
@@ -116,7 +116,7 @@ def take_old_copies(disk: Disk, name: str) -> dict[str, list[Fact]]:
     sessions: defaultdict[tuple[str, str], list[OldSession]] = defaultdict(list)
     keys = sorted(key for key in disk.image if key.partition("/")[0] in (LEDGERS, INTERIM, MISSED, PLACEHOLDERS))
     for key in keys:
-        folder, _, rest = key.partition("/")
+        folder, _, rest = key.removeprefix(f"{PLACEHOLDERS}/").partition("/")
         home, entry = rest.rpartition("/")[0], _decode(disk.image[key])
         if isinstance(entry, OldSession):
             sessions[INTERIM if folder == INTERIM else LEDGERS, home].append(entry)
@@ -170,7 +170,7 @@ def _row(session: OldSession, manifest: OldManifest) -> Row:
         notes.asker,
         IMPORTED,
         born=(version[0] + 1, 0),  # above every version and number of the old release
-        claim=Claim(version, IMPORTED, is_admitted=True),
+        claim=Claim(max(notes.begun or version, (notes.stopped_in or 0, 0)), IMPORTED, is_admitted=True),
         cap=(_cap_number(notes, manifest), session.cap or 0),
         senders=(version, notes.repeated_from),
         end=_end(session),
