@@ -52,7 +52,7 @@ class WatchedRelay(Relay):
     def _read_as_the_api_does(self) -> None:
         self.crossings()
         msgspec.json.encode(self.unrecovered())
-        sessions = self.sessions() or []
+        sessions = self.sessions(partial=self.ready) or []
         msgspec.json.encode([self.status(), sessions, self.is_behind, self.is_starved, self.price_total])
         for name in [*(session.stream.name for session in sessions), *self.in_doubt]:
             msgspec.json.encode([self.session(name), self.stream(name), self.suspected_since(name)])

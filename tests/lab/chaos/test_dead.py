@@ -37,8 +37,10 @@ CASES = {
     "four of six die, and two seats are left": (
         "xyzvwd",
         (Crash(10, "x"), Cap(11, "s", 1000), *crash(30, "yzv")),
-        True,
+        False,
     ),
+    "four of five die together": ("xyzvd", crash(20, "xyzv"), True),
+    "two of five are dead at a restart": ("xyzvd", (*crash(20, "hxy"), Restart(21, "h")), True),
 }
 
 

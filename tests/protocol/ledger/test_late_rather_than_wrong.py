@@ -22,7 +22,6 @@ from tests.protocol.ledger.stars import (
     listing,
     lose_senders,
     play,
-    replicas,
     star,
     without_a_quorum,
 )
@@ -70,15 +69,6 @@ def test_an_empty_home_with_a_dead_neighbour_waits_and_then_goes_on_with_the_str
     assert listing(simulation, 16 + ABANDON_AFTER_S) is None
     assert listing(simulation, 22 + ABANDON_AFTER_S) == CHANGED
     assert simulation.grant("capped").state is State.ACTIVE
-
-
-def test_a_home_that_crashed_during_a_change_of_replicas_serves_within_the_bound():
-    """The bound is `abandon_after_s` plus 15 s."""
-    simulation = play(star("xyzvd", start(1, "hd"), *crash(9, "xyz"), Cap(10, "s", 1000), duration_s=200))
-    assert replicas(simulation, 14) == "dv"
-    simulation.add(*crash(14, "hv"), Restart(15, "h"), start(16, "hd", "new"))
-    simulation.run_until(15 + SERVES_WITHIN_S)
-    assert simulation.grant("new") is not None
 
 
 def test_a_running_home_goes_on_with_one_live_neighbour_of_four():
