@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from typing import Any, Generic, Protocol, TypeVar
 
 State = TypeVar("State", bound=Hashable)
+Item = TypeVar("Item")
 
 
 class Model(Protocol[State]):
@@ -48,6 +49,11 @@ class Result:
     states: int
     seconds: float
     failure: Failure | None
+
+
+def put(items: tuple[Item, ...], index: int, item: Item) -> tuple[Item, ...]:
+    """Returns a copy with one item replaced."""
+    return (*items[:index], item, *items[index + 1 :])
 
 
 def explore(model: Model[Any]) -> Result:
