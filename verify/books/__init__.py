@@ -46,17 +46,21 @@ class Path:
     def name(self) -> str:
         faults = f"any {self.stories} faults" if isinstance(self.stories, int) else " or ".join(self.stories)
         options = [name for name in ("running", "delay", "progress") if getattr(self, name)]
-        return "; ".join([f"relays {self.relays}", faults, f"{self.rulings} rulings", f"{self.layers} layers", *options])
+        return "; ".join(
+            [f"relays {self.relays}", faults, f"{self.rulings} rulings", f"{self.layers} layers", *options]
+        )
 
     def initial(self) -> list[World]:
         last, members = len(self.relays) - 1, {index for index, kind in enumerate(self.relays) if kind in "mS"}
-        makers = [partial(Hop, index, index == last, kind in "sS", self.layers) for index, kind in enumerate(self.relays)]
+        makers = [
+            partial(Hop, index, index == last, kind in "sS", self.layers) for index, kind in enumerate(self.relays)
+        ]
         world = World(tuple(map(first_node, makers)), first_node(Steward), 0, (), self.rulings)
         for index in members:
             world = _tell(world, index, event("joins"))
         world = _settle(world, self.layers * self.running)
         if isinstance(self.stories, int):
-            stories = list(_all_stories(len(self.relays), members, self.stories))
+            stories = list(_all_stories(self.relays, members, self.stories))
         else:
             stories = [tuple(story.split(", ")) for story in self.stories]
         if self.delay:
@@ -100,11 +104,11 @@ class Path:
             yield world.faults[0], struck
 
 
-def _all_stories(relays: int, members: set[int], length: int) -> Iterator[tuple[str, ...]]:
+def _all_stories(relays: str, members: set[int], length: int) -> Iterator[tuple[str, ...]]:
     if not length:
         yield ()
         return
-    for index in range(relays):
+    for index, kind in enumerate(relays):
         outcomes = {"breaks": members}
         if index:
             outcomes["restarts"] = {each for each in members if each < index}
@@ -114,7 +118,8 @@ def _all_stories(relays: int, members: set[int], length: int) -> Iterator[tuple[
         else:
             outcomes["joins"] = members | {index}
         for fault, after in outcomes.items():
-            yield from ((f"{index} {fault}", *rest) for rest in _all_stories(relays, after, length - 1))
+            if kind not in "sS" or fault in ("joins", "restamps", "breaks"):  # Any other fault ends the term.
+                yield from ((f"{index} {fault}", *rest) for rest in _all_stories(relays, after, length - 1))
 
 
 def _strike(world: World, fault: str) -> World | None:
@@ -162,7 +167,9 @@ def _tell(world: World, index: int, step: Event) -> World:
     hop, kept = world.hops[index].after(step), world.kept
     if world.rate and (session := world.hops[index].view.session) and not hop.view.session:
         kept = (*kept, (session, world.rate))
-    return World(put(world.hops, index, hop), world.steward, world.rate, world.faults, world.rulings, kept, world.delayed)
+    return World(
+        put(world.hops, index, hop), world.steward, world.rate, world.faults, world.rulings, kept, world.delayed
+    )
 
 
 def _news_for_hops(world: World) -> Iterator[tuple[int, Event]]:
@@ -221,4 +228,9 @@ def _settle(world: World, layers: int) -> World:
 
 
 def cases(quick: bool) -> list[Path]:
-    return [Path("mm", 1, progress=True), Path(".m", ("0 joins, 0 is given up",)), Path("mS", 1, running=True, progress=True), Path("mmm", 1)]
+    return [
+        Path("mm", 1, progress=True),
+        Path(".m", ("0 joins, 0 is given up",)),
+        Path("mS", 1, running=True, progress=True),
+        Path("mmm", 1),
+    ]

@@ -58,6 +58,9 @@ class Table:
     def drop(self, key: Key, urgency: Urgency) -> None:
         self.entries.pop(key[0], None)
 
+    def send_again(self) -> None:
+        """The model may always deliver an entry again."""
+
     def close(self) -> None:
         """Its last entries may still be on their way."""
 

@@ -30,6 +30,7 @@ class _Entry:
     record: "_Record"
     links: list[tuple[BusyLink, bool]]  # each with whether the claim says that we own it
     held: int  # the bound on the sender while no lead lists the claim
+    held_after: int = -1  # if a tenure has left that bound, only an answer to a later permit than this replaces it
 
 
 @dataclass(eq=False, slots=True)
@@ -39,15 +40,15 @@ class _Tenure:
     entry: _Entry
     lead: Lead
     permit: Permit | None = None
-    unanswered: list[Permit] = field(default_factory=list)
+    usable: list[Permit] = field(default_factory=list)  # the last that the contact has seen, and all later ones
     is_spent: bool = False  # the sender has stopped since, and one of the stamps is gone, so no permit can be used
 
     @property
     def held(self) -> int:
-        if self.is_spent:
-            return 0
-        permits = [*self.unanswered, self.permit] if self.permit else []
-        return max([self.lead.promise, *[permit.reserved for permit in permits]])
+        listed = map(self.entry.record.entries.get, self.lead.stamps)
+        left = [entry.held for entry in listed if entry and entry.held_after >= self.lead.version]
+        own = [0] if self.is_spent else [self.lead.promise, *[permit.reserved for permit in self.usable]]
+        return max(left + own)
 
 
 @dataclass(eq=False, slots=True)
@@ -61,6 +62,7 @@ class _Record:
     led: PathFacts | None = None
     leftovers: PathFacts | None = None
     ruling: Ruling | None = None
+    version: int = 0  # of the latest permit, to any contact
 
 
 class Books:
@@ -99,7 +101,7 @@ class Books:
         record, tenure = entry.record, entry.record.tenures.get(entry)
         if lead and tenure and tenure.lead.tenure == lead.tenure:
             tenure.lead = lead
-            tenure.unanswered = [permit for permit in tenure.unanswered if permit.version > lead.version]
+            tenure.usable = [permit for permit in tenure.usable if permit.version >= lead.version]
             if record.led and len(record.tenures) == 1 and len(record.entries) == len(lead.stamps):
                 self._describe(record, record.led, tenure)
                 return
@@ -136,11 +138,11 @@ class Books:
         path.reserved, path.held = ruling.reserved, _held(record)
 
     def _permit(self, tenure: _Tenure, ruling: Ruling, reserved: int) -> None:
-        lead, old = tenure.lead, tenure.permit
-        version = (old.version if old else 0) + 1
+        lead, old, record = tenure.lead, tenure.permit, tenure.entry.record
+        version = record.version = record.version + 1
         rest = to_log_scale(ruling.price), ruling.obstacle, ruling.thin_to, ruling.cause, ruling.groups
         permit = tenure.permit = Permit(lead.slot, lead.tenure, version, reserved, ruling.limit, ruling.allowed, *rest)
-        tenure.unanswered = [*[each for each in tenure.unanswered if each.reserved > reserved], permit]
+        tenure.usable = [*[each for each in tenure.usable if each.reserved > reserved], permit]
         tenure.entry.member.mailbox.put(permit, _permit_urgency(old, permit, lead))
 
     # Claims and tenures
@@ -162,12 +164,16 @@ class Books:
         return entry
 
     def _strike(self, entry: _Entry, has_stopped: bool) -> None:
-        """Removes a claim. If the sender `has_stopped`, no tenure that lists the claim can let it rise again."""
+        """Removes a claim. If the sender `has_stopped`, no contact upstream that lists it can let it rise again.
+
+        A contact downstream may have joined the zone later, and have found the stamp in an old `Open`.
+        """
         record, stamp, entries = entry.record, entry.claim.stamp, self._entries[entry.member]
         if entries.get(entry.claim.slot) is entry:
             del entries[entry.claim.slot]
         for tenure in record.tenures.values():
-            tenure.is_spent |= has_stopped and stamp in tenure.lead.stamps
+            is_upstream = tenure.entry.claim.hop <= entry.claim.hop
+            tenure.is_spent |= has_stopped and is_upstream and stamp in tenure.lead.stamps
         self._end_tenure(entry)
         del record.entries[stamp]
         self._review(record)
@@ -186,23 +192,29 @@ class Books:
                 self._permit(tenure, record.ruling, 0)
 
     def _end_tenure(self, entry: _Entry) -> None:
+        """Another contact's lead may be older than what this tenure has permitted, so it must answer again."""
         record = entry.record
         if tenure := record.tenures.pop(entry, None):
+            held = tenure.held
             for stamp in tenure.lead.stamps:
                 if listed := record.entries.get(stamp):
-                    listed.held = tenure.held
+                    listed.held, listed.held_after = held, record.version
+            for other in record.tenures.values():
+                if record.ruling:
+                    self._permit(other, record.ruling, other.permit.reserved if other.permit else 0)
             if tenure.permit:
                 entry.member.mailbox.drop(tenure.permit.key, Urgency.LAZY)
 
     # What the allocator is told
 
     def _review(self, record: _Record) -> None:
-        chief = min(record.tenures.values(), key=_precedence, default=None)
+        last_chief = record.chief
+        chief = record.chief = min(record.tenures.values(), key=_precedence, default=None)
         listed = [record.entries[each] for each in chief.lead.stamps if each in record.entries] if chief else []
         if chief:
             path = record.led = record.led or PathFacts(record.terms)
             self._record_of[path] = record
-            if chief is not record.chief:
+            if chief is not last_chief:
                 path.reserved = chief.permit.reserved if chief.permit else 0
             path.links = _links_of(listed)
             path.takes_rulings = chief.entry.member.is_present and not chief.is_spent
@@ -212,7 +224,6 @@ class Books:
             self._allocator.remove_path(record.led)
             del self._record_of[record.led]
             record.led = record.ruling = None
-        record.chief = chief
         self._review_leftovers(record, [entry for entry in record.entries.values() if entry not in listed])
 
     def _describe(self, record: _Record, path: PathFacts, chief: _Tenure) -> None:
@@ -227,12 +238,10 @@ class Books:
         self._allocator.set_path(path)
 
     def _review_leftovers(self, record: _Record, entries: list[_Entry]) -> None:
-        """A lead that is joined to its home bounds the sender, so on its links the leftovers add nothing."""
-        led, top = record.led, len(record.terms.rates)
-        entries = [each for each in entries if each.held or each.claim.standing is not Standing.APPLYING]
+        led, held = record.led, _held(record)
+        entries = [each for each in entries if held or each.claim.standing is not Standing.APPLYING]
         links = _links_of(entries)
-        if is_joined := bool(led and led.takes_rulings and led.obstacle_elsewhere is not Obstacle.BROKEN):
-            links = tuple(link for link in links if not (led and link in led.links))
+        is_joined = bool(led and led.takes_rulings and led.obstacle_elsewhere is not Obstacle.BROKEN)
         if not links:
             if record.leftovers:
                 self._allocator.remove_path(record.leftovers)
@@ -240,14 +249,17 @@ class Books:
             return
         path = record.leftovers = record.leftovers or PathFacts(record.terms)
         path.links, path.standing = links, max(map(_standing, entries))
-        path.held = min(max([_held(record), *[each.held for each in entries]]), top)
+        path.held = held
         path.sending = led.sending if led and is_joined else min(max(each.claim.layers for each in entries), path.held)
         path.obstacle_elsewhere = Obstacle.NONE if path.sending else Obstacle.BROKEN
         self._allocator.set_path(path)
 
 
 def _held(record: _Record) -> int:
-    return min(max([tenure.held for tenure in record.tenures.values()], default=0), len(record.terms.rates))
+    """Returns the bound on the sender. Any lead may be from a contact that has left unheard, so none rules alone."""
+    listed = record.chief.lead.stamps if record.chief else ()
+    unlisted = [entry.held for stamp, entry in record.entries.items() if stamp not in listed]
+    return min(max([0, *unlisted, *[tenure.held for tenure in record.tenures.values()]]), len(record.terms.rates))
 
 
 def _precedence(tenure: _Tenure) -> tuple[bool, bool, bool, int]:
