@@ -5,6 +5,7 @@ that has restarted, if the earlier one proves that it was alive after we first h
 both says so in its own beacons, because the two may not hear each other.
 """
 
+import math
 import os
 import zlib
 from dataclasses import dataclass
@@ -28,6 +29,7 @@ class Namesakes:
         self.name, self.instance = name, os.urandom(INSTANCE_BYTES)
         self._instances: dict[str, dict[bytes, _Instance]] = {}  # by name
         self._reported_at: dict[str, float] = {}  # by each neighbour that hears a second relay with our name
+        self._swept_at = -math.inf
 
     def hear(self, now: float, name: str, instance: bytes, proven_at: float, reported: tuple[int, ...]) -> None:
         """Takes in a beacon, which proves that its sender was alive at `proven_at`."""
@@ -40,6 +42,8 @@ class Namesakes:
 
     def report(self, now: float) -> tuple[int, ...]:
         """What to put in a beacon."""
+        if now < self._swept_at + RECENT_S and self.name not in self._instances and not self._has_rivals:
+            return ()
         return tuple(map(_digest, self._heard_twice(now)[:MAX_REPORTED]))
 
     def duplicates(self, now: float) -> dict[str, str]:
@@ -48,7 +52,12 @@ class Namesakes:
         reported = {self.name: min(self._reported_at)} if self._reported_at else {}
         return reported | dict.fromkeys(self._heard_twice(now), self.name)
 
+    @property
+    def _has_rivals(self) -> bool:
+        return sum(map(len, self._instances.values())) > len(self._instances)
+
     def _heard_twice(self, now: float) -> list[str]:
+        self._swept_at = now
         for name, instances in list(self._instances.items()):
             self._instances[name] = {key: each for key, each in instances.items() if now - each.proven_at < RECENT_S}
             if not self._instances[name]:

@@ -25,6 +25,9 @@ class Guess:
         self._figures.append((now, figure))
         while len(self._figures) > LEAST_FIGURES and self._figures[0][0] < now - RISE_S:
             self._figures.popleft()
+        if figure == self.kbps and all(kbps == figure for _, kbps in self._figures):
+            self.falling = False
+            return
         latest_first = enumerate(reversed(self._figures))
         highest_lately = max(kbps for n, (t, kbps) in latest_first if t >= now - FALL_S or n < LEAST_FIGURES)
         figures = sorted(kbps for _, kbps in self._figures)

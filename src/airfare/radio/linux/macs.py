@@ -43,6 +43,7 @@ class Carriers:
     def __init__(self) -> None:
         self._inlets: Collection[Inlet] = ()
         self._proven: dict[tuple[str, str], deque[tuple[bytes, bytes]]] = {}  # proofs with their carriers
+        self._known: list[Inlet] | None = None  # what `inlets` returns, until that changes
 
     @property
     def are_settled(self) -> bool:
@@ -50,17 +51,26 @@ class Carriers:
         return all(self._carriers(each) == {each.mac} for each in self._inlets if each.mac)
 
     def note_inlets(self, inlets: Collection[Inlet]) -> None:
-        self._inlets = inlets
-        self._proven = {key: self._proven.get(key, deque(maxlen=PROOFS)) for key in map(_key, inlets)}
+        before, self._inlets = self._inlets, inlets
+        if list(map(_identity, inlets)) != list(map(_identity, before)):
+            self._proven = {key: self._proven.get(key, deque(maxlen=PROOFS)) for key in map(_key, inlets)}
+            self._known = None
 
     def note_macs(self, macs: Mapping[bytes, bytes]) -> None:
         for each in self._inlets:
             proven = self._proven[_key(each)]
             if each.proof in macs and each.proof not in dict(proven):
+                if self._carriers(each) != {macs[each.proof]}:
+                    self._known = None
                 proven.append((each.proof, macs[each.proof]))
 
     def inlets(self) -> list[Inlet]:
         """Under their own addresses, and those that radios give them. A shared one is trusted only if all shape."""
+        if self._known is None:
+            self._known = sorted(self._under_all_addresses())
+        return self._known
+
+    def _under_all_addresses(self) -> list[Inlet]:
         own = [replace(each, proof=b"") for each in self._inlets]
         carriers = ((each, self._carriers(each)) for each in own)
         rewritten = [replace(each, mac=mac) for each, macs in carriers if each.mac not in macs for mac in macs]
@@ -71,6 +81,11 @@ class Carriers:
 
     def _carriers(self, inlet: Inlet) -> set[bytes]:
         return {mac for _, mac in self._proven[_key(inlet)]}
+
+
+def _identity(inlet: Inlet) -> tuple[object, ...]:
+    """All but its proof, which changes with every beacon."""
+    return inlet.relay, inlet.interface, inlet.mac, inlet.is_trusted
 
 
 def _key(inlet: Inlet) -> tuple[str, str]:

@@ -6,7 +6,7 @@ Most of those are multicasts, which Wi-Fi does not retry. So a link that is susp
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Hashable, Mapping
+from collections.abc import Collection, Hashable, Iterable, Mapping
 from dataclasses import dataclass
 from typing import Generic, TypeVar
 
@@ -48,13 +48,14 @@ class Twins(Generic[_Link]):
     def review(self, now: float, neighbours: Mapping[_Link, Mapping[str, Neighbour]]) -> set[tuple[_Link, str]]:
         """Returns each link that brings nothing from a neighbour, with that neighbour's name."""
         ways: defaultdict[str, dict[_Link, Neighbour]] = defaultdict(dict)
+        twins = heard_twice(neighbours.values())
         for link, reached in neighbours.items():
-            for name, neighbour in reached.items():
-                ways[name][link] = neighbour
+            for name in reached.keys() & twins:
+                ways[name][link] = reached[name]
         before, self._silences = self._silences, {}
         for name, links in ways.items():
             counts = {link: self._arrivals[link, neighbour.source] for link, neighbour in links.items()}
-            for link, neighbour in links.items() if len(links) > 1 else ():
+            for link, neighbour in links.items():
                 is_heard = counts[link] or (link, neighbour.source) in self._answers
                 heard_at, silence = now if is_heard else neighbour.heard_at, before.get((link, name))
                 if silence is None or heard_at > silence.heard_at:
@@ -65,6 +66,16 @@ class Twins(Generic[_Link]):
         self._arrivals.clear()
         self._answers.clear()
         return {way for way, silence in self._silences.items() if silence.proven}
+
+
+def heard_twice(by_link: Iterable[Collection[str]]) -> set[str]:
+    """The names of the neighbours that more than one link reaches."""
+    once: set[str] = set()
+    twice: set[str] = set()
+    for names in by_link:
+        twice |= once.intersection(names)
+        once.update(names)
+    return twice
 
 
 def _note_missed(silence: _Silence, now: float, missed: int) -> None:

@@ -81,7 +81,8 @@ encoder_for = cache(Encoder)
 
 def parse_element(packed: bytes) -> Element:
     found = attributes(packed)
-    key, value = (attributes(found.get(part, b"")).get(_VALUE, b"") for part in (_KEY, _DATA))
+    key = attributes(found[_KEY])[_VALUE]
+    value = attributes(found[_DATA]).get(_VALUE, b"") if _DATA in found else b""
     for expression in map(attributes, [found.get(_EXPRESSION, b""), *listed(found.get(_EXPRESSIONS, b""))]):
         if expression.get(1) == b"counter\0":
             counter = attributes(expression[2])

@@ -57,7 +57,7 @@ class Border:
     def _revise(self) -> bool:
         inlets = self._carriers.inlets()
         exempt = {None, *(each.relay for each in inlets)} - {each.relay for each in inlets if not each.is_trusted}
-        heard = sorted(inlets), [each for each in self._crossings if each.previous_hop not in exempt]
+        heard = inlets, [each for each in self._crossings if each.previous_hop not in exempt]
         if heard == self._heard:
             return False
         before, self._heard, self.rules = self.rules, heard, self._noting | _checking(*heard)

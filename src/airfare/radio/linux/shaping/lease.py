@@ -23,7 +23,7 @@ from airfare.radio.linux.shaping.rules import HOOK_PRIORITY, either_header
 
 TABLE = "inet airfare_lease"
 LEASE_MS = 4000
-RENEW_S = 0.5  # So the lease runs out 3.5 to 4 s after the relay has stopped, and a stream stalls within 3 s.
+RENEW_S = 0.9  # So the lease runs out 3.1 to 4 s after the relay has stopped, and a stream stalls within 3 s.
 
 SET = "lease"
 
