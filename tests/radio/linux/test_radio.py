@@ -379,3 +379,23 @@ def test_a_relays_radios_that_overlap_count_as_one_channel_as_far_as_either_reac
     d = station("d", hosts["d"], radio("cd", second))
     expected = [{"a": first, "c": counts_as}, {"b": counts_as, "d": counts_as}, {"c": counts_as}]
     wait(lambda: list(map(channels, (b, c, d))) == expected and d.survey.channels == (counts_as,), "the channels")
+
+
+def test_a_radio_at_rest_notices_a_changed_neighbour_and_a_dead_one_without_a_timed_survey(
+    namespace, station, monkeypatch
+):
+    monkeypatch.setattr(radio_module, "SURVEY_S", 1000)
+    monkeypatch.setattr(radio_module, "BUSY_S", 0)
+    monkeypatch.setattr(discovery, "BEACON_S", 0.5)
+    monkeypatch.setattr(discovery, "HEARING_S", 3)
+    here, there = namespace(), namespace()
+    here.join("eth0", there, "eth0")
+    a, b = station("a", here, InterfaceSettings("eth0", mbps=9)), station("b", there, InterfaceSettings("eth0", mbps=9))
+    wait(lambda: a.survey.hears, "them to meet")
+    time.sleep(2)
+    b.close()
+    b = station("b", there, InterfaceSettings("eth0", channel=36))
+    wait(lambda: a.survey.hears == {("b", 36)}, "its new channel")
+    time.sleep(2)
+    b.close()
+    wait(lambda: not a.survey.hears, "its silence")
