@@ -22,7 +22,7 @@ from airfare_lab import air, record
 from airfare_lab.scenario import WARM_UP_S, Scenario
 from airfare_lab.simulator.agenda import Arrival
 from airfare_lab.simulator.hazards import NO_HAZARDS
-from airfare_lab.simulator.shard import Shard, merge
+from airfare_lab.simulator.shard import COLLECT_AFTER, Shard, merge
 from airfare_lab.simulator.teams import share_out
 
 MIN_WINDOW_S = 0.005
@@ -106,7 +106,7 @@ def _work(
     for parents_end in inherited:
         parents_end.close()
     gc.freeze()
-    gc.set_threshold(50_000)
+    gc.set_threshold(COLLECT_AFTER)
     try:
         shard = make_shard()
         for end in ends:

@@ -1,5 +1,6 @@
 """The hosts that share a core."""
 
+import gc
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
 from heapq import heappop, heappush
@@ -13,6 +14,9 @@ from airfare_lab.simulator.agenda import TIEBREAKS_PER_HOST, Agenda, Entry
 from airfare_lab.simulator.hazards import Hazards
 from airfare_lab.simulator.host import Host
 from airfare_lab.simulator.transmitter import Address, Radio
+
+COLLECT_AFTER = 100_000
+"""New objects between runs of the garbage collector. The relays share one large heap here, and make few cycles."""
 
 
 class Shard:
@@ -64,6 +68,8 @@ class Shard:
     def run_until(self, end: float) -> None:
         """Runs everything before `end`."""
         agenda, heap, hosts = self.agenda, self.agenda.heap, self._by_index
+        thresholds = gc.get_threshold()
+        gc.set_threshold(COLLECT_AFTER)
         try:
             while heap and heap[0][0] < end:
                 agenda.now, _, index, what = heappop(heap)
@@ -74,6 +80,8 @@ class Shard:
         except Exception as error:
             error.add_note(f"at relay {hosts[index].name}, {agenda.now:.6f} s into the scenario")
             raise
+        finally:
+            gc.set_threshold(*thresholds)
         agenda.now = float(end)
 
     def finish(self) -> dict[str, list[record.Line]]:
