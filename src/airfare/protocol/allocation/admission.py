@@ -13,10 +13,10 @@ from collections import defaultdict
 from collections.abc import Callable, Collection
 from functools import cache
 
-from airfare.protocol.allocation.books import NOTHING, Group, Path, Route, paths_in
+from airfare.protocol.allocation.books import NOTHING, Group, Link, Path, Route, paths_in
 from airfare.protocol.allocation.commit import by_group
 from airfare.protocol.allocation.constants import ADMIT_LIMIT, QUEUE_S, REFUSE_LIMIT, RESUME_LIMIT, STAYS_REFUSED_S
-from airfare.protocol.allocation.facts import Clearance
+from airfare.protocol.allocation.facts import Clearance, LinkFacts
 from airfare.protocol.constants import MAX_LOAD, SEAT_S
 from airfare.protocol.wire import Obstacle, Standing
 
@@ -30,11 +30,16 @@ class Queue:
     """One pass over the starts, which sets each one's `obstacle`, `blocked_in` and `has_turn`."""
 
     def __init__(
-        self, now: float, contested: Collection[Group], clearance: Callable[[Route, Clearance], Clearance]
+        self,
+        now: float,
+        contested: Collection[Group],
+        clearance: Callable[[Route, Clearance], Clearance],
+        is_current: Callable[[LinkFacts], bool],
     ) -> None:
-        self._now, self._contested, self._clearance = now, contested, clearance
+        self._now, self._contested, self._clearance, self._is_current = now, contested, clearance, is_current
         self._ahead: dict[Group, float] = defaultdict(float)  # the base load of the starts that have been let through
         self._holding: dict[Group, float] = defaultdict(float)  # of the others that may yet be admitted
+        self._spare_seats = cache(_count_spare_seats)
         self._idle_seats = cache(self._count_idle_seats)
 
     def judge(self, starts: Collection[Path]) -> None:
@@ -67,7 +72,9 @@ class Queue:
             verdicts, key=lambda each: (each[0], each[1].load.seats + need[each[1]]), default=(Obstacle.NONE, None)
         )
         needs_clearance = obstacle > Obstacle.QUEUED or not (obstacle or path.facts.reserved)
-        if needs_clearance and self._clearance(path.route, Clearance.STARTS) < Clearance.STARTS:
+        is_uncleared = needs_clearance and self._clearance(path.route, Clearance.STARTS) < Clearance.STARTS
+        is_plain = obstacle is Obstacle.REFUSED and is_uncleared
+        if is_uncleared and not (is_plain and all(self._is_current(link.facts) for link in path.route.links)):
             # The books may be out of date, so they are no reason to refuse it.
             path.uncleared_since = min(path.uncleared_since, now)
             is_overdue = now >= path.uncleared_since + QUEUE_S
@@ -107,7 +114,7 @@ class Queue:
         links = counted if path.facts.terms.unfollowed else path.route.links
         own = [link for link in links if link.kbps and not counted[link].certain and counted[link].seats]
         own_load = sum([counted[link].seats / link.kbps for link in own if group in link.groups])
-        return group.load.seats - own_load - self._idle_for(path, group)
+        return group.load.seats - own_load - self._spare_seats(group) - self._idle_for(path, group)
 
     def _idle_for(self, path: Path, group: Group) -> float:
         """A recovered stream cannot be refused, so it would wait for ever behind a stream that never fits.
@@ -121,3 +128,20 @@ class Queue:
         idle = [each for each in streams if all(self._now >= path.idle_since + SEAT_S for path in each.paths)]
         seats = [(link, sums.certain) for each in idle for link, sums in each.counted.items()]
         return sum([kbps / link.kbps for link, kbps in seats if link.kbps and group in link.groups])
+
+
+def _count_spare_seats(group: Group) -> float:
+    """Returns the load that streams with seats on several routes do not need, since each can come back on only one."""
+    if group.load.seats == group.load.admitted:
+        return 0
+    spare = 0.0
+    for stream in {path.stream: None for path in paths_in([group]) if len(path.stream.paths) > 1}:
+        loads = {
+            link: sums.seats / link.kbps for link, sums in stream.counted.items() if link.kbps and group in link.groups
+        }
+        routes: dict[int, dict[Link, float]] = defaultdict(dict)
+        for path in stream.paths:
+            routes[path.facts.terms.path_id] |= {link: loads.get(link, 0) for link in path.route.links}
+        if len({path.facts.terms.asked_at for path in stream.paths}) == 1:
+            spare += sum(loads.values()) - max(sum(route.values()) for route in routes.values())
+    return spare

@@ -190,7 +190,7 @@ class Allocator:
             for path in self._starts
             if not (path.has_turn and path.facts.reserved and contested.isdisjoint(path.route.shares))
         }
-        admission.Queue(now, contested, self._clearance).judge(before)
+        admission.Queue(now, contested, self._clearance, self._listener.is_current).judge(before)
         for path in before.keys() & self._preempted.keys():
             path.obstacle, path.blocked_in = Obstacle.PREEMPTED, self._preempted[path]
         self._aim([path for path, verdict in before.items() if verdict != (path.obstacle, path.has_turn)])

@@ -64,8 +64,10 @@ class Link:
         """Converts its sums to airtime. A link that is down may be back at any moment, so what it holds counts."""
         cost = 1 / self.kbps if self.kbps else 0
         self.air = Sums._make([kbps * cost for kbps in self.sums])
+        if self.facts.owed_kbps > (self.sums.seats if cost else 0):
+            self.air = self.air._replace(seats=self.facts.owed_kbps * cost if cost else 1)
         if not self.cost:
-            self.air = self.air._replace(kept=0, planned=0, wanted=0, hoped=0)
+            self.air = self.air._replace(kept=0, planned=0, wanted=0, hoped=0, admitted=0, certain=0)
 
 
 class Group:
@@ -93,7 +95,9 @@ class Group:
 
     def weigh(self) -> None:
         self.load = Sums._make(map(sum, zip(*[link.air for link in self.links], strict=True)))
-        self.is_known = all(link.kbps or not (link.sums.held or link.sums.seats) for link in self.links)
+        self.is_known = all(
+            link.kbps or not (link.facts.is_up and (link.sums.held or link.sums.seats)) for link in self.links
+        )
 
     @property
     def is_planned(self) -> bool:

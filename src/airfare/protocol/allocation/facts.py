@@ -17,7 +17,7 @@ class LinkFacts:
     id: LinkId
     guard: str
     receiver: str
-    kbps: float = 0  # its latest capacity above zero, or 0 while none is known
+    kbps: float = 0  # its latest capacity above zero, or 0 if none is known or it has long been down
     is_up: bool = True  # a link that is down carries nothing and preempts nobody, but its seats count against starts
     is_owned: bool = False  # only the groups with a link that this steward owns are its business
     is_seniors: bool = False  # a senior steward owns it, and so prices and plans the groups that it is in
@@ -72,7 +72,7 @@ class Clearance(IntEnum):
     NOTHING = 0
     BASES = 1  # the base layers of admitted streams
     LAYERS = 2  # upper layers too
-    STARTS = 3  # new streams too. Below this level a start waits, and is not refused
+    STARTS = 3  # new streams too. Below this level a start waits
 
 
 class LinkLoad(NamedTuple):
@@ -87,6 +87,9 @@ class LinkLoad(NamedTuple):
 class AllocatorListener(Protocol):
     def clearance(self, link: LinkFacts, wanted: Clearance) -> Clearance:
         """Returns a link's clearance, up to `wanted`. If it is less, the allocator is woken once it may rise."""
+
+    def is_current(self, link: LinkFacts) -> bool:
+        """Whether what is known of a link's rivals is fresh enough to refuse a start on, though some may be unknown."""
 
     def on_ruling(self, path: PathFacts, ruling: Ruling) -> None:
         """Sends a ruling that differs from the last, and updates the path's `held` and `reserved`."""

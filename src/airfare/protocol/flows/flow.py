@@ -154,12 +154,12 @@ class Flow:
     # Outgoing messages
 
     def onward_ask(self, slot: int, serial: int) -> Ask:
-        """Hops beyond the last contact need no news of other zones, and the last relay needs none of layers."""
+        """Hops beyond the last contact need no news of other zones, or of the sender's choice."""
         version, promise, wish = self.further.version if self.further else 0, self.promise.layers, self.wish
         so_far = self._so_far()
         if self.contact_is_further or not self.further_route:
             return Ask(slot, serial, version, promise, wish, *so_far)
-        wish = Wish(wish.standing) if self._is_last_link else Wish(wish.standing, 0, wish.layers, wish.sending)
+        wish = Wish(wish.standing, MAX_LAYERS if wish.want else 0, wish.layers, wish.sending)
         obstacle = so_far.obstacle if so_far.obstacle.stops_stream else Obstacle.NONE
         return Ask(slot, serial, version, MAX_LAYERS if promise else 0, wish, obstacle=obstacle)
 
@@ -207,7 +207,7 @@ class Flow:
         if self.is_last_relay:
             return most
         further, route = self.further, self.further_route
-        if not (self.owner and further and route and further.route == route.version):
+        if not (self.owner in self.stamps and further and route and further.route == route.version):
             return 0
         if self._suspicions():  # No more layers are promised across a hop that may be dead.
             most = min(most, self.promise.offered)

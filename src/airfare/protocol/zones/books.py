@@ -31,6 +31,7 @@ class _Entry:
     links: list[tuple[BusyLink, bool]]  # each with whether the claim says that we own it
     held: int  # the bound on the sender while no lead lists the claim
     held_after: int = -1  # if a tenure has left that bound, only an answer to a later permit than this replaces it
+    is_void: bool = False  # it lies beyond a break, and the home has closed its flow
 
 
 @dataclass(eq=False, slots=True)
@@ -86,6 +87,10 @@ class Books:
         new = self._enter(member, claim) if claim else None
         if old:
             has_stopped = not (new and new.record is old.record and new.held)
+            if new and new.record is old.record:
+                new.is_void = old.is_void
+            elif old.claim.standing is Standing.NEW:
+                _void_beyond(old)
             self._strike(old, has_stopped)
         if new:
             self._take_lead(new)
@@ -211,6 +216,8 @@ class Books:
         last_chief = record.chief
         chief = record.chief = min(record.tenures.values(), key=_precedence, default=None)
         listed = [record.entries[each] for each in chief.lead.stamps if each in record.entries] if chief else []
+        for entry in listed:
+            entry.is_void &= bool(chief and chief.is_spent)
         if chief:
             path = record.led = record.led or PathFacts(record.terms)
             self._record_of[path] = record
@@ -239,7 +246,7 @@ class Books:
 
     def _review_leftovers(self, record: _Record, entries: list[_Entry]) -> None:
         led, held = record.led, _held(record)
-        entries = [each for each in entries if held or each.claim.standing is not Standing.APPLYING]
+        entries = [each for each in entries if held or (each.claim.standing and not each.is_void)]
         links = _links_of(entries)
         is_joined = bool(led and led.takes_rulings and led.obstacle_elsewhere is not Obstacle.BROKEN)
         if not links:
@@ -260,6 +267,14 @@ def _held(record: _Record) -> int:
     listed = record.chief.lead.stamps if record.chief else ()
     unlisted = [entry.held for stamp, entry in record.entries.items() if stamp not in listed]
     return min(max([0, *unlisted, *[tenure.held for tenure in record.tenures.values()]]), len(record.terms.rates))
+
+
+def _void_beyond(closed: _Entry) -> None:
+    """Frees the seats further on, unless the flow has come through again."""
+    others = [entry for entry in closed.record.entries.values() if entry is not closed and not entry.member.has_ended]
+    if all(entry.claim.hop > closed.claim.hop for entry in others):
+        for entry in closed.record.entries.values():
+            entry.is_void = True
 
 
 def _precedence(tenure: _Tenure) -> tuple[bool, bool, bool, int]:

@@ -116,7 +116,7 @@ class Channel:
     def guard_of(self, peer: Peer) -> Guard:
         if peer not in self.guards:
             slot = self._slots.take()
-            self.guards[peer] = self._guard_in[slot] = Guard(self._transit, peer, self.number, slot)
+            self.guards[peer] = self._guard_in[slot] = Guard(self._transit, peer, self.number, slot, self.review_soon)
         return self.guards[peer]
 
     def report(self, guard: Guard) -> None:
@@ -173,13 +173,13 @@ class Channel:
             self.report(guard)
         for zone in list(self._zones.values()):
             self._announce(zone)
-            if not (zone.route or zone.heard):
+            if not (zone.route or zone.heard or zone.id in self.memberships):
                 self._failed.discard(zone)
                 routes.remove(zone)
 
     def _leave_failed_zones(self) -> bool:
         """Returns whether we were a member of any."""
-        leaving = [each for each in self.memberships.values() if each.has_failed or not each.zone.route]
+        leaving = [each for each in self.memberships.values() if each.has_failed or each.has_lost_its_route()]
         for membership in leaving:
             zone = membership.zone
             membership.close()
@@ -193,7 +193,7 @@ class Channel:
         membership = self.memberships.get(zone.id)
         if membership and membership.is_answered:
             self._failed.discard(zone)
-        return zone not in self._failed and not (membership and membership.is_doubted)
+        return zone.route is not None and zone not in self._failed and not (membership and membership.is_doubted)
 
     def _elect(self) -> Zone | None:
         """Takes or leaves office if the time has come, and returns the zone that is to own our links."""
@@ -205,7 +205,7 @@ class Channel:
             self._host.leave_office(office)
             self._office = None
         self._eligible_since = math.inf if is_outranked else min(self._eligible_since, self._clock.now)
-        if not (is_outranked or self._office):
+        if self.neighbourhood.partners and not (is_outranked or self._office):
             due = self._eligible_since + (c.TAKEOVER_S if best else self._election_s())
             if self._clock.now >= due:
                 self._office = self._host.take_office(self.number)

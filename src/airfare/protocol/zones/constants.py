@@ -29,19 +29,23 @@ URGENT_PATIENCE_S = 0.2  # past a round trip, a member that has had no receipt f
 PATIENCE_S = 1.3  # the same for other mail, which allows for two retransmissions on the way
 STARVED_PATIENCE_S = 5.0  # added to every such wait while a relay nearby is short of processor time
 LEAVE_AFTER_S = 1.5  # a member that has doubted its steward for this and another round trip leaves the zone
-KEEPALIVE_S = 5.0  # a member with streams asks for a receipt after this long without mail
+KEEPALIVE_S = 4.0  # a member with streams asks for a receipt after this long without mail
+FLOOD_AFTER_S = 0.2  # past a round trip, an urgent letter that the next hop has not acknowledged is flooded
+FLOOD_GAP_S, FLOOD_BURST = 2.0, 8  # a relay passes on one flood in this time, or this many at once
+FLOOD_FAN_OUT = 12  # and to this many neighbours
+FLEETING_S = 2.0  # a conflict counts for the promises once it has lasted this long
 DEPARTURE_S = 2.0  # a neighbour counts as heard this much longer, as its conflicts may be passing to another relay
 
 # Roll calls
 CALL_PATIENCE_S = 0.7  # past a round trip, a member that has not answered is silent
 FRESH_S = 0.9  # a start needs answers to calls that are at most this and the zone's longest round trip old
-CALL_AGAIN_S = 0.6  # a start that is on its way has members called unless they were called this recently
+CALL_AGAIN_S = 0.5  # a start that is on its way has members called unless they were called this recently
 QUICK_TRIP_S = 0.2  # if every round trip is shorter, it calls only the rivals of its own links
 CHECK_S = 3.0  # a member with streams is called after this long without mail
 PRESSED_CHECK_S = 1.5  # the same while some base layer waits for airtime
 DARK_BASES_S = 3.0  # base layers wait this long beside a dark relay. If it is dead, its streams have stalled by then
-DARK_LAYERS_S = 20.0  # upper layers wait this long, which leaves 10 s of the promised 30 to reach the optimum
-DARK_STARTS_S = 41.0  # and starts this long. See the proved limits in docs/promises.md
+DARK_LAYERS_S = 23.0  # upper layers wait this long, which leaves 7 s of the promised 30 to reach the optimum
+DARK_STARTS_S = 42.0  # and starts 40 s from when it is surely missed. See docs/promises.md
 SEARCH_REVIEW_S = 10.0  # the interval at which a steward ends the searches that it no longer needs
 LAPSE_S = 3.5  # the airtime of a silent member's streams is kept this long
 SEATS_LAPSE_S = SEAT_S + 4 * HOP_S  # and their seats this long

@@ -6,13 +6,13 @@ left for a cut to reach an exposed stream's sender, the guard takes the link bac
 """
 
 import math
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
 
 from airfare.model.ladder import MAX_LAYERS
 from airfare.model.status import LinkStatus
 from airfare.protocol.clock import Alarm, VitalAlarm
-from airfare.protocol.constants import REACTION_S, RETRY_S, SILENCE_S, SURVEY_S
+from airfare.protocol.constants import OWED_S, REACTION_S, RETRY_S, SILENCE_S, SURVEY_S
 from airfare.protocol.flows.flow import Flow
 from airfare.protocol.flows.transit import Transit
 from airfare.protocol.ports import Link, LinkUse
@@ -36,7 +36,8 @@ class _Report:
 
 
 class Guard:
-    def __init__(self, transit: Transit, peer: Peer, channel: int, slot: int) -> None:
+    def __init__(self, transit: Transit, peer: Peer, channel: int, slot: int, on_change: Callable[[], None]) -> None:
+        """`on_change` is called when `report` has something new to say."""
         self.peer, self.slot = peer, slot
         self.outgoing: dict[Flow, None] = {}
         self.incoming: dict[Flow, None] = {}
@@ -44,9 +45,10 @@ class Guard:
         self.owed_kbps: tuple[float, float] | None = None
         self._transit, self._clock, self._channel = transit, transit.peers.clock, channel
         self._reports: dict[Membership, _Report] = {}
-        self._kbps = self._kbps_when_heard = 0.0
+        self._kbps = self._kbps_when_heard = self._earlier_base_load = 0.0
         self._held_back: dict[Flow, None] = {}  # the flows that it has cut or thinned
         self._deadline = VitalAlarm(self._clock, self._hold_back)
+        self._seats_lapse = Alarm(self._clock, on_change)
         self._handover = Alarm(self._clock, self._let_go)
 
     @property
@@ -71,7 +73,7 @@ class Guard:
         for membership in [each for each in self._reports if each not in to]:
             self._withdraw(membership)
         link = self.peer.link if self.peer.link and self.peer.link.channel == self._channel else Link(self._channel, 0)
-        self._kbps = _shortened(share * (link.kbps or self.peer.past_readings.last.kbps))
+        self._kbps = _shortened(share * (link.kbps or self._kbps_of_seats()))
         if not (stands_in and self._kbps_when_heard):
             then = self.peer.past_readings.at(self._clock.now - SILENCE_S - RETRY_S)
             self._kbps_when_heard = (share * then or self._kbps) if stands_in else 0
@@ -92,6 +94,7 @@ class Guard:
                 ceiling_kbps=link.ceiling_kbps,
                 saved_price=0.0 if report and report.news else saved_price,
                 owed_kbps=self.owed_kbps,
+                earlier_base_load=self._earlier_base_load if membership.zone.sought else 0.0,
             )
             if report is None or reading != report.reading:
                 self._reports.setdefault(membership, _Report(reading)).reading = reading
@@ -129,6 +132,14 @@ class Guard:
             lent=all(flow.terms.borrows for flow in self.outgoing),
         )
 
+    def _kbps_of_seats(self) -> float:
+        """Returns the last capacity of a link that is down, for as long as its streams are owed their seats."""
+        kbps, ended_at = self.peer.past_readings.last
+        if self._clock.now >= ended_at + OWED_S:
+            return 0
+        self._seats_lapse.by(ended_at + OWED_S)
+        return kbps
+
     def _news(self) -> list[LinkNews]:
         return [report.news for report in self._reports.values() if report.news]
 
@@ -137,7 +148,9 @@ class Guard:
 
     def _withdraw(self, membership: Membership) -> None:
         membership.mailbox.drop((READING, 0, self.slot), Urgency.LAZY)
-        if self._reports.pop(membership).fell_from_kbps:
+        report = self._reports.pop(membership)
+        self._earlier_base_load = report.news.base_load if report.news else self._earlier_base_load
+        if report.fell_from_kbps:
             self._review_falls()
 
     # The safety net

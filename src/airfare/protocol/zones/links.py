@@ -125,7 +125,7 @@ class Links:
         facts, (a, b), members = link.facts, link.ends, self._roll.members
         forth, back = self._reading(a, b), self._reading(b, a)
         stand_in = back if back and back.stands_in and members[b].is_present else None
-        if stand_in and not (forth and members[a].is_present):
+        if stand_in and not (forth and forth.kbps and members[a].is_present):
             if not link.back_kbps:  # From now on, the link fades as the other direction does.
                 link.back_kbps, link.forth_kbps = stand_in.was_kbps or stand_in.kbps, facts.kbps
             scale = stand_in.kbps / link.back_kbps if link.back_kbps else 1
@@ -133,7 +133,7 @@ class Links:
             facts.lag_s = SURVEY_S + members[b].delay_s
         elif forth and (facts.kbps or b in members or forth.stands_in):
             link.back_kbps = 0
-            facts.kbps, facts.is_up, facts.is_seniors = forth.kbps or facts.kbps, forth.is_up, forth.is_seniors
+            facts.kbps, facts.is_up, facts.is_seniors = forth.kbps, forth.is_up, forth.is_seniors
             facts.guess_kbps, facts.brake_kbps, facts.ceiling_kbps = (
                 forth.guess_kbps,
                 forth.brake_kbps,

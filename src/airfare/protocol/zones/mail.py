@@ -8,16 +8,13 @@ import math
 from collections.abc import Callable
 from typing import Protocol, TypeAlias
 
-from msgspec.structs import replace
-
 from airfare.protocol.clock import Alarm, Clock, VitalAlarm
 from airfare.protocol.constants import RETRY_S
 from airfare.protocol.encoding import Key
 from airfare.protocol.transport.feed import Change, Feed, Mirror, Urgency
 from airfare.protocol.transport.message import Delta, Topic
-from airfare.protocol.transport.peer import Peer
 from airfare.protocol.transport.peers import Peers
-from airfare.protocol.zones.constants import LETTER_ROOM, LETTERS_IN_FLIGHT, MAX_MAIL_HOPS, REPLY_WITHIN_S
+from airfare.protocol.zones.constants import LETTER_ROOM, MAX_MAIL_HOPS, REPLY_WITHIN_S
 from airfare.protocol.zones.messages import Letter, MailEntry, Remark
 
 Reader: TypeAlias = Callable[[list[Change]], None]
@@ -171,12 +168,3 @@ class RemoteMailbox:
             span = delta.low, delta.length, delta.further
             self._post(Letter(*address, urgency, remark, self._mirror.have, *span, delta.entries))
         self._remark = Remark.NONE
-
-
-def hand_over(letter: Letter, peer: Peer) -> None:
-    """Passes a letter to the next relay on its way."""
-    if letter.hops_left:
-        lane = peer.lane(Topic.MAIL)
-        lane.forget_acknowledged()
-        passed = replace(letter, slot=lane.feed.head % LETTERS_IN_FLIGHT, hops_left=letter.hops_left - 1)
-        lane.feed.put(passed, letter.urgency)

@@ -64,6 +64,7 @@ class Membership:
         self._permitted = Worklist(self._clock, transit.update)
         self._overdue = Alarm(self._clock, self._on_overdue)
         self._keepalive = Alarm(self._clock, self._keep_alive)
+        self._routeless, self._routeless_until = Alarm(self._clock, listener.review_soon), math.inf
         mailbox.read = self._read
 
     def join(self) -> None:
@@ -75,17 +76,32 @@ class Membership:
         self.mailbox.close()
         self._overdue.cancel()
         self._keepalive.cancel()
+        self._routeless.cancel()
         for flow in self._by_flow:
             self._permitted.discard(flow)
             del flow.stamps[self.zone.id]
 
+    def has_lost_its_route(self) -> bool:
+        """A member whose streams run waits a moment for another route, since the steward may have to cut them."""
+        if self.zone.route:
+            self._routeless.cancel()
+            self._routeless_until = math.inf
+            return False
+        self._routeless_until = min(self._routeless_until, self._clock.now + c.LEAVE_AFTER_S)
+        self._routeless.by(self._routeless_until)
+        self._path = None
+        has_running_streams = any(flow.layers and not flow.obstacle for flow in self._by_flow)
+        return self.zone.is_ours or not has_running_streams or self._clock.now >= self._routeless_until
+
     def send_card(self, neighbourhood: Neighbourhood, is_busy: bool) -> None:
         """Brings our card up to date, and sends our mail again if its route has changed."""
         route, old = self.zone.route, self._card
-        assert route
+        if route is None:
+            return
         absences = neighbourhood.absences(route.sought, old.absences if old else ())
         is_detoured = route.cost >= c.OTHER_CHANNEL_COST
-        card = self._card = Card(self._peers.name, neighbourhood.tags, route.delay_ms, is_detoured, absences)
+        hears, fleeting = neighbourhood.tags, neighbourhood.fleeting
+        card = self._card = Card(self._peers.name, hears, route.delay_ms, fleeting, is_detoured, absences)
         if self._remote:
             self._remote.round_trip_s = 2 * self.zone.delay_s
         if card != old:

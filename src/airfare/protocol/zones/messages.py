@@ -45,6 +45,7 @@ class Announcement(Value, frozen=True, omit_defaults=True, tag=ANNOUNCEMENT):
     cost: Annotated[int, Meta(ge=0, lt=2**16)] = 0
     delay_ms: Milliseconds = 0
     role: Role = Role.OUTSIDER  # the sender's
+    search: Count = 0  # rises with each change of `sought`. A route that lags behind may have failed unnoticed
     sought: Tags = ()  # these relays and their partners must be members too
     search_hops: Annotated[int, Meta(ge=0, le=SEARCH_HOPS)] = 0  # how much further they are sought, on any channel
 
@@ -78,6 +79,12 @@ class Hello(Value, frozen=True, omit_defaults=True, tag=HELLO):
 # From a member to a steward
 
 
+class SignOfLife(IntEnum):
+    NONE = 0  # the radio would hear it even if it were dead
+    RECENT = 1  # the radio hears only relays that were running a while ago
+    PRESENT = 2  # its beacons still come
+
+
 class Absence(Value, frozen=True):
     """What a member knows of a neighbour that the steward seeks."""
 
@@ -85,13 +92,14 @@ class Absence(Value, frozen=True):
     partners: Count | None  # from its last `Hello`
     is_partner: bool
     silent_s: Count  # how long it had been silent when the member first said this
-    is_beaconing: bool
+    sign: SignOfLife
 
 
 class Card(Value, frozen=True, omit_defaults=True, tag=CARD):
     name: Name
     hears: Tags
     delay_ms: Milliseconds  # of its mail
+    fleeting: Tags = ()  # those of `hears` that it has heard for only a moment
     is_detoured: bool = False  # its mail crosses another channel
     absences: Annotated[tuple[Absence, ...], Meta(max_length=MAX_PEERS)] = ()
 
@@ -116,7 +124,7 @@ class Reading(Value, frozen=True, omit_defaults=True, tag=READING):
 
     slot: Count
     to: Name
-    kbps: Kbps  # the last above zero
+    kbps: Kbps  # of a link that is down: the last above zero, while its seats are kept
     question: Count = 0  # rises with each fall that the guard wants to have `Settled`
     is_up: bool = True
     stands_in: bool = False  # the neighbour cannot report, so this must do for the other direction too
@@ -127,6 +135,7 @@ class Reading(Value, frozen=True, omit_defaults=True, tag=READING):
     ceiling_kbps: Kbps | None = None
     saved_price: Share = 0.0  # until this steward has given one
     owed_kbps: tuple[Kbps, Kbps] | None = None  # the seats from before the member's restart, outward and inward
+    earlier_base_load: Share = 0.0  # of its fullest group, under a steward that has since gone out of reach
 
     @property
     def key(self) -> Key:
@@ -226,7 +235,7 @@ class Remark(IntEnum):
     UNKNOWN_SESSION = 3  # so the member must begin another
 
 
-class Letter(Value, frozen=True, tag=LETTER):
+class Letter(Value, frozen=True, omit_defaults=True, tag=LETTER):
     """Changes to the table that a member keeps at a steward, or the reverse. Relays pass it on from hop to hop."""
 
     slot: Count
@@ -240,6 +249,7 @@ class Letter(Value, frozen=True, tag=LETTER):
     length: Serial
     further: Serial
     entries: tuple[MailEntry | Gone, ...]
+    is_flooded: bool = False
 
     @property
     def key(self) -> Key:

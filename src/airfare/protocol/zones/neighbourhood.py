@@ -6,12 +6,13 @@ from functools import reduce
 from operator import xor
 
 from airfare.protocol.clock import Alarm
+from airfare.protocol.ports import Survey
 from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.transport.message import Topic
 from airfare.protocol.transport.peer import Peer
 from airfare.protocol.transport.peers import Peers
-from airfare.protocol.zones.constants import DEPARTURE_S
-from airfare.protocol.zones.messages import Absence, Hello, Memory
+from airfare.protocol.zones.constants import DEPARTURE_S, FLEETING_S
+from airfare.protocol.zones.messages import Absence, Hello, Memory, SignOfLife
 from airfare.protocol.zones.partners import PartnerDigests
 
 
@@ -22,25 +23,40 @@ class Neighbourhood:
         self.heard: dict[Peer, None] = {}
         self.partners: dict[Peer, None] = {}  # the other ends of our links, whether those are up or down
         self.memory = Memory.NONE
-        self.beaconing: frozenset[str] = frozenset()
+        self.survey = Survey({}, frozenset())
         self._peers, self._channel, self._slot, self._on_change = peers, channel, slot, on_change
         self._digests = digests
         self._unreadable_at: dict[Peer, tuple[int, ...]] = {}
         self._unreadable: tuple[int, ...] = ()
         self._departing: dict[Peer, float] = {}  # until when each counts as heard
-        self._alarm = Alarm(peers.clock, self._depart)
+        self._arriving: dict[Peer, float] = {}  # until when each counts as only just heard
+        self._lasting: dict[Peer, float] = {}  # until when each counts as long heard all the same
+        self._alarm = Alarm(peers.clock, self._age)
 
     @property
     def tags(self) -> tuple[int, ...]:
         """The relays with which our links conflict. Those that we cannot read have their own share of the air."""
-        return tuple(sorted(peer.tag for peer in (*self.heard, *self._departing) if peer.formats.unreadable is None))
+        rivals = (peer for peer in (*self.heard, *self._departing) if peer.name not in self.survey.faint)
+        return tuple(sorted(peer.tag for peer in rivals if peer.formats.unreadable is None))
+
+    @property
+    def fleeting(self) -> tuple[int, ...]:
+        return tuple(sorted(peer.tag for peer in self._arriving | self._departing if peer not in self._lasting))
 
     def update(self, heard: Iterable[Peer], partners: Iterable[Peer]) -> None:
+        """Those that we hear from the start may have been in range for long."""
         was_heard, self.heard, self.partners = self.heard, dict.fromkeys(heard), dict.fromkeys(partners)
-        until = self._peers.clock.now + DEPARTURE_S
-        departing = self._departing | dict.fromkeys(was_heard, until)
-        self._departing = {peer: until for peer, until in departing.items() if peer not in self.heard}
-        self._alarm.by(min(self._departing.values(), default=math.inf))
+        now = self._peers.clock.now
+        for peer in was_heard.keys() - self.heard.keys():
+            self._departing[peer] = now + DEPARTURE_S
+            if self._arriving.pop(peer, None) is None:
+                self._lasting[peer] = now + DEPARTURE_S
+        for peer in self.heard.keys() - was_heard.keys():
+            self._departing.pop(peer, None)
+            self._arriving[peer] = now + FLEETING_S
+            if now < self._peers.began_at + FLEETING_S:
+                self._lasting[peer] = now + FLEETING_S
+        self._age()
         self.greet()
 
     def greet(self) -> None:
@@ -83,12 +99,20 @@ class Neighbourhood:
                 if tag not in dated:
                     peer.check_if_quiet()
                     dated[tag] = 0 if peer.alive else int(max(self._peers.clock.now - peer.liveness.due_at, 0))
-                digest, is_beaconing = self._digests.of(self._channel, tag), peer.name in self.beaconing
-                found.append(Absence(tag, digest, peer in self.partners, dated[tag], is_beaconing))
+                digest, is_partner = self._digests.of(self._channel, tag), peer in self.partners
+                found.append(Absence(tag, digest, is_partner, dated[tag], self._sign_of(peer)))
         return tuple(found)
 
-    def _depart(self) -> None:
+    def _sign_of(self, peer: Peer) -> SignOfLife:
+        if peer.name in self.survey.beaconing:
+            return SignOfLife.PRESENT
+        return SignOfLife.RECENT if self.survey.proves_life and peer in self.heard else SignOfLife.NONE
+
+    def _age(self) -> None:
         now = self._peers.clock.now
-        self._departing = {peer: until for peer, until in self._departing.items() if until > now}
-        self._alarm.by(min(self._departing.values(), default=math.inf))
+        timed = self._departing, self._arriving, self._lasting
+        for until_when in timed:
+            for peer in [peer for peer, until in until_when.items() if until <= now]:
+                del until_when[peer]
+        self._alarm.by(min((until for until_when in timed for until in until_when.values()), default=math.inf))
         self._on_change()

@@ -16,7 +16,13 @@ from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.transport.peers import Peers
 from airfare.protocol.zones import constants as c
 from airfare.protocol.zones.mail import Mailbox, RemoteMailbox
-from airfare.protocol.zones.messages import Absence, Answer, Call, Card
+from airfare.protocol.zones.messages import Absence, Answer, Call, Card, SignOfLife
+
+_MOST_IN_THE_DARK = {
+    SignOfLife.NONE: Clearance.STARTS,
+    SignOfLife.RECENT: Clearance.LAYERS,
+    SignOfLife.PRESENT: Clearance.BASES,  # beside its base layers as they were last known
+}
 
 
 class Member:
@@ -54,6 +60,7 @@ class Roll:
         self._absences: dict[int, dict[Member, Absence]] = {}  # what members say of each relay that is sought
         self._expected: dict[int, float] = {}  # the rivals that have yet to join, and since when they are needed
         self._oldest_vouch: dict[int, float] = {}  # of each relay and all that it hears. This is a cache
+        self._applied_at: dict[tuple[int, int], float] = {}  # when a start came to each link, until that is cleared
         self._longest_trip_s = 0.0
         self._is_awaited = False  # whether some clearance has fallen short
         self._called_all_at = -math.inf
@@ -108,9 +115,10 @@ class Roll:
             member.mailbox.put(Call(member.call), Urgency.PROMPT)
             self._alarm.by(self._overdue_at(member))
 
-    def expect_start(self, ends: Iterable[int]) -> None:
+    def expect_start(self, ends: tuple[int, int]) -> None:
         """Calls the roll while a start is still on its way. On slow hops, that cannot wait until its path is known."""
         now = self._clock.now
+        self._applied_at.setdefault(ends, now)
         if self._longest_trip_s < c.QUICK_TRIP_S:
             tags: Iterable[int] = self.rivals_of(ends)
         elif now >= self._called_all_at + c.CALL_AGAIN_S:
@@ -126,10 +134,21 @@ class Roll:
         guard, receiver = self.members.get(ends[0]), self.members.get(ends[1])
         if not (guard and receiver):
             return Clearance.NOTHING
-        since = max(guard.era_known_at, receiver.era_known_at)
+        since = era_known_at = max(guard.era_known_at, receiver.era_known_at)
+        if wanted is Clearance.STARTS:
+            since = max(since, self._applied_at.get(ends, since) - 2 * c.CALL_AGAIN_S)
         if min(self._oldest_vouch_around(guard), self._oldest_vouch_around(receiver)) >= self._needed(since, wanted):
+            if wanted is Clearance.STARTS:
+                self._applied_at.pop(ends, None)
             return wanted
-        clearance = min(self._clearance_by(tag, since, wanted) for tag in self.rivals_of(ends))
+        lasting = {tag for end in (guard, receiver) for tag in end.card.hears if tag not in end.card.fleeting}
+        lasting.update(ends)
+        clearance = wanted
+        for tag in self.rivals_of(ends):
+            if tag in lasting:
+                clearance = min(clearance, self._clearance_by(tag, since, wanted))
+            elif not self._clearance_by(tag, era_known_at, Clearance.BASES):  # It is seldom in range.
+                clearance = Clearance.NOTHING
         self._is_awaited |= clearance < wanted
         return clearance
 
@@ -138,8 +157,16 @@ class Roll:
         members = [self.members[end] for end in ends if end in self.members]
         return list({tag: None for member in members for tag in (member.tag, *member.card.hears)})
 
-    def is_beaconing(self, tag: int) -> bool:
-        return any(absence.is_beaconing for absence in self._absences.get(tag, {}).values())
+    def has_current_news(self, ends: tuple[int, int]) -> bool:
+        """Whether the rivals that are on the roll have all been heard just now."""
+        members = [self.members[tag] for tag in self.rivals_of(ends) if tag in self.members]
+        since = self._needed(-math.inf, Clearance.STARTS)
+        if any(self.sign_of(tag) is SignOfLife.PRESENT for tag in self.sought if tag not in self.members):
+            return False
+        return all(member.is_present and member.heard_at >= since for member in members)
+
+    def sign_of(self, tag: int) -> SignOfLife:
+        return max((absence.sign for absence in self._absences.get(tag, {}).values()), default=SignOfLife.NONE)
 
     def seek(self, tag: int, since: float) -> None:
         if tag not in self.sought:
@@ -148,7 +175,7 @@ class Roll:
 
     def end_needless_searches(self, needed: Iterable[int]) -> None:
         """A search stays for as long as its relay is a rival, and is missing or depends on the route that it laid."""
-        members = self.members
+        members, self._applied_at = self.members, {}
         kept = {tag for tag in needed if tag not in members or members[tag].card.is_detoured}
         kept |= {tag for tag in self.sought if tag in members and not members[tag].is_present}
         if not kept.issuperset(self.sought):
@@ -203,8 +230,6 @@ class Roll:
 
     def _clearance_in_the_dark(self, tag: int) -> Clearance:
         """A dead relay and an unheard one look the same, so only time decides."""
-        if self.is_beaconing(tag):
-            return Clearance.BASES if tag in self.members else Clearance.NOTHING
         earlier_s = min((absence.silent_s for absence in self._absences.get(tag, {}).values()), default=0)
         since = self.members[tag].silent_since if tag in self.members else math.inf
         since = self.sought[tag] - earlier_s if since == math.inf else since
@@ -214,7 +239,7 @@ class Roll:
                 self._alarm.by(since + wait_s)
                 break
             clearance = Clearance(clearance + 1)
-        return clearance
+        return min(clearance, _MOST_IN_THE_DARK[self.sign_of(tag)])
 
     @property
     def _excuse_s(self) -> float:

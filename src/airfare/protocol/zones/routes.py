@@ -20,23 +20,24 @@ def reach_of(seniority: Seniority) -> int:
     return c.HUB_REACH if radios > 1 else c.REACH
 
 
+def _has_only_just_faded(peer: Peer) -> bool:
+    """Whether the radio has lost a neighbour that it may find again in a moment."""
+    return not (peer.channels or peer.forgotten)
+
+
 class Zone:
     """A zone that a relay knows of, and the relay's route to its steward."""
 
     def __init__(self, first: Announcement, slot: int) -> None:
         self.id, self.channel, self.steward, self.seniority = first.zone, first.channel, first.steward, first.seniority
         self.is_ours = not first.path  # whether this relay is its steward
+        self.is_in_reach = False  # whether its steward may own this relay's links. A longer way round will then do
         self.heard: dict[Peer, Announcement] = {}
         self.parent: Peer | None = None  # the next hop toward the steward
         self.route: Announcement | None = first if self.is_ours else None  # the parent's, with the last hop added
         self._slot = slot
         self._told: dict[Peer, None] = {}
         self._announced: Announcement | None = None
-
-    @property
-    def is_in_reach(self) -> bool:
-        """Whether its steward may own this relay's links."""
-        return self.route is not None and self.route.cost <= reach_of(self.seniority)
 
     @property
     def delay_s(self) -> float:
@@ -50,18 +51,20 @@ class Zone:
         return self.heard[peer].role if peer in self.heard else Role.OUTSIDER
 
     def choose_route(self, address: int) -> None:
-        """Takes the cheapest route that does not lead through us. On a tie, the parent stays."""
+        """Takes the cheapest of the freshest routes that do not lead through us. On a tie, the parent stays."""
         if self.is_ours:
             return
         usable = [
-            (heard.cost + self._hop_cost(peer), peer is not self.parent, peer.tag, peer)
+            (-heard.search, heard.cost + self._hop_cost(peer), peer is not self.parent, peer.tag, peer)
             for peer, heard in self.heard.items()
             if peer.alive and not peer.forgotten and address not in heard.path and len(heard.path) < c.MAX_MAIL_HOPS
         ]
         if not usable:
-            self.parent = self.route = None
+            if not (self.parent in self.heard and _has_only_just_faded(self.parent)):
+                self.parent = self.route = None
             return
-        cost, _, _, parent = min(usable)
+        _, cost, _, _, parent = min(usable)
+        self.is_in_reach |= cost <= reach_of(self.seniority)
         heard, old = self.heard[parent], self.route
         delay_ms = milliseconds(heard.delay_ms / 1000 + parent.trips.delay_s)
         if old and old.path == heard.path and 0.8 * old.delay_ms <= delay_ms <= 1.2 * old.delay_ms:

@@ -18,10 +18,22 @@ from airfare.protocol.zones import constants as c
 from airfare.protocol.zones.books import Books
 from airfare.protocol.zones.links import Links, cached_tag
 from airfare.protocol.zones.mail import Mailbox, RemoteMailbox
-from airfare.protocol.zones.messages import ANSWER, CARD, CLAIM, LEAD, READING, Card, Letter, Reading, Remark
+from airfare.protocol.zones.messages import (
+    ANSWER,
+    CARD,
+    CLAIM,
+    LEAD,
+    READING,
+    Card,
+    Letter,
+    Reading,
+    Remark,
+    SignOfLife,
+)
 from airfare.protocol.zones.news import News
 from airfare.protocol.zones.roll import Member, Roll
 from airfare.protocol.zones.routes import Zone
+from airfare.protocol.zones.unheard import UnheardRivals
 
 
 class Steward:
@@ -35,8 +47,9 @@ class Steward:
         self._roll.on_search = self._announce_search
         self._links = Links(peers.clock, self._roll, self._allocator)
         self._books = Books(self._roll, self._links, self._allocator)
+        self._unheard = UnheardRivals(self._roll, self._links, self._allocator)
         self._news = News(peers.clock, self._links, self._allocator)
-        self._sessions: dict[int, RemoteMailbox] = {}
+        self._sessions: dict[int, tuple[RemoteMailbox, Member]] = {}
         self._ended: dict[int, None] = {}  # sessions, oldest first
         self._unread: dict[Member, list[Change]] = {}  # mail that has overtaken its member's first card
         self._owned_a_link_at = math.inf
@@ -44,27 +57,30 @@ class Steward:
         self._check_alarm = Alarm(self._clock, self._check_on_members)
         self._tidy_alarm = Alarm(self._clock, self._tidy)
 
-    def admit(self, session: int, mailbox: Mailbox) -> None:
-        mailbox.read = partial(self._read, Member(session, mailbox, self._clock.now))
+    def admit(self, session: int, mailbox: Mailbox) -> Member:
+        mailbox.read = partial(self._read, member := Member(session, mailbox, self._clock.now))
+        return member
 
     def on_letter(self, letter: Letter) -> None:
-        mailbox = self._sessions.get(letter.session)
-        if mailbox is None:
+        """A letter that comes by flood shows that its member needs another route, which a search will give it."""
+        if letter.session not in self._sessions:
             if letter.have or letter.session in self._ended or len(self._sessions) >= c.MAX_SESSIONS:
                 address = 0, 0, letter.session, c.MAX_MAIL_HOPS
                 self._post(Letter(*address, Urgency.PROMPT, Remark.UNKNOWN_SESSION, 0, 0, 0, 0, ()))
                 return
             mailbox = RemoteMailbox(self._peers, 0, letter.session, self._post)
-            self._sessions[letter.session] = mailbox
-            self.admit(letter.session, mailbox)
+            self._sessions[letter.session] = mailbox, self.admit(letter.session, mailbox)
+        mailbox, member = self._sessions[letter.session]
         mailbox.on_letter(letter)
+        if letter.is_flooded and member.tag:
+            self._roll.seek(member.tag, self._clock.now)
 
     def close(self) -> None:
         self._is_closed = True
         self._allocator.close()
         self._roll.close()
         self._news.close()
-        for mailbox in self._sessions.values():
+        for mailbox, _ in self._sessions.values():
             mailbox.close()
         for member in self._roll.members.values():
             member.mailbox.close()
@@ -77,6 +93,9 @@ class Steward:
         """Another zone's link is its own steward's to clear."""
         ends = ends_of(link.id)
         return self._roll.clearance(ends, wanted) if self._links[ends].owners else wanted
+
+    def is_current(self, link: LinkFacts) -> bool:
+        return self._roll.has_current_news(ends_of(link.id))
 
     def on_ruling(self, path: PathFacts, ruling: Ruling) -> None:
         self._books.on_ruling(path, ruling)
@@ -109,6 +128,7 @@ class Steward:
             elif kind == CARD and entry and entry.name == member.card.name:
                 self._on_card(member, entry)
         self._roll.on_letter(member)
+        self._unheard.review()
 
     def _enrol(self, member: Member, card: Card) -> None:
         member.tag = cached_tag(card.name)
@@ -162,7 +182,7 @@ class Steward:
         """A member whose beacons are heard may still be sending, so its claims stand."""
         if member.has_ended or member.silent_since != silent_since:
             return
-        if self._roll.is_beaconing(member.tag):
+        if self._roll.sign_of(member.tag) is SignOfLife.PRESENT or self._clock.now < member.heard_at + c.LAPSE_S:
             self._at(self._clock.now + c.LAPSE_S, partial(self._give_up, member, silent_since))
         else:
             self._end_session(member)
@@ -185,7 +205,8 @@ class Steward:
 
     def _announce_search(self) -> None:
         if self._zone.route:
-            self._zone.route = replace(self._zone.route, sought=tuple(self._roll.sought)[:MAX_PEERS])
+            route, sought = self._zone.route, tuple(self._roll.sought)[:MAX_PEERS]
+            self._zone.route = replace(route, search=route.search + 1, sought=sought)
             self._on_change()
 
     def _tidy(self) -> None:

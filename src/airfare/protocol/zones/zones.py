@@ -11,15 +11,14 @@ from airfare.protocol.flows.flow import Flow
 from airfare.protocol.flows.transit import Transit
 from airfare.protocol.ports import LinkUse, Survey
 from airfare.protocol.transport.feed import Change
-from airfare.protocol.transport.lane import Lane
 from airfare.protocol.transport.peer import Peer
 from airfare.protocol.zones.channel import Channel
-from airfare.protocol.zones.constants import MAX_RETURN_ROUTES
 from airfare.protocol.zones.debts import Debts
 from airfare.protocol.zones.guard import Guard
-from airfare.protocol.zones.mail import Mailbox, RemoteMailbox, hand_over, local_mailboxes
+from airfare.protocol.zones.mail import Mailbox, RemoteMailbox, local_mailboxes
 from airfare.protocol.zones.messages import ANNOUNCEMENT, Announcement, Hello, Letter, Memory, Remark, Seniority
 from airfare.protocol.zones.partners import PartnerDigests
+from airfare.protocol.zones.post import Post
 from airfare.protocol.zones.prices import LinkPrices
 from airfare.protocol.zones.routes import Routes, Zone
 from airfare.protocol.zones.steward import Steward
@@ -36,7 +35,7 @@ class Zones:
         self._channels: dict[int, Channel] = {}
         self._stewards: dict[int, Steward] = {}  # by zone
         self._sessions: dict[int, tuple[Zone, RemoteMailbox]] = {}  # our own, with other relays' stewards
-        self._return_routes: dict[int, Peer] = {}  # by session, the least recently used first
+        self.post = Post(self._peers, self.routes, self._deliver)
         self._partners = PartnerDigests(self._peers.clock, disk)
         transit.listener = self
 
@@ -78,7 +77,7 @@ class Zones:
         self.seniority = len(partners), sum(map(len, partners.values())), self._peers.tag
         for number in dict.fromkeys([*self._channels, *heard, *partners]):
             neighbourhood = self._channel(number).neighbourhood
-            neighbourhood.beaconing, neighbourhood.memory = survey.beaconing, self._debts.memory
+            neighbourhood.survey, neighbourhood.memory = survey, self._debts.memory
             neighbourhood.update(heard[number], partners[number])
         if self._debts.memory is not Memory.WHOLE:
             self._review_debts()
@@ -112,33 +111,17 @@ class Zones:
                 self._channel(entry.channel).neighbourhood.on_hello(peer, entry)
                 self._debts.on_hello(peer, entry.memory)
 
-    def on_mail(self, peer: Peer, lane: Lane, changes: list[Change]) -> None:
-        lane.mirror.entries.clear()
-        for _, letter in changes:
-            if isinstance(letter, Letter) and letter.zone:
-                self._return_routes.pop(letter.session, None)
-                self._return_routes[letter.session] = peer
-                if len(self._return_routes) > MAX_RETURN_ROUTES:
-                    del self._return_routes[next(iter(self._return_routes))]
-                self._post_to_steward(letter)
-            elif isinstance(letter, Letter):
-                self._post_to_member(letter)
-
-    def _post_to_steward(self, letter: Letter) -> None:
+    def _deliver(self, letter: Letter) -> bool:
         if steward := self._stewards.get(letter.zone):
             steward.on_letter(letter)
-        elif (zone := self.routes.by_id.get(letter.zone)) and zone.parent:
-            hand_over(letter, zone.parent)
-
-    def _post_to_member(self, letter: Letter) -> None:
-        if letter.session in self._sessions:
-            zone, mailbox = self._sessions[letter.session]
-            if letter.remark is Remark.UNKNOWN_SESSION:
-                self._channels[zone.channel].rejoin(zone)
-            else:
-                mailbox.on_letter(letter)
-        elif peer := self._return_routes.get(letter.session):
-            hand_over(letter, peer)
+        elif letter.zone or letter.session not in self._sessions:
+            return False
+        elif letter.remark is Remark.UNKNOWN_SESSION:
+            zone, _ = self._sessions[letter.session]
+            self._channels[zone.channel].rejoin(zone)
+        else:
+            self._sessions[letter.session][1].on_letter(letter)
+        return True
 
     # From the table of flows
 
@@ -180,7 +163,7 @@ class Zones:
     def take_office(self, channel: int) -> Zone:
         zone = self.routes.add(Announcement(0, self._new_id(), channel, self._peers.name, self.seniority, ()))
         on_change = self._channels[channel].review_soon
-        self._stewards[zone.id] = Steward(zone, self._peers, self._policy, self._post_to_member, on_change)
+        self._stewards[zone.id] = Steward(zone, self._peers, self._policy, self.post.send, on_change)
         return zone
 
     def leave_office(self, zone: Zone) -> None:
@@ -193,7 +176,7 @@ class Zones:
             ours, stewards = local_mailboxes(self._peers.clock)
             self._stewards[zone.id].admit(session, stewards)
             return ours
-        mailbox = RemoteMailbox(self._peers, zone.id, session, self._post_to_steward)
+        mailbox = RemoteMailbox(self._peers, zone.id, session, self.post.send)
         self._sessions[session] = zone, mailbox
         return mailbox
 

@@ -1,0 +1,48 @@
+"""Stands in for the base layers of rivals that are alive, as their beacons show, but whose claims cannot reach us.
+
+All that is known of them is the base load that our members' groups had under their last steward. What our own books do
+not explain of that is taken to be a stream of the highest rank beside the missing relay.
+"""
+
+import math
+
+from airfare.protocol.allocation.allocator import Allocator
+from airfare.protocol.allocation.facts import LinkFacts, PathFacts
+from airfare.protocol.encoding import link_of
+from airfare.protocol.wire import Standing, Terms
+from airfare.protocol.zones.links import Links
+from airfare.protocol.zones.messages import SignOfLife
+from airfare.protocol.zones.roll import Roll
+
+KBPS = 10_000  # the capacity of the link that stands in. Only the share of it matters
+HIGHEST_PRIORITY = 2**62
+
+
+class UnheardRivals:
+    def __init__(self, roll: Roll, links: Links, allocator: Allocator) -> None:
+        self._roll, self._links, self._allocator = roll, links, allocator
+        self._relay = 0
+        self._path: PathFacts | None = None
+
+    def review(self) -> None:
+        roll = self._roll
+        unheard = [tag for tag in roll.sought if tag not in roll.members and roll.sign_of(tag) is SignOfLife.PRESENT]
+        if self._path and self._relay not in unheard:
+            self._allocator.remove_path(self._path)
+            self._allocator.remove_link(*self._path.links)
+            self._path = None
+        if unheard and not self._path and (kbps := KBPS * self._unexplained_load()) >= 1:
+            self._relay = unheard[0]
+            link = LinkFacts(link_of(self._relay, 0), "?", "?", KBPS)
+            terms = Terms("?", "?", "?", None, HIGHEST_PRIORITY, 0, (int(kbps),), ())
+            self._path = PathFacts(terms, (link,), Standing.SETTLED, held=1, sending=1)
+            self._allocator.set_link(link, -math.inf)
+            self._allocator.set_path(self._path)
+
+    def _unexplained_load(self) -> float:
+        loads = (
+            reporter[1].earlier_base_load - self._allocator.load_of(link.facts).base_load
+            for link in self._links
+            if link.owners and (reporter := self._links.reading_of(link))
+        )
+        return min(max(loads, default=0), 1)
