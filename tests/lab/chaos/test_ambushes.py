@@ -6,7 +6,7 @@ import networkx as nx
 import pytest
 from msgspec.structs import replace
 
-from airfare.protocol.relay import Relay
+from airfare.protocol.relay import HAS_STEWARDS, Relay
 from airfare_lab import record, scenario
 from airfare_lab.chaos import replay, run, zones
 from airfare_lab.chaos.ambushes import Ambushes
@@ -48,6 +48,14 @@ def test_faults_hit_the_steward_its_successor_and_the_way_to_them_and_nobody_els
     victims = {victim for seed in range(60) for victim in victims_of(seed)}
     assert {"e", "x", "c", "d", "ac"} <= victims
     assert not victims & {"b", "f", "ab"}
+
+
+@pytest.mark.skipif(not HAS_STEWARDS, reason="the old core has no stewards")
+def test_every_relay_on_a_path_names_a_steward_for_chaos_to_aim_at():
+    simulation = Simulation(mesh(chain("abcdefgh"), start(0, "ah")))
+    simulation.run_until(8)
+    stewards = {simulation.relay(name).status().stewards[1] for name in "abcdefg"}
+    assert len(stewards) > 1 and stewards < set("abcdefgh")
 
 
 def test_the_meshes_include_wide_flat_ones_and_ones_with_relays_that_no_stream_can_cross():
