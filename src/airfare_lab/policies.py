@@ -7,13 +7,14 @@ from random import Random
 from msgspec.structs import replace
 
 from airfare.model.ladder import slopes
+from airfare.protocol.allocation.policy import Policy as StewardsPolicy
 from airfare.protocol.constants import MAX_LOAD, PRICE_PERIOD_S
 from airfare.protocol.linkstate.demand import Competitor
 from airfare.protocol.policy.curve import Curve
 from airfare.protocol.policy.draft import Draft, PlannerScene
 from airfare.protocol.policy.market import Market
 from airfare.protocol.policy.rules import Policy
-from airfare.protocol.relay import Relay
+from airfare.protocol.relay import HAS_STEWARDS, Relay
 from airfare.protocol.wire import Terms, to_log_scale
 
 
@@ -114,8 +115,8 @@ def _with_log_utility(terms: Terms) -> Terms:
     return replace(terms, slopes=tuple(to_log_scale(1000 * slope) for slope in slopes(ladder, 1)))
 
 
-RIVALS: dict[str, Callable[[], Policy]] = {
-    "airfare": Policy,
+RIVALS: dict[str, Callable[[], Policy | StewardsPolicy]] = {
+    "airfare": StewardsPolicy if HAS_STEWARDS else Policy,  # A relay runs the core that its policy belongs to.
     "no-deals": WithoutDeals,
     "prices-alone": PricesAlone,
     "no-choice": WithoutChoice,

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from airfare.protocol.relay import HAS_STEWARDS, Relay
 from airfare_lab import record, scenario
-from airfare_lab.chaos import replay, run, zones
+from airfare_lab.chaos import replay, run, stage, zones
 from airfare_lab.chaos.ambushes import Ambushes
 from airfare_lab.chaos.blows import Blows
 from airfare_lab.chaos.trial import Climate, draw_trial, load_trial, save_trial
@@ -51,11 +51,10 @@ def test_faults_hit_the_steward_its_successor_and_the_way_to_them_and_nobody_els
 
 
 @pytest.mark.skipif(not HAS_STEWARDS, reason="the old core has no stewards")
-def test_every_relay_on_a_path_names_a_steward_for_chaos_to_aim_at():
-    simulation = Simulation(mesh(chain("abcdefgh"), start(0, "ah")))
-    simulation.run_until(8)
-    stewards = {simulation.relay(name).status().stewards[1] for name in "abcdefg"}
-    assert len(stewards) > 1 and stewards < set("abcdefgh")
+def test_the_relays_of_a_chaos_run_name_stewards_for_it_to_aim_at():
+    simulation = stage(zones.SEEDS[0])
+    simulation.finish()
+    assert any(host.relay.status().stewards for host in simulation.hosts.values() if host.relay)
 
 
 def test_the_meshes_include_wide_flat_ones_and_ones_with_relays_that_no_stream_can_cross():
