@@ -60,7 +60,6 @@ def play(monkeypatch):
             await story(home, client)
 
     monkeypatch.setattr("airfare.client.feed.QUIET_S", HOUR_S)
-    monkeypatch.setattr("airfare.client.sender.QUIET_S", HOUR_S)
     return lambda story: asyncio.run(run(story))
 
 

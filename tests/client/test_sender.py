@@ -85,27 +85,26 @@ def seen(replies, connections, **options):
 
 def test_old_versions_are_dropped():
     grants, _ = seen([ok(1)], [[grant(3, 1000), grant(2), grant(3, 1000), grant(4, state=State.STOPPED)]])
-    assert grants == [(1, "active", 500), (3, "active", 1000), (4, "stopped", 0)]
+    assert grants == [(3, "active", 1000), (4, "stopped", 0)]
 
 
 @pytest.mark.parametrize("ending", [[SILENCE], []], ids=["silence", "disconnection"])
 def test_a_sender_stalls_itself_and_resumes_under_a_fresh_version(ending):
     grants, _ = seen([ok(1)], [[grant(2), *ending], [grant(3), grant(4, state=State.STOPPED)]])
-    assert grants[1:] == [(2, "active", 500), (2, "stalled", 0), (3, "active", 500), (4, "stopped", 0)]
+    assert grants == [(2, "active", 500), (2, "stalled", 0), (3, "active", 500), (4, "stopped", 0)]
 
 
 def test_a_sign_of_life_that_tells_of_a_suspicion_is_that_much_older(monkeypatch):
     monkeypatch.setattr("airfare.client.feed.QUIET_S", 3600)
     grants, _ = seen([ok(1)], [[grant(2), 3599.9, SILENCE], [grant(3, state=State.STOPPED)]])
-    assert [state for _, state, _ in grants] == ["active", "active", "stalled", "stopped"]
+    assert [state for _, state, _ in grants] == ["active", "stalled", "stopped"]
 
 
 def test_an_answer_to_a_start_that_tells_of_a_suspicion_is_that_much_older(monkeypatch):
-    monkeypatch.setattr("airfare.client.sender.QUIET_S", 3600)
-    monkeypatch.setattr("airfare.client.feed.ATTEMPT_S", 3600)
-    suspected = Reply(Result.OK, grant(1), suspected_s=3599)
-    grants, _ = seen([suspected], [[SILENCE], [grant(2, state=State.STOPPED)]])
-    assert [state for _, state, _ in grants] == ["active", "stalled", "stopped"]
+    monkeypatch.setattr("airfare.client.sender.FIRST_GRANT_S", 3600)
+    suspected = Reply(Result.OK, grant(1), suspected_s=3599.99)
+    grants, _ = seen([suspected], [[PAUSE, grant(2, state=State.STOPPED)]])
+    assert [state for _, state, _ in grants] == ["stalled", "stopped"]
 
 
 def test_a_request_is_repeated_until_its_answer_is_definite():
@@ -141,14 +140,14 @@ def test_a_refusal_is_raised_with_its_cause():
 
 def test_with_retry_a_refusal_leads_to_another_start_under_the_same_name(monkeypatch):
     monkeypatch.setattr("airfare.client.sender.FIRST_BACKOFF_S", 0.01)
-    grants, asked = seen([Reply(Result.REFUSED), ok(1)], [[grant(2, state=State.STOPPED)]], retry=True)
+    grants, asked = seen([Reply(Result.REFUSED), ok(1)], [[grant(2), grant(3, state=State.STOPPED)]], retry=True)
     assert [name for _, name in asked] == ["news", "news"]
     assert [state for _, state, _ in grants] == ["active", "stopped"]
 
 
 def test_leaving_the_loop_stops_the_stream():
     async def run():
-        async with scripted_home([ok(1), ok(2, state=State.STOPPED)], [[SILENCE]]) as (client, asked):
+        async with scripted_home([ok(1), ok(3, state=State.STOPPED)], [[grant(2), SILENCE]]) as (client, asked):
             async with aclosing(send(client, NEWS)) as grants:
                 await anext(grants)
             return asked
@@ -178,7 +177,7 @@ def test_loss_allowance_runs_out():
 
 @pytest.mark.parametrize("noise", [b"x" * 2**23, b'{"grants": "\xff"}'], ids=["endless", "not-utf-8"])
 def test_a_garbled_connection_is_a_broken_one(noise):
-    grants, _ = seen([ok(1)], [[noise], [grant(2, state=State.STOPPED)]])
+    grants, _ = seen([ok(1)], [[grant(2), noise], [grant(3, state=State.STOPPED)]])
     assert [state for _, state, _ in grants] == ["active", "stalled", "stopped"]
 
 
@@ -263,7 +262,7 @@ def test_a_sender_stalls_itself_when_its_machine_wakes_from_a_suspend(monkeypatc
 
     async def run():
         async with scripted_home([ok(1)], [[grant(2), SILENCE]]) as (client, _), aclosing(send(client, NEWS)) as grants:
-            await anext(grants), await anext(grants)
+            await anext(grants)
             await asyncio.sleep(0.05)
             monkeypatch.setattr("time.clock_gettime", lambda _: time.monotonic() + 1e9)
             monkeypatch.setattr(client, "stop_soon", lambda _: asyncio.create_task(asyncio.sleep(0)))
@@ -272,7 +271,6 @@ def test_a_sender_stalls_itself_when_its_machine_wakes_from_a_suspend(monkeypatc
     assert asyncio.run(run()) is State.STALLED
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/slow-home-stalls-its-senders.md")
 def test_a_new_stream_does_not_stall_while_its_home_is_slow_to_answer_its_subscription():
     """The home accepts the connection, and takes over 1.05 s to answer the first subscription."""
     heartbeat, stopped = b'{"alive": true}', grant(3, state=State.STOPPED)
@@ -284,8 +282,7 @@ SLOW_OK = msgspec.structs.replace(ok(1), slow=True)
 
 
 def test_a_new_stream_begins_with_its_subscription_if_its_home_says_that_it_is_slow(monkeypatch):
-    monkeypatch.setattr("airfare.client.sender.QUIET_S", 0.01)
-    monkeypatch.setattr("airfare.client.sender.SLOW_SUBSCRIPTION_S", 60)
+    monkeypatch.setattr("airfare.client.sender.FIRST_GRANT_S", 60)
     monkeypatch.setattr("airfare.client.feed.QUIET_S", 60)
 
     async def run():
@@ -298,6 +295,20 @@ def test_a_new_stream_begins_with_its_subscription_if_its_home_says_that_it_is_s
             return told.copy(), sender.grant
 
     assert asyncio.run(run()) == ([grant(2)], grant(2))
+
+
+def test_a_start_that_returns_before_its_first_grant_has_no_rate_until_it_has_begun():
+    async def run():
+        async with (
+            scripted_home([ok(1)], [[*[PAUSE] * 15, grant(2), SILENCE]]) as (client, _),
+            Sender(client, "news") as sender,
+        ):
+            await sender.start(NEWS)
+            at_first = sender.grant.kbps
+            await sender.begun()
+            return at_first, await anext(aiter(sender))
+
+    assert asyncio.run(run()) == (0, grant(2))
 
 
 def test_a_new_stream_stalls_if_its_slow_home_never_answers_its_subscription():
@@ -332,7 +343,7 @@ def test_a_stream_whose_subscription_a_proxy_turns_away_is_stopped():
 @pytest.mark.parametrize("status", [408, 429])
 def test_a_stream_whose_subscription_a_proxy_only_puts_off_subscribes_again(status):
     grants, _ = seen([ok(1)], [status, [grant(2), grant(3, state=State.STOPPED)]])
-    assert [state for _, state, _ in grants] == ["active", "stalled", "active", "stopped"]
+    assert [state for _, state, _ in grants] == ["active", "stopped"]
 
 
 def test_a_client_that_waits_long_for_a_busy_relay_does_not_for_one_that_is_down():
@@ -420,15 +431,15 @@ def test_a_grant_that_came_with_a_cap_during_a_pause_is_not_applied():
 def test_a_first_grant_that_came_on_a_new_connection_during_a_pause_is_not_applied():
     def while_paused():
         pause_this_process()
-        yield from (grant(2, 1000), SILENCE)
+        yield from (grant(3, 1000), SILENCE)
 
-    grants, _ = seen([ok(1)], [[], while_paused(), [grant(3, state=State.STOPPED)]])
+    grants, _ = seen([ok(1)], [[grant(2)], while_paused(), [grant(4, state=State.STOPPED)]])
     assert [state for _, state, _ in grants] == ["active", "stalled", "stopped"]
 
 
 def test_a_start_that_has_taken_long_still_returns_only_with_its_slow_homes_first_grant(monkeypatch):
     """After 9.5 s it used to return `ok` at once, before the sender had been told of any grant."""
-    monkeypatch.setattr("airfare.client.sender.SLOW_SUBSCRIPTION_S", 60)
+    monkeypatch.setattr("airfare.client.sender.FIRST_GRANT_S", 60)
     monkeypatch.setattr("airfare.client.feed.QUIET_S", 60)
     ask_to_start = Client.start
 
@@ -449,7 +460,6 @@ def test_a_start_that_has_taken_long_still_returns_only_with_its_slow_homes_firs
     assert asyncio.run(run()) == [grant(2)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-start-in-a-power-cut-is-late.md")
 def test_a_start_that_a_starved_home_answers_after_9_s_returns_within_10_s(monkeypatch):
     """The first grant comes 2 s after the answer. A busy machine can only make that later."""
     monkeypatch.setattr("airfare.client.feed.QUIET_S", 60)

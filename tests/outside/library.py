@@ -116,7 +116,12 @@ class Program:
         await self.sender.__aexit__()
 
     async def start(self) -> Exchange:
-        return await self._call("start", self._stream.terms, self.sender.start(self._terms))
+        return await self._call("start", self._stream.terms, self._begin())
+
+    async def _begin(self) -> Any:
+        reply = await self.sender.start(self._terms)
+        await self.sender.begun()
+        return reply
 
     async def cap(self, kbps: int | None) -> Exchange:
         return await self._call("cap", {"kbps": kbps}, self.sender.cap(kbps))

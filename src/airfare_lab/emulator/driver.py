@@ -82,7 +82,9 @@ class Driver:
             case Start():
                 ladder = self.mesh.scenario.ladders[event.ladder]
                 to = address_behind(event.to)
-                return await sender.start(Stream(event.stream, to, ladder, time.time(), event.priority, event.weight))
+                reply = await sender.start(Stream(event.stream, to, ladder, time.time(), event.priority, event.weight))
+                await sender.begun()
+                return reply
             case Cap():
                 return await sender.cap(event.kbps)
             case Stop():
