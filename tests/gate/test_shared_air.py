@@ -14,7 +14,7 @@ from airfare.client import Client, Sender
 from airfare.model.stream import Borrowing, Match, Stream
 from airfare_lab.packets.rooftop import API
 from tests.gate.test_fail_open import FREED_S, UNSHAPED_KBPS, share_a_channel
-from tests.radio.linux.roofs import LADDER, TOP, at_the_top, start
+from tests.radio.linux.roofs import LADDER, TOP, at_the_top, start, stream
 from tests.radio.linux.traffic import Download
 
 pytestmark = pytest.mark.realtime
@@ -23,12 +23,12 @@ RADIO_PACKETS = 420  # a quarter of a second
 SETTLE_S, WATCH_S = 6, 15
 
 
-def village(roofs, settings=""):
+def village(roofs, settings="", packets=RADIO_PACKETS):
     """Returns servers behind a and c, and a function that starts a download from one, over ten connections.
 
     A server on the rooftop itself would never fill the queue, since Linux limits what a local connection has in it.
     """
-    share_a_channel(roofs, "abcd", settings, RADIO_PACKETS)
+    share_a_channel(roofs, "abcd", settings, packets)
     host, address = roofs.household("d", subnet := "10.64.8.0/24")
     lans = {"a": "10.64.1.0/24", "c": "10.64.3.0/24"}
     servers = {name: roofs.household(name, lan)[0] for name, lan in lans.items()}
@@ -103,3 +103,48 @@ def test_a_download_with_no_stream_leaves_a_film_its_base_layer_and_is_freed_whe
         assert freed_kbps >= 0.9 * UNSHAPED_KBPS
 
     roofs.play("a", story)
+
+
+@pytest.mark.parametrize("settings", ["", "learn = false"], ids=["learning", "not learning"])
+@pytest.mark.parametrize("gateways", ["c", "ac"])
+def test_downloads_that_begin_at_once_cost_no_base_packet_even_in_their_first_moment(roofs, gateways, settings):
+    """The queue holds a tenth of a second. Neither gateway has a stream for them."""
+    _, download = village(roofs, settings, packets=170)
+
+    async def story(client):
+        async with at_the_top(client, "news", roofs["b"].v4) as sender:
+            news = roofs.traffic(roofs["a"].namespace, roofs["b"].namespace, roofs["b"].v4)
+            playing = asyncio.create_task(news.play(LADDER, lambda: sender.grant.kbps))
+            await asyncio.sleep(1)
+            downloads = [download(source) for source in gateways]
+            await asyncio.sleep(SETTLE_S)
+            shares, last = await asyncio.gather(*(kbps(10) for kbps in downloads)), news.sent[0]
+            await asyncio.sleep(1)
+            playing.cancel()
+        delays = sorted(news.delays_s(0, range(last)))
+        print(f"{len(news.lost(0, range(last)))} of {last} lost, p95 {delays[last * 19 // 20]:.3f} s, beside {shares}")
+        assert last > 700 and not news.lost(0, range(last))
+        assert min(shares) >= 0.8 * (UNSHAPED_KBPS - TOP) / len(gateways)
+
+    roofs.play("a", story)
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=lambda each: each.name)
+@pytest.mark.parametrize("victim", "ac")
+def test_a_fenced_download_has_its_unshaped_speed_within_5_s_of_a_relays_fault(roofs, victim, fault):
+    """The stream is from a, and the fence that holds the download is at c."""
+    _, download = village(roofs, "learn = false")
+
+    async def story(client):
+        await start(client, stream("news", roofs["b"].v4, ((12_000, 50.0),)))
+        download_kbps = download("c")
+        await asyncio.sleep(2)
+        assert await download_kbps(2) < UNSHAPED_KBPS - 11_000
+        roofs[victim].relay.send_signal(fault)
+        await asyncio.sleep(FREED_S)
+        assert await download_kbps(3) >= 0.9 * UNSHAPED_KBPS
+
+    try:
+        roofs.play("a", story)
+    finally:
+        roofs[victim].relay.send_signal(signal.SIGCONT)

@@ -1,0 +1,108 @@
+"""Divides a channel's spare airtime among the radios that send on it. Nothing here does any I/O.
+
+Traffic with no grant is in nobody's budget. If each radio sent it at its link's full rate, the air would overflow, and
+the radios would drop packets whatever their layer. So each radio has a *fence*: a limit on the share of the airtime
+that it may fill. The fences on a channel fit together before any traffic comes, so a sudden flood needs no reaction.
+
+The shares come from an auction in the beacons:
+
+1. Each radio bids the airtime of its apps' grants, and a weight that follows how much else it sends.
+2. Each radio divides what the grants around it leave by the sum of the weights around it, and offers the quotient.
+3. A radio's share is its grants, plus its weight times the lowest offer that it hears.
+
+A radio announces a higher weight before it uses it, so that the others have made room by then. Fences stand only near
+a stream that does not borrow, since any other can slow down and send again.
+"""
+
+import math
+from collections.abc import Sequence
+from typing import Annotated, TypeAlias
+
+from msgspec import Meta, Struct
+
+from airfare.protocol.constants import MAX_LOAD
+
+BID_LASTS_S = 3.5  # so that a relay which has died slows nobody for 5 s
+MAKE_ROOM_S = 0.6  # for a bid to travel two hops in hurried beacons, and for the fences there to be lowered
+IDLE_WEIGHT = 0.08  # of all the idle radios around one, together. A radio that wants all it can get has at least 1
+LEAST_SPARE = 0.01  # of the airtime, even if grants take it all, so that connections stay open
+FULL = 0.85  # A radio that uses this much of its spare airtime wants more.
+GROWTH, FIRST_WEIGHT = 4, 0.25  # A full radio's weight grows by this factor, and to at least this.
+HEADROOM = 1.5  # Any other asks for this many times what it uses.
+NEWS = 1.15  # A figure that changes by less than this factor can wait for the next beacon.
+
+Amount: TypeAlias = Annotated[float, Meta(ge=0, le=1e6)]
+
+
+class Bid(Struct, frozen=True, array_like=True):
+    """What a radio's beacons say while its fence stands."""
+
+    reserved: Amount = 0  # the share of the airtime that apps' streams from this radio are granted
+    weight: Amount = 0
+    is_fragile: bool = False  # One of those streams does not borrow.
+    crowd: Annotated[int, Meta(ge=1, le=10**6)] = 1  # how many radios it hears
+    offer: Amount | None = None  # airtime for each unit of weight, if it sends or hears a fragile stream
+
+
+class Load(Struct, frozen=True):
+    """What one radio sends. The first two are shares of the airtime."""
+
+    other: float = 0  # what it has lately sent beyond its grants
+    reserved: float = 0  # by apps' streams. A gate's share the spare airtime with the traffic that has no stream.
+    borrowers: int = 0
+    is_fragile: bool = False
+
+
+class Fence:
+    """Of one radio."""
+
+    def __init__(self) -> None:
+        self.bid: Bid | None = None
+        self.spare: float | None = None  # the airtime that it may fill besides its grants, or None for no limit
+        self._weight = self._asked_weight = 0.0  # in use, and as announced
+        self._asked_at = -math.inf
+
+    def step(self, now: float, load: Load, heard: Sequence[Bid]) -> None:
+        """`heard` has a bid for each radio in reach on the channel. It is empty for one that has announced none."""
+        offers = [each.offer for each in heard if each.offer is not None]
+        protects = load.is_fragile or any(each.is_fragile for each in heard)
+        if not (protects or offers):
+            self.bid, self.spare, self._weight, self._asked_weight = None, None, 0, 0
+            return
+        crowd = max(len(heard), 1)
+        least = IDLE_WEIGHT / max([crowd, *(each.crowd for each in heard)])
+        self._reweigh(now, load, least)
+        weights = self._asked_weight + sum(each.weight or least for each in heard)
+        offer = max(MAX_LOAD - load.reserved - sum(each.reserved for each in heard), LEAST_SPARE) / weights
+        self.spare = self._weight * min([offer, *offers])
+        self.bid = Bid(min(load.reserved, 1), self._asked_weight, load.is_fragile, crowd, offer if protects else None)
+
+    def _reweigh(self, now: float, load: Load, least: float) -> None:
+        if self._asked_weight > self._weight:
+            if now >= self._asked_at + MAKE_ROOM_S:
+                self._weight = self._asked_weight
+        elif self.spare is None:  # It had no limit until now, so any weight is a cut.
+            self._weight = self._asked_weight = min(max(load.other, least), 1)
+        elif now >= self._asked_at + 2 * MAKE_ROOM_S:  # By then, the last raise shows in what it has sent.
+            wanted = min(max(self._wanted_weight(load, self.spare), least), 1 + load.borrowers)
+            self._asked_weight, self._weight = wanted, min(wanted, self._weight)
+            if wanted > self._weight:
+                self._asked_at = now
+
+    def _wanted_weight(self, load: Load, spare: float) -> float:
+        used = load.other / spare
+        if used >= FULL:
+            return max(GROWTH * self._weight, FIRST_WEIGHT)
+        is_too_much = NEWS * HEADROOM * used < 1
+        return self._weight / NEWS if is_too_much else self._weight
+
+
+def is_news(old: Bid | None, new: Bid | None) -> bool:
+    """Whether neighbours should hear of the change at once, because they must make room or are held back."""
+    if old is None or new is None:
+        return old is not new
+    if old.is_fragile != new.is_fragile or new.weight > old.weight or new.reserved > old.reserved + LEAST_SPARE:
+        return True
+    if old.offer is None or new.offer is None:
+        return old.offer is not new.offer
+    return not old.offer / NEWS <= new.offer <= old.offer * NEWS
