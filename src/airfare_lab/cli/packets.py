@@ -7,7 +7,7 @@ from typing import Annotated
 
 import typer
 
-EVENINGS = ["valley", "crowded", "storm"]
+EVENINGS = ["valley", "crowded", "storm", "ford"]
 ROWS = "none", "fixed", "fixed-viewers", "autorate", "autorate-viewers", "airfare"
 
 

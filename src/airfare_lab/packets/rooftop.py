@@ -52,7 +52,7 @@ class Rooftop:
         self.v4, self.v6 = f"10.99.0.{number}", f"fd99::{number}"
         self.config = folder / "relay.toml"
         self.interfaces: list[str] = []
-        self.niceness = 0  # of its relay and its gate
+        self.program, self.niceness = AIRFARE, 0  # of its relay and its gate
         folder.mkdir()
         self.config.write_text(RELAY_TOML.format(name=name))
         namespace.run(f"ip address add {self.v6}/128 dev lo")
@@ -87,5 +87,5 @@ class Rooftop:
     def _start(self, command: str, *flags: str) -> "subprocess.Popen[bytes]":
         """With the one privilege that the systemd units give."""
         wrappers = "nice", "-n", self.niceness, "setpriv", "--bounding-set=-all,+net_admin"
-        arguments = *wrappers, AIRFARE, command, "--config", self.config, *flags
+        arguments = *wrappers, self.program, command, "--config", self.config, *flags
         return self.namespace.spawn(arguments, self.folder / f"{command}.log")
