@@ -9,13 +9,13 @@ import pytest
 
 from airfare.client import Client, Sender
 from airfare.model.stream import Borrowing, Match, Result, State, Stream
-from airfare.radio.linux.shaping.classes import LANES, class_id
+from airfare.radio.linux.shaping.classes import class_id
 from airfare_lab.packets.mesh import Mesh
 from airfare_lab.packets.receivers import Call
 from airfare_lab.packets.rooftop import API
 from airfare_lab.packets.script import Habit, Plan, Script, Trunk
 from tests.radio.linux.namespaces import require
-from tests.radio.linux.roofs import start, udp_socket
+from tests.radio.linux.roofs import FIRST_LANES, start, udp_socket
 from tests.radio.linux.traffic import Download, Traffic, until
 
 pytestmark = pytest.mark.realtime
@@ -129,7 +129,7 @@ def delays_of_a_call(tmp_path, trunks, at_their_start=False):
             return sum(await gate_grants(client)) > 0.9 * 6000
 
         if at_their_start and trunks is SLOW_SECOND_HOP:  # A call must not depend on how short the lanes' queues are.
-            deep = (f"qdisc replace dev to-dale parent {class_id(lane)} pfifo limit 1000" for lane in LANES)
+            deep = (f"qdisc replace dev to-dale parent {class_id(lane)} pfifo limit 1000" for lane in FIRST_LANES)
             mesh.rooftops["ridge"].namespace.feed("tc -batch -", deep)
         for each in mesh.households:
             stack.enter_context(contextlib.closing(Download(mesh.internet, each.namespace, each.address, FILE_PORT)))

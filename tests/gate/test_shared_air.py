@@ -23,12 +23,16 @@ RADIO_PACKETS = 420  # a quarter of a second
 SETTLE_S, WATCH_S = 6, 15
 
 
-def village(roofs, settings="", packets=RADIO_PACKETS):
+def village(roofs, settings="", packets=RADIO_PACKETS, figures_at_c=""):
     """Returns servers behind a and c, and a function that starts a download from one, over ten connections.
 
     A server on the rooftop itself would never fill the queue, since Linux limits what a local connection has in it.
     """
     share_a_channel(roofs, "abcd", settings, packets)
+    if figures_at_c:
+        (figures := roofs.folder / "mbps").write_text(figures_at_c)
+        config = roofs["c"].config
+        config.write_text(config.read_text().replace("mbps = 20", f'capacity_file = "{figures}"'))
     host, address = roofs.household("d", subnet := "10.64.8.0/24")
     lans = {"a": "10.64.1.0/24", "c": "10.64.3.0/24"}
     servers = {name: roofs.household(name, lan)[0] for name, lan in lans.items()}
@@ -105,11 +109,9 @@ def test_a_download_with_no_stream_leaves_a_film_its_base_layer_and_is_freed_whe
     roofs.play("a", story)
 
 
-@pytest.mark.parametrize("settings", ["", "learn = false"], ids=["learning", "not learning"])
-@pytest.mark.parametrize("gateways", ["c", "ac"])
-def test_downloads_that_begin_at_once_cost_no_base_packet_even_in_their_first_moment(roofs, gateways, settings):
-    """The queue holds a tenth of a second. Neither gateway has a stream for them."""
-    _, download = village(roofs, settings, packets=170)
+def expect_no_loss_as_downloads_begin(roofs, gateways, settings, figures_at_c=""):
+    """The queue holds a tenth of a second. No gateway has a stream for the downloads."""
+    _, download = village(roofs, settings, 170, figures_at_c)
 
     async def story(client):
         async with at_the_top(client, "news", roofs["b"].v4) as sender:
@@ -127,6 +129,17 @@ def test_downloads_that_begin_at_once_cost_no_base_packet_even_in_their_first_mo
         assert min(shares) >= 0.8 * (UNSHAPED_KBPS - TOP) / len(gateways)
 
     roofs.play("a", story)
+
+
+@pytest.mark.parametrize("settings", ["", "learn = false"], ids=["learning", "not learning"])
+@pytest.mark.parametrize("gateways", ["c", "ac"])
+def test_downloads_that_begin_at_once_cost_no_base_packet_even_in_their_first_moment(roofs, gateways, settings):
+    expect_no_loss_as_downloads_begin(roofs, gateways, settings)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fence counts each byte at its radio's fastest link")
+def test_a_download_over_a_radios_slower_link_costs_no_base_packet(roofs):
+    expect_no_loss_as_downloads_begin(roofs, "c", "learn = false", figures_at_c="d 20\n60\n")
 
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=lambda each: each.name)

@@ -7,8 +7,9 @@ import socket
 import pytest
 
 from airfare.gate.household import Household
+from airfare.gate.rules import SLOW_MS
 from airfare.gate.settings import Pool
-from airfare.gate.table import PAGE_MS, Counts, Table
+from airfare.gate.table import Counts, Table
 from airfare.model.marks import VOICE_MARK
 from airfare.radio.linux.datapath.programs import succeeds
 from airfare_lab.harness.namespace import Namespace
@@ -42,9 +43,9 @@ def play():
 
 async def draw_for_longer_than_a_page(to=V4):
     with socket.socket(socket.AF_INET6 if ":" in to else socket.AF_INET, socket.SOCK_DGRAM) as out:
-        out.sendto(bytes(1000), (to, PORT + 1))
-        await asyncio.sleep(1.2 * PAGE_MS / 1000)
-        out.sendto(bytes(1000), (to, PORT + 1))
+        for _ in range(7):
+            await asyncio.sleep(SLOW_MS / 5000)
+            out.sendto(bytes(1000), (to, PORT + 1))
 
 
 def test_a_household_that_fetches_one_page_is_not_counted(play):
@@ -57,14 +58,27 @@ def test_a_household_that_fetches_one_page_is_not_counted(play):
     play(HOUSEHOLD.pool, story)
 
 
+def test_a_player_whose_segments_arrive_at_once_is_not_counted(play):
+    async def story(bench, enforcer, table):
+        film = bench.traffic()
+        for _ in range(4):
+            for _ in range(100):
+                film.send(0)
+            await asyncio.sleep(1)
+        assert len(film.arrivals()) == 400 and not await table.read()
+
+    play(HOUSEHOLD.pool, story)
+
+
 @pytest.mark.parametrize(
     ("pool", "to", "first"),
     [
         (Pool("10.0.0.0/8", 24), V4, "10.0.0.0"),
         (Pool("fd00::/32", 56), V6, "fd00::"),
         (Pool("10.0.0.0/8", 32, uploads_to=V4), V4, "10.0.0.1"),
+        (Pool("10.64.0.0/10", 24, ipv6_prefix="fd00::/42"), V6, "10.64.0.0"),
     ],
-    ids=["ipv4", "ipv6", "uploads"],
+    ids=["ipv4", "ipv6", "uploads", "both versions"],
 )
 def test_a_household_is_counted_but_not_for_small_packets_or_an_apps_own_stream(play, pool, to, first):
     async def story(bench, enforcer, table):
@@ -98,7 +112,7 @@ def test_a_request_is_a_pause_unless_it_follows_straight_on_from_a_long_answer(p
                 assert await pauses_after(table, client, server, answer_bytes=[100_000] * 5) == before + 2
                 assert await pauses_after(table, client, server, answer_bytes=[1000] * 5) == before + 6
 
-    monkeypatch.setattr("airfare.gate.table.REST_MS", 60_000)  # so that a slow machine does not look like a rest
+    monkeypatch.setattr("airfare.gate.rules.REST_MS", 60_000)  # so that a slow machine does not look like a rest
     play(HOUSEHOLD.pool, story)
 
 

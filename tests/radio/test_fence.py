@@ -67,6 +67,14 @@ def test_a_lone_sender_at_a_hub_with_thirty_idle_spokes_gets_nine_tenths_of_the_
     assert channel.other("hub") >= 0.9 * 0.8
 
 
+def test_a_radio_that_asks_for_more_is_not_slowed_while_the_others_make_room():
+    channel, shares = Channel(clique("abcd"), {"a": 0.2}), []
+    for _ in range(30):
+        channel.play(TICK_S, b=1)
+        shares.append(channel.other("b"))
+    assert shares == sorted(shares) and shares[9] >= 0.75 * 0.75
+
+
 def test_a_light_sender_gets_all_that_it_wants_and_leaves_most_of_the_rest():
     channel = Channel(clique("abc"), {"a": 0.15})
     channel.play(10, b=1, c=0.05)

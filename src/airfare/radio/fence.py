@@ -28,7 +28,8 @@ IDLE_WEIGHT = 0.08  # of all the idle radios around one, together. A radio that 
 LEAST_SPARE = 0.01  # of the airtime, even if grants take it all, so that connections stay open
 FULL = 0.85  # A radio that uses this much of its spare airtime wants more.
 GROWTH, FIRST_WEIGHT = 4, 0.25  # A full radio's weight grows by this factor, and to at least this.
-HEADROOM = 1.5  # Any other asks for this many times what it uses.
+HEADROOM = 1.4  # Any other asks for this many times its recent peak,
+PEAK_HALF_LIFE_S = 2.0  # which it forgets this fast. Acknowledgements come in bursts, and must not wait for a raise.
 NEWS = 1.15  # A figure that changes by less than this factor can wait for the next beacon.
 
 Amount: TypeAlias = Annotated[float, Meta(ge=0, le=1e6)]
@@ -59,41 +60,42 @@ class Fence:
     def __init__(self) -> None:
         self.bid: Bid | None = None
         self.spare: float | None = None  # the airtime that it may fill besides its grants, or None for no limit
-        self._weight = self._asked_weight = 0.0  # in use, and as announced
-        self._asked_at = -math.inf
+        self._weight = 0.0
+        self._peak = 0.0
+        self._raised_at = self._stepped_at = -math.inf
 
     def step(self, now: float, load: Load, heard: Sequence[Bid]) -> None:
         """`heard` has a bid for each radio in reach on the channel. It is empty for one that has announced none."""
         offers = [each.offer for each in heard if each.offer is not None]
         protects = load.is_fragile or any(each.is_fragile for each in heard)
         if not (protects or offers):
-            self.bid, self.spare, self._weight, self._asked_weight = None, None, 0, 0
+            self.bid = self.spare = None
             return
         crowd = max(len(heard), 1)
         least = IDLE_WEIGHT / max([crowd, *(each.crowd for each in heard)])
         self._reweigh(now, load, least)
-        weights = self._asked_weight + sum(each.weight or least for each in heard)
+        weights = self._weight + sum(each.weight or least for each in heard)
         offer = max(MAX_LOAD - load.reserved - sum(each.reserved for each in heard), LEAST_SPARE) / weights
-        self.spare = self._weight * min([offer, *offers])
-        self.bid = Bid(min(load.reserved, 1), self._asked_weight, load.is_fragile, crowd, offer if protects else None)
+        share = self._weight * min([offer, *offers])
+        is_waiting = now < self._raised_at + MAKE_ROOM_S
+        self.spare = min(share, self.spare) if is_waiting and self.spare else share
+        self.bid = Bid(min(load.reserved, 1), self._weight, load.is_fragile, crowd, offer if protects else None)
 
     def _reweigh(self, now: float, load: Load, least: float) -> None:
-        if self._asked_weight > self._weight:
-            if now >= self._asked_at + MAKE_ROOM_S:
-                self._weight = self._asked_weight
-        elif self.spare is None:  # It had no limit until now, so any weight is a cut.
-            self._weight = self._asked_weight = min(max(load.other, least), 1)
-        elif now >= self._asked_at + 2 * MAKE_ROOM_S:  # By then, the last raise shows in what it has sent.
+        self._peak = max(load.other, self._peak * 0.5 ** ((now - self._stepped_at) / PEAK_HALF_LIFE_S))
+        self._stepped_at = now
+        if self.spare is None:  # It had no limit until now, so any weight is a cut.
+            self._weight = min(max(load.other, least), 1)
+        elif now >= self._raised_at + 2 * MAKE_ROOM_S:  # By then, the last raise shows in what it has sent.
             wanted = min(max(self._wanted_weight(load, self.spare), least), 1 + load.borrowers)
-            self._asked_weight, self._weight = wanted, min(wanted, self._weight)
             if wanted > self._weight:
-                self._asked_at = now
+                self._raised_at = now
+            self._weight = wanted
 
     def _wanted_weight(self, load: Load, spare: float) -> float:
-        used = load.other / spare
-        if used >= FULL:
+        if load.other >= FULL * spare:
             return max(GROWTH * self._weight, FIRST_WEIGHT)
-        is_too_much = NEWS * HEADROOM * used < 1
+        is_too_much = NEWS * HEADROOM * self._peak < spare
         return self._weight / NEWS if is_too_much else self._weight
 
 

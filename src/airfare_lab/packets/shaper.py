@@ -16,7 +16,7 @@ from itertools import count
 
 from msgspec import Struct
 
-from airfare.gate.table import QUIC_PORT, SMALL_BYTES
+from airfare.gate.rules import QUIC_PORT, SMALL_BYTES
 from airfare.model.marks import VOICE_MARK
 from airfare_lab.packets.mesh import Mesh
 from airfare_lab.packets.script import Script, Sharing

@@ -12,6 +12,8 @@ from itertools import pairwise
 
 from airfare.client import Client, Sender
 from airfare.model.stream import Result, Stream
+from airfare.radio.linux.shaping.classes import FRESH_LANES, LANES
+from airfare.radio.linux.shaping.pace import LaneCounts
 from airfare_lab.harness.namespace import Namespace
 from airfare_lab.packets.rooftop import API, Rooftop, attach, write_mesh_key
 from tests.radio.linux.traffic import Traffic, until
@@ -20,6 +22,7 @@ LADDER = ((500, 55.0), (1000, 70.0), (2000, 82.0), (4000, 91.0))
 TOP = LADDER[-1][0]
 PORT = 5004
 PATIENCE_S = 60
+FIRST_LANES = *FRESH_LANES[: LaneCounts().fresh], *LANES[: LaneCounts().steady]
 
 
 class Roofs(dict):

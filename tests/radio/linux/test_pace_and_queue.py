@@ -8,15 +8,15 @@ import pytest
 
 from airfare.model.stream import Match, Stream
 from airfare.radio.frames import NETWORK_CONTROL
-from airfare.radio.linux.shaping.classes import LANES, RESOLUTION, ROOT, SMALL, STREAMS, UNGRANTED, class_id
+from airfare.radio.linux.shaping.classes import RESOLUTION, ROOT, SMALL, STREAMS, UNGRANTED, class_id
 from airfare.radio.linux.shaping.pace import HEADERS
-from tests.radio.linux.roofs import Marks, start, udp_socket, wait
+from tests.radio.linux.roofs import FIRST_LANES, Marks, start, udp_socket, wait
 from tests.radio.linux.traffic import until
 
 pytestmark = pytest.mark.realtime
 
 SO_SNDBUFFORCE = 32
-DEEP_LANES = [f"qdisc replace dev to-b parent {class_id(lane)} pfifo limit 1000" for lane in LANES]
+DEEP_LANES = [f"qdisc replace dev to-b parent {class_id(lane)} pfifo limit 1000" for lane in FIRST_LANES]
 IPERF_FRAMES = 1514 / 1472
 """What a link carries in frames, for each bit that `iperf3 -u` reports with full ones."""
 

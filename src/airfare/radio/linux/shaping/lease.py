@@ -11,15 +11,14 @@ from airfare.model.marks import DEMOTED_MARKS, FILM_MARK
 from airfare.radio.linux.datapath.ruleset import MESH, Chain, NamedSet, Ruleset
 from airfare.radio.linux.shaping.classes import (
     HOUSEHOLDS,
-    LANES,
     OPEN,
-    PASSING_LANES,
     SMALL,
     STREAMS,
     class_id,
     class_span,
 )
 from airfare.radio.linux.shaping.rules import HOOK_PRIORITY, either_header
+from airfare.radio.linux.shaping.tickets import PASSING_TICKETS, TICKETS, ticket_span
 
 TABLE = "inet airfare_lease"
 LEASE_MS = 4000
@@ -29,7 +28,7 @@ SET = "lease"
 
 
 def lease_rules(interfaces: Iterable[str]) -> Ruleset:
-    freed = class_span(LANES), class_span(PASSING_LANES), class_span(HOUSEHOLDS), class_id(SMALL)
+    freed = ticket_span(TICKETS), ticket_span(PASSING_TICKETS), class_span(HOUSEHOLDS), class_id(SMALL)
     rules = [f"meta nfproto @{SET} accept", f"oifname != {MESH} accept"]
     rules += [f"meta priority {classes} meta priority set {class_id(OPEN)}" for classes in freed]
     for mark in FILM_MARK, DEMOTED_MARKS[FILM_MARK]:

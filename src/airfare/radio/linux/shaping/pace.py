@@ -32,6 +32,14 @@ def is_household(borrows: bool, base_kbps: float) -> bool:
     return borrows and base_kbps <= TOKEN_KBPS
 
 
+class LaneCounts(Struct, frozen=True):
+    """How many lanes of each kind an interface has. These are the few with which a relay starts."""
+
+    fresh: int = 16
+    steady: int = 32
+    passing: int = 8
+
+
 class Pace(Struct, frozen=True):
     """How fast an interface sends, and what the streams that leave by it have reserved. A gate's are not counted."""
 
@@ -40,6 +48,7 @@ class Pace(Struct, frozen=True):
     upper_kbps: float = 0  # by films, above their base layers
     films: Mapping[int, tuple[float, float]] = {}  # the parts of those two that pass through, by class
     ungranted_kbps: float = math.inf  # the most for traffic with no grant, while it is throttled
+    lanes: LaneCounts = LaneCounts()
 
     def carrying(self, crossings: Collection[Crossing], film_classes: Mapping[StreamKey, int]) -> "Pace":
         """A stream that is changing its route may cross the link on both paths, and counts by the faster."""
