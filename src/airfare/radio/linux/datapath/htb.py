@@ -34,6 +34,7 @@ class ByteFifo(Struct, frozen=True):
     """A TBF that limits no rate. It is the one FIFO that splits offloaded packets, which may outsize the queue."""
 
     bytes: int
+    splits_above_bytes: int = _SEGMENT_ABOVE_BYTES
 
 
 class FairQueue(Struct, frozen=True):
@@ -106,7 +107,7 @@ class Requests:
         handle = 0
         if isinstance(leaf, ByteFifo):
             limits = _RATE.pack(_ETHERNET, _MAX_U32) + struct.pack("=12xI8x", min(leaf.bytes, _MAX_U32))
-            handle, queue = number << 16, _of_kind("tbf", attribute(1, limits) + u32(6, _SEGMENT_ABOVE_BYTES))
+            handle, queue = number << 16, _of_kind("tbf", attribute(1, limits) + u32(6, leaf.splits_above_bytes))
         elif isinstance(leaf, Fifo):
             queue = _of_kind("pfifo", struct.pack("=I", leaf.packets))
         else:
