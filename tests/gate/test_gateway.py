@@ -64,14 +64,15 @@ def test_households_are_not_slowed_and_are_reported_while_the_gateways_disk_is_f
 
 
 def forge_sources(host, to):
-    """Packets from each /56 of fd64::/40 in turn, for long enough to be counted."""
+    """Packets from each /56 of fd64::/40 in turn. To be counted, each must send for over half a second with no rest."""
     with host.entered(), socket.socket(socket.AF_INET6, socket.SOCK_RAW, socket.IPPROTO_RAW) as out:
         rest = socket.inet_pton(socket.AF_INET6, to) + struct.pack("!HHHH", 1, 9, 400, 1) + bytes(392)
-        ends_at = time.monotonic() + 4
-        while time.monotonic() < ends_at:
-            for household in range(65536):
-                source = b"\xfd\x64\0\0\0" + household.to_bytes(2) + (2).to_bytes(9)
-                out.sendto(struct.pack("!IHBB", 6 << 28, 400, 17, 64) + source + rest, (to, 0))
+        for first in range(0, 65536, 8192):
+            ends_at = time.monotonic() + 1
+            while time.monotonic() < ends_at:
+                for household in range(first, first + 8192):
+                    source = b"\xfd\x64\0\0\0" + household.to_bytes(2) + (2).to_bytes(9)
+                    out.sendto(struct.pack("!IHBB", 6 << 28, 400, 17, 64) + source + rest, (to, 0))
 
 
 def megabytes_of(pid):

@@ -20,8 +20,9 @@ from typing import Annotated, TypeAlias
 
 from msgspec import Meta, Struct
 
-from airfare.protocol.constants import MAX_LOAD
-
+FILLED = 0.98  # of the airtime, by all the fences together
+MARGIN = 1.1  # A radio has this many times its grants, for their headers and for other traffic's 5%.
+LEAST_MARGIN = 1.05  # Where that does not fit, it has only enough for the headers.
 BID_LASTS_S = 3.5  # so that a relay which has died slows nobody for 5 s
 MAKE_ROOM_S = 0.6  # for a bid to travel two hops in hurried beacons, and for the fences there to be lowered
 IDLE_WEIGHT = 0.08  # of all the idle radios around one, together. A radio that wants all it can get has at least 1
@@ -59,7 +60,8 @@ class Fence:
 
     def __init__(self) -> None:
         self.bid: Bid | None = None
-        self.spare: float | None = None  # the airtime that it may fill besides its grants, or None for no limit
+        self.spare: float | None = None  # the airtime that it may fill besides its grants and their margin, if limited
+        self.margin = MARGIN
         self._weight = 0.0
         self._peak = 0.0
         self._raised_at = self._stepped_at = -math.inf
@@ -75,7 +77,9 @@ class Fence:
         least = IDLE_WEIGHT / max([crowd, *(each.crowd for each in heard)])
         self._reweigh(now, load, least)
         weights = self._weight + sum(each.weight or least for each in heard)
-        offer = max(MAX_LOAD - load.reserved - sum(each.reserved for each in heard), LEAST_SPARE) / weights
+        reserved = load.reserved + sum(each.reserved for each in heard)
+        self.margin = MARGIN if MARGIN * reserved <= 1 else max(1 / reserved, LEAST_MARGIN)
+        offer = max(FILLED - MARGIN * reserved, LEAST_SPARE) / weights
         share = self._weight * min([offer, *offers])
         is_waiting = now < self._raised_at + MAKE_ROOM_S
         self.spare = min(share, self.spare) if is_waiting and self.spare else share

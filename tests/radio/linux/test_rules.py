@@ -10,7 +10,17 @@ import pytest
 from airfare.model.stream import Result
 from airfare.radio.discovery import HEARING_S
 from tests.radio.linux.netlink_faults import before_classes_change
-from tests.radio.linux.roofs import LADDER, at_the_top, received_kbps, receives_the_top, start, stream, wait, wrap
+from tests.radio.linux.roofs import (
+    FIRST_LANES,
+    LADDER,
+    at_the_top,
+    received_kbps,
+    receives_the_top,
+    start,
+    stream,
+    wait,
+    wrap,
+)
 from tests.radio.linux.traffic import until
 
 pytestmark = pytest.mark.realtime
@@ -18,7 +28,7 @@ pytestmark = pytest.mark.realtime
 
 def test_the_first_grants_of_a_relay_that_has_just_started_are_enforced_at_once(roofs, tmp_path, monkeypatch):
     """Here the kernel takes 3 s over the classes that every interface has, as it does on a busy machine."""
-    before_classes_change("time.sleep(3)", tmp_path, monkeypatch, number=0x7FFF)
+    before_classes_change("time.sleep(3)", tmp_path, monkeypatch, number=FIRST_LANES[-1])
     roofs.wire("a", "b")
     roofs.route("ab")
     for rooftop in roofs.values():
@@ -26,7 +36,7 @@ def test_the_first_grants_of_a_relay_that_has_just_started_are_enforced_at_once(
 
     async def story(client):
         await start(client, stream("deaf", roofs["b"].v4, LADDER[:2]))
-        assert "af:7fff" in roofs["a"].namespace.run("tc class show dev to-b")
+        assert f"af:{FIRST_LANES[-1]:x}" in roofs["a"].namespace.run("tc class show dev to-b")
         return await received_kbps(roofs.traffic(roofs["a"].namespace, roofs["b"].namespace, roofs["b"].v4))
 
     assert roofs.play("a", story) < 1200

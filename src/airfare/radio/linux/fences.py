@@ -4,11 +4,12 @@ from collections.abc import Iterator, Sequence
 
 from msgspec import Struct
 
-from airfare.protocol.constants import MAX_LOAD
 from airfare.protocol.ports import Crossing
 from airfare.radio.fence import Bid, Load
 from airfare.radio.linux.interface import Interface
 from airfare.radio.linux.shaping.pace import PACE_HEADERS, is_household
+
+NO_BID = Bid()
 
 
 class _Carried(Struct):
@@ -34,11 +35,11 @@ class Fences:
 
     def pace_kbps(self, now: float, interface: Interface) -> float | None:
         """Moves the interface's fence, and returns how fast it may send. None means as fast as it can."""
-        links, fence, fastest_kbps = interface.radio_links(), interface.fence, interface.fastest_kbps()
-        carried = [(self._carried[name], link.kbps) for name, link in links.items() if name in self._carried]
-        granted_kbps = sum(each.granted_kbps for each, _ in carried) / MAX_LOAD  # with room for headers
+        links, fence, fastest_kbps = interface.radio_kbps, interface.fence, interface.fastest_kbps()
+        carried = [(each, links[name]) for name, each in self._carried.items() if name in links]
+        granted_kbps = sum(each.granted_kbps for each, _ in carried)
         load = Load(
-            other=max(interface.sent_kbps / PACE_HEADERS - granted_kbps, 0) / max(fastest_kbps, 1),
+            other=max(interface.sent_kbps / PACE_HEADERS - fence.margin * granted_kbps, 0) / max(fastest_kbps, 1),
             reserved=sum(each.granted_kbps / kbps for each, kbps in carried if kbps),
             borrowers=sum(each.borrowers for each, _ in carried),
             is_fragile=any(each.is_fragile for each, _ in carried),
@@ -47,13 +48,13 @@ class Fences:
         interface.neighbourhood.discovery.announce(fence.bid)
         if fence.spare is None or not interface.settings.pace or interface.unmeasured():
             return interface.pace_kbps()
-        return min(granted_kbps + fence.spare * fastest_kbps, fastest_kbps)
+        return min(fence.margin * granted_kbps + fence.spare * fastest_kbps, fastest_kbps)
 
     def _bids_around(self, now: float, interface: Interface) -> Iterator[Bid]:
         """Two radios of one relay that are on the same channel share the air, with all that either of them hears."""
         for each in self._interfaces:
             if each is interface or (each.channel is not None and each.channel == interface.channel):
                 if each is not interface:
-                    yield each.fence.bid or Bid()
+                    yield each.fence.bid or NO_BID
                 for neighbour in each.neighbours.values():
-                    yield neighbour.standing_bid(now) or Bid()
+                    yield (neighbour.bid and neighbour.standing_bid(now)) or NO_BID
