@@ -142,6 +142,24 @@ def test_a_download_over_a_radios_slower_link_costs_no_base_packet(roofs):
     expect_no_loss_as_downloads_begin(roofs, "c", "learn = false", figures_at_c="d 20\n60\n")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the fences rise only after the first grant")
+def test_the_first_stream_on_a_channel_that_downloads_have_filled_loses_no_base_packet(roofs):
+    (_, download), ladder = village(roofs, "learn = false", 170), ((12_000, 50.0),)
+
+    async def story(client):
+        news = roofs.traffic(roofs["a"].namespace, roofs["b"].namespace, roofs["b"].v4)
+        await download("c")(3)
+        await start(client, stream("news", roofs["b"].v4, ladder))
+        playing = asyncio.create_task(news.play(ladder, lambda: 12_000))
+        await asyncio.sleep(4)
+        playing.cancel()
+        await asyncio.sleep(1)
+        lost = news.lost(0, range(news.sent[0]))
+        assert not lost, f"{len(lost)} were lost, and the last was number {max(lost)}"
+
+    roofs.play("a", story)
+
+
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=lambda each: each.name)
 @pytest.mark.parametrize("victim", "ac")
 def test_a_fenced_download_has_its_unshaped_speed_within_5_s_of_a_relays_fault(roofs, victim, fault):

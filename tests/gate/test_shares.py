@@ -36,11 +36,11 @@ def test_a_relay_starts_with_few_queues_and_comes_to_give_each_of_200_households
     for address, sink in sinks.items():
         sink.bind((address, 6000))
 
-    async def received(seconds):
+    async def received(seconds, size):
         counts = dict.fromkeys(sinks, 0)
         for _ in range(seconds * 20):
             for address in [*sinks, *list(sinks)[::2]]:
-                out.sendto(bytes(1400), (address, 6000))
+                out.sendto(bytes(size), (address, 6000))
             await asyncio.sleep(0.05)
             for address, sink in sinks.items():
                 with contextlib.suppress(BlockingIOError):
@@ -48,8 +48,8 @@ def test_a_relay_starts_with_few_queues_and_comes_to_give_each_of_200_households
                         counts[address] += len(sink.recv(1400))
         return sorted(counts.values())
 
-    asyncio.run(received(17))
-    shares = asyncio.run(received(20))
+    asyncio.run(received(17, size=100))  # Lanes are added meanwhile, and no queue forms.
+    shares = asyncio.run(received(20, size=1400))
     print(f"the shares were {shares[:5]} to {shares[-1]} bytes")
     assert shares[4] >= 0.8 * shares[-1]  # Two pairs may share a lane by chance.
 

@@ -29,7 +29,8 @@ IDLE_WEIGHT = 0.08  # of all the idle radios around one, together. A radio that 
 LEAST_SPARE = 0.01  # of the airtime, even if grants take it all, so that connections stay open
 FULL = 0.85  # A radio that uses this much of its spare airtime wants more.
 GROWTH, FIRST_WEIGHT = 4, 0.25  # A full radio's weight grows by this factor, and to at least this.
-HEADROOM = 1.4  # Any other asks for this many times its recent peak,
+SMALL_GROWTH = 1.5  # One that had found its level tries this first, since it seldom needs much more.
+HEADROOM = 1.4  # A radio that is not full asks for this many times its recent peak,
 PEAK_HALF_LIFE_S = 2.0  # which it forgets this fast. Acknowledgements come in bursts, and must not wait for a raise.
 NEWS = 1.15  # A figure that changes by less than this factor can wait for the next beacon.
 
@@ -91,14 +92,15 @@ class Fence:
         if self.spare is None:  # It had no limit until now, so any weight is a cut.
             self._weight = min(max(load.other, least), 1)
         elif now >= self._raised_at + 2 * MAKE_ROOM_S:  # By then, the last raise shows in what it has sent.
-            wanted = min(max(self._wanted_weight(load, self.spare), least), 1 + load.borrowers)
+            is_settled = self._weight > least and now >= self._raised_at + 3 * MAKE_ROOM_S
+            wanted = min(max(self._wanted_weight(load, self.spare, is_settled), least), 1 + load.borrowers)
             if wanted > self._weight:
                 self._raised_at = now
             self._weight = wanted
 
-    def _wanted_weight(self, load: Load, spare: float) -> float:
+    def _wanted_weight(self, load: Load, spare: float, is_settled: bool) -> float:
         if load.other >= FULL * spare:
-            return max(GROWTH * self._weight, FIRST_WEIGHT)
+            return SMALL_GROWTH * self._weight if is_settled else max(GROWTH * self._weight, FIRST_WEIGHT)
         is_too_much = NEWS * HEADROOM * self._peak < spare
         return self._weight / NEWS if is_too_much else self._weight
 

@@ -26,8 +26,10 @@ class Fences:
         self._carried: dict[str, _Carried] = {}  # by neighbour
 
     def note(self, crossings: Sequence[Crossing]) -> None:
-        self._carried = {each.next_hop: _Carried() for each in crossings}
-        for each in crossings:
+        """A stream that is stalled or preempted sends nothing, so it must not hold anyone back."""
+        running = [each for each in crossings if each.layers]
+        self._carried = {each.next_hop: _Carried() for each in running}
+        for each in running:
             carried = self._carried[each.next_hop]
             carried.granted_kbps += 0 if is_household(each.borrows, each.base_kbps) else each.kbps
             carried.borrowers += each.borrows
