@@ -24,7 +24,7 @@ from airfare.protocol.zones.messages import LinkNews, Role, Seniority, Settled
 from airfare.protocol.zones.neighbourhood import Neighbourhood
 from airfare.protocol.zones.partners import PartnerDigests
 from airfare.protocol.zones.prices import LinkPrices
-from airfare.protocol.zones.routes import Routes, Zone, reach_of
+from airfare.protocol.zones.routes import Routes, Zone
 
 
 class Host(Protocol):
@@ -198,7 +198,7 @@ class Channel:
     def _elect(self) -> Zone | None:
         """Takes or leaves office if the time has come, and returns the zone that is to own our links."""
         others = [zone for zone in self._zones.values() if self._is_trusted(zone) and not zone.is_ours]
-        best = max((zone for zone in others if zone.is_in_reach), key=lambda zone: zone.seniority, default=None)
+        best = max((zone for zone in others if zone.reach_left >= 0), key=lambda zone: zone.seniority, default=None)
         office = self._office
         is_outranked = best is not None and best.seniority > (office.seniority if office else self._host.seniority)
         if office and (is_outranked or not office.route):
@@ -268,10 +268,9 @@ class Channel:
         if membership and membership.is_member:
             role = Role.ANCHOR if membership.is_anchor else Role.MEMBER
         search_hops = c.SEARCH_HOPS if role and self.neighbourhood.hears_any(zone.sought) else zone.search_hops()
-        reaches_further = zone.route is not None and zone.route.cost + c.LINK_COST <= reach_of(zone.seniority)
         audience: Iterable[Peer] = ()
         if zone not in self._failed:
             audience = (
-                self._transit.peers if search_hops else self.neighbourhood.heard if role or reaches_further else ()
+                self._transit.peers if search_hops else self.neighbourhood.heard if role or zone.reach_left > 0 else ()
             )
         zone.announce(audience, self._host.routes.address, role, search_hops)

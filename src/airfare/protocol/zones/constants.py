@@ -5,9 +5,10 @@ from airfare.protocol.constants import HOP_S, SEAT_S
 # The routes to a steward
 LINK_COST = 2  # of a hop over a link on the zone's channel
 EARSHOT_COST = 3  # of a hop between relays that only hear each other, which is less reliable
-OTHER_CHANNEL_COST = 100  # such a hop is a last resort, and leads to no relay's own steward
-HUB_REACH = 4 * LINK_COST  # of a steward with a second radio. Most streams come through such a relay
-REACH = 2 * LINK_COST  # of any other steward. Its distance from their paths delays cuts
+OTHER_CHANNEL_COST = 100  # such a hop is a last resort
+HUB_REACH = 4  # in links, of a steward with a second radio. Most streams come through such a relay
+REACH = 2  # of any other steward. Its distance from their paths delays cuts
+OUT_OF_REACH = HUB_REACH + 1
 SEARCH_HOPS = 4  # how far a silent relay is sought from those that hear it. That finds its partners in most meshes
 MAX_MAIL_HOPS = 16
 

@@ -13,7 +13,7 @@ from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.transport.message import Gone
 from airfare.protocol.wire import Obstacle, Standing, Terms
 from airfare.protocol.wire.values import Layers, LogScaled
-from airfare.protocol.zones.constants import MAX_MAIL_HOPS, SEARCH_HOPS
+from airfare.protocol.zones.constants import MAX_MAIL_HOPS, OUT_OF_REACH, SEARCH_HOPS
 
 ANNOUNCEMENT, HELLO, LETTER, CARD, ANSWER, READING, CLAIM, LEAD, CALL, SETTLED, LINK_NEWS = range(50, 61)
 
@@ -42,6 +42,7 @@ class Announcement(Value, frozen=True, omit_defaults=True, tag=ANNOUNCEMENT):
     steward: Name
     seniority: Seniority
     path: Annotated[tuple[Count, ...], Meta(max_length=MAX_MAIL_HOPS)]  # addresses, from the steward to the sender
+    links: Annotated[int, Meta(ge=0, le=OUT_OF_REACH)] = 0  # between the sender and the steward, on the zone's channel
     cost: Annotated[int, Meta(ge=0, lt=2**16)] = 0
     delay_ms: Milliseconds = 0
     role: Role = Role.OUTSIDER  # the sender's

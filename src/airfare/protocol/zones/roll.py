@@ -59,6 +59,7 @@ class Roll:
         self._peers, self._clock, self._on_change, self._on_silence = peers, peers.clock, on_change, on_silence
         self._absences: dict[int, dict[Member, Absence]] = {}  # what members say of each relay that is sought
         self._expected: dict[int, float] = {}  # the rivals that have yet to join, and since when they are needed
+        self._fleeting_until: dict[int, float] = {}  # how long we wait for each rival that comes and goes
         self._oldest_vouch: dict[int, float] = {}  # of each relay and all that it hears. This is a cache
         self._applied_at: dict[tuple[int, int], float] = {}  # when a start came to each link, until that is cleared
         self._longest_trip_s = 0.0
@@ -102,9 +103,11 @@ class Roll:
             member.owes_an_answer = False
             if member.answer.is_member:
                 member.vouched_at = member.called_at
-            if not member.is_present:
-                member.silent_since = math.inf
-                self._on_silence(member)
+            self._changed()
+        if not member.is_present:
+            member.silent_since = math.inf
+            self._alarm.by(self._overdue_at(member))
+            self._on_silence(member)
             self._changed()
         if member.answer.is_member and member.vouched_at == -math.inf:
             self.call(member)
@@ -147,7 +150,7 @@ class Roll:
         for tag in self.rivals_of(ends):
             if tag in lasting:
                 clearance = min(clearance, self._clearance_by(tag, since, wanted))
-            elif not self._clearance_by(tag, era_known_at, Clearance.BASES):  # It is seldom in range.
+            elif not (self._clearance_by(tag, era_known_at, Clearance.BASES) or self._has_waited_for_fleeting(tag)):
                 clearance = Clearance.NOTHING
         self._is_awaited |= clearance < wanted
         return clearance
@@ -173,9 +176,10 @@ class Roll:
             self.sought[tag] = since
             self.on_search()
 
-    def end_needless_searches(self, needed: Iterable[int]) -> None:
+    def end_needless_searches(self, needed: list[int]) -> None:
         """A search stays for as long as its relay is a rival, and is missing or depends on the route that it laid."""
         members, self._applied_at = self.members, {}
+        self._fleeting_until = {tag: self._fleeting_until[tag] for tag in needed if tag in self._fleeting_until}
         kept = {tag for tag in needed if tag not in members or members[tag].card.is_detoured}
         kept |= {tag for tag in self.sought if tag in members and not members[tag].is_present}
         if not kept.issuperset(self.sought):
@@ -195,6 +199,12 @@ class Roll:
             vouches = (each.vouched_at if each and each.is_present else -math.inf for each in around)
             self._oldest_vouch[member.tag] = min(vouches)
         return self._oldest_vouch[member.tag]
+
+    def _has_waited_for_fleeting(self, tag: int) -> bool:
+        """A relay that is seldom in range for long enough to answer is no rival for long enough to matter."""
+        until = self._fleeting_until.setdefault(tag, self._clock.now + c.FLEETING_S + self._longest_trip_s / 2)
+        self._alarm.by(until if until > self._clock.now else math.inf)
+        return self._clock.now >= until
 
     def _clearance_by(self, tag: int, since: float, wanted: Clearance) -> Clearance:
         """Returns the clearance that one rival allows."""

@@ -12,12 +12,7 @@ from airfare.protocol.transport.peer import Peer
 from airfare.protocol.transport.peers import Peers
 from airfare.protocol.transport.slots import Slots
 from airfare.protocol.zones import constants as c
-from airfare.protocol.zones.messages import ANNOUNCEMENT, Announcement, Role, Seniority
-
-
-def reach_of(seniority: Seniority) -> int:
-    radios = seniority[0]
-    return c.HUB_REACH if radios > 1 else c.REACH
+from airfare.protocol.zones.messages import ANNOUNCEMENT, Announcement, Role
 
 
 def _has_only_just_faded(peer: Peer) -> bool:
@@ -31,13 +26,19 @@ class Zone:
     def __init__(self, first: Announcement, slot: int) -> None:
         self.id, self.channel, self.steward, self.seniority = first.zone, first.channel, first.steward, first.seniority
         self.is_ours = not first.path  # whether this relay is its steward
-        self.is_in_reach = False  # whether its steward may own this relay's links. A longer way round will then do
+        self.links = 0 if self.is_ours else c.OUT_OF_REACH  # the fewest by which we have been joined to the steward
         self.heard: dict[Peer, Announcement] = {}
         self.parent: Peer | None = None  # the next hop toward the steward
         self.route: Announcement | None = first if self.is_ours else None  # the parent's, with the last hop added
         self._slot = slot
         self._told: dict[Peer, None] = {}
         self._announced: Announcement | None = None
+
+    @property
+    def reach_left(self) -> int:
+        """How many links further its steward may own links. It is negative if it may not own ours."""
+        radios = self.seniority[0]
+        return (c.HUB_REACH if radios > 1 else c.REACH) - self.links
 
     @property
     def delay_s(self) -> float:
@@ -64,12 +65,13 @@ class Zone:
                 self.parent = self.route = None
             return
         _, cost, _, _, parent = min(usable)
-        self.is_in_reach |= cost <= reach_of(self.seniority)
+        linked = [self.heard[each[-1]].links + 1 for each in usable if self._hop_cost(each[-1]) == c.LINK_COST]
+        self.links = min([self.links, *linked])
         heard, old = self.heard[parent], self.route
         delay_ms = milliseconds(heard.delay_ms / 1000 + parent.trips.delay_s)
         if old and old.path == heard.path and 0.8 * old.delay_ms <= delay_ms <= 1.2 * old.delay_ms:
             delay_ms = old.delay_ms
-        self.parent, self.route = parent, replace(heard, cost=min(cost, 2**16 - 1), delay_ms=delay_ms)
+        self.parent, self.route = parent, replace(heard, cost=min(cost, 2**16 - 1), delay_ms=delay_ms, links=self.links)
 
     def search_hops(self) -> int:
         """Returns how much further a search goes that has come from our neighbours."""
