@@ -1,6 +1,6 @@
 """Times the enforcer against the real kernel, among many streams. It needs root.
 
-    python -m benchmarks.enforcer [STREAMS]
+    python -m benchmarks.enforcer [STREAMS [INTERFACES]]
 
 It times whichever airfare its interpreter has, so an older release can be measured from this checkout.
 A time runs from the call until the kernel has the change. The steady share includes any programs that are run.
@@ -38,8 +38,8 @@ def address(number: int) -> str:
 
 
 class Home:
-    def __init__(self, kind: str) -> None:
-        self.enforcer = TcEnforcer(LinuxSettings((InterfaceSettings("mesh0"),)))
+    def __init__(self, kind: str, interfaces: list[str]) -> None:
+        self.enforcer = TcEnforcer(LinuxSettings(tuple(map(InterfaceSettings, interfaces))))
         self._match = MATCHES[kind]
         self._layers: dict[int, int] = {}
 
@@ -70,8 +70,8 @@ class Home:
         return f"{median(times_ms):.2f} ms (worst {max(times_ms):.1f})"
 
 
-async def measure(kind: str, streams: int) -> str:
-    home, others = Home(kind), list(range(streams, streams + CHANGES))
+async def measure(kind: str, streams: int, interfaces: list[str]) -> str:
+    home, others = Home(kind, interfaces), list(range(streams, streams + CHANGES))
     await home.enforcer.open()
     home.enforcer.resume([])
     began = time.perf_counter()
@@ -91,12 +91,14 @@ async def measure(kind: str, streams: int) -> str:
     return f"{kind}: all {all_s:.2f} s, grant {grant}, start {start}, thin {thin}, steady {steady:.2%}"
 
 
-def main(streams: int = 3000) -> None:
+def main(streams: int = 3000, interfaces: int = 1) -> None:
+    names = [f"mesh{each}" for each in range(interfaces)]
     for kind in MATCHES:
         with contextlib.closing(Namespace()) as here, contextlib.closing(Namespace()) as there:
-            here.join("mesh0", there, "mesh0")
+            for name in names:
+                here.join(name, there, name)
             with here.entered():
-                print(uvloop.run(measure(kind, streams)), flush=True)
+                print(uvloop.run(measure(kind, streams, names)), flush=True)
 
 
 if __name__ == "__main__":
