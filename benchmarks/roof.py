@@ -14,7 +14,6 @@ The share of a core includes any programs that the relay runs.
 
 import asyncio
 import contextlib
-import os
 import select
 import socket
 import struct
@@ -41,6 +40,7 @@ from airfare.radio.neighbourhood import Neighbourhood
 from airfare.radio.settings import InterfaceSettings, LinuxSettings
 from airfare_lab.harness.namespace import Namespace
 from airfare_lab.packets.rooftop import API, Rooftop
+from benchmarks.processes import memory_mb, processor_s
 
 KEY, PORT = bytes(range(32)), 7401
 LADDER = (500, 40.0), (1000, 60.0), (2000, 75.0), (4000, 90.0)
@@ -49,20 +49,12 @@ STREAMS, HUBS_STREAMS, HUBS_BUSY_LINKS = 200, 1000, 100
 SETTLE_S, MEASURE_S, FADE_S = 20, 30, 5
 
 
-def processor_s(pid: int) -> float:
-    """Its threads' time is known to the nanosecond, and that of its ended children to the tick."""
-    threads_ns = sum(int(each.read_text().split()[0]) for each in Path(f"/proc/{pid}/task").glob("*/schedstat"))
-    children = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[13:15]
-    return threads_ns / 1e9 + sum(map(int, children)) / os.sysconf("SC_CLK_TCK")
-
-
 async def cost_of(pid: int) -> str:
     await asyncio.sleep(SETTLE_S)
     before_s = processor_s(pid)
     await asyncio.sleep(MEASURE_S)
     share = (processor_s(pid) - before_s) / MEASURE_S
-    resident_pages = int(Path(f"/proc/{pid}/statm").read_text().split()[1])
-    return f"{share:.2%} of a core, {resident_pages * os.sysconf('SC_PAGE_SIZE') / 2**20:.1f} MB"
+    return f"{share:.2%} of a core, {memory_mb(pid)} MB"
 
 
 class Bench(contextlib.ExitStack):

@@ -49,14 +49,6 @@ async def succeeds(command: str, script: Iterable[str] = ()) -> bool:
     return True
 
 
-async def lists(what: str, word: str) -> bool:
-    """Whether a table or a chain exists, and has this word in its rules. `nft flush` leaves it in place, but empty."""
-    try:
-        return word.encode() in await run(f"nft list {what}")
-    except ProgramError:
-        return False
-
-
 def without_table(table: str) -> list[str]:
     """Lines for `nft` that remove a table, whether or not it exists. What follows them replaces it atomically."""
     return [f"add table {table}", f"delete table {table}"]
@@ -65,7 +57,3 @@ def without_table(table: str) -> list[str]:
 def braced(items: Iterable[object]) -> str:
     """An nftables set or map."""
     return f"{{ {', '.join(map(str, items))} }}"
-
-
-def named(interfaces: Iterable[str]) -> str:
-    return braced(f'"{name}"' for name in interfaces)
