@@ -2,37 +2,27 @@
 
 import math
 from dataclasses import dataclass
-from types import SimpleNamespace
 from typing import Any, NamedTuple, TypeAlias
 
 from airfare.model.ladder import MAX_LAYERS
 from airfare.protocol.allocation.facts import PathFacts, Ruling
 from airfare.protocol.clock import Clock
-from airfare.protocol.encoding import Key
 from airfare.protocol.flows.flow import Flow
 from airfare.protocol.flows.messages import PERMIT, Ask, Offer, Open, Permit, Route, Wish
-from airfare.protocol.flows.stamps import stamps_so_far
-from airfare.protocol.transport.feed import Urgency
+from airfare.protocol.flows.stamps import Stamp, stamps_so_far
 from airfare.protocol.wire import Standing, Terms
 from airfare.protocol.zones.books import Books
 from airfare.protocol.zones.membership import Membership
 from airfare.protocol.zones.messages import CLAIM, LEAD, Card, Claim, Lead
 from airfare.protocol.zones.roll import Member
 from verify.replay import Event, event
+from verify.stand_ins import Table, ignore, stand_in
 
-ZONE, OTHER_ZONE = 1, 2
+ZONE = 1
 WISH = Wish(Standing.SETTLED)
 
 Session: TypeAlias = tuple[int, int]
 """A hop's place on the path, and how many sessions it has had before this one."""
-
-
-def stand_in(**attributes: object) -> Any:
-    return SimpleNamespace(**attributes)
-
-
-def ignore(*arguments: object, **options: object) -> None:
-    """Stands in for a call that has no part in safety."""
 
 
 def terms_of(layers: int) -> Terms:
@@ -43,26 +33,15 @@ def home_asks(version: int, promise: int) -> Event:
     return event("hears_ask", Ask(0, 0, version, promise, WISH))
 
 
-class Table:
-    """A mailbox that only keeps its latest entries. The model delivers them."""
+class _PermittedStamp(Stamp):
+    """The stamp of the zone that owns a hop's link. Its steward permits everything, which hides no mistake."""
 
-    read: Any = None
-    is_complete = True
+    @property
+    def reserved(self) -> int:
+        return MAX_LAYERS
 
-    def __init__(self) -> None:
-        self.entries: dict[int, Any] = {}  # by kind, since there is only one slot
-
-    def put(self, entry: Any, urgency: Urgency) -> None:
-        self.entries[entry.key[0]] = entry
-
-    def drop(self, key: Key, urgency: Urgency) -> None:
-        self.entries.pop(key[0], None)
-
-    def send_again(self) -> None:
-        """The model may always deliver an entry again."""
-
-    def close(self) -> None:
-        """Its last entries may still be on their way."""
+    def state(self) -> object:
+        return self.led
 
 
 class Mail(NamedTuple):
@@ -98,7 +77,9 @@ class Hop:
         self.membership: Membership | None = None
         self.sent_route: Route | None = None
         self.flow = Flow(name, next_hop, opened, ask, stand_in(name=str(self.index - 1)) if self.index else None)
-        self.flow.target, self.flow.owner = None if self.is_last else stand_in(name=next_hop), OTHER_ZONE
+        if not self.is_last:
+            self.flow.target, self.flow.owner = stand_in(name=next_hop), ZONE + 1 + self.index
+            self.flow.stamps[self.flow.owner] = _PermittedStamp(0, is_stewards=True)
         self._update()
 
     def state(self) -> object:
@@ -142,7 +123,8 @@ class Hop:
         self.tables.append(Table())
         zone = stand_in(id=ZONE, channel=0, is_ours=self.is_steward)
         transit = stand_in(peers=stand_in(clock=Clock(0)), update=ignore, next_serial=self._next_serial)
-        self.membership = Membership(zone, self.tables[-1], transit, stand_in(getrandbits=self._next_stamp), stand_in())
+        rng, listener = stand_in(getrandbits=self._next_stamp), stand_in(review_soon=ignore)
+        self.membership = Membership(zone, self.tables[-1], transit, rng, listener)
         self.membership.join()
         self.restamps()
 
