@@ -27,8 +27,6 @@ class Flaw(Enum):
     STAMPS_OVERTAKE_THEIR_ERA = auto()
     ONE_END_IS_ENOUGH = auto()
     LEAVING_KEEPS_THE_ERA = auto()
-    NEW_STEWARD_KEEPS_THE_ERA = auto()
-    ANSWER_OUTLIVES_MEMBERSHIP = auto()
     FORGETS_A_DEPARTED_MEMBER = auto()
     FORGETS_THAT_IT_OWNED_A_LINK = auto()
 
@@ -127,8 +125,7 @@ class Rivals:
             yield ("restarts",), Relay(NEXT, steward, own)
         if "move" in self.kinds and steward is not None:
             for number in set(range(self.stewards)) - own:
-                next_era = era if self.flaw is Flaw.NEW_STEWARD_KEEPS_THE_ERA else NEXT
-                yield ("picks steward", number), Relay(next_era, number, zones | {number})
+                yield ("picks steward", number), Relay(NEXT, number, zones | {number})
                 yield ("leaves its steward for", number), Relay(NEXT, number, zones - own | {number})
 
     def _put_relay(self, world: World, index: int, relay: Relay) -> World:
@@ -150,7 +147,7 @@ class Rivals:
         (records, accounts), relay, link = world.zones[number], world.relays[index], index // 2
         old, era = records[index], relay.era_in(number)
         record = Record() if era is None else Record(era, relay.steward == number, old.claim)
-        if era is None and self.flaw is not Flaw.ANSWER_OUTLIVES_MEMBERSHIP:
+        if era is None:
             accounts = tuple([each._replace(answered=each.answered - {index}) for each in accounts])
         held, permit, was_owned, answered = accounts[link]
         if self.flaw is Flaw.FORGETS_THAT_IT_OWNED_A_LINK and old.is_mine:
@@ -259,8 +256,9 @@ def cases(quick: bool, flaw: Flaw | None = None) -> list[Rivals]:
         Rivals("AB", (0, 1), 2, 0, cold=True, slow_permits=True, slow_routes=True, covers=True),
         Rivals(HEXAGON, (0, 1, 2), 3, 1),
         Rivals("AB", (0, 1), 2, 1, covers=True, progress=flaw is None),
-        Rivals("AB", (0, 1), 2, 2, "leave move"),
+        Rivals("AB", (0, 1), 2, 2),
         Rivals("ab", (0, 1), 2, 2, "leave move"),
+        Rivals(RECEIVERS, (0, 1, 1), 2, 2, "leave"),
     ]
     large = [
         Rivals("AB", (0, 1), 2, 2, slow_routes=True, covers=True),
