@@ -52,10 +52,10 @@ class Puppets(ExitStack):
 
     def mute(self, relay: str, steward: str) -> None:
         """All the relay's own letters to this steward are lost, and it hears no summons to join the zone."""
-        self.muted.add((relay, steward))
+        self.muted = self.muted | {(relay, steward)}
 
     def unmute(self, relay: str, steward: str) -> None:
-        self.muted.discard((relay, steward))
+        self.muted = self.muted - {(relay, steward)}
 
     def leave(self, relay: str, steward: str) -> None:
         """The relay gives the steward up, and is a member again once it has had an answer."""
@@ -89,7 +89,7 @@ class _ObedientChannel(Channel):
     def __init__(self, puppets: Puppets, *arguments: Any) -> None:
         super().__init__(*arguments)
         self._puppets, self._name = puppets, self._transit.peers.name
-        self._picks, self._departures = puppets.picks, len(puppets.departures)
+        self._picks, self._muted, self._departures = puppets.picks, puppets.muted, len(puppets.departures)
         self._look = Alarm(self._clock, self._obey)
         self._look.within(OBEY_WITHIN_S * puppets.rng.random())
 
@@ -103,9 +103,9 @@ class _ObedientChannel(Channel):
                 elif zone.steward == steward and zone.id in self.memberships:
                     self.memberships[zone.id].is_doubted = True
                     self.rejoin(zone)
-        if self._picks is not puppets.picks:
+        if self._picks is not puppets.picks or self._muted is not puppets.muted:
             self.review_soon()
-        self._picks, self._departures = puppets.picks, len(puppets.departures)
+        self._picks, self._muted, self._departures = puppets.picks, puppets.muted, len(puppets.departures)
         self._look.within(OBEY_WITHIN_S)
 
     def _elect(self) -> Zone | None:

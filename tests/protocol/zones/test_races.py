@@ -79,7 +79,7 @@ def raise_b_behind_the_back_of_a(puppets):
     puppets.simulation.run_until(5)
     leave_unheard(puppets, "B", "a")
     assert rates_at(puppets, 10) == [BASE, TOP]
-    puppets.mute("A", "b")
+    leave_unheard(puppets, "aA", "b")
     pick(puppets, bB="b")
 
 
@@ -98,10 +98,10 @@ def test_a_steward_that_loses_both_ends_of_a_link_gives_its_air_to_no_upper_laye
 
 
 def test_a_steward_guards_the_air_of_a_lost_link_that_comes_back_under_another_owner():
-    with rivals(*capped(0, "aA", until=40), start(7, "bB", "bB", "leap"), duration_s=46) as puppets:
+    with rivals(*capped(0, "aA", until=28), start(7, "bB", "bB", "leap")) as puppets:
         raise_b_behind_the_back_of_a(puppets)
         leave_unheard(puppets, "bB", "A")
-        puppets.simulation.run_until(32)
+        puppets.simulation.run_until(25)
         puppets.unmute("b", "A")
         puppets.unmute("B", "A")
         assert_no_overload(puppets)

@@ -127,6 +127,8 @@ class Books:
     def free_airtime(self, member: Member) -> None:
         """Takes the streams that only this member claims to have stalled. Their seats remain."""
         for entry in list(self._entries[member].values()):
+            for link, _ in entry.links if entry.held else ():
+                self._roll.lose(link.ends, member.silent_since)
             entry.held = 0
             self._review(entry.record)
 

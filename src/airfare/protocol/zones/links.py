@@ -31,6 +31,7 @@ class Links:
     def __init__(self, clock: Clock, roll: Roll, allocator: Allocator) -> None:
         self._clock, self._roll, self._allocator = clock, roll, allocator
         self._by_ends: dict[tuple[int, int], BusyLink] = {}
+        self._once_owned: set[tuple[int, int]] = set()  # in this term
         self._at: defaultdict[int, dict[BusyLink, None]] = defaultdict(dict)  # by the tag of either end
         self._readings: defaultdict[Member, dict[int, Reading]] = defaultdict(dict)  # by the receiver's tag
         self._receivers: defaultdict[Member, dict[int, int]] = defaultdict(dict)  # by slot
@@ -53,6 +54,8 @@ class Links:
                 if end not in self._at and (member := self._roll.members.get(end)):
                     self._allocator.set_hearing(end, frozenset(member.card.hears), -math.inf)
                 self._at[end][link] = None
+        if is_owned:
+            self._once_owned.add(ends)
         link.uses += 1
         link.owners += is_owned
         if link.uses == 1 or (is_owned and not link.facts.is_owned):
@@ -142,5 +145,5 @@ class Links:
             facts.lag_s, facts.saved_price = SURVEY_S + members[a].delay_s, forth.saved_price or facts.saved_price
         owed_forth = forth.owed_kbps[0] if forth and forth.owed_kbps else 0
         facts.owed_kbps = max(owed_forth, back.owed_kbps[1] if back and back.owed_kbps else 0)
-        facts.is_owned |= link.owners > 0  # Rivals may be relying on our permits even after it has changed hands.
+        facts.is_owned = link.ends in self._once_owned  # Our permits may still be all that holds its rivals back.
         self._allocator.set_link(facts, self._clock.now - facts.lag_s)

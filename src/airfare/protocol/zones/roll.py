@@ -62,6 +62,7 @@ class Roll:
         self._fleeting_until: dict[int, float] = {}  # how long we wait for each rival that comes and goes
         self._oldest_vouch: dict[int, float] = {}  # of each relay and all that it hears. This is a cache
         self._applied_at: dict[tuple[int, int], float] = {}  # when a start came to each link, until that is cleared
+        self._lost: dict[tuple[int, int], float] = {}  # links that may still be sending, and until when that counts
         self._longest_trip_s = 0.0
         self._is_awaited = False  # whether some clearance has fallen short
         self._called_all_at = -math.inf
@@ -154,6 +155,29 @@ class Roll:
                 clearance = Clearance.NOTHING
         self._is_awaited |= clearance < wanted
         return clearance
+
+    def lose(self, ends: tuple[int, int], silent_since: float) -> None:
+        """Notes that the books no longer count what a silent member claimed on this link."""
+        self._lost[ends] = silent_since + c.DARK_LAYERS_S
+
+    def guests_clearance(self, ends: tuple[int, int], wanted: Clearance) -> Clearance:
+        """Returns what may be reserved on another zone's link.
+
+        Its own steward may not know that a rival has left it, and then only our permit keeps upper layers off that
+        rival's airtime. A start needs no such help, since its steward calls the roll afresh.
+        """
+        if wanted is not Clearance.LAYERS or not self._lost:
+            return wanted
+        rivals = set(self.rivals_of(ends))
+        for lost, until in list(self._lost.items()):
+            is_claimed = any(end in self.members and self.members[end].vouched_at > -math.inf for end in lost)
+            if is_claimed or self._clock.now >= until:
+                del self._lost[lost]
+            elif not rivals.isdisjoint(lost):
+                self._is_awaited = True
+                self._alarm.by(until)
+                return Clearance.BASES
+        return wanted
 
     def rivals_of(self, ends: Iterable[int]) -> list[int]:
         """Returns these relays, and all that they hear."""

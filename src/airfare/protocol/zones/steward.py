@@ -90,9 +90,9 @@ class Steward:
     # For the allocator
 
     def clearance(self, link: LinkFacts, wanted: Clearance) -> Clearance:
-        """Another zone's link is its own steward's to clear."""
         ends = ends_of(link.id)
-        return self._roll.clearance(ends, wanted) if self._links[ends].owners else wanted
+        clearance = self._roll.clearance if self._links[ends].owners else self._roll.guests_clearance
+        return clearance(ends, wanted)
 
     def is_current(self, link: LinkFacts) -> bool:
         return self._roll.has_current_news(ends_of(link.id))
