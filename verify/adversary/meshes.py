@@ -7,7 +7,11 @@ from random import Random
 from airfare_lab.scenario import Cap, Control, Crash, Event, Hearing, Link, Restart, Scenario, Site, Start, Stop
 
 MEDDLING_S, DURATION_S = 30, 50
-LADDERS = {"steps": ((50, 20.0), (300, 50.0), (600, 80.0)), "leap": ((50, 20.0), (400, 90.0)), "flat": ((400, 50.0),)}
+LADDERS: dict[str, tuple[tuple[float, float], ...]] = {
+    "steps": ((50, 20.0), (300, 50.0), (600, 80.0)),
+    "leap": ((50, 20.0), (400, 90.0)),
+    "flat": ((400, 50.0),),
+}
 
 
 def scenario_of(seed: int) -> Scenario:
@@ -61,5 +65,3 @@ def _crashes(rng: Random, relays: list[str]) -> Iterator[Event]:
         t = rng.uniform(3, MEDDLING_S - 5)
         yield Crash(t, relay)
         yield Restart(t + rng.choice([0.02, 0.3, 1, 4]), relay)
-
-

@@ -228,9 +228,27 @@ def _settle(world: World, layers: int) -> World:
 
 
 def cases(quick: bool) -> list[Path]:
-    return [
+    """Each small case with a story of its own has found a bug."""
+    small = [
+        Path("mm", ("1 breaks",), rulings=2, running=True, progress=True),
+        Path(".m", ("0 joins, 0 is given up", "1 restarts, 0 joins"), progress=True),
+        Path("ms", ("0 restamps, 0 leaves, 1 joins",), rulings=0),
         Path("mm", 1, progress=True),
-        Path(".m", ("0 joins, 0 is given up",)),
         Path("mS", 1, running=True, progress=True),
-        Path("mmm", 1),
+        Path(".S", 1),
+        Path("m.m", 1),
     ]
+    large = [
+        Path("ms", 2),
+        Path("mm", 2, running=True),
+        Path("mSm", 2),
+        Path(".mm", 2),
+        Path(".ms.", ("2 joins, 3 restarts",)),
+        Path(".m", 2, progress=True),
+        Path("sm", 2),
+        Path("m.mm", 1),
+        Path("mSm", 1, running=True, delay=True),
+        Path("ms", 1, rulings=2, delay=True),
+        Path("mm", 1, rulings=3, layers=2),
+    ]
+    return small if quick else large + small

@@ -189,7 +189,8 @@ class _Member(Member):
 
 @dataclass(frozen=True, slots=True)
 class _Link:
-    facts: str
+    facts: str  # the name of its guard will do
+    ends: tuple[int, int] = (0, 0)
 
 
 class StewardView(NamedTuple):

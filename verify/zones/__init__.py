@@ -261,6 +261,14 @@ def cases(quick: bool, flaw: Flaw | None = None) -> list[Rivals]:
         Rivals(RECEIVERS, (0, 1, 1), 2, 2, "leave"),
     ]
     large = [
+        Rivals("aB", (0, 1), 3, 3, "leave move"),
+        Rivals(HEXAGON, (0, 1, 2), 3, 2, "leave restart"),
+        Rivals(RECEIVERS, (0, 1, 1), 2, 3, "leave"),
+        Rivals(RECEIVERS, (0, 1, 1), 2, 2),
+        Rivals("AB", (0, 1), 2, 4, "leave move"),
+        Rivals("AB", (0, 1), 2, 3),
+        Rivals("AB", (0, 0), 2, 3),
+        Rivals("AB", (0, 1), 2, 2, slow_permits=True),
         Rivals("AB", (0, 1), 2, 2, slow_routes=True, covers=True),
     ]
     return [replace(case, flaw=flaw) for case in (small if quick else large + small)]
