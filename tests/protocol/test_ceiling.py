@@ -1,5 +1,6 @@
 """A radio's ceiling on upper layers, which leaves room for traffic with no grant."""
 
+import pytest
 from msgspec.structs import replace
 
 from airfare_lab.simulator import Simulation
@@ -22,12 +23,21 @@ def rates_under(simulation, ceiling_kbps):
 
 def test_ceilings_on_three_hops_take_the_least_valuable_layers_give_them_back_and_never_take_a_base():
     starts = start(0, "ad", "dear", "news", weight=1.5), start(0, "ad", "cheap", "news")
-    simulation = Simulation(mesh(chain("abcd"), *starts, duration_s=200))
+    links = [link(ends, channel=n) for n, ends in enumerate(("ab", "bc", "cd"))]
+    simulation = Simulation(mesh(links, *starts, duration_s=200))
     wait(simulation, 5)
     assert rates_under(simulation, 7000) == (4000, 2000)
     assert rates_under(simulation, 100) == (500, 500)
     assert rates_under(simulation, 4500) == (2000, 2000)
     assert rates_under(simulation, 8000) == (4000, 4000)
+
+
+@pytest.mark.old_core_bug("it applies a ceiling to each radio by itself")
+def test_three_hops_on_one_channel_share_one_ceiling():
+    starts = start(0, "ad", "dear", "news", weight=1.5), start(0, "ad", "cheap", "news")
+    simulation = Simulation(mesh(chain("abcd"), *starts, duration_s=60))
+    wait(simulation, 5)
+    assert rates_under(simulation, 3 * 7000) == (4000, 2000)
 
 
 def test_the_links_of_one_radio_share_its_ceiling():

@@ -18,7 +18,7 @@ LADDERS = {
 STREAMS = {"s0": "coarse", "s1": "coarse", "s2": "coarse", "s3": "fine"}
 STARTS = [start(1 + n, "ab", name, ladder) for n, (name, ladder) in enumerate(STREAMS.items())]
 BEST = 2 * math.log(70 / 50) + math.log(82 / 55)
-LOWERS_THE_UTILITY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/mends-of-the-deals.md")
+LOWERS_THE_UTILITY = pytest.mark.old_core_bug("see journal/mends-of-the-deals.md")
 LONG_PATH = [link(ends, 50, channel=n + 2) for n, ends in enumerate(("bc", "cd", "de", "ef", "fg", "gh"))]
 
 

@@ -41,9 +41,10 @@ def test_a_start_without_room_is_refused_and_evicts_nobody():
 def test_a_start_in_a_full_group_is_reserved_only_once_a_cut_has_been_obeyed():
     bench, (first,) = running(4300, 1)
     second = bench.start("ab")
-    bench.run(0.15)
+    while bench.rulings[first].limit >= 4 and bench.clock.now < 22:
+        bench.run(0.05)
     assert bench.rulings[first].limit < 4 and not second.reserved and bench.allocator.is_pressed
-    bench.run(0.2)
+    bench.run(0.25)
     assert second.reserved and not bench.allocator.is_pressed
 
 

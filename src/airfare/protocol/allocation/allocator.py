@@ -12,7 +12,7 @@ from airfare.model.ladder import MAX_LAYERS
 from airfare.model.stream import MAX_CHANNEL
 from airfare.protocol.allocation import admission, commit, preemption, prices
 from airfare.protocol.allocation import constants as c
-from airfare.protocol.allocation.books import Group, Link, Path, Route
+from airfare.protocol.allocation.books import Group, Link, Path, Room, Route
 from airfare.protocol.allocation.facts import AllocatorListener, Clearance, LinkFacts, LinkLoad, PathFacts, Ruling
 from airfare.protocol.allocation.overloads import Overloads
 from airfare.protocol.allocation.policy import Policy
@@ -39,7 +39,7 @@ class Allocator:
 
     def __init__(self, clock: Clock, channel: int, policy: Policy, listener: AllocatorListener) -> None:
         self._clock, self._listener = clock, listener
-        self._zone = Zone(is_cable=channel > MAX_CHANNEL)
+        self._zone = Zone(clock, is_cable=channel > MAX_CHANNEL)
         self._sharing = Sharing(self._zone, policy, self._may_rise)
         self._overloads = Overloads()
         self._reports = Reports(channel)
@@ -81,7 +81,7 @@ class Allocator:
             self._plan_after(c.TICK_S)
 
     def set_path(self, path: PathFacts) -> None:
-        own = self._zone.set_path(path, self._clock.now)
+        own = self._zone.set_path(path)
         _include(self._starts, own, path.standing is Standing.APPLYING)
         _include(self._watching, own, path.explain or path.terms.borrows)
         if own not in self._starts and own not in self._preempted:
@@ -90,7 +90,8 @@ class Allocator:
 
     def remove_path(self, path: PathFacts) -> None:
         if own := self._zone.paths.get(path):
-            self._zone.remove_path(own, self._clock.now)
+            self._zone.remove_path(own)
+            self._sharing.plan_at = -math.inf
             for paths in self._starts, self._preempted, self._rising, self._radio_limited, self._watching:
                 paths.pop(own, None)
             self._plan_after(c.SOON_S)
@@ -145,16 +146,18 @@ class Allocator:
             return
         self._alarm.by(min(orders.in_grace.values(), default=math.inf))
         is_waiting = self._starts or self._preempted or self._rising or self._watching
-        if is_waiting or any(group.price or not group.ahead for group in zone.groups):
+        if is_waiting or any(group.load.wanted and (group.price or group.room is Room.NONE) for group in zone.groups):
             self._alarm.by(min(sharing.survey_at, now + c.PRICE_PERIOD_S))
         self._listener.on_planned()
 
     def _take_in(self, now: float) -> None:
         zone = self._zone
         if zone.must_regroup:
-            were_short = [group for group in zone.groups if group.ahead < MAX_LAYERS or group.price]
-            heirs = zone.regroup(now)
+            were_short = [group for group in zone.groups if group.room < Room.WANTED or group.price]
+            heirs = zone.regroup()
             prices.inherit(heirs)
+            for path, group in self._preempted.items():
+                self._preempted[path] = path.blocked_in = heirs.get(group, group)
             self._overloads.regroup(zone.groups)
             self._fallen |= dict.fromkeys(zone.links.values())
             for group in were_short:
@@ -171,14 +174,16 @@ class Allocator:
             prices.quote(route)
         if zone.has_unlisted_groups:
             for airtime in _DECIDING_SUMS:
-                list(zone.list_heaviest(airtime, now))
+                list(zone.list_heaviest(airtime))
             zone.weigh()
 
     def _aim(self, paths: Iterable[Path]) -> None:
         for path in paths:
-            self._sharing.aim(path)
+            self._sharing.aim(path, self._clock.now)
             self._zone.recount(path)
             self._zone.changed[path] = None
+            if path.scouts:
+                self._zone.weigh()
         self._zone.weigh()
 
     def _admit(self, now: float) -> None:
@@ -188,22 +193,26 @@ class Allocator:
         before = {
             path: (path.obstacle, path.has_turn)
             for path in self._starts
-            if not (path.has_turn and path.facts.reserved and contested.isdisjoint(path.route.shares))
+            if path.scouts or not (path.has_turn and path.facts.reserved and contested.isdisjoint(path.route.shares))
         }
         admission.Queue(now, contested, self._clearance, self._listener.is_current).judge(before)
         for path in before.keys() & self._preempted.keys():
             path.obstacle, path.blocked_in = Obstacle.PREEMPTED, self._preempted[path]
-        self._aim([path for path, verdict in before.items() if verdict != (path.obstacle, path.has_turn)])
+        self._aim(
+            [path for path, verdict in before.items() if path.scouts or verdict != (path.obstacle, path.has_turn)]
+        )
+        if any(path.scouts for path in before):
+            self._alarm.within(c.TICK_S)
 
     def _preempt(self, now: float) -> None:
         before, self._preempted = self._preempted, preemption.shut_out(now, self._zone.groups, self._preempted)
         resumed = [path for path in before if path not in self._preempted]
-        stopped = [path for path in self._preempted if path not in before]
+        stopped = [path for path, group in self._preempted.items() if group is not before.get(path)]
         for path in resumed:
             path.obstacle = Obstacle.QUEUED if path in self._starts else Obstacle.NONE
         for path in stopped:
-            path.obstacle, path.blocked_in = Obstacle.PREEMPTED, self._preempted[path]
-            path.preemptions += 1
+            path.obstacle, path.blocked_in, path.cause = Obstacle.PREEMPTED, self._preempted[path], None
+            path.preemptions += path not in before
         self._aim(resumed + stopped)
 
     def _obey_radios(self) -> None:
@@ -286,7 +295,7 @@ class Allocator:
             return link.air.held + added.get(link, 0) if link.kbps else float(link.sums.held > 0)
 
         self._zone.weigh()
-        bounds = list(self._zone.list_heaviest(airtime, self._clock.now))
+        bounds = list(self._zone.list_heaviest(airtime))
         self._zone.weigh()
         held |= {group: group.load.held for group in self._zone.groups}
         return all(bound <= MAX_LOAD or added.keys().isdisjoint(links) for links, bound in bounds)
@@ -297,15 +306,13 @@ class Allocator:
         if not facts.takes_rulings:
             return
         path.limit = max(path.limit, reserved)
-        if path.obstacle and path.obstacle is last.obstacle:
-            cause = last.cause
-        else:
-            cause = self._reports.cause(path) if path.obstacle or facts.explain else None
+        if not (path.cause and path.obstacle and path.obstacle is last.obstacle):
+            path.cause = self._reports.cause(path) if path.obstacle or facts.explain else None
         groups = self._reports.spare_air(path) if facts.terms.borrows else ()
-        allowed = self._sharing.allowed(path, self._clock.now)
-        ruling = Ruling(reserved, path.limit, allowed, path.obstacle, cause, last.price, path.thin_to, groups)
+        allowed = self._sharing.allowed(path)
+        ruling = Ruling(reserved, path.limit, allowed, path.obstacle, path.cause, last.price, path.thin_to, groups)
         if ruling != last or reserved != facts.reserved or self._sharing.has_news(path):
-            path.ruling = ruling._replace(price=1000 * path.route.quoted)
+            path.ruling = ruling._replace(price=path.price)
             self._listener.on_ruling(facts, path.ruling)
             self._zone.recount(path)
 

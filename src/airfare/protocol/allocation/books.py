@@ -4,11 +4,14 @@ from __future__ import annotations
 
 import math
 from collections.abc import Iterable
+from enum import IntEnum
 from operator import add, sub
 from typing import NamedTuple
 
 from airfare.model.ladder import MAX_LAYERS
+from airfare.model.stream import Cause
 from airfare.protocol.allocation.capacity import Readings
+from airfare.protocol.allocation.constants import RENT_RATIO
 from airfare.protocol.allocation.curve import curve_of
 from airfare.protocol.allocation.facts import LinkFacts, PathFacts, Ruling
 from airfare.protocol.wire import Obstacle, Standing
@@ -22,11 +25,21 @@ class Sums(NamedTuple):
     planned: float = 0  # their targets
     wanted: float = 0  # their own choices
     hoped: float = 0  # the same, up to one layer more than their other zones allow
+    asked: float = 0  # the same, up to what their other zones allow
     seats: float = 0  # the base layers of all that have a seat
     admitted: float = 0  # the same, without starts that may never have been admitted, and on one path for each stream
     certain: float = 0  # of those, the streams that are known to be still admitted
     applying: float = 0  # the base layers of starts
     starting: float = 0  # of those, the ones that hold airtime
+
+
+class Room(IntEnum):
+    """The largest of its sums for which a group has ample room."""
+
+    NONE = 0
+    ASKED = 1
+    HOPED = 2
+    WANTED = 3
 
 
 NOTHING = Sums()
@@ -35,6 +48,7 @@ NO_RULING = Ruling()
 
 class Link:
     __slots__ = (
+        "_certain",
         "air",
         "changed_at",
         "cost",
@@ -58,29 +72,32 @@ class Link:
         self.paths: dict[Path, None] = {}  # Dictionaries serve as sets, because their order is the same in every run.
         self.sums = self.air = NOTHING
         self.changed_at = math.inf  # the earliest change for the worse that no plan has seen
-        self.stirred_at = -math.inf  # when a stream last came or went
+        self.stirred_at = -math.inf  # when an admitted stream last came or went
+        self._certain = 0.0
 
-    def weigh(self) -> None:
+    def weigh(self, now: float) -> None:
         """Converts its sums to airtime. A link that is down may be back at any moment, so what it holds counts."""
+        if self.sums.certain != self._certain:
+            self._certain, self.stirred_at = self.sums.certain, now
         cost = 1 / self.kbps if self.kbps else 0
         self.air = Sums._make([kbps * cost for kbps in self.sums])
         if self.facts.owed_kbps > (self.sums.seats if cost else 0):
             self.air = self.air._replace(seats=self.facts.owed_kbps * cost if cost else 1)
         if not self.cost:
-            self.air = self.air._replace(kept=0, planned=0, wanted=0, hoped=0, admitted=0, certain=0)
+            self.air = self.air._replace(kept=0, planned=0, wanted=0, hoped=0, asked=0, admitted=0, certain=0)
 
 
 class Group:
     __slots__ = (
-        "ahead",
         "formed_at",
         "is_known",
         "is_seniors",
         "links",
         "load",
         "price",
+        "price_pace",
         "price_stands_until",
-        "used_at",
+        "room",
     )
 
     def __init__(self, links: tuple[Link, ...], now: float) -> None:
@@ -88,10 +105,10 @@ class Group:
         self.is_seniors = any(link.facts.is_seniors for link in links)
         self.is_known = False  # whether the airtime of all that its links hold is known
         self.load = NOTHING
-        self.ahead = MAX_LAYERS  # it has room to reserve this many layers more than streams' other zones allow
+        self.room = Room.WANTED
         self.price = 0.0  # in utility per unit of airtime
         self.price_stands_until = -math.inf
-        self.used_at = now  # the last survey at which a stream ran in it
+        self.price_pace = 1.0  # the share of the usual step that its price last took, which is negative for a fall
 
     def weigh(self) -> None:
         self.load = Sums._make(map(sum, zip(*[link.air for link in self.links], strict=True)))
@@ -102,7 +119,12 @@ class Group:
     @property
     def is_planned(self) -> bool:
         """Whether it is short of airtime, and this steward shares that out."""
-        return not self.ahead and not self.is_seniors
+        return self.room is Room.NONE and not self.is_seniors
+
+    @property
+    def calm_since(self) -> float:
+        """Since when it has had the same streams, and its capacities have only wobbled."""
+        return max([max(link.stirred_at, link.readings.calm_since) for link in self.links])
 
     def deviation(self, now: float) -> float:
         """Returns the standard deviation of its load over one second."""
@@ -149,6 +171,9 @@ class Path:
         self.is_planned = False  # whether any of its groups is
         self.obstacle = Obstacle.NONE
         self.blocked_in: Group | None = None
+        self.cause: Cause | None = None  # which describes that group as it was when the obstacle arose
+        self.highest_price = math.inf  # in still air, the price at which its sender wants the layers found for it
+        self.scouts = False  # whether this start may cost nobody a layer yet, since another zone may refuse it
         self.has_turn = False  # whether admission lets this start reserve
         self.is_superseded = False  # a later path of its stream shows that it is owed no seat
         self.preemptions = 0
@@ -156,6 +181,21 @@ class Path:
         self.idle_since = now  # since when it has had no layer, or infinity
         self.uncleared_since = math.inf  # since when this start has waited for clearance
         self.waits_since = math.inf  # for the airtime of its base layer
+
+    @property
+    def price(self) -> float:
+        """The price for its sender, in utility per Mbps."""
+        return 1000 * min(self.route.quoted, self.highest_price)
+
+    @property
+    def rent(self) -> float:
+        """What a plan charges it for each kbps in its other zones.
+
+        Those have weighed their own prices already in what they allow. So a zone in which airtime is cheap leaves the
+        decision to them, and only one in which it is dear counts their prices in full.
+        """
+        rent, own = self.facts.rent / 1000, self.route.price
+        return min(rent, own * RENT_RATIO)
 
     @property
     def asks(self) -> bool:
@@ -183,9 +223,11 @@ class Path:
             self.kept = 0
         else:
             self.kept = min(max(facts.reserved, facts.sending), self.limit, self.curve.top)
-        wanted = hoped = self.kept
+        wanted = hoped = asked = self.kept
         if self.ceiling:
-            wanted, hoped = facts.want, min(facts.want, facts.allowed_elsewhere + 1)
+            wanted = max(facts.want, self.target)
+            hoped = min(wanted, facts.allowed_elsewhere + 1)
+            asked = min(facts.want, facts.allowed_elsewhere or 1)
         base, standing = 0 if self.is_superseded else kbps[1], facts.standing
         return Sums(
             kbps[facts.held],
@@ -193,6 +235,7 @@ class Path:
             kbps[self.target if self.ceiling else self.kept],
             kbps[wanted],
             kbps[hoped],
+            kbps[asked],
             base if standing else 0,
             base if standing >= Standing.ORPHANED else 0,
             base if standing >= Standing.NEW else 0,

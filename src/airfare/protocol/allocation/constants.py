@@ -15,6 +15,8 @@ REFUSE_LIMIT = 0.902  # above this base load, just over the promised 0.90, a sta
 RESUME_LIMIT = 0.946  # the highest load at which a preempted stream resumes, just over the promised 0.945
 ROOMY_LIMIT = 0.85  # up to this load a preempted stream resumes at once, and a group needs no plan
 HOLD_DOWN_S = 3.0  # from its second preemption on, a stream resumes only if it has fitted for this long
+DISPLACE_S = 0.6  # past the travel of a stop, a stream that resumes waits this long before it displaces another
+SCOUT_S = 0.4  # past a round trip to its home, a start in still air waits this long before layers are cut for it
 QUEUE_S = 2.5  # about one start's time. A start that has waited longer gives up its airtime
 STAYS_REFUSED_S = 2.7  # and stays refused this long. The promise allows 6 s, less the travel of a stop and a refusal
 
@@ -40,24 +42,28 @@ MAKE_WAY_S = 0.4  # room for a base layer comes first from the senders that a cu
 
 # Prices
 PRICE_PERIOD_S = 1.0
+MAX_PRICE = 1e14  # of a group, so that any link's sum fits in a message
 PRICE_GAIN = 0.6  # the step of a zone's prices, as a share of their sum, for each unit of ln(demand / PRICED_LOAD)
+PACE_UP, PACE_DOWN = 1.3, 0.5  # the step grows by the first factor, and shrinks by the second after an overshoot
+LEAST_PACE, STILL_PACE = 0.3, 0.01  # down to the first share of itself, or the second in still air
 PRICED_LOAD = 0.93  # the demand at which a price stands still
 PRICE_STEP = 1.1  # a route is quoted anew when its price has moved by this factor
 STALE_PRICE = 1.5  # a ruling is sent for a price that changes no choice only when it has moved by this factor
+FELT_PRICE = 0.2  # and only if it is at least this share of what the stream's top layer is worth
 DISCOUNT = 0.4  # prices fall to this share at once if demand would still fit, as it does after a deep fade
 WARM_S = 10.0  # a group takes up its links' saved prices for this long after it has formed
 SAVED_STANDS_S = 4.0  # such a price does not fall for this long, while the streams come back
-DORMANT_S = 20.0  # nor does the price of a group whose streams have all stalled, since they will resume at once
 RAISE_WORTH = 0.5  # a sender asks for a layer that is worth this share of its cost, so that freed airtime is soon used
 KEEP_WORTH = 0.4  # and goes on asking down to this share, so that a ripple in the price changes nothing
 
 # Planning
-ROOMY_GAP = 0.04  # a group that was short of airtime is roomy again only this far under `ROOMY_LIMIT`
+ROOMY_GAP = 0.08  # a group that was short of airtime is roomy again only this far under `ROOMY_LIMIT`
 SWITCH_SHARE = 0.1  # a change of layer must gain this share of the utility of the stream's top layer
 MAX_SWITCH_STEPS = 0.6  # but at most this share of its mean layer's utility, or a fine ladder would never move
 YOUNG_S = 5.5  # for this long a new stream is still finding its layer
 LOW_FRICTION = 0.1  # the share of a switch's cost that applies then, and in still air
 RENT_SHARE = 0.15  # the share of its own prices that a plan charges, to keep airtime for better layers
+RENT_RATIO = 1.0  # other zones' prices are charged up to this multiple of its own
 RAISE_MARGIN = 0.5  # the deviations of load that a raise leaves free
 KNEE = 0.955  # the load at which the barrier has half its slope
 BARRIER_SLOPE = 2.0  # the barrier's full slope, as a multiple of the zone's prices
@@ -72,6 +78,9 @@ SHORTLIST = 48  # between surveys, a large zone plans only for this many of the 
 SEARCH_WORK = 60_000  # the partial allocations that one pass may examine: about 0.1 s of a core
 MAX_BEAM = 150
 SEARCH_GAP_S = 3.0  # the least time between searches
+SETTLED_S = 22.0  # after this long in still air, the dip of a swap could outlast the promised 30 s
+GOOD_ENOUGH = 0.96  # so the layers then stay if they have this share of the best utility
+BARGAIN_WORTH = 1.1 * RAISE_WORTH  # a path's price is lowered until the layer found for it is worth this share
 KEPT_BONUS = 0.004  # the share of a stream's utility that changing its layer must gain
 
 # Pacing

@@ -22,8 +22,8 @@ class Draft:
     ) -> None:
         self.now, self.groups, self.may_rise = now, groups, may_rise
         links = {link: None for group in groups for link in group.links}
-        self.calm_since = max([max(link.stirred_at, link.readings.calm_since) for link in links])
-        self.is_still = now >= self.calm_since + c.STILL_S
+        calm_since = max([max(link.stirred_at, link.readings.calm_since) for link in links])
+        self.is_still, self.is_settled = now >= calm_since + c.STILL_S, now >= calm_since + c.SETTLED_S
         # In still air it plans for capacities that no wobble goes below, so that its layers can stay.
         self._costs = {
             link: 1 / link.readings.firm(now) if self.is_still and link.cost else link.cost for link in links
@@ -69,7 +69,7 @@ class Draft:
         curve, target, kept = path.curve, path.target, path.kept
         is_cheap = self.is_still or self.now < path.born_at + c.YOUNG_S
         switch_cost = curve.switch_cost * (c.LOW_FRICTION if is_cheap else 1)
-        rent = path.facts.rent / 1000 + (0 if self.is_still else c.RENT_SHARE * path.route.price)
+        rent = path.rent + (0 if self.is_still else c.RENT_SHARE * path.route.price)
         return (
             curve.utility[layers]
             - curve.utility[target]

@@ -98,9 +98,9 @@ class Overloads:
         self._margins[group] = 0 if is_wobble else max(deviations * group.deviation(now), c.SLIDE_MARGIN * slide)
         overload.cuts += 1
         measured = [link for link in group.links if link.air.kept and link.facts.guess_kbps is None]
-        if any(link.readings.fell_from_calm(began_at) for link in measured):
+        if any(link.readings.fell_from_calm(began_at) or link.readings.slide(began_at) for link in measured):
             in_time_s = (last_at + c.LANDING_S - now - lag_s) / 2
-            orders.to_base += [path for path in paths_in([group]) if path.facts.delay_s > in_time_s]
+            orders.to_base += [path for path in paths_in([group]) if path.kept > 1 and path.facts.delay_s > in_time_s]
 
 
 def _lag_s(group: Group) -> float:

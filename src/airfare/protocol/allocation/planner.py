@@ -68,7 +68,7 @@ class Planner:
     def _swap(self, raises: list[Change]) -> list[Path]:
         """Makes the best pair of a cut and a raise, if any pays."""
         draft = self._draft
-        if not raises or max(draft.loads) > MAX_LOAD:
+        if not raises or draft.is_settled or max(draft.loads) > MAX_LOAD:
             return []
         cuts = [self._change(path, path.target - 1) for path in draft.paths if path.target > 1]
         barrier, most, best = self._barrier(draft.loads), 1e-4 * self._least_price, list[Change]()

@@ -8,7 +8,7 @@ from airfare.protocol.allocation.draft import Draft
 from airfare.protocol.allocation.planner import Planner
 from airfare.protocol.allocation.prices import next_prices
 from airfare.protocol.allocation.search import search
-from airfare.protocol.wire import Terms, to_log_scale
+from airfare.protocol.wire import Terms, from_log_scale, to_log_scale
 
 
 class Policy:
@@ -31,9 +31,9 @@ class Policy:
                 return layers
         return 1
 
-    def next_prices(self, groups: Collection[Group], paths: Collection[Path]) -> list[float]:
+    def next_prices(self, groups: Collection[Group], paths: Collection[Path], is_still: bool) -> list[float]:
         """Returns the groups' prices for the next period, given the paths that may run in them."""
-        return next_prices(groups, paths)
+        return next_prices(groups, paths, is_still)
 
     def plan(self, draft: Draft) -> None:
         """Shares out the airtime of the groups that are short of it, by moving the targets of the draft's paths."""
@@ -41,7 +41,14 @@ class Policy:
 
     def search(self, draft: Draft) -> None:
         """Does the same more thoroughly. It is called only in still air, and only if something has changed."""
-        search(draft)
+        search(draft, self._highest)
+
+    def _highest(self, path: Path) -> int:
+        """A sender that wants less than it would choose at its price has a cap."""
+        facts = path.facts
+        price = (path.ruling.price + facts.rent) * from_log_scale(2)  # Prices are rounded on their way.
+        is_capped = facts.want < self.choose(facts.terms, price, facts.want)
+        return min(facts.want if is_capped else path.curve.top, facts.allowed_elsewhere, path.radio_limit)
 
 
 DEFAULT_POLICY = Policy()

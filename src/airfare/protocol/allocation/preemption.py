@@ -15,7 +15,7 @@ from operator import attrgetter
 
 from airfare.protocol.allocation.books import Group, Link, Path, Route, paths_in
 from airfare.protocol.allocation.commit import by_group
-from airfare.protocol.allocation.constants import HOLD_DOWN_S, RESUME_LIMIT, ROOMY_LIMIT
+from airfare.protocol.allocation.constants import DISPLACE_S, HOLD_DOWN_S, RESUME_LIMIT, ROOMY_LIMIT
 from airfare.protocol.constants import MAX_LOAD
 from airfare.protocol.wire import Obstacle, Standing
 
@@ -24,7 +24,8 @@ def shut_out(now: float, groups: Iterable[Group], preempted: Collection[Path]) -
     """Returns the paths whose base layers do not fit, each with a group that has no room for it.
 
     A start takes part once it holds airtime, since its home may have admitted it. But it may yet be refused, so it does
-    not count against a stream that runs.
+    not count against a stream that runs. Nor, at first, does a stream that resumes: the stop that has made room for it
+    in another zone may be about to make room here too.
     """
     limit = ROOMY_LIMIT if preempted else MAX_LOAD
     crowded = {group for group in groups if group.load.seats + group.load.starting > limit}
@@ -32,11 +33,15 @@ def shut_out(now: float, groups: Iterable[Group], preempted: Collection[Path]) -
     if not ranked:
         return {}
     beside_all = _go_down(now, ranked, crowded, preempted)
-    admitted = [path for path in ranked if not _is_pending(path)]
-    if len(admitted) == len(ranked) or all(path in preempted or _is_pending(path) for path in beside_all):
+    if all(path in preempted for path in beside_all):
         return beside_all
-    waiting = {path: group for path, group in beside_all.items() if path in preempted or _is_pending(path)}
-    return waiting | _go_down(now, [path for path in admitted if path not in waiting], crowded, preempted)
+    resumed_by = now - DISPLACE_S - max([path.facts.delay_s for path in ranked])
+    pending = {path for path in ranked if _is_pending(path, resumed_by)}
+    if not pending:
+        return beside_all
+    waiting = {path: group for path, group in beside_all.items() if path in preempted or path in pending}
+    rest = [path for path in ranked if path not in waiting and path not in pending]
+    return waiting | _go_down(now, rest, crowded, preempted)
 
 
 def _takes_part(path: Path) -> bool:
@@ -46,8 +51,9 @@ def _takes_part(path: Path) -> bool:
     return facts.standing >= Standing.NEW or facts.held > 0
 
 
-def _is_pending(path: Path) -> bool:
-    return path.facts.standing is Standing.APPLYING and path.facts.takes_rulings
+def _is_pending(path: Path, resumed_by: float) -> bool:
+    is_resuming = not path.facts.held and path.waits_since > resumed_by
+    return path.facts.takes_rulings and (is_resuming or path.facts.standing is Standing.APPLYING)
 
 
 def _takes_room(path: Path) -> bool:

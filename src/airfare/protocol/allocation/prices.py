@@ -12,11 +12,14 @@ from airfare.protocol.allocation import constants as c
 from airfare.protocol.allocation.books import Group, Link, Path, Route
 
 
-def next_prices(groups: Collection[Group], paths: Collection[Path]) -> list[float]:
+def next_prices(groups: Collection[Group], paths: Collection[Path], is_still: bool) -> list[float]:
     """Returns the groups' prices for the next period. `paths` are those that may run in them.
 
     The step is in proportion to the sum of the prices, so that it depends neither on the number of streams nor on the
     scale of their utilities. Groups overlap, so those that move together share one step.
+
+    Layers are whole, so there may be no price at which demand just fits. A price that overshoots therefore slows down,
+    and comes to rest in still air.
     """
     loads, bases = demand(paths, 1), demand(paths, math.inf)
     prices = [group.price for group in groups]
@@ -29,9 +32,12 @@ def next_prices(groups: Collection[Group], paths: Collection[Path]) -> list[floa
     rising = sum([error > 0 for error in errors])
     moving = sum([error > 0 or price > 0 for error, price in zip(errors, prices, strict=True)])
     step = c.PRICE_GAIN * max(sum(prices), least_total(paths))
+    for group, error in zip(groups, errors, strict=True):
+        pace = abs(group.price_pace) * (c.PACE_UP if error * group.price_pace > 0 else c.PACE_DOWN)
+        group.price_pace = math.copysign(min(max(pace, c.STILL_PACE if is_still else c.LEAST_PACE), 1), error)
     return [
-        max(price + step * error / (rising if error > 0 else math.sqrt(moving or 1)), 0)
-        for price, error in zip(prices, errors, strict=True)
+        max(price + step * abs(error) * group.price_pace / (rising if error > 0 else math.sqrt(moving or 1)), 0)
+        for group, price, error in zip(groups, prices, errors, strict=True)
     ]
 
 
@@ -61,8 +67,8 @@ def inherit(heirs: Mapping[Group, Group]) -> None:
         heir.price += 0 if heir.is_seniors else group.price
         heir.formed_at = min(heir.formed_at, group.formed_at)
         heir.price_stands_until = max(heir.price_stands_until, group.price_stands_until)
-        heir.ahead = min(heir.ahead, group.ahead)
-        heir.used_at = min(heir.used_at, group.used_at)
+        heir.room = min(heir.room, group.room)
+        heir.price_pace = group.price_pace if group.price else heir.price_pace
 
 
 def resume(link: Link, now: float) -> None:

@@ -7,41 +7,51 @@ the prices and shortlists the paths whose layers are nearest the margin. The pla
 
 import heapq
 import math
+from bisect import bisect
 from collections.abc import Callable, Collection, Iterable
 
 from airfare.model.ladder import MAX_LAYERS
 from airfare.protocol.allocation import constants as c
 from airfare.protocol.allocation import prices
-from airfare.protocol.allocation.books import Path, paths_in
+from airfare.protocol.allocation.books import Group, Path, Room, paths_in
 from airfare.protocol.allocation.draft import Draft
 from airfare.protocol.allocation.overloads import Orders
 from airfare.protocol.allocation.policy import Policy
 from airfare.protocol.allocation.zone import Zone
+from airfare.protocol.constants import MAX_LOAD
+from airfare.protocol.wire import Standing
+
+_LAYERS_AHEAD = {Room.NONE: 0, Room.ASKED: 0, Room.HOPED: 1, Room.WANTED: MAX_LAYERS}
 
 
 class Sharing:
     def __init__(self, zone: Zone, policy: Policy, may_rise: Callable[[Path], bool]) -> None:
         self._zone, self._policy, self._may_rise = zone, policy, may_rise
         self.survey_at = -math.inf
+        self.plan_at = -math.inf  # until then, the policy has nothing new to go on
+        self._is_still = False  # as of the last survey
         self._shortlist: dict[Path, None] = {}
         self._thinned: dict[Path, int] = {}
         self._search_at = -math.inf
         self._searched: object = None  # what the last search was given
 
-    def aim(self, path: Path) -> None:
+    def aim(self, path: Path, now: float) -> None:
         """Brings a path's ceiling and target in line with its own facts.
 
         Where there is room, it reserves more than its other zones allow, so that a raise there need not wait for us.
         """
-        facts = path.facts
+        facts, before = path.facts, path.ceiling
         if not path.may_run:
             path.ceiling = path.target = 0
             return
         most = min(facts.want, path.radio_limit, path.curve.top)
-        ahead, is_planned = MAX_LAYERS, False
+        room, is_planned = Room.WANTED, False
         for group in path.route.shares:
-            if group.ahead < MAX_LAYERS:
-                ahead, is_planned = min(ahead, group.ahead), is_planned or group.is_planned
+            if group.room < Room.WANTED:
+                room, is_planned = min(room, group.room), is_planned or group.is_planned
+        ahead = _LAYERS_AHEAD[room]
+        if ahead and facts.rent:  # Its sender's choice will flicker with another zone's price.
+            most = max(most, min(facts.reserved, facts.want + 1, path.radio_limit))
         if not is_planned:
             path.target = min(most, facts.allowed_elsewhere + ahead)
         elif not facts.reserved:  # It keeps what it has from an earlier steward, or on the path that it is leaving.
@@ -49,17 +59,18 @@ class Sharing:
         path.ceiling = max(min(most, facts.allowed_elsewhere + ahead), 1)
         path.target = max(min(path.target, path.ceiling), 1)
         path.is_planned = is_planned
+        path.scouts = is_planned and self._is_still and _may_be_refused_elsewhere(path, now)
+        if path.scouts:
+            path.ceiling = path.target = min(before or _free_layers(path), path.ceiling)
+        if path.ceiling != before and path.target >= min(before, path.ceiling):
+            self.plan_at = -math.inf
 
     def classify(self) -> dict[Path, None]:
         """Works out how much room each group has, and returns the paths of those in which that has changed."""
         changed = []
         for group in self._zone.groups:
-            load, before = group.load, group.ahead
-            if load.wanted <= c.ROOMY_LIMIT - c.ROOMY_GAP * (before < MAX_LAYERS):
-                group.ahead = MAX_LAYERS
-            else:
-                group.ahead = int(load.hoped <= c.ROOMY_LIMIT - c.ROOMY_GAP * (not before))
-            if group.ahead != before:
+            if (room := _room_in(group)) is not group.room:
+                group.room = room
                 changed.append(group)
         return paths_in(changed)
 
@@ -70,29 +81,33 @@ class Sharing:
         self.survey_at = now + max(c.PRICE_PERIOD_S, c.SURVEY_PER_PATH_S * len(paths))
         for route in zone.routes.values():
             prices.quote(route)
-        for group, price in zip(groups, self._policy.next_prices(groups, paths) if groups else (), strict=True):
-            if group.load.wanted:
-                group.used_at = now
-            stands = now < group.price_stands_until or group.used_at < now < group.used_at + c.DORMANT_S
-            group.price = max(price, group.price if stands else 0)
+        self._is_still = all(now >= group.calm_since + c.STILL_S for group in groups or zone.groups)
+        used = [group for group in groups if group.load.wanted]  # Stalled streams will all resume at once.
+        for group, price in zip(
+            used, self._policy.next_prices(used, paths, self._is_still) if used else (), strict=True
+        ):
+            group.price = max(min(price, c.MAX_PRICE), group.price if now < group.price_stands_until else 0)
+        for path in () if self._is_still else paths:
+            path.highest_price = math.inf
         for route in zone.routes.values():
             prices.quote(route)
         zone.changed |= {
-            path: None for path in paths if self.has_news(path) or self.allowed(path, now) != path.ruling.allowed
+            path: None for path in paths if self.has_news(path) or self.allowed(path) != path.ruling.allowed
         }
         self._shortlist = dict.fromkeys(_nearest_the_margin(paths))
 
     def has_news(self, path: Path) -> bool:
         """Whether a path's price is worth a ruling by itself: it has moved far, or would change the sender's choice."""
-        facts, told, price = path.facts, path.ruling.price, 1000 * path.route.quoted
+        facts, told, price = path.facts, path.ruling.price, path.price
         if price == told:
             return False
-        if facts.explain or prices.differ(price, told, c.STALE_PRICE):
+        is_felt = max(price, told) > 1000 * c.FELT_PRICE * path.curve.slopes[-1]
+        if facts.explain or (is_felt and prices.differ(price, told, c.STALE_PRICE)):
             return True
         choose = self._policy.choose
         return choose(facts.terms, price + facts.rent, facts.want) != choose(facts.terms, told + facts.rent, facts.want)
 
-    def allowed(self, path: Path, now: float) -> int:
+    def allowed(self, path: Path) -> int:
         """Returns the layers that a path could have here, if its other zones agreed."""
         if not (path.ceiling and path.is_planned):
             return path.radio_limit
@@ -105,12 +120,15 @@ class Sharing:
         """Cuts the groups that must fit, and lets the policy share out the rest. `waiting` lack their base layers."""
         zone = self._zone
         for path in orders.to_base:
-            self._set_target(path, min(path.target, 1))
+            path.ceiling = min(path.ceiling, 1)  # until its sender answers
+            self._set_target(path, path.ceiling)
         planned = [group for group in zone.groups if group.is_planned]
         delays = {group: math.inf for group in planned if group not in orders.in_grace}
         for path in waiting:
             is_overdue = now >= path.waits_since + c.SENIOR_WAIT_S
-            delays |= {g: c.MAKE_WAY_S for g in path.route.shares if g.is_planned or (is_overdue and not g.ahead)}
+            delays |= {
+                g: c.MAKE_WAY_S for g in path.route.shares if g.is_planned or (is_overdue and g.room is Room.NONE)
+            }
         delays |= orders.due
         if planned:
             self._shortlist |= zone.changed
@@ -118,7 +136,8 @@ class Sharing:
             draft = Draft(now, seniors, paths_in(seniors), orders.margins, self._may_rise)
             draft.cut_to_fit({group: delays.pop(group) for group in seniors})
             self._adopt(draft)
-        if planned:
+        if planned and (now >= self.plan_at or any(group.load.planned > MAX_LOAD for group in delays)):
+            self.plan_at = now + c.TICK_S
             draft = Draft(now, planned, self._shortlist, orders.margins, self._may_rise)
             if draft.excess(delays) > _one_layer_each(draft) / 2:
                 draft = Draft(now, planned, paths_in(planned), orders.margins, self._may_rise)
@@ -131,7 +150,7 @@ class Sharing:
 
     def thin(self, now: float, orders: Orders) -> None:
         """Where packets would queue, has relays drop the layers that have been cut, or will be after the grace."""
-        thinned = {path: path.limit for path in self._thinned if path.facts.held > path.limit == path.target}
+        thinned = {path: path.limit for path in self._thinned if path.facts.held > path.limit >= path.target}
         queueing = [group for group in (*orders.due, *orders.in_grace) if group.load.kept > c.QUEUE_LOAD]
         paths = paths_in(queueing)
         thinned |= {
@@ -150,7 +169,10 @@ class Sharing:
 
     def _search(self, draft: Draft) -> None:
         if draft.is_still and draft.now >= self._search_at:
-            given = {path: (path.ceiling, path.facts.rent, draft.shares(path.route)) for path in draft.paths}
+            given = {
+                path: (path.ceiling, path.ruling.price, path.facts.rent, draft.shares(path.route))
+                for path in draft.paths
+            }
             self._search_at = draft.now + c.SEARCH_GAP_S
             if given != self._searched:
                 self._searched = given
@@ -167,6 +189,28 @@ class Sharing:
     def _set_target(self, path: Path, layers: int) -> None:
         path.target, self._zone.changed[path] = layers, None
         self._zone.recount(path)
+
+
+def _room_in(group: Group) -> Room:
+    load = group.load
+    for room, needed in (Room.WANTED, load.wanted), (Room.HOPED, load.hoped), (Room.ASKED, load.asked):
+        if needed <= c.ROOMY_LIMIT - c.ROOMY_GAP * (room > group.room):
+            return room
+    return Room.NONE
+
+
+def _may_be_refused_elsewhere(path: Path, now: float) -> bool:
+    """Until the zones further on have ruled, they allow nothing. Those nearer its home rule within a round trip."""
+    facts = path.facts
+    is_unjudged = not facts.allowed_elsewhere or now < path.born_at + 2 * facts.delay_s + c.SCOUT_S
+    return facts.standing is Standing.APPLYING and facts.terms.may_be_turned_down and is_unjudged
+
+
+def _free_layers(path: Path) -> int:
+    """Returns the layers that a new path can have at no cost to the admitted streams, however capacities wobble."""
+    shares = [(group, share) for group, share in path.route.shares.items() if share and group.load.certain]
+    room = min([(MAX_LOAD / c.WOBBLE - group.load.planned) / share for group, share in shares], default=math.inf)
+    return bisect(path.facts.terms.rates, room)
 
 
 def _one_layer_each(draft: Draft) -> float:

@@ -8,13 +8,14 @@ from airfare.protocol.allocation import cliques
 from airfare.protocol.allocation.books import NO_RULING, Group, Link, Path, Route, Stream
 from airfare.protocol.allocation.constants import MAX_GROUPS
 from airfare.protocol.allocation.facts import LinkFacts, PathFacts
+from airfare.protocol.clock import Clock
 from airfare.protocol.encoding import ends_of
 from airfare.protocol.wire import Standing
 
 
 class Zone:
-    def __init__(self, is_cable: bool) -> None:
-        self._is_cable = is_cable
+    def __init__(self, clock: Clock, is_cable: bool) -> None:
+        self._clock, self._is_cable = clock, is_cable
         self.links: dict[LinkFacts, Link] = {}
         self.paths: dict[PathFacts, Path] = {}
         self.routes: dict[tuple[Link, ...], Route] = {}
@@ -56,18 +57,18 @@ class Zone:
     def remove_link(self, facts: LinkFacts) -> None:
         self.must_regroup |= self.links.pop(facts, None) is not None
 
-    def set_path(self, facts: PathFacts, now: float) -> Path:
+    def set_path(self, facts: PathFacts) -> Path:
         links = tuple([self.links.get(each) or self.set_link(each, -math.inf) for each in facts.links])
         path = self.paths.get(facts)
         if path is None:
             stream = self._streams.setdefault(facts.terms.stream, Stream())
-            path = self.paths[facts] = Path(facts, stream, self._route(links), now)
+            path = self.paths[facts] = Path(facts, stream, self._route(links), self._clock.now)
             stream.paths.append(path)
-            self._enter(path, now)
+            self._enter(path)
         elif links != path.route.links:
-            self._leave(path, now)
+            self._leave(path)
             path.route, path.has_turn = self._route(links), False
-            self._enter(path, now)
+            self._enter(path)
         if not facts.takes_rulings:
             path.ruling = NO_RULING
         if facts.standing >= Standing.NEW:
@@ -75,10 +76,10 @@ class Zone:
         self.changed[path] = None
         return path
 
-    def remove_path(self, path: Path, now: float) -> None:
+    def remove_path(self, path: Path) -> None:
         del self.paths[path.facts]
         self.changed.pop(path, None)
-        self._leave(path, now)
+        self._leave(path)
         path.stream.paths.remove(path)
         path.ceiling = path.target = 0
         self.recount(path)
@@ -97,12 +98,12 @@ class Zone:
                 route.forget_shares()
         if self._unweighed:
             for link in self._unweighed:
-                link.weigh()
+                link.weigh(self._clock.now)
             for group in {group for link in self._unweighed for group in link.groups}:
                 group.weigh()
             self._unweighed.clear()
 
-    def regroup(self, now: float) -> dict[Group, Group]:
+    def regroup(self) -> dict[Group, Group]:
         """Finds the groups anew. Returns, for each that is gone, the group that has most of its links."""
         self.must_regroup = False
         self._order = sorted(self.links.values(), key=lambda link: link.facts.id)
@@ -120,7 +121,7 @@ class Zone:
         self._has_new_costs = True
         self.weigh()
         for mask in masks:
-            self._add_group(mask, now)
+            self._add_group(mask)
         same = {group.links: group for group in self.groups}
         heirs = {group: same.get(group.links) or _heir_of(group) for group in old}
         return {group: heir for group, heir in heirs.items() if heir}
@@ -132,20 +133,20 @@ class Zone:
     def has_unlisted_groups(self) -> bool:
         return bool(self._unlisted)
 
-    def list_heaviest(self, airtime: Callable[[Link], float], now: float) -> Iterator[tuple[list[Link], float]]:
+    def list_heaviest(self, airtime: Callable[[Link], float]) -> Iterator[tuple[list[Link], float]]:
         """Lists each such link's heaviest group. Yields the link with its rivals, and a bound on its groups' loads."""
         weights = [airtime(link) for link in self._order]
         for bit in self._unlisted:
             mask, bound = cliques.heaviest(bit, self._conflicts, weights)
             listed = [sum(map(airtime, group.links)) for group in self._order[bit].groups]
             if sum(weights[each] for each in cliques.bits(mask)) > max(listed, default=-1) + 1e-9:
-                self._add_group(mask, now)
+                self._add_group(mask)
                 self._has_new_costs = True
                 self.must_regroup |= len(self.groups) > 2 * MAX_GROUPS
             yield [self._order[each] for each in cliques.bits(self._conflicts[bit] | 1 << bit)], bound
 
-    def _add_group(self, mask: int, now: float) -> None:
-        group = Group(tuple([self._order[bit] for bit in cliques.bits(mask)]), now)
+    def _add_group(self, mask: int) -> None:
+        group = Group(tuple([self._order[bit] for bit in cliques.bits(mask)]), self._clock.now)
         group.weigh()
         self.groups.append(group)
         for link in group.links:
@@ -154,18 +155,17 @@ class Zone:
     def _route(self, links: tuple[Link, ...]) -> Route:
         return self.routes.get(links) or self.routes.setdefault(links, Route(links))
 
-    def _enter(self, path: Path, now: float) -> None:
+    def _enter(self, path: Path) -> None:
         path.route.users += 1
         for link in path.route.links:
-            link.paths[path], link.stirred_at = None, now
+            link.paths[path] = None
 
-    def _leave(self, path: Path, now: float) -> None:
+    def _leave(self, path: Path) -> None:
         path.route.users -= 1
         if not path.route.users:
             del self.routes[path.route.links]
         for link in path.route.links:
             link.paths.pop(path, None)
-            link.stirred_at = now
 
 
 def _heir_of(group: Group) -> Group | None:

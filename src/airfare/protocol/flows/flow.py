@@ -144,12 +144,12 @@ class Flow:
             self.promise = next_promise(self.promise, self.ask.version, self.ask.promise, self._reserved())
 
     def elsewhere(self, zone: int) -> Elsewhere:
-        """Until the next hop has made an offer, nothing more than the base layer is worth making room for."""
+        """Until the next hop has made an offer, the rest of the path allows nothing, and may yet refuse the stream."""
         allowed, price, obstacle = self._so_far(except_in=zone)
         if further := self.further:
             worst = max(obstacle, further.obstacle)
             return Elsewhere(min(allowed, further.allowed), add_prices(price, further.price), worst)
-        return Elsewhere(allowed if self.is_last_relay else min(allowed, 1), price, obstacle)
+        return Elsewhere(allowed if self.is_last_relay else 0, price, obstacle)
 
     # Outgoing messages
 

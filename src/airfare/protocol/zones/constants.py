@@ -76,3 +76,4 @@ SAVE_CHANGE = 1.3  # prices are written when a channel's has moved by this facto
 SAVE_SAMPLES = 5  # prices are sampled once a second, and the median of this many samples is saved
 DORMANT_S = 20.0  # an idle link's price is kept this long, because its streams may all resume at once
 UNUSED_PRICE_S = 600.0  # a saved price waits this long after a restart for its streams
+AWAITED_PRICE_S = 3600.0  # or this long, while a neighbour has yet to come back

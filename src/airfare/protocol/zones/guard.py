@@ -58,7 +58,7 @@ class Guard:
     @property
     def price(self) -> float | None:
         prices = [report.news.price for report in self._reports.values() if report.news]
-        return sum(prices) if prices else None
+        return sum(prices) if prices and any(flow.layers for flow in self.outgoing) else None
 
     def remove(self, flow: Flow) -> None:
         for flows in self.outgoing, self.incoming, self._held_back:

@@ -2,6 +2,7 @@
 
 import math
 from collections import deque
+from collections.abc import Iterable
 from typing import TypeAlias
 
 from msgspec import DecodeError, msgpack
@@ -11,7 +12,14 @@ from airfare.protocol.disk import Disk
 from airfare.protocol.encoding import prefix_of
 from airfare.protocol.transport.peer import Peer
 from airfare.protocol.transport.peers import Peers
-from airfare.protocol.zones.constants import DORMANT_S, SAVE_CHANGE, SAVE_PERIOD_S, SAVE_SAMPLES, UNUSED_PRICE_S
+from airfare.protocol.zones.constants import (
+    AWAITED_PRICE_S,
+    DORMANT_S,
+    SAVE_CHANGE,
+    SAVE_PERIOD_S,
+    SAVE_SAMPLES,
+    UNUSED_PRICE_S,
+)
 
 Prices: TypeAlias = dict[tuple[int, int], float]
 """The sum of the prices of a link's groups, by its channel and the prefix of its receiver's tag."""
@@ -21,7 +29,8 @@ _decode = msgpack.Decoder(list[tuple[int, tuple[int, ...], float]]).decode
 
 
 class LinkPrices:
-    def __init__(self, peers: Peers, disk: Disk) -> None:
+    def __init__(self, peers: Peers, disk: Disk, neighbours: Iterable[str]) -> None:
+        """`neighbours` are those from before the restart. Each may yet bring back the streams that were priced."""
         self._clock, self._prefix, self._disk = peers.clock, prefix_of(peers.tag), disk
         self._prices: Prices = {}
         try:
@@ -32,7 +41,9 @@ class LinkPrices:
             for guard, receiver in (divmod(link, 2**32) for link in links):
                 if guard == self._prefix:
                     self._prices[channel, receiver] = self._prices.get((channel, receiver), 0) + price
-        self._expires_at = dict.fromkeys(self._prices, self._clock.now + UNUSED_PRICE_S)
+        self._awaited = set(neighbours)
+        wait_s = AWAITED_PRICE_S if self._awaited else UNUSED_PRICE_S
+        self._expires_at = dict.fromkeys(self._prices, self._clock.now + wait_s)
         self._saved, self._saved_at = dict(self._prices), self._clock.now - SAVE_PERIOD_S
         self._samples = deque([self._saved] * SAVE_SAMPLES, SAVE_SAMPLES)
         self._sampling = Alarm(self._clock, self._sample)
@@ -57,6 +68,13 @@ class LinkPrices:
             self._sampling.within(1)
         if price:
             self._prices[channel, prefix_of(peer.tag)] = price
+
+    def on_heard(self, neighbour: str) -> None:
+        if self._awaited == {neighbour}:
+            latest = self._clock.now + UNUSED_PRICE_S
+            self._expires_at = {link: min(at, latest) for link, at in self._expires_at.items()}
+            self._expiry.by(latest)
+        self._awaited.discard(neighbour)
 
     def on_idle(self, channel: int, peer: Peer) -> None:
         if (link := (channel, prefix_of(peer.tag))) in self._prices:

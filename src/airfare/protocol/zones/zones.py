@@ -25,11 +25,19 @@ from airfare.protocol.zones.steward import Steward
 
 
 class Zones:
-    def __init__(self, transit: Transit, disk: Disk, policy: Policy, rng: Random, has_lost_its_disk: bool) -> None:
+    def __init__(
+        self,
+        transit: Transit,
+        disk: Disk,
+        policy: Policy,
+        rng: Random,
+        has_lost_its_disk: bool,
+        old_neighbours: set[str],
+    ) -> None:
         self.transit, self.rng, self._policy = transit, rng, policy
         self._peers = transit.peers
         self.routes = Routes(self._peers, lambda zone: self._channel(zone.channel).review_soon())
-        self.prices = LinkPrices(self._peers, disk)
+        self.prices = LinkPrices(self._peers, disk, old_neighbours)
         self._debts = Debts(self._peers.clock, disk, has_lost_its_disk, self._review_debts)
         self.seniority: Seniority = 0, 0, self._peers.tag
         self._channels: dict[int, Channel] = {}
@@ -110,6 +118,7 @@ class Zones:
             elif isinstance(entry, Hello):
                 self._channel(entry.channel).neighbourhood.on_hello(peer, entry)
                 self._debts.on_hello(peer, entry.memory)
+                self.prices.on_heard(peer.name)
 
     def _deliver(self, letter: Letter) -> bool:
         if steward := self._stewards.get(letter.zone):
