@@ -72,7 +72,7 @@ def _card(hearing: Hearing, index: int) -> Card:
 @cache
 def may_reserve(hearing: Hearing, link: int, held: tuple[int, ...], owned: tuple[bool, ...], is_clear: bool) -> bool:
     """Whether the commit rule gives a flow its layer, in air that has room for all flows but one."""
-    zone, paths = Zone(is_cable=False), []
+    zone, paths = Zone(Clock(0), is_cable=False), []
     for index, heard in enumerate(hearing):
         zone.set_hearing(index + 1, frozenset(other + 1 for other in heard), -math.inf)
     for number, layers in enumerate(held):
@@ -80,8 +80,8 @@ def may_reserve(hearing: Hearing, link: int, held: tuple[int, ...], owned: tuple
         facts = LinkFacts(link_of(2 * number + 1, 2 * number + 2), guard, receiver, KBPS * len(held))
         facts.is_owned = owned[number]
         terms = Terms(guard, "stream", receiver, None, 0, 0, (KBPS,), ())
-        paths.append(zone.set_path(PathFacts(terms, (facts,), Standing.SETTLED, is_whole=True, held=layers), 0))
+        paths.append(zone.set_path(PathFacts(terms, (facts,), Standing.SETTLED, is_whole=True, held=layers)))
         zone.recount(paths[-1])
-    zone.regroup(0)
+    zone.regroup()
     clearance = Clearance.LAYERS if is_clear else Clearance.NOTHING
     return commit.may_reserve(paths[link], 1, clearance, {group: group.load.held for group in zone.groups})

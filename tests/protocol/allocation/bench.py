@@ -75,6 +75,9 @@ class Bench:
         path.reserved, path.held = ruling.reserved, max(path.held, ruling.reserved)
         Alarm(self.clock, partial(self._obey, path)).within(2 * path.delay_s)
 
+    def is_current(self, link):
+        return self.cleared is Clearance.STARTS
+
     def on_planned(self):
         pass
 

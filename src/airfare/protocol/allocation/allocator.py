@@ -310,7 +310,9 @@ class Allocator:
             path.cause = self._reports.cause(path) if path.obstacle or facts.explain else None
         groups = self._reports.spare_air(path) if facts.terms.borrows else ()
         allowed = self._sharing.allowed(path)
-        ruling = Ruling(reserved, path.limit, allowed, path.obstacle, path.cause, last.price, path.thin_to, groups)
+        ruling = Ruling(
+            reserved, path.limit, allowed, path.obstacle, path.cause, last.price, path.thin_to, groups, path.tolls
+        )
         if ruling != last or reserved != facts.reserved or self._sharing.has_news(path):
             path.ruling = ruling._replace(price=path.price)
             self._listener.on_ruling(facts, path.ruling)

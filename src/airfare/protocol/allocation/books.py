@@ -173,6 +173,9 @@ class Path:
         self.blocked_in: Group | None = None
         self.cause: Cause | None = None  # which describes that group as it was when the obstacle arose
         self.highest_price = math.inf  # in still air, the price at which its sender wants the layers found for it
+        self.tolls: tuple[float, ...] = ()  # in a bargain, as in the next ruling
+        self.proposed = 0  # in a bargain, the layers that this zone would give it
+        self.wants_less_since = math.inf  # than its sender would choose without a cap
         self.scouts = False  # whether this start may cost nobody a layer yet, since another zone may refuse it
         self.has_turn = False  # whether admission lets this start reserve
         self.is_superseded = False  # a later path of its stream shows that it is owed no seat
@@ -195,7 +198,7 @@ class Path:
         decision to them, and only one in which it is dear counts their prices in full.
         """
         rent, own = self.facts.rent / 1000, self.route.price
-        return min(rent, own * RENT_RATIO)
+        return 0 if self.proposed and self.facts.tolls else min(rent, own * RENT_RATIO)
 
     @property
     def asks(self) -> bool:
@@ -213,6 +216,9 @@ class Path:
         if facts.standing is Standing.APPLYING:
             return self.has_turn and not facts.obstacle_elsewhere
         return facts.obstacle_elsewhere < Obstacle.PREEMPTED
+
+    def forget_search(self) -> None:
+        self.highest_price, self.tolls, self.proposed = math.inf, (), 0
 
     def count(self) -> Sums:
         """Returns what it adds to each of its links."""

@@ -60,6 +60,7 @@ KEEP_WORTH = 0.4  # and goes on asking down to this share, so that a ripple in t
 ROOMY_GAP = 0.08  # a group that was short of airtime is roomy again only this far under `ROOMY_LIMIT`
 SWITCH_SHARE = 0.1  # a change of layer must gain this share of the utility of the stream's top layer
 MAX_SWITCH_STEPS = 0.6  # but at most this share of its mean layer's utility, or a fine ladder would never move
+HIGH_FRICTION = 3.0  # streams pay their zone's mean cost of a switch, up to this multiple of their own
 YOUNG_S = 5.5  # for this long a new stream is still finding its layer
 LOW_FRICTION = 0.1  # the share of a switch's cost that applies then, and in still air
 RENT_SHARE = 0.15  # the share of its own prices that a plan charges, to keep airtime for better layers
@@ -78,10 +79,19 @@ SHORTLIST = 48  # between surveys, a large zone plans only for this many of the 
 SEARCH_WORK = 60_000  # the partial allocations that one pass may examine: about 0.1 s of a core
 MAX_BEAM = 150
 SEARCH_GAP_S = 3.0  # the least time between searches
+CHOICE_S = 2.0  # past a round trip, a sender's choice at a new price takes up to this long to reach its steward
 SETTLED_S = 22.0  # after this long in still air, the dip of a swap could outlast the promised 30 s
 GOOD_ENOUGH = 0.96  # so the layers then stay if they have this share of the best utility
-BARGAIN_WORTH = 1.1 * RAISE_WORTH  # a path's price is lowered until the layer found for it is worth this share
+OFFER_WORTH = 1.1 * RAISE_WORTH  # a path's price is lowered until the layer found for it is worth this share
 KEPT_BONUS = 0.004  # the share of a stream's utility that changing its layer must gain
+
+# Bargains between zones
+MAX_BARGAINED_LAYERS = 48  # of all a zone's streams. It takes a search for each, which is 30 ms for so many
+TOLL_BEAM = 16
+TOLL_STEP = 0.004  # tolls are sent anew when one has moved by this share of the stream's top utility
+TIE_BREAK = 0.02  # the most by which a stream's name favours it, as a share of its utility
+BARGAIN_S = 15.0  # the longest bargain, which leaves time for its dip before the promised 30 s
+BARGAIN_QUIET_S = 3.5  # it ends sooner if no toll has changed for this long, which is a round trip on a long path
 
 # Pacing
 SOON_S = 0.02  # the least gap between plans after a change that a base layer or a raise may be waiting for

@@ -35,6 +35,7 @@ class Draft:
         self._places = {group: place for place, group in enumerate(groups)}
         self._shares: dict[Route, list[float]] = {}
         self.paths = [path for path in paths if path.ceiling and any(self.shares(path.route))]
+        self._switch_cost = sum([path.curve.switch_cost for path in self.paths]) / max(len(self.paths), 1)
 
     def shares(self, route: Route) -> list[float]:
         """Returns the airtime that one kbps on a route takes in each group."""
@@ -65,10 +66,13 @@ class Draft:
         return targets
 
     def gain(self, path: Path, layers: int) -> float:
-        """Returns the utility that a new target adds, less the rent of its airtime and the cost of a switch."""
+        """Returns the utility that a new target adds, less the rent of its airtime and the cost of a switch.
+
+        A viewer notices a switch however little the layer was worth, so it costs every stream about the same.
+        """
         curve, target, kept = path.curve, path.target, path.kept
         is_cheap = self.is_still or self.now < path.born_at + c.YOUNG_S
-        switch_cost = curve.switch_cost * (c.LOW_FRICTION if is_cheap else 1)
+        switch_cost = min(self._switch_cost, curve.switch_cost * (c.LOW_FRICTION if is_cheap else c.HIGH_FRICTION))
         rent = path.rent + (0 if self.is_still else c.RENT_SHARE * path.route.price)
         return (
             curve.utility[layers]

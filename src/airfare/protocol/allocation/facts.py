@@ -49,6 +49,7 @@ class PathFacts:
     allowed_elsewhere: int = MAX_LAYERS  # the least `Ruling.allowed` of its other zones, and its guards' own cuts
     obstacle_elsewhere: Obstacle = Obstacle.NONE  # the worst, breaks anywhere on the path included
     rent: float = 0  # the sum of its other zones' prices, in utility per Mbps
+    tolls: tuple[float, ...] = ()  # the sums of its other zones' `Ruling.tolls`
     delay_s: float = 0  # from a ruling until it reaches the home
     explain: bool = False  # its home wants to know which group limits it
 
@@ -64,6 +65,7 @@ class Ruling(NamedTuple):
     price: float = 0  # of the path's links in the zone, in utility per Mbps
     thin_to: int = MAX_LAYERS  # the most layers that the first relay of the zone forwards
     groups: tuple[GroupAir, ...] = ()  # the fullest, for a stream that borrows
+    tolls: tuple[float, ...] = ()  # in a bargain, what each upper layer costs the zone's other streams in utility
 
 
 class Clearance(IntEnum):

@@ -9,9 +9,11 @@ fall, no margin is enough, so the streams that no later cut could reach go to th
 import math
 from collections.abc import Iterable
 from dataclasses import dataclass, field, replace
+from operator import itemgetter
+from typing import NamedTuple
 
 from airfare.protocol.allocation import constants as c
-from airfare.protocol.allocation.books import Group, Path, paths_in
+from airfare.protocol.allocation.books import Group, Path, Route, paths_in
 from airfare.protocol.constants import MAX_LOAD
 
 
@@ -23,6 +25,12 @@ class Overload:
     ends_at: float = math.inf  # when it fitted again, or will once the cuts so far have reached their senders
     cuts: int = 0
     delay_s: float | None = None  # the time that a cut takes to reach enough of the senders
+
+
+class Cut(NamedTuple):
+    arrives_at: float  # at its sender
+    route: Route
+    kbps: float
 
 
 @dataclass(slots=True)
@@ -39,6 +47,7 @@ class Overloads:
     def __init__(self) -> None:
         self._open: dict[Group, Overload] = {}
         self._margins: dict[Group, float] = {}
+        self._cuts: list[Cut] = []  # the recent ones
 
     def regroup(self, groups: Iterable[Group]) -> None:
         """A new group continues the oldest overload that any of its links was in."""
@@ -56,27 +65,43 @@ class Overloads:
 
     def review(self, now: float, groups: Iterable[Group]) -> Orders:
         orders = Orders(self._margins)
+        self._cuts = [cut for cut in self._cuts if cut.arrives_at > now - c.FIRST_CUT_BY_S]
         for group in groups:
             overload = self._open.get(group)
-            if group.load.kept > MAX_LOAD:
-                fell_at = min([now, *(link.changed_at for link in group.links if link.air.kept)])
-                if overload is None or fell_at > overload.ends_at:
-                    overload = self._open[group] = Overload(fell_at)
-                    self._margins.pop(group, None)
-                self._order(now, group, overload, orders)
-            elif overload:
-                if overload.ends_at == math.inf:
-                    overload.ends_at = now
-                if now > overload.ends_at + _lag_s(group):  # Until then, news of an earlier fall may still come.
-                    del self._open[group]
-                    self._margins.pop(group, None)
+            if overload or group.load.kept > c.ROOMY_LIMIT or group.load.held > MAX_LOAD:
+                fell_at = min([now, *(link.changed_at for link in group.links if link.air.held)])
+                if (fell_at < now or group.load.kept > MAX_LOAD) and (fits_at := self._fits_at(group)) > fell_at:
+                    if overload is None or fell_at > overload.ends_at:
+                        overload = self._open[group] = Overload(fell_at)
+                        self._margins.pop(group, None)
+                    overload.ends_at = fits_at
+                    if fits_at == math.inf:
+                        self._order(now, group, overload, orders)
+            if overload and now > overload.ends_at + _lag_s(group):  # Until then, news of an earlier fall may come.
+                del self._open[group]
+                self._margins.pop(group, None)
         return orders
 
     def note_cut(self, now: float, path: Path) -> None:
-        for group in path.route.shares if self._open else ():
-            if (overload := self._open.get(group)) and group.load.kept > MAX_LOAD:
-                arrives_at = now + path.facts.delay_s + c.LANDING_S
-                overload.ends_at = arrives_at if overload.ends_at == math.inf else max(overload.ends_at, arrives_at)
+        kbps = path.curve.kbps[min(path.kept, path.facts.held)] - path.curve.kbps[path.target]
+        self._cuts.append(Cut(now + path.facts.delay_s + c.LANDING_S, path.route, kbps))
+
+    def note_ends(self, now: float) -> None:
+        """Is called once a plan's cuts are in the groups' loads."""
+        for group, overload in self._open.items():
+            if overload.ends_at == math.inf:
+                overload.ends_at = max(self._fits_at(group), now)
+
+    def _fits_at(self, group: Group) -> float:
+        """Returns when enough of the cuts so far reach their senders for the group to fit at its present capacities."""
+        load = group.load.kept
+        if load > MAX_LOAD:
+            return math.inf
+        for cut in sorted(self._cuts, key=itemgetter(0), reverse=True):
+            load += cut.kbps * cut.route.shares.get(group, 0)
+            if load > MAX_LOAD:
+                return cut.arrives_at
+        return -math.inf
 
     def _order(self, now: float, group: Group, overload: Overload, orders: Orders) -> None:
         if overload.delay_s is None:
@@ -88,7 +113,7 @@ class Overloads:
         if not overload.cuts and now < arrive_by - delay_s - 1e-6 and (group.is_seniors or _may_pass(group, began_at)):
             orders.in_grace[group], overload.ends_at = arrive_by - delay_s, math.inf
             return
-        orders.due[group] = max(arrive_by - now, delay_s) + c.LANDING_S
+        orders.due[group] = max(arrive_by - now, min(delay_s, last_at - now), 0) + c.LANDING_S
         if group.load.planned <= MAX_LOAD or began_at == -math.inf:
             return  # Other zones' cuts have ended it, or it is only new to this steward.
         slide = sum([link.air.kept * link.readings.slide(began_at) for link in group.links])

@@ -7,13 +7,13 @@ from airfare.protocol.allocation.constants import KEEP_WORTH, RAISE_WORTH
 from airfare.protocol.allocation.draft import Draft
 from airfare.protocol.allocation.planner import Planner
 from airfare.protocol.allocation.prices import next_prices
-from airfare.protocol.allocation.search import search
-from airfare.protocol.wire import Terms, from_log_scale, to_log_scale
+from airfare.protocol.wire import Terms, to_log_scale
 
 
 class Policy:
     """The rules that real relays run. A subclass may replace any of them without breaking a promise about safety."""
 
+    searches = True  # whether stewards search for the best whole layers in still air
     raise_worth = to_log_scale(RAISE_WORTH)
     keep_worth = to_log_scale(KEEP_WORTH)
 
@@ -38,17 +38,6 @@ class Policy:
     def plan(self, draft: Draft) -> None:
         """Shares out the airtime of the groups that are short of it, by moving the targets of the draft's paths."""
         Planner(draft).improve()
-
-    def search(self, draft: Draft) -> None:
-        """Does the same more thoroughly. It is called only in still air, and only if something has changed."""
-        search(draft, self._highest)
-
-    def _highest(self, path: Path) -> int:
-        """A sender that wants less than it would choose at its price has a cap."""
-        facts = path.facts
-        price = (path.ruling.price + facts.rent) * from_log_scale(2)  # Prices are rounded on their way.
-        is_capped = facts.want < self.choose(facts.terms, price, facts.want)
-        return min(facts.want if is_capped else path.curve.top, facts.allowed_elsewhere, path.radio_limit)
 
 
 DEFAULT_POLICY = Policy()

@@ -5,12 +5,13 @@ allocations with the most utility, less the price of the airtime that they have 
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Mapping, Sequence
+from itertools import chain, repeat
 from operator import itemgetter
 from typing import NamedTuple, TypeAlias
 
 from airfare.protocol.allocation.books import Path
-from airfare.protocol.allocation.constants import BARGAIN_WORTH, GOOD_ENOUGH, KEPT_BONUS, MAX_BEAM, SEARCH_WORK
+from airfare.protocol.allocation.constants import GOOD_ENOUGH, KEPT_BONUS, MAX_BEAM, OFFER_WORTH, SEARCH_WORK
 from airfare.protocol.allocation.draft import Draft
 
 
@@ -22,56 +23,75 @@ class Partial(NamedTuple):
     layers: tuple[int, ...]
 
 
+Values: TypeAlias = dict[Path, dict[int, float]]
+"""For each path, what each number of layers that it may have is worth."""
 Step: TypeAlias = tuple[float, float, Partial, int]
 """The score and the airtime of a partial allocation, with some layers of the next stream."""
 
 
-def search(draft: Draft, highest: Callable[[Path], int]) -> None:
-    """`highest` returns the most layers that a path's sender may want at any price.
-
-    A layer that is worth far less than its price may still be the best use of the airtime that larger ones leave. Its
-    sender is then offered a lower price, and the layers change once it has asked for that one.
-    """
-    most = {path: layers for path in draft.paths if (layers := highest(path)) > 1 and draft.may_rise(path)}
-    if all(path.target == layers for path, layers in most.items()):
+def search(draft: Draft, highest: Mapping[Path, int]) -> None:
+    """`highest` has the most layers that each path's sender may want at any price."""
+    values = {}
+    for path, most in highest.items():
+        kbps, allowed = path.curve.kbps, max(min(most, path.facts.allowed_elsewhere), path.target)
+        values[path] = values_of(path, allowed, [path.rent * (each - kbps[1]) for each in kbps[2 : allowed + 1]])
+    if all(path.target == len(each) for path, each in values.items()):
         return
-
-    def size(path: Path) -> float:
-        return (path.curve.kbps[most[path]] - path.curve.kbps[1]) * max(draft.shares(path.route))
-
-    most = {path: most[path] for path in sorted(most, key=size, reverse=True)}
-    width = max(SEARCH_WORK // sum(most.values()) // (1 + len(draft.groups) // 8), 1)
-    scales = (1, 0.5, 0) if width >= MAX_BEAM else (1,)
-    best = max([_beam(draft, most, min(width, MAX_BEAM), scale) for scale in scales], key=itemgetter(1))
-    found = dict(zip(most, best.layers, strict=True))
+    width = SEARCH_WORK // sum(map(len, values.values())) // (1 + len(draft.groups) // 8)
+    value, found = best_layers(draft, values, max(min(width, MAX_BEAM), 2))
     utility = sum([path.curve.utility[layers] for path, layers in found.items()])
     has_dip = any(layers < path.target for path, layers in found.items())
     least_gain = (1 - GOOD_ENOUGH) * utility if draft.is_settled and has_dip else 0
-    if best.value <= sum([_value(path, path.target) for path in most]) + least_gain:
-        found = {path: path.target for path in most}
+    is_better = value > sum([each[path.target] for path, each in values.items()]) + least_gain
+    offer(draft, found if is_better else {path: path.target for path in values})
+
+
+def values_of(path: Path, most: int, costs: Sequence[float]) -> dict[int, float]:
+    """Returns each layer's utility, less the cost of any switch and the `costs` of those above the base."""
+    utility, switch_cost = path.curve.utility, KEPT_BONUS * path.curve.utility[path.kept]
+    layers = zip(range(1, most + 1), chain([0], costs, repeat(0)), strict=False)
+    return {number: utility[number] - cost - switch_cost * (number != path.kept) for number, cost in layers}
+
+
+def offer(draft: Draft, found: Mapping[Path, int], may_move: bool = True) -> None:
+    """Gives the paths these layers, once their senders want them and their other zones allow them.
+
+    A layer that is worth far less than its price may still be the best use of the airtime that larger ones leave. Its
+    sender is then offered a lower price.
+    """
     for path, layers in found.items():
         slopes = [path.curve.slopes[each] for each in (layers, path.target) if each > 1]
-        path.highest_price = max(min(slopes, default=math.inf) / BARGAIN_WORTH - path.facts.rent / 1000, 0)
-    if all(layers <= path.ceiling for path, layers in found.items()):
+        path.highest_price = max(min(slopes, default=math.inf) / OFFER_WORTH - path.facts.rent / 1000, 0)
+    if may_move and all(layers <= path.ceiling for path, layers in found.items()):
         for path, layers in found.items():
             draft.move(path, layers)
 
 
-def _value(path: Path, layers: int) -> float:
-    curve = path.curve
-    rent = path.rent * (curve.kbps[layers] - curve.kbps[1])
-    return curve.utility[layers] - rent - KEPT_BONUS * curve.utility[path.kept] * (layers != path.kept)
+def best_layers(draft: Draft, values: Values, width: int) -> tuple[float, dict[Path, int]]:
+    """Returns the highest total value that it finds, and the layers. The value is -inf if it finds none that fit."""
+
+    def size(path: Path) -> tuple[bool, float]:
+        kbps = path.curve.kbps
+        return len(values[path]) == 1, (kbps[max(values[path])] - kbps[1]) * max(draft.shares(path.route))
+
+    in_order = {path: values[path] for path in sorted(values, key=size, reverse=True)}
+    scales = (1, 0.5, 0) if width >= MAX_BEAM else (1,)
+    finished = [partial for scale in scales for partial in _beam(draft, in_order, width, scale)]
+    if not finished:
+        return -math.inf, {}
+    best = max(finished, key=itemgetter(1))
+    return best.value, dict(zip(in_order, best.layers, strict=True))
 
 
-def _beam(draft: Draft, most: dict[Path, int], width: int, price_scale: float) -> Partial:
+def _beam(draft: Draft, values: Values, width: int, price_scale: float) -> list[Partial]:
     at_base = draft.loads
-    for path in most:
+    for path in values:
         at_base = draft.loads_with(path, 1, at_base)
     beam = [Partial(0, 0, 0, at_base, ())]
-    for path in most:
+    for path in values:
         shares, kbps, price = draft.shares(path.route), path.curve.kbps, price_scale * path.route.price
         size = path.route.price or max(shares)
-        options = [(layers, kbps[layers] - kbps[1], _value(path, layers)) for layers in range(1, most[path] + 1)]
+        options = [(layers, kbps[layers] - kbps[1], value) for layers, value in values[path].items()]
         grown: list[Step] = []
         for partial in beam:
             rows = zip(draft.limits, partial.loads, shares, strict=True)
@@ -84,10 +104,10 @@ def _beam(draft: Draft, most: dict[Path, int], width: int, price_scale: float) -
             ]
         beam = []
         for score, used, partial, layers in _select(grown, width):
-            _, more, value = options[layers - 1]
+            more, value = kbps[layers] - kbps[1], values[path][layers]
             loads = [load + more * share for load, share in zip(partial.loads, shares, strict=True)]
             beam.append(Partial(score, partial.value + value, used, loads, (*partial.layers, layers)))
-    return max(beam, key=itemgetter(1))
+    return beam
 
 
 def _select(steps: list[Step], width: int) -> list[Step]:

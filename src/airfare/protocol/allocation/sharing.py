@@ -13,13 +13,15 @@ from collections.abc import Callable, Collection, Iterable
 from airfare.model.ladder import MAX_LAYERS
 from airfare.protocol.allocation import constants as c
 from airfare.protocol.allocation import prices
+from airfare.protocol.allocation.bargain import Bargain
 from airfare.protocol.allocation.books import Group, Path, Room, paths_in
 from airfare.protocol.allocation.draft import Draft
 from airfare.protocol.allocation.overloads import Orders
 from airfare.protocol.allocation.policy import Policy
+from airfare.protocol.allocation.search import search
 from airfare.protocol.allocation.zone import Zone
 from airfare.protocol.constants import MAX_LOAD
-from airfare.protocol.wire import Standing
+from airfare.protocol.wire import Standing, from_log_scale
 
 _LAYERS_AHEAD = {Room.NONE: 0, Room.ASKED: 0, Room.HOPED: 1, Room.WANTED: MAX_LAYERS}
 
@@ -32,6 +34,7 @@ class Sharing:
         self._is_still = False  # as of the last survey
         self._shortlist: dict[Path, None] = {}
         self._thinned: dict[Path, int] = {}
+        self._bargain = Bargain()
         self._search_at = -math.inf
         self._searched: object = None  # what the last search was given
 
@@ -53,6 +56,7 @@ class Sharing:
         if ahead and facts.rent:  # Its sender's choice will flicker with another zone's price.
             most = max(most, min(facts.reserved, facts.want + 1, path.radio_limit))
         if not is_planned:
+            path.forget_search()
             path.target = min(most, facts.allowed_elsewhere + ahead)
         elif not facts.reserved:  # It keeps what it has from an earlier steward, or on the path that it is leaving.
             path.target = max(path.target, *(min(each.facts.sending, each.limit) for each in path.stream.paths))
@@ -62,14 +66,14 @@ class Sharing:
         path.scouts = is_planned and self._is_still and _may_be_refused_elsewhere(path, now)
         if path.scouts:
             path.ceiling = path.target = min(before or _free_layers(path), path.ceiling)
-        if path.ceiling != before and path.target >= min(before, path.ceiling):
+        if facts.tolls or (path.ceiling != before and path.target >= min(before, path.ceiling)):
             self.plan_at = -math.inf
 
     def classify(self) -> dict[Path, None]:
         """Works out how much room each group has, and returns the paths of those in which that has changed."""
         changed = []
         for group in self._zone.groups:
-            if (room := _room_in(group)) is not group.room:
+            if (room := _room_in(group, self._is_still)) is not group.room:
                 group.room = room
                 changed.append(group)
         return paths_in(changed)
@@ -88,12 +92,10 @@ class Sharing:
         ):
             group.price = max(min(price, c.MAX_PRICE), group.price if now < group.price_stands_until else 0)
         for path in () if self._is_still else paths:
-            path.highest_price = math.inf
+            path.forget_search()
         for route in zone.routes.values():
             prices.quote(route)
-        zone.changed |= {
-            path: None for path in paths if self.has_news(path) or self.allowed(path) != path.ruling.allowed
-        }
+        zone.changed |= dict.fromkeys(filter(self._is_out_of_date, paths))
         self._shortlist = dict.fromkeys(_nearest_the_margin(paths))
 
     def has_news(self, path: Path) -> bool:
@@ -111,6 +113,8 @@ class Sharing:
         """Returns the layers that a path could have here, if its other zones agreed."""
         if not (path.ceiling and path.is_planned):
             return path.radio_limit
+        if path.proposed:
+            return min(max(path.target, path.proposed), path.radio_limit)
         if path.target < path.ceiling:
             return path.target
         worthwhile = path.curve.demand(path.route.price + path.facts.rent / 2000, path.curve.top)
@@ -123,7 +127,11 @@ class Sharing:
             path.ceiling = min(path.ceiling, 1)  # until its sender answers
             self._set_target(path, path.ceiling)
         planned = [group for group in zone.groups if group.is_planned]
-        delays = {group: math.inf for group in planned if group not in orders.in_grace}
+        delays = {
+            group: math.inf
+            for group in planned
+            if group not in orders.in_grace and (group not in orders.margins or group.load.planned > MAX_LOAD)
+        }
         for path in waiting:
             is_overdue = now >= path.waits_since + c.SENIOR_WAIT_S
             delays |= {
@@ -143,14 +151,15 @@ class Sharing:
                 draft = Draft(now, planned, paths_in(planned), orders.margins, self._may_rise)
             draft.cut_to_fit(delays)
             if draft.paths:
-                self._policy.plan(draft)
-                self._search(draft)
+                self._share_out(draft)
                 draft.cut_to_fit(delays)  # No policy can keep a base layer waiting, or a group overloaded.
             self._adopt(draft)
 
     def thin(self, now: float, orders: Orders) -> None:
         """Where packets would queue, has relays drop the layers that have been cut, or will be after the grace."""
-        thinned = {path: path.limit for path in self._thinned if path.facts.held > path.limit >= path.target}
+        thinned = {
+            path: min(path.limit, path.target or path.limit) for path in self._thinned if path.facts.held > path.limit
+        }
         queueing = [group for group in (*orders.due, *orders.in_grace) if group.load.kept > c.QUEUE_LOAD]
         paths = paths_in(queueing)
         thinned |= {
@@ -167,16 +176,37 @@ class Sharing:
                 path.thin_to, self._zone.changed[path] = thinned.get(path, MAX_LAYERS), None
         self._thinned = {path: layers for path, layers in thinned.items() if path.facts in self._zone.paths}
 
-    def _search(self, draft: Draft) -> None:
-        if draft.is_still and draft.now >= self._search_at:
+    def _share_out(self, draft: Draft) -> None:
+        if not (draft.is_still and self._policy.searches):
+            self._policy.plan(draft)
+            return
+        highest = {
+            path: self._highest(path, draft.now) for path in draft.paths if not path.scouts and draft.may_rise(path)
+        }
+        if not self._bargain.step(draft, highest):
+            self._policy.plan(draft)
             given = {
-                path: (path.ceiling, path.ruling.price, path.facts.rent, draft.shares(path.route))
-                for path in draft.paths
+                path: (most, path.ceiling, path.facts.allowed_elsewhere, path.facts.rent, draft.shares(path.route))
+                for path, most in highest.items()
             }
-            self._search_at = draft.now + c.SEARCH_GAP_S
-            if given != self._searched:
-                self._searched = given
-                self._policy.search(draft)
+            if draft.now >= self._search_at and given != self._searched:
+                self._searched, self._search_at = given, draft.now + c.SEARCH_GAP_S
+                search(draft, highest)
+        self._zone.changed |= dict.fromkeys(filter(self._is_out_of_date, highest))
+
+    def _highest(self, path: Path, now: float) -> int:
+        """A sender that goes on wanting less than it would choose at its price has a cap."""
+        facts = path.facts
+        price = (path.ruling.price + facts.rent) * from_log_scale(2)  # Prices are rounded on their way.
+        if facts.want >= self._policy.choose(facts.terms, price, facts.want):
+            path.wants_less_since = math.inf
+        else:
+            path.wants_less_since = min(path.wants_less_since, now)
+        is_capped = now >= path.wants_less_since + 2 * facts.delay_s + c.CHOICE_S
+        return max(min(facts.want if is_capped else path.curve.top, path.radio_limit), path.target)
+
+    def _is_out_of_date(self, path: Path) -> bool:
+        return self.has_news(path) or (self.allowed(path), path.tolls) != (path.ruling.allowed, path.ruling.tolls)
 
     def _adopt(self, draft: Draft) -> None:
         for path, before in draft.moved.items():
@@ -191,10 +221,11 @@ class Sharing:
         self._zone.recount(path)
 
 
-def _room_in(group: Group) -> Room:
+def _room_in(group: Group, is_still: bool) -> Room:
+    """In still air, a group that only other zones keep from filling up takes part in their bargains."""
     load = group.load
     for room, needed in (Room.WANTED, load.wanted), (Room.HOPED, load.hoped), (Room.ASKED, load.asked):
-        if needed <= c.ROOMY_LIMIT - c.ROOMY_GAP * (room > group.room):
+        if needed <= c.ROOMY_LIMIT - c.ROOMY_GAP * (room > group.room) and (room is Room.WANTED or not is_still):
             return room
     return Room.NONE
 

@@ -14,7 +14,7 @@ from msgspec import UNSET, UnsetType
 from airfare.model.ladder import MAX_LAYERS
 from airfare.model.stream import MAX_HOPS, Cause, DeadEnd, Why
 from airfare.protocol.constants import MAX_LENDING_GROUPS
-from airfare.protocol.flows.messages import FREE, Ask, Offer, Open, Permit, Route, Wish, add_prices
+from airfare.protocol.flows.messages import FREE, Ask, Offer, Open, Permit, Route, Tolls, Wish, add_prices, add_tolls
 from airfare.protocol.flows.promise import first_promise, next_promise
 from airfare.protocol.flows.stamps import Stamp, gather_stamps, lead
 from airfare.protocol.transport.peer import Peer
@@ -37,6 +37,7 @@ class Elsewhere(NamedTuple):
     allowed: int
     price: int
     obstacle: Obstacle
+    tolls: Tolls
 
 
 class Flow:
@@ -145,11 +146,13 @@ class Flow:
 
     def elsewhere(self, zone: int) -> Elsewhere:
         """Until the next hop has made an offer, the rest of the path allows nothing, and may yet refuse the stream."""
-        allowed, price, obstacle = self._so_far(except_in=zone)
+        allowed, price, obstacle, tolls = self._so_far(except_in=zone)
         if further := self.further:
             worst = max(obstacle, further.obstacle)
-            return Elsewhere(min(allowed, further.allowed), add_prices(price, further.price), worst)
-        return Elsewhere(allowed if self.is_last_relay else 0, price, obstacle)
+            return Elsewhere(
+                min(allowed, further.allowed), add_prices(price, further.price), worst, add_tolls(tolls, further.tolls)
+            )
+        return Elsewhere(allowed if self.is_last_relay else 0, price, obstacle, tolls)
 
     # Outgoing messages
 
@@ -167,11 +170,12 @@ class Flow:
         """Returns the offer for the hop upstream. The first waits for every later zone, unless it reports a problem."""
         further, block, permits = self.further, self.block, self._permits()
         limit = allowed = self.own_cut
+        tolls: Tolls = ()
         price, groups, moved = FREE, tuple[GroupAir, ...](), self.moved
         parts: list[Permit | Offer] = [*permits, further] if further else [*permits]
         for part in parts:
             limit, allowed = min(limit, part.limit), min(allowed, part.allowed)
-            price, groups = add_prices(price, part.price), groups + part.groups
+            price, tolls, groups = add_prices(price, part.price), add_tolls(tolls, part.tolls), groups + part.groups
         if further:
             moved |= further.moved
             if further.obstacle > block.obstacle:
@@ -193,6 +197,7 @@ class Flow:
             moved=moved,
             suspicions=self._suspicions() if self.promise.layers or is_shut_out else 0,
             groups=_fullest(groups),
+            tolls=tolls,
             warned=self._is_warned(),
         )
 
@@ -216,13 +221,13 @@ class Flow:
     def _so_far(self, except_in: int = 0) -> Elsewhere:
         """Sums up the path as far as this relay, and the relay itself."""
         ask = self.ask
-        allowed, price = min(ask.allowed, self.own_cut), ask.price
+        allowed, price, tolls = min(ask.allowed, self.own_cut), ask.price, ask.tolls
         obstacle = Obstacle.BROKEN if self.block.obstacle is Obstacle.BROKEN else ask.obstacle
         for zone, stamp in self.stamps.items():
             if (permit := stamp.permit) and zone != except_in:
                 allowed, obstacle = min(allowed, permit.allowed), max(obstacle, permit.obstacle)
-                price = add_prices(price, permit.price)
-        return Elsewhere(allowed, price, obstacle)
+                price, tolls = add_prices(price, permit.price), add_tolls(tolls, permit.tolls)
+        return Elsewhere(allowed, price, obstacle, tolls)
 
     @property
     def _is_judged(self) -> bool:

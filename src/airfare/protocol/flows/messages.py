@@ -1,5 +1,6 @@
 """The entries of a flow between two hops. They are keyed by a slot that the upstream hop chooses."""
 
+from itertools import zip_longest
 from typing import Annotated, TypeAlias
 
 from msgspec import Meta
@@ -18,6 +19,7 @@ FREE = to_log_scale(0)
 Milliseconds: TypeAlias = Annotated[int, Meta(ge=0, lt=2**16)]
 Stamps: TypeAlias = Annotated[tuple[Count, ...], Meta(max_length=MAX_HOPS + 1)]
 Groups: TypeAlias = Annotated[tuple[GroupAir, ...], Meta(max_length=MAX_LENDING_GROUPS)]
+Tolls: TypeAlias = Annotated[tuple[Annotated[float, Meta(ge=0)], ...], Meta(max_length=MAX_LAYERS)]
 
 
 def milliseconds(seconds: float) -> int:
@@ -28,6 +30,10 @@ def add_prices(one: int, other: int) -> int:
     if FREE in (one, other):
         return max(one, other)
     return to_log_scale(from_log_scale(one) + from_log_scale(other))
+
+
+def add_tolls(one: Tolls, other: Tolls) -> Tolls:
+    return tuple(map(sum, zip_longest(one, other, fillvalue=0.0))) if one and other else one or other
 
 
 class ZoneStamps(Value, frozen=True):
@@ -68,7 +74,7 @@ class Wish(Value, frozen=True):
     explain: bool = False  # the home wants to know which group limits the stream
 
 
-class Ask(Value, frozen=True, tag=ASK):
+class Ask(Value, frozen=True, omit_defaults=True, tag=ASK):
     """Travels downstream, and sums up the path so far."""
 
     slot: Count
@@ -79,6 +85,7 @@ class Ask(Value, frozen=True, tag=ASK):
     allowed: Layers = MAX_LAYERS
     price: LogScaled = FREE
     obstacle: Obstacle = Obstacle.NONE
+    tolls: Tolls = ()
 
     @property
     def key(self) -> Key:
@@ -99,7 +106,7 @@ class Route(Value, frozen=True, tag=ROUTE):
         return ROUTE, 0, self.slot
 
 
-class Offer(Value, frozen=True, tag=OFFER):
+class Offer(Value, frozen=True, omit_defaults=True, tag=OFFER):
     """Travels upstream, and sums up the rest of the path."""
 
     slot: Count
@@ -116,6 +123,7 @@ class Offer(Value, frozen=True, tag=OFFER):
     suspicions: Annotated[int, Meta(ge=0, lt=1 << MAX_HOPS)]  # a bit for each hop whose receiver is late, ours lowest
     groups: Groups  # the fullest, if it borrows
     warned: bool  # every relay from here on knows that the sender is about to leave this path
+    tolls: Tolls = ()
 
     def __post_init__(self) -> None:
         check_size(self.cause)
@@ -142,6 +150,7 @@ class Permit(Value, frozen=True, omit_defaults=True, tag=PERMIT):
     thin_to: Layers = MAX_LAYERS
     cause: Cause | None = None
     groups: Groups = ()
+    tolls: Tolls = ()
 
     def __post_init__(self) -> None:
         check_size(self.cause)

@@ -18,7 +18,7 @@ def offer_urgency(old: Offer | None, new: Offer, flow: Flow) -> Urgency:
         return Urgency.URGENT
     if (new.obstacle, new.moved) != (old.obstacle, old.moved) or new.warned > old.warned:
         return Urgency.PROMPT
-    if (new.reserved, new.allowed, new.cause) != (old.reserved, old.allowed, old.cause):
+    if (new.reserved, new.allowed, new.cause, new.tolls) != (old.reserved, old.allowed, old.cause, old.tolls):
         return Urgency.SOON if flow.wish.sending else Urgency.PROMPT
     return Urgency.LAZY
 
@@ -31,6 +31,6 @@ def ask_urgency(old: Ask | None, new: Ask, flow: Flow) -> Urgency:
         return Urgency.URGENT  # That refusal came too late, and a preemption waits for this news.
     if flow.contact_is_further:
         is_only_a_price = (new.version, new.promise, now, new.allowed) == (old.version, old.promise, was, old.allowed)
-        return Urgency.LAZY if is_only_a_price else Urgency.SOON
+        return Urgency.LAZY if is_only_a_price and new.tolls == old.tolls else Urgency.SOON
     is_admitted = was.standing < Standing.NEW <= now.standing
     return Urgency.SOON if is_admitted or new.promise < old.promise or now.sending != was.sending else Urgency.LAZY

@@ -147,7 +147,7 @@ class Books:
     def _permit(self, tenure: _Tenure, ruling: Ruling, reserved: int) -> None:
         lead, old, record = tenure.lead, tenure.permit, tenure.entry.record
         version = record.version = record.version + 1
-        rest = to_log_scale(ruling.price), ruling.obstacle, ruling.thin_to, ruling.cause, ruling.groups
+        rest = to_log_scale(ruling.price), ruling.obstacle, ruling.thin_to, ruling.cause, ruling.groups, ruling.tolls
         permit = tenure.permit = Permit(lead.slot, lead.tenure, version, reserved, ruling.limit, ruling.allowed, *rest)
         tenure.usable = [*[each for each in tenure.usable if each.reserved > reserved], permit]
         tenure.entry.member.mailbox.put(permit, _permit_urgency(old, permit, lead))
@@ -240,7 +240,7 @@ class Books:
         path.held = _held(record)
         path.standing = _cut_off(lead.standing) if chief.is_spent else lead.standing
         path.sending, path.want = min(lead.layers, path.held), min(lead.want, top)
-        path.allowed_elsewhere = lead.allowed
+        path.allowed_elsewhere, path.tolls = lead.allowed, lead.tolls[: top - 1]
         path.obstacle_elsewhere = Obstacle.BROKEN if chief.is_spent else lead.obstacle
         path.rent = 0 if lead.rent == FREE else from_log_scale(lead.rent)
         path.delay_s, path.explain = chief.entry.member.delay_s + lead.delay_ms / 1000, lead.explain
@@ -312,5 +312,6 @@ def _permit_urgency(old: Permit | None, new: Permit, lead: Lead) -> Urgency:
         return Urgency.URGENT
     if new.obstacle != old.obstacle or (new.reserved and not lead.layers):
         return Urgency.PROMPT
-    changes = (new.reserved, new.limit, new.allowed, new.thin_to, new.cause)
-    return Urgency.LAZY if changes == (old.reserved, old.limit, old.allowed, old.thin_to, old.cause) else Urgency.SOON
+    changes = (new.reserved, new.limit, new.allowed, new.thin_to, new.cause, new.tolls)
+    is_only_a_price = changes == (old.reserved, old.limit, old.allowed, old.thin_to, old.cause, old.tolls)
+    return Urgency.LAZY if is_only_a_price else Urgency.SOON

@@ -175,7 +175,8 @@ class Membership:
         version = stamp.permit.version if stamp.permit and stamp.permit.tenure == stamp.tenure else 0
         contact = claimed.claim.slot, stamp.tenure, stamp.led, version, flow.promise.layers
         sender = wish.standing, flow.layers, wish.want
-        return Lead(*contact, *sender, *flow.elsewhere(self.zone.id), flow.opened.delay_ms, wish.explain)
+        allowed, rent, obstacle, tolls = flow.elsewhere(self.zone.id)
+        return Lead(*contact, *sender, allowed, rent, obstacle, tolls, flow.opened.delay_ms, wish.explain)
 
     # Mail from the steward
 
@@ -246,4 +247,4 @@ def _lead_urgency(old: Lead | None, new: Lead) -> Urgency:
     if old.standing < Standing.NEW <= new.standing:
         return Urgency.PROMPT
     is_news = new.promise < old.promise or (new.want, new.allowed, new.explain) != (old.want, old.allowed, old.explain)
-    return Urgency.SOON if is_news else Urgency.LAZY
+    return Urgency.SOON if is_news or new.tolls != old.tolls else Urgency.LAZY

@@ -8,7 +8,7 @@ from msgspec import Meta
 from airfare.model.stream import MAX_HOPS, GroupStatus, Name
 from airfare.protocol.constants import MAX_PEERS
 from airfare.protocol.encoding import Count, Key, Serial, Value
-from airfare.protocol.flows.messages import Milliseconds, Permit, Stamps
+from airfare.protocol.flows.messages import Milliseconds, Permit, Stamps, Tolls
 from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.transport.message import Gone
 from airfare.protocol.wire import Obstacle, Standing, Terms
@@ -174,9 +174,10 @@ class Lead(Value, frozen=True, tag=LEAD):
     standing: Standing
     layers: Layers
     want: Layers
-    allowed: Layers  # these three are of the rest of the path
+    allowed: Layers  # these four are of the rest of the path
     rent: LogScaled
     obstacle: Obstacle
+    tolls: Tolls
     delay_ms: Milliseconds  # from the contact to the home
     explain: bool
 
