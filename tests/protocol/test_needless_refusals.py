@@ -2,7 +2,7 @@
 
 import pytest
 
-from airfare.protocol.flows.pulses import Lease
+from airfare.protocol.flows.pulses import Pulses
 from airfare_lab.audit import check
 from airfare_lab.scenario import Control, Crash, Hearing, Restart
 from airfare_lab.simulator import Simulation
@@ -39,7 +39,7 @@ def test_a_waiting_start_is_not_refused_because_its_lease_ends_for_a_moment(monk
     simulation = Simulation(mesh(links, *events, hears=(Hearing("a", "b", 1),)))
     simulation.run_until(12)
     with monkeypatch.context() as patch:
-        patch.setattr(Lease, "renew", lambda *_, **__: None)
+        patch.setattr(Pulses, "on_pulse", lambda *_, **__: None)
         simulation.run_until(15)
     assert [reply.result for reply in replies(simulation.finish())] == ["ok"]
 

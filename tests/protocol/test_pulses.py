@@ -1,49 +1,21 @@
 """Pulses renew a home's lease on a route. They must cost little, and never stall a stream whose route is whole."""
 
 from itertools import pairwise
-from types import SimpleNamespace
 
 import pytest
 
 from airfare.model.stream import State
-from airfare.protocol.clock import Clock
-from airfare.protocol.constants import HOP_S, MAX_LATE_PULSES, PULSE_S
-from airfare.protocol.flows.pulses import Lease, Pulses
-from airfare.protocol.transport.message import Topic
-from airfare.protocol.wire import Kind
-from airfare_lab.scenario import Control, Crash, Restart, Stop
+from airfare.protocol.constants import HOP_S
+from airfare.protocol.flows.pulses import Pulses
+from airfare.protocol.transport.feed import Urgency
+from airfare.protocol.transport.message import Pulse
+from airfare_lab.scenario import Control, Crash, Stop
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.hazards import Hazards, OneWayLoss, SlowProcessor
-from tests.protocol.internals import watch_pulses
 from tests.protocol.meshes import kept_promises, link, mesh, rates, start, wait
 from tests.protocol.test_breaks import RELAYS, crash_after_a_last_word, path
 
 SLOW_HOPS = Control(170, 10)
-
-
-def pulse_keys(simulation, relay, to):
-    feed = simulation.relay(relay)._roles.peers.by_name[to].lane(Topic.FLOWS).feed
-    return [key for key in feed.entries if key[0] == Kind.PULSE]
-
-
-def test_streams_on_one_route_share_its_pulses_which_end_with_the_last_of_them(monkeypatch):
-    pulses = watch_pulses(monkeypatch)
-    links = [link(ends, 1000, channel=n) for n, ends in enumerate(["ab", "xb", "bc", "cd"])]
-    names = {f"{ends}{n}": ends for ends in ("ad", "ac", "xd") for n in range(5)}
-    events = [event for name, ends in names.items() for event in (start(0, ends, name), Stop(8, name))]
-    simulation = Simulation(mesh(links, *events, duration_s=14))
-    simulation.run_until(7)
-    assert [len(pulse_keys(simulation, *hop)) for hop in ("dc", "cb", "ba", "bx")] == [1, 2, 2, 1]
-    simulation.finish()
-    assert not any(pulses[name]._routes for name in "abcdx")
-
-
-@pytest.mark.parametrize("relay", "bcd")
-def test_a_stream_resumes_across_a_relay_that_is_rolled_back_to_a_release_without_pulses(relay, monkeypatch):
-    simulation, send = Simulation(path(3, Crash(6, relay), Restart(10, relay), duration_s=25)), Pulses._send
-    simulation.run_until(7)
-    monkeypatch.setattr(Pulses, "_send", lambda self, *rest: self._peers.name == relay or send(self, *rest))
-    assert [rate.state for rate in rates(simulation.finish(), "s")] == [State.ACTIVE, State.STALLED, State.ACTIVE]
 
 
 @pytest.mark.parametrize("step_s", [0.05, 0.1, 0.2, 0.3])
@@ -60,42 +32,6 @@ def test_a_preempted_stream_is_told_of_a_break_within_3_s_although_a_second_rela
     *_, preempted, stalled = rates(lines, "s")
     assert (preempted.state, stalled.state) == (State.PREEMPTED, State.STALLED)
     assert stalled.t <= 8 + 3
-
-
-def test_a_pulse_that_is_sent_again_or_has_waited_does_not_look_fresh():
-    clock = Clock(10)
-    lease = Lease(SimpleNamespace(clock=clock, backlog_s=0), hops=8)
-    lease.renew(5000, 0)
-    first_end = lease.ends_at
-    clock.now = 11
-    lease.renew(5000, 0)
-    assert lease.ends_at == first_end
-    lease.renew(5350, 0)
-    assert lease.ends_at == pytest.approx(first_end + 0.35, abs=0.001)
-
-
-def test_a_lease_begins_again_on_a_route_that_has_become_slower_for_good():
-    clock = Clock(0)
-    lease = Lease(SimpleNamespace(clock=clock, backlog_s=0), hops=8)
-    lease.renew(0, 0)
-    for n in range(1, MAX_LATE_PULSES + 1):
-        clock.now = 5 + n * PULSE_S
-        clock.ring()
-        assert lease.has_ended
-        lease.renew(round(1000 * n * PULSE_S), 0)
-    assert not lease.has_ended
-
-
-def test_a_lease_does_not_end_while_a_newer_pulse_may_be_waiting_in_the_homes_backlog():
-    peers = SimpleNamespace(clock=Clock(0), backlog_s=0)
-    lease = Lease(peers, hops=2)
-    lease.renew(0, 0)
-    peers.clock.now, peers.backlog_s = 5, 4
-    peers.clock.ring()
-    assert not lease.has_ended
-    peers.clock.now, peers.backlog_s = 5.1, 0
-    peers.clock.ring()
-    assert lease.has_ended
 
 
 def slow_down(simulation, loss=0.0):
@@ -149,11 +85,11 @@ def test_a_stream_runs_on_among_starved_relays_whose_pulses_take_many_seconds(ho
     assert [rate.state for rate in rates(lines, "s")] == [State.ACTIVE]
 
 
-def test_a_starved_home_stalls_no_stream_for_want_of_pulses_while_it_hears_its_next_hop(monkeypatch):
+def test_a_starved_home_stalls_no_stream_for_want_of_fresh_pulses_while_it_hears_its_next_hop(monkeypatch):
     hazards = Hazards(processors=(SlowProcessor("a", begin=4, event_s=1, longest_s=0.2),))
     simulation = Simulation(path(2, duration_s=16), hazards)
     simulation.run_until(8)
-    monkeypatch.setattr(Pulses, "_send", lambda *_: None)
+    monkeypatch.setattr(Pulses, "pulse_for", lambda *_: (Pulse(0, (1000,)), Urgency.LAZY))
     assert [rate.state for rate in rates(simulation.finish(), "s")] == [State.ACTIVE]
 
 

@@ -7,6 +7,7 @@ import pytest
 from airfare.model.stream import Result, State, Stop
 from airfare.protocol.constants import HOP_S, SILENCE_S
 from airfare.protocol.ports import Answer
+from airfare.protocol.relay import HAS_STEWARDS
 from airfare.protocol.transport.constants import MAX_TURN_GAP_S
 from airfare_lab import record
 from airfare_lab.audit import check
@@ -90,15 +91,15 @@ def test_a_stream_runs_on_through_repeated_pauses_of_900_ms_in_a_quarter_of_all_
     assert sum(states(stuttering(seed).finish()) == {State.ACTIVE} for seed in range(40)) >= 10
 
 
+@pytest.mark.skipif(not HAS_STEWARDS, reason="the old core has other pulses")
 @pytest.mark.parametrize("seed", range(4))
 def test_a_pulse_that_has_waited_through_one_pause_does_not_wait_through_the_next(seed, monkeypatch):
     """A neighbour may rightly give up on the relay, depending on its last heartbeat. But the lease must not end."""
     pulses, simulation = watch_pulses(monkeypatch), stuttering(seed)
     simulation.run_until(8)
-    [route] = pulses["a"]._routes.values()
     for _ in range(900):
         wait(simulation, 0.01)
-        assert not route.lease.has_ended
+        assert not pulses["a"].holders_of_leases_ending_by(simulation.hosts["a"].clock)
 
 
 def test_a_flood_of_starts_across_a_slow_relay_stalls_none_of_the_streams_that_run():

@@ -65,7 +65,7 @@ class Counted(Relay):
     def count(self, send):
         found = [leaf for part in message_in(send.datagram, SCHEMA).parts for leaf in leaves(part)]
         names = {name for name, _, is_leaf in found if is_leaf}
-        kind = " ".join(sorted(names - {"Ack", "Ages"} or names)) or "heartbeat"
+        kind = " ".join(sorted(names - {"Ack", "Pulse"} or names)) or "heartbeat"
         if send.datagram in self.sent:
             kind = "copy of " + kind
             found = [("(copies)", len(send.datagram), True)]
@@ -90,4 +90,4 @@ for title, counts, amounts in ("datagrams", datagrams, sizes), ("contents", item
         print(f"  {counts[kind] * scale:6.2f} {size * scale * 8e-3:6.3f} kbps {size // counts[kind]:4} B  {kind}")
 print("steps", round(steps.total() * scale, 2), {cause: round(count * scale, 2) for cause, count in steps.items()})
 print("syncs a minute", {keys: round(60 * count * scale, 2) for keys, count in syncs.most_common(6)})
-print(f"warm processor: {100 * busy_s.total() * scale:.3f}%, {100 * max(busy_s.values()) / plan.duration_s:.2f}% at most")
+print(f"processor: {100 * busy_s.total() * scale:.3f}%, {100 * max(busy_s.values()) / plan.duration_s:.2f}% at most")

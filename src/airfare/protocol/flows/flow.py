@@ -44,9 +44,31 @@ class Flow:
     """One stream at one relay."""
 
     __slots__ = (
-        "_has_all_stamps", "_present_block", "_stopped_by", "ask", "channel", "contact_is_further", "dead_end",
-        "further", "further_route", "may_be_starved", "moved", "next_hop", "next_hop_is_late", "opened", "own_cut",
-        "own_thinning", "owner", "promise", "relay", "route", "sender", "stamps", "target", "terms", "turned_away",
+        "_has_all_stamps",
+        "_present_block",
+        "_stopped_by",
+        "ask",
+        "awaits_next_hop",
+        "channel",
+        "contact_is_further",
+        "dead_end",
+        "further",
+        "further_route",
+        "may_be_starved",
+        "moved",
+        "next_hop",
+        "opened",
+        "own_cut",
+        "own_thinning",
+        "owner",
+        "promise",
+        "relay",
+        "route",
+        "sender",
+        "stamps",
+        "target",
+        "terms",
+        "turned_away",
     )  # fmt: skip
 
     def __init__(self, relay: str, next_hop: str | None, opened: Open, ask: Ask, sender: Peer | None) -> None:
@@ -64,7 +86,7 @@ class Flow:
         self.contact_is_further = False  # whether some zone's contact is downstream
         self.promise = first_promise(ask.version, ask.promise)
         self.own_cut = self.own_thinning = MAX_LAYERS  # what its guard has done while a steward has yet to act
-        self.next_hop_is_late = False
+        self.awaits_next_hop = False  # whether its last step found the next hop late
         self.turned_away = False  # whether this relay's table of flows had no room for it
         self.may_be_starved = False  # whether a break on either side may only be a lack of processor time
         self.moved = False  # whether the routing daemon has since chosen another next hop
@@ -132,7 +154,7 @@ class Flow:
 
     def step(self, broken: bool) -> None:
         """Updates the promise from the latest inputs. `broken` says that the link on either side is broken."""
-        block = self._break() if broken else CLEAR
+        block, self.awaits_next_hop = self._break() if broken else CLEAR, False
         for permit in self._permits():
             if permit.obstacle > block.obstacle:
                 block = Block(permit.obstacle, permit.cause)
@@ -182,7 +204,6 @@ class Flow:
                 block = Block(further.obstacle, further.cause)
         if is_first and not (moved or block.obstacle > Obstacle.QUEUED or self._is_judged):
             return None
-        is_shut_out = self.obstacle.stops_stream and block.obstacle is not Obstacle.BROKEN  # It too must stall in time.
         return Offer(
             slot=self.opened.slot,
             serial=self.opened.serial,
@@ -195,7 +216,6 @@ class Flow:
             obstacle=block.obstacle,
             cause=block.cause if block.obstacle else self._limit_cause(permits),
             moved=moved,
-            suspicions=self._suspicions() if self.promise.layers or is_shut_out else 0,
             groups=_fullest(groups),
             tolls=tolls,
             warned=self._is_warned(),
@@ -214,8 +234,8 @@ class Flow:
         further, route = self.further, self.further_route
         if not (self.owner in self.stamps and further and route and further.route == route.version):
             return 0
-        if self._suspicions():  # No more layers are promised across a hop that may be dead.
-            most = min(most, self.promise.offered)
+        if self.target and self.target.late:  # No more layers are promised across a hop that may be dead.
+            self.awaits_next_hop, most = True, min(most, self.promise.offered)
         return min(most, further.reserved)
 
     def _so_far(self, except_in: int = 0) -> Elsewhere:
@@ -267,14 +287,6 @@ class Flow:
         is_leaving = wish.standing >= Standing.NEW and not wish.sending and wish.layers > 0
         is_known_further_on = self._is_last_link or bool(self.further and self.further.warned)
         return is_leaving and is_known_further_on and not self.obstacle.stops_stream
-
-    def _suspicions(self) -> int:
-        """Returns a bit for each hop from here on, which is set if that hop's next relay is late.
-
-        Suspicions travel to the home before a break is declared, so a second relay that dies on the way delays the
-        stall only a little.
-        """
-        return ((self.further.suspicions if self.further else 0) << 1 | self.next_hop_is_late) % (1 << MAX_HOPS)
 
 
 def _fullest(groups: tuple[GroupAir, ...]) -> tuple[GroupAir, ...]:

@@ -4,12 +4,11 @@ The name is that of RSVP-TE. A head-end lasts until its session closes it.
 """
 
 import math
-from itertools import pairwise
 
 from airfare.model.stream import QUIET_S, Cause, Why
 from airfare.protocol.allocation.policy import Policy
 from airfare.protocol.clock import Alarm
-from airfare.protocol.constants import BREAK_CLEARS_S, BREAK_STANDS_S, ORPHAN_S, SLOW_DOWN_S, SUSPICION_S
+from airfare.protocol.constants import BREAK_CLEARS_S, BREAK_STANDS_S, ORPHAN_S, SLOW_DOWN_S
 from airfare.protocol.flows.constants import MAX_FLOWS
 from airfare.protocol.flows.flow import Block
 from airfare.protocol.flows.messages import FREE, Ask, Offer, Open, Route, Wish
@@ -17,7 +16,6 @@ from airfare.protocol.flows.promise import Source, steer
 from airfare.protocol.flows.pulses import Lease
 from airfare.protocol.flows.transit import Transit
 from airfare.protocol.transport.feed import Urgency
-from airfare.protocol.transport.peers import Peers
 from airfare.protocol.wire import Obstacle, Standing, Terms, from_log_scale
 
 
@@ -37,32 +35,6 @@ def release_seats(transit: Transit, terms: Terms) -> None:
     closing.within(ORPHAN_S)
 
 
-class Suspicions:
-    """The hops of a path whose receivers are late. Each is timed separately, because suspicions often overlap.
-
-    Time in which this relay was not listening does not count, since the message that clears a suspicion may be waiting
-    to be read. That allowance is limited, or a home that is paused repeatedly would keep its sender on a broken path.
-    """
-
-    def __init__(self, peers: Peers) -> None:
-        self._peers = peers
-        self._began: dict[tuple[str, str], tuple[float, float]] = {}  # when, and `not_listening_s` by then
-
-    def note(self, bits: int, path: tuple[str, ...]) -> None:
-        if not (bits or self._began):
-            return
-        hops = [hop for n, hop in enumerate(pairwise(path)) if bits >> n & 1]
-        self._began = {hop: self._began.get(hop, (self._peers.clock.now, self._peers.not_listening_s)) for hop in hops}
-
-    @property
-    def oldest(self) -> tuple[float, tuple[str, str]] | None:
-        """The hop that has been under suspicion for longest, and the time from which that counts."""
-        if not self._began:
-            return None
-        (began_at, not_listening_s), hop = min((began, hop) for hop, began in self._began.items())
-        return began_at + min(self._peers.not_listening_s - not_listening_s, SUSPICION_S), hop
-
-
 class HeadEnd:
     def __init__(self, transit: Transit, terms: Terms, standing: Standing, policy: Policy, wake: Alarm) -> None:
         """`wake` fires when `confirm` and `send_ask` need to be called again."""
@@ -74,7 +46,6 @@ class HeadEnd:
         self._price, self._choice = FREE, len(terms.rates)  # the sender's choice at the path's price
         self._want = 0  # that, within its cap
         self._route: tuple[str, ...] = ()  # as last reported
-        self._suspicions = Suspicions(transit.peers)
         self._lease: Lease | None = None  # on that route
         self._is_closed = False
         self.opened_at = self._now
@@ -94,7 +65,7 @@ class HeadEnd:
 
     @property
     def suspects_a_hop(self) -> bool:
-        return self._suspicions.oldest is not None
+        return False
 
     @property
     def moved(self) -> bool:
@@ -134,21 +105,17 @@ class HeadEnd:
 
     @property
     def suspected_since(self) -> float:
-        """The time from which the sender counts the oldest suspicion, or infinity if there is none.
-
-        It is never more than `SUSPICION_S` ago, so that a sender whose home is running leaves the verdict to the home.
-        But a lease that is about to end counts as a suspicion too, so that no sender outlasts it if its home dies.
-        """
-        oldest = self._suspicions.oldest
-        since = max(oldest[0], self._now - SUSPICION_S) if oldest else math.inf
-        return min(since, self._lease.ends_at - QUIET_S) if self._lease else since
+        """The latest time as of which a sign of life from the home counts, so that no sender outlasts the lease."""
+        return self._lease.ends_at - QUIET_S if self._lease else math.inf
 
     def confirm(self, top: int) -> None:
         """Takes in the latest offer. The sender may have at most `top` layers. With 0, only seats are kept."""
         offer, now = self.offer, self._now
         if not self.confirmed:
             self.path = self._route
-        self.block = self._break_by_suspicion() or (Block(offer.obstacle, offer.cause) if offer else Block())
+        self.block = Block(offer.obstacle, offer.cause) if offer else Block()
+        if self._has_only_lost_its_lease:
+            self.block = Block(Obstacle.BROKEN, Cause(Why.UNREACHABLE))
         if offer and offer.price != self._price:
             self._price = offer.price
             self._choice = self._policy.choose(self._flow.terms, from_log_scale(offer.price), self._choice)
@@ -163,7 +130,7 @@ class HeadEnd:
         """Tells the path what `confirm` has decided."""
         version = self.offer.version if self.offer else 0
         wish = Wish(standing, self._want, self.confirmed, sending, explain)
-        obstacle = Obstacle.BROKEN if self._break_by_suspicion() else Obstacle.NONE
+        obstacle = Obstacle.BROKEN if self._has_only_lost_its_lease else Obstacle.NONE
         ask = Ask(0, 0, version, self._source.promise, wish, obstacle=obstacle)
         if ask != self._flow.ask:
             self._transit.ask(self._flow, ask)
@@ -190,23 +157,6 @@ class HeadEnd:
         """Whether the route's lease has ended, although no hop has reported a break."""
         is_reported = self.offer is not None and self.offer.obstacle is Obstacle.BROKEN
         return self._lease is not None and self._lease.has_ended and not is_reported
-
-    def _break_by_suspicion(self) -> Block | None:
-        """Returns a break if a suspicion has not been cleared in time, or the route's lease has ended.
-
-        The suspecting hop reports a real break sooner, so this matters only if a second relay fails with that news. The
-        home may then wait a whole timeout, as it must if that relay fails just before passing the suspicion on.
-        """
-        self._suspicions.note(self.offer.suspicions if self.offer else 0, self.path)
-        if oldest := self._suspicions.oldest:
-            since, hop = oldest
-            due = since + self._peers.timing.silence_s
-            if due <= self._now + 1e-9:
-                return Block(Obstacle.BROKEN, Cause(Why.UNREACHABLE, *hop))
-            self._wake.by(due)
-        if self._has_only_lost_its_lease:
-            return Block(Obstacle.BROKEN, Cause(Why.UNREACHABLE, *(oldest[1] if oldest else ())))
-        return None
 
     def _release_lease(self) -> None:
         if self._lease:

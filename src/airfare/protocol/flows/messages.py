@@ -120,7 +120,6 @@ class Offer(Value, frozen=True, omit_defaults=True, tag=OFFER):
     obstacle: Obstacle
     cause: Cause | None  # the cause of the obstacle; or that of the limit, if the home has asked
     moved: bool  # the routing daemon has left this path
-    suspicions: Annotated[int, Meta(ge=0, lt=1 << MAX_HOPS)]  # a bit for each hop whose receiver is late, ours lowest
     groups: Groups  # the fullest, if it borrows
     warned: bool  # every relay from here on knows that the sender is about to leave this path
     tolls: Tolls = ()

@@ -12,7 +12,7 @@ no start can take the airtime that the stream will need when it resumes.
 """
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from functools import partial
@@ -34,7 +34,7 @@ from airfare.protocol.transport.message import Topic
 from airfare.protocol.transport.peer import Peer
 from airfare.protocol.transport.peers import Peers
 from airfare.protocol.transport.slots import Slots
-from airfare.protocol.wire import Kind, Obstacle, Standing
+from airfare.protocol.wire import Obstacle, Standing
 from airfare.protocol.wire.packets import unpack
 from airfare.protocol.worklist import Worklist
 
@@ -92,12 +92,12 @@ class Transit:
         self._next_hop, self._outputs, self._clock = next_hop, outputs, peers.clock
         self._flows: dict[Flow, Wiring] = {}
         self._to_update = Worklist(peers.clock, self.update, vital=True)
-        self._suspected = Worklist(peers.clock, self.update, vital=True)  # have yet to hear of a change in `Peer.late`
         self._asks: Worklist[tuple[Peer, int]] = Worklist(peers.clock, lambda unread: self._read_upstream(*unread))
         self._offers: Worklist[tuple[Peer, int]] = Worklist(peers.clock, lambda unread: self._read_downstream(*unread))
         self._from: defaultdict[Peer, dict[int, Flow]] = defaultdict(dict)  # by the upstream hop's slot
         self._to: defaultdict[Peer, dict[int, Flow]] = defaultdict(dict)  # by our own slot
         self._slots: defaultdict[Peer, Slots] = defaultdict(Slots)
+        self._hops: defaultdict[Peer, Counter[int]] = defaultdict(Counter)
         self._orphans: dict[tuple[str, str], list[Flow]] = {}  # by stream
 
     def __len__(self) -> int:
@@ -118,7 +118,6 @@ class Transit:
 
     def close(self, flow: Flow) -> None:
         self._to_update.discard(flow)
-        self._suspected.discard(flow)
         wiring = self._flows.pop(flow)
         self._output_thinning(flow, wiring, None)
         self._pass_on_pulses(flow, wiring, None)
@@ -127,7 +126,7 @@ class Transit:
             self._slots[peer].give_back(wiring.slot)
             for kind in OPEN, ASK:
                 peer.lane(Topic.FLOWS).feed.drop((kind, 0, wiring.slot), Urgency.SOON)
-            self._review_heartbeats(peer)
+            self._count_on_link(peer, len(flow.opened.path) + 1, -1)
         self.listener.on_closed(flow)
 
     def ask(self, flow: Flow, ask: Ask) -> None:
@@ -146,7 +145,6 @@ class Transit:
         """Steps a flow, and sends whatever has changed. `interrupted` reports a break that has already ended."""
         wiring, now, promised = self._flows[flow], self._clock.now, flow.promise.layers
         target = flow.target
-        flow.next_hop_is_late = target is not None and target.late
         joined_upstream = _is_joined_upstream(flow, wiring)
         joined_downstream = target.link_is_up if target else flow.is_last_relay
         is_broken = not (joined_upstream and joined_downstream)
@@ -207,8 +205,6 @@ class Transit:
         for (kind, _, slot), entry in changes:
             if kind == OFFER and slot in flows and _cannot_wait(flows[slot], entry):
                 self._read_downstream(peer, slot)
-            elif kind == Kind.PULSE:
-                self.pulses.on_change(peer, slot, entry)
         self._offers.add((peer, slot) for (kind, _, slot), _ in changes if kind in (OFFER, ROUTE) and slot in flows)
         self._asks.add((peer, slot) for (kind, _, slot), _ in changes if kind in (OPEN, ASK))
 
@@ -221,12 +217,8 @@ class Transit:
             Alarm(self._clock, lambda: self._read_all_upstream(peer)).within(2 * peer.retry_s)
 
     def on_late(self, peer: Peer) -> None:
-        """Raises or withdraws suspicions. A withdrawal waits behind none that have yet to be raised."""
-        flows = self._to.get(peer, {}).values()
-        for flow in flows:
-            self._suspected.discard(flow)
-        self._suspected.add(flow for flow in flows if flow.next_hop_is_late != peer.late)
         if not peer.late:
+            self._to_update.add([flow for flow in self._to.get(peer, {}).values() if flow.awaits_next_hop])
             arriving = self._from.get(peer, {}).values()
             self._to_update.add([flow for flow in arriving if self._flows[flow].cut_off_at < math.inf])
 
@@ -247,7 +239,7 @@ class Transit:
         if (flow := flows.get(slot)) is None:
             if ask.version <= MAX_FIRST_VERSION and opened.path:
                 flows[slot] = self.open(opened, ask, lane.feed.put, peer)
-                self._review_heartbeats(peer)
+                self._count_on_link(peer, len(opened.path), 1)
         elif opened != flow.opened and opened.path == flow.opened.path:
             flow.opened, self._flows[flow].route_is_stale = opened, True
             self.listener.on_reopened(flow)
@@ -259,7 +251,7 @@ class Transit:
         for kind in OFFER, ROUTE:
             peer.lane(Topic.FLOWS).feed.drop((kind, 0, slot), Urgency.LAZY)
         flow = self._from[peer].pop(slot)
-        self._review_heartbeats(peer)
+        self._count_on_link(peer, len(flow.opened.path), -1)
         return flow
 
     def _read_downstream(self, peer: Peer, slot: int) -> None:
@@ -269,15 +261,20 @@ class Transit:
         wiring, entries = self._flows[flow], peer.lane(Topic.FLOWS).mirror.entries
         offer, route = entries.get((OFFER, 0, slot)), entries.get((ROUTE, 0, slot))
         offer = offer if offer and offer.serial == wiring.serial else None
-        route = route if route and route.serial == wiring.serial else None
+        route = route if route and route.serial == wiring.serial and route.path[0] == peer.name else None
         if offer != flow.further or route != flow.further_route:
             has_vanished = flow.further is not None and offer is None
             wiring.route_is_stale |= route != flow.further_route
             flow.further, flow.further_route = offer, route
             self.update(flow, interrupted=has_vanished)
 
-    def _review_heartbeats(self, peer: Peer) -> None:
-        peer.set_streams(self.sends_to(peer), self.receives_from(peer))
+    def _count_on_link(self, peer: Peer, hop: int, change: int) -> None:
+        """Sets the heartbeats of a link, which is this hop on the path of one more flow, or of one fewer."""
+        hops = self._hops[peer]
+        hops[hop] += change
+        if not hops[hop]:
+            del hops[hop]
+        peer.set_streams(self.sends_to(peer), self.receives_from(peer), max(hops, default=0))
 
     # Orphans
 
@@ -357,7 +354,7 @@ class Transit:
         flow.target, flow.channel = peer, peer.link.channel
         wiring.slot, wiring.serial = self._slots[peer].take(), self.next_serial()
         self._to[peer][wiring.slot] = flow
-        self._review_heartbeats(peer)
+        self._count_on_link(peer, len(flow.opened.path) + 1, 1)
 
     def _has_moved(self, flow: Flow) -> bool:
         """Whether the flow now has another next hop, or another link to the same one."""
@@ -391,9 +388,9 @@ class Transit:
         """Has the hop upstream get the pulses of this onward route, in place of those of any earlier one."""
         if flow.sender and onward != wiring.pulsed:
             if onward is not None:
-                self.pulses.add_flow(onward, flow.sender, len(flow.opened.path))
+                self.pulses.count_flow(onward, flow.sender, len(flow.opened.path), 1)
             if wiring.pulsed is not None:
-                self.pulses.remove_flow(wiring.pulsed, flow.sender, len(flow.opened.path))
+                self.pulses.count_flow(wiring.pulsed, flow.sender, len(flow.opened.path), -1)
             wiring.pulsed = onward
 
     def _send_offer(self, flow: Flow, wiring: Wiring) -> None:
@@ -422,5 +419,5 @@ def _is_joined_upstream(flow: Flow, wiring: Wiring) -> bool:
 
 
 def _cannot_wait(flow: Flow, offer: Offer | None) -> bool:
-    """Whether the next hop's offer has vanished, or brings a cut, a break or a change of suspicions."""
+    """Whether the next hop's offer has vanished, or brings a cut or a break."""
     return offer is None or offer_urgency(flow.further, offer, flow) >= Urgency.URGENT

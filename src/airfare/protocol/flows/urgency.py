@@ -9,12 +9,10 @@ from airfare.protocol.wire import Obstacle, Standing
 def offer_urgency(old: Offer | None, new: Offer, flow: Flow) -> Urgency:
     if old is None:
         return Urgency.PROMPT
-    if old.suspicions & ~new.suspicions:
-        return Urgency.SURE  # Losing the withdrawal of a suspicion would stall a healthy stream.
     promised = min(flow.promise.layers, len(flow.terms.rates))
     is_cut = new.limit < min(promised, old.limit)
     is_stopped = promised and new.obstacle >= Obstacle.REFUSED and new.obstacle > old.obstacle
-    if is_cut or is_stopped or new.suspicions > old.suspicions:
+    if is_cut or is_stopped:
         return Urgency.URGENT
     if (new.obstacle, new.moved) != (old.obstacle, old.moved) or new.warned > old.warned:
         return Urgency.PROMPT

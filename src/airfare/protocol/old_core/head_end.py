@@ -9,8 +9,8 @@ from itertools import pairwise
 from airfare.model.stream import QUIET_S, Cause, Why
 from airfare.protocol.clock import Alarm
 from airfare.protocol.constants import BREAK_CLEARS_S, BREAK_STANDS_S, MAX_FLOWS, ORPHAN_S, SLOW_DOWN_S, SUSPICION_S
-from airfare.protocol.flows.pulses import Lease
 from airfare.protocol.guarding.flow import Block, route_digest
+from airfare.protocol.guarding.pulses import Lease
 from airfare.protocol.guarding.transit import Transit
 from airfare.protocol.kernel.hop import NO_REPORT, HopReport, PathSource, steer
 from airfare.protocol.policy.buyer import Buyer

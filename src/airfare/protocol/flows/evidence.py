@@ -1,0 +1,118 @@
+"""What a relay knows of the routes beyond one next hop, and the leases that a home holds on them."""
+
+import math
+from collections.abc import Set
+from dataclasses import dataclass, field
+
+from airfare.protocol.clock import Alarm, VitalAlarm
+from airfare.protocol.constants import BACKLOG_FIRST_S, CLOCK_DRIFT, HOP_S, LEASE_S, SILENCE_S, SPARE_STANDS_S
+from airfare.protocol.transport.constants import REMEASURE_S
+from airfare.protocol.transport.message import CLOCK_WRAP_MS, Pulse
+from airfare.protocol.transport.peer import Peer
+from airfare.protocol.transport.peers import Peers
+
+Relays = tuple[str, ...]
+"""The relays of a route after this one. A relay's place in it is its *depth*, so the next hop has depth 0."""
+
+
+@dataclass(eq=False, slots=True)
+class Lease:
+    """Says until when a home may trust one route."""
+
+    evidence: "Evidence"
+    tags: tuple[int, ...]  # of the route's relays
+    taken_at: float
+    holders: dict[object, Alarm] = field(default_factory=dict)  # each alarm rings when `has_ended` changes
+    has_ended: bool = False
+
+    @property
+    def ends_at(self) -> float:
+        """Time in which a newer pulse may be waiting in our own backlog does not count. Only a pulse revives it."""
+        evidence, hops = self.evidence, len(self.tags)
+        whole_at = evidence.whole_at[hops - 1] if hops <= len(evidence.whole_at) else self.taken_at
+        if laggards := evidence.laggards:
+            whole_at = min([whole_at, *[laggards[each] for each in enumerate(self.tags) if each in laggards]])
+        if not self.has_ended:
+            whole_at = max(whole_at, evidence.excused_at) + evidence.peers.backlog_s
+        return whole_at + LEASE_S - hops * HOP_S
+
+
+class Evidence:
+    """The latest pulse from one next hop, in our own time.
+
+    Its times leave out `HOP_S` for each hop that it has crossed, which a lease takes off at the end.
+    """
+
+    def __init__(self, peers: Peers, peer: Peer) -> None:
+        self.peers, self.peer = peers, peer
+        self.whole_at: list[float] = []  # by depth: when all routes that end there were whole, but for the laggards
+        self.laggards: dict[tuple[int, int], float] = {}  # the same for the routes through one relay, by depth and tag
+        self.leases: dict[Relays, Lease] = {}
+        self.longest_lease = 0  # in hops
+        self.heard_at = -math.inf
+        # Among starved relays a pulse can take any time, and only their failure detectors can tell of a break. So a
+        # relay whose own steps are long takes all routes to be whole when it hears the next hop.
+        self.excused_at = -math.inf
+        self._sent_ms = 0
+        self._due_at = -math.inf  # when the pulse would have come, had it been as quick as the quickest
+        self._punctual_at = -math.inf  # when a pulse last came about when it was due
+        self._allowance_s = 0.0
+        self._ended: Set[Lease] = frozenset()
+        self._alarm = VitalAlarm(peers.clock, self.review_leases)
+
+    def take(self, pulse: Pulse) -> None:
+        now, peer = self.peers.clock.now, self.peer
+        is_first = now > self.heard_at + LEASE_S
+        if not peer.gap_s and peer.trips.check_spare(now, REMEASURE_S if is_first else SPARE_STANDS_S):
+            peer.probe()
+        at = self._date(pulse.sent_ms)
+        self.whole_at = [at, *[at - waited / 100 for waited in pulse.waits_cs]]
+        self.laggards = {(depth, tag): at - waited / 100 for depth, tag, waited in pulse.laggards}
+        if self.peers.pace.runs_late:
+            self.excused_at = now
+        if self.leases:
+            self.review_leases()
+
+    def leases_ending_by(self, time: float) -> list[Lease]:
+        if time < self._no_lease_ends_before():
+            return []
+        return [lease for lease in self.leases.values() if lease.ends_at <= time]
+
+    def review_leases(self) -> None:
+        now = self.peers.clock.now
+        ended = dict.fromkeys(self.leases_ending_by(now))
+        if ended.keys() != self._ended:
+            for lease in [each for each in (*self._ended, *ended) if each.has_ended != (each in ended)]:
+                lease.has_ended = lease in ended
+                for wake in lease.holders.values():
+                    wake.hurry()
+            self._ended = ended.keys()
+        if (due := self._no_lease_ends_before()) <= now:
+            due = min([lease.ends_at for lease in self.leases.values() if not lease.has_ended], default=math.inf)
+        self._alarm.move(min(due, now + BACKLOG_FIRST_S) if self.peers.backlog_s else due)
+
+    def _no_lease_ends_before(self) -> float:
+        """Returns a bound that needs no look at each lease, of which a gateway has hundreds."""
+        if len(self.whole_at) < self.longest_lease:
+            return -math.inf
+        if not self.leases:
+            return math.inf
+        return min([*self.whole_at, *self.laggards.values()]) + LEASE_S - self.longest_lease * HOP_S
+
+    def _date(self, sent_ms: int) -> float:
+        """Returns the time that a pulse stands for, wherever it has waited.
+
+        No clocks need agree: the quickest pulse so far took at most `HOP_S`, and that dates all the others. A hop that
+        has slowed has less time to spare, so a smaller allowance lets pulses be due that much later.
+        """
+        now, peer = self.peers.clock.now, self.peer
+        lossier_s = peer.liveness.loss_allowance.seconds(now, peer.trips.fast)
+        allowance_s = peer.trips.spare_s + peer.timing.silence_s - SILENCE_S + lossier_s  # as in the failure detector
+        passed_s = (sent_ms - self._sent_ms) % CLOCK_WRAP_MS / 1000 * (1 + CLOCK_DRIFT)
+        due_at = min(now, self._due_at + passed_s + max(self._allowance_s - allowance_s, 0))
+        if now > self._punctual_at + LEASE_S or peer.verified_at > self.heard_at:
+            due_at = now  # The hop has slowed for good, or the neighbour has another clock.
+        if now <= due_at + HOP_S:
+            self._punctual_at = now
+        self.heard_at, self._sent_ms, self._due_at, self._allowance_s = now, sent_ms, due_at, allowance_s
+        return due_at + allowance_s
