@@ -23,7 +23,6 @@ from tests.protocol.test_breaks import (
 )
 
 BREAK_AT = 6
-late = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/faults-in-a-row.md")
 
 
 def last_active(lines):
@@ -89,7 +88,7 @@ def test_crashes_in_a_row_stall_the_stream_within_3_s(hops, crashes):
 
 
 @pytest.mark.parametrize("hops", [6, 7, 8])
-@late
+@pytest.mark.old_core_bug("see journal/bugs/faults-in-a-row.md")
 def test_a_pause_and_then_a_crash_stall_the_stream_within_3_s(hops):
     simulation = Simulation(path(hops, Pause(6, "b"), Resume(6.9, "b")))
     simulation.run_until(6.89)
