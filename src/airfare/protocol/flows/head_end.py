@@ -10,10 +10,10 @@ from airfare.protocol.allocation.policy import Policy
 from airfare.protocol.clock import Alarm
 from airfare.protocol.constants import BREAK_CLEARS_S, BREAK_STANDS_S, ORPHAN_S, SLOW_DOWN_S
 from airfare.protocol.flows.constants import MAX_FLOWS
+from airfare.protocol.flows.evidence import Lease
 from airfare.protocol.flows.flow import Block
 from airfare.protocol.flows.messages import FREE, Ask, Offer, Open, Route, Wish
 from airfare.protocol.flows.promise import Source, steer
-from airfare.protocol.flows.pulses import Lease
 from airfare.protocol.flows.transit import Transit
 from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.wire import Obstacle, Standing, Terms, from_log_scale

@@ -33,6 +33,7 @@ class _Reader:
     onward: dict[Evidence, dict[int, int]] = field(default_factory=dict)  # by last depth: the most hops of such a flow
     told_at: float = -math.inf
     told_end: float = -math.inf  # of the lease that its last pulse renewed least
+    lossy_until: float = -math.inf  # pulses have lately been lost further on
 
     def count(self, evidence: Evidence, depth: int, hops: int, change: int) -> None:
         key = evidence, depth, hops
@@ -103,15 +104,18 @@ class Pulses:
         """Returns the pulse for a datagram that is about to be sent, and how urgent that makes the datagram."""
         now = self._clock.now
         sent_ms = int(1000 * now) % CLOCK_WRAP_MS
+        is_lossy = now < peer.missed_us_at + c.LOSSY_S
         if (reader := self._readers.get(peer)) is None:
-            return Pulse(sent_ms), _urgency(LEASE_S - peer.hops_from_home * HOP_S)
+            return Pulse(sent_ms), _urgency(LEASE_S - peer.hops_from_home * HOP_S, is_lossy)
         summary, read_at = self._sum_up(reader), now - self._peers.backlog_s
+        if summary.first_end > reader.told_end + c.LAGGING_S:
+            reader.lossy_until = now + c.LOSSY_S
         reader.told_at, reader.told_end = now, summary.first_end
         depths = range(max(summary.whole_at, default=-1) + 1)
         waits = tuple([_centiseconds(read_at - summary.whole_at.get(depth, read_at)) for depth in depths])
         latest = sorted(summary.laggards.items(), key=itemgetter(1))[-MAX_LAGGARDS:]  # Older ones are known as breaks.
         laggards = tuple([(depth + 1, tag, _centiseconds(read_at - at)) for (depth, tag), at in latest])
-        return Pulse(sent_ms, waits, laggards), _urgency(summary.first_end - now)
+        return Pulse(sent_ms, waits, laggards), _urgency(summary.first_end - now, is_lossy or now < reader.lossy_until)
 
     def _must_beat_now(self, reader: _Reader) -> bool:
         """A heartbeat that is nearly due follows the next hop's at once, so that those along a route fall into step.
@@ -157,8 +161,8 @@ def _centiseconds(seconds: float) -> int:
     return max(-MAX_WAIT_CS, min(math.ceil(100 * seconds - 0.1), MAX_WAIT_CS))
 
 
-def _urgency(lease_s: float) -> Urgency:
+def _urgency(lease_s: float, is_lossy: bool) -> Urgency:
     """The less time a pulse gives a lease, the fewer of the next can be lost, and so the more copies they need."""
     if lease_s >= c.AMPLE_LEASE_S:
         return Urgency.LAZY if lease_s >= c.AMPLE_LEASE_S + BEAT_S else Urgency.SOON
-    return Urgency.PROMPT if lease_s >= c.AMPLE_LEASE_S - BEAT_S else Urgency.URGENT
+    return Urgency.PROMPT if lease_s >= c.AMPLE_LEASE_S - BEAT_S and not is_lossy else Urgency.URGENT

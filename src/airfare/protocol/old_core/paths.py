@@ -16,7 +16,8 @@ from airfare.protocol.wire import Standing, Terms, stream_tag
 
 class GuardedPaths(Paths):
     def __init__(self, transit: Transit, dealer: Dealer, policy: Policy, next_serial: Callable[[], Version]) -> None:
-        self.peers, self._pulses, self._next_serial = transit.peers, transit.pulses, next_serial
+        self.peers, self._next_serial = transit.peers, next_serial
+        self._pulses = transit.pulses  # type: ignore[assignment]
         self._flows, self._dealer, self._rules = transit, dealer, policy
         self._guide = PriceGuide()
 

@@ -28,14 +28,14 @@ from airfare.protocol.sessions.home import Home
 from airfare.protocol.transport.feed import Change, Urgency
 from airfare.protocol.transport.lane import Lane
 from airfare.protocol.transport.message import CODECS, Ack, Part, Poll, Positions, Topic
-from airfare.protocol.transport.peer import Peer
+from airfare.protocol.transport.peer import Peer, TransportListener
 from airfare.protocol.transport.peers import Peers
 from airfare.protocol.wire import REOPENED, Kind
 
 NO_SURVEY = Survey({}, frozenset(), routing=-1)
 
 
-class Roles:
+class Roles(TransportListener):
     def __init__(
         self,
         peers: Peers,
