@@ -3,7 +3,14 @@
 import pytest
 
 from verify.explorer import explore
-from verify.zones import Flaw, cases
+from verify.zones import Flaw, Rivals, cases, rules
+
+
+def test_the_roll_that_the_model_asks_accepts_a_silent_rivals_partner():
+    """Otherwise the cases in which partners answer would pass without trying that rule."""
+    hearing = Rivals("AB", owners=(0, 1), stewards=2, faults=0).hearing
+    assert not rules.is_cleared(hearing, link=0, answered=frozenset())
+    assert rules.is_cleared(hearing, link=0, answered=frozenset([2]))
 
 
 @pytest.mark.slow

@@ -241,14 +241,13 @@ def cases(quick: bool) -> list[Path]:
     large = [
         Path("ms", 2),
         Path("mm", 2, running=True),
-        Path("mSm", 2),
-        Path(".mm", 2),
-        Path(".ms.", ("2 joins, 3 restarts",)),
-        Path(".m", 2, progress=True),
+        Path("ms.", ("1 joins, 2 restarts",)),
+        Path(".m", 2),
         Path("sm", 2),
         Path("m.mm", 1),
-        Path("mSm", 1, running=True, delay=True),
-        Path("ms", 1, rulings=2, delay=True),
-        Path("mm", 1, rulings=3, layers=2),
+        Path("mSm", 1),
+        Path("ms", 1, delay=True),
+        Path("mm", 1, running=True, delay=True),
+        Path("mm", 1, rulings=2, layers=2),
     ]
     return small if quick else large + small

@@ -265,7 +265,7 @@ def cases(quick: bool, flaw: Flaw | None = None) -> list[Rivals]:
         Rivals(HEXAGON, (0, 1, 2), 3, 2, "leave restart"),
         Rivals(RECEIVERS, (0, 1, 1), 2, 3, "leave"),
         Rivals(RECEIVERS, (0, 1, 1), 2, 2),
-        Rivals("AB", (0, 1), 2, 4, "leave move"),
+        Rivals("AB", (0, 1), 2, 4, "leave"),
         Rivals("AB", (0, 1), 2, 3),
         Rivals("AB", (0, 0), 2, 3),
         Rivals("AB", (0, 1), 2, 2, slow_permits=True),

@@ -48,8 +48,8 @@ def _called_roll(hearing: Hearing, link: int, answered: frozenset[int], renewed_
         reply = None if index in answered or index // 2 == link else excuse
         if reply == "silence":
             member.silent_since = clock.now
-            roll.on_card(member, member.card)
-        elif reply == "the answer of a non-member":
+            continue
+        if reply == "the answer of a non-member":
             roll.remove(member)
             member = Member(1, Table(), clock.now)
             member.tag = index + 1
