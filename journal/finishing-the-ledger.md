@@ -36,6 +36,8 @@ The backup of 1.0.0 whose replicas were all replaced has no fix, since no disk w
 | The same, and hold every untold row until the whole roster is heard. | Safe, but after each power cut with a dead neighbour, the starts of the last second would wait ten minutes. |
 | **Keep the row, and let the new panel commit only its start.** | Chosen. Its caps and its stop still need the first panel, so no copy can contradict an answer. The sender first repeats the start with the new panel's number. |
 
+The checker's 40,000 stories did not notice when that new number was left out. Stories that aim at this fault, in `verify/ledger/strandings.py`, notice it in 24 of 100, and found nothing wrong in 4,000 with it.
+
 **Three of five replicas died at once.** Limit 1 allows a change on two with a restart on four, or three for both. Release 1.1.0 had the first, and promised it, so it is back. The price is that a power cut which leaves two of five dead stalls old streams again.
 That is probably the more frequent fault: if each neighbour stays dead one time in ten, two of five do so in 8% of power cuts, and three in 0.9%. `WRITE_QUORUM` is the one constant to change, and lineups of both kinds can be read.
 

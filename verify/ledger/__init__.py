@@ -11,6 +11,7 @@ from typing import Any
 from verify.explorer import Model
 from verify.ledger.small_cases import SmallCase
 from verify.ledger.stories import Story
+from verify.ledger.strandings import Stranding
 
 
 @dataclass(frozen=True)
@@ -18,10 +19,11 @@ class Stories:
     """Seeded random stories. Each seed is one state."""
 
     seeds: range
+    kind: type[Story] = Story
 
     @property
     def name(self) -> str:
-        return f"the stories of seeds {self.seeds.start:,} to {self.seeds.stop - 1:,}"
+        return f"{self.kind.__name__}, seeds {self.seeds.start:,} to {self.seeds.stop - 1:,}"
 
     def initial(self) -> Iterable[int]:
         return self.seeds
@@ -30,7 +32,7 @@ class Stories:
         return ()
 
     def check(self, state: int) -> None:
-        Story(state).play()
+        self.kind(state).play()
 
 
 def cases(quick: bool) -> Iterator[Model[Any]]:
@@ -47,4 +49,5 @@ def cases(quick: bool) -> Iterator[Model[Any]]:
     yield SmallCase(3, bad=1, requests="cap")
     yield SmallCase(1, bad=2, requests="cap stop")
     yield SmallCase(1, bad=1, requests="start again stop", has_a_stream=False)
+    yield Stories(range(2000), Stranding)
     yield from (Stories(range(first, first + 2000)) for first in range(0, 40_000, 2000))
