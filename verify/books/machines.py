@@ -178,7 +178,7 @@ class _Member(Member):
     def __init__(self, session: Session) -> None:
         self.table = Table()
         super().__init__(0, self.table, 0)
-        self.card, self.number = Card(str(session[0]), (), 0), session
+        self.card, self.number = Card(str(session[0]), 0, (), 0), session
         self.claim: Claim | None = None
         self.lead: Lead | None = None
 

@@ -129,7 +129,7 @@ class HeadEnd:
     def send_ask(self, standing: Standing, sending: bool = False, explain: bool = False) -> None:
         """Tells the path what `confirm` has decided."""
         version = self.offer.version if self.offer else 0
-        wish = Wish(standing, self._want, self.confirmed, sending, explain)
+        wish = Wish(standing, self._want, self._source.promise, sending, explain)
         obstacle = Obstacle.BROKEN if self._has_only_lost_its_lease else Obstacle.NONE
         ask = Ask(0, 0, version, self._source.promise, wish, obstacle=obstacle)
         if ask != self._flow.ask:

@@ -69,7 +69,7 @@ class Wish(Value, frozen=True):
 
     standing: Standing
     want: Layers = 0
-    layers: Layers = 0  # that its sender has been granted
+    layers: Layers = 0  # that its sender may be sending
     sending: bool = False  # its sender is on this path, and is not about to leave it
     explain: bool = False  # the home wants to know which group limits the stream
 

@@ -295,6 +295,8 @@ def _has_both_ends_of_owned_links(entries: list[_Entry]) -> bool:
 
 
 def _standing(entry: _Entry) -> Standing:
+    if entry.member.has_rejoined:
+        return min(entry.claim.standing, Standing.UNCERTAIN)
     return _cut_off(entry.claim.standing) if entry.member.has_ended else entry.claim.standing
 
 

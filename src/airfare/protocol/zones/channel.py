@@ -135,9 +135,6 @@ class Channel:
             owed_kbps = debts.owed_on_link_to(peer) if peer in self.neighbourhood.partners else None
             if owed_kbps or peer in self.guards:
                 self.guard_of(peer).owed_kbps = owed_kbps
-        if debts.memory is not self.neighbourhood.memory:
-            self.neighbourhood.memory = debts.memory
-            self.neighbourhood.greet()
         self.review_soon()
 
     def on_link_mail(self, membership: Membership, entry: Settled | LinkNews) -> None:
@@ -182,6 +179,7 @@ class Channel:
         leaving = [each for each in self.memberships.values() if each.has_failed or each.has_lost_its_route()]
         for membership in leaving:
             zone = membership.zone
+            zone.was_left = True
             membership.close()
             self._host.disconnect(zone)
             del self.memberships[zone.id]
@@ -250,7 +248,9 @@ class Channel:
     def _is_summoned(self, zone: Zone) -> bool:
         if self._transit.peers.tag in zone.sought or self.neighbourhood.is_partner_of_any(zone.sought):
             return True
-        return any(each.role is Role.ANCHOR and peer in self.neighbourhood.heard for peer, each in zone.heard.items())
+        ignored = self.neighbourhood.fleeting if zone.was_left else ()  # Joining for each contact would freeze us.
+        anchors = (peer for peer, each in zone.heard.items() if each.role is Role.ANCHOR)
+        return any(peer in self.neighbourhood.heard and peer.tag not in ignored for peer in anchors)
 
     def _stamp_all(self, memberships: Iterable[Membership]) -> None:
         flows = self._flows()

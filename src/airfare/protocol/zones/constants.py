@@ -38,7 +38,7 @@ FLEETING_S = 2.0  # a conflict counts for the promises once it has lasted this l
 DEPARTURE_S = 2.0  # a neighbour counts as heard this much longer, as its conflicts may be passing to another relay
 
 # Roll calls
-CALL_PATIENCE_S = 0.7  # past a round trip, a member that has not answered is silent
+CALL_PATIENCE_S = 0.95  # past a round trip, a member that has not answered is silent. Its neighbours agree by then
 FRESH_S = 0.9  # a start needs answers to calls that are at most this and the zone's longest round trip old
 CALL_AGAIN_S = 0.5  # a start that is on its way has members called unless they were called this recently
 QUICK_TRIP_S = 0.2  # if every round trip is shorter, it calls only the rivals of its own links
@@ -68,6 +68,7 @@ MAX_NEWS_GROUPS = 2
 
 # Saved seats
 SEATS_SLACK = 0.05  # a link's base layers are saved with this share to spare
+REPAYMENT_CHECK_S = 0.25  # the interval at which a relay that has just started checks whether its streams are all back
 SEATS_FALL_S = 4.0  # a fall is saved after this long
 
 # Saved prices

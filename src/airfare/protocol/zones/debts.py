@@ -1,7 +1,7 @@
-"""Keeps starts out of the seats that both ends of a link have forgotten, as they do in a power cut.
+"""Keeps starts out of the seats that a relay has forgotten in a restart.
 
 Each relay saves a bound on the base layers of its links. After a restart it *owes* that much on each, until the streams
-have had time to come back, or the relay at the other end turns out to know better.
+have had time to come back. If the relay at the other end remembers more, its figure replaces that.
 """
 
 from collections.abc import Callable
@@ -13,9 +13,11 @@ from airfare.protocol.clock import Alarm, Clock
 from airfare.protocol.constants import OWED_S
 from airfare.protocol.disk import Disk
 from airfare.protocol.flows.flow import Flow
+from airfare.protocol.transport.feed import Urgency
+from airfare.protocol.transport.message import Topic
 from airfare.protocol.transport.peer import Peer
-from airfare.protocol.zones.constants import SEATS_FALL_S, SEATS_SLACK
-from airfare.protocol.zones.messages import Memory
+from airfare.protocol.zones.constants import REPAYMENT_CHECK_S, SEATS_FALL_S, SEATS_SLACK
+from airfare.protocol.zones.messages import LinkSeats, Memory
 
 Seats: TypeAlias = dict[str, list[float]]
 """By neighbour, the kbps of the base layers that go to it, and of those that come from it."""
@@ -25,33 +27,53 @@ _decode = msgpack.Decoder(dict[str, tuple[float, float]]).decode
 
 class Debts:
     def __init__(self, clock: Clock, disk: Disk, has_lost_its_disk: bool, on_change: Callable[[], None]) -> None:
+        self.home_has_opened_all: Callable[[], bool] = lambda: False
         self._disk, self._on_change = disk, on_change
         try:
             self._owed = _decode(disk.image.get("seats", b"\x80"))
         except DecodeError as error:
             raise ValueError(f"the seats are damaged: {error}") from None
-        self.memory = Memory.NONE if has_lost_its_disk else Memory.SAVED if self._owed else Memory.WHOLE
+        self.memory = Memory.NONE if has_lost_its_disk else Memory.SAVED if disk.image else Memory.WHOLE
         self._present: Seats = {}
         self._saved: Seats = {name: list(kbps) for name, kbps in self._owed.items()}
-        self._knows_better: set[Peer] = set()
+        self._heard: dict[Peer, LinkSeats] = {}
+        self._told: dict[Peer, None] = {}  # the partners that have been told that we have forgotten
         self._lowering = Alarm(clock, self._lower)
+        self._stranded = 0  # the flows that have no link to go on by
+        self._clock, self._lapses_at = clock, clock.now + OWED_S
+        self._repayment = Alarm(clock, self._check_for_repayment)
         if self.memory is not Memory.WHOLE:
-            Alarm(clock, self._lapse).within(OWED_S)
+            self._repayment.within(REPAYMENT_CHECK_S)
 
     def owed_on_link_to(self, peer: Peer) -> tuple[float, float] | None:
-        if self.memory is Memory.WHOLE or peer in self._knows_better:
+        if self.memory is Memory.WHOLE:
             return None
+        if (theirs := self._heard.get(peer)) and theirs.memory > self.memory:
+            return theirs.kbps if any(theirs.kbps) else None
         if self.memory is Memory.SAVED:
             return self._owed.get(peer.name)
         return (peer.link.kbps, 0) if peer.link and peer.link.kbps else None
 
-    def on_hello(self, peer: Peer, memory: Memory) -> None:
-        if memory > self.memory and peer not in self._knows_better:
-            self._knows_better.add(peer)
+    def on_partner(self, peer: Peer) -> None:
+        if self.memory is not Memory.WHOLE and peer not in self._told:
+            self._told[peer] = None
+            self._tell(peer, Urgency.PROMPT)
+
+    def on_seats(self, peer: Peer, seats: LinkSeats) -> None:
+        self._heard[peer] = seats
+        if seats.memory < self.memory:
+            self._tell(peer, Urgency.PROMPT)
+        elif seats.memory > self.memory:
             self._on_change()
+
+    def _tell(self, peer: Peer, urgency: Urgency) -> None:
+        known = self._present if self.memory is Memory.WHOLE else self._saved
+        to_it, from_it = known.get(peer.name, (0, 0))
+        peer.lane(Topic.ZONES).feed.put(LinkSeats(self.memory, (max(from_it, 0), max(to_it, 0))), urgency)
 
     def count(self, flow: Flow, sign: int) -> None:
         """Adds a flow's base layer to its links, or takes it off."""
+        self._stranded += 0 if flow.target or flow.is_last_relay else sign
         for way, peer in enumerate((flow.target, flow.sender)):
             if peer:
                 present = self._present.setdefault(peer.name, [0, 0])
@@ -59,11 +81,27 @@ class Debts:
                 if present[way] > self._saved.setdefault(peer.name, [0, 0])[way]:
                     self._saved[peer.name][way] = _with_slack(present[way], flow.terms.rates[0])
                     self._disk.put("seats", self._saved)
+                if sign < 0 and peer in self._heard and self._heard[peer].memory < self.memory:
+                    self._tell(peer, Urgency.LAZY)
         if sign < 0:
             self._lowering.within(SEATS_FALL_S)
 
-    def _lapse(self) -> None:
+    def _has_all_from(self, peer: Peer) -> bool:
+        """Our disk may be old, so the other end's word counts too."""
+        if (theirs := self._heard.get(peer)) is None or max(theirs.memory, self.memory) is Memory.NONE:
+            return False
+        _, owed = self.owed_on_link_to(peer) or (0, 0)
+        return self._present.get(peer.name, (0, 0))[1] >= max(owed, theirs.kbps[1]) - 1e-6
+
+    def _check_for_repayment(self) -> None:
+        """The debts end early once no more streams can come back."""
+        has_all = bool(self._told) and not self._stranded and all(map(self._has_all_from, self._told))
+        if self._clock.now < self._lapses_at and not (has_all and self.home_has_opened_all()):
+            self._repayment.by(min(self._clock.now + REPAYMENT_CHECK_S, self._lapses_at))
+            return
         self.memory = Memory.WHOLE
+        for peer in self._told:
+            self._tell(peer, Urgency.LAZY)
         self._on_change()
         self._lower()
 

@@ -13,6 +13,7 @@ from airfare.protocol.flows.messages import Permit
 from airfare.protocol.flows.stamps import Stamp
 from airfare.protocol.flows.transit import Transit
 from airfare.protocol.transport.feed import Change, Urgency
+from airfare.protocol.transport.message import address_of
 from airfare.protocol.transport.slots import Slots
 from airfare.protocol.wire import Standing
 from airfare.protocol.worklist import Worklist
@@ -101,7 +102,9 @@ class Membership:
         absences = neighbourhood.absences(route.sought, old.absences if old else ())
         is_detoured = route.cost >= c.OTHER_CHANNEL_COST
         hears, fleeting = neighbourhood.tags, neighbourhood.fleeting
-        card = self._card = Card(self._peers.name, hears, route.delay_ms, fleeting, is_detoured, absences)
+        card = self._card = Card(
+            self._peers.name, address_of(self._peers.epoch), hears, route.delay_ms, fleeting, is_detoured, absences
+        )
         if self._remote:
             self._remote.round_trip_s = 2 * self.zone.delay_s
         if card != old:

@@ -15,7 +15,7 @@ from airfare.protocol.wire import Obstacle, Standing, Terms
 from airfare.protocol.wire.values import Layers, LogScaled
 from airfare.protocol.zones.constants import MAX_MAIL_HOPS, OUT_OF_REACH, SEARCH_HOPS
 
-ANNOUNCEMENT, HELLO, LETTER, CARD, ANSWER, READING, CLAIM, LEAD, CALL, SETTLED, LINK_NEWS = range(50, 61)
+ANNOUNCEMENT, HELLO, LETTER, CARD, ANSWER, READING, CLAIM, LEAD, CALL, SETTLED, LINK_NEWS, SEATS = range(50, 62)
 
 Tags: TypeAlias = Annotated[tuple[Count, ...], Meta(max_length=MAX_PEERS)]
 Kbps: TypeAlias = Count | Annotated[float, Meta(ge=0, le=1e18)]
@@ -49,6 +49,7 @@ class Announcement(Value, frozen=True, omit_defaults=True, tag=ANNOUNCEMENT):
     search: Count = 0  # rises with each change of `sought`. A route that lags behind may have failed unnoticed
     sought: Tags = ()  # these relays and their partners must be members too
     search_hops: Annotated[int, Meta(ge=0, le=SEARCH_HOPS)] = 0  # how much further they are sought, on any channel
+    duplicate_name: Name | None = None  # that two of the zone's members use
 
     @property
     def key(self) -> Key:
@@ -63,13 +64,23 @@ class Memory(IntEnum):
     WHOLE = 2
 
 
+class LinkSeats(Value, frozen=True, tag=SEATS):
+    """What one end of a link knows of its seats. The figures are kept up to date while the other end has forgotten."""
+
+    memory: Memory
+    kbps: tuple[Kbps, Kbps]  # of the base layers that come from the receiver, and of those that go to it
+
+    @property
+    def key(self) -> Key:
+        return SEATS, 0, 0
+
+
 class Hello(Value, frozen=True, omit_defaults=True, tag=HELLO):
     """What a relay tells all who hear it on one channel."""
 
     slot: Count
     channel: int
     partners: Count  # the exclusive or of the tags at the other ends of its links
-    memory: Memory
     unreadable: Annotated[tuple[Count, ...], Meta(max_length=16)] = ()  # the wire formats that it hears and cannot read
 
     @property
@@ -98,6 +109,7 @@ class Absence(Value, frozen=True):
 
 class Card(Value, frozen=True, omit_defaults=True, tag=CARD):
     name: Name
+    address: Count  # part of its epoch, by which two boxes under one name are noticed
     hears: Tags
     delay_ms: Milliseconds  # of its mail
     fleeting: Tags = ()  # those of `hears` that it has heard for only a moment
@@ -258,4 +270,4 @@ class Letter(Value, frozen=True, omit_defaults=True, tag=LETTER):
         return LETTER, 0, self.slot
 
 
-ZoneEntry: TypeAlias = Announcement | Hello | Letter
+ZoneEntry: TypeAlias = Announcement | Hello | LinkSeats | Letter

@@ -12,7 +12,7 @@ from airfare.protocol.transport.message import Topic
 from airfare.protocol.transport.peer import Peer
 from airfare.protocol.transport.peers import Peers
 from airfare.protocol.zones.constants import DEPARTURE_S, FLEETING_S
-from airfare.protocol.zones.messages import Absence, Hello, Memory, SignOfLife
+from airfare.protocol.zones.messages import Absence, Hello, SignOfLife
 from airfare.protocol.zones.partners import PartnerDigests
 
 
@@ -22,13 +22,13 @@ class Neighbourhood:
     ) -> None:
         self.heard: dict[Peer, None] = {}
         self.partners: dict[Peer, None] = {}  # the other ends of our links, whether those are up or down
-        self.memory = Memory.NONE
         self.survey = Survey({}, frozenset())
         self._peers, self._channel, self._slot, self._on_change = peers, channel, slot, on_change
         self._digests = digests
         self._unreadable_at: dict[Peer, tuple[int, ...]] = {}
         self._unreadable: tuple[int, ...] = ()
         self._departing: dict[Peer, float] = {}  # until when each counts as heard
+        self._heard_since: dict[Peer, float] = {}
         self._arriving: dict[Peer, float] = {}  # until when each counts as only just heard
         self._lasting: dict[Peer, float] = {}  # until when each counts as long heard all the same
         self._alarm = Alarm(peers.clock, self._age)
@@ -52,7 +52,8 @@ class Neighbourhood:
             if self._arriving.pop(peer, None) is None:
                 self._lasting[peer] = now + DEPARTURE_S
         for peer in self.heard.keys() - was_heard.keys():
-            self._departing.pop(peer, None)
+            if self._departing.pop(peer, None) is None:
+                self._heard_since[peer] = now
             self._arriving[peer] = now + FLEETING_S
             if now < self._peers.began_at + FLEETING_S:
                 self._lasting[peer] = now + FLEETING_S
@@ -63,7 +64,7 @@ class Neighbourhood:
         formats = {peer.formats.unreadable for peer in self.heard}
         self._unreadable = tuple(sorted(each for each in formats if each is not None))
         partners = reduce(xor, (peer.tag for peer in self.partners), 0)
-        hello = Hello(self._slot, self._channel, partners, self.memory, self._unreadable)
+        hello = Hello(self._slot, self._channel, partners, self._unreadable)
         for peer in self.heard:
             peer.lane(Topic.ZONES).feed.put(hello, Urgency.PROMPT)
         self._on_change()
@@ -98,7 +99,8 @@ class Neighbourhood:
             if peer and (peer in self.heard or peer in self.partners):
                 if tag not in dated:
                     peer.check_if_quiet()
-                    dated[tag] = 0 if peer.alive else int(max(self._peers.clock.now - peer.liveness.due_at, 0))
+                    since = max(peer.liveness.due_at, self._heard_since.get(peer, -math.inf))
+                    dated[tag] = 0 if peer.alive else int(max(self._peers.clock.now - since, 0))
                 digest, is_partner = self._digests.of(self._channel, tag), peer in self.partners
                 found.append(Absence(tag, digest, is_partner, dated[tag], self._sign_of(peer)))
         return tuple(found)

@@ -10,6 +10,8 @@ from collections.abc import Callable, Iterable
 from functools import reduce
 from operator import xor
 
+from msgspec.structs import replace
+
 from airfare.protocol.allocation.facts import Clearance
 from airfare.protocol.clock import Alarm
 from airfare.protocol.transport.feed import Urgency
@@ -30,8 +32,9 @@ class Member:
 
     def __init__(self, session: int, mailbox: Mailbox, now: float) -> None:
         self.session, self.mailbox = session, mailbox
-        self.card = Card("?", (), 0)
+        self.card = Card("?", 0, (), 0)
         self.tag = 0  # until its first card has come
+        self.earlier_address: int | None = None  # of the relay's run before this one
         self.answer = Answer(0, is_member=False)
         self.heard_at = now
         self.era, self.era_known_at = 0, now
@@ -40,6 +43,7 @@ class Member:
         self.vouched_at = -math.inf  # when the latest call was sent that it has answered as a member
         self.silent_since = math.inf
         self.has_ended = False
+        self.has_rejoined = False  # without a restart, so that its next session claims all the flows that are left
 
     @property
     def is_present(self) -> bool:
@@ -76,7 +80,7 @@ class Roll:
         self._expected.pop(member.tag, None)
 
     def remove(self, member: Member) -> None:
-        self.on_card(member, Card(member.card.name, member.card.hears, member.card.delay_ms))
+        self.on_card(member, replace(member.card, absences=()))
         del self.members[member.tag]
 
     def on_card(self, member: Member, card: Card) -> None:
@@ -151,7 +155,7 @@ class Roll:
         for tag in self.rivals_of(ends):
             if tag in lasting:
                 clearance = min(clearance, self._clearance_by(tag, since, wanted))
-            elif not (self._clearance_by(tag, era_known_at, Clearance.BASES) or self._has_waited_for_fleeting(tag)):
+            elif self._waits_for_fleeting(tag, era_known_at):
                 clearance = Clearance.NOTHING
         self._is_awaited |= clearance < wanted
         return clearance
@@ -224,11 +228,13 @@ class Roll:
             self._oldest_vouch[member.tag] = min(vouches)
         return self._oldest_vouch[member.tag]
 
-    def _has_waited_for_fleeting(self, tag: int) -> bool:
+    def _waits_for_fleeting(self, tag: int, since: float) -> bool:
         """A relay that is seldom in range for long enough to answer is no rival for long enough to matter."""
+        if (member := self.members.get(tag)) and self._clearance_by_answer(member, since, Clearance.BASES):
+            return False
         until = self._fleeting_until.setdefault(tag, self._clock.now + c.FLEETING_S + self._longest_trip_s / 2)
         self._alarm.by(until if until > self._clock.now else math.inf)
-        return self._clock.now >= until
+        return self._clock.now < until
 
     def _clearance_by(self, tag: int, since: float, wanted: Clearance) -> Clearance:
         """Returns the clearance that one rival allows."""

@@ -27,6 +27,7 @@ class Zone:
         self.id, self.channel, self.steward, self.seniority = first.zone, first.channel, first.steward, first.seniority
         self.is_ours = not first.path  # whether this relay is its steward
         self.links = 0 if self.is_ours else c.OUT_OF_REACH  # the fewest by which we have been joined to the steward
+        self.was_left = False  # whether this relay has ever ended a session with it
         self.heard: dict[Peer, Announcement] = {}
         self.parent: Peer | None = None  # the next hop toward the steward
         self.route: Announcement | None = first if self.is_ours else None  # the parent's, with the last hop added

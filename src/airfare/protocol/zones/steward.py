@@ -53,6 +53,7 @@ class Steward:
         self._ended: dict[int, None] = {}  # sessions, oldest first
         self._unread: dict[Member, list[Change]] = {}  # mail that has overtaken its member's first card
         self._owned_a_link_at = math.inf
+        self._duplicate_seen_at = math.inf
         self._is_closed = False
         self._check_alarm = Alarm(self._clock, self._check_on_members)
         self._tidy_alarm = Alarm(self._clock, self._tidy)
@@ -133,11 +134,23 @@ class Steward:
     def _enrol(self, member: Member, card: Card) -> None:
         member.tag = cached_tag(card.name)
         if earlier := self._roll.members.get(member.tag):
+            self._note_replacement(earlier, member, card)
             self._end_session(earlier)
         self._roll.add(member)
         self._roll.on_card(member, card)
         self._links.on_hearing(member, -math.inf)
         self._links.on_presence(member)
+
+    def _note_replacement(self, earlier: Member, member: Member, card: Card) -> None:
+        """A relay never goes back to an earlier epoch, so two that take turns are two boxes."""
+        earlier.has_rejoined = card.address == earlier.card.address
+        member.earlier_address = earlier.earlier_address if earlier.has_rejoined else earlier.card.address
+        if card.address == earlier.earlier_address and self._zone.route:
+            self._zone.route, self._duplicate_seen_at = (
+                replace(self._zone.route, duplicate_name=card.name),
+                self._clock.now,
+            )
+            self._on_change()
 
     def _on_card(self, member: Member, card: Card) -> None:
         heard = member.card.hears
@@ -213,6 +226,9 @@ class Steward:
         """Ends needless searches. After a long idle time it ends the term, since guests never leave by themselves."""
         owned = [end for link in self._links if link.facts.is_owned for end in link.ends]
         self._roll.end_needless_searches(self._roll.rivals_of(owned))
+        if self._zone.route and self._clock.now >= self._duplicate_seen_at + c.SEARCH_REVIEW_S:
+            self._zone.route, self._duplicate_seen_at = replace(self._zone.route, duplicate_name=None), math.inf
+            self._on_change()
         if any(link.owners for link in self._links):
             self._owned_a_link_at = self._clock.now
         if self._clock.now >= self._owned_a_link_at + c.IDLE_TERM_S:

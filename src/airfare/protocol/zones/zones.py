@@ -16,7 +16,16 @@ from airfare.protocol.zones.channel import Channel
 from airfare.protocol.zones.debts import Debts
 from airfare.protocol.zones.guard import Guard
 from airfare.protocol.zones.mail import Mailbox, RemoteMailbox, local_mailboxes
-from airfare.protocol.zones.messages import ANNOUNCEMENT, Announcement, Hello, Letter, Memory, Remark, Seniority
+from airfare.protocol.zones.messages import (
+    ANNOUNCEMENT,
+    Announcement,
+    Hello,
+    Letter,
+    LinkSeats,
+    Memory,
+    Remark,
+    Seniority,
+)
 from airfare.protocol.zones.partners import PartnerDigests
 from airfare.protocol.zones.post import Post
 from airfare.protocol.zones.prices import LinkPrices
@@ -38,7 +47,7 @@ class Zones:
         self._peers = transit.peers
         self.routes = Routes(self._peers, lambda zone: self._channel(zone.channel).review_soon())
         self.prices = LinkPrices(self._peers, disk, old_neighbours)
-        self._debts = Debts(self._peers.clock, disk, has_lost_its_disk, self._review_debts)
+        self.debts = Debts(self._peers.clock, disk, has_lost_its_disk, self._review_debts)
         self.seniority: Seniority = 0, 0, self._peers.tag
         self._channels: dict[int, Channel] = {}
         self._stewards: dict[int, Steward] = {}  # by zone
@@ -50,6 +59,11 @@ class Zones:
     @property
     def stewards(self) -> dict[int, str]:
         return {number: channel.own.steward for number, channel in self._channels.items() if channel.own}
+
+    @property
+    def duplicate_names(self) -> list[str]:
+        routes = [zone.route for zone in self.routes.by_id.values() if zone.route]
+        return [route.duplicate_name for route in routes if route.duplicate_name]
 
     def links(self) -> tuple[LinkStatus, ...]:
         return tuple(guard.status() for guard in self._guards())
@@ -82,17 +96,18 @@ class Zones:
                 heard[number].append(peer)
             if peer.link:
                 partners[peer.link.channel].append(peer)
+                self.debts.on_partner(peer)
         self.seniority = len(partners), sum(map(len, partners.values())), self._peers.tag
         for number in dict.fromkeys([*self._channels, *heard, *partners]):
             neighbourhood = self._channel(number).neighbourhood
-            neighbourhood.survey, neighbourhood.memory = survey, self._debts.memory
+            neighbourhood.survey = survey
             neighbourhood.update(heard[number], partners[number])
-        if self._debts.memory is not Memory.WHOLE:
+        if self.debts.memory is not Memory.WHOLE:
             self._review_debts()
 
     def _review_debts(self) -> None:
         for channel in self._channels.values():
-            channel.set_debts(self._debts)
+            channel.set_debts(self.debts)
 
     def on_reading(self, peer: Peer) -> None:
         channel = self._channels.get(peer.link.channel) if peer.link else None
@@ -117,8 +132,9 @@ class Zones:
                 self.routes.on_announcement(peer, slot, entry)
             elif isinstance(entry, Hello):
                 self._channel(entry.channel).neighbourhood.on_hello(peer, entry)
-                self._debts.on_hello(peer, entry.memory)
                 self.prices.on_heard(peer.name)
+            elif isinstance(entry, LinkSeats):
+                self.debts.on_seats(peer, entry)
 
     def _deliver(self, letter: Letter) -> bool:
         if steward := self._stewards.get(letter.zone):
@@ -135,7 +151,7 @@ class Zones:
     # From the table of flows
 
     def on_opened(self, flow: Flow) -> None:
-        self._debts.count(flow, 1)
+        self.debts.count(flow, 1)
         for channel in self._channels_of(flow):
             channel.add(flow)
 
@@ -157,7 +173,7 @@ class Zones:
             self._channels[self.routes.by_id[zone].channel].memberships[zone].report(flow)
 
     def on_closed(self, flow: Flow) -> None:
-        self._debts.count(flow, -1)
+        self.debts.count(flow, -1)
         for channel in self._channels_of(flow):
             channel.remove(flow)
 
