@@ -178,9 +178,9 @@ EXTREMES = {int: 2**53 - 1, list: []}
 
 
 def entries_in(message):
-    """A delta is the part with the tag 0, and ends with its entries. An entry begins with its kind."""
+    """A delta is the part with the tag 0, and its seventh item has its entries. An entry begins with its kind."""
     _, _, parts = message
-    return [entry for part in parts if part[0] == 0 for entry in part[-1]]
+    return [entry for part in parts if part[0] == 0 for entry in part[6]]
 
 
 def run_with_a_liar(links, starts, change):

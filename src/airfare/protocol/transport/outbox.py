@@ -3,7 +3,6 @@
 from collections.abc import Callable, Iterable
 
 from airfare.protocol.clock import Clock, VitalAlarm
-from airfare.protocol.transport.constants import ACK_DELAY_S
 from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.transport.message import Ack, Part
 from airfare.protocol.transport.pace import Pace
@@ -25,10 +24,10 @@ class Outbox:
         else:
             self._alarm.by(self._pace.turn_within(0))
 
-    def acknowledge(self, ack: Ack) -> None:
+    def acknowledge(self, ack: Ack, within_s: float) -> None:
         """Queues an acknowledgement, which is piggybacked on the next datagram or sent alone after a delay."""
         self._acks[ack.topic, ack.channel] = ack
-        self._alarm.by(self._pace.turn_within(ACK_DELAY_S))
+        self._alarm.by(self._pace.turn_within(within_s))
 
     def take_parts(self) -> list[Part]:
         parts, self.parts, self.urgency = self.parts, [], Urgency.LAZY

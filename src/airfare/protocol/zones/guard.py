@@ -159,7 +159,8 @@ class Guard:
         """Asks the steward to settle a fall that may overload a group. Returns how urgent the new reading is."""
         was = report.reading.kbps
         if self._kbps >= was:
-            return Urgency.SOON if report.reading.is_up else Urgency.PROMPT
+            is_roomy = report.news is not None and report.news.load <= c.ROOMY_LOAD
+            return Urgency.PROMPT if not report.reading.is_up else Urgency.LAZY if is_roomy else Urgency.SOON
         is_deep = self._kbps < c.URGENT_FALL * was
         if not membership.zone.is_ours:
             fell_from = max(report.fell_from_kbps, was)

@@ -88,14 +88,14 @@ def local_mailboxes(clock: Clock) -> tuple[LocalMailbox, LocalMailbox]:
 class RemoteMailbox:
     def __init__(self, peers: Peers, zone: int, session: int, post: Callable[[Letter], None]) -> None:
         """`zone` is 0 at the steward's end."""
-        clock, pace = peers.clock, peers.pace
+        clock, self._pace = peers.clock, peers.pace
         self.read: Reader = _ignore
         self.round_trip_s = 0.0
         self.heard_at = self.used_at = clock.now  # when a letter last came, and when one last came or went
         self._clock, self._zone, self._session, self._post = clock, zone, session, post
-        self._feed = Feed(Topic.MAIL, 0, lambda urgency: self._alarm.by(pace.time_for(urgency)), LETTER_ROOM)
+        self._feed = Feed(Topic.MAIL, 0, self._on_change, LETTER_ROOM)
         self._mirror = Mirror()
-        self._acked = 0
+        self._acked, self._sent_at = 0, -math.inf
         self._awaited: float = math.inf  # the position for which a receipt is awaited
         self._remark = Remark.NONE
         self._alarm = VitalAlarm(clock, self._send)
@@ -147,6 +147,9 @@ class RemoteMailbox:
             self._alarm.within(REPLY_WITHIN_S)  # Any receipt that we have sent meanwhile fell short.
         self.read(changes)
 
+    def _on_change(self, urgency: Urgency) -> None:
+        self._alarm.by(self._pace.time_for(urgency, self._sent_at))
+
     def _send_now(self, remark: Remark) -> None:
         self._remark = max(self._remark, remark)
         self._feed.urgency = max(self._feed.urgency, Urgency.PROMPT)
@@ -159,7 +162,7 @@ class RemoteMailbox:
     def _send(self) -> None:
         if self._is_closed:
             return
-        self.used_at = self._clock.now
+        self.used_at = self._sent_at = self._clock.now
         deltas, urgency = self._feed.news()
         deltas = deltas or [Delta(Topic.MAIL, 0, self._feed.head, 0, 0, ())]
         address = 0, self._zone, self._session, MAX_MAIL_HOPS
