@@ -88,12 +88,14 @@ def test_crashes_in_a_row_stall_the_stream_within_3_s(hops, crashes):
 
 
 @pytest.mark.parametrize("hops", [6, 7, 8])
-@pytest.mark.old_core_bug("see journal/bugs/faults-in-a-row.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/faults-in-a-row.md")
 def test_a_pause_and_then_a_crash_stall_the_stream_within_3_s(hops):
-    simulation = Simulation(path(hops, Pause(6, "b"), Resume(6.9, "b")))
-    simulation.run_until(6.89)
-    crash_after_a_last_word(simulation, hops)
-    assert rates(simulation.finish(), "s")[1].t <= 6 + 3
+    """Whether the pause stalls the stream by itself depends on the last heartbeat before it."""
+    for at in (6 + n / 20 for n in range(7)):
+        simulation = Simulation(path(hops, Pause(at, "b"), Resume(at + 0.9, "b")))
+        simulation.run_until(at + 0.89)
+        crash_after_a_last_word(simulation, hops)
+        assert rates(simulation.finish(), "s")[1].t <= at + 3
 
 
 def test_a_crash_and_then_one_pause_on_the_way_home_stall_the_stream_within_3_s():

@@ -24,7 +24,7 @@ def test_unknown_fields_parts_topics_and_entries_are_skipped():
     known = Progress(5, 100), Gone((99, 0, 0))
     entries = [[99, "a new kind"], [*to_builtins(known[0]), "a new field"], known[1]]
     parts = [
-        [0, Topic.LEDGER, 1, 0, 3, 0, entries, "a new field"],
+        [0, Topic.LEDGER, 1, 0, 3, 0, entries, False, "a new field"],
         [0, 99, 1, 0, 3, 0, entries],
         [99, "a new part"],
         [4, Topic.LEDGER, 1, [[7, 0, 3, 0]], entries],

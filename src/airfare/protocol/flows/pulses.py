@@ -147,7 +147,7 @@ class Pulses:
         return summary
 
     def _is_lagging(self, evidence: Evidence) -> bool:
-        is_excused = self._peers.pace.is_starved and evidence.peer.alive
+        is_excused = (self._peers.pace.is_starved or self._peers.pace.runs_late) and evidence.peer.alive
         return self._clock.now > evidence.heard_at + c.LAGGING_S and not is_excused
 
     def _evidence_from(self, name: str) -> Evidence:

@@ -26,6 +26,7 @@ MAX_RETURN_ROUTES = 4096  # the members to which one relay can pass letters back
 MAX_SESSIONS = 4096  # at one steward, and the ended ones that it remembers
 MAX_ZONES = 256  # that one relay knows of
 REPLY_WITHIN_S = 0.03  # a receipt that was asked for waits this long for a letter to go with
+SEND_AGAIN_GAP_S = 0.15  # a route can change many times in a row, and all unconfirmed mail is sent only this often
 URGENT_PATIENCE_S = 0.2  # past a round trip, a member that has had no receipt for bad news doubts its steward
 PATIENCE_S = 1.3  # the same for other mail, which allows for two retransmissions on the way
 STARVED_PATIENCE_S = 5.0  # added to every such wait while a relay nearby is short of processor time

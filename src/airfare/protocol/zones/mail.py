@@ -14,7 +14,7 @@ from airfare.protocol.encoding import Key
 from airfare.protocol.transport.feed import Change, Feed, Mirror, Urgency
 from airfare.protocol.transport.message import Delta, Topic
 from airfare.protocol.transport.peers import Peers
-from airfare.protocol.zones.constants import LETTER_ROOM, MAX_MAIL_HOPS, REPLY_WITHIN_S
+from airfare.protocol.zones.constants import LETTER_ROOM, MAX_MAIL_HOPS, REPLY_WITHIN_S, SEND_AGAIN_GAP_S
 from airfare.protocol.zones.messages import Letter, MailEntry, Remark
 
 Reader: TypeAlias = Callable[[list[Change]], None]
@@ -100,6 +100,7 @@ class RemoteMailbox:
         self._remark = Remark.NONE
         self._alarm = VitalAlarm(clock, self._send)
         self._gap_alarm = Alarm(clock, self._report_gap)
+        self._again_alarm, self._sent_again_at = VitalAlarm(clock, self._send_all_again), -math.inf
         self._is_closed = False
 
     @property
@@ -125,6 +126,10 @@ class RemoteMailbox:
         self._send_now(Remark.SEND_A_RECEIPT)
 
     def send_again(self) -> None:
+        self._again_alarm.by(max(self._sent_again_at + SEND_AGAIN_GAP_S, self._clock.now))
+
+    def _send_all_again(self) -> None:
+        self._sent_again_at = self._clock.now
         self._feed.rewind(self._acked, Urgency.PROMPT)
         self._send_now(Remark.SEND_AGAIN)
 

@@ -50,6 +50,7 @@ class Announcement(Value, frozen=True, omit_defaults=True, tag=ANNOUNCEMENT):
     sought: Tags = ()  # these relays and their partners must be members too
     search_hops: Annotated[int, Meta(ge=0, le=SEARCH_HOPS)] = 0  # how much further they are sought, on any channel
     duplicate_name: Name | None = None  # that two of the zone's members use
+    has_ended: bool = False  # the steward has left office, so nobody need try ever longer routes to it
 
     @property
     def key(self) -> Key:

@@ -49,6 +49,8 @@ class Post:
         for _, letter in changes:
             if not isinstance(letter, Letter) or (letter.is_flooded and not self._is_new_flood(letter)):
                 continue
+            if letter.urgency >= Urgency.URGENT:  # The loss of our acknowledgement would set off a flood.
+                peer.post([], Urgency.PROMPT)
             if letter.zone:
                 self._return_routes.pop(letter.session, None)
                 self._return_routes[letter.session] = peer

@@ -1,6 +1,6 @@
 """Routes to stewards. Neighbours announce them to each other, as in a path-vector protocol with a short range."""
 
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterable
 
 from msgspec.structs import replace
@@ -28,6 +28,7 @@ class Zone:
         self.is_ours = not first.path  # whether this relay is its steward
         self.links = 0 if self.is_ours else c.OUT_OF_REACH  # the fewest by which we have been joined to the steward
         self.was_left = False  # whether this relay has ever ended a session with it
+        self.has_ended = False
         self.heard: dict[Peer, Announcement] = {}
         self.parent: Peer | None = None  # the next hop toward the steward
         self.route: Announcement | None = first if self.is_ours else None  # the parent's, with the last hop added
@@ -55,6 +56,9 @@ class Zone:
     def choose_route(self, address: int) -> None:
         """Takes the cheapest of the freshest routes that do not lead through us. On a tie, the parent stays."""
         if self.is_ours:
+            return
+        if self.has_ended:
+            self.parent = self.route = None
             return
         usable = [
             (-heard.search, heard.cost + self._hop_cost(peer), peer is not self.parent, peer.tag, peer)
@@ -84,7 +88,9 @@ class Zone:
         """Tells these neighbours our route, and withdraws it from any others."""
         told = dict.fromkeys(audience if self.route else ())
         for peer in self._told:
-            if peer not in told:
+            if self.has_ended and self._announced:
+                peer.lane(Topic.ZONES).feed.put(replace(self._announced, has_ended=True), Urgency.PROMPT)
+            elif peer not in told:
                 peer.lane(Topic.ZONES).feed.drop((ANNOUNCEMENT, 0, self._slot), Urgency.PROMPT)
         old, was_told, self._told, self._announced = self._announced, self._told, told, None
         if not self.route:
@@ -111,13 +117,14 @@ class Routes:
         self.by_id: dict[int, Zone] = {}
         self.by_channel: defaultdict[int, dict[int, Zone]] = defaultdict(dict)
         self._on_change = on_change
+        self._ended: deque[int] = deque(maxlen=c.MAX_ZONES)
         self._slots, self._slot_of = Slots(), dict[Zone, int]()
         self._from: defaultdict[Peer, dict[int, Zone]] = defaultdict(dict)  # by the neighbour's slot
 
     def add(self, first: Announcement) -> Zone:
         slot = self._slots.take()
         zone = self.by_id[first.zone] = self.by_channel[first.channel][first.zone] = Zone(first, slot)
-        self._slot_of[zone] = slot
+        self._slot_of[zone], zone.has_ended = slot, first.zone in self._ended
         return zone
 
     def remove(self, zone: Zone) -> None:
@@ -135,9 +142,18 @@ class Routes:
             if is_worse and zone.parent:
                 zone.parent.check_if_quiet()
             self._on_change(zone)
-        if heard and heard.path and (heard.zone in self.by_id or len(self.by_id) < c.MAX_ZONES):
+        if heard and heard.has_ended:
+            self._note_end(heard.zone)
+        elif heard and heard.path and (heard.zone in self.by_id or len(self.by_id) < c.MAX_ZONES):
             zone = self._from[peer][slot] = self.by_id.get(heard.zone) or self.add(heard)
             zone.heard[peer] = heard
+            self._on_change(zone)
+
+    def _note_end(self, number: int) -> None:
+        zone = self.by_id.get(number)
+        if zone and not (zone.is_ours or zone.has_ended):
+            self._ended.append(number)
+            zone.has_ended = True
             self._on_change(zone)
 
     def on_peer_changed(self, peer: Peer) -> None:

@@ -193,7 +193,7 @@ class Zones:
 
     def leave_office(self, zone: Zone) -> None:
         self._stewards.pop(zone.id).close()
-        zone.route = None
+        zone.route, zone.has_ended = None, True
 
     def connect(self, zone: Zone) -> Mailbox:
         session = self._new_id()
