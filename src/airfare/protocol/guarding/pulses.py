@@ -253,7 +253,7 @@ class Pulses:
 
         Among such relays a pulse can take any time, so only their failure detectors can tell that a route is broken.
         """
-        if not self._peers.pace.runs_late:
+        if not (self._peers.pace.is_starved and self._peers.pace.runs_late):
             return pulse.allowance_s
         return max(pulse.allowance_s, self._peers.clock.now - route.lease.due_at) + self._peers.backlog_s
 
