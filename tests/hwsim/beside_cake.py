@@ -4,7 +4,7 @@ import contextlib
 import json
 
 from airfare_lab.harness.namespace import Namespace
-from tests.radio.linux.test_enforcer import Bench, comes_to_pass, crash_with, matched, session
+from tests.radio.linux.test_enforcer import PORT, Bench, applied, comes_to_pass, crash_with, matched, session
 from tests.radio.linux.traffic import until
 
 PATIENCE_S = 180  # an emulated processor is slow to load modules
@@ -20,6 +20,13 @@ def test_an_interface_that_sqm_has_set_up_is_enforced_and_keeps_its_cake(caplog)
         assert "fq_codel" in bench.here.run("tc qdisc show dev af_mesh0")
         assert enforcer.shapes and "disturbed" not in caplog.text
 
+    async def after_a_crash(enforcer):
+        enforcer.resume([session(500, port=PORT + 1)])
+        await applied(enforcer)
+        await comes_to_pass(bench.traffic(port=PORT + 1), 1)
+        assert "fq_codel" in bench.here.run("tc qdisc show dev af_mesh0")
+        assert enforcer.shapes and "disturbed" not in caplog.text
+
     with contextlib.ExitStack() as stack:
         bench = Bench(*(stack.enter_context(contextlib.closing(Namespace())) for _ in range(2)), stack)
         bench.here.run(
@@ -31,5 +38,5 @@ def test_an_interface_that_sqm_has_set_up_is_enforced_and_keeps_its_cake(caplog)
         )
         bench.run(story)
         crash_with(bench, session(1000))  # The next run adopts the detour and its fq_codel queues.
-        bench.run(story)
+        bench.run(after_a_crash)
         assert bench.qdiscs() == ["cake", "ingress"]
