@@ -45,11 +45,15 @@ class _Tenure:
     is_spent: bool = False  # the sender has stopped since, and one of the stamps is gone, so no permit can be used
 
     @property
-    def held(self) -> int:
+    def inherited(self) -> int:
+        """The bound that earlier tenures have left, which stands until the contact has answered a later permit."""
         listed = map(self.entry.record.entries.get, self.lead.stamps)
-        left = [entry.held for entry in listed if entry and entry.held_after >= self.lead.version]
+        return max((entry.held for entry in listed if entry and entry.held_after >= self.lead.version), default=0)
+
+    @property
+    def held(self) -> int:
         own = [0] if self.is_spent else [self.lead.promise, *[permit.reserved for permit in self.usable]]
-        return max(left + own)
+        return max(self.inherited, *own)
 
 
 @dataclass(eq=False, slots=True)
@@ -195,8 +199,8 @@ class Books:
         record, lead = entry.record, self._leads[entry.member].get(entry.claim.slot)
         if lead and entry.claim.stamp in lead.stamps:
             tenure = record.tenures[entry] = _Tenure(entry, lead)
-            if record.ruling:
-                self._permit(tenure, record.ruling, 0)
+            if record.ruling or tenure.inherited:
+                self._permit(tenure, record.ruling or Ruling(), 0)
 
     def _end_tenure(self, entry: _Entry) -> None:
         """Another contact's lead may be older than what this tenure has permitted, so it must answer again."""
@@ -207,8 +211,8 @@ class Books:
                 if listed := record.entries.get(stamp):
                     listed.held, listed.held_after = held, record.version
             for other in record.tenures.values():
-                if record.ruling:
-                    self._permit(other, record.ruling, other.permit.reserved if other.permit else 0)
+                if record.ruling or other.inherited:
+                    self._permit(other, record.ruling or Ruling(), other.permit.reserved if other.permit else 0)
             if tenure.permit:
                 entry.member.mailbox.drop(tenure.permit.key, Urgency.LAZY)
 
