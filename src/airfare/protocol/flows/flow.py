@@ -131,7 +131,7 @@ class Flow:
         ever thinned to nothing, because a cut on the other path would otherwise black out the picture.
         """
         most = min([self.own_thinning, *[permit.thin_to for permit in self._permits()]])
-        if not most and not (self.wish.sending and Obstacle.BROKEN not in (self.ask.obstacle, self.block.obstacle)):
+        if not most and not (self.wish.sending and self._is_shut_out_here):
             most = 1
         return most if most < min(self.promise.layers, len(self.terms.rates)) else None
 
@@ -248,6 +248,11 @@ class Flow:
                 allowed, obstacle = min(allowed, permit.allowed), max(obstacle, permit.obstacle)
                 price, tolls = add_prices(price, permit.price), add_tolls(tolls, permit.tolls)
         return Elsewhere(allowed, price, obstacle, tolls)
+
+    @property
+    def _is_shut_out_here(self) -> bool:
+        obstacle = self.block.obstacle
+        return obstacle.stops_stream and Obstacle.BROKEN not in (self.ask.obstacle, obstacle)
 
     @property
     def _is_judged(self) -> bool:
