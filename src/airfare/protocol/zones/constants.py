@@ -40,7 +40,8 @@ DEPARTURE_S = 2.0  # a neighbour counts as heard this much longer, as its confli
 
 # Roll calls
 CALL_PATIENCE_S = 0.95  # past a round trip, a member that has not answered is silent. Its neighbours agree by then
-FRESH_S = 0.9  # a start needs answers to calls that are at most this and the zone's longest round trip old
+CURRENT_S = 0.9  # older news is no reason to refuse a start, and older answers are renewed while one waits
+FRESH_S = 2.0  # a start needs answers to calls that are at most this and the zone's longest round trip old
 CALL_AGAIN_S = 0.5  # a start that is on its way has members called unless they were called this recently
 QUICK_TRIP_S = 0.2  # if every round trip is shorter, it calls only the rivals of its own links
 CHECK_S = 3.0  # a member with streams is called after this long without mail

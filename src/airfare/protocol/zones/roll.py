@@ -128,13 +128,14 @@ class Roll:
         now = self._clock.now
         self._applied_at.setdefault(ends, now)
         if self._longest_trip_s < c.QUICK_TRIP_S:
-            tags: Iterable[int] = self.rivals_of(ends)
+            self._call_again(self.rivals_of(ends))
         elif now >= self._called_all_at + c.CALL_AGAIN_S:
-            tags, self._called_all_at = self.members, now
-        else:
-            return
+            self._called_all_at = now
+            self._call_again(self.members)
+
+    def _call_again(self, tags: Iterable[int]) -> None:
         for tag in tags:
-            if (member := self.members.get(tag)) and now >= member.called_at + c.CALL_AGAIN_S:
+            if (member := self.members.get(tag)) and self._clock.now >= member.called_at + c.CALL_AGAIN_S:
                 self.call(member)
 
     def clearance(self, ends: tuple[int, int], wanted: Clearance) -> Clearance:
@@ -143,9 +144,12 @@ class Roll:
         if not (guard and receiver):
             return Clearance.NOTHING
         since = era_known_at = max(guard.era_known_at, receiver.era_known_at)
+        oldest = min(self._oldest_vouch_around(guard), self._oldest_vouch_around(receiver))
         if wanted is Clearance.STARTS:
             since = max(since, self._applied_at.get(ends, since) - 2 * c.CALL_AGAIN_S)
-        if min(self._oldest_vouch_around(guard), self._oldest_vouch_around(receiver)) >= self._needed(since, wanted):
+            if oldest < self._clock.now - c.CURRENT_S:  # Answers that expire in turn would never all be fresh at once.
+                self._call_again(self.rivals_of(ends))
+        if oldest >= self._needed(since, wanted):
             if wanted is Clearance.STARTS:
                 self._applied_at.pop(ends, None)
             return wanted
@@ -191,7 +195,7 @@ class Roll:
     def has_current_news(self, ends: tuple[int, int]) -> bool:
         """Whether the rivals that are on the roll have all been heard just now."""
         members = [self.members[tag] for tag in self.rivals_of(ends) if tag in self.members]
-        since = self._needed(-math.inf, Clearance.STARTS)
+        since = self._clock.now - c.CURRENT_S - self._longest_trip_s - self._excuse_s
         if any(self.sign_of(tag) is SignOfLife.PRESENT for tag in self.sought if tag not in self.members):
             return False
         return all(member.is_present and member.heard_at >= since for member in members)
