@@ -27,6 +27,7 @@ def answer_before_catching_up(patch):
     patch.setattr(Quorums, "is_read", lambda *_: True)
     patch.setattr(Quorums, "has_heard_all", True)
     patch.setattr(Ledger, "serves_all", True)
+    patch.setattr(Ledger, "has_read_all", True)
 
 
 def only_partners_are_heard(patch):
