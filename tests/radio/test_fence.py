@@ -87,6 +87,11 @@ def test_a_radio_that_serves_more_households_gets_more_airtime():
     assert channel.other("b") == pytest.approx(4 * channel.other("c"))
 
 
+def test_the_margins_of_two_hidden_senders_whose_grants_fill_the_channel_fit_in_it():
+    channel = Channel(list(pairwise("abc")), {"a": 0.47, "c": 0.47})
+    assert 0.47 * (channel.fences["a"].margin + channel.fences["c"].margin) == pytest.approx(1)
+
+
 def test_the_fences_fall_when_the_last_stream_ends():
     channel = Channel(list(pairwise("abc")), {"a": 0.2})
     channel.reserved = {}

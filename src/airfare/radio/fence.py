@@ -45,6 +45,7 @@ class Bid(Struct, frozen=True, array_like=True):
     is_fragile: bool = False  # One of those streams does not borrow.
     crowd: Annotated[int, Meta(ge=1, le=10**6)] = 1  # how many radios it hears
     offer: Amount | None = None  # airtime for each unit of weight, if it sends or hears a fragile stream
+    margin: Annotated[float, Meta(ge=1, le=2)] = MARGIN  # that fits for the grants around it
 
 
 class Load(Struct, frozen=True):
@@ -79,12 +80,14 @@ class Fence:
         self._reweigh(now, load, least)
         weights = self._weight + sum(each.weight or least for each in heard)
         reserved = load.reserved + sum(each.reserved for each in heard)
-        self.margin = MARGIN if MARGIN * reserved <= 1 else max(1 / reserved, LEAST_MARGIN)
+        margin = MARGIN if MARGIN * reserved <= 1 else max(1 / reserved, LEAST_MARGIN)
+        self.margin = min([margin, *(each.margin for each in heard)])
         offer = max(FILLED - MARGIN * reserved, LEAST_SPARE) / weights
         share = self._weight * min([offer, *offers])
         is_waiting = now < self._raised_at + MAKE_ROOM_S
         self.spare = min(share, self.spare) if is_waiting and self.spare else share
-        self.bid = Bid(min(load.reserved, 1), self._weight, load.is_fragile, crowd, offer if protects else None)
+        offered = offer if protects else None
+        self.bid = Bid(min(load.reserved, 1), self._weight, load.is_fragile, crowd, offered, margin)
 
     def _reweigh(self, now: float, load: Load, least: float) -> None:
         self._peak = max(load.other, self._peak * 0.5 ** ((now - self._stepped_at) / PEAK_HALF_LIFE_S))

@@ -10,6 +10,8 @@ from airfare.radio.linux.interface import Interface
 from airfare.radio.linux.shaping.pace import PACE_HEADERS, is_household
 
 NO_BID = Bid()
+LEAST_PACE_KBPS = 128
+"""Control traffic ignores the pace, but HTB charges for it. Under a lower one, that debt could last for a minute."""
 
 
 class _Carried(Struct):
@@ -50,7 +52,7 @@ class Fences:
         interface.neighbourhood.discovery.announce(fence.bid)
         if fence.spare is None or not interface.settings.pace or interface.unmeasured():
             return interface.pace_kbps()
-        return min(fence.margin * granted_kbps + fence.spare * fastest_kbps, fastest_kbps)
+        return min(max(fence.margin * granted_kbps + fence.spare * fastest_kbps, LEAST_PACE_KBPS), fastest_kbps)
 
     def _bids_around(self, now: float, interface: Interface) -> Iterator[Bid]:
         """Two radios of one relay that are on the same channel share the air, with all that either of them hears."""
