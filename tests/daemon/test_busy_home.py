@@ -12,7 +12,8 @@ import msgspec
 import pytest
 from aiohttp import WSMessage, WSMsgType
 
-from airfare.daemon import api, main
+from airfare.daemon import api
+from airfare.daemon.collector import collecting_by_growth
 from airfare.daemon.followers import Followers
 from airfare.model.following import Order
 from airfare.model.stream import QUIET_S, Refresh, Start, Stream
@@ -69,20 +70,17 @@ def test_a_home_that_is_behind_beats_so_often_that_a_step_of_800_ms_stalls_no_se
 
 
 def test_a_relay_that_is_behind_puts_off_full_collections_but_not_for_ever(monkeypatch):
-    usual, thresholds = gc.get_threshold(), []
+    async def collects(growth, is_behind):
+        monkeypatch.setattr("sys.getallocatedblocks", lambda: 1000)
+        with collecting_by_growth(lambda: is_behind):
+            monkeypatch.setattr("sys.getallocatedblocks", lambda: 1000 * growth)
+            before = gc.get_stats()[2]["collections"]
+            gc.collect(1)
+            await asyncio.sleep(0)
+            return gc.get_stats()[2]["collections"] > before
 
-    async def a_second(_):
-        thresholds.append(gc.get_threshold())
-        if len(thresholds) > 2 * main.MAX_UNCOLLECTED_S:
-            raise asyncio.CancelledError
-
-    async def run():
-        monkeypatch.setattr(main, "asyncio", SimpleNamespace(sleep=a_second))
-        shell = SimpleNamespace(relay=SimpleNamespace(is_behind=True))
-        await asyncio.wait([asyncio.create_task(main._put_off_full_collections(shell))])
-
-    asyncio.run(run())
-    assert thresholds.count(usual) == 3
+    usual, cases = gc.get_threshold(), [(1.1, False), (1.2, False), (1.2, True), (1.6, True)]
+    assert [asyncio.run(collects(*case)) for case in cases] == [False, True, False, True]
     assert gc.get_threshold() == usual
 
 
