@@ -16,6 +16,6 @@
 
 **Cost.** At such a home a stream begins later, by the time that its subscription takes. `start` waits for that, [even if it then takes over 10 s](a-start-in-a-power-cut-is-late.md).
 
-**Still open.** A home that becomes slow only after its answer, or that is of release 1.0.0.
+**Closed later.** The library now [holds back every first grant](../what-a-home-costs.md#a-stream-begins-with-its-subscription).
 
-**Tests.** The last three in `tests/client/test_sender.py`, of which the first is expected to fail.
+**Tests.** In `tests/client/test_sender.py`.
