@@ -19,6 +19,8 @@ GROWTH, GROWTH_WHILE_BEHIND = 1.15, 1.5  # of the heap, since the last full coll
 
 @contextmanager
 def collecting_by_growth(is_behind: Callable[[], bool]) -> Iterator[None]:
+    loop, usual, blocks = asyncio.get_running_loop(), gc.get_threshold(), sys.getallocatedblocks()
+
     def check() -> None:
         nonlocal blocks
         if sys.getallocatedblocks() >= blocks * (GROWTH_WHILE_BEHIND if is_behind() else GROWTH):
@@ -29,7 +31,6 @@ def collecting_by_growth(is_behind: Callable[[], bool]) -> Iterator[None]:
         if phase == "stop" and info["generation"] == 1:
             loop.call_soon_threadsafe(check)
 
-    loop, usual, blocks = asyncio.get_running_loop(), gc.get_threshold(), sys.getallocatedblocks()
     gc.set_threshold(YOUNG_OBJECTS, MIDDLE_COLLECTIONS, NEVER)
     gc.callbacks.append(on_collection)
     try:
