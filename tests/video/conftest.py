@@ -9,8 +9,7 @@ from tests.video.titles import write_title
 @pytest.fixture(autouse=True)
 def patient_senders(monkeypatch):
     """On a busy machine the stand-in for a relay may be late, which must not stall a stream."""
-    for module in ("feed", "sender"):
-        monkeypatch.setattr(f"airfare.client.{module}.QUIET_S", 600)
+    monkeypatch.setattr("airfare.client.feed.QUIET_S", 600)
     monkeypatch.setattr("airfare_video.viewers.booking.CHECK_RELAY_S", 60)
 
 
