@@ -10,6 +10,7 @@ import pytest
 
 from airfare.daemon.config import load_config
 from airfare.daemon.store import FILES, Store
+from airfare.protocol.allocation.policy import DEFAULT_POLICY
 from airfare.protocol.ports import Write
 from airfare.protocol.relay import Relay
 from airfare.radio.discovery import Discovery
@@ -36,6 +37,19 @@ def test_its_store_is_read(folder, release, tmp_path):
     with closing(Store(tmp_path)) as store:
         assert contents(store.load()) == release["store"]
     assert release["store"]["prices"] > 0 and len(release["store"]["ledgers"]) > 1
+
+
+def test_rows_that_nothing_reads_any_more_are_deleted(folder, release, tmp_path):
+    shutil.copy(folder / FILES[0], tmp_path)
+    with closing(Store(tmp_path)) as store:
+        saved = store.load()
+    relay = Relay(HOME, now=0, rng=Random(), keys=KEYS, saved=saved, next_hop=lambda _: None, policy=DEFAULT_POLICY)
+    for now in range(600):
+        for write in (output for output in relay.poll(now / 10) if isinstance(output, Write)):
+            saved = {key: value for key, value in (saved | write.changes).items() if value is not None}
+            relay.written(now / 10, ok=True)
+    assert {key.partition("/")[0] for key in saved} <= {"copy", "trace", "prices", "seats", "partners"}
+    assert contents(saved) == release["store"]
 
 
 def test_its_configuration_is_read(folder):

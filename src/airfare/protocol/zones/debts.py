@@ -18,6 +18,7 @@ from airfare.protocol.transport.message import Topic
 from airfare.protocol.transport.peer import Peer
 from airfare.protocol.zones.constants import REPAYMENT_CHECK_S, SEATS_FALL_S, SEATS_SLACK
 from airfare.protocol.zones.messages import LinkSeats, Memory
+from airfare.protocol.zones.migration import delete_old_keys, has_old_seats
 
 Seats: TypeAlias = dict[str, list[float]]
 """By neighbour, the kbps of the base layers that go to it, and of those that come from it."""
@@ -33,7 +34,8 @@ class Debts:
             self._owed = _decode(disk.image.get("seats", b"\x80"))
         except DecodeError as error:
             raise ValueError(f"the seats are damaged: {error}") from None
-        self.memory = Memory.NONE if has_lost_its_disk else Memory.SAVED if disk.image else Memory.WHOLE
+        has_no_figures = has_lost_its_disk or has_old_seats(disk)
+        self.memory = Memory.NONE if has_no_figures else Memory.SAVED if disk.image else Memory.WHOLE
         self._present: Seats = {}
         self._saved: Seats = {name: list(kbps) for name, kbps in self._owed.items()}
         self._heard: dict[Peer, LinkSeats] = {}
@@ -100,6 +102,7 @@ class Debts:
             self._repayment.by(min(self._clock.now + REPAYMENT_CHECK_S, self._lapses_at))
             return
         self.memory = Memory.WHOLE
+        delete_old_keys(self._disk)
         for peer in self._told:
             self._tell(peer, Urgency.LAZY)
         self._on_change()

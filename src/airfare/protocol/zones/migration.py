@@ -1,0 +1,16 @@
+"""What releases before 2.0 saved about their links. Only their prices have kept their format."""
+
+from airfare.protocol.disk import Disk
+
+_SEATS = "base loads", "base loads out of range"
+_RETIRED = *_SEATS, "busy links", "channels", "tags", "upstream neighbours"
+
+
+def has_old_seats(disk: Disk) -> bool:
+    """Whether streams had seats when an earlier release stopped. Its figures do not say on which links."""
+    return any(key in disk.image for key in _SEATS)
+
+
+def delete_old_keys(disk: Disk) -> None:
+    for key in [key for key in disk.image if key in _RETIRED or key.startswith("partners/")]:
+        disk.put(key, None)
