@@ -1,123 +1,106 @@
 """Other policies, which run on real relays in place of the rooftops' own."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection
 from functools import partial
 from random import Random
 
-from msgspec.structs import replace
-
-from airfare.model.ladder import slopes
-from airfare.protocol.allocation.policy import Policy as StewardsPolicy
-from airfare.protocol.constants import MAX_LOAD, PRICE_PERIOD_S
-from airfare.protocol.linkstate.demand import Competitor
-from airfare.protocol.policy.curve import Curve
-from airfare.protocol.policy.draft import Draft, PlannerScene
-from airfare.protocol.policy.market import Market
-from airfare.protocol.policy.rules import Policy
+from airfare.protocol.allocation.books import Group, Path
+from airfare.protocol.allocation.constants import PRICE_PERIOD_S
+from airfare.protocol.allocation.draft import Draft
+from airfare.protocol.allocation.policy import Policy
+from airfare.protocol.constants import MAX_LOAD
 from airfare.protocol.relay import HAS_STEWARDS, Relay
 from airfare.protocol.wire import Terms, to_log_scale
+from airfare_lab import old_policies
 
 
-class WithoutDeals(Policy):
-    """Prices and the planner, with no search in a steady state."""
+class WithoutSearch(Policy):
+    """Prices and the planner, with no search in still air."""
 
-    deals = False
+    searches = False
 
 
 class WithoutPrices(Policy):
-    """Every price stays at zero, so the planner and the deals do all the work."""
+    """Every price stays at zero, so the planner and the search do all the work."""
 
-    def next_price(self, market: Market) -> float:
-        return 0.0
+    def next_prices(self, groups: Collection[Group], paths: Collection[Path], is_still: bool) -> list[float]:
+        return [0.0] * len(groups)
 
 
 class WithoutChoice(Policy):
     """Prices inform the planner, but every sender always asks for its top layer."""
 
-    def choose(self, terms: Terms, price: int, reserved: int) -> int:
+    def choose(self, terms: Terms, price: float, wanted: int) -> int:
         return len(terms.rates)
 
 
-class PricesAlone(WithoutDeals):
-    """Senders choose by price. A guard only passes on the raises that fit, and never takes a layer for another."""
+class PricesAlone(WithoutSearch):
+    """Senders choose by price. A steward only grants the raises that fit, and never takes a layer for another."""
 
     raise_worth = to_log_scale(1.0)  # With no planner to choose among them, senders should ask for no more than fits.
     keep_worth = to_log_scale(0.83)
 
-    def limits(self, scene: PlannerScene) -> Mapping[Competitor, int]:
-        """Layers go in order of worth. One that another hop is blocking is offered, but takes no room."""
-        draft = Draft(scene)
-        draft.make_room()
-        limits = [market.reservation_limit() for market in scene.markets]
-        offers = {competitor: stream.layers for competitor, stream in draft.streams.items()}
-        wanted = [
-            (competitor, layer) for competitor in offers for layer in range(offers[competitor] + 1, competitor.want + 1)
-        ]
-        for competitor, layer in [] if scene.cutting else sorted(wanted, key=_worth, reverse=True):
-            stream = draft.streams[competitor]
-            changes = zip(draft.loads, stream.load_changes(layer), limits, strict=True)
-            if layer == offers[competitor] + 1 and all(load + more <= limit for load, more, limit in changes if more):
-                offers[competitor] = layer
-                if layer <= stream.offered_elsewhere:
-                    draft.change(stream, layer)
-        return {own_stream: offers[own_stream] for own_stream in scene.own_streams if own_stream in offers}
+    def plan(self, draft: Draft) -> None:
+        _grant_in_order(draft, lambda path, layer: (path.price + path.facts.rent) / max(path.curve.slopes[layer:]))
 
 
 class DualGradient(PricesAlone):
     """The textbook's law (Low and Lapsley): a price follows the excess demand, and senders have no hysteresis."""
 
-    STEP = 0.5  # of price, for each second and each unit of excess load. It is the best of those tried on evenings.
+    STEP = 0.5  # of price, for each second and each unit of excess load
     raise_worth = keep_worth = to_log_scale(1.0)
 
-    def next_price(self, market: Market) -> float:
-        return max(0.0, market.price + self.STEP * PRICE_PERIOD_S * (market.group.load.wanted - MAX_LOAD))
+    def next_prices(self, groups: Collection[Group], paths: Collection[Path], is_still: bool) -> list[float]:
+        return [group.price + self.STEP * PRICE_PERIOD_S * (group.load.wanted - MAX_LOAD) for group in groups]
 
 
-class EqualShares(WithoutChoice, WithoutPrices, WithoutDeals):
-    """No prices. Guards aim at equal bitrates, by planning as if every stream's utility were the log of its rate."""
+class EqualShares(WithoutChoice, WithoutPrices, WithoutSearch):
+    """No prices. A steward aims at equal bitrates: the slowest stream rises first, if need be at the fastest's cost."""
 
-    def limits(self, scene: PlannerScene) -> Mapping[Competitor, int]:
-        curves = {competitor: Curve(_with_log_utility(competitor.terms), 0) for competitor in scene.curves}
-        return super().limits(scene._replace(curves=curves))
-
-
-class Silent(WithoutDeals):
-    """Senders want every layer, and guards limit nobody. Only the kernel shares out the air."""
-
-    def choose(self, terms: Terms, price: int, reserved: int) -> int:
-        return len(terms.rates)
-
-    def limits(self, scene: PlannerScene) -> Mapping[Competitor, int]:
-        return {}
+    def plan(self, draft: Draft) -> None:
+        _grant_in_order(draft, lambda path, layer: path.curve.kbps[layer])
+        fullest = draft.loads.index(max(draft.loads))
+        paths = [path for path in draft.paths if draft.shares(path.route)[fullest]]
+        next_rates = [path.curve.kbps[path.target + 1] for path in paths if path.target < path.ceiling]
+        for path in paths if next_rates else ():
+            if path.curve.kbps[path.target - 1] >= min(next_rates):
+                draft.move(path, path.target - 1)
 
 
-class Erratic(WithoutDeals):
-    """Prices, wants and limits are drawn at random about once a second. Wants and limits may be of no layers at all."""
+class Silent(WithoutChoice, WithoutSearch):
+    """Senders want every layer, and are offered it. Only the rules that no policy can bypass share out the air."""
 
-    def next_price(self, market: Market) -> float:
-        return 10 ** Random(f"{market.group.name} {market.price}").uniform(-2, 2)
-
-    def choose(self, terms: Terms, price: int, reserved: int) -> int:
-        return Random(f"{terms.name} {price}").randint(0, len(terms.rates))
-
-    def limits(self, scene: PlannerScene) -> Mapping[Competitor, int]:
-        dice = Random(f"{scene.markets[0].group.name} {scene.now // 1}")
-        return {own_stream: dice.randint(0, len(own_stream.terms.rates)) for own_stream in scene.own_streams}
+    def plan(self, draft: Draft) -> None:
+        for path in draft.paths:
+            draft.move(path, path.ceiling)
 
 
-def _worth(wanted: tuple[Competitor, int]) -> int:
-    competitor, layer = wanted
-    return max(competitor.terms.slopes[layer - 2 :]) - competitor.path_price
+class Erratic(WithoutSearch):
+    """Prices, wants and targets are drawn at random about once a second."""
+
+    def next_prices(self, groups: Collection[Group], paths: Collection[Path], is_still: bool) -> list[float]:
+        return [10 ** Random(f"{group.links[0].facts.id} {group.price}").uniform(-2, 2) for group in groups]
+
+    def choose(self, terms: Terms, price: float, wanted: int) -> int:
+        return Random(f"{terms.name} {price}").randint(1, len(terms.rates))
+
+    def plan(self, draft: Draft) -> None:
+        for path in draft.paths:
+            draft.move(path, Random(f"{path.facts.terms.name} {draft.now // 1}").randint(0, path.curve.top))
 
 
-def _with_log_utility(terms: Terms) -> Terms:
-    ladder = tuple((kbps, float(kbps)) for kbps in terms.rates)
-    return replace(terms, slopes=tuple(to_log_scale(1000 * slope) for slope in slopes(ladder, 1)))
+def _grant_in_order(draft: Draft, order: Callable[[Path, int], float]) -> None:
+    """Grants each layer that is wanted, if it fits."""
+    wanted = [(path, layer) for path in draft.paths for layer in range(path.target + 1, path.ceiling + 1)]
+    for path, layer in sorted(wanted, key=lambda each: order(*each)):
+        rows = zip(draft.loads_with(path, layer, draft.loads), draft.limits, draft.shares(path.route), strict=True)
+        if layer > path.target and all(load <= limit for load, limit, share in rows if share):
+            draft.move(path, layer)
 
 
-RIVALS: dict[str, Callable[[], Policy | StewardsPolicy]] = {
-    "airfare": StewardsPolicy if HAS_STEWARDS else Policy,  # A relay runs the core that its policy belongs to.
-    "no-deals": WithoutDeals,
+RIVALS: dict[str, Callable[[], Policy]] = {
+    "airfare": Policy,
+    "no-search": WithoutSearch,
     "prices-alone": PricesAlone,
     "no-choice": WithoutChoice,
     "no-prices": WithoutPrices,
@@ -128,5 +111,5 @@ POLICIES = RIVALS | {"silent": Silent, "random": Erratic}
 
 
 def relays_with(policy: str) -> Callable[..., Relay]:
-    """What the simulator takes as `make_relay`."""
-    return partial(Relay, policy=POLICIES[policy]())
+    """What the simulator takes as `make_relay`. A relay runs the core that its policy belongs to."""
+    return partial(Relay, policy=POLICIES[policy]() if HAS_STEWARDS else old_policies.POLICIES[policy]())

@@ -67,6 +67,7 @@ class Queue:
 
     def _obstacle(self, path: Path, need: dict[Group, float]) -> tuple[Obstacle, Group | None]:
         now = self._now
+        path.has_queued |= path.obstacle is Obstacle.QUEUED
         verdicts = [(self._verdict(path, group, airtime), group) for group, airtime in need.items()]
         obstacle, group = max(
             verdicts, key=lambda each: (each[0], each[1].load.seats + need[each[1]]), default=(Obstacle.NONE, None)
@@ -85,14 +86,19 @@ class Queue:
         if obstacle is Obstacle.REFUSED:
             path.refused_at = now
         is_start = path.facts.terms.waited_s is not None
-        if obstacle and is_start and path.born_at + QUEUE_S <= now < path.refused_at + STAYS_REFUSED_S:
-            return Obstacle.REFUSED, group  # Otherwise it could wait for as long as short streams take turns.
+        if is_start and path.born_at + QUEUE_S <= now < path.refused_at + STAYS_REFUSED_S:
+            return Obstacle.REFUSED, path.blocked_in  # Otherwise it could wait for as long as short streams take turns.
         return obstacle, group
 
     def _verdict(self, path: Path, group: Group, airtime: float) -> Obstacle:
-        """A stream that moves, or that its home has recovered, needs no margin for fades. Nor do uncertain seats."""
+        """A stream that moves, or that its home has recovered, needs no margin for fades. Nor do uncertain seats.
+
+        Nor does a start that has queued, or the last seats would go to one start after another, and the rest time out.
+        """
         load, idle = group.load, self._idle_for(path, group)
-        limit = RESUME_LIMIT if path.facts.terms.waited_s is None or path.facts.reserved else ADMIT_LIMIT
+        limit = (
+            RESUME_LIMIT if path.facts.terms.waited_s is None or path.facts.reserved or path.has_queued else ADMIT_LIMIT
+        )
         needed = self._ahead[group] + airtime
         if load.certain - idle + needed <= limit and self._taken(path, group) + needed <= RESUME_LIMIT:
             return Obstacle.NONE

@@ -32,7 +32,10 @@ class Bargain:
                 kbps, upper = path.curve.kbps, range(2, len(path.facts.tolls) + 2)
                 _set_tolls(path, [path.route.price * (kbps[layers] - kbps[1]) for layers in upper])
             return False
-        given = {path: (most, path.facts.tolls, draft.shares(path.route)) for path, most in highest.items()}, shared
+        given = (
+            {path: (most, path.facts.tolls, path.tolls, draft.shares(path.route)) for path, most in highest.items()},
+            shared,
+        )
         if given != self._given:
             if now > self._changed_at + c.BARGAIN_QUIET_S:
                 self._opened_at = now
@@ -64,8 +67,10 @@ def _set_tolls(path: Path, losses: list[float]) -> None:
     utility = path.curve.utility[-1]
     tolls = tuple([min(max(loss, 0.0), 2 * utility) for loss in losses])
     moves = [abs(new - old) for new, old in zip(tolls, path.tolls, strict=False)]
-    if len(tolls) != len(path.tolls) or max(moves, default=0) > c.TOLL_STEP * utility:
+    if len(tolls) != len(path.tolls):
         path.tolls = tolls
+    elif max(moves, default=0) > c.TOLL_STEP * utility:
+        path.tolls = tuple([new + c.TOLL_DAMPING * (old - new) for new, old in zip(tolls, path.tolls, strict=True)])
 
 
 def _free_layers(draft: Draft, path: Path) -> int:

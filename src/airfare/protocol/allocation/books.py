@@ -30,6 +30,7 @@ class Sums(NamedTuple):
     admitted: float = 0  # the same, without starts that may never have been admitted, and on one path for each stream
     certain: float = 0  # of those, the streams that are known to be still admitted
     applying: float = 0  # the base layers of starts
+    coming: float = 0  # of those, the ones that have no target yet, and may soon
     starting: float = 0  # of those, the ones that hold airtime
 
 
@@ -102,7 +103,7 @@ class Group:
 
     def __init__(self, links: tuple[Link, ...], now: float) -> None:
         self.links, self.formed_at = links, now
-        self.is_seniors = any(link.facts.is_seniors for link in links)
+        self.is_seniors = self.has_another_planner()  # as of this plan
         self.is_known = False  # whether the airtime of all that its links hold is known
         self.load = NOTHING
         self.room = Room.WANTED
@@ -115,6 +116,11 @@ class Group:
         self.is_known = all(
             link.kbps or not (link.facts.is_up and (link.sums.held or link.sums.seats)) for link in self.links
         )
+
+    def has_another_planner(self) -> bool:
+        """A link with only starts has no say, or a start that is refused would make the group change hands twice."""
+        links = [link.facts for link in self.links if link.sums.certain] or [link.facts for link in self.links]
+        return any(link.is_seniors for link in links) or not any(link.is_owned for link in links)
 
     @property
     def is_planned(self) -> bool:
@@ -177,10 +183,12 @@ class Path:
         self.proposed = 0  # in a bargain, the layers that this zone would give it
         self.wants_less_since = math.inf  # than its sender would choose without a cap
         self.scouts = False  # whether this start may cost nobody a layer yet, since another zone may refuse it
+        self.has_queued = False
         self.has_turn = False  # whether admission lets this start reserve
         self.is_superseded = False  # a later path of its stream shows that it is owed no seat
         self.preemptions = 0
         self.refused_at = -math.inf
+        self.declined_at = -math.inf  # when this zone last withheld a layer that its other zones allowed
         self.idle_since = now  # since when it has had no layer, or infinity
         self.uncleared_since = math.inf  # since when this start has waited for clearance
         self.waits_since = math.inf  # for the airtime of its base layer
@@ -217,6 +225,16 @@ class Path:
             return self.has_turn and not facts.obstacle_elsewhere
         return facts.obstacle_elsewhere < Obstacle.PREEMPTED
 
+    @property
+    def _is_coming(self) -> bool:
+        facts = self.facts
+        return (
+            not (facts.standing or self.target)
+            and self.asks
+            and max(self.obstacle, facts.obstacle_elsewhere) <= Obstacle.QUEUED
+            and self.uncleared_since == math.inf
+        )
+
     def forget_search(self) -> None:
         self.highest_price, self.tolls, self.proposed = math.inf, (), 0
 
@@ -246,6 +264,7 @@ class Path:
             base if standing >= Standing.ORPHANED else 0,
             base if standing >= Standing.NEW else 0,
             0 if standing else base,
+            base if self._is_coming else 0,
             base if facts.held and not standing else 0,
         )
 

@@ -3,8 +3,9 @@
 import math
 from collections import deque
 from collections.abc import Iterator
+from itertools import pairwise
 
-from airfare.protocol.allocation.constants import FADE_CLIP, FADE_MEMORY_S, HISTORY_S, SLIDE_GAP_S, WOBBLE
+from airfare.protocol.allocation.constants import FADE_CLIP, FADE_MEMORY_S, FADING_RISES, HISTORY_S, SLIDE_GAP_S, WOBBLE
 
 
 class Readings:
@@ -53,15 +54,19 @@ class Readings:
         return min(max(seen) / WOBBLE, seen[0]) if len(seen) > 1 else seen[0]
 
     def slide(self, start: float) -> float:
-        """Returns the share of its capacity that it has lost since that time, if it is sliding, and otherwise 0."""
+        """Returns the share of its capacity that a slide has taken since that time, or 0 if it is not sliding.
+
+        Its largest step counts only as much as the next largest, since one deep fall among small ones is no slide.
+        """
         if len(self._changes) < 3:
             return 0
         (_, first), (second_at, second), (third_at, third) = (self._changes[n] for n in (-3, -2, -1))
-        is_sliding = first > second > third and third_at <= second_at + SLIDE_GAP_S
-        return 1 - third / max(self.since(start)) if is_sliding else 0
+        if not (first > second > third and third_at <= second_at + SLIDE_GAP_S):
+            return 0
+        steps = sorted([later / earlier for later, earlier in pairwise(self.since(min(start, second_at) - 1e-6))])
+        return max(1 - math.prod(steps[1:2] + steps[1:]), 0)
 
-    def fell_from_calm(self, start: float) -> bool:
-        """Whether it has fallen by more than a wobble since just before that time, having only wobbled until then."""
-        lately = list(self.since(start - 1e-6))
-        before = list(self.since(start - FADE_MEMORY_S))[len(lately) - 1 :]
-        return bool(before) and WOBBLE * lately[0] < max(before) <= WOBBLE * min(before)
+    @property
+    def fluctuates(self) -> bool:
+        """Whether it keeps rising and falling by more than a wobble, so that `variance` says how far it may fall."""
+        return sum([later > WOBBLE * kbps for (_, kbps), (_, later) in pairwise(self._changes)]) >= FADING_RISES

@@ -26,13 +26,13 @@ class Change(NamedTuple):
 class Planner:
     def __init__(self, draft: Draft) -> None:
         self._draft = draft
-        deviations = [0 if draft.is_still else group.deviation(draft.now) for group in draft.groups]
-        fullest = draft.loads.index(max(draft.loads))
+        fullest = draft.groups[draft.loads.index(max(draft.loads))]
         self._least_price = least_total(draft.paths)
         price = max(sum([group.price for group in draft.groups]), self._least_price)
-        self._width = max(c.BARRIER_WIDTH * deviations[fullest], c.MIN_BARRIER_WIDTH)
+        self._width = max(c.BARRIER_WIDTH * fullest.deviation(draft.now), c.MIN_BARRIER_WIDTH)
         self._height = 0 if draft.is_still else c.BARRIER_SLOPE * price * self._width
-        self._highest = [limit - c.RAISE_MARGIN * each for limit, each in zip(draft.limits, deviations, strict=True)]
+        # No raise takes the airtime that the starts on their way will need.
+        self._highest = [limit - group.load.coming for group, limit in zip(draft.groups, draft.limits, strict=True)]
 
     def improve(self) -> None:
         draft = self._draft

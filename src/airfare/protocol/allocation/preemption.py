@@ -16,7 +16,7 @@ from operator import attrgetter
 from airfare.protocol.allocation.books import Group, Link, Path, Route, paths_in
 from airfare.protocol.allocation.commit import by_group
 from airfare.protocol.allocation.constants import DISPLACE_S, HOLD_DOWN_S, RESUME_LIMIT, ROOMY_LIMIT
-from airfare.protocol.constants import MAX_LOAD
+from airfare.protocol.constants import MAX_LOAD, STALL_S
 from airfare.protocol.wire import Obstacle, Standing
 
 
@@ -35,7 +35,9 @@ def shut_out(now: float, groups: Iterable[Group], preempted: Collection[Path]) -
     beside_all = _go_down(now, ranked, crowded, preempted)
     if all(path in preempted for path in beside_all):
         return beside_all
-    resumed_by = now - DISPLACE_S - max([path.facts.delay_s for path in ranked])
+    resumed_by = (
+        now - DISPLACE_S - max([path.facts.delay_s if path.facts.takes_rulings else STALL_S for path in ranked])
+    )
     pending = {path for path in ranked if _is_pending(path, resumed_by)}
     if not pending:
         return beside_all

@@ -63,7 +63,9 @@ class Sharing:
         path.ceiling = max(min(most, facts.allowed_elsewhere + ahead), 1)
         path.target = max(min(path.target, path.ceiling), 1)
         path.is_planned = is_planned
-        path.scouts = is_planned and self._is_still and _may_be_refused_elsewhere(path, now)
+        path.scouts = (
+            (path.scouts or not before) and is_planned and self._is_still and _may_be_refused_elsewhere(path, now)
+        )
         if path.scouts:
             path.ceiling = path.target = min(before or _free_layers(path), path.ceiling)
         if facts.tolls or (path.ceiling != before and path.target >= min(before, path.ceiling)):
@@ -73,8 +75,12 @@ class Sharing:
         """Works out how much room each group has, and returns the paths of those in which that has changed."""
         changed = []
         for group in self._zone.groups:
-            if (room := _room_in(group, self._is_still)) is not group.room:
-                group.room = room
+            room = _room_in(group, self._is_still)
+            is_seniors = group.has_another_planner() if room < Room.WANTED else group.is_seniors
+            if is_seniors != group.is_seniors:
+                group.price = 0 if is_seniors else min([link.facts.saved_price for link in group.links])
+            if (room, is_seniors) != (group.room, group.is_seniors):
+                group.room, group.is_seniors = room, is_seniors
                 changed.append(group)
         return paths_in(changed)
 
@@ -111,11 +117,14 @@ class Sharing:
 
     def allowed(self, path: Path) -> int:
         """Returns the layers that a path could have here, if its other zones agreed."""
+        now = self._zone.clock.now
         if not (path.ceiling and path.is_planned):
             return path.radio_limit
         if path.proposed:
             return min(max(path.target, path.proposed), path.radio_limit)
-        if path.target < path.ceiling:
+        if path.target < path.ceiling and path.facts.allowed_elsewhere < MAX_LAYERS:
+            path.declined_at = now  # Two zones would otherwise take turns to offer a layer and to decline it.
+        if path.target < path.ceiling or now < path.declined_at + c.DECLINED_S:
             return path.target
         worthwhile = path.curve.demand(path.route.price + path.facts.rent / 2000, path.curve.top)
         return min(max(path.target, worthwhile), path.radio_limit)
@@ -225,7 +234,9 @@ def _room_in(group: Group, is_still: bool) -> Room:
     """In still air, a group that only other zones keep from filling up takes part in their bargains."""
     load = group.load
     for room, needed in (Room.WANTED, load.wanted), (Room.HOPED, load.hoped), (Room.ASKED, load.asked):
-        if needed <= c.ROOMY_LIMIT - c.ROOMY_GAP * (room > group.room) and (room is Room.WANTED or not is_still):
+        if needed + load.coming <= c.ROOMY_LIMIT - c.ROOMY_GAP * (room > group.room) and (
+            room is Room.WANTED or not is_still
+        ):
             return room
     return Room.NONE
 

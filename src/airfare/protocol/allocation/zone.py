@@ -15,7 +15,7 @@ from airfare.protocol.wire import Standing
 
 class Zone:
     def __init__(self, clock: Clock, is_cable: bool) -> None:
-        self._clock, self._is_cable = clock, is_cable
+        self.clock, self._is_cable = clock, is_cable
         self.links: dict[LinkFacts, Link] = {}
         self.paths: dict[PathFacts, Path] = {}
         self.routes: dict[tuple[Link, ...], Route] = {}
@@ -62,7 +62,7 @@ class Zone:
         path = self.paths.get(facts)
         if path is None:
             stream = self._streams.setdefault(facts.terms.stream, Stream())
-            path = self.paths[facts] = Path(facts, stream, self._route(links), self._clock.now)
+            path = self.paths[facts] = Path(facts, stream, self._route(links), self.clock.now)
             stream.paths.append(path)
             self._enter(path)
         elif links != path.route.links:
@@ -98,7 +98,7 @@ class Zone:
                 route.forget_shares()
         if self._unweighed:
             for link in self._unweighed:
-                link.weigh(self._clock.now)
+                link.weigh(self.clock.now)
             for group in {group for link in self._unweighed for group in link.groups}:
                 group.weigh()
             self._unweighed.clear()
@@ -146,7 +146,7 @@ class Zone:
             yield [self._order[each] for each in cliques.bits(self._conflicts[bit] | 1 << bit)], bound
 
     def _add_group(self, mask: int) -> None:
-        group = Group(tuple([self._order[bit] for bit in cliques.bits(mask)]), self._clock.now)
+        group = Group(tuple([self._order[bit] for bit in cliques.bits(mask)]), self.clock.now)
         group.weigh()
         self.groups.append(group)
         for link in group.links:

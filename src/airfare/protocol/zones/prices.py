@@ -9,7 +9,7 @@ from msgspec import DecodeError, msgpack
 
 from airfare.protocol.clock import Alarm
 from airfare.protocol.disk import Disk
-from airfare.protocol.encoding import prefix_of
+from airfare.protocol.encoding import prefix_of, tag_of
 from airfare.protocol.transport.peer import Peer
 from airfare.protocol.transport.peers import Peers
 from airfare.protocol.zones.constants import (
@@ -41,9 +41,8 @@ class LinkPrices:
             for guard, receiver in (divmod(link, 2**32) for link in links):
                 if guard == self._prefix:
                     self._prices[channel, receiver] = self._prices.get((channel, receiver), 0) + price
-        self._awaited = set(neighbours)
-        wait_s = AWAITED_PRICE_S if self._awaited else UNUSED_PRICE_S
-        self._expires_at = dict.fromkeys(self._prices, self._clock.now + wait_s)
+        self._awaited = {prefix_of(tag_of(name)) for name in neighbours} | {to for _, to in self._prices}
+        self._expires_at = dict.fromkeys(self._prices, self._clock.now + AWAITED_PRICE_S)
         self._saved, self._saved_at = dict(self._prices), self._clock.now - SAVE_PERIOD_S
         self._samples = deque([self._saved] * SAVE_SAMPLES, SAVE_SAMPLES)
         self._sampling = Alarm(self._clock, self._sample)
@@ -69,7 +68,8 @@ class LinkPrices:
         if price:
             self._prices[channel, prefix_of(peer.tag)] = price
 
-    def on_heard(self, neighbour: str) -> None:
+    def on_heard(self, peer: Peer) -> None:
+        neighbour = prefix_of(peer.tag)
         if self._awaited == {neighbour}:
             latest = self._clock.now + UNUSED_PRICE_S
             self._expires_at = {link: min(at, latest) for link, at in self._expires_at.items()}

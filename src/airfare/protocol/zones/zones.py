@@ -132,7 +132,7 @@ class Zones:
                 self.routes.on_announcement(peer, slot, entry)
             elif isinstance(entry, Hello):
                 self._channel(entry.channel).neighbourhood.on_hello(peer, entry)
-                self.prices.on_heard(peer.name)
+                self.prices.on_heard(peer)
             elif isinstance(entry, LinkSeats):
                 self.debts.on_seats(peer, entry)
 
