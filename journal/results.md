@@ -258,7 +258,7 @@ The reference valleys were written apart from this project, and an independent c
 - **A start can still be squeezed in** when every datagram between two links is lost for 3 s, while their conflict passes through brief contacts: 40 of 300 aimed runs. The cure for most of that regression gave up this margin.
 - **Three promises are narrower.** After its home's restart, a stream has its rank only once it is followed. A start that was first sent in an outage needs `waited_s` for its 10 s. And the dip after a wobble may go to nothing, where we had said 83%.
 - **Shapers.** `valley` meets its aims with no more margin than the noise, and its pages are only level. On `crowded` we lose on the first measure, 56.6 against 58.7, and for the worst player. On `storm` we are only level with the one rival that was played again.
-  On a new evening, `hamlet`, [we lose by 4 points](../docs/packets.md#hamlet). One village's control traffic on 802.11 rose to 6.2% of the air, against an aim of 5%.
+  On a new evening, `hamlet`, [we lose by 4 points](../docs/packets.md#results). One village's control traffic on 802.11 rose to 6.2% of the air, against an aim of 5%.
 - **Processor time** is 0.85 to 0.89 of that of `6a1825c`, against aims of 0.5 and 0.6. Memory meets its aim.
 - **Picture.** `lull` on seed 2 has 0.976 against a target of 0.98, and `reroute` on seed 2 has 0.944 against 0.945. Both are worse than before. [Most higher targets are missed](what-bounds-the-picture.md).
 - **Size and words.** There are about 35,500 lines against a budget of 30,500, and the origin has 3,925 against 3,800. Each of [four new readers](the-fields-words.md#a-second-renaming) had to guess some words.
