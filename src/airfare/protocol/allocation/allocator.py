@@ -142,6 +142,7 @@ class Allocator:
         sharing.thin(now, orders)
         self._rested_at = now + c.GAP_PER_PATH_S * (len(zone.changed) + len(self._rising))
         self._rule(now)
+        self._overloads.note_ends(now)
         if self._is_closed:
             return
         self._alarm.by(min(orders.in_grace.values(), default=math.inf))
