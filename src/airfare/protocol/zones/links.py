@@ -143,6 +143,8 @@ class Links:
                 forth.ceiling_kbps,
             )
             facts.lag_s, facts.saved_price = SURVEY_S + members[a].delay_s, forth.saved_price or facts.saved_price
+        elif link.back_kbps and b in members and members[b].is_present:  # The guard is back, and has yet to report.
+            facts.kbps, link.back_kbps = link.forth_kbps and facts.kbps, 0
         owed_forth = forth.owed_kbps[0] if forth and forth.owed_kbps else 0
         facts.owed_kbps = max(owed_forth, back.owed_kbps[1] if back and back.owed_kbps else 0)
         facts.is_owned = link.ends in self._once_owned  # Our permits may still be all that holds its rivals back.
