@@ -158,7 +158,7 @@ class Channel:
         had, self.own = self.own, self._elect()
         has_left |= self._leave_failed_zones()
         joined = self._join_zones()
-        if has_left or self.own is not had:
+        if has_left or (self.own is not had and any(guard.outgoing for guard in self.guards.values())):
             self._era += 1
             self._stamp_all([each for each in self.memberships.values() if each.is_member])
         elif joined:

@@ -98,8 +98,14 @@ class Roll:
         self._changed()
 
     def on_era(self, member: Member, era: int) -> None:
+        """The calls that are under way are too old for a new era, so they are replaced rather than awaited."""
         if era > member.era:
             member.era, member.era_known_at = era, self._clock.now
+            is_newcomer = member.vouched_at == -math.inf
+            for rival in () if is_newcomer else map(self.members.get, self.rivals_of([member.tag])):
+                if rival and rival.owes_an_answer and rival.is_present:
+                    rival.owes_an_answer = False
+                    self.call(rival)
 
     def on_letter(self, member: Member) -> None:
         """An answer counts only once all the mail before it has come, which has the claims of a new member."""

@@ -1,0 +1,113 @@
+"""A steward that carries no stream dies, pauses or is cut off.
+
+It is s, which has a second radio and hangs off a. The streams run h > a > b and c > d, and ab conflicts with cd.
+"""
+
+from functools import partial
+
+import pytest
+
+from airfare.model.stream import State
+from airfare.protocol.allocation.policy import Policy
+from airfare.protocol.relay import Relay
+from airfare_lab.scenario import Cap, Crash, Partition, Pause
+from airfare_lab.simulator import Simulation
+from airfare_lab.simulator.hazards import Hazards
+from tests.protocol.meshes import chain, link, mesh, rates, start
+
+LOST_AT = 20
+FAULTS = {"dies": Crash, "pauses": Pause, "is cut off": lambda t, relay: Partition(t, (relay,))}
+each_fault = pytest.mark.parametrize("fault", FAULTS.values(), ids=FAULTS)
+each_moment = pytest.mark.parametrize("fade_at", [LOST_AT - 0.2, LOST_AT, LOST_AT + 1, LOST_AT + 2.5])
+
+
+def simulate(links, *events):
+    return Simulation(mesh(links, *events, duration_s=LOST_AT + 10), Hazards(), partial(Relay, policy=Policy()))
+
+
+def village(fault, *events, ab=20, cd=20, ladders=("news", "news"), priorities=(0, 0)):
+    links = [link("sz", channel=6), "sa", "ha", link("ab", ab), "bc", link("cd", cd)]
+    starts = map(start, (0, 1), ("hb", "cd"), ("hb", "cd"), ladders, priorities)
+    simulation = simulate(links, *starts, fault(LOST_AT, "s"), *events)
+    simulation.run_until(LOST_AT - 1)
+    assert {steward_of(simulation, relay) for relay in "habcd"} == {"s"}
+    return simulation
+
+
+def steward_of(simulation, relay):
+    return simulation.hosts[relay].relay.status().stewards[1]
+
+
+def kbps_at(simulation, t, streams=("hb", "cd")):
+    simulation.run_until(t)
+    return [simulation.grant(stream).kbps for stream in streams]
+
+
+@each_fault
+def test_streams_that_do_not_cross_a_lost_steward_keep_every_layer(fault):
+    lines = village(fault).finish()
+    for stream in "hb", "cd":
+        *_, last = rates(lines, stream)
+        assert (last.state, last.kbps) == (State.ACTIVE, 4000)
+        assert last.t < LOST_AT
+
+
+@each_fault
+def test_upper_layers_rise_within_5_s_of_the_loss_of_their_steward(fault):
+    caps = [Cap(t, stream, kbps) for stream in ("hb", "cd") for t, kbps in ((5, 500), (LOST_AT, None))]
+    simulation = village(fault, *caps)
+    assert kbps_at(simulation, LOST_AT) == [500, 500]
+    assert kbps_at(simulation, LOST_AT + 5) == [4000, 4000]
+
+
+@each_fault
+@each_moment
+def test_a_link_that_fades_as_its_steward_is_lost_is_cut_within_2_s(fault, fade_at):
+    simulation = village(fault, cd=((0, 20), (fade_at, 2)), ladders=("flat", "news"))
+    assert kbps_at(simulation, fade_at) == [500, 4000]
+    assert kbps_at(simulation, fade_at + 2) in ([500, 500], [500, 1000])
+
+
+@each_fault
+@each_moment
+def test_the_rival_of_a_link_that_fades_as_their_steward_is_lost_is_cut_within_2_s(fault, fade_at):
+    simulation = village(fault, ab=((0, 20), (fade_at, 1)), cd=5, ladders=("flat", "news"))
+    assert kbps_at(simulation, fade_at) == [500, 4000]
+    hb, cd = kbps_at(simulation, fade_at + 2)
+    assert hb == 500 <= cd <= 2000
+
+
+@each_fault
+@each_moment
+@pytest.mark.parametrize(("priorities", "left"), [((1, 0), [500, 0]), ((0, 1), [0, 500])], ids=["rival", "own"])
+def test_a_deep_fade_as_the_steward_is_lost_preempts_by_rank_within_2_s(fault, fade_at, priorities, left):
+    simulation = village(fault, ab=((0, 20), (fade_at, 0.8)), cd=1, ladders=("flat", "flat"), priorities=priorities)
+    assert kbps_at(simulation, fade_at) == [500, 500]
+    assert kbps_at(simulation, fade_at + 2) == left
+
+
+@each_fault
+def test_the_successor_of_a_lost_steward_resumes_from_its_prices(fault):
+    def price():
+        (only,) = simulation.hosts["c"].relay.status().links
+        return sum(group.price for group in only.groups) if only.groups else None
+
+    simulation = village(fault, ab=4, cd=4)
+    before = price()
+    assert before > 0
+    while simulation.hosts["c"].relay.status().stewards.get(1, "s") == "s" or price() in (None, before):
+        assert simulation.now < LOST_AT + 9
+        simulation.run_until(simulation.now + 0.05)
+    assert price() >= 0.7 * before
+
+
+@each_fault
+@pytest.mark.parametrize("faded", ["bc", "de", "fg"])
+def test_a_fade_on_a_long_path_of_a_flat_mesh_is_cut_within_2_s_as_its_steward_is_lost(fault, faded):
+    """The steward s has the most links, and hangs off the guard of the link that fades."""
+    path = [each for each in chain("abcdefg") if each.a + each.b != faded]
+    links = [*path, link(faded, ((0, 40), (LOST_AT, 2))), "s" + faded[0], "sw", "sx", "sy", "sz"]
+    simulation = simulate(links, start(0, "ag", "ag", "news"), fault(LOST_AT, "s"))
+    assert kbps_at(simulation, LOST_AT - 0.1, ["ag"]) == [4000]
+    assert steward_of(simulation, faded[0]) == "s"
+    assert kbps_at(simulation, LOST_AT + 2, ["ag"]) in ([500], [1000])
