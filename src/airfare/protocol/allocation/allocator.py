@@ -96,6 +96,10 @@ class Allocator:
                 paths.pop(own, None)
             self._plan_after(c.SOON_S)
 
+    def rest(self, seconds: float) -> None:
+        """Spaces out prices and the sharing of upper layers. Cuts, starts and preemptions are not held back."""
+        self._sharing.rest_s = seconds
+
     def wake(self) -> None:
         """A clearance may have risen."""
         self._plan_after(0)

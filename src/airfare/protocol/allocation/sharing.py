@@ -31,6 +31,8 @@ class Sharing:
         self._zone, self._policy, self._may_rise = zone, policy, may_rise
         self.survey_at = -math.inf
         self.plan_at = -math.inf  # until then, the policy has nothing new to go on
+        self.rest_s = 0.0  # while processors are short, what is only an improvement waits this long
+        self._shared_at = -math.inf
         self._is_still = False  # as of the last survey
         self._shortlist: dict[Path, None] = {}
         self._thinned: dict[Path, int] = {}
@@ -88,7 +90,7 @@ class Sharing:
         zone = self._zone
         groups = [group for group in zone.groups if group.is_planned or group.price]
         paths = [path for path in paths_in(groups) if path.ceiling]
-        self.survey_at = now + max(c.PRICE_PERIOD_S, c.SURVEY_PER_PATH_S * len(paths))
+        self.survey_at = now + max(c.PRICE_PERIOD_S, c.SURVEY_PER_PATH_S * len(paths), self.rest_s)
         for route in zone.routes.values():
             prices.quote(route)
         self._is_still = all(now >= group.calm_since + c.STILL_S for group in groups or zone.groups)
@@ -153,13 +155,16 @@ class Sharing:
             draft = Draft(now, seniors, paths_in(seniors), orders.margins, self._may_rise)
             draft.cut_to_fit({group: delays.pop(group) for group in seniors})
             self._adopt(draft)
-        if planned and (now >= self.plan_at or any(group.load.planned > MAX_LOAD for group in delays)):
+        is_rested = now >= self._shared_at + self.rest_s
+        is_due = is_rested and now >= self.plan_at
+        if planned and (is_due or any(group.load.planned > MAX_LOAD for group in delays)):
             self.plan_at = now + c.TICK_S
             draft = Draft(now, planned, self._shortlist, orders.margins, self._may_rise)
             if draft.excess(delays) > _one_layer_each(draft) / 2:
                 draft = Draft(now, planned, paths_in(planned), orders.margins, self._may_rise)
             draft.cut_to_fit(delays)
-            if draft.paths:
+            if draft.paths and is_rested:
+                self._shared_at = now
                 self._share_out(draft)
                 draft.cut_to_fit(delays)  # No policy can keep a base layer waiting, or a group overloaded.
             self._adopt(draft)

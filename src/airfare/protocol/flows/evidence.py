@@ -106,8 +106,7 @@ class Evidence:
         has slowed has less time to spare, so a smaller allowance lets pulses be due that much later.
         """
         now, peer = self.peers.clock.now, self.peer
-        lossier_s = peer.liveness.loss_allowance.seconds(now, peer.trips.fast)
-        allowance_s = peer.trips.spare_s + peer.timing.silence_s - SILENCE_S + lossier_s  # as in the failure detector
+        allowance_s = peer.trips.spare_s + peer.timing.silence_s - SILENCE_S + peer.loss_allowance_s
         passed_s = (sent_ms - self._sent_ms) % CLOCK_WRAP_MS / 1000 * (1 + CLOCK_DRIFT)
         due_at = min(now, self._due_at + passed_s + max(self._allowance_s - allowance_s, 0))
         if now > self._punctual_at + LEASE_S or peer.verified_at > self.heard_at:

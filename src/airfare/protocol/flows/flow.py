@@ -130,7 +130,10 @@ class Flow:
         A stream that is changing paths may cross this relay on both. Only the flow that its sender is known to use is
         ever thinned to nothing, because a cut on the other path would otherwise black out the picture.
         """
-        most = min([self.own_thinning, *[permit.thin_to for permit in self._permits()]])
+        most = self.own_thinning
+        for stamp in self.stamps.values():
+            if stamp.permit and stamp.permit.thin_to < most:
+                most = stamp.permit.thin_to
         if not most and not (self.wish.sending and self._is_shut_out_here):
             most = 1
         return most if most < min(self.promise.layers, len(self.terms.rates)) else None
@@ -155,8 +158,8 @@ class Flow:
     def step(self, broken: bool) -> None:
         """Updates the promise from the latest inputs. `broken` says that the link on either side is broken."""
         block, self.awaits_next_hop = self._break() if broken else CLEAR, False
-        for permit in self._permits():
-            if permit.obstacle > block.obstacle:
+        for stamp in self.stamps.values():
+            if (permit := stamp.permit) and permit.obstacle > block.obstacle:
                 block = Block(permit.obstacle, permit.cause)
         self._present_block = block
         if block.obstacle.stops_stream and block.obstacle >= self.block.obstacle:
@@ -180,7 +183,7 @@ class Flow:
 
     def onward_ask(self, slot: int, serial: int) -> Ask:
         """Hops beyond the last contact need no news of other zones, or of the sender's choice."""
-        version, promise, wish = self.further.version if self.further else 0, self.promise.layers, self.wish
+        version, promise, wish = self.further.version if self.further else 0, self.promise.layers, self.ask.wish
         so_far = self._so_far()
         if self.contact_is_further or not self.further_route:
             return Ask(slot, serial, version, promise, wish, *so_far)
@@ -197,7 +200,9 @@ class Flow:
         parts: list[Permit | Offer] = [*permits, further] if further else [*permits]
         for part in parts:
             limit, allowed = min(limit, part.limit), min(allowed, part.allowed)
-            price, tolls, groups = add_prices(price, part.price), add_tolls(tolls, part.tolls), groups + part.groups
+            groups += part.groups
+            if part.price != FREE or part.tolls:
+                price, tolls = add_prices(price, part.price), add_tolls(tolls, part.tolls)
         if further:
             moved |= further.moved
             if further.obstacle > block.obstacle:
@@ -216,7 +221,7 @@ class Flow:
             obstacle=block.obstacle,
             cause=block.cause if block.obstacle else self._limit_cause(permits),
             moved=moved,
-            groups=_fullest(groups),
+            groups=groups and _fullest(groups),
             tolls=tolls,
             warned=self._is_warned(),
         )
@@ -244,8 +249,11 @@ class Flow:
         allowed, price, tolls = min(ask.allowed, self.own_cut), ask.price, ask.tolls
         obstacle = Obstacle.BROKEN if self.block.obstacle is Obstacle.BROKEN else ask.obstacle
         for zone, stamp in self.stamps.items():
-            if (permit := stamp.permit) and zone != except_in:
+            if (permit := stamp.permit) is None or zone == except_in:
+                continue
+            if permit.allowed < allowed or permit.obstacle:
                 allowed, obstacle = min(allowed, permit.allowed), max(obstacle, permit.obstacle)
+            if permit.price != FREE or permit.tolls:
                 price, tolls = add_prices(price, permit.price), add_tolls(tolls, permit.tolls)
         return Elsewhere(allowed, price, obstacle, tolls)
 
@@ -267,13 +275,13 @@ class Flow:
 
     def _break(self) -> Block:
         """A start that meets a busy relay is told to ask again, and is not refused."""
-        is_busy = self.turned_away or (self.may_be_starved and self.wish.standing is Standing.APPLYING)
+        is_busy = self.turned_away or (self.may_be_starved and self.ask.wish.standing is Standing.APPLYING)
         why = Why.BUSY if is_busy else Why.UNREACHABLE
         return Block(Obstacle.BROKEN, Cause(why, self.relay, self.next_hop, dead_end=self.dead_end))
 
     def _limit_cause(self, permits: list[Permit]) -> Cause | None:
         """Names the group that allows least, or else costs most. Returns None until every later zone has answered."""
-        if not self.wish.explain:
+        if not self.ask.wish.explain:
             return None
         parts: list[Permit | Offer] = (
             [*permits, self.further] if self.further and self.contact_is_further else [*permits]
@@ -288,7 +296,7 @@ class Flow:
 
     def _is_warned(self) -> bool:
         """Whether neither this relay nor any later one will thin a stream that is moving to nothing."""
-        wish = self.wish
+        wish = self.ask.wish
         is_leaving = wish.standing >= Standing.NEW and not wish.sending and wish.layers > 0
         is_known_further_on = self._is_last_link or bool(self.further and self.further.warned)
         return is_leaving and is_known_further_on and not self.obstacle.stops_stream
@@ -296,7 +304,5 @@ class Flow:
 
 def _fullest(groups: tuple[GroupAir, ...]) -> tuple[GroupAir, ...]:
     """Where two stewards describe one group, the report with least to spare counts."""
-    if not groups:
-        return ()
     once = {each.group: each for each in sorted(groups, key=attrgetter("spare", "group", "cost"), reverse=True)}
     return tuple(sorted(once.values(), key=attrgetter("spare", "group"))[:MAX_LENDING_GROUPS])

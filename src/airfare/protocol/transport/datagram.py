@@ -145,5 +145,5 @@ def fits(body: bytes) -> bool:
 
 
 def _deflate(body: bytes) -> bytes:
-    deflater = zlib.compressobj(wbits=RAW_2_KB, memLevel=3)
+    deflater = zlib.compressobj(zlib.Z_BEST_SPEED, wbits=RAW_2_KB, memLevel=4)
     return deflater.compress(body) + deflater.flush()

@@ -270,6 +270,8 @@ class Books:
 
 def _held(record: _Record) -> int:
     """Returns the bound on the sender. Any lead may be from a contact that has left unheard, so none rules alone."""
+    if record.chief and len(record.tenures) == 1 and record.entries.keys() <= set(record.chief.lead.stamps):
+        return min(record.chief.held, len(record.terms.rates))
     listed = record.chief.lead.stamps if record.chief else ()
     unlisted = [entry.held for stamp, entry in record.entries.items() if stamp not in listed]
     return min(max([0, *unlisted, *[tenure.held for tenure in record.tenures.values()]]), len(record.terms.rates))

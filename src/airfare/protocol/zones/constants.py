@@ -18,6 +18,7 @@ ELECTION_S = HUB_ELECTION_S + 5 * HOP_S  # any other relay waits for a hub's ann
 HASTY_ELECTION_S = 0.05  # the wait if a stream needs a steward now
 TAKEOVER_S = 5.0  # a senior relay leaves a working steward in office this long, in case it is about to crash again
 IDLE_TERM_S = 60.0  # a steward whose own links have been idle this long begins a new term, to release its guests
+REST_TURNS = 24  # while a steward or a neighbour is short of processor time, it shares out once in so many turns
 
 # Mail
 LETTERS_IN_FLIGHT = 1024  # to one neighbour. Any more replace the oldest, which are then sent again from end to end

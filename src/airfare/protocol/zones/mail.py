@@ -55,8 +55,9 @@ class LocalMailbox:
         self._alarm = Alarm(clock, self._deliver)
 
     def put(self, entry: MailEntry, urgency: Urgency) -> None:
+        if not self._changes or urgency >= Urgency.URGENT:
+            self._deliver_soon(urgency)
         self._changes[entry.key] = entry
-        self._deliver_soon(urgency)
 
     def drop(self, key: Key, urgency: Urgency) -> None:
         self._changes[key] = None

@@ -7,9 +7,10 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
+from airfare.model.ladder import MAX_LAYERS
 from airfare.protocol.clock import Alarm
 from airfare.protocol.flows.flow import Flow
-from airfare.protocol.flows.messages import Permit
+from airfare.protocol.flows.messages import FREE, Permit
 from airfare.protocol.flows.stamps import Stamp
 from airfare.protocol.flows.transit import Transit
 from airfare.protocol.transport.feed import Change, Urgency
@@ -121,7 +122,7 @@ class Membership:
         """Doubts the steward unless it confirms our mail so far within a round trip and this much more."""
         if self._remote and not self.is_doubted:
             self._remote.ask_for_receipt()
-            self._overdue.within(self._remote.round_trip_s + patience_s)
+            self._overdue.within(self._remote.round_trip_s + patience_s + self._peers.loss_allowance_s)
 
     # Flows
 
@@ -179,6 +180,8 @@ class Membership:
         contact = claimed.claim.slot, stamp.tenure, stamp.led, version, flow.promise.layers
         sender = wish.standing, flow.layers, wish.want
         allowed, rent, obstacle, tolls = flow.elsewhere(self.zone.id)
+        if claimed.lead and _is_unconstrained(stamp.permit) and (rent == FREE) == (claimed.lead.rent == FREE):
+            rent = claimed.lead.rent  # A zone with room has no use for other zones' prices.
         return Lead(*contact, *sender, allowed, rent, obstacle, tolls, flow.opened.delay_ms, wish.explain)
 
     # Mail from the steward
@@ -241,7 +244,11 @@ class Membership:
 
 def _claimed_standing(flow: Flow) -> Standing:
     """Only a lead says when a stream has settled, which saves every other member a letter."""
-    return min(flow.wish.standing, Standing.NEW)
+    return min(flow.ask.wish.standing, Standing.NEW)
+
+
+def _is_unconstrained(permit: Permit | None) -> bool:
+    return permit is not None and permit.allowed == MAX_LAYERS and permit.price == FREE
 
 
 def _lead_urgency(old: Lead | None, new: Lead) -> Urgency:

@@ -293,7 +293,7 @@ class Roll:
 
     @property
     def _excuse_s(self) -> float:
-        return c.STARVED_PATIENCE_S if self._peers.pace.gap_s else 0
+        return c.STARVED_PATIENCE_S if self._peers.pace.gap_s else self._peers.loss_allowance_s
 
     @property
     def _joining_s(self) -> float:

@@ -102,6 +102,7 @@ class Steward:
         self._books.on_ruling(path, ruling)
 
     def on_planned(self) -> None:
+        self._allocator.rest(c.REST_TURNS * self._peers.pace.processor_gap_s)
         self._news.on_planned()
         self._check_alarm.within(self._check_s)
         self._tidy_alarm.within(c.SEARCH_REVIEW_S)
@@ -172,7 +173,7 @@ class Steward:
 
     @property
     def _check_s(self) -> float:
-        return c.PRESSED_CHECK_S if self._allocator.is_pressed else c.CHECK_S
+        return c.PRESSED_CHECK_S if self._allocator.is_pressed else c.CHECK_S + self._peers.loss_allowance_s
 
     def _check_on_members(self) -> None:
         """Calls the guards that have sent nothing lately. If a link's receiver fails, its guard says so."""
