@@ -224,3 +224,45 @@ def test_no_field_that_is_always_empty_or_at_its_greatest_ends_a_relay_or_makes_
     assert fields
     for field in sorted(fields):
         run_with_a_liar(links, starts, partial(lie, *field))
+
+
+def fields_in(value, place=()):
+    """Yields each list with an index in it, and names the place by the kinds of the parts and entries around it."""
+    for index, item in enumerate(value):
+        yield (*place, index), value, index
+        if isinstance(item, list):
+            for inner in item:
+                if isinstance(inner, list) and inner:
+                    is_tagged = type(inner[0]) is int and 0 <= inner[0] < 100
+                    yield from fields_in(inner, (inner[0],) if is_tagged else (*place, index))
+
+
+LIES = {
+    "zero": {int: 0, float: 0.0, list: [], str: "m", bool: False},
+    "small": {int: 9, float: 5e-324, str: "a", bool: True},
+    "huge": {int: 2**64 - 1, float: 1e18, str: "z" * 64},
+    "last serial": {int: 2**53 - 1},
+}
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("lies", LIES)
+@pytest.mark.parametrize("links", [["am", "mb"], ["ma", "ab", "ac"]], ids=["as a steward", "as a member"])
+def test_no_lie_in_a_letter_or_a_pulse_ends_a_relay_or_makes_it_unreadable(links, lies):
+    links = [link(ends, ((0, 20), (4, 3))) for ends in links]
+    starts, places, values = [start(0, ends, ends, "news") for ends in ("ab", "mb", "bm")], set(), LIES[lies]
+
+    def note(message):
+        places.update(place for place, holder, index in fields_in(message) if index and type(holder[index]) in values)
+        return message
+
+    def lie(where, message):
+        for place, holder, index in list(fields_in(message)):
+            if place == where:
+                holder[index] = values.get(type(holder[index]), holder[index])
+        return message
+
+    run_with_a_liar(links, starts, note)
+    assert places
+    for place in sorted(places):
+        run_with_a_liar(links, starts, partial(lie, place))

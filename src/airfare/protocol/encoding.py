@@ -10,8 +10,10 @@ from typing import Annotated, Any, TypeAlias
 
 from msgspec import Meta, Struct, msgpack
 
+MAX_SERIAL = 2**53
+
 Count: TypeAlias = Annotated[int, Meta(ge=0)]
-Serial: TypeAlias = Annotated[int, Meta(ge=0, lt=2**53)]
+Serial: TypeAlias = Annotated[int, Meta(ge=0, lt=MAX_SERIAL)]
 """A count with an upper bound, so that its reader can add to it without overflow."""
 Key: TypeAlias = tuple[int, int, int]
 """An entry's key: its kind, its subject (a relay, a link, or 0 for none) and its slot."""

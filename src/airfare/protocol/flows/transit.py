@@ -46,6 +46,8 @@ MAX_FIRST_VERSION = 2**52  # a flow counts on from the version in its first ask,
 class FlowListener(Protocol):
     """The relay's zones, which stamp its flows and report them to their stewards."""
 
+    def has_room_for(self, channel: int) -> bool: ...
+
     def on_opened(self, flow: Flow) -> None:
         """Stamps a new flow, and sets its owner."""
 
@@ -237,10 +239,10 @@ class Transit:
         if not (opened and ask and opened.serial == ask.serial) or peer.forgotten:
             return
         if (flow := flows.get(slot)) is None:
-            if ask.version <= MAX_FIRST_VERSION and opened.path:
+            if ask.version <= MAX_FIRST_VERSION and opened.path and self.listener.has_room_for(opened.channel):
                 flows[slot] = self.open(opened, ask, lane.feed.put, peer)
                 self._count_on_link(peer, len(opened.path), 1)
-        elif opened != flow.opened and opened.path == flow.opened.path:
+        elif opened != flow.opened and _identity(opened) == _identity(flow.opened):
             flow.opened, self._flows[flow].route_is_stale = opened, True
             self.listener.on_reopened(flow)
             self.ask(flow, ask)
@@ -416,6 +418,11 @@ def _is_joined_upstream(flow: Flow, wiring: Wiring) -> bool:
     if wiring.upstream is None:
         return False
     return flow.sender is None or (flow.sender.alive if wiring.cut_off_at == math.inf else not flow.sender.late)
+
+
+def _identity(opened: Open) -> tuple[object, ...]:
+    """Returns what may not change in a flow's life."""
+    return opened.path, opened.channel, opened.terms
 
 
 def _cannot_wait(flow: Flow, offer: Offer | None) -> bool:

@@ -25,6 +25,7 @@ LETTERS_IN_FLIGHT = 1024  # to one neighbour. Any more replace the oldest, which
 LETTER_ROOM = 1000  # bytes for a letter's entries, so that it fits a datagram
 MAX_RETURN_ROUTES = 4096  # the members to which one relay can pass letters back
 MAX_SESSIONS = 4096  # at one steward, and the ended ones that it remembers
+MAX_CHANNELS = 1024  # that neighbours can make one relay keep a record for
 MAX_ZONES = 256  # that one relay knows of
 REPLY_WITHIN_S = 0.03  # a receipt that was asked for waits this long for a letter to go with
 SEND_AGAIN_GAP_S = 0.15  # a route can change many times in a row, and all unconfirmed mail is sent only this often

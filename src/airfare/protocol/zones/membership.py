@@ -235,11 +235,12 @@ class Membership:
     def _keep_alive(self) -> None:
         assert self._remote
         if self._by_flow:
-            if self._clock.now >= self._remote.used_at + c.KEEPALIVE_S:
+            gap_s = c.KEEPALIVE_S + 2 * self._peers.loss_allowance_s  # The steward's checks are spaced out likewise.
+            if self._clock.now >= self._remote.used_at + gap_s:
                 self.expect_receipt(c.PATIENCE_S)
-                self._keepalive.within(c.KEEPALIVE_S)
+                self._keepalive.within(gap_s)
             else:
-                self._keepalive.by(self._remote.used_at + c.KEEPALIVE_S)
+                self._keepalive.by(self._remote.used_at + gap_s)
 
 
 def _claimed_standing(flow: Flow) -> Standing:

@@ -173,7 +173,7 @@ class Steward:
 
     @property
     def _check_s(self) -> float:
-        return c.PRESSED_CHECK_S if self._allocator.is_pressed else c.CHECK_S + self._peers.loss_allowance_s
+        return c.PRESSED_CHECK_S if self._allocator.is_pressed else c.CHECK_S + 2 * self._peers.loss_allowance_s
 
     def _check_on_members(self) -> None:
         """Calls the guards that have sent nothing lately. If a link's receiver fails, its guard says so."""

@@ -13,6 +13,7 @@ from airfare.protocol.ports import LinkUse, Survey
 from airfare.protocol.transport.feed import Change
 from airfare.protocol.transport.peer import Peer
 from airfare.protocol.zones.channel import Channel
+from airfare.protocol.zones.constants import MAX_CHANNELS
 from airfare.protocol.zones.debts import Debts
 from airfare.protocol.zones.guard import Guard
 from airfare.protocol.zones.mail import Mailbox, RemoteMailbox, local_mailboxes
@@ -128,6 +129,8 @@ class Zones:
 
     def on_changes(self, peer: Peer, changes: list[Change]) -> None:
         for (kind, _, slot), entry in changes:
+            if isinstance(entry, Announcement | Hello) and not self.has_room_for(entry.channel):
+                continue
             if kind == ANNOUNCEMENT:
                 self.routes.on_announcement(peer, slot, entry)
             elif isinstance(entry, Hello):
@@ -149,6 +152,9 @@ class Zones:
         return True
 
     # From the table of flows
+
+    def has_room_for(self, channel: int) -> bool:
+        return channel in self._channels or len(self._channels) < MAX_CHANNELS
 
     def on_opened(self, flow: Flow) -> None:
         self.debts.count(flow, 1)
