@@ -82,8 +82,8 @@ class Link:
             self._certain, self.stirred_at = self.sums.certain, now
         cost = 1 / self.kbps if self.kbps else 0
         self.air = Sums._make([kbps * cost for kbps in self.sums])
-        if self.facts.owed_kbps > (self.sums.seats if cost else 0):
-            self.air = self.air._replace(seats=self.facts.owed_kbps * cost if cost else 1)
+        if (owed_kbps := self.facts.owed_kbps - (self.sums.admitted if cost else 0)) > 0:
+            self.air = self.air._replace(seats=self.air.seats + owed_kbps * cost if cost else 1)
         if not self.cost:
             self.air = self.air._replace(kept=0, planned=0, wanted=0, hoped=0, asked=0, admitted=0, certain=0)
 

@@ -165,7 +165,7 @@ class Books:
             links.append((self._links.acquire(claim.before, name, is_owned=False), False))
         if claim.after:
             links.append((self._links.acquire(name, claim.after, claim.is_owned), claim.is_owned))
-            if claim.is_owned and claim.standing is Standing.APPLYING:
+            if claim.is_owned and not claim.promise and not Standing.APPLYING < claim.standing < Standing.NEW:
                 self._roll.expect_start(links[-1][0].ends)
         if key in self._records and (twin := self._records[key].entries.get(claim.stamp)):
             self._strike(twin, has_stopped=False)
