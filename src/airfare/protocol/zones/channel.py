@@ -10,6 +10,7 @@ from random import Random
 from typing import Protocol
 
 from airfare.protocol.clock import Alarm
+from airfare.protocol.encoding import TAG_BITS
 from airfare.protocol.flows.flow import Flow
 from airfare.protocol.flows.transit import Transit
 from airfare.protocol.transport.peer import Peer
@@ -153,7 +154,7 @@ class Channel:
     def _review(self) -> None:
         routes = self._host.routes
         for zone in self._zones.values():
-            zone.choose_route(routes.address)
+            zone.choose_route(routes.address, self.neighbourhood.is_crowded)
         has_left = self._leave_failed_zones()
         had, self.own = self.own, self._elect()
         has_left |= self._leave_failed_zones()
@@ -179,7 +180,6 @@ class Channel:
         leaving = [each for each in self.memberships.values() if each.has_failed or each.has_lost_its_route()]
         for membership in leaving:
             zone = membership.zone
-            zone.was_left = True
             membership.close()
             self._host.disconnect(zone)
             del self.memberships[zone.id]
@@ -198,7 +198,9 @@ class Channel:
         others = [zone for zone in self._zones.values() if self._is_trusted(zone) and not zone.is_ours]
         best = max((zone for zone in others if zone.reach_left >= 0), key=lambda zone: zone.seniority, default=None)
         office = self._office
-        is_outranked = best is not None and best.seniority > (office.seniority if office else self._host.seniority)
+        seniority = office.seniority if office else self._host.seniority
+        may_take_over = office is not None or seniority[0] > 1  # Only a second radio makes a much better steward.
+        is_outranked = best is not None and (best.seniority > seniority or not may_take_over)
         if office and (is_outranked or not office.route):
             self._host.leave_office(office)
             self._office = None
@@ -212,12 +214,12 @@ class Channel:
         return self._office or best
 
     def _election_s(self) -> float:
-        """Returns how long to wait for a senior relay to take office. Those with more links wait less."""
+        """Returns how long to wait for a senior relay to take office. The waits differ, so that few take it at once."""
         outgoing = (flow for guard in self.guards.values() for flow in guard.outgoing)
         if any(flow.obstacle is not Obstacle.BROKEN for flow in outgoing):
             return c.HASTY_ELECTION_S
-        radios, links, _ = self._host.seniority
-        return c.HUB_ELECTION_S if radios > 1 else c.ELECTION_S + c.HUB_ELECTION_S / (1 + links)
+        radios, _, tag = self._host.seniority
+        return c.HUB_ELECTION_S if radios > 1 else c.ELECTION_S + c.ELECTION_SPREAD_S * (1 - tag / 2**TAG_BITS)
 
     def _join_zones(self) -> list[Membership]:
         """Begins a session with each steward that needs to hear from us. Returns those in which we are new members."""
@@ -248,9 +250,8 @@ class Channel:
     def _is_summoned(self, zone: Zone) -> bool:
         if self._transit.peers.tag in zone.sought or self.neighbourhood.is_partner_of_any(zone.sought):
             return True
-        ignored = self.neighbourhood.fleeting if zone.was_left else ()  # Joining for each contact would freeze us.
         anchors = (peer for peer, each in zone.heard.items() if each.role is Role.ANCHOR)
-        return any(peer in self.neighbourhood.heard and peer.tag not in ignored for peer in anchors)
+        return any(peer in self.neighbourhood.heard for peer in anchors)
 
     def _stamp_all(self, memberships: Iterable[Membership]) -> None:
         flows = self._flows()
@@ -271,6 +272,10 @@ class Channel:
         audience: Iterable[Peer] = ()
         if zone not in self._failed:
             audience = (
-                self._transit.peers if search_hops else self.neighbourhood.heard if role or zone.reach_left > 0 else ()
+                self._transit.peers
+                if search_hops
+                else self.neighbourhood.lately_heard
+                if role or zone.reach_left > 0
+                else ()
             )
         zone.announce(audience, self._host.routes.address, role, search_hops)

@@ -8,6 +8,7 @@ EARSHOT_COST = 3  # of a hop between relays that only hear each other, which is 
 OTHER_CHANNEL_COST = 100  # such a hop is a last resort
 HUB_REACH = 4  # in links, of a steward with a second radio. Most streams come through such a relay
 REACH = 2  # of any other steward. Its distance from their paths delays cuts
+CROWD = 6  # a relay that hears this many others without a link to them may choose one as its steward
 OUT_OF_REACH = HUB_REACH + 1
 SEARCH_HOPS = 4  # how far a silent relay is sought from those that hear it. That finds its partners in most meshes
 MAX_MAIL_HOPS = 16
@@ -15,6 +16,7 @@ MAX_MAIL_HOPS = 16
 # Elections
 HUB_ELECTION_S = 0.6  # a relay with a second radio waits this long to hear of a senior steward: a handshake and a hop
 ELECTION_S = HUB_ELECTION_S + 5 * HOP_S  # any other relay waits for a hub's announcement to reach it
+ELECTION_SPREAD_S = 2.5  # and up to this much longer
 HASTY_ELECTION_S = 0.05  # the wait if a stream needs a steward now
 TAKEOVER_S = 5.0  # a senior relay leaves a working steward in office this long, in case it is about to crash again
 IDLE_TERM_S = 60.0  # a steward whose own links have been idle this long begins a new term, to release its guests

@@ -51,7 +51,8 @@ class Debts:
         if self.memory is Memory.WHOLE:
             return None
         if (theirs := self._heard.get(peer)) and theirs.memory > self.memory:
-            return theirs.kbps if any(theirs.kbps) else None
+            kbps = max(theirs.kbps[0], self._owed.get(peer.name, (0, 0))[0]), theirs.kbps[1]  # Our home's may be older.
+            return kbps if any(kbps) else None
         if self.memory is Memory.SAVED:
             return self._owed.get(peer.name)
         return (peer.link.kbps, 0) if peer.link and peer.link.kbps else None

@@ -223,7 +223,8 @@ class Membership:
         if self._clock.now < (excused_until := self._excused_until(self._remote)):
             self._overdue.by(excused_until)
             return
-        self.has_failed, self.is_doubted = self.is_doubted, True
+        self.has_failed = self.is_doubted and self._clock.now >= self._remote.heard_at + c.LAPSE_S
+        self.is_doubted = True
         self._remote.send_again()
         self._overdue.within(self._remote.round_trip_s + c.LEAVE_AFTER_S)
         self._listener.review_soon()

@@ -11,7 +11,7 @@ from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.transport.message import Topic
 from airfare.protocol.transport.peer import Peer
 from airfare.protocol.transport.peers import Peers
-from airfare.protocol.zones.constants import DEPARTURE_S, FLEETING_S
+from airfare.protocol.zones.constants import CROWD, DEPARTURE_S, FLEETING_S
 from airfare.protocol.zones.messages import Absence, Hello, SignOfLife
 from airfare.protocol.zones.partners import PartnerDigests
 
@@ -36,8 +36,16 @@ class Neighbourhood:
     @property
     def tags(self) -> tuple[int, ...]:
         """The relays with which our links conflict. Those that we cannot read have their own share of the air."""
-        rivals = (peer for peer in (*self.heard, *self._departing) if peer.name not in self.survey.faint)
+        rivals = (peer for peer in self.lately_heard if peer.name not in self.survey.faint)
         return tuple(sorted(peer.tag for peer in rivals if peer.formats.unreadable is None))
+
+    @property
+    def lately_heard(self) -> list[Peer]:
+        return [*self.heard, *self._departing]
+
+    @property
+    def is_crowded(self) -> bool:
+        return len(self.heard) - len(self.partners) >= CROWD
 
     @property
     def fleeting(self) -> tuple[int, ...]:
@@ -47,11 +55,11 @@ class Neighbourhood:
         """Those that we hear from the start may have been in range for long."""
         was_heard, self.heard, self.partners = self.heard, dict.fromkeys(heard), dict.fromkeys(partners)
         now = self._peers.clock.now
-        for peer in was_heard.keys() - self.heard.keys():
+        for peer in [each for each in was_heard if each not in self.heard]:
             self._departing[peer] = now + DEPARTURE_S
             if self._arriving.pop(peer, None) is None:
                 self._lasting[peer] = now + DEPARTURE_S
-        for peer in self.heard.keys() - was_heard.keys():
+        for peer in [each for each in self.heard if each not in was_heard]:
             if self._departing.pop(peer, None) is None:
                 self._heard_since[peer] = now
             self._arriving[peer] = now + FLEETING_S

@@ -239,10 +239,10 @@ class Roll:
         return self._oldest_vouch[member.tag]
 
     def _waits_for_fleeting(self, tag: int, since: float) -> bool:
-        """A relay that is seldom in range for long enough to answer is no rival for long enough to matter."""
-        if (member := self.members.get(tag)) and self._clearance_by_answer(member, since, Clearance.BASES):
-            return False
-        until = self._fleeting_until.setdefault(tag, self._clock.now + c.FLEETING_S + self._longest_trip_s / 2)
+        """A relay that is never in range for long enough to get a letter through is no rival that matters."""
+        if (member := self.members.get(tag)) and member.answer.is_member:
+            return not self._clearance_by_answer(member, since, Clearance.BASES)
+        until = self._fleeting_until.setdefault(tag, self._clock.now + c.DARK_BASES_S)
         self._alarm.by(until if until > self._clock.now else math.inf)
         return self._clock.now < until
 

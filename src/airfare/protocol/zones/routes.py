@@ -15,9 +15,9 @@ from airfare.protocol.zones import constants as c
 from airfare.protocol.zones.messages import ANNOUNCEMENT, Announcement, Role
 
 
-def _has_only_just_faded(peer: Peer) -> bool:
-    """Whether the radio has lost a neighbour that it may find again in a moment."""
-    return not (peer.channels or peer.forgotten)
+def _is_usable(peer: Peer) -> bool:
+    """Mail waits for a neighbour that the radio has only just lost, since it may be found again in a moment."""
+    return peer.alive or not (peer.channels or peer.liveness.dead or peer.clock.now >= peer.lost_at + c.DEPARTURE_S)
 
 
 class Zone:
@@ -26,9 +26,8 @@ class Zone:
     def __init__(self, first: Announcement, slot: int) -> None:
         self.id, self.channel, self.steward, self.seniority = first.zone, first.channel, first.steward, first.seniority
         self.is_ours = not first.path  # whether this relay is its steward
-        self.links = 0 if self.is_ours else c.OUT_OF_REACH  # the fewest by which we have been joined to the steward
-        self.was_left = False  # whether this relay has ever ended a session with it
         self.has_ended = False
+        self.links = 0 if self.is_ours else c.OUT_OF_REACH  # the fewest by which we have been joined to the steward
         self.heard: dict[Peer, Announcement] = {}
         self.parent: Peer | None = None  # the next hop toward the steward
         self.route: Announcement | None = first if self.is_ours else None  # the parent's, with the last hop added
@@ -53,25 +52,29 @@ class Zone:
     def role_of(self, peer: Peer) -> Role:
         return self.heard[peer].role if peer in self.heard else Role.OUTSIDER
 
-    def choose_route(self, address: int) -> None:
-        """Takes the cheapest of the freshest routes that do not lead through us. On a tie, the parent stays."""
+    def choose_route(self, address: int, is_in_a_crowd: bool) -> None:
+        """Takes the cheapest of the freshest routes that do not lead through us. On a tie, the parent stays.
+
+        Relays that only hear each other lose datagrams most often, so each keeps a steward of its own. But a crowd has
+        many ways round, and would otherwise have many stewards that all read the same facts.
+        """
         if self.is_ours:
             return
         if self.has_ended:
             self.parent = self.route = None
             return
         usable = [
-            (-heard.search, heard.cost + self._hop_cost(peer), peer is not self.parent, peer.tag, peer)
+            (not peer.alive, -heard.search, heard.cost + self._hop_cost(peer), peer is not self.parent, peer.tag, peer)
             for peer, heard in self.heard.items()
-            if peer.alive and not peer.forgotten and address not in heard.path and len(heard.path) < c.MAX_MAIL_HOPS
+            if _is_usable(peer) and address not in heard.path and len(heard.path) < c.MAX_MAIL_HOPS
         ]
         if not usable:
-            if not (self.parent in self.heard and _has_only_just_faded(self.parent)):
-                self.parent = self.route = None
+            self.parent = self.route = None
             return
-        _, cost, _, _, parent = min(usable)
+        _, _, cost, _, _, parent = min(usable)
         linked = [self.heard[each[-1]].links + 1 for each in usable if self._hop_cost(each[-1]) == c.LINK_COST]
-        self.links = min([self.links, *linked])
+        in_earshot = [1] if is_in_a_crowd and cost == c.EARSHOT_COST else []
+        self.links = min([self.links, *linked, *in_earshot])
         heard, old = self.heard[parent], self.route
         delay_ms = milliseconds(heard.delay_ms / 1000 + parent.trips.delay_s)
         if old and old.path == heard.path and 0.8 * old.delay_ms <= delay_ms <= 1.2 * old.delay_ms:
