@@ -29,6 +29,7 @@ class LossAllowance:
     """Keeps a decaying count of lapses. A lapse is the loss of a datagram that was due from the neighbour."""
 
     def __init__(self) -> None:
+        self.beats_apart = 1  # a neighbour that sends fewer heartbeats loses fewer, so each lapse counts for more
         self._lapses = 0.0
         self._counted_at = -math.inf
         self._lost_at = math.inf
@@ -75,7 +76,7 @@ class LossAllowance:
         self._open_probes.clear()
 
     def _count(self, lapses: float, now: float) -> None:
-        self._lapses = self.lapses(now) + lapses
+        self._lapses = self.lapses(now) + lapses * self.beats_apart
         self._counted_at = now
 
     def lapses(self, now: float) -> float:
