@@ -45,6 +45,7 @@ class Allocator:
         self._reports = Reports(channel)
         self._alarm = Alarm(clock, self._plan)
         self._rested_at = -math.inf  # the time of the last plan, and a pause in proportion to its work
+        self._preempt_at = -math.inf
         self._is_closed = False
         self._clearances: dict[tuple[Link, Clearance], Clearance] = {}  # as of this plan
         self._fallen: dict[Link, None] = {}  # the links that have changed for the worse since the last plan
@@ -144,7 +145,7 @@ class Allocator:
         self._fallen.clear()
         sharing.plan(now, orders, self._waiting_bases(now))
         sharing.thin(now, orders)
-        self._rested_at = now + c.GAP_PER_PATH_S * (len(zone.changed) + len(self._rising))
+        self._rested_at = now + c.GAP_PER_PATH_S * (len(zone.changed) + len(self._rising) + len(self._radio_limited))
         self._rule(now)
         self._overloads.note_ends(now)
         if self._is_closed:
@@ -210,6 +211,11 @@ class Allocator:
             self._alarm.within(c.TICK_S)
 
     def _preempt(self, now: float) -> None:
+        """The rule looks at every stream of a crowded group, so among thousands only a fall has it applied at once."""
+        if now < self._preempt_at and not self._fallen:
+            self._alarm.by(self._preempt_at)
+            return
+        self._preempt_at = now + c.GAP_PER_PATH_S * len(self._zone.paths) - c.SOON_S
         before, self._preempted = self._preempted, preemption.shut_out(now, self._zone.groups, self._preempted)
         resumed = [path for path in before if path not in self._preempted]
         stopped = [path for path, group in self._preempted.items() if group is not before.get(path)]

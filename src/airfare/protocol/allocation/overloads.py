@@ -127,13 +127,13 @@ class Overloads:
         overload.cuts += not overload.cuts or any(link.changed_at < math.inf for link in group.links)
         measured = [link.readings for link in group.links if link.air.kept and link.facts.guess_kbps is None]
         has_fallen = any(readings.calm_since >= began_at for readings in measured)
-        if has_fallen and not any(readings.fluctuates for readings in measured):
+        if has_fallen and (slide or overload.cuts == 1) and not any(readings.fluctuates for readings in measured):
             in_time_s = (last_at + c.LANDING_S - now - lag_s) / 2
             orders.to_base += [path for path in paths_in([group]) if path.kept > 1 and path.facts.delay_s > in_time_s]
 
 
 def _lag_s(group: Group) -> float:
-    return max([link.facts.lag_s for link in group.links])
+    return min(max([link.facts.lag_s for link in group.links]), c.LAST_CUT_BY_S)
 
 
 def _may_pass(group: Group, began_at: float) -> bool:

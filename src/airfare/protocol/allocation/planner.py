@@ -37,7 +37,7 @@ class Planner:
     def improve(self) -> None:
         draft = self._draft
         raises = {path: self._raises(path) for path in draft.paths if path.target < path.ceiling}
-        for _ in range(c.PLANNER_ROUNDS):
+        for _ in range(c.PLANNER_ROUNDS if len(draft.paths) <= 4 * c.SHORTLIST else 1):
             best_first = sorted([each for some in raises.values() for each in some], key=itemgetter(0), reverse=True)
             moved = self._raise(best_first) or self._swap(best_first[: c.SWAPS_TRIED])
             if not moved:

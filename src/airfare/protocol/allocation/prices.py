@@ -31,7 +31,7 @@ def next_prices(groups: Collection[Group], paths: Collection[Path], is_still: bo
     errors = [math.log(min(max(loads[group] / aim, 0.6), math.e)) for group, aim in zip(groups, aims, strict=True)]
     rising = sum([error > 0 for error in errors])
     moving = sum([error > 0 or price > 0 for error, price in zip(errors, prices, strict=True)])
-    step = c.PRICE_GAIN * max(sum(prices), least_total(paths))
+    step = c.PRICE_GAIN * max(sum(prices), least_total(paths) * (1 + c.SEED_SHARE * len(paths)))
     for group, error in zip(groups, errors, strict=True):
         pace = abs(group.price_pace) * (c.PACE_UP if error * group.price_pace > 0 else c.PACE_DOWN)
         group.price_pace = math.copysign(min(max(pace, c.STILL_PACE if is_still else c.LEAST_PACE), 1), error)

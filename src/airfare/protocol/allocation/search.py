@@ -61,7 +61,9 @@ def offer(draft: Draft, found: Mapping[Path, int], may_move: bool = True) -> Non
     """
     for path, layers in found.items():
         slopes = [path.curve.slopes[each] for each in (layers, path.target) if each > 1]
-        path.highest_price = max(min(slopes, default=math.inf) / OFFER_WORTH - path.facts.rent / 1000, 0)
+        price = max(min(slopes, default=math.inf) / OFFER_WORTH - path.facts.rent / 1000, 0)
+        # A capped sender keeps its offer, so that it shows when the cap is lifted.
+        path.highest_price = price if path.wants_less_since == math.inf else min(price, path.highest_price)
     if may_move and all(layers <= path.ceiling for path, layers in found.items()):
         for path, layers in found.items():
             draft.move(path, layers)

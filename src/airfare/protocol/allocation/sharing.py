@@ -70,8 +70,8 @@ class Sharing:
         )
         if path.scouts:
             path.ceiling = path.target = min(before or _free_layers(path), path.ceiling)
-        if facts.tolls or (path.ceiling != before and path.target >= min(before, path.ceiling)):
-            self.plan_at = -math.inf
+        if is_planned and (facts.tolls or (path.ceiling != before and path.target >= min(before, path.ceiling))):
+            self.plan_at, self._shortlist[path] = -math.inf, None
 
     def classify(self) -> dict[Path, None]:
         """Works out how much room each group has, and returns the paths of those in which that has changed."""
@@ -84,6 +84,7 @@ class Sharing:
             if (room, is_seniors) != (group.room, group.is_seniors):
                 group.room, group.is_seniors = room, is_seniors
                 changed.append(group)
+        self._shortlist |= paths_in([group for group in changed if group.is_planned])
         return paths_in(changed)
 
     def survey(self, now: float) -> None:
@@ -104,7 +105,7 @@ class Sharing:
         for route in zone.routes.values():
             prices.quote(route)
         zone.changed |= dict.fromkeys(filter(self._is_out_of_date, paths))
-        self._shortlist = dict.fromkeys(_nearest_the_margin(paths))
+        self._shortlist = dict.fromkeys(paths)
 
     def has_news(self, path: Path) -> bool:
         """Whether a path's price is worth a ruling by itself: it has moved far, or would change the sender's choice."""
@@ -149,8 +150,6 @@ class Sharing:
                 g: c.MAKE_WAY_S for g in path.route.shares if g.is_planned or (is_overdue and g.room is Room.NONE)
             }
         delays |= orders.due
-        if planned:
-            self._shortlist |= zone.changed
         if seniors := [group for group in delays if not group.is_planned]:
             draft = Draft(now, seniors, paths_in(seniors), orders.margins, self._may_rise)
             draft.cut_to_fit({group: delays.pop(group) for group in seniors})
@@ -168,6 +167,8 @@ class Sharing:
                 self._share_out(draft)
                 draft.cut_to_fit(delays)  # No policy can keep a base layer waiting, or a group overloaded.
             self._adopt(draft)
+            if len(self._shortlist) > 4 * c.SHORTLIST:
+                self._shortlist = dict.fromkeys(_nearest_the_margin(draft.paths))
 
     def thin(self, now: float, orders: Orders) -> None:
         """Where packets would queue, has relays drop the layers that have been cut, or will be after the grace."""
@@ -203,8 +204,8 @@ class Sharing:
                 path: (most, path.ceiling, path.facts.allowed_elsewhere, path.facts.rent, draft.shares(path.route))
                 for path, most in highest.items()
             }
-            if draft.now >= self._search_at and given != self._searched:
-                self._searched, self._search_at = given, draft.now + c.SEARCH_GAP_S
+            if draft.now >= self._search_at and (given, draft.limits) != self._searched:
+                self._searched, self._search_at = (given, draft.limits), draft.now + c.SEARCH_GAP_S
                 search(draft, highest)
         self._zone.changed |= dict.fromkeys(filter(self._is_out_of_date, highest))
 
@@ -270,13 +271,11 @@ def _one_layer_each(draft: Draft) -> float:
 
 def _nearest_the_margin(paths: list[Path]) -> Iterable[Path]:
     """Returns the paths with the best raises and the cheapest cuts."""
-    if len(paths) <= 2 * c.SHORTLIST:
-        return paths
 
     def worth(path: Path, low: int, high: int) -> float:
         return max(path.curve.slopes[low : high + 1]) / (path.route.price + path.facts.rent / 1000 + 1e-30)
 
     raises = {path: worth(path, path.target + 1, path.ceiling) for path in paths if path.target < path.ceiling}
     cuts = {path: worth(path, path.target, path.target) for path in paths if path.target > 1}
-    count = max(c.SHORTLIST, len(paths) // 50)
+    count = c.SHORTLIST
     return heapq.nlargest(count, raises, key=raises.__getitem__) + heapq.nsmallest(count, cuts, key=cuts.__getitem__)

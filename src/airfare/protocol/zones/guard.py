@@ -92,7 +92,7 @@ class Guard:
                 guess_kbps=link.guess_kbps,
                 brake_kbps=link.brake_kbps,
                 ceiling_kbps=link.ceiling_kbps,
-                saved_price=0.0 if report and report.news else saved_price,
+                saved_price=0.0 if report and report.news and self.price is not None else saved_price,
                 owed_kbps=self.owed_kbps,
                 earlier_base_load=self._earlier_base_load if membership.zone.sought else 0.0,
             )
