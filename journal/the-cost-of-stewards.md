@@ -50,6 +50,10 @@ The cost follows grants, of which there were 110 and 380 a second, and not strea
 No single function took more than 5%, so only fewer changes of layer can bring it near a sixth of a core.
 
 So a steward that is behind, or whose neighbour is, changes prices and shares out upper layers only once in 24 turns. Cuts, starts and preemptions do not wait. Its gain by itself was not measured.
+With it, a sixth of a core (`--share 0.167`) took 1,000 streams at 30 starts a second, half of them within 4 s and 99% within 11.5 s, and ran them all. The aim of 3,000 at 50 a second is far off.
+
+Starved relays also refused starts that fitted. A relay that started afresh forgot that it was behind, and its neighbours took its unfinished handshakes for silence, so a break beside it counted as real.
+Both now count as a lack of processor time, and a start whose lease has ended with no reported break is told to ask again.
 
 ## Not built
 

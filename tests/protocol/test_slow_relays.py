@@ -197,7 +197,7 @@ def test_relays_that_take_the_longest_turns_report_a_break_within_the_usual_time
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/starved-relays.md")
+@pytest.mark.old_core_bug("see journal/bugs/starved-relays.md")
 def test_relays_that_take_8_ms_for_every_event_are_late_and_not_wrong():
     simulation = crowded_villages(0.008, until_s=20)
     assert check(simulation.scenario, simulation.finish()).keys() <= {"answer"}
@@ -229,9 +229,7 @@ def test_a_start_across_a_relay_that_died_while_it_was_starved_is_refused_in_the
     assert [reply.result for reply in replies(lines)] == [Result.OK, Result.REFUSED]
 
 
-NONE_RUNS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="see journal/bugs/long-plans-stalled-every-stream-for-good.md"
-)
+NONE_RUNS = pytest.mark.old_core_bug("see journal/bugs/long-plans-stalled-every-stream-for-good.md")
 
 
 @pytest.mark.slow

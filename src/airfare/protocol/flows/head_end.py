@@ -115,7 +115,8 @@ class HeadEnd:
             self.path = self._route
         self.block = Block(offer.obstacle, offer.cause) if offer else Block()
         if self._has_only_lost_its_lease:
-            self.block = Block(Obstacle.BROKEN, Cause(Why.UNREACHABLE))
+            is_start = self._flow.wish.standing is Standing.APPLYING  # Only a reported break may refuse a start.
+            self.block = Block(Obstacle.BROKEN, Cause(Why.BUSY if is_start else Why.UNREACHABLE))
         if offer and offer.price != self._price:
             self._price = offer.price
             self._choice = self._policy.choose(self._flow.terms, from_log_scale(offer.price), self._choice)
