@@ -31,13 +31,13 @@ SLIDE_GAP_S = 0.75  # two falls in a row within this time are a slide
 
 # Overloads
 QUEUE_LOAD = 1.0  # packets queue above this load, so streams are thinned at once
-DEEP_LOAD = 1.06  # an overload this deep seldom passes by itself, so it gets no grace
+DEEP_LOAD = 1.03  # an overload this deep seldom passes by itself, so it gets no grace
 FIRST_CUT_BY_S = 1.4  # from the start of an overload until its first cut reaches the senders, at the latest
 LAST_CUT_BY_S = REACTION_S - 0.16  # the same for any cut. The rest is for the sender to slow down
 LANDING_S = 0.05  # the error allowed for in the time at which a cut reaches its sender
 LATE_S = 0.3  # a first cut leaves a margin too, if a second one could be this late
 CUT_MARGIN = 1.5  # the deviations of load that a cut leaves free for each earlier cut of the same overload
-MARGIN_SHARE = 0.08  # but at most this share of the airtime for upper layers, of which the last are worth most
+MARGIN_SHARE = 0.15  # but at most this share of the airtime for upper layers, of which the last are worth most
 SLIDE_MARGIN = 3.0  # or this multiple of the airtime that a slide has taken since the overload began
 SENIOR_WAIT_S = 2.5  # a base layer waits this long for a senior steward to make room for it
 MAKE_WAY_S = 0.4  # room for a base layer comes first from the senders that a cut reaches within this time
@@ -61,12 +61,12 @@ KEEP_WORTH = 0.7  # and goes on asking down to this share, so that a ripple in t
 
 # Planning
 ROOMY_GAP = 0.08  # a group that was short of airtime is roomy again only this far under `ROOMY_LIMIT`
-SWITCH_SHARE = 0.072  # a change of layer must gain this share of the utility of the stream's top layer
+SWITCH_SHARE = 0.08  # a change of layer must gain this share of the utility of the stream's top layer
 MAX_SWITCH_STEPS = 0.6  # but at most this share of its mean layer's utility, or a fine ladder would never move
 HIGH_FRICTION = 3.0  # streams pay their zone's mean cost of a switch, up to this multiple of their own
 YOUNG_S = 5.5  # for this long a new stream is still finding its layer
 LOW_FRICTION = 0.1  # the share of a switch's cost that applies then, and in still air
-RENT_SHARE = 0.25  # the share of its own prices that a plan charges, to keep airtime for better layers
+RENT_SHARE = 0.2  # the share of its own prices that a plan charges, to keep airtime for better layers
 RENT_RATIO = 4.0  # other zones' prices are charged up to this multiple of its own
 DECLINED_S = 1.0  # a zone that has withheld a layer does not offer it to other zones for this long
 KNEE = 0.955  # the load at which the barrier has half its slope
