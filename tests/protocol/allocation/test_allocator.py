@@ -100,6 +100,28 @@ def test_a_slight_overload_is_unsettled_during_its_grace_and_is_then_cut():
     assert path.reserved == 3 and bench.allocator.is_settled(link)
 
 
+def test_an_overload_that_seems_to_end_before_all_news_has_come_gets_no_second_grace():
+    bench = Bench()
+    bench.link("ab", 8500), bench.link("bc", 8500, lag_s=0.5)
+    path = bench.start("abc")
+    bench.run(20)
+    for kbps, seconds in (8300, 0.9), (8500, 0.2), (8300, 0.3):
+        assert path.reserved == 4
+        bench.link("ab", kbps)
+        bench.run(seconds)
+    assert path.reserved < 4
+
+
+def test_a_margin_lapses_with_its_overload():
+    bench, (path,) = running(4250, 1)
+    for kbps in 3800, 3000, 2400, 2200:
+        bench.link("ab", kbps)
+        bench.run(0.05)
+    bench.link("ab", 2000)
+    bench.run(5)
+    assert path.sending == 2
+
+
 def test_a_deep_fall_is_cut_at_once_and_thinned_until_the_sender_obeys():
     bench, (path,) = running(4250, 1)
     bench.link("ab", 2200)

@@ -269,6 +269,8 @@ class Allocator:
                 self._overloads.note_cut(now, path)
             elif path.obstacle is Obstacle.PREEMPTED:
                 path.limit = 0
+                if path.kept:
+                    self._overloads.note_cut(now, path)
             _include(self._rising, path, path.target > path.facts.reserved and path.facts.is_whole)
             if path not in self._rising:
                 self._send(path, min(path.facts.reserved, path.target))

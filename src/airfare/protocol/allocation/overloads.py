@@ -68,18 +68,18 @@ class Overloads:
         self._cuts = [cut for cut in self._cuts if cut.arrives_at > now - c.FIRST_CUT_BY_S]
         for group in groups:
             overload = self._open.get(group)
+            # News of a rise can overtake that of a fall, so an overload is over only once all news of its end has come.
+            if overload and now > overload.ends_at + _lag_s(group):
+                overload = None
+                del self._open[group]
+                self._margins.pop(group, None)
             if overload or group.load.kept > c.ROOMY_LIMIT or group.load.held > MAX_LOAD:
                 fell_at = min([now, *(link.changed_at for link in group.links if link.air.held)])
                 if (fell_at < now or group.load.kept > MAX_LOAD) and (fits_at := self._fits_at(group)) > fell_at:
-                    if overload is None or fell_at > overload.ends_at:
-                        overload = self._open[group] = Overload(fell_at)
-                        self._margins.pop(group, None)
-                    overload.ends_at = fits_at
+                    overload = self._open[group] = overload or Overload(fell_at)
+                    overload.began_at, overload.ends_at = min(overload.began_at, fell_at), fits_at
                     if fits_at == math.inf:
                         self._order(now, group, overload, orders)
-            if overload and now > overload.ends_at + _lag_s(group):  # Until then, news of an earlier fall may come.
-                del self._open[group]
-                self._margins.pop(group, None)
         return orders
 
     def note_cut(self, now: float, path: Path) -> None:
