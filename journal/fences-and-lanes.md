@@ -49,7 +49,7 @@ The last row probably gains because equal pages finish sooner in turn than side 
 ## Streams only behind a full fence
 
 A gateway cannot see that a distant fence is full, but it sees the effect: transfers last longer. So the kernel counts a household only after a transfer of over half a second.
-A first stream's ladder also ends at 3.5 times its use, where it used to be whole for 10 s.
+We also tried ending a first stream's ladder at 3.5 times its use at once, and not only after 10 s. All figures below have that change, except in the last table, which made us take it back.
 
 ## Load tests
 
@@ -80,6 +80,14 @@ The aim was 3 points of VMAF above the best shaper on each evening, with 90% of 
 | `ford` | 83.3, 82.3 | 98, 158 | 8.0, 5.7 | 1, 2 |
 | `hamlet` | 52.8, 51.1 | 110, 148 | 0.3, 0.3 | 1, 2 |
 
-So the gate that fails open is about a point below 1.1.0, with a third more delay. In one run of `crowded` the median page took 53 s. We have not separated the causes.
-Every stream in these evenings borrows, so no fence stands, and households with no stream are no longer held to 200 kbps. That is the likeliest one.
+So the gate that fails open is about a point below 1.1.0, with a third more delay. In one run of `crowded` the median page took 53 s.
+Every stream in these evenings borrows, so no fence stands, and households with no stream are no longer held to 200 kbps. That is the likeliest cause.
 On `ford`, autorate carried nearly three times the downloads with a better picture, so the air is not what bounds airfare there. A gateway lends only its own streams' unused grants, which is the first thing to examine.
+
+Three more runs each of `ford`, all on time, show that most of the loss there is older than the fences and lanes:
+
+| | VMAF | delay p95, ms | downloads, Mbps |
+| --- | --- | --- | --- |
+| the gate that fails open, before this work | 83.1 | 142 | 6.1 to 6.5 |
+| **with this work, and a whole first ladder** | 82.8 | 143 | 6.4 to 7.6 |
+| with a short first ladder (the runs above) | 82.3 | 158 | 5.5 to 6.0 |
