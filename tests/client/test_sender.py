@@ -288,7 +288,7 @@ def test_a_new_stream_begins_with_its_subscription_if_its_home_says_that_it_is_s
     async def run():
         told = []
         async with (
-            scripted_home([SLOW_OK], [[PAUSE, grant(2), SILENCE]]) as (client, _),
+            scripted_home([SLOW_OK], [[*[PAUSE] * 10, grant(2), SILENCE]]) as (client, _),
             Sender(client, "news", told.append) as sender,
         ):
             await sender.start(NEWS)
@@ -297,7 +297,9 @@ def test_a_new_stream_begins_with_its_subscription_if_its_home_says_that_it_is_s
     assert asyncio.run(run()) == ([grant(2)], grant(2))
 
 
-def test_a_start_that_returns_before_its_first_grant_has_no_rate_until_it_has_begun():
+def test_a_start_that_returns_before_its_first_grant_has_no_rate_until_it_has_begun(monkeypatch):
+    monkeypatch.setattr("airfare.client.sender.START_S", 1)
+
     async def run():
         async with (
             scripted_home([ok(1)], [[*[PAUSE] * 15, grant(2), SILENCE]]) as (client, _),
@@ -450,7 +452,7 @@ def test_a_start_that_has_taken_long_still_returns_only_with_its_slow_homes_firs
     async def run():
         told = []
         async with (
-            scripted_home([SLOW_OK], [[PAUSE, grant(2), SILENCE]]) as (client, _),
+            scripted_home([SLOW_OK], [[*[PAUSE] * 10, grant(2), SILENCE]]) as (client, _),
             Sender(client, "news", told.append) as sender,
         ):
             await sender.start(NEWS)
