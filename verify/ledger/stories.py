@@ -3,6 +3,7 @@
 A pause is a time in which a box gets no steps, or reaches nobody. `turn` and `interrupt` aim at the weak spots.
 """
 
+from copy import copy
 from itertools import permutations
 from random import Random
 
@@ -52,6 +53,7 @@ class Story:
         self._check_the_join()
         world.clone().check_one_neighbour_is_enough(rng.choice(world.nodes))
         world.check_nothing_is_lost([reply.receipt for seen in self.seen for reply in seen.values() if reply.receipt])
+        world.clone().check_sudden_deaths(copy(rng))
         world.check_a_power_cut(rng)
 
     def _check_the_join(self) -> None:
