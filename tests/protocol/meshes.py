@@ -2,6 +2,7 @@
 
 from itertools import pairwise
 
+from airfare.protocol.ports import Send
 from airfare.protocol.schema import SCHEMA
 from airfare.protocol.transport import datagram
 from airfare_lab import record
@@ -46,6 +47,23 @@ def epoch_of(host):
 
 def message_in(sent):
     return datagram.message_in(sent, SCHEMA)
+
+
+def entries_of(kind, sent):
+    parts = message_in(sent).parts
+    return [entry for part in parts for entry in getattr(part, "entries", ()) if isinstance(entry, kind)]
+
+
+def watch_entries(simulation, relay, kind):
+    """Returns a list that fills with the entries of this kind that a relay sends, each with its time."""
+    sent = []
+
+    def note(host, output):
+        if host.name == relay and isinstance(output, Send):
+            sent.extend((simulation.now, entry) for entry in entries_of(kind, output.datagram))
+
+    simulation.watch(note)
+    return sent
 
 
 def replies(lines):

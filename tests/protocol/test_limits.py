@@ -1,6 +1,8 @@
 """The largest things that the protocol allows. The simulator fails on any datagram of more than 1,400 bytes."""
 
 from itertools import pairwise
+from random import Random
+from string import ascii_letters
 
 import pytest
 
@@ -98,3 +100,13 @@ def test_the_largest_stream_is_saved_and_comes_back_from_a_neighbour():
     assert ask(simulation, "a", stream.Start(longest, asker=2**53), stream.Cap(longest.name, 999.5)).result is Result.OK
     simulation.run_until(20)
     assert [(each.stream, each.cap) for each in simulation.relay("a").sessions()] == [(longest, 999.5)]
+
+
+def test_the_longest_stream_crosses_a_zone_on_each_hop_although_its_messages_do_not_compress():
+    rng = Random(1)
+    name, *relays = ("".join(rng.choices(ascii_letters, k=MAX_NAME_BYTES)) for _ in range(MAX_HOPS + 2))
+    ladder = tuple((kbps + rng.random() / 2, quality + rng.random() / 2) for kbps, quality in LONGEST)
+    simulation = Simulation(mesh([link(ends, channel=CHANNELS[n]) for n, ends in enumerate(pairwise(relays))]))
+    simulation.run_until(1)
+    longest = Stream(name, relays[-1], ladder, 1.5e9, -(2**31), 1.5, match=WIDEST)
+    assert ask(simulation, relays[0], stream.Start(longest)).result is Result.OK

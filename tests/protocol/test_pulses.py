@@ -85,8 +85,9 @@ def test_a_stream_runs_on_among_starved_relays_whose_pulses_take_many_seconds(ho
     assert [rate.state for rate in rates(lines, "s")] == [State.ACTIVE]
 
 
-def test_a_starved_home_stalls_no_stream_for_want_of_fresh_pulses_while_it_hears_its_next_hop(monkeypatch):
-    hazards = Hazards(processors=(SlowProcessor("a", begin=4, event_s=1, longest_s=0.4),))
+@pytest.mark.parametrize("step_s", [0.2, 0.4])
+def test_a_starved_home_stalls_no_stream_for_want_of_fresh_pulses_while_it_hears_its_next_hop(step_s, monkeypatch):
+    hazards = Hazards(processors=(SlowProcessor("a", begin=4, event_s=1, longest_s=step_s),))
     simulation = Simulation(path(2, duration_s=16), hazards)
     simulation.run_until(8)
     monkeypatch.setattr(Pulses, "pulse_for", lambda *_: (Pulse(0, (1000,)), Urgency.LAZY))

@@ -119,3 +119,33 @@ def test_a_seat_is_kept_on_a_link_that_changes_channel_while_its_ends_restart(re
     simulation._amend_air()
     simulation.finish()
     assert (simulation.grant("old").state, simulation.grant("new")) == (State.ACTIVE, None)
+
+
+def flickering(pair, since, contact_s, gap_s):
+    begins = [since + n * (contact_s + gap_s) for n in range(int(END_S / (contact_s + gap_s)))]
+    return Hearing(*pair, 1, ((0, 4), *((t, t + contact_s) for t in begins)))
+
+
+@pytest.mark.parametrize(
+    ("faults", "hears", "losses"),
+    [
+        ([Crash(4, "b")], [flickering("ab", 4.25, 0.25, 0.25), flickering("Ab", 4.5, 0.25, 0.25)], []),
+        ([Crash(4, "b")], [flickering("ab", 4.25, 0.25, 0.25), flickering("Ab", 4.25, 0.25, 0.25)], []),
+        ([], [flickering("ab", 4.3, 0.25, 0.3)], [OneWayLoss("a", "b", 4, END_S, 1)]),
+    ],
+    ids=["dead, and heard by each end in turn", "dead, and heard by both at once", "deaf"],
+)
+@pytest.mark.old_core_bug("only its raises go on within 10 s")
+def test_a_neighbour_that_flickers_and_never_answers_does_not_hold_up_a_start_for_good(faults, hears, losses):
+    events = start(0, "bB", "rival"), *faults, start(4.1, "aA", "ours")
+    assert "ours" in winners(race(["aA", "bB"], events, hears, losses, duration_s=14))
+
+
+@pytest.mark.parametrize(("mbps", "admitted"), [(0.9, {"rival"}), (1.5, {"rival", "ours"})])
+@pytest.mark.parametrize("losses", [(), mute("ab", 1, 10)], ids=["strangers", "taken for dead"])
+def test_rivals_share_the_air_although_their_contacts_are_shorter_than_a_round_trip(losses, mbps, admitted):
+    starts = start(0, "bB", "rival"), start(14, "aA", "ours")
+    scenario = mesh(
+        [link("aA", mbps), link("bB", mbps)], *starts, hears=(flickering("ab", 10, 0.2, 0.3),), duration_s=24
+    )
+    assert winners(Simulation(scenario, Hazards(losses=losses))) == admitted

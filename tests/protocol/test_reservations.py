@@ -11,11 +11,13 @@ from hypothesis import strategies as st
 from airfare.model.stream import State
 from airfare.protocol.constants import PROBE_S, SILENCE_S
 from airfare.protocol.ports import Send
+from airfare.protocol.relay import HAS_STEWARDS
+from airfare.protocol.zones.messages import Letter
 from airfare_lab.audit import check
 from airfare_lab.scenario import Control, Crash, Hearing, Stop
 from airfare_lab.simulator import Simulation
 from airfare_lab.simulator.hazards import Hazards, OneWayLoss
-from tests.protocol.meshes import kept_promises, link, mesh, replies, start
+from tests.protocol.meshes import entries_of, kept_promises, link, mesh, replies, start
 
 LADDERS = {
     "trickle": ((10, 50.0),),
@@ -279,18 +281,19 @@ def test_dead_relays_that_are_heard_for_a_moment_in_every_second_do_not_make_an_
 
 
 class Drowner(Adversary):
-    """From 3 s on, loses the first eight datagrams from a to b, as Wi-Fi does when b is beside a busy sender."""
+    """From 3 s on, loses the first eight letters from a to b, as Wi-Fi does when b is beside a busy sender."""
 
     losses_left = 8
 
     def delays(self, now, writer, reader, datagram):
-        if (writer, reader) == ("a", "b") and now >= 3 and self.losses_left:
+        if (writer, reader) == ("a", "b") and now >= 3 and entries_of(Letter, datagram) and self.losses_left:
             self.losses_left -= 1
             return []
         return [0]
 
 
-def test_on_fast_hops_a_neighbour_that_misses_eight_datagrams_in_a_row_holds_a_start_up_only_briefly():
+@pytest.mark.skipif(not HAS_STEWARDS, reason="the old core has other messages")
+def test_on_fast_hops_a_neighbour_that_misses_letter_after_letter_holds_a_start_up_only_briefly():
     starts = start(0, "bB", "rival", "trickle"), start(0, "aA", "first", "trickle"), start(3, "aA", "late", "half")
     scenario = mesh(
         [link("aA", 0.6), link("bB", 9)], *starts, hears=(Hearing("a", "b", 1),), ladders=LADDERS, control=Control(1)

@@ -5,11 +5,13 @@ from random import Random
 
 import pytest
 
+from airfare.protocol.flows.messages import Ask
+from airfare.protocol.relay import HAS_STEWARDS
 from airfare_lab.audit import check
 from airfare_lab.policies import RIVALS, relays_with
 from airfare_lab.scenario import Stop
 from airfare_lab.simulator import Simulation
-from tests.protocol.meshes import kept_promises, link, mesh, start, wait
+from tests.protocol.meshes import kept_promises, link, mesh, start, wait, watch_entries
 
 FINE = tuple((kbps := round(200 * 1.12**n), kbps / 100) for n in range(28))
 TWO_LAYERS = ((500, 40.0), (1000, 80.0))
@@ -40,6 +42,18 @@ def test_a_sender_steps_down_when_its_path_costs_too_much_and_up_when_the_price_
     simulation.run_until(60)
     assert simulation.grant("long").kbps == 1000
     assert not check(simulation.scenario, simulation.finish())
+
+
+@pytest.mark.slow
+@pytest.mark.skipif(not HAS_STEWARDS, reason="the old core has other messages")
+def test_a_sender_stops_asking_for_a_layer_while_its_path_costs_too_much():
+    simulation = Simulation(long_stream_among_short_ones())
+    asks = watch_entries(simulation, "a", Ask)
+    wants = []
+    for t in 9, 49, 60:
+        simulation.run_until(t)
+        wants.append([ask.wish.want for _, ask in asks if ask.slot == asks[0][1].slot][-1])
+    assert wants == [2, 1, 2]
 
 
 @pytest.mark.parametrize("policy", RIVALS)

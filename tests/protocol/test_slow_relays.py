@@ -4,7 +4,8 @@ from itertools import pairwise
 
 import pytest
 
-from airfare.model.stream import Result, State, Stop
+from airfare.model.stream import Result, State, Stop, Why
+from airfare.protocol.allocation.allocator import Allocator
 from airfare.protocol.constants import HOP_S, SILENCE_S
 from airfare.protocol.ports import Answer
 from airfare.protocol.relay import HAS_STEWARDS
@@ -273,3 +274,45 @@ def test_a_relay_whose_steps_take_1200_ms_does_not_start_afresh_again_and_again(
     simulation.watch(lambda host, _: host.name == "b" and epochs.add(epoch_of(host)))
     simulation.finish()
     assert len(epochs) <= 2
+
+
+def with_slow_plans(monkeypatch, plan_s, *events, until_s=40, duration_s=40):
+    """From 10 s on, a plan of the steward `b` takes a 40th of that time for each stream. Also returns its epochs."""
+    starts = [start(0, "ac", f"s{n}", "tiny") for n in range(40)]
+    scenario = mesh(["ab", "bc"], *starts, *events, duration_s=duration_s, ladders={"tiny": TINY})
+    simulation = Simulation(scenario, Hazards(processors=(SlowProcessor("b", begin=10, end=until_s, event_s=1e-5),)))
+    host, plan, epochs = simulation.hosts["b"], Allocator._plan, []
+
+    def slow_plan(allocator):
+        if allocator._clock is host.relay._roles.peers.clock:
+            epochs.append(epoch_of(host))
+            host._processor._steps += round(2500 * plan_s) * len(allocator._zone.paths)
+        plan(allocator)
+
+    monkeypatch.setattr(Allocator, "_plan", slow_plan)
+    simulation.run_until(10)
+    assert {each.relay.status().stewards[1] for each in simulation.hosts.values()} == {"b"}
+    return epochs, simulation
+
+
+@pytest.mark.slow
+@pytest.mark.skipif(not HAS_STEWARDS, reason="the old core has no stewards")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/tests-across-the-two-cores.md")
+@pytest.mark.parametrize("plan_s", [1, 1.2, 2.5, 5])
+def test_a_steward_whose_plans_outlast_a_timeout_carries_streams_steadily_and_all_once_it_can(plan_s, monkeypatch):
+    late = start(45, "ac", "late", "tiny")
+    epochs, simulation = with_slow_plans(monkeypatch, plan_s, late, until_s=70, duration_s=90)
+
+    def running_at(t):
+        simulation.run_until(t)
+        return frozenset(n for n in range(40) if simulation.grant(f"s{n}").state is State.ACTIVE)
+
+    carried, epochs_by_then = running_at(40), set(epochs)
+    assert {running_at(t / 2) for t in range(81, 140)} == {carried}
+    assert epochs_by_then and (len(carried) >= 15 // plan_s, set(epochs)) == (True, epochs_by_then)
+    assert {simulation.grant(f"s{n}").cause.why for n in set(range(40)) - carried} <= {Why.BUSY}
+    assert len(running_at(80)) == 40
+    lines = simulation.finish()
+    assert check(simulation.scenario, lines).keys() <= {"answer", "stall"}
+    assert simulation.grant("late").state is State.ACTIVE
+    assert Result.REFUSED not in {reply.result for reply in replies(lines)}
