@@ -282,7 +282,7 @@ class Allocator:
             if path in changed or reserved != path.facts.reserved:
                 self._send(path, reserved)
             _include(self._rising, path, reserved < path.target)
-        self.is_pressed = bool(pressed)
+        self.is_pressed = bool(pressed) or any(map(preemption.waits_for_a_start, zone.groups))
         zone.weigh()
         self._reports.forget()
 

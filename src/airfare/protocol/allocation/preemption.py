@@ -46,6 +46,11 @@ def shut_out(now: float, groups: Iterable[Group], preempted: Collection[Path]) -
     return waiting | _go_down(now, rest, crowded, preempted)
 
 
+def waits_for_a_start(group: Group) -> bool:
+    """Whether a preemption there may depend on news of whether a start was admitted."""
+    return group.load.starting > 0 and group.load.seats + group.load.starting > MAX_LOAD
+
+
 def _takes_part(path: Path) -> bool:
     facts = path.facts
     if not path.asks:

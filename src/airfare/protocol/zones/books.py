@@ -244,6 +244,8 @@ class Books:
         path.held = _held(record)
         path.standing = _cut_off(lead.standing) if chief.is_spent else lead.standing
         path.sending, path.want = min(lead.layers, path.held), min(lead.want, top)
+        if not (path.takes_rulings or lead.standing or lead.obstacle):  # Its home has probably admitted it since.
+            path.sending = max(path.sending, min(path.held, lead.promise, 1))
         path.allowed_elsewhere, path.tolls = lead.allowed, lead.tolls[: top - 1]
         path.obstacle_elsewhere = Obstacle.BROKEN if chief.is_spent else lead.obstacle
         path.rent = 0 if lead.rent == FREE else from_log_scale(lead.rent)

@@ -165,6 +165,7 @@ class Channel:
         elif joined:
             self._stamp_all(joined)
         for membership in self.memberships.values():
+            membership.is_owner = membership.zone is self.own
             membership.is_outranked = self.own is not None and self.own.seniority > membership.zone.seniority
             membership.send_card(self.neighbourhood, is_busy=bool(self.guards))
         for guard in list(self.guards.values()):
@@ -198,9 +199,9 @@ class Channel:
         others = [zone for zone in self._zones.values() if self._is_trusted(zone) and not zone.is_ours]
         best = max((zone for zone in others if zone.reach_left >= 0), key=lambda zone: zone.seniority, default=None)
         office = self._office
-        seniority = office.seniority if office else self._host.seniority
-        may_take_over = office is not None or seniority[0] > 1  # Only a second radio makes a much better steward.
-        is_outranked = best is not None and (best.seniority > seniority or not may_take_over)
+        is_outranked = best is not None and (
+            best.seniority > office.seniority if office else not _is_far_senior(self._host.seniority, best.seniority)
+        )
         if office and (is_outranked or not office.route):
             self._host.leave_office(office)
             self._office = None
@@ -218,8 +219,12 @@ class Channel:
         outgoing = (flow for guard in self.guards.values() for flow in guard.outgoing)
         if any(flow.obstacle is not Obstacle.BROKEN for flow in outgoing):
             return c.HASTY_ELECTION_S
-        radios, _, tag = self._host.seniority
-        return c.HUB_ELECTION_S if radios > 1 else c.ELECTION_S + c.ELECTION_SPREAD_S * (1 - tag / 2**TAG_BITS)
+        radios, links, tag = self._host.seniority
+        return (
+            c.HUB_ELECTION_S
+            if radios > 1
+            else c.ELECTION_S + c.ELECTION_SPREAD_S * (3 - tag / 2**TAG_BITS) / (2 + links)
+        )
 
     def _join_zones(self) -> list[Membership]:
         """Begins a session with each steward that needs to hear from us. Returns those in which we are new members."""
@@ -279,3 +284,9 @@ class Channel:
                 else ()
             )
         zone.announce(audience, self._host.routes.address, role, search_hops)
+
+
+def _is_far_senior(ours: Seniority, theirs: Seniority) -> bool:
+    """Whether a relay would make so much better a steward that it should take over."""
+    radios, links, _ = ours
+    return ours > theirs and (radios > 1 or links >= 2 * theirs[1])

@@ -2,7 +2,8 @@
 
 A steward that lies upstream on a stream's path can cut that stream as soon as the guard could, and its failure breaks
 the path anyway. Any other stream is *exposed*. If a fall of capacity has not been settled when only just enough time is
-left for a cut to reach an exposed stream's sender, the guard takes the link back to the airtime that it had.
+left for a cut to reach an exposed stream's sender, the guard cuts what overloads the link's groups by the load that it
+last heard of. If it doubts the steward, it takes the link back to the airtime that it had.
 """
 
 import math
@@ -12,7 +13,7 @@ from dataclasses import dataclass
 from airfare.model.ladder import MAX_LAYERS
 from airfare.model.status import LinkStatus
 from airfare.protocol.clock import Alarm, VitalAlarm
-from airfare.protocol.constants import OWED_S, REACTION_S, RETRY_S, SILENCE_S, SURVEY_S
+from airfare.protocol.constants import MAX_LOAD, OWED_S, REACTION_S, RETRY_S, SILENCE_S, SURVEY_S
 from airfare.protocol.flows.flow import Flow
 from airfare.protocol.flows.transit import Transit
 from airfare.protocol.ports import Link, LinkUse
@@ -58,7 +59,7 @@ class Guard:
     @property
     def price(self) -> float | None:
         prices = [report.news.price for report in self._reports.values() if report.news]
-        return sum(prices) if prices and any(flow.layers for flow in self.outgoing) else None
+        return max(prices) if prices and any(flow.layers for flow in self.outgoing) else None
 
     def remove(self, flow: Flow) -> None:
         for flows in self.outgoing, self.incoming, self._held_back:
@@ -79,6 +80,8 @@ class Guard:
             self._kbps_when_heard = (share * then or self._kbps) if stands_in else 0
         for membership in to:
             report = self._reports.get(membership)
+            if report and report.fell_from_kbps and membership.is_doubted:
+                self._deadline.within(0)
             urgency = self._note_change(membership, report) if report and link.kbps else Urgency.PROMPT
             reading = Reading(
                 slot=self.slot,
@@ -159,10 +162,10 @@ class Guard:
         """Asks the steward to settle a fall that may overload a group. Returns how urgent the new reading is."""
         was = report.reading.kbps
         if self._kbps >= was:
-            is_roomy = report.news is not None and report.news.load <= c.ROOMY_LOAD
+            is_roomy = max((news.load for news in self._news() if news.groups), default=1) <= c.ROOMY_LOAD
             return Urgency.PROMPT if not report.reading.is_up else Urgency.LAZY if is_roomy else Urgency.SOON
         is_deep = self._kbps < c.URGENT_FALL * was
-        if not membership.zone.is_ours:
+        if membership.is_owner and not membership.zone.is_ours:
             fell_from = max(report.fell_from_kbps, was)
             added, load = self._added_airtime(fell_from), report.news.load if report.news else 1
             if load + c.FALLS_AT_ONCE * added <= c.ROOMY_LOAD:
@@ -173,7 +176,8 @@ class Guard:
                 report.fell_from_kbps, report.fell_at = fell_from, min(report.fell_at, self._clock.now)
                 self._deadline.within(0)
             if is_exposed:
-                membership.expect_receipt(c.URGENT_PATIENCE_S if is_deep else c.PATIENCE_S)
+                membership.expect_receipt(c.URGENT_PATIENCE_S if is_deep or load + added > 1 else c.PATIENCE_S)
+            is_deep |= is_exposed and load + added > 1
         return Urgency.URGENT if is_deep else Urgency.PROMPT
 
     def _added_airtime(self, fell_from_kbps: float) -> float:
@@ -199,11 +203,15 @@ class Guard:
             exposed = [flow for flow in self.outgoing if _is_exposed(flow, membership)]
             furthest_s = max((flow.delay_s for flow in exposed), default=0)
             due = report.fell_at - SURVEY_S + REACTION_S - c.CUT_SLACK_S - furthest_s
-            if due <= self._clock.now:
-                for flow, layers in _cheapest_cuts(exposed, added * self._kbps).items():
-                    self._apply(flow, min(flow.own_cut, layers), flow.own_thinning)
-            elif exposed:
-                self._deadline.by(due)
+            answered_by = report.fell_at + 2 * membership.zone.delay_s + c.URGENT_PATIENCE_S
+            now, load = self._clock.now, report.news.load if report.news else MAX_LOAD
+            if now >= due:
+                excess = added if membership.is_doubted else min(load, MAX_LOAD) + added - MAX_LOAD
+                if now >= answered_by or excess > c.SLIGHT_EXCESS:
+                    for flow, layers in _cheapest_cuts(exposed, excess * self._kbps).items():
+                        self._apply(flow, min(flow.own_cut, layers), flow.own_thinning)
+            if exposed and now < max(due, answered_by):
+                self._deadline.by(due if now < due else answered_by)
 
     def _apply(self, flow: Flow, cut: int, thinning: int) -> None:
         if (cut, thinning) != (flow.own_cut, flow.own_thinning):

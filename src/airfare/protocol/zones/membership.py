@@ -53,6 +53,7 @@ class Membership:
         self.is_answered = zone.is_ours  # whether the steward has written in this session
         self.is_doubted = False  # whether the steward's receipt is overdue
         self.has_failed = False  # whether the session must end
+        self.is_owner = False  # whether its steward owns this relay's links
         self.is_outranked = False  # whether a senior steward owns this relay's links
         self._transit, self._rng, self._listener = transit, rng, listener
         self._peers, self._clock = transit.peers, transit.peers.clock
@@ -254,6 +255,11 @@ def _is_unconstrained(permit: Permit | None) -> bool:
 
 
 def _lead_urgency(old: Lead | None, new: Lead) -> Urgency:
+    if old and new.standing is Standing.APPLYING:  # A steward that hears no more takes a promised start for admitted.
+        if old.promise and new.obstacle > old.obstacle:
+            return Urgency.URGENT
+        if new.promise and not old.promise:
+            return Urgency.PROMPT
     if old is None or (new.tenure, new.obstacle) != (old.tenure, old.obstacle):
         return Urgency.PROMPT
     if old.standing < Standing.NEW <= new.standing:

@@ -4,6 +4,7 @@ import math
 from typing import NamedTuple
 
 from airfare.protocol.allocation.allocator import Allocator
+from airfare.protocol.allocation.facts import LinkLoad
 from airfare.protocol.clock import Alarm, Clock
 from airfare.protocol.transport.feed import Urgency
 from airfare.protocol.zones import constants as c
@@ -57,6 +58,10 @@ class News:
             if (reporter := self._links.reading_of(link)) is None:
                 continue
             (guard, reading), load, told = reporter, self._allocator.load_of(link.facts), was_told.get(link)
+            if not link.owners:  # Its own steward gives its loads, but only a senior one has its price.
+                if not (told or load.price):
+                    continue
+                load = LinkLoad((), 0, 0, load.price)
             groups = load.groups[: c.MAX_NEWS_GROUPS] if guard.delay_s else load.groups
             news = LinkNews(reading.slot, reading.to, groups, load.base_load, load.applying_load, load.price)
             if not told or told.guard is not guard or _differs_much(told.news, news):
