@@ -18,9 +18,7 @@ def resumed_at(lives_s):
     return next(rate.t for rate in rates(Simulation(plan).finish(), "s") if rate.t > WHOLE_AT and rate.kbps)
 
 
-too_short = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="see journal/bugs/a-neighbour-in-a-crash-loop.md"
-)
+too_short = pytest.mark.old_core_bug("see journal/bugs/a-neighbour-in-a-crash-loop.md")
 
 
 @pytest.mark.parametrize("lives_s", [0.45, pytest.param(0.2, marks=too_short)])

@@ -124,7 +124,7 @@ def test_a_stream_that_is_preempted_on_its_new_route_has_one_seat_in_a_group_tha
     assert replies(lines)[-1].t < 17
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-preempted-stream-had-two-seats.md")
+@pytest.mark.old_core_bug("see journal/bugs/a-preempted-stream-had-two-seats.md")
 def test_a_preempted_stream_has_one_seat_in_a_group_that_its_routes_cross_at_different_hops():
     group = [link(ends, 10) for ends in ("ab", "ce", "az")]
     beyond = [link("bd", 100, 5, channel=2), link("ed", ((0, 0), (10, 2)), channel=3), *wires("aw", "ac")]

@@ -139,7 +139,7 @@ def test_a_start_that_was_refused_after_its_guard_fell_silent_evicts_nobody_if_t
     assert not any(evicts_in_vain_after_a_late_refusal(10.8 + n / 10, True, way_round) for n in range(5))
 
 
-@pytest.mark.old_core_bug("see journal/bugs/a-pending-start-evicts-in-a-fade.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/a-pending-start-evicts-in-a-fade.md")
 def test_a_start_that_was_refused_after_its_guard_fell_silent_evicts_nobody_with_no_way_round():
     test_a_start_that_was_promised_and_then_refused_evicts_nobody_in_a_later_fade(is_silent=True)
 

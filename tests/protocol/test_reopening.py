@@ -104,7 +104,7 @@ def test_a_start_is_admitted_in_time_although_a_relay_that_sent_no_stream_stays_
     assert rates(lines, "newcomer")[0].t < 22.1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/bugs/debts-kept-starts-waiting.md")
+@pytest.mark.old_core_bug("see journal/bugs/debts-kept-starts-waiting.md")
 def test_a_start_that_only_just_fits_is_admitted_in_time_although_the_other_streams_home_stays_off_after_a_power_cut():
     lines = Simulation(far_from_its_home(*power_cut(EVERYONE[1:]), Crash(11, "h"), mbps=1.12)).finish()
     assert rates(lines, "newcomer")[0].t < 22.1

@@ -275,7 +275,7 @@ def test_dead_relays_that_are_heard_only_in_brief_contacts_do_not_make_an_answer
     assert start_beside_dead_relays(seed, pairs, contact_s=(0.1, 0.3), gap_s=(2, 3)) < 6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/conflicts-that-change-hands.md")
+@pytest.mark.old_core_bug("see journal/conflicts-that-change-hands.md")
 def test_dead_relays_that_are_heard_for_a_moment_in_every_second_do_not_make_an_answer_late():
     assert start_beside_dead_relays(230, SIX_PAIRS, contact_s=(0.1, 0.12), gap_s=(0.8, 1.4)) < 10
 

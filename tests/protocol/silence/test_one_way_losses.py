@@ -27,7 +27,7 @@ def test_a_fade_just_as_the_loss_begins_preempts_within_2_s_at_any_moment(pair, 
     assert slowest_preemption(pair, control) < 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/reading-at-either-end.md")
+@pytest.mark.old_core_bug("see journal/reading-at-either-end.md")
 def test_a_fade_just_as_the_loss_begins_preempts_within_2_s_on_a_long_detour_of_slow_hops():
     assert slowest_preemption("Ab", Control(170, 10)) < 2
 

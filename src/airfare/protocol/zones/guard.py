@@ -163,7 +163,8 @@ class Guard:
         was = report.reading.kbps
         if self._kbps >= was:
             is_roomy = max((news.load for news in self._news() if news.groups), default=1) <= c.ROOMY_LOAD
-            return Urgency.PROMPT if not report.reading.is_up else Urgency.LAZY if is_roomy else Urgency.SOON
+            is_back = not report.reading.is_up or was < c.URGENT_FALL * self._kbps
+            return Urgency.PROMPT if is_back else Urgency.LAZY if is_roomy else Urgency.SOON
         is_deep = self._kbps < c.URGENT_FALL * was
         if membership.is_owner and not membership.zone.is_ours:
             fell_from = max(report.fell_from_kbps, was)

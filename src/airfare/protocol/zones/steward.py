@@ -179,9 +179,10 @@ class Steward:
         """Calls the guards that have sent nothing lately. If a link's receiver fails, its guard says so."""
         for link in self._links:
             self._check_alarm.within(self._check_s / 2)
-            present = (member for end in link.ends if (member := self._roll.members.get(end)) and member.is_present)
-            if (member := next(present, None)) and self._clock.now >= member.heard_at + self._check_s / 2:
-                self._roll.call(member)
+            present = [member for end in link.ends if (member := self._roll.members.get(end)) and member.is_present]
+            for member in present if self._allocator.is_pressed else present[:1]:
+                if self._clock.now >= member.heard_at + self._check_s / 2:
+                    self._roll.call(member)
 
     def _on_presence(self, member: Member) -> None:
         self._links.on_presence(member)
