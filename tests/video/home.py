@@ -108,7 +108,11 @@ class Home:
         with suppress(ConnectionError):
             while not websocket.closed:
                 with suppress(TimeoutError, TypeError):
-                    followed |= msgspec.json.decode(await websocket.receive_str(timeout=0.02), type=Order).follow
+                    order = msgspec.json.decode(await websocket.receive_str(timeout=0.02), type=Order)
+                    followed |= order.follow
+                    for name in {each.stream for each in order.follow.values()} & self.grants.keys():
+                        last = self.grants[name]
+                        self._set(name, last.state, last.kbps, last.cause)  # A subscription begins with a new version.
                 if self.amnesic:
                     bulletin = Bulletin(failed=dict.fromkeys(followed, Result.UNKNOWN))
                 else:
