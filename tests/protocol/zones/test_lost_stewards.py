@@ -3,17 +3,13 @@
 It is s, which has a second radio and hangs off a. The streams run h > a > b and c > d, and ab conflicts with cd.
 """
 
-from functools import partial
-
 import pytest
 
 from airfare.model.stream import State
-from airfare.protocol.allocation.policy import Policy
-from airfare.protocol.relay import Relay
 from airfare_lab.scenario import Cap, Crash, Partition, Pause
 from airfare_lab.simulator import Simulation
-from airfare_lab.simulator.hazards import Hazards
 from tests.protocol.meshes import chain, link, mesh, rates, start
+from tests.protocol.zones.relays import SECOND_RADIO, make_relay
 
 LOST_AT = 20
 FAULTS = {"dies": Crash, "pauses": Pause, "is cut off": lambda t, relay: Partition(t, (relay,))}
@@ -22,11 +18,11 @@ each_moment = pytest.mark.parametrize("fade_at", [LOST_AT - 0.2, LOST_AT, LOST_A
 
 
 def simulate(links, *events):
-    return Simulation(mesh(links, *events, duration_s=LOST_AT + 10), Hazards(), partial(Relay, policy=Policy()))
+    return Simulation(mesh(links, *events, duration_s=LOST_AT + 10), make_relay=make_relay)
 
 
 def village(fault, *events, ab=20, cd=20, ladders=("news", "news"), priorities=(0, 0)):
-    links = [link("sz", channel=6), "sa", "ha", link("ab", ab), "bc", link("cd", cd)]
+    links = [SECOND_RADIO, "sa", "ha", link("ab", ab), "bc", link("cd", cd)]
     starts = map(start, (0, 1), ("hb", "cd"), ("hb", "cd"), ladders, priorities)
     simulation = simulate(links, *starts, fault(LOST_AT, "s"), *events)
     simulation.run_until(LOST_AT - 1)

@@ -1,0 +1,33 @@
+"""Once a fault has passed, nothing of it stays in a steward's books or rulings."""
+
+import pytest
+
+from airfare.model.stream import State
+from airfare_lab.scenario import Control, Pause, Resume
+from tests.protocol.meshes import chain, kept_promises, link, mesh, rates, start
+from tests.protocol.zones.relays import SECOND_RADIO, make_relay
+
+SLOW_HOPS = Control(180)
+
+
+@pytest.mark.parametrize("resumes_at", [10, 10.3, 10.6])
+def test_a_start_that_has_waited_for_a_far_member_is_admitted_once_that_is_back(resumes_at):
+    events = start(0, "ae", "other"), Pause(8, "e"), start(8.5, "ae"), Resume(resumes_at, "e")
+    scenario = mesh([SECOND_RADIO, *chain("sabcdef")], *events, duration_s=25, control=SLOW_HOPS)
+    simulation, _ = kept_promises(scenario, make_relay=make_relay)
+    assert simulation.grant("s").kbps == 500
+
+
+@pytest.mark.parametrize("fade_s", [0.15, 0.3, 0.5])
+def test_a_stream_that_resumes_just_after_its_preemption_is_not_thinned_to_nothing(fade_s):
+    links = SECOND_RADIO, "sx", "xb", link("ab", ((0, 3), (8, 0.3), (8 + fade_s, 3)))
+    _, lines = kept_promises(mesh(links, start(0, "ab"), duration_s=15, control=SLOW_HOPS), make_relay=make_relay)
+    assert rates(lines, "s")[-1].state is State.ACTIVE
+
+
+@pytest.mark.parametrize("lowest_mbps", [0.6, 1.5])
+def test_upper_layers_return_to_a_full_group_after_a_slide_has_ended(lowest_mbps):
+    sliding = link("ab", ((0, 5), (8, 4), (8.2, 3), (8.4, lowest_mbps), (9.4, 4.1)))
+    scenario = mesh([sliding, "bc"], start(0, "ac", ladder="news"), duration_s=45)
+    simulation, _ = kept_promises(scenario, make_relay=make_relay)
+    assert simulation.grant("s").kbps == 2000
