@@ -44,3 +44,11 @@ def test_a_fade_of_our_link_preempts_our_stream_until_it_is_over(pair):
     broken, lines = in_a_loss_of_90_s(pair, OURS, RIVAL, links=(link("aA", ((0, 1), (60, 0.5), (70, 1))), "bB"))
     assert not broken
     assert [state for state, _ in states(lines, "ours")] == [State.ACTIVE, State.PREEMPTED, State.ACTIVE]
+
+
+def test_a_fade_after_the_loss_of_the_rivals_common_steward_still_counts_the_rivals_base_layer(pair):
+    """The pair's link and the second radio make b the steward of both sides, until the loss."""
+    links = link("aA", ((0, 1), (25, 0.5), (32, 1))), "bB", pair, link("bz", channel=6)
+    broken, lines = play([pair], [pair, pair[::-1]], (10, 40), OURS, RIVAL, mbps=1, links=links)
+    assert not broken
+    assert [state for state, _ in states(lines, "ours")] == [State.ACTIVE, State.PREEMPTED, State.ACTIVE]
