@@ -12,7 +12,7 @@ from airfare.model.ladder import MAX_LAYERS
 from airfare.model.stream import MAX_CHANNEL
 from airfare.protocol.allocation import admission, commit, preemption, prices
 from airfare.protocol.allocation import constants as c
-from airfare.protocol.allocation.books import Group, Link, Path, Room, Route
+from airfare.protocol.allocation.books import NO_RULING, Group, Link, Path, Room, Route
 from airfare.protocol.allocation.facts import AllocatorListener, Clearance, LinkFacts, LinkLoad, PathFacts, Ruling
 from airfare.protocol.allocation.overloads import Overloads
 from airfare.protocol.allocation.policy import Policy
@@ -326,7 +326,9 @@ class Allocator:
         ruling = Ruling(
             reserved, path.limit, allowed, path.obstacle, path.cause, last.price, path.thin_to, groups, path.tolls
         )
-        if ruling != last or reserved != facts.reserved or self._sharing.has_news(path):
+        # Its contact may still hold an obstacle of ours from an earlier tenure, for which the other zone waits in turn.
+        is_owed = last is NO_RULING and facts.obstacle_elsewhere
+        if is_owed or ruling != last or reserved != facts.reserved or self._sharing.has_news(path):
             path.ruling = ruling._replace(price=path.price)
             self._listener.on_ruling(facts, path.ruling)
             self._zone.recount(path)
