@@ -213,3 +213,10 @@ def test_links_with_too_many_groups_to_list_are_filled_and_not_overloaded():
     bench.run(3)
     fullest = sum(max(bench.load(ends[n]), bench.load(ends[n + 1])) for n in range(0, 24, 2))
     assert all(path.sending for path in paths) and 0.8 < fullest <= 0.95 + 1e-9
+
+
+def test_a_path_that_waits_in_another_zone_is_told_that_this_one_does_not_block_it():
+    bench, _ = running(50_000, 1)
+    path = bench.start("ab", obstacle_elsewhere=Obstacle.QUEUED)
+    bench.run(5)
+    assert [(each, ruling.obstacle) for _, each, ruling in bench.log] == [(path, Obstacle.NONE)]

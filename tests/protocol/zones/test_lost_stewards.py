@@ -100,10 +100,10 @@ def test_the_successor_of_a_lost_steward_resumes_from_its_prices(fault):
 @each_fault
 @pytest.mark.parametrize("faded", ["bc", "de", "fg"])
 def test_a_fade_on_a_long_path_of_a_flat_mesh_is_cut_within_2_s_as_its_steward_is_lost(fault, faded):
-    """The steward s has the most links, and hangs off the guard of the link that fades."""
+    """D has the most links and the highest tag, so it is the steward. It hangs off the guard of the link that fades."""
     path = [each for each in chain("abcdefg") if each.a + each.b != faded]
-    links = [*path, link(faded, ((0, 40), (LOST_AT, 2))), "s" + faded[0], "sw", "sx", "sy", "sz"]
-    simulation = simulate(links, start(0, "ag", "ag", "news"), fault(LOST_AT, "s"))
+    links = [*path, link(faded, ((0, 40), (LOST_AT, 2))), "D" + faded[0], "Dw", "Dx", "Dy", "Dz"]
+    simulation = simulate(links, start(0, "ag", "ag", "news"), fault(LOST_AT, "D"))
     assert kbps_at(simulation, LOST_AT - 0.1, ["ag"]) == [4000]
-    assert steward_of(simulation, faded[0]) == "s"
+    assert steward_of(simulation, faded[0]) == "D"
     assert kbps_at(simulation, LOST_AT + 2, ["ag"]) in ([500], [1000])

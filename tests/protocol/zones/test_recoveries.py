@@ -31,3 +31,23 @@ def test_upper_layers_return_to_a_full_group_after_a_slide_has_ended(lowest_mbps
     scenario = mesh([sliding, "bc"], start(0, "ac", ladder="news"), duration_s=45)
     simulation, _ = kept_promises(scenario, make_relay=make_relay)
     assert simulation.grant("s").kbps == 2000
+
+
+ACROSS_TWO_ZONES = {
+    "a start after a pause": (5, start(8, "dg", ladder="news"), start(8.3, "he", "o"), Pause(6, "s"), Resume(6.2, "s")),
+    "a preempted stream": (
+        ((0, 5), (5, 0.3), (9, 5)),
+        start(0, "dg", ladder="news"),
+        start(7, "he", "o"),
+        Pause(6, "g"),
+        Resume(9, "g"),
+    ),
+}
+
+
+@pytest.mark.parametrize("case", ACROSS_TWO_ZONES)
+def test_a_stream_whose_contacts_change_before_it_has_a_permit_runs_in_the_end(case):
+    mbps, *events = ACROSS_TWO_ZONES[case]
+    links = SECOND_RADIO, *chain("sabcde", 5), link("ef", mbps), *chain("fgh", 5)
+    simulation, _ = kept_promises(mesh(links, *events, duration_s=22, control=SLOW_HOPS), make_relay=make_relay)
+    assert [simulation.grant(stream).state for stream in "so"] == [State.ACTIVE] * 2
