@@ -18,11 +18,12 @@ class Readings:
         self._squares = 0.0  # the decaying sum of the squared steps of ln(capacity), as of the last change
         self.calm_since = -math.inf  # since when it has only wobbled
 
-    def add(self, at: float, kbps: float) -> None:
+    def add(self, at: float, kbps: float, is_learned: bool = False) -> None:
+        """The steps of a learned capacity are the radio's own trials, and so predict no fading."""
         changes = self._changes
         if changes:
             at = max(at, changes[-1][0])
-            step = min(abs(math.log(kbps / changes[-1][1])), FADE_CLIP)
+            step = 0 if is_learned else min(abs(math.log(kbps / changes[-1][1])), FADE_CLIP)
             self._squares = self.variance(at) * FADE_MEMORY_S + step * step
         low, high, since = kbps, kbps, at
         for earlier_at, earlier in reversed(changes):

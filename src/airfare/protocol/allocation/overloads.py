@@ -116,7 +116,8 @@ class Overloads:
         orders.due[group] = max(arrive_by - now, min(delay_s, last_at - now), 0) + c.LANDING_S
         if group.load.planned <= MAX_LOAD or began_at == -math.inf:
             return  # Other zones' cuts have ended it, or it is only new to this steward.
-        may_slide = [link for link in group.links if overload.cuts > 1 or not link.readings.fluctuates]
+        unlearned = [link for link in group.links if link.facts.guess_kbps is None]
+        may_slide = [link for link in unlearned if overload.cuts > 1 or not link.readings.fluctuates]
         slide = sum([link.air.kept * link.readings.slide(began_at) for link in may_slide])
         is_last = now + 2 * delay_s + lag_s > last_at + c.LATE_S
         deviations = c.CUT_MARGIN * max(overload.cuts, is_last)
@@ -125,7 +126,7 @@ class Overloads:
         for_fading = min(deviations * group.deviation(now), c.MARGIN_SHARE * max(overload.cuts, 1) * upper_layers)
         self._margins[group] = 0 if is_wobble else max(for_fading, c.SLIDE_MARGIN * slide)
         overload.cuts += not overload.cuts or any(link.changed_at < math.inf for link in group.links)
-        measured = [link.readings for link in group.links if link.air.kept and link.facts.guess_kbps is None]
+        measured = [link.readings for link in unlearned if link.air.kept]
         has_fallen = any(readings.calm_since >= began_at for readings in measured)
         if has_fallen and (slide or overload.cuts == 1) and not any(readings.fluctuates for readings in measured):
             in_time_s = (last_at + c.LANDING_S - now - lag_s) / 2

@@ -45,7 +45,7 @@ class Zone:
             link = self.links[facts] = link or Link(facts)
             link.kind, self.must_regroup = (facts.is_owned, facts.is_seniors), True
         if facts.kbps and facts.kbps != link.kbps:
-            link.readings.add(changed_at, facts.kbps)
+            link.readings.add(changed_at, facts.kbps, is_learned=facts.guess_kbps is not None)
         cost = 1 / facts.kbps if facts.kbps and facts.is_up else 0
         if cost > link.cost:
             link.changed_at = min(link.changed_at, changed_at)
