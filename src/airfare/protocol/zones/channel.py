@@ -60,7 +60,13 @@ class Channel:
         self._failed: set[Zone] = set()  # those that we join again only once their stewards have answered
         self._slots, self._guard_in = Slots(), dict[int, Guard]()
         self._eligible_since = math.inf  # since when no steward senior to us has been within reach
+        self._may_revise_at = -math.inf  # a leaky bucket
         self._alarm = Alarm(self._clock, self._review)
+
+    @property
+    def _is_on_the_air(self) -> bool:
+        """Whether control traffic takes airtime from video, as it does wherever the radio hears real beacons."""
+        return self.neighbourhood.survey.proves_life
 
     def review_soon(self) -> None:
         self._alarm.hurry()
@@ -154,7 +160,7 @@ class Channel:
     def _review(self) -> None:
         routes = self._host.routes
         for zone in self._zones.values():
-            zone.choose_route(routes.address, self.neighbourhood.is_crowded)
+            zone.choose_route(routes.address, self.neighbourhood.is_crowded, self._is_on_the_air)
         has_left = self._leave_failed_zones()
         had, self.own = self.own, self._elect()
         has_left |= self._leave_failed_zones()
@@ -220,6 +226,8 @@ class Channel:
         if any(flow.obstacle is not Obstacle.BROKEN for flow in outgoing):
             return c.HASTY_ELECTION_S
         radios, links, tag = self._host.seniority
+        if radios > 1 and self._is_on_the_air:  # In a village, most relays have a second radio.
+            return c.HUB_ELECTION_S + c.HUB_SPREAD_S / (links + tag / 2**TAG_BITS)
         return (
             c.HUB_ELECTION_S
             if radios > 1
@@ -283,7 +291,17 @@ class Channel:
                 if role or zone.reach_left > 0
                 else ()
             )
-        zone.announce(audience, self._host.routes.address, role, search_hops)
+        zone.announce(audience, self._host.routes.address, role, search_hops, self._may_revise)
+
+    def _may_revise(self, readers: int) -> bool:
+        """Limits changes of routes, because on real air they cause the losses and delays that change routes again."""
+        now = self._clock.now
+        if self._is_on_the_air and now < self._may_revise_at:
+            self._alarm.by(self._may_revise_at)
+            return False
+        self._may_revise_at = max(self._may_revise_at, now - c.REVISION_BURST_S)
+        self._may_revise_at += min(readers * c.REVISION_S, c.REVISION_BURST_S)
+        return True
 
 
 def _is_far_senior(ours: Seniority, theirs: Seniority) -> bool:

@@ -12,11 +12,15 @@ CROWD = 6  # a relay that hears this many others without a link to them may choo
 OUT_OF_REACH = HUB_REACH + 1
 SEARCH_HOPS = 4  # how far a silent relay is sought from those that hear it. That finds its partners in most meshes
 MAX_MAIL_HOPS = 16
+REVISION_S = 0.1  # on real air, a change of route uses up this much time for each neighbour that is told
+REVISION_BURST_S = 3.0  # out of this much that can be saved up
+DELAY_STEP_MS = 40  # a smaller change in a route's delay is not reported. On Wi-Fi, reports themselves cause those
 
 # Elections
 HUB_ELECTION_S = 0.6  # a relay with a second radio waits this long to hear of a senior steward: a handshake and a hop
 ELECTION_S = HUB_ELECTION_S + 5 * HOP_S  # any other relay waits for a hub's announcement to reach it
 ELECTION_SPREAD_S = 2.5  # and up to this much longer
+HUB_SPREAD_S = 3.0  # on real air a hub waits longer, by this divided by the number of its links
 HASTY_ELECTION_S = 0.05  # the wait if a stream needs a steward now
 TAKEOVER_S = 5.0  # a senior relay leaves a working steward in office this long, in case it is about to crash again
 IDLE_TERM_S = 60.0  # a steward whose own links have been idle this long begins a new term, to release its guests

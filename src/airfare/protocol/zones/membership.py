@@ -231,8 +231,9 @@ class Membership:
         self._listener.review_soon()
 
     def _excused_until(self, mailbox: RemoteMailbox) -> float:
-        """Among relays that are short of processor time, another election would only make more work."""
-        return mailbox.heard_at + c.STARVED_PATIENCE_S if self._peers.pace.gap_s else -math.inf
+        """Among relays that are short of processor time or of airtime, another election would only make more work."""
+        is_short = self._peers.pace.gap_s or self._peers.is_in_crowded_air
+        return mailbox.heard_at + c.STARVED_PATIENCE_S if is_short else -math.inf
 
     def _keep_alive(self) -> None:
         assert self._remote

@@ -20,6 +20,13 @@ def _is_usable(peer: Peer) -> bool:
     return peer.alive or not (peer.channels or peer.liveness.dead or peer.clock.now >= peer.lost_at + c.DEPARTURE_S)
 
 
+def _needs_no_route(theirs: Announcement, ours: Announcement) -> bool:
+    """Whether a neighbour has a route that does not lead through us, and knows as much of any search as we do."""
+    return (
+        ours.path[-1] not in theirs.path and theirs.search >= ours.search and theirs.search_hops >= ours.search_hops - 1
+    )
+
+
 class Zone:
     """A zone that a relay knows of, and the relay's route to its steward."""
 
@@ -52,11 +59,12 @@ class Zone:
     def role_of(self, peer: Peer) -> Role:
         return self.heard[peer].role if peer in self.heard else Role.OUTSIDER
 
-    def choose_route(self, address: int, is_in_a_crowd: bool) -> None:
+    def choose_route(self, address: int, is_in_a_crowd: bool, is_on_the_air: bool) -> None:
         """Takes the cheapest of the freshest routes that do not lead through us. On a tie, the parent stays.
 
         Relays that only hear each other lose datagrams most often, so each keeps a steward of its own. But a crowd has
-        many ways round, and would otherwise have many stewards that all read the same facts.
+        many ways round, and would otherwise have many stewards that all read the same facts. And on real air,
+        the mail of further stewards costs more than they save, so any hop on the channel counts as a link.
         """
         if self.is_ours:
             return
@@ -72,12 +80,13 @@ class Zone:
             self.parent = self.route = None
             return
         _, _, cost, _, _, parent = min(usable)
-        linked = [self.heard[each[-1]].links + 1 for each in usable if self._hop_cost(each[-1]) == c.LINK_COST]
+        link_cost = c.EARSHOT_COST if is_on_the_air else c.LINK_COST
+        linked = [self.heard[each[-1]].links + 1 for each in usable if self._hop_cost(each[-1]) <= link_cost]
         in_earshot = [1] if is_in_a_crowd and cost == c.EARSHOT_COST else []
         self.links = min([self.links, *linked, *in_earshot])
         heard, old = self.heard[parent], self.route
         delay_ms = milliseconds(heard.delay_ms / 1000 + parent.trips.delay_s)
-        if old and old.path == heard.path and 0.8 * old.delay_ms <= delay_ms <= 1.2 * old.delay_ms:
+        if old and old.path == heard.path and abs(delay_ms - old.delay_ms) <= max(0.2 * old.delay_ms, c.DELAY_STEP_MS):
             delay_ms = old.delay_ms
         self.parent, self.route = parent, replace(heard, cost=min(cost, 2**16 - 1), delay_ms=delay_ms, links=self.links)
 
@@ -87,8 +96,13 @@ class Zone:
             max([each.search_hops - 1 for peer, each in self.heard.items() if peer.alive] + [0]) if self.sought else 0
         )
 
-    def announce(self, audience: Iterable[Peer], address: int, role: Role, search_hops: int) -> None:
-        """Tells these neighbours our route, and withdraws it from any others."""
+    def announce(
+        self, audience: Iterable[Peer], address: int, role: Role, search_hops: int, may_revise: Callable[[int], bool]
+    ) -> None:
+        """Tells these neighbours our route, and withdraws it from any others.
+
+        Before a route is changed, `may_revise` is asked with the number of neighbours that must be told.
+        """
         told = dict.fromkeys(audience if self.route else ())
         for peer in self._told:
             if self.has_ended and self._announced:
@@ -99,11 +113,15 @@ class Zone:
         if not self.route:
             return
         path = (*self.route.path, address)
-        new = self._announced = replace(self.route, slot=self._slot, path=path, role=role, search_hops=search_hops)
-        is_only_our_role = old is not None and replace(old, role=role) == new
+        new = replace(self.route, slot=self._slot, path=path, role=role, search_hops=search_hops)
+        if old and new != old and role is old.role and not may_revise(len(told)):
+            new = old
+        self._announced = new
+        is_same_route = old is not None and replace(old, role=role, delay_ms=new.delay_ms) == new
         for peer in told:
             if new != old or peer not in was_told:
-                can_wait = is_only_our_role and peer in was_told and self.role_of(peer)
+                is_known = is_same_route and peer in was_told
+                can_wait = self.role_of(peer) and (is_known or _needs_no_route(self.heard[peer], new))
                 peer.lane(Topic.ZONES).feed.put(new, Urgency.LAZY if can_wait else Urgency.PROMPT)
 
     def _hop_cost(self, peer: Peer) -> int:
@@ -132,7 +150,7 @@ class Routes:
 
     def remove(self, zone: Zone) -> None:
         zone.route = None
-        zone.announce((), self.address, Role.OUTSIDER, 0)
+        zone.announce((), self.address, Role.OUTSIDER, 0, lambda _: True)
         del self.by_id[zone.id], self.by_channel[zone.channel][zone.id]
         self._slots.give_back(self._slot_of.pop(zone))
 

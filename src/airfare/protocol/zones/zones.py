@@ -103,6 +103,8 @@ class Zones:
             neighbourhood = self._channel(number).neighbourhood
             neighbourhood.survey = survey
             neighbourhood.update(heard[number], partners[number])
+        is_crowded = any(channel.neighbourhood.is_crowded for channel in self._channels.values())
+        self._peers.is_in_crowded_air = survey.proves_life and is_crowded
         if self.debts.memory is not Memory.WHOLE:
             self._review_debts()
 
