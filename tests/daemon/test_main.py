@@ -108,10 +108,14 @@ def test_a_relay_that_starts_on_a_full_disk_carries_streams_and_takes_changes_on
 
 
 def test_a_follower_is_told_how_long_its_path_has_been_under_suspicion_before_it_is_told_of_the_break(tmp_path):
-    with chain(tmp_path) as (home, _, last):
-        home.start_stream("news")
+    """Each relay dies before it can report the death of the next, so the home hears of the break late."""
+    with chain(tmp_path, "abcde") as (home, *between, last):
+        home.start_stream("news", to="e")
         with home.open("GET", "/v1/streams/news/grants") as events:
             last.stop()
+            for rooftop in reversed(between):
+                time.sleep(0.5)
+                rooftop.stop()
             lines = takewhile(lambda line: b"stalled" not in line, events)
             assert any(line.startswith(b": ") and float(line[2:]) > 0 for line in lines)
 
