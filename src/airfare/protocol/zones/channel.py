@@ -227,7 +227,7 @@ class Channel:
             return c.HASTY_ELECTION_S
         radios, links, tag = self._host.seniority
         if radios > 1 and self._is_on_the_air:  # In a village, most relays have a second radio.
-            return c.HUB_ELECTION_S + c.HUB_SPREAD_S / (links + tag / 2**TAG_BITS)
+            return c.HUB_ELECTION_S + c.HUB_SPREAD_S / (links + tag / (1 << TAG_BITS))
         return (
             c.HUB_ELECTION_S
             if radios > 1
@@ -291,6 +291,8 @@ class Channel:
                 if role or zone.reach_left > 0
                 else ()
             )
+        if self._transit.peers.is_in_crowded_air:  # A search then leaves the channel only by links.
+            audience = [peer for peer in audience if peer.link or self.number in peer.channels or peer in zone.heard]
         zone.announce(audience, self._host.routes.address, role, search_hops, self._may_revise)
 
     def _may_revise(self, readers: int) -> bool:

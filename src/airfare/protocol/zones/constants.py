@@ -14,7 +14,7 @@ SEARCH_HOPS = 4  # how far a silent relay is sought from those that hear it. Tha
 MAX_MAIL_HOPS = 16
 REVISION_S = 0.1  # on real air, a change of route uses up this much time for each neighbour that is told
 REVISION_BURST_S = 3.0  # out of this much that can be saved up
-DELAY_STEP_MS = 40  # a smaller change in a route's delay is not reported. On Wi-Fi, reports themselves cause those
+DELAY_STEP_MS = 40  # on real air a smaller change in a route's delay is not reported, as reports cause those
 
 # Elections
 HUB_ELECTION_S = 0.6  # a relay with a second radio waits this long to hear of a senior steward: a handshake and a hop
@@ -49,6 +49,7 @@ DEPARTURE_S = 2.0  # a neighbour counts as heard this much longer, as its confli
 # Roll calls
 CALL_PATIENCE_S = 0.95  # past a round trip, a member that has not answered is silent. Its neighbours agree by then
 CURRENT_S = 0.9  # older news is no reason to refuse a start, and older answers are renewed while one waits
+CROWDED_PATIENCE_S = 2.0  # added to that among many neighbours on real air
 FRESH_S = 2.0  # a start needs answers to calls that are at most this and the zone's longest round trip old
 CALL_AGAIN_S = 0.5  # a start that is on its way has members called unless they were called this recently
 QUICK_TRIP_S = 0.2  # if every round trip is shorter, it calls only the rivals of its own links

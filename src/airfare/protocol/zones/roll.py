@@ -296,12 +296,17 @@ class Roll:
         return c.STARVED_PATIENCE_S if self._peers.pace.gap_s else self._peers.loss_allowance_s
 
     @property
+    def _patience_s(self) -> float:
+        """In crowded air an answer is often late, and a search for its sender would make others later still."""
+        return c.CALL_PATIENCE_S + max(self._excuse_s, c.CROWDED_PATIENCE_S if self._peers.is_in_crowded_air else 0)
+
+    @property
     def _joining_s(self) -> float:
-        return self._longest_trip_s / 2 + c.CALL_PATIENCE_S + self._excuse_s
+        return self._longest_trip_s / 2 + self._patience_s
 
     def _overdue_at(self, member: Member) -> float:
         """A member whose mail keeps coming is alive, although its answer may be behind a gap."""
-        return max(member.called_at + 2 * member.delay_s, member.heard_at) + c.CALL_PATIENCE_S + self._excuse_s
+        return max(member.called_at + 2 * member.delay_s, member.heard_at) + self._patience_s
 
     def _changed(self) -> None:
         self._oldest_vouch.clear()

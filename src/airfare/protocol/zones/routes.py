@@ -20,13 +20,6 @@ def _is_usable(peer: Peer) -> bool:
     return peer.alive or not (peer.channels or peer.liveness.dead or peer.clock.now >= peer.lost_at + c.DEPARTURE_S)
 
 
-def _needs_no_route(theirs: Announcement, ours: Announcement) -> bool:
-    """Whether a neighbour has a route that does not lead through us, and knows as much of any search as we do."""
-    return (
-        ours.path[-1] not in theirs.path and theirs.search >= ours.search and theirs.search_hops >= ours.search_hops - 1
-    )
-
-
 class Zone:
     """A zone that a relay knows of, and the relay's route to its steward."""
 
@@ -39,7 +32,8 @@ class Zone:
         self.parent: Peer | None = None  # the next hop toward the steward
         self.route: Announcement | None = first if self.is_ours else None  # the parent's, with the last hop added
         self._slot = slot
-        self._told: dict[Peer, None] = {}
+        self._is_on_the_air = False
+        self._told: dict[Peer, Announcement | None] = {}
         self._announced: Announcement | None = None
 
     @property
@@ -66,6 +60,7 @@ class Zone:
         many ways round, and would otherwise have many stewards that all read the same facts. And on real air,
         the mail of further stewards costs more than they save, so any hop on the channel counts as a link.
         """
+        self._is_on_the_air = is_on_the_air
         if self.is_ours:
             return
         if self.has_ended:
@@ -86,7 +81,8 @@ class Zone:
         self.links = min([self.links, *linked, *in_earshot])
         heard, old = self.heard[parent], self.route
         delay_ms = milliseconds(heard.delay_ms / 1000 + parent.trips.delay_s)
-        if old and old.path == heard.path and abs(delay_ms - old.delay_ms) <= max(0.2 * old.delay_ms, c.DELAY_STEP_MS):
+        least_step_ms = c.DELAY_STEP_MS if is_on_the_air else 0
+        if old and old.path == heard.path and abs(delay_ms - old.delay_ms) <= max(0.2 * old.delay_ms, least_step_ms):
             delay_ms = old.delay_ms
         self.parent, self.route = parent, replace(heard, cost=min(cost, 2**16 - 1), delay_ms=delay_ms, links=self.links)
 
@@ -117,12 +113,19 @@ class Zone:
         if old and new != old and role is old.role and not may_revise(len(told)):
             new = old
         self._announced = new
-        is_same_route = old is not None and replace(old, role=role, delay_ms=new.delay_ms) == new
         for peer in told:
-            if new != old or peer not in was_told:
-                is_known = is_same_route and peer in was_told
-                can_wait = self.role_of(peer) and (is_known or _needs_no_route(self.heard[peer], new))
-                peer.lane(Topic.ZONES).feed.put(new, Urgency.LAZY if can_wait else Urgency.PROMPT)
+            had = self._told[peer] = was_told.get(peer)
+            if had == new or (had and self._is_on_the_air and not self._needs_revisions(peer, address)):
+                continue
+            can_wait = had and replace(had, role=role) == new and self.role_of(peer)
+            peer.lane(Topic.ZONES).feed.put(new, Urgency.LAZY if can_wait else Urgency.PROMPT)
+            self._told[peer] = new
+
+    def _needs_revisions(self, peer: Peer, address: int) -> bool:
+        """A member that only hears us, and has a route of its own, needs none. Nor does one that does not answer."""
+        if peer.link or peer is self.parent:
+            return True
+        return address in self.heard[peer].path if self.role_of(peer) else peer.liveness.is_trusted
 
     def _hop_cost(self, peer: Peer) -> int:
         if self.channel not in peer.channels:
