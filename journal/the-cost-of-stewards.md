@@ -50,10 +50,23 @@ The cost follows grants, of which there were 110 and 380 a second, and not strea
 No single function took more than 5%, so only fewer changes of layer can bring it near a sixth of a core.
 
 So a steward that is behind, or whose neighbour is, changes prices and shares out upper layers only once in 24 turns. Cuts, starts and preemptions do not wait. Its gain by itself was not measured.
-With it, a sixth of a core (`--share 0.167`) took 1,000 streams at 30 starts a second, half of them within 4 s and 99% within 11.5 s, and ran them all. The aim of 3,000 at 50 a second is far off.
+With it, a sixth of a core (`--share 0.167`) took 1,000 streams at 30 starts a second, half of them within 4 s and 99% within 11.5 s, and ran them all. 
+With 3,000 at 50 a second it collapsed: there were 4,384 stalls, and 40 streams ran 85 s after the last arrival. The cause has not been traced.
 
 Starved relays also refused starts that fitted. A relay that started afresh forgot that it was behind, and its neighbours took its unfinished handshakes for silence, so a break beside it counted as real.
 Both now count as a lack of processor time, and a start whose lease has ended with no reported break is told to ask again.
+
+## On real processes
+
+`airfare emulate` of the full valleys, with seed 11 on 32 cores, one run each. No promise was broken. The aims are in brackets.
+
+| | picture | mean processor, % | busiest | mean kbps | busiest | syncs a minute | slowest 1% of starts |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `evening` | 0.980 | 0.66 (0.4) | 10 (4) | 4.6 (3) | 101 (60) | 11.6 (6) | 4.6 s (3.6) |
+| `thousand` | 0.960 | 0.86 (0.8) | 14 | 9.0 | 167 | 20 | 4.65 s (4.5) |
+| `peak` | 0.978 | 1.74 (1.5) | 35 (30) | 12.9 | 275 | 50 | 4.1 s (2) |
+
+These count from the launch. With 150 relays and no streams, that alone took 0.12 s of processor and 21 syncs a relay, which would be 0.08% and 8 a minute of an `evening`.
 
 ## Not built
 
